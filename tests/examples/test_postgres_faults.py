@@ -153,6 +153,9 @@ def test_standby_follows_a_crash(site):
 def test_unannounced_second_gateway_is_refused(site):
     gateway = start(site)
     assert site.spawn_gateway().wait() == 1
+    undecided = site.spawn_gateway("--standby", "--take-over")
+    assert undecided.wait() != 0
+    assert "excludes" in undecided.output()
     site.audit()
     assert gateway.running()
 
