@@ -165,8 +165,8 @@ int main(int argc, char** argv) try {
   using holdfast::IfTaken;
   auto if_taken = IfTaken::refuse;
   app.add_flag_callback("--standby", [&] { if_taken = IfTaken::stand_by; }, "Wait for --name");
-  app.add_flag_callback("--take-over", [&] { if_taken = IfTaken::take_over; }, "Fence --name")
-      ->excludes("--standby");
+  const auto fence = [&] { if_taken = IfTaken::take_over; };
+  app.add_flag_callback("--take-over", fence, "Fence --name")->excludes("--standby");
   bool dry = false;
   app.add_flag("--dry-run", dry, "Count the sessions that could be resumed");
   CLI11_PARSE(app, argc, argv);
