@@ -1,41 +1,60 @@
 #!/usr/bin/python3
-"""Runs a scenario on several systems in turn, and prints each figure's median and range."""
+"""Runs a scenario on several systems in turn, and prints each figure's median and range.
+
+Exits with 1 if a build of Holdfast failed a run. Rivals are expected to break promises.
+"""
 import argparse
 import json
 import statistics
 import subprocess
+import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 DRILL = Path(__file__).resolve().parents[1] / "build/bin/holdfast-drill"
-FAULT_FIGURES = ("waiting", "resume_p999_s", "resume_max_s", "all_spliced_s", "throughput_90_s")
+FAULT_FIGURES = ("waiting", "never_resumed", "all_spliced_s", "throughput_90_s")
+RESUME_FIGURES = ("resume_p999_s", "resume_max_s")
 RUN_FIGURES = ("sessions_lost", "mbit_per_s", "requests_per_s", "cpu_seconds_per_gbit")
 CPU_FIGURES = ("gateway_busy", "gateway_processes", "gateway_softirq", "other_tasks", "rig_busy")
 
 
-def run(scenario: Path, system: str) -> Any:
-    drill = DRILL
-    if "/" in system:
-        drill, system = Path(system, "bin/holdfast-drill"), "holdfast"
+def run(drill: Path, scenario: Path, system: str) -> Any:
+    """One drill measures every build, so that their figures mean the same."""
+    choice = ["--bin", f"{system}/bin"] if "/" in system else ["--system", system]
     with tempfile.NamedTemporaryFile() as results:
-        # A rival is expected to break promises, so the exit status is not checked.
-        subprocess.run([drill, "run", scenario, "--system", system, "--json", results.name],
-                       stdout=subprocess.DEVNULL, check=False)
-        return json.load(results)
+        status = subprocess.run([drill, "run", scenario, *choice, "--json", results.name],
+                                stdout=subprocess.DEVNULL, check=False).returncode
+        if status not in (0, 1):
+            sys.exit(f"The drill could not run on {system}.")
+        return {**json.load(results), "failed": status != 0}
+
+
+def failures_of(result: Any) -> Iterator[str]:
+    for number, verdict in enumerate(result["promises"], 1):
+        if verdict["violations"]:
+            yield f"promise {number} broken for {verdict['violations']} sessions"
+    yield from result["problems"]
 
 
 def figures_of(result: Any) -> Iterator[tuple[str, float | None]]:
     yield from ((name, result[name]) for name in RUN_FIGURES)
-    yield "wrong streams", result["promises"][1]["violations"]
+    for number, verdict in enumerate(result["promises"], 1):
+        if verdict["judged"]:
+            yield f"promise {number} violations", verdict["violations"]
+    yield "other problems", len(result["problems"])
     yield from ((f"cores: {name}", result["cpu"][name]) for name in CPU_FIGURES)
     for quantile in ("p50", "p99", "p999") if "card" in result["classes"] else ():
         yield f"card latency {quantile} ms", result["classes"]["card"][f"latency_{quantile}_ms"]
+    yield "latency cut short", result["latency_cut_short"]
     yield "terminals retransmitted", result["tcp"]["steady"]["terminals"]["retransmitted"]
     yield "zero windows sent", result["tcp"]["steady"]["gateway"]["zero_windows_sent"]
-    for fault in result["faults"]:
-        label = f"{fault['kind']} at {fault['at_s']:.0f} s"
+    for number, fault in enumerate(result["faults"], 1):
+        label = f"fault {number}, {fault['kind']}"
+        yield f"{label}: outage_s", fault["outage_s"]
+        for name in RESUME_FIGURES:  # The drill's cover only the sessions that did resume.
+            yield f"{label}: {name}", None if fault["never_resumed"] else fault[name]
         yield from ((f"{label}: {name}", fault[name]) for name in FAULT_FIGURES)
 
 
@@ -53,15 +72,23 @@ def main() -> None:
     parser.add_argument("scenario", type=Path)
     parser.add_argument("systems", nargs="+", help="holdfast, a rival, or another build directory")
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--drill", type=Path, default=DRILL)
     options = parser.parse_args()
     table: dict[str, dict[str, list[float | None]]] = {}
+    failures = []
     for _ in range(options.runs):
         for system in options.systems:
-            for name, value in figures_of(run(options.scenario, system)):
+            result = run(options.drill, options.scenario, system)
+            if result["failed"] and result["system"] == "holdfast":
+                causes = "; ".join(failures_of(result))
+                failures.append(f"FAILED: {system}, seed {result['seed']}: {causes}")
+            for name, value in figures_of(result):
                 table.setdefault(name, {}).setdefault(system, []).append(value)
     print(options.scenario.stem, *options.systems, sep=" | ")
     for name, row in table.items():
         print(name, *(summary(row.get(system, [None])) for system in options.systems), sep=" | ")
+    if failures:
+        sys.exit("\n".join(failures))
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@
 #include "report/console.hpp"
 #include "report/plot.hpp"
 #include "report/summary.hpp"
+#include "rig/programs.hpp"
 #include "rig/sandbox.hpp"
 #include "run/run.hpp"
 
@@ -28,6 +29,7 @@ struct Options {
 
   std::string system = "holdfast";
   std::vector<std::string> against;
+  std::string bin = own_directory();
   std::string gateway;
   std::string directory = "/var/tmp";
   bool keep = false;
@@ -56,6 +58,8 @@ void add_run_options(CLI::App& command, Options& options) {
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_option("--system", options.system, "Judge this instead of Holdfast")->check(systems);
+  command.add_option("--bin", options.bin, "Take the programs that are judged from here")
+      ->check(CLI::ExistingDirectory);
   command.add_option("--gateway", options.gateway, "Judge this build of the gateway")
       ->check(CLI::ExistingFile);
   command.add_option("--dir", options.directory, "Where the store and logs go")
@@ -81,9 +85,6 @@ Scenario prepare(const Options& options) {
   const auto memory = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   scale(scenario,
         options.fit ? factor_that_fits(scenario, usable_cores().size(), memory) : options.scale);
-  for (const std::string& file : {options.json, options.plot}) {  // Before the run, not after it.
-    if (!file.empty() && !std::ofstream(file)) throw std::runtime_error("cannot write " + file);
-  }
   holdfast::use_hard_descriptor_limit();
   return scenario;
 }
@@ -97,6 +98,14 @@ void introduce(const Scenario& scenario, const std::string& system) {
 void write_file(const std::string& file, const std::string& text) {
   if (!(std::ofstream(file) << text << std::flush))
     throw std::runtime_error("cannot write " + file);
+}
+
+// Call it once the run is sure to begin. A bad path then shows at once, and a run that breaks off
+// leaves no older results to be taken for its own.
+void empty_outputs(const Options& options) {
+  for (const std::string& file : {options.json, options.plot}) {
+    if (!file.empty()) write_file(file, "");
+  }
 }
 
 // The first run is the one that is judged.
@@ -114,9 +123,13 @@ int conclude(const Options& options, const std::vector<Json>& runs) {
 int run(const Options& options) {
   const Scenario scenario = prepare(options);
   if (geteuid() != 0) throw std::runtime_error("this needs root, to make network namespaces");
-  std::vector<System> systems{System::named(options.system)};
+  std::vector<System> systems{
+      System::named(options.system, std::filesystem::canonical(options.bin))};
   if (!options.gateway.empty()) systems[0].gateway = std::filesystem::absolute(options.gateway);
-  for (const std::string& rival : options.against) systems.push_back(System::named(rival));
+  for (const std::string& rival : options.against) {
+    systems.push_back(System::named(rival, own_directory()));
+  }
+  empty_outputs(options);
   std::vector<Json> runs;
   for (const System& system : systems) {
     introduce(scenario, system.name);
@@ -142,6 +155,7 @@ int terminals(const Options& options) {
       throw std::runtime_error("the times of --outage must rise");
     previous = until;
   }
+  empty_outputs(options);
   introduce(scenario, options.connect);
   say("The scenario's faults, links and sysctls are left to you.");
   return conclude(options, {run_terminals(scenario, remote)});

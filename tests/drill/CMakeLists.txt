@@ -11,6 +11,7 @@ gtest_discover_tests(drill_test)
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 holdfast_add_pytest(JOBS 4 FILES test_narrow_link.py test_traffic.py)
 set_tests_properties(drill.test_traffic PROPERTIES COST 70)
-holdfast_add_pytest(JOBS 4 LABELS timed FILES test_checkers.py test_faults.py test_rig.py)
+holdfast_add_pytest(JOBS 4 LABELS timed FILES test_checkers.py test_faults.py test_figures.py
+                    test_rig.py)
 holdfast_add_pytest(FILES test_soak.py LABELS timed soak TIMEOUT 900)
 holdfast_add_pytest(FILES test_main_job.py LABELS heavy TIMEOUT 900)

@@ -66,6 +66,45 @@ def test_requests_are_timed_from_when_they_were_due(drill):
     assert result["latency_p99_ms"] > 1000
 
 
+# The steady window is the first 0.45 s, in which 45 requests fall due in each session.
+FAR = """
+duration_s = 0.5
+warmup_s = 0
+[[class]]
+name = "far"
+count = 2
+rate = 100
+arrivals = "even"
+link.rtt_ms = 600
+"""
+
+
+def test_replies_that_come_after_the_window_count_towards_latency(drill):
+    result = drill.run(FAR + "pipeline = 64")
+    assert result["latency_p50_ms"] >= 600
+    assert result["latency_samples"] == 90
+
+
+def test_requests_that_were_never_made_count_towards_latency(drill):
+    result = drill.run(FAR + "pipeline = 1")
+    assert result["latency_samples"] == 90
+    assert 88 <= result["latency_cut_short"]
+
+
+def test_an_outage_stays_out_of_the_latency(drill):
+    result = drill.run(FAR + "pipeline = 64" + fault(0.5, "kill", outage_s=3))
+    assert result["latency_samples"] == 90
+    assert result["latency_p999_ms"] < 3000
+
+
+def test_a_drill_that_cannot_begin_keeps_older_results(drill, tmp_path):
+    (tmp_path / "old").write_text("results")
+    command = drill.command(CARDS, "--json", tmp_path / "old", "--plot", tmp_path / "old")
+    done = subprocess.run(["unshare", "--user", *command], capture_output=True, text=True)
+    assert done.returncode == 2 and "needs root" in done.stderr
+    assert (tmp_path / "old").read_text() == "results"
+
+
 def test_resume_times_include_the_wait_for_the_disk(drill):
     result = drill.run(CARDS + fault(1, "kill", outage_s=0.5) + fault(1.4, "disk-stall", for_s=1.1))
     assert_all_survive(result)

@@ -10,10 +10,12 @@ namespace {
 
 Json seconds_or_null(std::optional<Nanos> time) { return time ? Json(to_seconds(*time)) : Json(); }
 
-void add_latency(Json& out, const Histogram& latency) {
+void add_latency(Json& out, const Histogram& latency, std::int64_t cut_short) {
   out["latency_p50_ms"] = to_millis(latency.quantile(0.5));
   out["latency_p99_ms"] = to_millis(latency.quantile(0.99));
   out["latency_p999_ms"] = to_millis(latency.quantile(0.999));
+  out["latency_samples"] = latency.count();
+  out["latency_cut_short"] = cut_short;
 }
 
 Json describe_class(const TrafficClass& traffic, const Board& board, const ClassTally& tally) {
@@ -27,7 +29,7 @@ Json describe_class(const TrafficClass& traffic, const Board& board, const Class
       {"last_answers", tally.last_answers.load()},
       {"last_reset_s",
        tally.last_reset_at == 0 ? Json() : Json(to_seconds(tally.last_reset_at - board.start))}};
-  add_latency(out, tally.latency);
+  add_latency(out, tally.latency, tally.cut_short);
   for (std::size_t how = 0; how < kEndingNames.size(); ++how) {
     out["endings"][std::string(kEndingNames.at(how))] = tally.endings.at(how).count();
   }
@@ -141,6 +143,7 @@ Json describe_run(const Observations& seen) {
               {"inbound_mbit_per_s", seen.steady.inbound_mbit_per_s},
               {"requests_per_s", seen.steady.requests_per_s}};
   Histogram latency;
+  std::int64_t cut_short = 0;
   Histogram lag;
   Json classes;
   for (std::size_t index = 0; index < seen.scenario.classes.size(); ++index) {
@@ -148,9 +151,11 @@ Json describe_run(const Observations& seen) {
     const ClassTally& tally = board.classes.at(index);
     classes[traffic.name] = describe_class(traffic, board, tally);
     lag.add_all(tally.lag);
-    if (!traffic.bulk && traffic.read_bytes_per_s == 0) latency.add_all(tally.latency);
+    if (traffic.bulk || traffic.read_bytes_per_s != 0) continue;
+    latency.add_all(tally.latency);
+    cut_short += tally.cut_short;
   }
-  add_latency(result, latency);
+  add_latency(result, latency, cut_short);
   add_verdicts(result, seen);
   add_incidents(result, seen);
   result["classes"] = classes;

@@ -102,6 +102,7 @@ Faults::~Faults() {
 
 void Faults::start(const Fault& fault) {
   Incident& incident = incidents_.emplace_back(Incident{.fault = fault, .began = now()});
+  if (rig_.board.first_fault == 0) rig_.board.first_fault = incident.began;
   announce(rig_.board, describe(fault));
   ++active_;
   threads_.emplace_back([this, &incident] {

@@ -36,6 +36,7 @@ Json run_terminals(const Scenario& scenario, const Remote& remote) {
   for (const auto& [began, back] : remote.outages) {
     sleep_until(from_unix(began));
     Mark& mark = board.begin_mark(now());
+    if (board.first_fault == 0) board.first_fault = mark.began.load();
     announce(board, "the outage is due");
     sleep_until(from_unix(back));
     mark.back = now();

@@ -4,17 +4,18 @@
 
 namespace drill {
 
-System System::named(const std::string& name) {
+System System::named(const std::string& name, const std::filesystem::path& bin) {
+  const auto program = [&](const std::string& file) { return existing(bin / file); };
   if (name == "holdfast") {
-    return {.name = name, .daemon = own_file("holdfast"), .gateway = own_file("holdfast-gateway")};
+    return {.name = name, .daemon = program("holdfast"), .gateway = program("holdfast-gateway")};
   }
   System rival{.name = name, .proxied = name == "proxy", .terminals_reconnect = true};
   if (name == "plain" || rival.proxied) {
-    rival.gateway = own_file("holdfast-gateway");
+    rival.gateway = program("holdfast-gateway");
     rival.gateway_args = {"--plain"};
   } else {
-    rival.daemon = own_file("holdfast-rival-" + name);
-    rival.gateway = own_file("holdfast-rival-" + name + "-gateway");
+    rival.daemon = program("holdfast-rival-" + name);
+    rival.gateway = program("holdfast-rival-" + name + "-gateway");
   }
   return rival;
 }

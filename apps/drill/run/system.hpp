@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -15,8 +16,8 @@ struct System {
   bool terminals_reconnect = false;
 
   // Any name but holdfast, plain and proxy stands for the programs holdfast-rival-NAME and
-  // holdfast-rival-NAME-gateway. Throws if a program is missing.
-  static System named(const std::string& name);
+  // holdfast-rival-NAME-gateway. Throws if one is missing from `bin`.
+  static System named(const std::string& name, const std::filesystem::path& bin);
 };
 
 }  // namespace drill

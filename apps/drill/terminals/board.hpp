@@ -63,8 +63,9 @@ struct alignas(64) ClassTally {
   Counter last_reset_at;
   std::array<Examples, kEndingNames.size()> endings;
   Histogram connect;
-  Histogram latency;  // In the steady window.
-  Histogram lag;      // How late the terminals' own timers fired there.
+  Histogram latency;  // Of the requests that fell due in the steady window.
+  Counter cut_short;  // Those of them whose clock was stopped before their answer.
+  Histogram lag;      // How late the terminals' own timers fired in that window.
 
   [[nodiscard]] const Examples& ended(Ending how) const {
     return endings.at(static_cast<std::size_t>(how));
@@ -90,6 +91,7 @@ struct Board {
   std::atomic<Nanos> start;
   std::atomic<Nanos> steady_from;
   std::atomic<Nanos> steady_until;
+  std::atomic<Nanos> first_fault;
   std::atomic<Nanos> stop;
   // With the table lost and the gateway down, nobody can answer a terminal until this time.
   std::atomic<Nanos> mute_until;
@@ -114,6 +116,10 @@ struct Board {
   [[nodiscard]] std::int64_t lost() const {
     using enum Ending;
     return ended({reset, early_eof, failed, gave_up, wrong_bytes, hanging});
+  }
+
+  [[nodiscard]] bool is_steady(Nanos time) const {
+    return time >= steady_from && time < steady_until;
   }
 
   Mark& begin_mark(Nanos time) {

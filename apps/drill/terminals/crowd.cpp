@@ -120,7 +120,7 @@ class Crowd {
 
   void fire_timers() {
     const Nanos time = now();
-    const bool steady = time >= board_.steady_from && time < board_.steady_until;
+    const bool steady = board_.is_steady(time);
     for (int i = 0; i < kTurnLength && !timers_.empty() && timers_.top().first <= time; ++i) {
       const auto [due, index] = timers_.top();
       timers_.pop();

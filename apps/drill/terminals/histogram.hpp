@@ -13,9 +13,9 @@ namespace drill {
 // Durations, to 1 part in 64, that several processes may add to at once.
 class Histogram {
  public:
-  void add(Nanos duration) {
+  void add(Nanos duration, std::uint32_t times = 1) {
     duration = std::max<Nanos>(duration, 0);
-    buckets_[bucket_of(duration)].fetch_add(1, std::memory_order_relaxed);
+    buckets_[bucket_of(duration)].fetch_add(times, std::memory_order_relaxed);
     raise_max(duration);
   }
 

@@ -36,6 +36,7 @@ class Requests {
 
   [[nodiscard]] bool empty() const { return queue_.empty(); }
   [[nodiscard]] std::size_t size() const { return queue_.size(); }
+  [[nodiscard]] const std::list<Request>& all() const { return queue_; }
   [[nodiscard]] const Request& oldest() const { return queue_.front(); }
   [[nodiscard]] bool oldest_is_written() const { return unwritten_ != queue_.begin(); }
   void pop() { queue_.pop_front(); }

@@ -17,6 +17,7 @@ namespace {
 std::array<std::uint8_t, 256 << 10> read_buffer;
 constexpr std::size_t kPiecesPerWrite = 128;
 constexpr double kSlowReadSeconds = 0.01;
+constexpr double kLongestGapSeconds = 1e8;
 
 }  // namespace
 
@@ -31,6 +32,15 @@ bool Setting::may_give_up(Nanos time) const {
   const PeerTcp& tcp = traffic.tcp;
   const bool impatient = tcp.keepalive_s != 0 || tcp.sysctls.contains("net.ipv4.tcp_retries2");
   return tcp.user_timeout_s > 0 || (impatient && time < board.mute_until);
+}
+
+// What a request waits after the first fault is that fault's doing, and in its figures.
+void Setting::time_requests(Nanos due, Nanos answered, std::uint32_t count) const {
+  if (!board.is_steady(due)) return;
+  Nanos until = answered == kNever ? now() : answered;
+  if (const Nanos fault = board.first_fault; fault != 0) until = std::min(until, fault);
+  tally().latency.add(until - due, count);
+  if (until != answered) tally().cut_short += count;
 }
 
 Session::Session(const Setting& setting, double rate, Random random)
@@ -52,7 +62,7 @@ void Session::connect() {
 
 Nanos Session::gap() {
   const double seconds = setting_.traffic.poisson ? random_.exponential(1 / rate_) : 1 / rate_;
-  return from_seconds(std::min(seconds, 1e8));
+  return from_seconds(std::min(seconds, kLongestGapSeconds));
 }
 
 void Session::start(Nanos time) {
@@ -61,12 +71,25 @@ void Session::start(Nanos time) {
   next_due_ = time + static_cast<Nanos>(static_cast<double>(gap()) * phase);
 }
 
+// The requests that are due but not yet made, at their mean spacing and at most 1000 steps a
+// second.
+void Session::time_backlog() const {
+  if (rate_ == 0 || std::isinf(rate_)) return;
+  const double count = std::ceil(rate_ / 1000);
+  const Nanos step = from_seconds(std::min(count / rate_, kLongestGapSeconds));
+  for (Nanos due = next_due_; due < setting_.board.steady_until; due += step) {
+    setting_.time_requests(due, kNever, static_cast<std::uint32_t>(count));
+  }
+}
+
 void Session::finish(Nanos time) {
+  time_backlog();
   finishing_ = true;
   next_due_ = time;
 }
 
 void Session::abandon() {
+  for (const Request& request : requests_.all()) setting_.time_requests(request.due, kNever);
   if (state_ == State::finished) return;
   const bool established = state_ == State::open || state_ == State::closing;
   end(established ? Ending::hanging : Ending::unconnected,
@@ -147,9 +170,7 @@ void Session::answered(Nanos time) {
   ++tally.replies;
   tally.bytes_in += static_cast<std::int64_t>(request.length());
   if (request.last) ++tally.last_answers;
-  if (request.due >= setting_.board.steady_from && time < setting_.board.steady_until) {
-    tally.latency.add(time - request.due);
-  }
+  setting_.time_requests(request.due, time);
   last_progress_ = time;
   requests_.pop();
 }

@@ -26,6 +26,9 @@ struct Setting {
   [[nodiscard]] bool may_give_up(Nanos time) const;
   // The end of the pause in reading that covers `time`, or zero.
   [[nodiscard]] Nanos pause_end(Nanos time) const;
+  // Counts requests towards the latency, if they fell due in the steady window. `answered` is
+  // kNever if they never were.
+  void time_requests(Nanos due, Nanos answered, std::uint32_t count = 1) const;
 };
 
 // One terminal. Its requests fall due on a schedule that no reply moves. Those that the pipeline
@@ -61,6 +64,7 @@ class Session {
 
  private:
   Nanos gap();
+  void time_backlog() const;
   void connected();
   Nanos read_some(Nanos time);
   void check_replies(std::span<const std::uint8_t> bytes, Nanos time);

@@ -54,10 +54,11 @@ Watcher::Watcher(std::filesystem::path directory) : directory_(std::move(directo
 
 std::vector<std::string> Watcher::environment() const {
   const char* sanitizer = std::getenv("ASAN_OPTIONS");
-  return {fmt::format("LD_PRELOAD={}", own_file("../lib/holdfast/drill-watch.so")),
-          fmt::format("{}={}", kWatchVariable, directory_.string()),
-          // A sanitized gateway otherwise refuses to run behind a preloaded library.
-          fmt::format("ASAN_OPTIONS=verify_asan_link_order=0:{}", sanitizer ? sanitizer : "")};
+  return {
+      fmt::format("LD_PRELOAD={}", existing(own_directory() / "../lib/holdfast/drill-watch.so")),
+      fmt::format("{}={}", kWatchVariable, directory_.string()),
+      // A sanitized gateway otherwise refuses to run behind a preloaded library.
+      fmt::format("ASAN_OPTIONS=verify_asan_link_order=0:{}", sanitizer ? sanitizer : "")};
 }
 
 void Watcher::lose_unsynced(const std::filesystem::path& store, Random random) {
