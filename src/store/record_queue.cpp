@@ -18,12 +18,21 @@ std::string file_name(std::uint64_t first, std::uint64_t end) {
   return fmt::format("records-{:016x}-{:016x}", first, end);
 }
 
-std::optional<std::uint64_t> end_in_name(std::string_view name) {
-  if (!name.starts_with("records-") || name.size() != file_name(0, 0).size()) return std::nullopt;
-  const std::string_view digits = name.substr(name.rfind('-') + 1);
+struct Numbers {
+  std::uint64_t first = 0;
   std::uint64_t end = 0;
-  if (std::from_chars(digits.begin(), digits.end(), end, 16).ptr != digits.end()) return {};
-  return end;
+};
+
+std::optional<Numbers> numbers_in(const std::string& name) {
+  Numbers numbers;
+  const char* const stop = name.data() + name.size();
+  std::from_chars(&name[name.find('-') + 1], stop, numbers.first, 16);
+  std::from_chars(&name[name.rfind('-') + 1], stop, numbers.end, 16);
+  return name == file_name(numbers.first, numbers.end) ? std::optional(numbers) : std::nullopt;
+}
+
+void remove_file(int directory, const std::string& name) {
+  if (unlinkat(directory, name.c_str(), 0) < 0 && errno != ENOENT) check(-1, "remove {}", name);
 }
 
 }  // namespace
@@ -36,9 +45,18 @@ RecordQueue::RecordQueue(int directory, std::uint64_t store_id, std::uint64_t re
     return runs_.empty() || run_end > runs_.back().end;
   };
   for (const std::string& name : list_directory(directory)) {
-    if (const auto file_end = end_in_name(name)) {
+    const auto numbers = numbers_in(name);
+    if (!numbers) continue;
+    // A file starts at the cursor of the batch that follows it. If the crash came between the two,
+    // the logs have all of its records, and earlier ones that the reader must get again.
+    const auto is_left_out = [&](const RecordRun& run) {
+      return is_new(run.end) && run.end <= numbers->first;
+    };
+    if (numbers->end <= end && std::ranges::any_of(logged, is_left_out)) {
+      remove_file(directory, name);
+    } else {
       const std::uint64_t size = file_size(open_file(directory, name, O_RDONLY).get());
-      push({.end = *file_end, .size = size, .verify = true, .file = name});
+      push({.end = numbers->end, .size = size, .verify = true, .file = name});
     }
   }
   // The last writer may have been killed between naming a file and syncing that name.
@@ -71,9 +89,7 @@ void RecordQueue::synced(std::uint64_t released) {
   if (syncing_.bytes) push(std::exchange(syncing_, {}));
   std::erase_if(spent_files_, [&](const RecordRun& run) {
     if (run.end > released) return false;
-    if (unlinkat(directory_, run.file.c_str(), 0) < 0 && errno != ENOENT) {
-      check(-1, "remove {}", run.file);
-    }
+    remove_file(directory_, run.file);
     return true;
   });
 }

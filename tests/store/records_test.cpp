@@ -57,6 +57,27 @@ TEST_F(Records, OutliveTheirLogInAFileThatGoesWhenTheyDo) {
   EXPECT_EQ(store->records().backlog_bytes(), 0);
 }
 
+TEST_F(Records, ACrashBetweenAFileAndItsBatchDamagesNone) {
+  for (const std::string_view text : {"a", "b", "c"}) {
+    append({text});
+    commit();
+  }
+  now += limits.log_age;
+  commit();  // The checkpoint starts, and waits for the reader.
+  const std::string log = file("log-1");
+  read_records(2);
+  now += limits.reader_grace;
+  commit();
+  ASSERT_THAT(files(), Contains(StartsWith("records-")));
+  close();
+  set_file("log-1", log);
+  open();
+  EXPECT_THAT(read_records(1), ElementsAre("0:a"));
+  settle();
+  open();
+  EXPECT_THAT(read_records(), ElementsAre("1:b", "2:c"));
+}
+
 TEST_F(Records, ALostFileIsReportedRecordByRecord) {
   append({"a", "b"});
   settle();
