@@ -140,6 +140,10 @@ ssize_t Session::Impl::failed(int cause) {
   return -cause;
 }
 
+void Session::Impl::count_written() {
+  if (const auto output = state_.output()) written_ = output->written;
+}
+
 std::error_code Session::Impl::save_marks(client::Marks marks) {
   // An owner that was fenced while it slept must not overwrite its successor's marks.
   shim_->catch_up();
@@ -214,6 +218,7 @@ ssize_t Session::read(std::span<std::byte> buffer) {
 ssize_t Session::write(std::span<const std::byte> bytes) {
   Impl& self = *impl_;
   if (self.birthplace_.forked()) return -EPERM;
+  if (self.writes_fd_ && !self.shut_down_) self.count_written();
   const std::uint64_t known = self.witnessed_.reach().output;
   self.witnessed_.raise_output(self.written_ + bytes.size());
   const ssize_t sent = send(fd(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -225,6 +230,7 @@ ssize_t Session::write(std::span<const std::byte> bytes) {
 
 void Session::will_write(std::uint64_t end) {
   throw_if(impl_->unusable(), "declare output");
+  impl_->writes_fd_ = true;
   impl_->witnessed_.raise_output(end);
 }
 

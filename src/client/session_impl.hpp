@@ -50,6 +50,7 @@ class Session::Impl {
   std::error_code check_read(std::uint64_t offset, bool input_ended);
   ssize_t at_end();
   ssize_t failed(int cause);
+  void count_written();
   void forget_unprotected() noexcept;
   std::error_code save_marks(client::Marks marks);
   std::error_code tell(protocol::Op op, protocol::Call call);
@@ -69,6 +70,7 @@ class Session::Impl {
   std::uint64_t told_mark_ = 0;  // The output mark that the filter has.
   std::uint64_t read_ = 0;  // No more than what the application has read. It may use fd() itself.
   std::uint64_t written_;   // The same for what it has written.
+  bool writes_fd_ = false;  // So only the socket knows how much that is.
   bool read_ended_ = false;
   std::uint64_t acknowledged_ = 0;
   bool shut_down_ = false;

@@ -130,6 +130,15 @@ def test_output_on_the_raw_descriptor_is_witnessed_once_declared(rig):
     assert_witnessed(rig, case.session.ticket, 100, 104)
 
 
+def test_a_write_after_output_on_the_raw_descriptor_is_witnessed(rig):
+    case = Case(rig)
+    case.peer.attentive = False
+    case.stage.app.call("write_raw", session=case.session._handle, data=b"push".hex(), end=106)
+    case.session.write(b"more")
+    case.stage.crash()
+    assert_witnessed(rig, case.session.ticket, 100, 108)
+
+
 def test_output_that_a_full_socket_refused_is_not_held_against_the_store(rig):
     case = Case(rig)
     case.peer.room_until, written = 100, 100
