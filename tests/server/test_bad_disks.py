@@ -17,8 +17,12 @@ def serving(rig):
     return gateway, connect_all(rig, 6), capture
 
 
-def log_with(rig, text):
-    return next(path for path in rig.dir.glob("store/store-0/log-*") if text in path.read_bytes())
+def replace_in_logs(rig, old, new):
+    """In every log: just after a checkpoint, both have the same bytes."""
+    logs = [log for log in rig.dir.glob("store/store-0/log-*") if old in log.read_bytes()]
+    assert logs
+    for log in logs:
+        log.write_bytes(log.read_bytes().replace(old, new))
 
 
 def send_marked(terminal):
@@ -89,8 +93,7 @@ def test_torn_batch_that_was_never_synced_costs_nothing(rig, serving):
     gateway, terminals, _ = serving
     frame = stall_behind_a_request(rig, terminals[0])
     gateway.kill()
-    log = log_with(rig, frame)
-    log.write_bytes(log.read_bytes().replace(frame, bytes(len(frame))))
+    replace_in_logs(rig, frame, bytes(len(frame)))
     rig.start_gateway()
     exchange_all(terminals)
 
@@ -100,8 +103,7 @@ def test_flipped_bit_resets_its_session_alone(rig, serving):
     mark, _ = send_marked(terminals[0])
     exchange_all(terminals[1:])
     gateway.kill()
-    for log in rig.dir.glob("store/store-0/log-*"):  # Just after a checkpoint, both have it.
-        log.write_bytes(log.read_bytes().replace(mark, bytes([mark[0] ^ 1]) + mark[1:]))
+    replace_in_logs(rig, mark, bytes([mark[0] ^ 1]) + mark[1:])
     gateway = rig.start_gateway()
     assert expect_reset(terminals[0].socket) == b""
     exchange_all(terminals[1:])
