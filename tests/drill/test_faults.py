@@ -24,8 +24,9 @@ SURVIVED = {
     "daemon-dead-at-return": fault(1, "kill", outage_s=1) + fault(1.5, "daemon-kill", for_s=1),
     "drop-state": fault(1, "drop-state"),
     "drop-state-at-kill": fault(1, "kill", drop_state=True),
-    "drop-state-in-outage": fault(1, "kill", outage_s=2, drop_state=True),
-    "drop-state-at-return": fault(1, "kill", outage_s=2) + fault(2, "drop-state"),
+    "drop-state-at-long-kill": fault(1, "kill", outage_s=2, drop_state=True),
+    "drop-state-at-return": (fault(1, "kill", outage_s=2)
+                             + fault(2, "drop-state", after_return=True)),
     "drop-state-at-daemon-kill": (fault(1, "daemon-kill", for_s=0.3)
                                   + fault(1.1, "kill", drop_state=True)),
     "reboot": fault(1, "reboot", power_loss=True),
@@ -41,6 +42,13 @@ SURVIVED = {
 @pytest.mark.parametrize("name", SURVIVED)
 def test_every_session_survives(drill, name):
     assert_all_survive(drill.run(main_job(4) + SURVIVED[name], *SMALL))
+
+
+def test_every_session_survives_a_drop_state_in_an_outage(drill):
+    result = drill.run(main_job(4) + fault(1, "kill", outage_s=2) + fault(2, "drop-state"), *SMALL)
+    assert_all_survive(result)
+    (outage,), (drop,) = result["faults"], result["events"]
+    assert drop["kind"] == "drop-state" and drop["at_s"] < outage["at_s"] + outage["outage_s"]
 
 
 HOLD_S = 3

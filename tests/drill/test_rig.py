@@ -6,6 +6,8 @@ import time
 from pathlib import Path
 from xml.etree import ElementTree
 
+import pytest
+
 from drilling import BIN, assert_all_survive, fault
 
 CARDS = """
@@ -113,6 +115,15 @@ def test_resume_times_include_the_wait_for_the_disk(drill):
     assert outage["outage_s"] >= 0.5
     assert outage["waiting"] > 0 and outage["never_resumed"] == 0
     assert outage["at_s"] + outage["outage_s"] + outage["resume_p999_s"] >= stall["at_s"] + 1.1
+
+
+@pytest.mark.parametrize("long, short", [("disk-stall", "disk-stall"), ("blackout", "link")])
+def test_a_short_fault_does_not_end_a_long_one(drill, long, short):
+    result = drill.run(CARDS + fault(0.5, long, for_s=3) + fault(0.7, short, for_s=0.1))
+    assert_all_survive(result)
+    began, timeline = result["events"][0]["at_s"], result["timeline"]
+    assert {rate for time, rate in zip(timeline["t_s"], timeline["requests_per_s"])
+            if began + 1.5 < time < began + 2.9} == {0}
 
 
 def test_settings_reach_the_daemon(drill):

@@ -18,8 +18,9 @@ endfunction()
 add_gateway_variant(early-commit broken/early_commit.cpp)
 add_gateway_variant(remade-output broken/remade_output.cpp
   WRAPS _ZN8holdfast5store7recoverEmRKSt5arrayISt17basic_string_viewIcSt11char_traitsIcEELm2EE)
-add_gateway_variant(repeated-input broken/repeated_input.cpp
-  WRAPS _ZN8holdfast5serveERKNS_13ServerOptionsERKNS_7HandlerEj)
+set(serve _ZN8holdfast5serveERKNS_13ServerOptionsERKNS_7HandlerEj)
+add_gateway_variant(repeated-input broken/repeated_input.cpp WRAPS ${serve})
+add_gateway_variant(damaged-record broken/damaged_record.cpp WRAPS ${serve})
 
 add_gateway_variant(faulty faults.cpp)
 

@@ -15,8 +15,9 @@ void charge(Verdict& verdict, const Board& board, std::initializer_list<Ending> 
 }
 
 Verdict judge_acknowledgments(const WireFindings* wire) {
-  Verdict verdict{"nothing is acknowledged before it is durable", wire != nullptr};
-  if (wire == nullptr) return verdict;
+  Verdict verdict{"nothing is acknowledged before it is durable",
+                  wire != nullptr && wire->segments_checked > 0};
+  if (!verdict.judged) return verdict;
   verdict.violations = wire->early_acks.count();
   wire->early_acks.append_to(verdict.examples);
   return verdict;

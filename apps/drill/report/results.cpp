@@ -160,7 +160,12 @@ Json describe_run(const Observations& seen) {
   add_incidents(result, seen);
   result["classes"] = classes;
   result["rig"]["timer_lag_p99_ms"] = to_millis(lag.quantile(0.99));
-  if (seen.wire != nullptr) result["rig"]["acks_checked"] = seen.wire->segments_checked.load();
+  if (seen.wire != nullptr) {
+    result["rig"]["acks_checked"] = seen.wire->segments_checked.load();
+    if (seen.wire->segments_checked == 0) {
+      result["problems"].push_back("the router saw no acknowledgment to judge");
+    }
+  }
   result["timeline"] = describe_timeline(seen);
   return result;
 }

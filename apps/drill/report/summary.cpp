@@ -57,7 +57,7 @@ void print_verdicts(const Json& result) {
   for (const Json& verdict : result["promises"]) {
     const std::string head = fmt::format("  promise {}, {}: ", ++promise, text(verdict, "promise"));
     if (!verdict["judged"]) {
-      say(head + "does not apply to this run");
+      say(head + "not judged in this run");
     } else if (verdict["violations"] == 0) {
       say(head + "held", kGood);
     } else {

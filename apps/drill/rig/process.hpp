@@ -39,6 +39,8 @@ class ProcessGroup {
   bool leader_exited();
   // True if the leader has exited with status 0.
   [[nodiscard]] bool succeeded() const { return status_ == 0; }
+  // The leader's, once it has exited.
+  [[nodiscard]] int wait_status() const { return status_; }
   // False if some member is still there at the deadline.
   bool wait_until_gone(Nanos deadline = kNever);
 

@@ -1,6 +1,5 @@
 #include "run/faults.hpp"
 
-#include <algorithm>
 #include <csignal>
 
 #include "report/console.hpp"
@@ -9,16 +8,6 @@
 
 namespace drill {
 namespace {
-
-// An exit this soon after a fault is taken as its consequence.
-constexpr Nanos kAftermath = 2 * kSecond;
-
-template <typename Value>
-void set_for_a_while(std::atomic<Value>& setting, Value value, Value normal, const Fault& fault) {
-  setting = value;
-  sleep_for(from_seconds(fault.for_s));
-  setting = normal;
-}
 
 void stop_daemon(Daemon& daemon, int signal, const Fault& fault) {
   const std::scoped_lock turn(daemon.turn());
@@ -44,28 +33,14 @@ void copy_store(Gateway& gateway) {
   if (process != nullptr) process->signal_all(SIGCONT);
 }
 
-// The fault's delay adds to a class's own, and the worse of each chance applies.
-Link worsened(const Link& own, const Link& harm) {
-  return {own.rtt_ms + harm.rtt_ms,
-          own.jitter_ms + harm.jitter_ms,
-          std::max(own.loss_percent, harm.loss_percent),
-          std::max(own.reorder_percent, harm.reorder_percent),
-          std::max(own.duplicate_percent, harm.duplicate_percent),
-          std::max(own.corrupt_percent, harm.corrupt_percent)};
-}
-
-void harm_links(Rig& rig, const Link& harm, const Fault& fault) {
-  const auto apply = [&](const Link& extra) {
-    for (std::size_t index = 0; index < rig.scenario.classes.size(); ++index) {
-      const TrafficClass& traffic = rig.scenario.classes[index];
-      if (fault.classes.empty() || std::ranges::count(fault.classes, traffic.name) != 0) {
-        rig.line.set_link(index, worsened(traffic.link, extra));
-      }
-    }
+// In an outage it strikes at once, although the kill still has the gateway's turn.
+void drop_state(Rig& rig, Incident& incident) {
+  std::unique_lock turn(rig.gateway.turn(), std::defer_lock);
+  const auto drop_if_away = [&] {
+    return !incident.fault.after_return && rig.gateway.if_away([&] { rig.lose_table(); });
   };
-  apply(harm);
-  sleep_for(from_seconds(fault.for_s));
-  apply({});
+  wait_until(kNever, [&] { return turn.try_lock() || drop_if_away(); }, kMillisecond);
+  if (turn) Outage(rig, incident, std::move(turn)).drop_state();
 }
 
 void run_command(Rig& rig, Incident& incident) {
@@ -104,15 +79,13 @@ void Faults::start(const Fault& fault) {
   Incident& incident = incidents_.emplace_back(Incident{.fault = fault, .began = now()});
   if (rig_.board.first_fault == 0) rig_.board.first_fault = incident.began;
   announce(rig_.board, describe(fault));
-  ++active_;
   threads_.emplace_back([this, &incident] {
     try {
       strike(incident);
     } catch (const std::exception&) {
       keep_error();
     }
-    last_active_ = incident.ended = now();
-    --active_;
+    incident.ended = now();
   });
 }
 
@@ -130,14 +103,13 @@ void Faults::finish() {
 
 void Faults::supervise() {
   try {
+    rig_.gateway.mishaps().read_log();
     if (const std::unique_lock turn(rig_.daemon.turn(), std::try_to_lock); turn) {
       rig_.daemon.throw_if_dead();
     }
     const std::unique_lock turn(rig_.gateway.turn(), std::try_to_lock);
     if (!turn || rig_.gateway.process() == nullptr || !rig_.gateway.process()->leader_exited())
       return;
-    ++gateway_exits_;
-    if (active_ == 0 && now() > last_active_ + kAftermath) ++unprovoked_exits_;
     announce(rig_.board, "the gateway exited by itself, and is started again");
     rig_.gateway.start_again();
   } catch (const std::exception&) {
@@ -147,7 +119,6 @@ void Faults::supervise() {
 
 void Faults::strike(Incident& incident) {
   const Fault& fault = incident.fault;
-  DiskState& disk = rig_.watcher.disk();
   switch (fault.kind) {
     using enum FaultKind;
       // clang-format off
@@ -158,21 +129,20 @@ void Faults::strike(Incident& incident) {
     case upgrade: return Outage(rig_, incident).upgrade();
     case take_over: return Outage(rig_, incident).take_over();
     case reboot: return Outage(rig_, incident).reboot();
-    case drop_state: return Outage(rig_, incident).drop_state();
+    case drop_state: return drill::drop_state(rig_, incident);
     case daemon_kill: return stop_daemon(rig_.daemon, SIGKILL, fault);
     case daemon_restart: return stop_daemon(rig_.daemon, SIGTERM, fault);
     case daemon_freeze: return freeze_daemon(rig_.daemon, fault);
     case copy_store: return drill::copy_store(rig_.gateway);
-    case disk_stall: return set_for_a_while(disk.stalled, true, false, fault);
-    case disk_fail: return set_for_a_while(disk.failing, true, false, fault);
-    case disk_full: return set_for_a_while(disk.full, true, false, fault);
-    case link: return harm_links(rig_, fault.link, fault);
-    case blackout: return harm_links(rig_, {.loss_percent = 100}, fault);
     case run: return run_command(rig_, incident);
     // clang-format on
     case disk_slow:
-      return set_for_a_while(disk.sync_delay, from_millis(fault.sync_ms),
-                             from_millis(rig_.scenario.gateway.sync_ms), fault);
+    case disk_stall:
+    case disk_fail:
+    case disk_full:
+    case link:
+    case blackout:
+      return rig_.conditions.endure(fault);
   }
 }
 

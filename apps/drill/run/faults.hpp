@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <exception>
 #include <mutex>
@@ -29,8 +28,6 @@ class Faults {
 
   // Valid after finish().
   [[nodiscard]] const std::deque<Incident>& incidents() const { return incidents_; }
-  [[nodiscard]] int gateway_exits() const { return gateway_exits_; }
-  [[nodiscard]] int unprovoked_exits() const { return unprovoked_exits_; }
 
  private:
   void strike(Incident& incident);
@@ -38,10 +35,6 @@ class Faults {
 
   Rig& rig_;
   std::deque<Incident> incidents_;
-  std::atomic<int> active_ = 0;
-  std::atomic<Nanos> last_active_ = 0;
-  std::atomic<int> gateway_exits_ = 0;
-  std::atomic<int> unprovoked_exits_ = 0;
   std::mutex error_mutex_;
   std::exception_ptr error_;
   std::vector<std::jthread> threads_;

@@ -1,6 +1,7 @@
 #include "run/gateway.hpp"
 
 #include <algorithm>
+#include <csignal>
 
 #include "rig/addresses.hpp"
 #include "rig/census.hpp"
@@ -40,6 +41,7 @@ std::unique_ptr<ProcessGroup> Gateway::start(const std::vector<std::string>& ext
   }
   extra_args_ = extra_args;
   log_start_ = log_.size();
+  killed_ = false;
   return std::exchange(process_, stage_.launch(command, log_.fd()));
 }
 
@@ -48,6 +50,40 @@ bool Gateway::await(std::string_view words) {
   wait_until(
       now() + kStartPatience, [&] { return logged() || process_->leader_exited(); }, kMillisecond);
   return logged();
+}
+
+void Gateway::send_kill() {
+  if (!process_ || std::exchange(killed_, true)) return;
+  if (process_->leader_exited()) {
+    mishaps_.note(Exit::from_wait_status(now(), Exit::Of::gateway, process_->wait_status()));
+  }
+  process_->signal_all(SIGKILL);
+}
+
+void Gateway::kill() {
+  send_kill();
+  process_.reset();
+}
+
+void Gateway::stay_away_until(Nanos time) {
+  const auto set_away = [&](bool away) {
+    const std::scoped_lock lock(away_mutex_);
+    away_ = away;
+  };
+  set_away(true);
+  sleep_until(time);
+  set_away(false);
+}
+
+bool Gateway::if_away(const std::function<void()>& work) {
+  const std::scoped_lock lock(away_mutex_);
+  if (away_) work();
+  return away_;
+}
+
+void Gateway::note_end_of_predecessor(ProcessGroup& predecessor) {
+  if (!predecessor.leader_exited() || predecessor.succeeded()) return;
+  mishaps_.note(Exit::from_wait_status(now(), Exit::Of::predecessor, predecessor.wait_status()));
 }
 
 void Gateway::start_again() {

@@ -1,13 +1,17 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 
 #include "run/log_file.hpp"
+#include "run/mishaps.hpp"
 #include "run/stage.hpp"
 #include "watch/watcher.hpp"
 
 namespace drill {
+
+inline constexpr std::string_view kServing = "serving with";
 
 // The gateway, as a service manager drives it. Whoever changes it holds `turn`.
 class Gateway {
@@ -22,8 +26,15 @@ class Gateway {
   void start_again();
   // Like await(), but an incarnation that exits, as it may while the daemon is down, is retried.
   bool await_persistently(std::string_view words);
+  void send_kill();
   // Returns once every process has gone.
-  void kill() { process_.reset(); }
+  void kill();
+  // An outage. It lasts until `time`, and until what if_away() has begun is done.
+  void stay_away_until(Nanos time);
+  // Calls `work` and returns true if there is such an outage. It needs no turn.
+  bool if_away(const std::function<void()>& work);
+  // For an incarnation that should have ended by now, and without an error.
+  void note_end_of_predecessor(ProcessGroup& predecessor);
   // Null while the gateway is meant to be down.
   [[nodiscard]] ProcessGroup* process() const { return process_.get(); }
   [[nodiscard]] std::vector<pid_t> worker_pids() const;
@@ -33,6 +44,7 @@ class Gateway {
   void swap_store(StoreOnReturn store) const;
   [[nodiscard]] const std::filesystem::path& store() const { return store_; }
   [[nodiscard]] const LogFile& log() const { return log_; }
+  Mishaps& mishaps() { return mishaps_; }
   std::mutex& turn() { return turn_; }
 
  private:
@@ -41,11 +53,15 @@ class Gateway {
   std::filesystem::path store_;
   std::filesystem::path copy_;
   LogFile log_;
+  Mishaps mishaps_{log_};
   off_t log_start_ = 0;
   int workers_;
   std::vector<std::string> extra_args_;
   std::unique_ptr<ProcessGroup> process_;
+  bool killed_ = false;
   std::mutex turn_;
+  std::mutex away_mutex_;
+  bool away_ = false;
 };
 
 // Where terminals reach the service.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,7 +17,8 @@ struct Holdings {
   std::int64_t table_entries = 0;
   std::int64_t disk_bytes = 0;
 
-  static Holdings of(const Rig& rig);
+  // Empty if the daemon does not answer.
+  static std::optional<Holdings> of(const Rig& rig);
 };
 
 struct Growth {

@@ -21,13 +21,17 @@ std::int64_t bytes_under(const std::filesystem::path& directory) {
 
 }  // namespace
 
-Holdings Holdings::of(const Rig& rig) {
+std::optional<Holdings> Holdings::of(const Rig& rig) {
   Holdings holdings;
   for (const ProcessFacts& process : list_processes_in(*rig.network.host())) {
     holdings.memory_bytes += process.memory_bytes;
     holdings.descriptors += count_descriptors(process.pid);
   }
-  if (const auto counts = rig.daemon.status()) holdings.table_entries = counts->live + counts->held;
+  if (!rig.stage.system.daemon.empty()) {
+    const std::optional<SessionCounts> counts = rig.daemon.status();
+    if (!counts) return {};
+    holdings.table_entries = counts->live + counts->held;
+  }
   holdings.disk_bytes =
       bytes_under(rig.gateway.store()) + bytes_under(rig.stage.directory / "state");
   return holdings;

@@ -17,11 +17,14 @@ constexpr Nanos kStatusPeriod = 20 * kMillisecond;
 }  // namespace
 
 Outage::Outage(Rig& rig, Incident& incident)
+    : Outage(rig, incident, std::unique_lock(rig.gateway.turn())) {}
+
+Outage::Outage(Rig& rig, Incident& incident, std::unique_lock<std::mutex> turn)
     : rig_(rig),
       gateway_(rig.gateway),
       incident_(incident),
       fault_(incident.fault),
-      turn_(gateway_.turn()) {
+      turn_(std::move(turn)) {
   if (fault_.workers != 0) gateway_.set_workers(fault_.workers);
   if (gateway_.process() == nullptr && fault_.kind != FaultKind::kill &&
       fault_.kind != FaultKind::reboot && fault_.kind != FaultKind::drop_state) {
@@ -59,23 +62,12 @@ void Outage::cut_power() const {
   sleep_for(10 * kMillisecond);
 }
 
-void Outage::drop_table() const {
-  const std::scoped_lock turn(rig_.daemon.turn());
-  rig_.daemon.drop_state();
-}
-
-// For while the gateway is down.
-void Outage::lose_table() const {
-  rig_.board.mute_until = kNever;
-  drop_table();
-}
-
 void Outage::kill() {
   let_new_connections_settle();
   begin();
   cut_power();
-  if (ProcessGroup* process = gateway_.process()) process->signal_all(SIGKILL);
-  if (fault_.drop_state) lose_table();
+  gateway_.send_kill();
+  if (fault_.drop_state) rig_.lose_table();
   gateway_.kill();
   come_back();
 }
@@ -104,7 +96,7 @@ void Outage::come_back() {
   }
   gateway_.swap_store(fault_.store);
   if (!fault_.returns) return;
-  sleep_until(incident_.began + from_seconds(fault_.for_s));
+  gateway_.stay_away_until(incident_.began + from_seconds(fault_.for_s));
   restart();
   await_sessions();
 }
@@ -113,7 +105,7 @@ void Outage::restart(const std::vector<std::string>& args) {
   predecessor_ = gateway_.start(args);
   mark_->back = gateway_.process()->started();
   announce(rig_.board, "a new gateway starts");
-  if (!gateway_.await_persistently("serving")) incident_.problem = "the new gateway never served";
+  if (!gateway_.await_persistently(kServing)) incident_.problem = "the new gateway never served";
 }
 
 void Outage::kill_worker() {
@@ -172,9 +164,10 @@ void Outage::upgrade() {
   old.signal_leader(SIGTERM);
   if (!old.wait_until_gone(now() + kExitPatience))
     incident_.problem = "the old gateway ignored SIGTERM";
+  gateway_.note_end_of_predecessor(old);
   if (!has_standby) gateway_.start();
   predecessor_.reset();
-  gateway_.await("serving");
+  if (!gateway_.await(kServing)) incident_.problem = "the new gateway never served";
   await_sessions();
 }
 
@@ -190,14 +183,15 @@ void Outage::take_over() {
   if (!predecessor_->wait_until_gone(now() + kExitPatience)) {
     incident_.problem = "the old gateway went on after it was fenced";
   }
+  gateway_.note_end_of_predecessor(*predecessor_);
 }
 
 void Outage::drop_state() {
-  if (gateway_.process() == nullptr) return lose_table();
+  if (gateway_.process() == nullptr) return rig_.lose_table();
   begin();
   incident_.seamless = true;
   mark_->back = incident_.began;
-  drop_table();
+  rig_.drop_table();
   await_sessions();
 }
 

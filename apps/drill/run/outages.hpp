@@ -9,7 +9,9 @@ namespace drill {
 // sessions again, or it is clear that it will not.
 class Outage {
  public:
+  // Waits for the gateway's turn, unless it is handed over.
   Outage(Rig& rig, Incident& incident);
+  Outage(Rig& rig, Incident& incident, std::unique_lock<std::mutex> turn);
 
   void kill();
   void reboot();
@@ -24,8 +26,6 @@ class Outage {
   void begin();
   void let_new_connections_settle() const;
   void cut_power() const;
-  void drop_table() const;
-  void lose_table() const;
   void come_back();
   void restart(const std::vector<std::string>& args = {});
   void await_sessions();

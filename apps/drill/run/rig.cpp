@@ -18,17 +18,26 @@ Rig::Rig(const Scenario& plan, const System& system, const CorePlan& cores,
       stage{scenario, system, network, cores, directory},
       watcher(directory),
       line(scenario, network.lanes()),
+      conditions(scenario, line, watcher.disk()),
       judge(scenario, board, line, watcher),
       daemon(stage),
       proxy(stage),
-      gateway(stage, watcher) {
-  watcher.disk().sync_delay = from_millis(scenario.gateway.sync_ms);
-}
+      gateway(stage, watcher) {}
 
 void Rig::boot() {
   daemon.start();
   network.raise_host_link();
   proxy.start();
+}
+
+void Rig::drop_table() {
+  const std::scoped_lock turn(daemon.turn());
+  daemon.drop_state();
+}
+
+void Rig::lose_table() {
+  board.mute_until = kNever;
+  drop_table();
 }
 
 }  // namespace drill

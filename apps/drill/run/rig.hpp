@@ -2,6 +2,7 @@
 
 #include "judge/wire_judge.hpp"
 #include "link/delay_line.hpp"
+#include "run/conditions.hpp"
 #include "run/daemon.hpp"
 #include "run/gateway.hpp"
 #include "run/proxy.hpp"
@@ -16,6 +17,9 @@ struct Rig {
 
   // Brings a host whose link is down to the point where a gateway can start.
   void boot();
+  void drop_table();
+  // The same, for while the gateway is down.
+  void lose_table();
 
   const Scenario& scenario;
   Network network;
@@ -24,6 +28,7 @@ struct Rig {
   Stage stage;
   Watcher watcher;
   DelayLine line;
+  Conditions conditions;
   WireJudge judge;
   Daemon daemon;
   Proxy proxy;

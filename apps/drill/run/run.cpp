@@ -65,8 +65,8 @@ void add_cpu(Json& result, const CorePlan& cores, const Reading& from, const Rea
       {"rig_busy", busy(cores.rig, &Reading::rig_cores)}};
 }
 
-std::vector<Holdings> soak(Rig& rig, Faults& faults) {
-  std::vector<Holdings> readings;
+std::vector<std::optional<Holdings>> soak(Rig& rig, Faults& faults) {
+  std::vector<std::optional<Holdings>> readings;
   for (const std::vector<Fault>& step : draw_soak(rig.scenario)) {
     for (const Fault& fault : step) faults.start(fault);
     faults.finish();
@@ -78,7 +78,14 @@ std::vector<Holdings> soak(Rig& rig, Faults& faults) {
   return readings;
 }
 
-void add_growth(Json& result, const std::vector<Holdings>& readings) {
+void add_growth(Json& result, const std::vector<std::optional<Holdings>>& attempts) {
+  std::vector<Holdings> readings;
+  for (const std::optional<Holdings>& attempt : attempts) {
+    if (attempt) readings.push_back(*attempt);
+  }
+  if (const std::size_t missed = attempts.size() - readings.size(); missed != 0) {
+    result["problems"].push_back(fmt::format("the daemon gave no status after {} steps", missed));
+  }
   for (const auto& [resource, growth] : find_growth(readings)) {
     result["growth"][resource] = {
         {"early", growth.early}, {"late", growth.late}, {"grew", growth.grew}};
@@ -87,6 +94,21 @@ void add_growth(Json& result, const std::vector<Holdings>& readings) {
           fmt::format("{} grew from {} to {}", resource, growth.early, growth.late));
     }
   }
+}
+
+void add_mishaps(Json& result, Rig& rig, const std::deque<Incident>& incidents) {
+  constexpr std::size_t kMostExamples = 5;
+  const Mishaps::Found found = rig.gateway.mishaps().found();
+  result["gateway_exits"] = std::ranges::count(found.exits, Exit::Of::gateway, &Exit::of);
+  result["worker_exits"] = std::ranges::count(found.exits, Exit::Of::worker, &Exit::of);
+  std::vector<Exit> exits = unexplained(found.exits, incidents);
+  exits.resize(std::min(exits.size(), kMostExamples));
+  for (const Exit& exit : exits) {
+    result["problems"].push_back(fmt::format("{} at {:.1f} s, and no fault explains it",
+                                             exit.describe(),
+                                             to_seconds(exit.time - rig.board.start)));
+  }
+  if (!found.damaged_records.empty()) result["problems"].push_back(found.damaged_records);
 }
 
 void add_bottleneck(Json& result, const DelayLine& line) {
@@ -102,7 +124,7 @@ void add_bottleneck(Json& result, const DelayLine& line) {
 void open_for_business(Rig& rig) {
   rig.boot();
   rig.gateway.start();
-  if (!rig.gateway.await("serving")) {
+  if (!rig.gateway.await(kServing)) {
     throw std::runtime_error("the gateway did not start:\n" + rig.gateway.log().tail());
   }
   try {
@@ -128,12 +150,14 @@ Json play(Rig& rig, Faults& faults) {
   }
   sleep_until(board.start + from_seconds(scenario.duration_s));
   faults.finish();
-  const std::vector<Holdings> holdings = soak(rig, faults);
+  const auto holdings = soak(rig, faults);
   rig.line.set_narrow(false);
   announce(board, "every session makes a last request and closes");
   rig.terminals.finish();
   const std::vector<Sample>& samples = timeline.finish();
   rig.judge.finish();
+  faults.supervise();
+  faults.finish();
 
   Json result = describe_run({scenario,
                               board,
@@ -151,9 +175,7 @@ Json play(Rig& rig, Faults& faults) {
                      {"terminals", rig.network.terminal_counters()}}}};
   result["rig"]["packets_dropped"] = rig.network.overflows();
   add_bottleneck(result, rig.line);
-  result["gateway_exits"] = faults.gateway_exits();
-  if (faults.unprovoked_exits() != 0)
-    result["problems"].push_back("the gateway exited for no reason");
+  add_mishaps(result, rig, faults.incidents());
   add_growth(result, holdings);
   result["logs"] = {{"gateway", rig.gateway.log().tail()}, {"daemon", rig.daemon.log().tail()}};
   return result;

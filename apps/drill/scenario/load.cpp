@@ -157,8 +157,9 @@ void read_fault_details(Fields& in, Fault& fault, const Scenario& scenario) {
       return read_length(in, fault);
     case FaultKind::run:
       return read_command(in, fault, scenario);
-    case FaultKind::daemon_restart:
     case FaultKind::drop_state:
+      return in.flag("after_return", fault.after_return);
+    case FaultKind::daemon_restart:
     case FaultKind::copy_store:
       return;
     default:

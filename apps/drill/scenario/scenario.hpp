@@ -106,8 +106,8 @@ struct Fault {
   StoreOnReturn store = StoreOnReturn::kept;
   bool power_loss = false;
   bool drop_state = false;
-  bool loses_table =
-      false;  // Along with the gateway. Worked out, not read: see note_table_losses().
+  bool after_return = false;
+  bool loses_table = false;  // Along with the gateway. Set by note_table_losses().
   bool frozen = true;
   int workers = 0;  // Zero keeps the number.
   int worker = 0;

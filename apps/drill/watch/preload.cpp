@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -42,19 +43,32 @@ const int sync_pipe = open_channel(kSyncPipe, O_WRONLY);
 const DiskState& disk =
     *map_shared<DiskState>(holdfast::UniqueFd(open_channel(kDiskFile, O_RDWR)).get()).release();
 
-// By descriptor. The store syncs a batch on the thread that wrote it.
-thread_local std::map<int, std::vector<Synced>> unsynced;
+// An inode's number is used again once its file is deleted, so the time of birth is part of this.
+struct File {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  Nanos born = 0;
+
+  auto operator<=>(const File&) const = default;
+};
+
+// The store syncs a batch on the thread that wrote it.
+thread_local std::map<File, std::vector<Synced>> unsynced;
+
+// Asking for the time of change as well would make the kernel keep it more finely, at a cost.
+File file_of(int fd) {
+  struct statx facts{};
+  statx(fd, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts);
+  return {makedev(facts.stx_dev_major, facts.stx_dev_minor), facts.stx_ino,
+          facts.stx_btime.tv_sec * kSecond + facts.stx_btime.tv_nsec};
+}
 
 int fail_with(int error) {
   errno = error;
   return -1;
 }
 
-std::string undo_file(int fd) {
-  struct stat facts{};
-  fstat(fd, &facts);
-  return kUndoPrefix + std::to_string(facts.st_ino);
-}
+std::string undo_file(int fd) { return kUndoPrefix + std::to_string(file_of(fd).inode); }
 
 // What lies past the end of the file counts as zeros.
 void save_undo(int fd, Undo undo) {
@@ -77,7 +91,8 @@ ssize_t watched_write(int fd, const iovec* pieces, int count, off_t offset) {
   if (disk.keeping_undo) save_undo(fd, {offset, wanted});
   const ssize_t written = real(fd, pieces, count, offset);
   if (written > 0 && static_cast<std::size_t>(written) == wanted) {
-    read_batch({static_cast<std::uint8_t*>(pieces->iov_base), pieces->iov_len}, unsynced[fd]);
+    read_batch({static_cast<std::uint8_t*>(pieces->iov_base), pieces->iov_len},
+               unsynced[file_of(fd)]);
   }
   return written;
 }
@@ -98,11 +113,11 @@ int watched_sync(int fd, int (*real)(int)) {
   while (disk.stalled || disk.powerless) nap(kMillisecond);
   const int result = disk.failing ? fail_with(EIO) : real(fd);
   if (result == 0 && disk.keeping_undo) unlink(channel(undo_file(fd)).c_str());
-  if (const auto found = unsynced.find(fd); found != unsynced.end()) {
-    if (result == 0) report(found->second);
-    found->second.clear();
+  const int error = errno;
+  if (const auto entries = unsynced.extract(file_of(fd)); entries && result == 0) {
+    report(entries.mapped());
   }
-  return result;
+  return result == 0 ? 0 : fail_with(error);
 }
 
 }  // namespace

@@ -1,0 +1,63 @@
+"""A run fails for what goes wrong inside, although every terminal is served."""
+
+from drilling import BIN, fault
+
+CARDS = """
+duration_s = 1
+[[class]]
+name = "card"
+count = 10
+rate = 20
+"""
+
+
+def programs_with(folder, name, script):
+    """Arguments for the drill, which put a shell script ahead of one program."""
+    (folder / "bin").mkdir()
+    (other,) = {"holdfast", "holdfast-gateway"} - {name}
+    (folder / "bin" / other).symlink_to(BIN / other)
+    (folder / "bin" / name).write_text(f'#!/bin/sh\ncd {folder}\n{script}\nexec {BIN / name} "$@"')
+    (folder / "bin" / name).chmod(0o755)
+    return "--bin", folder / "bin"
+
+
+def assert_fails_only_with(result, words):
+    assert result["exit_status"] == 1 and result["promise_violations"] == 0
+    assert any(words in problem for problem in result["problems"]), result["problems"]
+
+
+def test_a_worker_that_crashes(drill, tmp_path):
+    crash = f"""parent=$(cat {tmp_path}/pid)
+        kill -ABRT $(grep -lx "PPid:.$parent" /proc/[0-9]*/status | head -1 | cut -d/ -f3)"""
+    result = drill.run(CARDS + fault(0.5, "run", command=crash),
+                       *programs_with(tmp_path, "holdfast-gateway", "ulimit -c 0; echo $$ > pid"))
+    assert_fails_only_with(result, "a worker was killed by signal 6")
+
+
+def test_a_gateway_that_dies_during_a_fault_that_cannot_cause_it(drill, tmp_path):
+    """It dies well after the command that arms it, and the link's fault lasts beyond that."""
+    script = "[ -e armed ] || (until [ -e armed ]; do sleep 0.1; done; sleep 3; kill -9 $$) &"
+    result = drill.run(CARDS + fault(0, "run", command=f"touch {tmp_path}/armed")
+                       + fault(0, "link", for_s=5, rtt_ms=1),
+                       *programs_with(tmp_path, "holdfast-gateway", script))
+    assert_fails_only_with(result, "the gateway was killed by signal 9")
+
+
+def test_an_upgrade_whose_standby_never_serves(drill, tmp_path):
+    script = 'case "$*" in *--standby*) mkdir once && echo standing by && exit 1; esac'
+    result = drill.run(CARDS + fault(0.5, "upgrade"),
+                       *programs_with(tmp_path, "holdfast-gateway", script))
+    assert_fails_only_with(result, "the new gateway never served")
+
+
+def test_damaged_records(drill):
+    result = drill.run(CARDS, "--gateway", BIN / "holdfast-gateway-damaged-record")
+    assert_fails_only_with(result, "damaged records")
+
+
+def test_a_status_that_fails_in_the_soak(drill, tmp_path):
+    script = '[ "$1" = status ] && [ -e mute ] && exit 1'
+    result = drill.run(CARDS + fault(0, "run", command=f"touch {tmp_path}/mute")
+                       + '[soak]\nfaults = 1\nkinds = ["link"]\ngap_s = 0\nlongest_s = 0',
+                       *programs_with(tmp_path, "holdfast", script))
+    assert_fails_only_with(result, "no status")

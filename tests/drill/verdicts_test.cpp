@@ -1,0 +1,63 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "judge/exits.hpp"
+#include "mapping.hpp"
+#include "report/results.hpp"
+
+namespace drill {
+namespace {
+
+using enum FaultKind;
+using enum Exit::Of;
+
+TEST(Verdicts, PromiseOneDoesNotHoldIfNothingWasJudged) {
+  const auto board = map_shared<Board>();
+  WireFindings wire;
+  const auto describe = [&] { return describe_run({{}, *board, {}, {{}, {}}, {}, &wire}); };
+  EXPECT_FALSE(passed(describe()));
+  EXPECT_EQ(describe()["promises"][0]["judged"], false);
+  wire.segments_checked = 1;
+  EXPECT_TRUE(passed(describe()));
+}
+
+// How many of the exits are left over when these faults all last from 0 to 1 s.
+std::size_t left_over(const std::vector<Exit>& exits, const std::vector<FaultKind>& kinds) {
+  static const auto mark = map_shared<Mark>();
+  std::deque<Incident> incidents;
+  for (const FaultKind kind : kinds) {
+    incidents.push_back(
+        {.fault{.kind = kind}, .ended = kSecond, .mark = kind <= reboot ? mark.get() : nullptr});
+  }
+  return unexplained(exits, incidents).size();
+}
+
+TEST(Exits, NoFaultExcusesACrash) {
+  for (int kind = 0; kind <= static_cast<int>(run); ++kind) {
+    EXPECT_EQ(left_over({{.of = worker, .signal = SIGSEGV}, {.of = gateway, .signal = SIGABRT}},
+                        {kill, static_cast<FaultKind>(kind)}),
+              2);
+  }
+}
+
+TEST(Exits, AKillWorkerExplainsOneDeath) {
+  const Exit death{.of = worker, .signal = SIGKILL};
+  EXPECT_EQ(left_over({death}, {kill_worker}), 0);
+  EXPECT_EQ(left_over({death, death}, {kill_worker}), 1);
+}
+
+TEST(Exits, ADeadDaemonExcusesOnlyAFailedStart) {
+  const Exit error{.of = gateway, .status = 1};
+  EXPECT_EQ(left_over({error}, {daemon_kill, kill}), 0);
+  EXPECT_EQ(left_over({error}, {daemon_kill}), 1);
+  EXPECT_EQ(left_over({error}, {kill}), 1);
+}
+
+TEST(Exits, AFailingDiskExcusesAWorkerForAShortWhile) {
+  EXPECT_EQ(left_over({{.time = 2 * kSecond, .of = worker, .status = 1}}, {disk_fail}), 0);
+  EXPECT_EQ(left_over({{.time = 4 * kSecond, .of = worker, .status = 1}}, {disk_fail}), 1);
+}
+
+}  // namespace
+}  // namespace drill

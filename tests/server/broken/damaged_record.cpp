@@ -1,0 +1,20 @@
+// Breaks the gateway: each request also leaves a record that is no request.
+#include "holdfast/server.hpp"
+
+using holdfast::Connection;
+using holdfast::Handler;
+using holdfast::ServerOptions;
+
+int real_serve(const ServerOptions& options, const Handler& handler,
+               unsigned workers) asm("__real_" WRAPPED);
+int broken_serve(const ServerOptions& options, const Handler& handler,
+                 unsigned workers) asm("__wrap_" WRAPPED);
+
+int broken_serve(const ServerOptions& options, const Handler& handler, unsigned workers) {
+  Handler broken = handler;
+  broken.on_input = [&handler](Connection& connection, std::string_view input) {
+    connection.append_record("stray");
+    return handler.on_input(connection, input);
+  };
+  return real_serve(options, broken, workers);
+}
