@@ -6,7 +6,7 @@
 
 #include "base/check.hpp"
 #include "base/random.hpp"
-#include "client/process.hpp"
+#include "client/failure.hpp"
 #include "client/tcp_socket.hpp"
 
 namespace holdfast::client {

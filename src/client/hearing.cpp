@@ -1,5 +1,7 @@
 #include "client/hearing.hpp"
 
+#include "client/failure.hpp"
+
 namespace holdfast::client {
 namespace {
 

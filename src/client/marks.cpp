@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "base/file.hpp"
-#include "client/process.hpp"
+#include "client/failure.hpp"
 #include "client/record.hpp"
 #include "protocol/calls.hpp"
 

@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "base/descriptors.hpp"
+#include "client/failure.hpp"
 #include "client/orphans.hpp"
 #include "client/resume.hpp"
 #include "client/session_impl.hpp"

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "client/failure.hpp"
 #include "client/session_impl.hpp"
 
 namespace holdfast {

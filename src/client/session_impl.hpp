@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "client/birthplace.hpp"
 #include "client/marks.hpp"
-#include "client/process.hpp"
 #include "client/session_state.hpp"
 #include "client/shim.hpp"
 #include "client/ticket_contents.hpp"

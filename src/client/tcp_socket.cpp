@@ -9,7 +9,7 @@
 #include <cstddef>
 #include <cstring>
 
-#include "client/process.hpp"
+#include "client/failure.hpp"
 
 namespace holdfast::client {
 namespace {

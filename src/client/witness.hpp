@@ -9,8 +9,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "client/birthplace.hpp"
 #include "client/marks.hpp"
-#include "client/process.hpp"
 #include "client/ticket_contents.hpp"
 #include "control/witness.hpp"
 

@@ -6,7 +6,7 @@ gtest_discover_tests(client_test)
 
 # The library does not export these, and the test replaces a function of libc.
 add_executable(client_witness_test witness_file_test.cpp
-  ${PROJECT_SOURCE_DIR}/src/client/process.cpp ${PROJECT_SOURCE_DIR}/src/client/witness.cpp)
+  ${PROJECT_SOURCE_DIR}/src/client/birthplace.cpp ${PROJECT_SOURCE_DIR}/src/client/witness.cpp)
 target_link_libraries(client_witness_test PRIVATE holdfast holdfast_control GTest::gtest_main)
 gtest_discover_tests(client_witness_test)
 
@@ -23,8 +23,7 @@ if(HOLDFAST_FUZZ AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   add_executable(ticket_fuzz ticket_fuzz.cpp)
   target_link_libraries(ticket_fuzz PRIVATE holdfast holdfast_base PkgConfig::isal)
   target_link_options(ticket_fuzz PRIVATE -fsanitize=fuzzer)
-  add_executable(witness_fuzz witness_fuzz.cpp
-    ${PROJECT_SOURCE_DIR}/src/client/marks.cpp ${PROJECT_SOURCE_DIR}/src/client/process.cpp)
+  add_executable(witness_fuzz witness_fuzz.cpp ${PROJECT_SOURCE_DIR}/src/client/marks.cpp)
   target_link_libraries(witness_fuzz PRIVATE holdfast holdfast_control PkgConfig::isal)
   target_link_options(witness_fuzz PRIVATE -fsanitize=fuzzer)
 endif()

@@ -1,4 +1,5 @@
 #include <poll.h>
+#include <sched.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -49,6 +50,17 @@ TEST_F(Concurrency, AChildCanOnlyLetGo) {
   write_to(session, "ok");
   EXPECT_EQ(peer.receive(2), "ok");
   EXPECT_ERROR(Owner{options()}, Errc::store_taken);
+}
+
+TEST_F(Concurrency, AChildWithItsParentsProcessIdIsStillAChild) {
+  const auto as_first_process = [](const std::function<bool()>& body) {
+    return unshare(CLONE_NEWPID) == 0 && in_child([&] { return getpid() == 1 && body(); }) == 0;
+  };
+  const auto parent = [&] {
+    const Owner owner({.plain = true});
+    return as_first_process([&] { return !owner.active(); });
+  };
+  EXPECT_EQ(in_child([&] { return as_first_process(parent); }), 0);
 }
 
 TEST_F(Concurrency, AChildMayOpenAnOwnerOfItsOwn) {

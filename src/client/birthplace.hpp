@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+namespace holdfast::client {
+
+// Remembers which process made it. Asking costs no system call.
+class Birthplace {
+ public:
+  Birthplace();
+  [[nodiscard]] bool forked() const;
+
+ private:
+  std::uint64_t generation_;
+};
+
+}  // namespace holdfast::client
