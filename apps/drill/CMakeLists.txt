@@ -6,7 +6,7 @@ find_package(tomlplusplus REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
 list(FILTER sources EXCLUDE REGEX "watch/preload.cpp$")
-add_library(drill_parts STATIC ${sources})
+add_library(drill_parts STATIC ${sources} waiting.cpp)
 target_include_directories(drill_parts PUBLIC .)
 target_link_libraries(drill_parts PUBLIC holdfast_base absl::flat_hash_map absl::flat_hash_set
                       nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus PkgConfig::isal)

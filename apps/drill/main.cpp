@@ -11,6 +11,7 @@
 #include "report/summary.hpp"
 #include "rig/programs.hpp"
 #include "rig/sandbox.hpp"
+#include "run/remote.hpp"
 #include "run/run.hpp"
 
 namespace drill {

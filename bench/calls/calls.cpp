@@ -7,7 +7,6 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sched.h>
-#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -16,6 +15,7 @@
 #include <functional>
 
 #include "base/check.hpp"
+#include "drill/mapping.hpp"
 #include "holdfast/owner.hpp"
 
 namespace holdfast {
@@ -32,9 +32,6 @@ struct Plan {
   bool plain;
   bool both_families;
 };
-
-pthread_barrier_t* barrier = nullptr;
-void meet() { pthread_barrier_wait(barrier); }
 
 std::vector<Address> gateway_addresses(const Plan& plan) {
   std::vector addresses{Address::parse("198.18.1.2:7000")};
@@ -59,8 +56,8 @@ UniqueFd connect_peer(const Address& to, unsigned index) {
 // One process's part in the phases. A worker times its half of each, and its partner only waits.
 class Player {
  public:
-  Player(const Plan& plan, unsigned index, bool is_worker)
-      : plan_(plan), index_(index), is_worker_(is_worker) {}
+  Player(const Plan& plan, pthread_barrier_t& barrier, unsigned index, bool is_worker)
+      : plan_(plan), barrier_(barrier), index_(index), is_worker_(is_worker) {}
 
   void play() {
     if (!is_worker_) check(setns(open(plan_.terminal.c_str(), O_RDONLY), CLONE_NEWNET), "setns");
@@ -71,6 +68,8 @@ class Player {
   }
 
  private:
+  void meet() const { pthread_barrier_wait(&barrier_); }
+
   // `work` returns how many calls or sessions it did.
   void timed(std::string_view name, const std::function<std::size_t()>& work) const {
     meet();
@@ -212,6 +211,7 @@ class Player {
   }
 
   const Plan& plan_;
+  pthread_barrier_t& barrier_;
   unsigned index_;
   bool is_worker_;
   std::optional<Owner> owner_;
@@ -221,15 +221,14 @@ class Player {
 };
 
 int run(const Plan& plan) {
-  barrier = static_cast<pthread_barrier_t*>(
-      mmap(nullptr, sizeof *barrier, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  const auto barrier = drill::map_shared<pthread_barrier_t>();
   pthread_barrierattr_t shared;
   pthread_barrierattr_init(&shared);
   pthread_barrierattr_setpshared(&shared, PTHREAD_PROCESS_SHARED);
-  pthread_barrier_init(barrier, &shared, 2 * plan.workers);
+  pthread_barrier_init(barrier.get(), &shared, 2 * plan.workers);
   for (unsigned i = 0; i < 2 * plan.workers; ++i) {
     if (check(fork(), "fork") != 0) continue;
-    Player(plan, i / 2, i % 2 == 0).play();
+    Player(plan, *barrier, i / 2, i % 2 == 0).play();
     return 0;
   }
   for (int status = 0; wait(&status) > 0;) {

@@ -3,7 +3,7 @@ find_package(absl REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 add_library(rival_shell STATIC shell.cpp)
-target_include_directories(rival_shell PUBLIC .)
+target_include_directories(rival_shell PUBLIC . ${PROJECT_SOURCE_DIR}/apps)
 target_link_libraries(rival_shell PUBLIC holdfast_control PRIVATE tomlplusplus::tomlplusplus)
 
 add_executable(holdfast-rival-tcpr-style tcpr_style/main.cpp tcpr_style/tunnel.cpp)

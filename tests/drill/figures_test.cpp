@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "run/growth.hpp"
+#include "judge/growth.hpp"
 #include "terminals/histogram.hpp"
 
 namespace drill {

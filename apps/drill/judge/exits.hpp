@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "report/incident.hpp"
+#include "judge/incident.hpp"
 
 namespace drill {
 

@@ -6,19 +6,10 @@
 #include <cstring>
 
 #include "big_endian.hpp"
+#include "tun.hpp"
 
 namespace drill {
 namespace {
-
-// <linux/virtio_net.h> does not compile as C++.
-struct VirtioHeader {
-  std::uint8_t flags;
-  std::uint8_t gso_type;
-  std::uint16_t header_length;
-  std::uint16_t gso_size;
-  std::uint16_t checksum_start;
-  std::uint16_t checksum_offset;
-};
 
 constexpr std::size_t kIp = sizeof(VirtioHeader);
 constexpr std::uint8_t kSackOption = 5;

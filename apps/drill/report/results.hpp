@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "judge/incident.hpp"
 #include "judge/wire_judge.hpp"
-#include "report/incident.hpp"
-#include "report/timeline.hpp"
+#include "report/sample.hpp"
 
 namespace drill {
 

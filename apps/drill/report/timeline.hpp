@@ -1,42 +1,23 @@
 #pragma once
 
-#include <functional>
 #include <thread>
 #include <vector>
 
-#include "terminals/board.hpp"
+#include "report/live_view.hpp"
 
 namespace drill {
 
-// The terminals' totals at one moment.
-struct Sample {
-  Nanos time = 0;
-  std::int64_t bytes_in = 0;
-  std::int64_t bytes_out = 0;
-  std::int64_t replies = 0;
-  std::int64_t open = 0;
-  std::int64_t waiting = 0;
-
-  static Sample of(const Board& board);
-};
-
-struct Rates {
-  Rates(const Sample& from, const Sample& to);
-
-  double mbit_per_s = 0;
-  double inbound_mbit_per_s = 0;
-  double requests_per_s = 0;
-};
-
-// Samples the board ten times a second and shows the run live.
+// Samples the board ten times a second, and passes each second to the live view.
 class Timeline {
  public:
-  // `also` is called with each sample, on the timeline's thread.
-  Timeline(const Board& board, std::function<void()> also);
+  explicit Timeline(const Board& board);
 
   const std::vector<Sample>& finish();
 
  private:
+  void add(const Sample& sample);
+
+  LiveView view_;
   std::vector<Sample> samples_;
   std::jthread thread_;
 };

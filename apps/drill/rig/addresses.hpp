@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -14,6 +15,7 @@
 namespace drill {
 
 inline constexpr std::uint16_t kServicePort = 7000;
+inline constexpr const char* kBehindProxy = "127.0.0.1:7001";
 inline constexpr std::uint32_t kHostsPerClass = 250;
 inline constexpr std::uint32_t kFirstPort = 1024;
 inline constexpr std::uint32_t kConnectionsPerClass = kHostsPerClass * (65536 - kFirstPort);
@@ -28,6 +30,13 @@ struct Flow {
 inline holdfast::Address gateway_address(bool ipv6) {
   return holdfast::Address::parse(
       fmt::format("{}:{}", ipv6 ? "[fd42::2]" : "198.18.0.2", kServicePort));
+}
+
+// Where terminals reach the service.
+inline std::string public_address(const Scenario& scenario) {
+  const auto ipv6 = std::ranges::count(scenario.classes, true, &TrafficClass::ipv6);
+  const bool mixed = ipv6 != 0 && ipv6 != std::ssize(scenario.classes);
+  return mixed ? fmt::format("[::]:{}", kServicePort) : gateway_address(ipv6 != 0).to_string();
 }
 
 inline std::string class_prefix(std::size_t class_index, bool ipv6) {

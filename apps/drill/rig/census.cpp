@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <sstream>
 
-#include "rig/process.hpp"
+#include "read_file.hpp"
 
 namespace drill {
 namespace {

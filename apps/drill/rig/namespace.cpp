@@ -4,10 +4,8 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <stdexcept>
 
 #include "base/check.hpp"
-#include "rig/process.hpp"
 
 namespace drill {
 
@@ -22,13 +20,6 @@ Namespace::Namespace() {
 }
 
 void Namespace::enter() const { check(setns(fd_.get(), CLONE_NEWNET), "enter a namespace"); }
-
-void Namespace::shell(const std::string& script) const {
-  const Outcome outcome = run_to_end({.argv{"sh", "-ec", script}, .where = this});
-  if (!outcome.succeeded) {
-    throw std::runtime_error(fmt::format("these commands failed:\n{}\n{}", script, outcome.output));
-  }
-}
 
 void Namespace::set(const Sysctls& sysctls) const {
   inside([&] {

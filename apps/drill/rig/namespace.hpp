@@ -27,8 +27,6 @@ class Namespace {
     return std::async(std::launch::async, enter_and_work).get();
   }
 
-  // Runs shell commands inside, and throws with their output if one fails.
-  void shell(const std::string& script) const;
   void set(const Sysctls& sysctls) const;
   // What `ip link set ... netns` accepts.
   [[nodiscard]] std::string path() const;

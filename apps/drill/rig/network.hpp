@@ -1,13 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <mutex>
-#include <string>
 #include <vector>
 
 #include "rig/cores.hpp"
+#include "rig/counters.hpp"
 #include "rig/namespace.hpp"
 #include "scenario/scenario.hpp"
 
@@ -18,8 +17,6 @@ struct LaneEnds {
   holdfast::UniqueFd router;
   std::vector<holdfast::UniqueFd> classes;
 };
-
-using TcpCounters = std::map<std::string, std::int64_t>;
 
 //   terminals of class 0 [wan] --+
 //   terminals of class 1 [wan] --+-- lanes -- [wan] router [lan] == veth == [eth0] gateway host

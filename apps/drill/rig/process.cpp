@@ -1,18 +1,14 @@
 #include "rig/process.hpp"
 
 #include <spawn.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <future>
-#include <sstream>
 
 #include "base/check.hpp"
-#include "rig/namespace.hpp"
 
 namespace drill {
 namespace {
@@ -108,20 +104,6 @@ bool ProcessGroup::leader_exited() {
 bool ProcessGroup::wait_until_gone(Nanos deadline) {
   for (reap(); !gone_ && now() < deadline; reap()) nap(kMillisecond / 2);
   return gone_;
-}
-
-Outcome run_to_end(const Command& command, Nanos limit) {
-  const holdfast::UniqueFd output(check(memfd_create("output", MFD_CLOEXEC), "capture output"));
-  ProcessGroup process(command, output.get());
-  const Nanos deadline = now() + limit;
-  while (!process.leader_exited() && now() < deadline) nap(kMillisecond / 2);
-  return {process.succeeded(), read_file(fmt::format("/proc/self/fd/{}", output.get()))};
-}
-
-std::string read_file(const std::filesystem::path& file) {
-  std::ostringstream text;
-  text << std::ifstream(file).rdbuf();
-  return text.str();
 }
 
 }  // namespace drill

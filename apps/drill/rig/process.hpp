@@ -2,17 +2,15 @@
 
 #include <sys/types.h>
 
-#include <filesystem>
 #include <functional>
 #include <string>
 #include <vector>
 
 #include "clock.hpp"
 #include "rig/cores.hpp"
+#include "rig/namespace.hpp"
 
 namespace drill {
-
-class Namespace;
 
 struct Command {
   std::vector<std::string> argv;
@@ -52,16 +50,5 @@ class ProcessGroup {
   int status_ = -1;
   bool gone_ = false;
 };
-
-struct Outcome {
-  bool succeeded = false;
-  std::string output;  // Both streams.
-};
-
-// A command that takes longer than `limit` is killed, and has failed.
-Outcome run_to_end(const Command& command, Nanos limit = 60 * kSecond);
-
-// Empty if the file cannot be read.
-std::string read_file(const std::filesystem::path& file);
 
 }  // namespace drill

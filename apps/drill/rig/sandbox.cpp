@@ -7,23 +7,20 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <algorithm>
-#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <stdexcept>
 
 #include "base/check.hpp"
 #include "holdfast/unique_fd.hpp"
-#include "rig/process.hpp"
+#include "read_file.hpp"
+#include "waiting.hpp"
 
 namespace drill {
 namespace {
 
 using holdfast::check;
 using holdfast::UniqueFd;
-
-std::atomic<bool> interrupted;
 
 void become_first_process() {
   for (const int number : {SIGTERM, SIGINT, SIGHUP}) {
@@ -78,25 +75,6 @@ std::string run_in_sandbox(const std::filesystem::path& parent, bool keep,
   }
   if (status != 0) throw std::runtime_error(read_file(result_file));
   return read_file(result_file);
-}
-
-void interrupt() { interrupted = true; }
-
-void sleep_until(Nanos time) {
-  for (;;) {
-    if (interrupted) throw std::runtime_error("interrupted");
-    const Nanos left = time - now();
-    if (left <= 0) return;
-    nap(std::min(left, 50 * kMillisecond));
-  }
-}
-
-bool wait_until(Nanos deadline, const std::function<bool()>& done, Nanos period) {
-  while (!done()) {
-    if (now() >= deadline) return false;
-    sleep_for(period);
-  }
-  return true;
 }
 
 }  // namespace drill

@@ -4,8 +4,6 @@
 #include <functional>
 #include <string>
 
-#include "clock.hpp"
-
 namespace drill {
 
 // Runs `work` as the first process of a new PID namespace, with a scratch directory under
@@ -14,13 +12,5 @@ namespace drill {
 // still removed, unless `keep` is set. The caller must have no other threads.
 std::string run_in_sandbox(const std::filesystem::path& parent, bool keep,
                            const std::function<std::string(const std::filesystem::path&)>& work);
-
-// Makes every sleep_until throw, now and from now on.
-void interrupt();
-// Every long wait goes through here, so that an interrupted drill unwinds promptly.
-void sleep_until(Nanos time);
-inline void sleep_for(Nanos duration) { sleep_until(now() + duration); }
-// Polls `done`; false if the deadline came first.
-bool wait_until(Nanos deadline, const std::function<bool()>& done, Nanos period = 5 * kMillisecond);
 
 }  // namespace drill

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "rig/sandbox.hpp"
+#include "waiting.hpp"
 
 namespace drill {
 namespace {

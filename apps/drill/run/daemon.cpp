@@ -5,7 +5,7 @@
 #include <stdexcept>
 
 #include "rig/addresses.hpp"
-#include "rig/sandbox.hpp"
+#include "waiting.hpp"
 
 namespace drill {
 namespace {

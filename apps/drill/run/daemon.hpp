@@ -4,6 +4,7 @@
 #include <mutex>
 #include <optional>
 
+#include "rig/errand.hpp"
 #include "run/log_file.hpp"
 #include "run/stage.hpp"
 

@@ -2,9 +2,10 @@
 
 #include <csignal>
 
-#include "report/console.hpp"
-#include "rig/sandbox.hpp"
+#include "report/live_view.hpp"
+#include "rig/errand.hpp"
 #include "run/outages.hpp"
+#include "waiting.hpp"
 
 namespace drill {
 namespace {
@@ -80,41 +81,14 @@ void Faults::start(const Fault& fault) {
   if (rig_.board.first_fault == 0) rig_.board.first_fault = incident.began;
   announce(rig_.board, describe(fault));
   threads_.emplace_back([this, &incident] {
-    try {
-      strike(incident);
-    } catch (const std::exception&) {
-      keep_error();
-    }
+    error_.catch_from([&] { strike(incident); });
     incident.ended = now();
   });
 }
 
-void Faults::keep_error() {
-  const std::scoped_lock lock(error_mutex_);
-  if (!error_) error_ = std::current_exception();
-  interrupt();
-}
-
 void Faults::finish() {
   threads_.clear();
-  const std::scoped_lock lock(error_mutex_);
-  if (error_) std::rethrow_exception(error_);
-}
-
-void Faults::supervise() {
-  try {
-    rig_.gateway.mishaps().read_log();
-    if (const std::unique_lock turn(rig_.daemon.turn(), std::try_to_lock); turn) {
-      rig_.daemon.throw_if_dead();
-    }
-    const std::unique_lock turn(rig_.gateway.turn(), std::try_to_lock);
-    if (!turn || rig_.gateway.process() == nullptr || !rig_.gateway.process()->leader_exited())
-      return;
-    announce(rig_.board, "the gateway exited by itself, and is started again");
-    rig_.gateway.start_again();
-  } catch (const std::exception&) {
-    keep_error();
-  }
+  error_.throw_if_any();
 }
 
 void Faults::strike(Incident& incident) {

@@ -1,12 +1,11 @@
 #pragma once
 
 #include <deque>
-#include <exception>
-#include <mutex>
 #include <thread>
 #include <vector>
 
-#include "report/incident.hpp"
+#include "judge/incident.hpp"
+#include "run/first_error.hpp"
 #include "run/rig.hpp"
 
 namespace drill {
@@ -15,28 +14,24 @@ namespace drill {
 // same program take turns.
 class Faults {
  public:
-  explicit Faults(Rig& rig) : rig_(rig) {}
+  Faults(Rig& rig, FirstError& error) : rig_(rig), error_(error) {}
   Faults(const Faults&) = delete;
   Faults& operator=(const Faults&) = delete;
   ~Faults();
 
   void start(const Fault& fault);
-  // Waits for all that have started, and throws the error of the first that failed.
+  // Waits for all that have started, and throws the run's first error, if any.
   void finish();
-  // Does a service manager's job: starts a gateway that exited by itself. Call it now and then.
-  void supervise();
 
   // Valid after finish().
   [[nodiscard]] const std::deque<Incident>& incidents() const { return incidents_; }
 
  private:
   void strike(Incident& incident);
-  void keep_error();
 
   Rig& rig_;
+  FirstError& error_;
   std::deque<Incident> incidents_;
-  std::mutex error_mutex_;
-  std::exception_ptr error_;
   std::vector<std::jthread> threads_;
 };
 

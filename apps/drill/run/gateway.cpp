@@ -1,24 +1,16 @@
 #include "run/gateway.hpp"
 
-#include <algorithm>
 #include <csignal>
 
 #include "rig/addresses.hpp"
 #include "rig/census.hpp"
-#include "rig/sandbox.hpp"
-#include "run/proxy.hpp"
+#include "waiting.hpp"
 
 namespace drill {
 
 namespace fs = std::filesystem;
 
 constexpr Nanos kStartPatience = 30 * kSecond;
-
-std::string public_address(const Scenario& scenario) {
-  const auto ipv6 = std::ranges::count(scenario.classes, true, &TrafficClass::ipv6);
-  const bool mixed = ipv6 != 0 && ipv6 != std::ssize(scenario.classes);
-  return mixed ? fmt::format("[::]:{}", kServicePort) : gateway_address(ipv6 != 0).to_string();
-}
 
 Gateway::Gateway(const Stage& stage, const Watcher& watcher)
     : stage_(stage),

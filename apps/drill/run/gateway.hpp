@@ -64,7 +64,4 @@ class Gateway {
   bool away_ = false;
 };
 
-// Where terminals reach the service.
-std::string public_address(const Scenario& scenario);
-
 }  // namespace drill

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <csignal>
 
-#include "report/console.hpp"
-#include "rig/sandbox.hpp"
+#include "report/live_view.hpp"
+#include "waiting.hpp"
 
 namespace drill {
 namespace {

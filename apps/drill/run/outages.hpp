@@ -1,6 +1,6 @@
 #pragma once
 
-#include "report/incident.hpp"
+#include "judge/incident.hpp"
 #include "run/rig.hpp"
 
 namespace drill {

@@ -5,8 +5,8 @@
 #include <stdexcept>
 
 #include "rig/addresses.hpp"
-#include "rig/sandbox.hpp"
-#include "run/gateway.hpp"
+#include "rig/errand.hpp"
+#include "waiting.hpp"
 
 namespace drill {
 namespace {

@@ -8,8 +8,6 @@
 
 namespace drill {
 
-inline constexpr const char* kBehindProxy = "127.0.0.1:7001";
-
 // HAProxy in TCP mode, if the system under test has it in front of the gateway.
 class Proxy {
  public:

@@ -1,10 +1,12 @@
+#include "run/remote.hpp"
+
 #include <algorithm>
 #include <stdexcept>
 
-#include "report/console.hpp"
-#include "rig/sandbox.hpp"
-#include "run/run.hpp"
+#include "report/live_view.hpp"
+#include "report/timeline.hpp"
 #include "terminals/terminals.hpp"
+#include "waiting.hpp"
 
 namespace drill {
 
@@ -26,7 +28,7 @@ Json run_terminals(const Scenario& scenario, const Remote& remote) {
   if (quiet_s <= 0)
     throw std::runtime_error("the first outage began before all sessions were open");
   terminals.start(quiet_s);
-  Timeline timeline(board, [] {});
+  Timeline timeline(board);
   sleep_until(board.steady_from);
   const Sample from = Sample::of(board);
   sleep_until(board.steady_until);

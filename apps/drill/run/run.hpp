@@ -1,11 +1,7 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
-#include <utility>
-#include <vector>
 
-#include "holdfast/address.hpp"
 #include "report/results.hpp"
 #include "run/system.hpp"
 
@@ -14,15 +10,5 @@ namespace drill {
 // Builds the rig in `directory` and plays the scenario on it. It must run in a sandbox.
 Json run_scenario(const Scenario& scenario, const System& system,
                   const std::filesystem::path& directory);
-
-// A gateway that somebody else runs, and interrupts.
-struct Remote {
-  holdfast::Address gateway;
-  std::vector<holdfast::Address> sources;
-  std::vector<std::pair<double, double>> outages;  // From and until, in Unix seconds.
-};
-
-// Plays the scenario's traffic alone, from the caller's own network.
-Json run_terminals(const Scenario& scenario, const Remote& remote);
 
 }  // namespace drill

@@ -14,11 +14,6 @@ constexpr double kDay = 86'400;
 constexpr double kMaxFrame = 1 << 20;
 constexpr double kMaxWorkers = 128;
 
-// In the order of FaultKind.
-constexpr auto kFaultNames = std::to_array<std::string_view>(
-    {"kill", "kill-worker", "freeze", "crash-loop", "upgrade", "take-over", "reboot", "daemon-kill",
-     "daemon-freeze", "daemon-restart", "drop-state", "copy-store", "disk-slow", "disk-stall",
-     "disk-fail", "disk-full", "link", "blackout", "run"});
 constexpr auto kStoreNames = std::to_array<std::string_view>({"kept", "empty", "old-copy"});
 constexpr auto kArrivalNames = std::to_array<std::string_view>({"poisson", "even"});
 constexpr auto kCongestionNames = std::to_array<std::string_view>({"cubic", "reno", "bbr"});
@@ -263,22 +258,6 @@ Scenario load(const std::filesystem::path& file, bool may_borrow) {
 }
 
 }  // namespace
-
-std::string_view name_of(FaultKind kind) { return kFaultNames.at(static_cast<std::size_t>(kind)); }
-
-void note_table_losses(std::vector<Fault>& faults) {
-  constexpr double kTogetherSeconds = 1;  // A kill and a restart both take a moment.
-  for (Fault& fault : faults) {
-    const auto drops_meanwhile = [&](const Fault& other) {
-      const double after_s = other.at_s - fault.at_s;
-      return other.kind == FaultKind::drop_state && after_s > -kTogetherSeconds &&
-             (!fault.returns || after_s < fault.for_s + kTogetherSeconds);
-    };
-    fault.loses_table =
-        fault.kind == FaultKind::reboot || fault.drop_state ||
-        (fault.kind == FaultKind::kill && std::ranges::any_of(faults, drops_meanwhile));
-  }
-}
 
 Scenario load_scenario(const std::filesystem::path& file) { return load(file, true); }
 

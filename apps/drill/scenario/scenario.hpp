@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <limits>
@@ -94,7 +95,16 @@ enum class FaultKind : std::uint8_t {
   run,
 };
 
-std::string_view name_of(FaultKind kind);
+// In the order of FaultKind.
+inline constexpr auto kFaultNames = std::to_array<std::string_view>(
+    {"kill", "kill-worker", "freeze", "crash-loop", "upgrade", "take-over", "reboot", "daemon-kill",
+     "daemon-freeze", "daemon-restart", "drop-state", "copy-store", "disk-slow", "disk-stall",
+     "disk-fail", "disk-full", "link", "blackout", "run"});
+static_assert(kFaultNames.size() == static_cast<std::size_t>(FaultKind::run) + 1);
+
+constexpr std::string_view name_of(FaultKind kind) {
+  return kFaultNames.at(static_cast<std::size_t>(kind));
+}
 
 enum class StoreOnReturn : std::uint8_t { kept, empty, old_copy };
 

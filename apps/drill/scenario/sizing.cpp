@@ -17,12 +17,6 @@ constexpr double kBytesPerSession = 64 << 10;
 
 }  // namespace
 
-std::uint64_t Scenario::sessions() const {
-  std::uint64_t total = 0;
-  for (const TrafficClass& traffic : classes) total += traffic.count;
-  return total;
-}
-
 double estimated_cores(const TrafficClass& traffic) {
   if (std::isinf(traffic.rate)) return traffic.count * kCoresPerFlatOutSession;
   const double bytes = traffic.request_bytes.mean() + traffic.reply_bytes.mean();

@@ -6,8 +6,8 @@
 
 #include "base/check.hpp"
 #include "base/descriptors.hpp"
-#include "rig/sandbox.hpp"
 #include "terminals/crowd.hpp"
+#include "waiting.hpp"
 
 namespace drill {
 namespace {

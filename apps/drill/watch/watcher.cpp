@@ -8,7 +8,7 @@
 #include <cstring>
 
 #include "base/check.hpp"
-#include "rig/process.hpp"
+#include "read_file.hpp"
 #include "rig/programs.hpp"
 
 namespace drill {

@@ -2,7 +2,6 @@
 // process for each store, so that sockets go back in parallel and fit the descriptor limit.
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
@@ -11,6 +10,7 @@
 #include <csignal>
 
 #include "base/check.hpp"
+#include "drill/mapping.hpp"
 #include "keeper/sockets.hpp"
 
 namespace rival::keeper {
@@ -76,9 +76,7 @@ UniqueFd start_shelf(Totals& totals, UniqueFd& unwanted) {
 }
 
 void keep(const Setup& setup) {
-  void* shared =
-      mmap(nullptr, sizeof(Totals), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  auto& totals = *new (shared) Totals{};
+  const auto totals = drill::map_shared<Totals>();
   std::unordered_map<std::uint64_t, UniqueFd> queues;
   for (control::Message first;;) {
     UniqueFd client(
@@ -86,11 +84,11 @@ void keep(const Setup& setup) {
     if (!hear(client.get(), first)) continue;
     const auto hello = control::read_first<control::Hello>(first.body);
     if (first.kind != control::Kind::hello || !hello) {
-      send_status(client.get(), totals.live, totals.held);
+      send_status(client.get(), totals->live, totals->held);
       continue;
     }
     UniqueFd& queue = queues[hello->store_id];
-    if (!queue) queue = start_shelf(totals, client);
+    if (!queue) queue = start_shelf(*totals, client);
     const int descriptor = client.get();
     say(queue.get(), kYourTurn, {}, std::span(&descriptor, 1));
   }

@@ -1,14 +1,8 @@
 #include "tcpr_style/tunnel.hpp"
 
-#include <fcntl.h>
-#include <linux/if_tun.h>
-#include <net/if.h>
-#include <sys/ioctl.h>
-
-#include <algorithm>
 #include <cstdlib>
 
-#include "base/check.hpp"
+#include "drill/tun.hpp"
 #include "protocol/from_peer.hpp"
 #include "protocol/from_socket.hpp"
 #include "protocol/ip_header.hpp"
@@ -16,23 +10,14 @@
 namespace rival::tcpr_style {
 namespace {
 
-using holdfast::check;
+using drill::VirtioHeader;
 
 constexpr unsigned kQueues = 8;
+constexpr u8 kNeedsChecksum = 1;
 constexpr u32 kChecksumAt = offsetof(TcpHeader, checksum);
 
-// struct virtio_net_hdr, whose header does not compile as C++.
-struct Offload {
-  u8 needs_checksum;
-  u8 gso_type;
-  u16 header_bytes;
-  u16 gso_size;
-  u16 checksum_start;
-  u16 checksum_offset;
-};
-
 struct Frame {
-  Offload offload;
+  VirtioHeader offload;
   std::array<u8, 1 << 16> packet;
 };
 
@@ -51,23 +36,14 @@ struct PacketBytes {
 void write_header(Frame& frame, const IpPacket& ip, TcpHeader& header) {
   header.checksum = pseudo_header_sum(ip.source, ip.destination, ip.end - ip.transport_at);
   std::memcpy(&frame.packet[ip.transport_at], &header, header.bytes());
-  frame.offload.needs_checksum = 1;
+  frame.offload.flags = kNeedsChecksum;
   frame.offload.checksum_start = static_cast<u16>(ip.transport_at);
   frame.offload.checksum_offset = kChecksumAt;
 }
 
 void transmit(int queue, const Frame& frame, u32 bytes) {
-  [[maybe_unused]] const ssize_t lost_if_negative = write(queue, &frame, sizeof(Offload) + bytes);
-}
-
-holdfast::UniqueFd open_queue() {
-  holdfast::UniqueFd queue(check(open("/dev/net/tun", O_RDWR | O_CLOEXEC), "open /dev/net/tun"));
-  ifreq request{};
-  std::ranges::copy("tcpr", request.ifr_name);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | IFF_MULTI_QUEUE;
-  check(ioctl(queue.get(), TUNSETIFF, &request), "make a TUN device");
-  check(ioctl(queue.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6), "set offloads");
-  return queue;
+  [[maybe_unused]] const ssize_t lost_if_negative =
+      write(queue, &frame, sizeof(VirtioHeader) + bytes);
 }
 
 void divert(std::uint16_t port) {
@@ -99,7 +75,7 @@ u64 guess_cookie(const Session& s, const Segment& segment) {
 }  // namespace
 
 Tunnel::Tunnel(Table& table, std::uint16_t port) : table_(table), port_(port) {
-  std::generate_n(std::back_inserter(queues_), kQueues, open_queue);
+  while (queues_.size() < kQueues) queues_.push_back(drill::open_tun_queue("tcpr", true));
   divert(port);
   for (const auto& queue : queues_) threads_.emplace_back(&Tunnel::forward, this, queue.get());
 }
@@ -127,7 +103,7 @@ void Tunnel::send(const Flow& flow, const Made& made) const {
 void Tunnel::forward(int queue) {
   Frame frame;
   for (ssize_t size = 0; (size = read(queue, &frame, sizeof frame)) > 0;) {
-    const PacketBytes bytes{std::span(frame.packet).first(size - sizeof(Offload))};
+    const PacketBytes bytes{std::span(frame.packet).first(size - sizeof(VirtioHeader))};
     IpPacket ip{};
     TcpHeader header{};
     if (!parse_ip(bytes, 0, frame.packet[0] >> 4 == 6, ip) || ip.protocol != kTcp ||

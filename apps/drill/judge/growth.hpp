@@ -2,13 +2,10 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
 namespace drill {
-
-struct Rig;
 
 // What the gateway host holds at a quiet moment.
 struct Holdings {
@@ -16,9 +13,6 @@ struct Holdings {
   std::int64_t descriptors = 0;
   std::int64_t table_entries = 0;
   std::int64_t disk_bytes = 0;
-
-  // Empty if the daemon does not answer.
-  static std::optional<Holdings> of(const Rig& rig);
 };
 
 struct Growth {

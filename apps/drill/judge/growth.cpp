@@ -1,4 +1,4 @@
-#include "run/growth.hpp"
+#include "judge/growth.hpp"
 
 #include <algorithm>
 

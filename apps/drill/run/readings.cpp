@@ -1,0 +1,54 @@
+#include "run/readings.hpp"
+
+#include <algorithm>
+
+#include "waiting.hpp"
+
+namespace drill {
+
+Reading take_reading(const Rig& rig, Nanos time) {
+  sleep_until(time);
+  Reading reading{Sample::of(rig.board), read_core_times(rig.stage.cores.gateway),
+                  read_core_times(rig.stage.cores.rig)};
+  for (const ProcessFacts& process : list_processes_in(*rig.network.host())) {
+    reading.process_s += process.cpu_s;
+  }
+  reading.gateway_tcp = rig.network.gateway_counters();
+  reading.terminal_tcp = rig.network.terminal_counters();
+  return reading;
+}
+
+// Whatever keeps the gateway's cores from idling is the gateway's cost. Where it has no cores of
+// its own, only the time of its processes can be told apart.
+void add_cpu(Json& result, const CorePlan& cores, const Reading& from, const Reading& to) {
+  const double seconds = to_seconds(to.sample.time - from.sample.time);
+  const auto busy = [&](const Cores& set, CoreTimes Reading::* times) {
+    return static_cast<double>(set.size()) - ((to.*times).idle_s - (from.*times).idle_s) / seconds;
+  };
+  const double processes = (to.process_s - from.process_s) / seconds;
+  const double tasks = (to.gateway_cores.task_s - from.gateway_cores.task_s) / seconds;
+  const double gateway =
+      cores.separate() ? busy(cores.gateway, &Reading::gateway_cores) : processes;
+  const double gbit_per_s = Rates(from.sample, to.sample).mbit_per_s / 1000;
+  result["cpu_seconds_per_gbit"] = gbit_per_s > 0 ? gateway / gbit_per_s : 0;
+  result["cpu"] = {
+      {"own_cores", cores.separate()},
+      {"gateway_cores", cores.gateway.size()},
+      {"gateway_busy", gateway},
+      {"gateway_processes", processes},
+      {"gateway_softirq", (to.gateway_cores.softirq_s - from.gateway_cores.softirq_s) / seconds},
+      {"other_tasks", std::max(0.0, tasks - processes)},
+      {"rig_cores", cores.rig.size()},
+      {"rig_busy", busy(cores.rig, &Reading::rig_cores)}};
+}
+
+void add_tcp(Json& result, const Network& network, const Reading& from, const Reading& to) {
+  result["tcp"] = {
+      {"steady",
+       {{"gateway", difference(to.gateway_tcp, from.gateway_tcp)},
+        {"terminals", difference(to.terminal_tcp, from.terminal_tcp)}}},
+      {"total",
+       {{"gateway", network.gateway_counters()}, {"terminals", network.terminal_counters()}}}};
+}
+
+}  // namespace drill
