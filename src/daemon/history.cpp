@@ -15,8 +15,6 @@
 namespace holdfast::daemon {
 namespace {
 
-constexpr Millis kGenerationMs = 180'000;
-
 // The closing dot shows that the line is whole.
 std::string format_line(const Reset& reset) {
   return fmt::format("{} {} {} {} {:016x} {} .\n", reset.wall_time,
@@ -74,21 +72,21 @@ History::History(const std::filesystem::path& state_dir, std::size_t file_bytes)
       syncer_({paths_[1], paths_[0], state_dir}) {}
 
 bool History::knows(u64 id) {
-  if (generation_began_at_ == 0) {  // Put off until now, so that a usual start reads nothing.
-    const Millis since = wall_clock() - kGenerationMs;
+  if (!std::exchange(loaded_, true)) {  // Put off until now, so that a usual start reads nothing.
     for (const auto& path : paths_) {
       std::ifstream file(path);
-      read_lines(file, [&](const Reset& reset) {
-        if (reset.wall_time >= since) recent_[1].insert(reset.id);
-      });
+      read_lines(file, [&](const Reset& reset) { recent_[1].insert(reset.id); });
     }
-    generation_began_at_ = now();
   }
-  if (now() - generation_began_at_ >= kGenerationMs) {
-    recent_[0] = std::exchange(recent_[1], {});
-    generation_began_at_ = now();
-  }
-  return recent_[0].contains(id) || recent_[1].contains(id);
+  if (auto old = recent_[0].extract(id)) recent_[1].insert(std::move(old));
+  return recent_[1].contains(id);
+}
+
+void History::forget_unasked(Millis time) {
+  const std::lock_guard lock(mutex_);
+  if (time - generation_began_at_ < kGenerationMs) return;
+  recent_[0] = std::exchange(recent_[1], {});
+  generation_began_at_ = time;
 }
 
 bool History::has(u64 id) {

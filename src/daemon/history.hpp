@@ -36,12 +36,15 @@ ResetCounts operator-(ResetCounts later, const ResetCounts& earlier);
 class History {
  public:
   static constexpr std::size_t kFileBytes = std::size_t{32} << 20;
+  static constexpr Millis kGenerationMs = 180'000;
 
   explicit History(const std::filesystem::path& state_dir, std::size_t file_bytes = kFileBytes);
 
-  // A session that has been recorded lately, even by the previous daemon, is skipped.
+  // A session that has been recorded, even by the previous daemon, is skipped.
   void record(const std::vector<Reset>& resets);
   [[nodiscard]] bool has(u64 id);
+  // Bounds the memory of ids. REQUIRES: has() was asked about every tombstone since the last call.
+  void forget_unasked(Millis time);
 
   // Oldest first.
   void read(const std::function<void(const Reset&)>& visit) const;
@@ -55,9 +58,10 @@ class History {
   std::array<std::filesystem::path, 2> paths_;  // Older, newer.
   std::size_t file_bytes_;
   mutable std::mutex mutex_;
-  // Two generations of ids, each kept for longer than a tombstone.
+  // The ids last asked about in the previous generation, and in this one.
   std::array<std::unordered_set<u64>, 2> recent_;
-  Millis generation_began_at_ = 0;
+  Millis generation_began_at_ = now();
+  bool loaded_ = false;
   std::map<std::string, ResetCounts> counts_;
   bool failing_ = false;
   Syncer syncer_;

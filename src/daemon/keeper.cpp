@@ -191,6 +191,7 @@ void Keeper::sweep() {
   sweep_cost_ = now() - time;
   ticker_.tick(due);
   history_.record(std::exchange(resets_, {}));
+  history_.forget_unasked(time);
   if (!unsettled_ && nudges_.resuming_at_ < time - kResumeQuietMs)
     datapath_.tcp_options().restore();
   recoveries_.update(*setup_, census, since);

@@ -43,6 +43,24 @@ TEST_F(HistoryTest, TheNextDaemonDoesNotRecordATombstoneAgain) {
   EXPECT_EQ(describe(next.counts("gateway")), "1 aborted");
 }
 
+TEST_F(HistoryTest, NorOneThatHasStoodForAnHour) {
+  Reset old = reset(1);
+  old.wall_time -= 3'600'000;
+  History(folder_).record({old});
+  History(folder_).record({old});
+  EXPECT_THAT(ids(), ElementsAre(1));
+}
+
+TEST_F(HistoryTest, RemembersAnIdForAsLongAsSweepsFindItsTombstone) {
+  History history(folder_);
+  history.record({reset(1), reset(2)});
+  for (int generation = 1; generation <= 5; ++generation) {
+    EXPECT_TRUE(history.has(1));
+    history.forget_unasked(now() + generation * History::kGenerationMs);
+  }
+  EXPECT_FALSE(history.has(2));
+}
+
 TEST_F(HistoryTest, ATornLineCostsOnlyItself) {
   History(folder_).record({reset(1), reset(2)});
   std::filesystem::resize_file(folder_ / "resets", file_size(folder_ / "resets") - 5);
