@@ -54,11 +54,21 @@ std::set<u32> links_with_addresses() {
   Netlink netlink(NETLINK_ROUTE);
   std::set<u32> indexes;
   netlink.request(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{});
-  netlink.exchange([&](const nlmsghdr& message) {
-    const auto& address = body_of<ifaddrmsg>(message);
+  for (const ifaddrmsg& address : netlink.list("addresses", body_of<ifaddrmsg>)) {
     if (address.ifa_scope < RT_SCOPE_LINK) indexes.insert(address.ifa_index);
-  });
+  }
   return indexes;
+}
+
+// Nothing unless it is a local route within `all`, the whole of one family.
+std::optional<Subnet> parse_local_route(const nlmsghdr& message, const Subnet& all) {
+  const auto& route = body_of<rtmsg>(message);
+  if (route.rtm_type != RTN_LOCAL || route.rtm_family != all.base.family()) return std::nullopt;
+  Subnet subnet{all.base, all.bits + route.rtm_dst_len};
+  if (const nlattr* base = find_attribute(message, sizeof route, RTA_DST)) {
+    std::memcpy(&subnet.base.ip[all.bits / 8], mnl_attr_get_payload(base), 16 - all.bits / 8);
+  }
+  return subnet;
 }
 
 void put_address(nlmsghdr* request, u16 type, const Address& address, std::size_t size) {
@@ -69,12 +79,8 @@ void put_address(nlmsghdr* request, u16 type, const Address& address, std::size_
 
 std::vector<Link> list_links() {
   Netlink netlink(NETLINK_ROUTE);
-  std::vector<Link> links;
   netlink.request(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{});
-  const int error =
-      netlink.exchange([&](const nlmsghdr& message) { links.push_back(parse_link(message)); });
-  if (error != 0) throw std::system_error(error, std::generic_category(), "listing interfaces");
-  return links;
+  return netlink.list("interfaces", parse_link);
 }
 
 std::set<Subnet> local_addresses() {
@@ -86,15 +92,10 @@ std::set<Subnet> local_addresses() {
     const Subnet all = Subnet::parse(any);
     const auto family = static_cast<u8>(all.base.family());
     netlink.request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = family, .rtm_type = RTN_LOCAL});
-    netlink.exchange([&](const nlmsghdr& message) {
-      const auto& route = body_of<rtmsg>(message);
-      if (route.rtm_type != RTN_LOCAL || route.rtm_family != family) return;
-      Subnet subnet{all.base, all.bits + route.rtm_dst_len};
-      if (const nlattr* base = find_attribute(message, sizeof route, RTA_DST)) {
-        std::memcpy(&subnet.base.ip[all.bits / 8], mnl_attr_get_payload(base), 16 - all.bits / 8);
-      }
-      subnets.insert(subnet);
-    });
+    const auto parse = [&](const nlmsghdr& message) { return parse_local_route(message, all); };
+    for (const auto& subnet : netlink.list("the host's addresses", parse)) {
+      if (subnet) subnets.insert(*subnet);
+    }
   }
   return subnets;
 }

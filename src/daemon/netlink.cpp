@@ -2,9 +2,27 @@
 
 #include <sys/socket.h>
 
+#include <array>
+
 #include "base/check.hpp"
 
 namespace holdfast::daemon {
+namespace {
+
+constexpr Millis kDumpPatienceMs = 2000;
+
+int on_reply(const nlmsghdr* message, void* visit) {
+  (*static_cast<Netlink::Visitor*>(visit))(*message);
+  return (message->nlmsg_flags & NLM_F_MULTI) != 0 ? MNL_CB_OK : MNL_CB_STOP;
+}
+
+// Also for NLMSG_DONE, where libmnl's own handler would miss the error that ends a failed dump.
+int on_verdict(const nlmsghdr* message, void* /*visit*/) {
+  errno = -body_of<int>(*message);
+  return errno == 0 ? MNL_CB_STOP : MNL_CB_ERROR;
+}
+
+}  // namespace
 
 Netlink::Netlink(int protocol, unsigned groups)
     : socket_(mnl_socket_open2(protocol, SOCK_CLOEXEC), mnl_socket_close),
@@ -14,20 +32,29 @@ Netlink::Netlink(int protocol, unsigned groups)
         "opening a netlink socket");
 }
 
-int Netlink::exchange(const Visitor& visit) {
+int Netlink::exchange(Visitor visit) {
+  std::array<mnl_cb_t, NLMSG_DONE + 1> verdicts{};
+  verdicts[NLMSG_ERROR] = verdicts[NLMSG_DONE] = on_verdict;
   const auto* request = reinterpret_cast<const nlmsghdr*>(request_.data());
   check(mnl_socket_sendto(socket_.get(), request, request->nlmsg_len), "asking the kernel");
-  while (true) {
-    auto left = static_cast<int>(check(
-        mnl_socket_recvfrom(socket_.get(), reply_.data(), reply_.size()), "reading from netlink"));
-    for (const auto* message = reinterpret_cast<const nlmsghdr*>(reply_.data());
-         mnl_nlmsg_ok(message, left); message = mnl_nlmsg_next(message, &left)) {
-      if (message->nlmsg_type == NLMSG_DONE || message->nlmsg_type == NLMSG_ERROR) {
-        return -body_of<int>(*message);
-      }
-      visit(*message);
-      if ((message->nlmsg_flags & NLM_F_MULTI) == 0) return 0;
+  int result = MNL_CB_OK;
+  while (result == MNL_CB_OK) {
+    const auto size = check(mnl_socket_recvfrom(socket_.get(), reply_.data(), reply_.size()),
+                            "reading from netlink");
+    result =
+        mnl_cb_run2(reply_.data(), size, 0, 0, on_reply, &visit, verdicts.data(), verdicts.size());
+  }
+  return result == MNL_CB_STOP ? 0 : errno;
+}
+
+void Netlink::dump(const char* what, const Visitor& visit, const std::function<void()>& restart) {
+  const Millis give_up_at = now() + kDumpPatienceMs;
+  while (const int error = exchange(visit)) {
+    drain([](const nlmsghdr&) { return false; });
+    if (error != EINTR || now() >= give_up_at) {
+      throw std::system_error(error, std::generic_category(), fmt::format("listing {}", what));
     }
+    restart();
   }
 }
 

@@ -30,12 +30,25 @@ class Netlink {
   }
 
   // Sends the request and visits the replies. Returns zero, or the errno that the kernel answered.
-  int exchange(const Visitor& visit);
+  int exchange(Visitor visit);
+
+  // Sends a request for a dump of `what`, and parses each reply. The list is whole, or this throws:
+  // a dump that a change has interrupted may lack entries, and is asked for again.
+  template <typename Parse>
+  auto list(const char* what, Parse parse) {
+    std::vector<std::decay_t<std::invoke_result_t<Parse, const nlmsghdr&>>> items;
+    dump(
+        what, [&](const nlmsghdr& message) { items.push_back(parse(message)); },
+        [&] { items.clear(); });
+    return items;
+  }
 
   // Takes the waiting notifications of the socket's groups. True if any matters, or some were lost.
   bool drain(const std::function<bool(const nlmsghdr&)>& matters);
 
  private:
+  void dump(const char* what, const Visitor& visit, const std::function<void()>& restart);
+
   std::unique_ptr<mnl_socket, decltype(&mnl_socket_close)> socket_;
   std::vector<char> request_;
   std::vector<char> reply_;

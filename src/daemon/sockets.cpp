@@ -5,6 +5,8 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
+
 #include "control/convert.hpp"
 
 namespace holdfast::daemon {
@@ -51,10 +53,6 @@ SocketInfo parse_socket(const nlmsghdr& message) {
   return info;
 }
 
-void expect_success(int error) {
-  if (error != 0) throw std::system_error(error, std::generic_category(), "listing sockets");
-}
-
 }  // namespace
 
 std::optional<SocketInfo> Sockets::find(const Flow& flow) {
@@ -86,8 +84,7 @@ std::vector<SocketInfo> Sockets::ordinary_connections(u32 mark) {
         SOCK_DIAG_BY_FAMILY, NLM_F_DUMP,
         inet_diag_req_v2{family, IPPROTO_TCP, 0, 0, 1U << TCP_ESTABLISHED | 1U << TCP_CLOSE_WAIT});
     mnl_attr_put(request, INET_DIAG_REQ_BYTECODE, sizeof test, &test);
-    expect_success(netlink_.exchange(
-        [&](const nlmsghdr& message) { found.push_back(parse_socket(message)); }));
+    std::ranges::copy(netlink_.list("sockets", parse_socket), std::back_inserter(found));
   }
   return found;
 }
@@ -96,8 +93,7 @@ std::unordered_set<u64> Sockets::udp_cookies() {
   std::unordered_set<u64> cookies;
   netlink_.request(SOCK_DIAG_BY_FAMILY, NLM_F_DUMP,
                    inet_diag_req_v2{AF_INET, IPPROTO_UDP, 0, 0, ~0U});
-  expect_success(netlink_.exchange(
-      [&](const nlmsghdr& message) { cookies.insert(parse_socket(message).cookie); }));
+  for (const SocketInfo& each : netlink_.list("sockets", parse_socket)) cookies.insert(each.cookie);
   return cookies;
 }
 
