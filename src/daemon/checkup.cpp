@@ -6,12 +6,12 @@
 
 #include <algorithm>
 #include <future>
-#include <regex>
 
 #include "base/check.hpp"
 #include "daemon/files.hpp"
 #include "daemon/firewall.hpp"
 #include "daemon/hooks.hpp"
+#include "daemon/host_rules.hpp"
 #include "daemon/sockets.hpp"
 #include "daemon/tcp_options.hpp"
 
@@ -73,14 +73,9 @@ std::string check_destroy() {
   return "old sockets can be destroyed";
 }
 
-// The self-test cannot see this where a firewall lets everything through on the loopback device.
-std::string check_firewall() {
-  const std::string rules = list_ruleset();
-  if (std::regex_search(rules, std::regex("ct state[^\n]*(established|new)")) &&
-      rules.find("untracked") == std::string::npos) {
-    fail(
-        "rules depend on conntrack, and none mentions the untracked packets of protected sessions");
-  }
+std::string check_firewall(const Config& config) {
+  const std::string missing = find_missing_rule(list_ruleset(), config);
+  if (!missing.empty()) fail("{}", missing);
   return "no nftables rule is known to stop protected sessions";
 }
 
@@ -175,8 +170,9 @@ void check_kernel(Checkup& checkup, const Config& config) {
     try_firewall_script(firewall_script(config, {}));
     return "the kernel accepts the rules";
   });
-  checkup.run("firewall", Level::warning, "accept `ct state untracked`, in and out",
-              check_firewall);
+  checkup.run("firewall", Level::warning,
+              "accept the service's ports in and out, since protected packets are untracked",
+              [&] { return check_firewall(config); });
   checkup.run("sockets", Level::error, "use a kernel with CONFIG_INET_DIAG_DESTROY", check_destroy);
   check_links(checkup, config);
 }

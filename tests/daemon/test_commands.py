@@ -143,6 +143,13 @@ def test_check_finds_problems_and_says_how_to_fix_them(rig):
     rig.net.host.nft("table inet f { chain in { type filter hook input priority 0; policy drop;"
                      " iif lo accept; ct state established,related accept; }; }")
     assert problems() == {"firewall": "warning"}
+    rig.net.host.nft("insert rule inet f in tcp dport 7000 accept")
+    assert problems() == {}
+    rig.net.host.nft("table inet f { chain out { type filter hook output priority 0; policy drop;"
+                     " oif lo accept; ct state established,related accept; }; }")
+    assert problems() == {"firewall": "warning"}
+    rig.net.host.nft("insert rule inet f out tcp sport 7000 accept")
+    assert problems() == {}
 
 
 def test_a_reader_that_stalls_delays_nobody(rig):
