@@ -65,7 +65,7 @@ segments [lead](closing-the-window.md) the output by an amount that only the tab
 | Start 16 ahead, and double whenever the peer probes an open window | Linux's keep-alive and window probe are the same segment, so idle peers drove the lead to the edge of their window. After a second loss they ignored us. The [independent check](independent-check.md) saw 14 time out, and one wait for over 190 s. |
 | Always lead at the edge of the window | Never behind, but a strict peer could not be shut a second time. Not built. |
 | A lead that rises with the wall clock | It wraps within any window, and long leads keep strict peers from taking the window on our data. Not built. |
-| **Count tables on disk, and give each a band of 64** | The low byte of a table's id is the count, so each ticket already carries its own. |
+| **Count tables on disk, and give each a band of 64** | A table's id holds the count, so each ticket already carries its own. |
 
 The simulation had excused every strict peer that ignored a restored session. Without that excuse, the
 first version failed 11 of a million schedules. The band has to start from all output that the store
@@ -74,6 +74,12 @@ for a new SEQ. Doubling for strict peers, too, left the band at once, and is now
 independent check then found the ninth table's lead exactly on the edge of a 576-byte window, where no
 later SEQ can pass it: adoption had guessed the window, and now reads it from the socket. One
 schedule in two million still fails, and `docs/standards.md` lists it.
+
+The count was one byte at first, replaced by rename, and raised by every start that went on to fail. So
+a full disk gave two tables the same band, and a restart loop could use up all 256. Now it has 16 bits,
+is written in place just before the table takes over, follows the running table's id where there is
+one, and is retried each second. Stopping at 255 would not have done: a table adds to its band, so an
+equal band is a lower lead. No count lifts the real limit, which is the peer's window divided by 64.
 
 ## How long to wait for proof
 

@@ -43,9 +43,3 @@ and then pass the old ones just after the turn had gone. Debian 12's libbpf can 
 end of a hook, and the far end is behind other people's programs, so this is the one raw `bpf` call.
 
 The pause no longer includes the hook changes. Each packet of a service's port pays one more array read.
-
-## What is left
-Layout 1 has no such word. A move from it or back to it goes the old way, with the old window. Three
-round trips between that version's daemon and this one, under traffic and with a gateway crash after
-each move, lost no session. A layout 1 daemon would also take waiting programs for the running ones, so
-after a daemon has died in a move, start this version once before going back to that one.

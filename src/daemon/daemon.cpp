@@ -66,6 +66,7 @@ class Daemon {
  public:
   Daemon(std::string config_file, const Config& config)
       : config_file_(std::move(config_file)),
+        datapath_(config.state_dir),
         state_dir_(claim_state_dir(config.state_dir)),
         self_test_problem_(start_datapath(datapath_, config)),
         history_(config.state_dir),
@@ -130,12 +131,20 @@ class Daemon {
     }
   }
 
+  // If it throws, nothing has changed. Otherwise call datapath_.finish().
   void change(const Config& config, Datapath::State state) {
     if (detached_) fail("the filter has been detached");
     const Datapath::Change change = datapath_.prepare(config, state);
     owners_.across([&] { datapath_.commit(change); });
     nudges_.sweep_soon();
-    datapath_.finish();
+  }
+
+  void finish(const char* done) {
+    try {
+      datapath_.finish();
+    } catch (const std::exception& error) {
+      fail("{}, but the daemon is still trying to update the interfaces: {}", done, error.what());
+    }
   }
 
   void reload() {
@@ -152,12 +161,14 @@ class Daemon {
       fail("{} (the running configuration stays)", error.what());
     }
     log("reloaded {}", config_file_);
+    finish("the new configuration is in force");
   }
 
   void drop_state() {
     const std::lock_guard lock(changing_);
     change(datapath_.setup()->config, Datapath::State::drop);
     log("an operator dropped the table; the owners will rebuild it");
+    finish("the table is dropped");
   }
 
   u64 detach(bool reset) {
@@ -227,7 +238,7 @@ void run(const std::string& config_file) {
 std::uint64_t detach_alone(const std::string& config_file, bool reset) {
   const Config config = load_config(config_file);
   require_root();
-  Datapath datapath;
+  Datapath datapath(config.state_dir);
   u64 count = 0;
   if (find_running().empty()) {
     datapath.remove();

@@ -5,7 +5,6 @@
 
 #include "daemon/log.hpp"
 #include "daemon/move.hpp"
-#include "daemon/table_ids.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -13,17 +12,17 @@ namespace {
 // A breach is dated from the last look, so a longer rest would reset sessions that were idle.
 constexpr Millis kLongestRestMs = 500;
 
-filter::Settings settings_for(const Config& config, const Tables* kept) {
-  filter::Settings settings = kept ? kept->settings()
-                                   : filter::Settings{.mark = config.mark,
-                                                      .table_id = next_table_id(config.state_dir),
-                                                      .born_at = now()};
+filter::Settings fresh_settings(const Config& config, const TableIds& ids, const Tables* old) {
+  const auto running = old ? std::optional(old->settings().table_id) : std::nullopt;
+  return {.mark = config.mark, .table_id = ids.next(running), .born_at = now()};
+}
+
+filter::Settings settings_for(const Config& config, filter::Settings settings) {
   if (settings.mark != config.mark) {
     fail("mark cannot change from {:#x} while the filter is attached: run `holdfast detach` first",
          settings.mark);
   }
   settings.layout_version = filter::kLayoutVersion;
-  settings.frozen_until = 0;
   return settings;
 }
 
@@ -83,9 +82,7 @@ void write_settings(const Datapath::Change& change) {
 }
 
 // A daemon that died in a move may have left its freeze.
-void thaw(const Tables& tables) {
-  if (const auto turn = tables.turn()) turn->write(filter::turn_of(tables.generation()));
-}
+void thaw(const Tables& tables) { tables.turn().write(filter::turn_of(tables.generation())); }
 
 control::CallSocket open_call_socket() {
   for (const Link& link : list_links()) {
@@ -96,7 +93,8 @@ control::CallSocket open_call_socket() {
 
 }  // namespace
 
-Datapath::Datapath() : calls_(open_call_socket()) {}
+Datapath::Datapath(const std::filesystem::path& state_dir)
+    : calls_(open_call_socket()), table_ids_(state_dir) {}
 
 Datapath::Change Datapath::prepare(const Config& config, State state) {
   const std::shared_ptr<const Setup> current = setup();
@@ -105,8 +103,9 @@ Datapath::Change Datapath::prepare(const Config& config, State state) {
   if (!old && !running.empty()) old = std::make_shared<Tables>(Tables::of(running.front()));
   const std::shared_ptr<const Tables> kept = state == State::keep ? old : nullptr;
 
+  const auto settings = kept ? kept->settings() : fresh_settings(config, table_ids_, old.get());
   const auto next = std::make_shared<Setup>(
-      Setup{config, nullptr, settings_for(config, kept.get()), number_services(config, old.get())});
+      Setup{config, nullptr, settings_for(config, settings), number_services(config, old.get())});
   if (state == State::keep) refuse_lower_interfaces(config);
   if (kept) refuse_stranding(*next, *kept);
   if (kept && current && config.interfaces != current->config.interfaces)
@@ -134,50 +133,54 @@ void Datapath::commit(const Change& change) {
   const Setup& next = *change.setup;
   const Tables& tables = *next.tables;
   const bool first = !programs_;
+  Survey found;
   try {
-    Survey found = survey(next.config, first);
+    found = survey(next.config, first);
     write_services(next);
     write_settings(change);
     const filter::Caller daemon{.role = filter::Role::daemon};
     tables["hf_callers"].put(calls_.cookie(), daemon);
     for (const auto& socket : bulk_calls_) tables["hf_callers"].put(socket.cookie(), daemon);
     thaw(change.replaced ? *change.replaced : tables);
+    // Only now, so that starts which fail do not run the count up.
+    if (first || change.starts_empty) table_ids_.save(next.settings.table_id);
     if (change.replaced) hand_over(change, found);
-    std::unique_lock setup_lock(setup_mutex_);
-    setup_ = change.setup;
-    setup_lock.unlock();
-    if (change.programs) programs_ = change.programs;
-    if (change.starts_empty && change.replaced && change.replaced->turn()) {
-      unfinished_ = std::move(found);
-      return;
-    }
-    cover(found);
-    write_settings(change);  // A new table's waits run from the old one's last word.
   } catch (...) {
-    if (!first) reconcile();
-    withdraw_dormant();
+    restore_old_setup();
     throw;
   }
+  std::unique_lock setup_lock(setup_mutex_);
+  setup_ = change.setup;
+  setup_lock.unlock();
+  if (change.programs) programs_ = change.programs;
+  if (!first) return;
+  cover(found);
+  write_settings(change);  // A new table's waits run from when it began to hear the peers.
+}
+
+void Datapath::restore_old_setup() {
+  if (programs_) write_services(*setup_);
+  withdraw_dormant();
+  if (programs_) reconcile();
 }
 
 void Datapath::finish() {
   const std::lock_guard lock(mutex_);
-  if (auto found = std::exchange(unfinished_, std::nullopt)) cover(*found);
+  if (programs_ && unsettled_) reconcile();
 }
 
 // The hooks are changed while traffic flows, before and after this passes the turn.
 void Datapath::hand_over(const Change& change, const Survey& found) {
   const Tables& tables = *change.setup->tables;
-  const auto turn = change.replaced->turn();
   write_addresses(tables, found.addresses);
-  for (const Link& link : turn ? found.wanted : std::vector<Link>()) {
+  for (const Link& link : found.wanted) {
     for_each_hook(link, [&](const Hook& hook) {
       line_up(hook, plan_for(link, hook.direction, *change.programs));
     });
   }
   if (change.starts_empty) {
     write_settings(change);
-    if (turn) turn->write(filter::turn_of(tables.generation()));
+    tables.turn().write(filter::turn_of(tables.generation()));
     return;
   }
   const Millis began_at = now();
@@ -211,6 +214,7 @@ std::vector<InterfaceState> Datapath::interfaces() const {
 
 // The firewall closes an interface here, before its hooks are disturbed, and cover() opens it.
 Datapath::Survey Datapath::survey(const Config& config, bool first) {
+  unsettled_ = true;
   Survey found{.at = now(), .addresses = local_addresses()};
   Coverage safe;
   std::ranges::set_intersection(found.addresses, first ? found.addresses : addresses_,
@@ -265,6 +269,7 @@ void Datapath::cover(Survey& found) {
     coverage.covered.insert(link.index);
   }
   firewall_.apply(firewall_script(setup_->config, coverage));
+  unsettled_ = false;
   const std::lock_guard lock(setup_mutex_);
   published_.clear();
   for (const auto& [index, state] : interfaces_) published_.push_back(state);
@@ -302,11 +307,13 @@ void Datapath::verify_hooks() {
   const std::lock_guard lock(mutex_);
   const Millis began_at = now();
   if (!programs_ || began_at < verify_at_) return;
-  const bool intact = hooks_intact();
+  const bool intact = !unsettled_ && hooks_intact();
   // Each look takes the kernel's one lock for all network changes. Where that is slow, because it
   // is in demand or the interfaces are many, looking as often would keep everyone else waiting.
   verify_at_ = now() + std::min<Millis>(20 * (now() - began_at), kLongestRestMs);
-  if (!intact) reconcile();
+  if (intact) return;
+  if (unsettled_) verify_at_ = now() + kLongestRestMs;  // It has failed before, and may again.
+  reconcile();
 }
 
 std::vector<Breach> Datapath::take_breaches() {

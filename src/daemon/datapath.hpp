@@ -12,6 +12,7 @@
 #include "daemon/firewall.hpp"
 #include "daemon/hooks.hpp"
 #include "daemon/setup.hpp"
+#include "daemon/table_ids.hpp"
 #include "daemon/tcp_options.hpp"
 
 namespace holdfast::daemon {
@@ -42,13 +43,14 @@ class Datapath {
   };
 
   // Claims the network namespace. There is no setup until the first commit().
-  Datapath();
+  explicit Datapath(const std::filesystem::path& state_dir);
 
   [[nodiscard]] Change prepare(const Config& config, State state);
-  // If the sessions cannot be carried over, it throws and the old filter goes on.
+  // If it throws, as when the sessions cannot be carried over, the old setup goes on.
   void commit(const Change& change);
-  // After a drop, takes the old programs off the hooks. That can be slow, and nothing is answered
-  // until the owners have restored the table, so tell them first.
+  // Brings the hooks in line with any commit but the first. That can be slow, and after a drop
+  // nothing is answered until the owners have restored the table, so tell them first. If it throws,
+  // verify_hooks() tries again.
   void finish();
 
   [[nodiscard]] std::shared_ptr<const Setup> setup() const;
@@ -69,6 +71,7 @@ class Datapath {
   // The same on several threads, and without keeping call() waiting. For an operator's commands.
   void call_in_bulk(protocol::Op op, std::span<protocol::Call> calls);
   TcpOptions& tcp_options() { return tcp_options_; }
+  TableIds& table_ids() { return table_ids_; }
 
  private:
   struct Covered {
@@ -77,7 +80,7 @@ class Datapath {
   };
 
   struct Survey {
-    Millis at;
+    Millis at = 0;
     std::vector<Link> wanted;
     std::vector<Link> ignored;
     std::set<Subnet> addresses;
@@ -85,6 +88,7 @@ class Datapath {
 
   [[nodiscard]] bool hooks_intact();
   void hand_over(const Change& change, const Survey& found);
+  void restore_old_setup();
   void reconcile();
   Survey survey(const Config& config, bool first);
   void cover(Survey& found);
@@ -94,6 +98,7 @@ class Datapath {
   control::CallSocket calls_;
   std::array<control::CallSocket, 4> bulk_calls_;
   TcpOptions tcp_options_;
+  TableIds table_ids_;
 
   mutable std::mutex setup_mutex_;  // Never held across a system call.
   std::shared_ptr<const Setup> setup_;
@@ -101,7 +106,7 @@ class Datapath {
 
   mutable std::mutex mutex_;
   std::shared_ptr<Programs> programs_;  // Null before the first commit() and after remove().
-  std::optional<Survey> unfinished_;
+  bool unsettled_ = false;              // The last survey has not been followed by a whole cover().
   std::map<u32, Covered> covered_;
   std::map<u32, InterfaceState> interfaces_;
   std::set<Subnet> addresses_;

@@ -31,8 +31,7 @@ class Programs {
   std::map<std::string, Program> loaded_;
 };
 
-// Our programs on any interface whose tables have the turn. If a daemon died halfway through
-// replacing those of layout 1, these are the newer ones, whose tables were complete by then.
+// Our programs on any interface whose tables have the turn.
 std::vector<Program> find_running();
 
 // What a hook must start with, in order.

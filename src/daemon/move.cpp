@@ -12,50 +12,27 @@ namespace {
 // table thaws before the library's calls run out of patience. Safe from any thread.
 class Lease {
  public:
-  explicit Lease(const Tables& tables)
-      : tables_(tables), turn_(tables.turn()), word_(filter::turn_of(tables.generation())) {}
+  explicit Lease(const Tables& tables) : generation_(tables.generation()), turn_(tables.turn()) {}
 
-  void renew() {
-    const Millis until = now() + kLeaseMs;
-    advance(filter::frozen_turn_of(tables_.generation(), until), until);
-  }
-
-  void pass_to(const Tables& next) {
-    advance(filter::turn_of(next.generation()), protocol::kNever);
-  }
-
-  void give_up() const {
-    if (turn_) {
-      turn_->write(filter::turn_of(tables_.generation()));
-    } else {
-      tables_.freeze_until(0);
-    }
-  }
+  void renew() { advance(filter::frozen_turn_of(generation_, now() + kLeaseMs)); }
+  void pass_to(const Tables& next) { advance(filter::turn_of(next.generation())); }
+  void give_up() const { turn_.write(filter::turn_of(generation_)); }
 
  private:
   static constexpr Millis kLeaseMs = 1000;
 
-  void advance(u64 word, Millis until) {
+  void advance(u64 word) {
     const std::lock_guard lock(mutex_);
-    if (!(turn_ ? turn_->exchange(word_, word) : extend_by_clock(until))) {
+    if (!turn_.exchange(word_, word)) {
       fail("the host is too busy to move the table just now: try again");
     }
     word_ = word;
   }
 
-  // Without a turn, only the clock can say that the table has not thawed.
-  bool extend_by_clock(Millis until) {
-    if (now() < ends_at_) tables_.freeze_until(until);
-    if (now() >= ends_at_) return false;
-    ends_at_ = until;
-    return true;
-  }
-
-  const Tables& tables_;
-  const std::optional<Turn> turn_;
+  const u32 generation_;
+  const Turn turn_;
   std::mutex mutex_;
-  u64 word_;
-  Millis ends_at_ = protocol::kNever;
+  u64 word_ = filter::turn_of(generation_);
 };
 
 // Converts packed arrays of one map's keys or values.
@@ -107,12 +84,11 @@ void copy_map(const Tables& from, const Tables& to, const std::string& name, Lea
 }
 
 void copy_counters(const Tables& from, const Tables& to) {
-  const auto old = from.layout().find("hf_counters");
-  if (old == from.layout().end()) return;
+  const Record& old = from.layout().at("hf_counters");
   std::vector<u64> by_cpu(libbpf_num_possible_cpus());
   for (const auto& [name, place] : to.layout().at("hf_counters")) {
-    const auto was = old->second.find(name);
-    if (was != old->second.end() && from["hf_counters"].read(&was->second.offset, by_cpu.data())) {
+    const auto was = old.find(name);
+    if (was != old.end() && from["hf_counters"].read(&was->second.offset, by_cpu.data())) {
       to["hf_counters"].write(&place.offset, by_cpu.data());
     }
   }
@@ -126,9 +102,9 @@ void move_sessions(const Tables& from, const Tables& to) {
     lease.renew();
     wait_for_running_programs();
     auto others = std::async(std::launch::async, [&] {
-      for (const char* name : {"hf_chunks", "hf_openings", "hf_callers"})
+      for (const char* name : {"hf_chunks", "hf_blocks", "hf_openings", "hf_callers"}) {
         copy_map(from, to, name, lease);
-      if (from.layout().contains("hf_blocks_key")) copy_map(from, to, "hf_blocks", lease);
+      }
       copy_counters(from, to);
     });
     copy_map(from, to, "hf_sessions", lease);

@@ -6,8 +6,7 @@ namespace holdfast::daemon {
 
 // Carries the sessions into empty tables of another size or layout, and passes them the turn.
 // If it throws, or the daemon dies or stalls meanwhile, `from` runs on within a second.
-// REQUIRES: the programs of `to` are lined up. If `from` has no turn to pass, it is left frozen for
-// good instead, and the caller must replace its programs.
+// REQUIRES: the programs of `to` are lined up.
 void move_sessions(const Tables& from, const Tables& to);
 
 }  // namespace holdfast::daemon

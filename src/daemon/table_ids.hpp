@@ -1,15 +1,37 @@
 // Names for tables.
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
+#include <mutex>
+#include <optional>
+
+#include "daemon/common.hpp"
 
 namespace holdfast::daemon {
 
-constexpr const char* kTableCountFile = "tables";
+// Each id counts the host's tables, so that a table can outbid the last (see protocol/guard.hpp).
+// Sessions must be rebuilt even on a broken disk, so trouble with the file is only logged.
+// Safe from any thread.
+class TableIds {
+ public:
+  static constexpr const char* kFile = "tables";
 
-// Random, but for the lowest byte, which counts this host's tables (see protocol::tables_between).
-// If the count cannot be kept that is logged, since sessions must be rebuilt even on a full disk.
-std::uint64_t next_table_id(const std::filesystem::path& state_dir);
+  explicit TableIds(std::filesystem::path state_dir) : state_dir_(std::move(state_dir)) {}
+
+  // Follows `running`, if there is such a table, or else the last one that was saved.
+  [[nodiscard]] u64 next(std::optional<u64> running) const;
+  // Call it before that table sends anything.
+  void save(u64 id);
+  // Does nothing unless the last save has failed.
+  void retry();
+
+ private:
+  void write();
+
+  const std::filesystem::path state_dir_;
+  std::mutex mutex_;
+  std::optional<u16> unsaved_;
+  bool failing_ = false;
+};
 
 }  // namespace holdfast::daemon

@@ -51,7 +51,7 @@ Object open_sized(const Sizes& sizes) {
       {"hf_sessions", sizes.sessions},
       {"hf_openings", sizes.handshakes},
       {"hf_chunks", sizes.input_copy_mib * (kMib / filter::kChunkBytes)},
-      // On top, so that the chunks of a layout without blocks fit into the same setting.
+      // On top of the chunks, which can have the whole setting.
       {"hf_blocks", sizes.input_copy_mib * (kMib / 4 / filter::kBlockBytes)}};
   Object object = open_object(filter::object());
   for (bpf_map* map : shared_maps(object)) {
@@ -98,8 +98,7 @@ bool is_dormant(const Program& program) {
 
 Tables Tables::create(const Sizes& sizes, const Tables* predecessor) {
   const Object object = open_sized(sizes);
-  const bool shares_turn = predecessor && predecessor->turn();
-  if (shares_turn) {
+  if (predecessor) {
     check(bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), kTurnMap),
                             (*predecessor)[kTurnMap].fd()),
           "reusing {}", kTurnMap);
@@ -112,7 +111,7 @@ Tables Tables::create(const Sizes& sizes, const Tables* predecessor) {
   tables.layout_ = own_layout();
   const std::string text = nlohmann::json(tables.layout_).dump();
   tables.maps_.emplace(kLayoutMap, make_label(kLayoutMap, text.data(), text.size()));
-  if (!shares_turn) Turn(tables[kTurnMap]).write(filter::turn_of(tables.generation()));
+  if (!predecessor) tables.turn().write(filter::turn_of(tables.generation()));
   return tables;
 }
 
@@ -193,20 +192,7 @@ filter::Service Tables::service(u32 index) const {
 // The kernel gives no two living maps the same id.
 u32 Tables::generation() const { return (*this)[kLayoutMap].info().id; }
 
-std::optional<Turn> Tables::turn() const {
-  if (!maps_.contains(kTurnMap)) return std::nullopt;
-  return Turn((*this)[kTurnMap]);
-}
-
-void Tables::freeze_until(Millis when) const {
-  const Map& map = (*this)["hf_settings"];
-  std::vector<std::byte> stored(map.info().value_size);
-  const u32 first = 0;
-  map.read(&first, stored.data());
-  const Record source{{"frozen_until", {0, sizeof when, true}}};
-  Converter(source, layout_.at("hf_settings"))(&when, stored.data());
-  map.write(&first, stored.data());
-}
+Turn Tables::turn() const { return Turn((*this)[kTurnMap]); }
 
 std::optional<protocol::Session> Tables::find(const Flow& flow, u64 id) const {
   const auto entry = (*this)["hf_sessions"].find<filter::Entry>(flow, BPF_F_LOCK);

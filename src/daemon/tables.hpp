@@ -16,7 +16,7 @@ using Counters = std::array<u64, static_cast<std::size_t>(filter::Counter::count
 
 class Tables {
  public:
-  // They share the turn of `predecessor`, if it has one, and wait for it. Otherwise they have it.
+  // They share the turn of `predecessor`, and wait for it. Without one, they have it.
   static Tables create(const Sizes& sizes, const Tables* predecessor = nullptr);
   // The tables that a program of ours uses, whichever version loaded it.
   static Tables of(const Program& program);
@@ -34,9 +34,7 @@ class Tables {
   [[nodiscard]] filter::Settings settings() const;
   [[nodiscard]] filter::Service service(u32 index) const;
   [[nodiscard]] u32 generation() const;
-  // Nothing for layout 1, which only freeze_until() can stop.
-  [[nodiscard]] std::optional<Turn> turn() const;
-  void freeze_until(Millis when) const;
+  [[nodiscard]] Turn turn() const;
 
   // These need this version's.
   [[nodiscard]] std::optional<protocol::Session> find(const Flow& flow, u64 id) const;

@@ -14,7 +14,7 @@ namespace holdfast::filter {
 using namespace protocol;  // NOLINT(google-build-using-namespace): the filter is its other half.
 
 // Raise it whenever anything in this file or in Session changes shape.
-constexpr u32 kLayoutVersion = 3;
+constexpr u32 kLayoutVersion = 4;
 constexpr u32 kMaxServices = 64;
 
 // hf_settings: an array of one.
@@ -26,8 +26,7 @@ struct Settings {
   u32 mark;
   u64 table_id;    // Kept when the table is moved, new when it is lost.
   Millis born_at;  // For a service's hold time from this, an unknown segment gets silence, not RST.
-  Millis frozen_until;  // How a daemon of layout 1, which knows no hf_turn, freezes the table.
-  u32 generation;       // Names these tables in hf_turn.
+  u32 generation;  // Names these tables in hf_turn.
   u32 unused;
 };
 

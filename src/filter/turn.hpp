@@ -17,7 +17,7 @@ HOLDFAST_INLINE bool take_turn(Scratch& x) {
     const u64 found = __sync_val_compare_and_swap(&word, turn, running);
     turn = found == turn ? running : found;
   }
-  x.frozen = turn != running || x.world.now < own.frozen_until;
+  x.frozen = turn != running;
   return generation_in(turn) == own.generation;
 }
 

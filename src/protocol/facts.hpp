@@ -35,9 +35,25 @@ struct Facts {
   Agreed agreed;
 };
 
-// The lowest byte of a table's id counts the host's tables.
-HOLDFAST_INLINE constexpr u8 tables_between(u64 earlier_id, u64 later_id) {
-  return static_cast<u8>(later_id - earlier_id);
+// A table's id holds a count of the host's tables: its low byte in bits 0 to 7, and its high byte
+// in bits 16 to 23. In an id with kShortCount, as older tickets have, those higher bits are random.
+constexpr u64 kShortCount = 0x100;
+
+HOLDFAST_INLINE constexpr u16 count_in(u64 table_id) {
+  const u64 high = (table_id & kShortCount) != 0 ? 0 : table_id >> 8 & 0xff00;
+  return static_cast<u16>(high | (table_id & 0xff));
+}
+
+HOLDFAST_INLINE constexpr u64 table_id_of(u16 count, u64 random) {
+  return (random | 1) << 24 | (u64{count} & 0xff00) << 8 | (count & 0xff);
+}
+
+// Never zero for two different tables, even if the count was not kept. A count that has gone back
+// was lost, and only its low byte is used.
+HOLDFAST_INLINE constexpr u16 tables_between(u64 earlier_id, u64 later_id) {
+  u16 tables = static_cast<u16>(count_in(later_id) - count_in(earlier_id));
+  if (((earlier_id | later_id) & kShortCount) != 0 || tables >= 0x8000) tables &= 0xff;
+  return tables == 0 && earlier_id != later_id ? 1 : tables;
 }
 
 // Why a session ended.

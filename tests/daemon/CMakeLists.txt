@@ -1,6 +1,7 @@
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 
-add_executable(daemon_test config_test.cpp history_test.cpp layout_test.cpp process_test.cpp)
+add_executable(daemon_test config_test.cpp history_test.cpp host_rules_test.cpp layout_test.cpp
+                           process_test.cpp table_ids_test.cpp)
 target_link_libraries(daemon_test PRIVATE holdfast_daemon GTest::gmock_main)
 gtest_discover_tests(daemon_test)
 
@@ -13,14 +14,17 @@ endif()
 
 include(next_version.cmake)
 
-# It is preloaded, so it would come ahead of a sanitizer's runtime.
-add_library(daemon-stepping MODULE stepping.cpp)
-target_compile_options(daemon-stepping PRIVATE -fno-sanitize=all)
-target_link_options(daemon-stepping PRIVATE -fno-sanitize=all)
+# They are preloaded, so they would come ahead of a sanitizer's runtime.
+foreach(name failing stepping)
+  add_library(daemon-${name} MODULE ${name}.cpp)
+  target_compile_options(daemon-${name} PRIVATE -fno-sanitize=all)
+  target_link_options(daemon-${name} PRIVATE -fno-sanitize=all)
+endforeach()
 
 holdfast_add_pytest(JOBS 6 FILES
   test_commands.py
   test_config.py
+  test_failing_kernel.py
   test_hooks.py
   test_input_copy.py
   test_metrics.py

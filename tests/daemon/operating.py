@@ -44,10 +44,16 @@ def reload(rig, **config):
     rig.cli("reload")
 
 
-def start_other_daemon(rig, binary):
-    daemon = rig.spawn(binary, "daemon", "--config", rig.config_path)
+def start_other_daemon(rig, binary, **options):
+    daemon = rig.spawn(binary, "daemon", "--config", rig.config_path, **options)
     wait_until(lambda: "is serving" in daemon.output() or not daemon.running(), "the daemon")
     return daemon
+
+
+def preloading(name, **settings):
+    """The environment for a program that runs under failing.cpp or stepping.cpp."""
+    library = Path(os.environ["HOLDFAST_BUILD_DIR"], "lib", f"libdaemon-{name}.so").resolve()
+    return {"LD_PRELOAD": str(library), "ASAN_OPTIONS": "verify_asan_link_order=0", **settings}
 
 
 def as_user(name):

@@ -1,14 +1,11 @@
 """The daemon stalls or dies at each step of moving the table."""
 import os
-from pathlib import Path
 
 import pytest
 
 from harness import ScriptedPeer, pattern, wait_until
 from harness.rig import program
-from operating import EGRESS, INGRESS, SMALL, Hook, ask
-
-STEPPER = Path(os.environ["HOLDFAST_BUILD_DIR"], "lib", "libdaemon-stepping.so").resolve()
+from operating import EGRESS, INGRESS, SMALL, Hook, ask, preloading
 
 
 class Move:
@@ -21,8 +18,7 @@ class Move:
         stage.daemon.kill()
         stage.daemon = self.rig.spawn(
             program("holdfast"), "daemon", "--config", self.rig.config_path,
-            env={"LD_PRELOAD": str(STEPPER), "STEPPING": str(self.switch),
-                 "ASAN_OPTIONS": "verify_asan_link_order=0"})
+            env=preloading("stepping", STEPPING=str(self.switch)))
         wait_until(lambda: "is serving" in stage.daemon.output(), "the daemon", 60)
         self.rig.write_config(top=SMALL.replace("4096", str(size), 1))
         self.switch.touch()

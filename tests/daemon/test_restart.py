@@ -159,3 +159,20 @@ def test_the_history_of_resets_reaches_the_disk(rig, stage):
         talk.session.abort()
         assert reasons(rig, talk.peer) == ["aborted"]
         wait_until(lambda: unsynced_pages(rig.dir / "state" / "resets") == 0, "the sync")
+
+
+def test_tables_are_counted_while_the_count_cannot_be_saved(rig, stage):
+    def count():
+        return int(ask(rig, "status")["table"]["id"][-2:], 16)
+
+    file = rig.dir / "state" / "tables"
+    first = count()
+    file.unlink()
+    file.mkdir()
+    rig.drop_state()
+    rig.drop_state()
+    assert count() == first + 2
+    file.rmdir()
+    wait_until(lambda: file.exists() and file.read_bytes(), "the count to be saved")
+    stage.suffer("reboot")
+    assert count() == first + 3

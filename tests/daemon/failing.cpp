@@ -1,0 +1,73 @@
+// Preloaded into the daemon or a command. Each file in the folder $FAILING turns on one fault:
+//   detach     No program can be taken off a hook.
+//   routes     The kernel refuses to list routes.
+//   interrupt  The next list of interfaces is interrupted, and lacks eth0. This one removes itself.
+#include <dlfcn.h>
+#include <libmnl/libmnl.h>
+#include <linux/bpf.h>
+#include <linux/rtnetlink.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdarg>
+#include <cstdlib>
+#include <cstring>
+#include <string>
+
+namespace {
+
+std::string path_of(const char* fault) {
+  const char* folder = std::getenv("FAILING");
+  return std::string(folder != nullptr ? folder : "") + "/" + fault;
+}
+
+bool is_on(const char* fault) { return access(path_of(fault).c_str(), F_OK) == 0; }
+
+template <typename Function>
+Function* next(Function* /*ours*/, const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(cert-dcl50-cpp, readability-inconsistent-declaration-parameter-name)
+extern "C" long syscall(long number, ...) noexcept {
+  std::array<long, 6> words{};
+  va_list arguments;
+  va_start(arguments, number);
+  for (long& word : words) word = va_arg(arguments, long);
+  va_end(arguments);
+  if (number == SYS_bpf && static_cast<int>(words[0]) == BPF_PROG_DETACH && is_on("detach")) {
+    errno = ENOMEM;
+    return -1;
+  }
+  return next(syscall, "syscall")(number, words[0], words[1], words[2], words[3], words[4],
+                                  words[5]);
+}
+
+ssize_t mnl_socket_sendto(const mnl_socket* nl, const void* req, size_t siz) {
+  std::string request(static_cast<const char*>(req), siz);
+  auto* header = reinterpret_cast<nlmsghdr*>(request.data());
+  if (header->nlmsg_type == RTM_GETROUTE && (header->nlmsg_flags & NLM_F_DUMP) != 0 &&
+      is_on("routes")) {
+    static_cast<rtmsg*>(NLMSG_DATA(header))->rtm_tos = 1;  // Not valid in a dump.
+  }
+  return next(mnl_socket_sendto, "mnl_socket_sendto")(nl, request.data(), siz);
+}
+
+ssize_t mnl_socket_recvfrom(const mnl_socket* nl, void* buf, size_t siz) {
+  const ssize_t size = next(mnl_socket_recvfrom, "mnl_socket_recvfrom")(nl, buf, siz);
+  auto left = static_cast<int>(size);
+  for (auto* message = static_cast<nlmsghdr*>(buf); mnl_nlmsg_ok(message, left);
+       message = mnl_nlmsg_next(message, &left)) {
+    void* name = memmem(message, message->nlmsg_len, "eth0", 5);
+    if (message->nlmsg_type == RTM_NEWLINK && name != nullptr &&
+        unlink(path_of("interrupt").c_str()) == 0) {
+      std::memcpy(name, "gone", 5);
+      message->nlmsg_flags |= NLM_F_DUMP_INTR;
+    }
+  }
+  return size;
+}

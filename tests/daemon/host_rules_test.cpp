@@ -1,0 +1,57 @@
+#include "daemon/host_rules.hpp"
+
+#include <gmock/gmock.h>
+
+namespace holdfast::daemon {
+namespace {
+
+using testing::HasSubstr;
+
+// With a stateful chain on `hook`, which jumps to one that has `rule`.
+std::string missing(const char* hook, const char* rule, std::vector<Address> upstreams = {}) {
+  Config config;
+  config.services.push_back({.listen = Address::parse("0.0.0.0:7000")});
+  config.services[0].upstreams = std::move(upstreams);
+  return find_missing_rule(fmt::format(R"(table inet f {{
+	chain base {{
+		type filter hook {} priority filter; policy drop;
+		ct state established,related accept
+		jump ports
+	}}
+	chain ports {{
+		{}
+	}}
+	chain unused {{
+		tcp dport 7000 accept
+	}}
+}}
+)",
+                                       hook, rule),
+                           config);
+}
+
+TEST(HostRules, APortMayBeNamedInAnyUsualWay) {
+  for (const char* rule :
+       {"tcp dport 7000 accept", "tcp dport { 22, 7000 } counter accept",
+        "ip saddr 192.0.2.0/24 tcp dport 6000-8000 accept", "ct state untracked accept"}) {
+    EXPECT_EQ(missing("input", rule), "") << rule;
+  }
+}
+
+TEST(HostRules, ARuleThatWouldNotMatchDoesNotCount) {
+  for (const char* rule :
+       {"", "tcp dport 700 accept", "tcp sport 7000 accept", "udp dport 7000 accept",
+        "tcp dport != 7000 accept", "tcp dport 7000 ct state new accept", "tcp dport 7000 drop"}) {
+    EXPECT_THAT(missing("input", rule), HasSubstr("tcp dport 7000 accept")) << rule;
+  }
+}
+
+TEST(HostRules, EachDirectionAndUpstreamNeedsItsOwnRule) {
+  EXPECT_THAT(missing("output", "tcp dport 7000 accept"), HasSubstr("tcp sport 7000"));
+  EXPECT_THAT(missing("output", "tcp sport 7000 accept", {Address::parse("192.0.2.1:9000")}),
+              HasSubstr("tcp dport 9000"));
+  EXPECT_EQ(missing("forward", ""), "");
+}
+
+}  // namespace
+}  // namespace holdfast::daemon
