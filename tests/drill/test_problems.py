@@ -50,6 +50,13 @@ def test_an_upgrade_whose_standby_never_serves(drill, tmp_path):
     assert_fails_only_with(result, "the new gateway never served")
 
 
+def test_a_daemon_that_fails_as_it_stops(drill, tmp_path):
+    script = f"""[ "$1" = daemon ] && {{ trap 'exit 3' TERM; {BIN}/holdfast "$@"; }}"""
+    result = drill.run(CARDS + fault(0.5, "daemon-restart"),
+                       *programs_with(tmp_path, "holdfast", script))
+    assert_fails_only_with(result, "the daemon did not end well")
+
+
 def test_damaged_records(drill):
     result = drill.run(CARDS, "--gateway", BIN / "holdfast-gateway-damaged-record")
     assert_fails_only_with(result, "damaged records")

@@ -52,13 +52,14 @@ void Daemon::start() {
   }
 }
 
-void Daemon::stop(int signal) {
-  if (!process_) return;
+bool Daemon::stop(int signal) {
+  if (!process_) return true;
+  throw_if_dead();
   process_->signal_all(signal);
   if (!process_->wait_until_gone(now() + kPatience)) {
     throw std::runtime_error("the daemon would not stop:\n" + log_.tail());
   }
-  process_.reset();
+  return std::exchange(process_, nullptr)->succeeded();
 }
 
 void Daemon::signal(int signal) const {

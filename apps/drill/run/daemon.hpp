@@ -22,7 +22,8 @@ class Daemon {
 
   // Whoever calls the next four holds `turn`.
   void start();
-  void stop(int signal);
+  // False if it did not exit with status 0.
+  bool stop(int signal);
   void signal(int signal) const;
   void throw_if_dead() const;
 

@@ -10,10 +10,10 @@
 namespace drill {
 namespace {
 
-void stop_daemon(Daemon& daemon, int signal, const Fault& fault) {
+void stop_daemon(Daemon& daemon, int signal, Incident& incident) {
   const std::scoped_lock turn(daemon.turn());
-  daemon.stop(signal);
-  sleep_for(from_seconds(fault.for_s));
+  if (!daemon.stop(signal) && signal == SIGTERM) incident.problem = "the daemon did not end well";
+  sleep_for(from_seconds(incident.fault.for_s));
   daemon.start();
 }
 
@@ -104,8 +104,8 @@ void Faults::strike(Incident& incident) {
     case take_over: return Outage(rig_, incident).take_over();
     case reboot: return Outage(rig_, incident).reboot();
     case drop_state: return drill::drop_state(rig_, incident);
-    case daemon_kill: return stop_daemon(rig_.daemon, SIGKILL, fault);
-    case daemon_restart: return stop_daemon(rig_.daemon, SIGTERM, fault);
+    case daemon_kill: return stop_daemon(rig_.daemon, SIGKILL, incident);
+    case daemon_restart: return stop_daemon(rig_.daemon, SIGTERM, incident);
     case daemon_freeze: return freeze_daemon(rig_.daemon, fault);
     case copy_store: return drill::copy_store(rig_.gateway);
     case run: return run_command(rig_, incident);
