@@ -34,7 +34,8 @@ Setup set_up(const char* config_path) {
   check(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), "bind {}",
         path);
   check(listen(listener.get(), SOMAXCONN), "listen on {}", path);
-  return {std::move(listener), config["service"][0]["port"].value_or(std::uint16_t{0})};
+  return {std::move(listener), config["service"][0]["port"].value_or(std::uint16_t{0}),
+          config["state_dir"].value<std::string>().value()};
 }
 
 int print_status() {

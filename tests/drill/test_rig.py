@@ -151,6 +151,14 @@ def test_rivals_get_the_same_work_and_are_plotted(drill, tmp_path):
     assert len(ElementTree.parse(plot).findall(".//{*}polyline")) == 6
 
 
+@pytest.mark.parametrize("rival", ["keeper", "tcpr-style"])
+def test_a_rival_with_a_daemon_serves_and_leaves_no_files(drill, tmp_path, monkeypatch, rival):
+    (tmp_path / "here").mkdir()
+    monkeypatch.chdir(tmp_path / "here")
+    assert drill.run(CARDS, "--system", rival)["last_answers"] == 20
+    assert not list(Path().iterdir())
+
+
 def test_terminals_run_on_their_own(drill, tmp_path):
     (tmp_path / "own.toml").write_text(CARDS)
     command = (f"{BIN}/holdfast-drill terminals {tmp_path}/own.toml --connect 198.18.0.2:7000"

@@ -2,15 +2,15 @@
 // process, with one message for each commit, no copy of the input, and only duplicate ACKs to wake
 // a peer. To the client library it plays both the daemon and the filter.
 
-#include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
 
-#include <condition_variable>
-#include <set>
+#include <mutex>
+#include <thread>
 
 #include "base/check.hpp"
+#include "base/file.hpp"
 #include "control/call_socket.hpp"
 #include "holdfast/owner.hpp"
 #include "protocol/serve.hpp"
@@ -40,7 +40,10 @@ UniqueFd intercept_calls(int theirs) {
 
 class Shim {
  public:
-  explicit Shim(std::uint16_t port) : port_(port), tunnel_(table_, port) {}
+  explicit Shim(const Setup& setup)
+      : port_(setup.port),
+        marks_(holdfast::open_directory(setup.state_dir)),
+        tunnel_(table_, port_) {}
 
   void serve_client(const UniqueFd& client) {
     control::Message first;
@@ -52,8 +55,7 @@ class Shim {
     std::unique_lock turn(turn_of(hello->store_id), std::defer_lock);
     const bool waits = hello->if_taken == static_cast<u8>(holdfast::IfTaken::stand_by);
     if (!waits) turn.lock();
-    const UniqueFd marks(check(open(".", O_DIRECTORY), "open the marks folder"));
-    const int folder = marks.get();
+    const int folder = marks_.get();
     say(client.get(), Kind::reply,
         control::bytes_of(control::Welcome{kTableId, 1, port_, waits ? u8{0} : u8{1}}),
         std::span(&folder, 1));
@@ -171,6 +173,7 @@ class Shim {
   }
 
   std::uint16_t port_;
+  UniqueFd marks_;  // The folder in which owners keep their files.
   Table table_;
   Tunnel tunnel_;
   std::atomic<u64> owners_ = 0;
@@ -179,7 +182,8 @@ class Shim {
 };
 
 void run_shim(const Setup& setup) {
-  const auto shim = std::make_shared<Shim>(setup.port);
+  holdfast::make_directory(setup.state_dir);
+  const auto shim = std::make_shared<Shim>(setup);
   for (;;) {
     UniqueFd client(
         check(accept4(setup.listener.get(), nullptr, nullptr, SOCK_NONBLOCK), "accept"));
