@@ -1,14 +1,5 @@
 // Breaks the gateway: each request also leaves a record that is no request.
-#include "holdfast/server.hpp"
-
-using holdfast::Connection;
-using holdfast::Handler;
-using holdfast::ServerOptions;
-
-int real_serve(const ServerOptions& options, const Handler& handler,
-               unsigned workers) asm("__real_" WRAPPED);
-int broken_serve(const ServerOptions& options, const Handler& handler,
-                 unsigned workers) asm("__wrap_" WRAPPED);
+#include "wrapped_serve.hpp"
 
 int broken_serve(const ServerOptions& options, const Handler& handler, unsigned workers) {
   Handler broken = handler;

@@ -1,16 +1,7 @@
 // Breaks the gateway: each resumed session's next request is handled twice.
 #include <unordered_set>
 
-#include "holdfast/server.hpp"
-
-using holdfast::Connection;
-using holdfast::Handler;
-using holdfast::ServerOptions;
-
-int real_serve(const ServerOptions& options, const Handler& handler,
-               unsigned workers) asm("__real_" WRAPPED);
-int broken_serve(const ServerOptions& options, const Handler& handler,
-                 unsigned workers) asm("__wrap_" WRAPPED);
+#include "wrapped_serve.hpp"
 
 int broken_serve(const ServerOptions& options, const Handler& handler, unsigned workers) {
   static std::unordered_set<std::uint64_t> resumed;
