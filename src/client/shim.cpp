@@ -58,7 +58,7 @@ void Shim::remember(SessionState& session, const Terms& terms) {
   session.table_id = terms.welcome.table_id;
   sessions_.insert(&session);
   if (restored_ > terms.number) {  // Another thread restored the others in the meantime.
-    restored_ = 0;
+    restored_.reset();
     link_.wake_after({});
   }
 }

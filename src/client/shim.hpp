@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <unordered_set>
 #include <vector>
 
@@ -68,7 +69,8 @@ class Shim {
   std::mutex mutex_;
   std::unordered_set<SessionState*> sessions_;
   std::vector<Ending> endings_;
-  std::uint64_t restored_ = 1;  // The number of the terms under which every entry is in place.
+  // The number of the terms under which every entry is in place.
+  std::optional<std::uint64_t> restored_ = 1;
   bool calls_missed_ = false;
 };
 
