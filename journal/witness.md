@@ -85,6 +85,27 @@ journal, so a commit can then wait as long as the disk does. The filter shuts th
   `MADV_POPULATE_WRITE`, which returns an error instead. That was tested with a `posix_fallocate` that
   lies, not on ZFS or a failing device.
 
+## Writers that bypass the library
+
+An application may write the descriptor itself, and must then call `will_write()`. One that forgot
+lost the output half of the witness without a sign, which made a duty the only guard against a wrong offset.
+
+| Option | Outcome |
+|---|---|
+| Once an owner is seen to have sent more than it announced, its slots claim the highest offset | Chosen. It needs no new format, and a program that keeps the rule never trips it. The price falls on one that does not: its sessions are reset when a crash and a table loss coincide, though its store is probably sound. |
+| Refuse every session that never announced any output | Not built. A session that only receives looks the same, and so does one that crashed between storing its first reply and writing it. |
+| Ask the socket at every commit | Not built. The write comes after the commit, so the last one is always missed, and every session pays a system call. |
+| Have the daemon copy the table's offsets each second | Not built. The table's last second is lost with it, and it walks every session all the time. |
+| Have the filter drop output that was not announced | Not built. Each announcement would become a call, for every writer. |
+
+The whole owner is distrusted, not the one session, because otherwise each session's first reply
+would go unseen. What remains is the time until the first sighting, and a session that is written to and
+not otherwise touched after it.
+
+Reading the code for this turned up two faults. `write()` counted only its own bytes, so after announced
+raw output it left the witness behind. And a disconnected socket reports a window's worth of output
+that nobody wrote, which `end_output()` recorded, so a sound store was refused.
+
 ## What is left
 
 `docs/standards.md` lists it. The main part is a power cut that takes the witness's last second,

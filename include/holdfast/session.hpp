@@ -56,7 +56,8 @@ class Session {
 
   // For a caller that writes fd() itself: output below `end` is about to be written, so every
   // later Position reaches at least that far. It costs no system call, and write() does it for you.
-  // It lets a store that has lost that output be refused even when the table is lost too.
+  // An owner that is seen to write without it is taken to be ahead of any store, so its sessions
+  // are reset with Errc::unproven if it dies and the table is lost too.
   void will_write(std::uint64_t end);
 
   // The offset of the first byte to write to this Session: zero unless it was resumed.

@@ -1,6 +1,7 @@
 #include "holdfast/session.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 #include <cstring>
 
@@ -145,6 +146,16 @@ void Session::Impl::count_written() {
   if (const auto output = state_.output()) written_ = output->written;
 }
 
+// A session that only commits either has nothing to say or says it behind our back. Asking at ever
+// longer gaps tells which, and costs the first kind next to nothing.
+void Session::Impl::look_for_unannounced_output() {
+  if (writes_fd_ || std::cmp_not_equal(written_, state_.splice.output_start)) return;
+  ++silent_commits_;
+  if (silent_commits_ == 1 || !std::has_single_bit(silent_commits_)) return;
+  const auto counts = state_.owns_fd() ? client::tcp_counts(state_.fd) : std::nullopt;
+  if (counts) witnessed_.check_output(state_.acked(*counts));
+}
+
 std::error_code Session::Impl::save_marks(client::Marks marks) {
   // An owner that was fenced while it slept must not overwrite its successor's marks.
   shim_->catch_up();
@@ -169,6 +180,7 @@ std::error_code Session::Impl::prepare_commit(std::uint64_t offset, CommitOption
   if (offset >= marks_.input + kMarkStep) {
     if (const auto error = save_marks({.input = offset, .output = marks_.output})) return error;
   }
+  look_for_unannounced_output();
   offset = std::max<std::uint64_t>(offset, state_.committed);
   witnessed_.raise_input(offset + (options.input_ended ? 1 : 0));
   state_.committed = offset;
@@ -250,7 +262,7 @@ Acknowledged Session::acknowledged() {
   const std::uint64_t offset =
       std::max(self.acknowledged_, self.state_.acked(*counts) - (ended ? 1 : 0));
   self.acknowledged_ = offset;
-  self.witnessed_.raise_output(offset);
+  self.witnessed_.check_output(offset);
   if (self.state_.is_protected && offset >= self.marks_.output + kMarkStep) {
     throw_if(self.save_marks({.input = self.marks_.input, .output = offset}), "save a mark");
   }
@@ -277,6 +289,7 @@ void Session::end_output() {
   if (self.shut_down_) return;
   const auto output = self.state_.owns_fd() ? self.state_.output() : std::nullopt;
   if (!output) throw std::system_error(Errc::socket_closed, "end the output");
+  self.witnessed_.check_output(output->written);
   self.witnessed_.raise_output(output->written + 1);
   self.state_.output_end = output->written;
   self.state_.flags |= kOutputEnded;

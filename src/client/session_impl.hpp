@@ -51,6 +51,7 @@ class Session::Impl {
   ssize_t at_end();
   ssize_t failed(int cause);
   void count_written();
+  void look_for_unannounced_output();
   void forget_unprotected() noexcept;
   std::error_code save_marks(client::Marks marks);
   std::error_code tell(protocol::Op op, protocol::Call call);
@@ -73,6 +74,7 @@ class Session::Impl {
   bool writes_fd_ = false;  // So only the socket knows how much that is.
   bool read_ended_ = false;
   std::uint64_t acknowledged_ = 0;
+  std::uint64_t silent_commits_ = 0;
   bool shut_down_ = false;
   int failure_ = 0;         // The errno with which the socket broke.
   std::error_code let_go_;  // Why there is no socket any more.

@@ -27,9 +27,12 @@ bool SessionState::broke(const TcpCounts& counts) const {
 
 std::optional<SessionState::Output> SessionState::output() const {
   for (auto before = tcp_counts(fd); before;) {
-    const std::uint32_t queued = unacknowledged_bytes(fd);
+    // Disconnecting moves the socket's sequence number on by a window, with nothing written.
+    const std::uint32_t queued = before->closed ? 0 : unacknowledged_bytes(fd);
     const auto after = tcp_counts(fd);
-    if (after && after->acked == before->acked) return Output{*before, acked(*before) + queued};
+    if (after && after->acked == before->acked && after->closed == before->closed) {
+      return Output{*before, acked(*before) + queued};
+    }
     before = after;
   }
   return std::nullopt;

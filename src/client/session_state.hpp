@@ -42,7 +42,7 @@ struct SessionState {
 
   struct Output {
     TcpCounts counts;
-    std::uint64_t written;  // Counting a FIN.
+    std::uint64_t written;  // Counting a FIN. Once closed, only what was acknowledged.
   };
   // These agree with each other, although they take separate system calls.
   [[nodiscard]] std::optional<Output> output() const;

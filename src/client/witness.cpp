@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/random.hpp"
 #include "client/daemon_link.hpp"
@@ -142,6 +143,11 @@ void Witnessed::begin(std::shared_ptr<WitnessFile> file, const control::Statemen
   file_ = std::move(file);
   statement_ = statement;
   has_slot();
+  heed_unannounced_writes();
+}
+
+void Witnessed::heed_unannounced_writes() {
+  if (file_ && file_->writes_unannounced()) raise_output(std::numeric_limits<std::uint64_t>::max());
 }
 
 bool Witnessed::has_slot() {
@@ -150,6 +156,7 @@ bool Witnessed::has_slot() {
 }
 
 void Witnessed::raise_input(std::uint64_t offset) {
+  heed_unannounced_writes();
   if (offset <= reach().input) return;
   statement_.reach.input = offset;
   if (has_slot()) slot_->set_input(reach().input);
@@ -162,6 +169,11 @@ void Witnessed::raise_output(std::uint64_t offset) {
 void Witnessed::set_output(std::uint64_t offset) {
   statement_.reach.output = offset;
   if (has_slot()) slot_->set_output(reach().output);
+}
+
+void Witnessed::check_output(std::uint64_t offset) {
+  if (file_ && offset > reach().output) file_->note_unannounced_write();
+  heed_unannounced_writes();
 }
 
 void Witnessed::park() {

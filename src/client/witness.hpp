@@ -2,6 +2,7 @@
 // mapping, and reads everybody's when the table has been lost.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <memory>
 #include <mutex>
@@ -42,6 +43,10 @@ class WitnessFile {
   // Empties and frees the slot that is parked for that session, if there is one.
   void forget(std::uint64_t id);
 
+  // Whether the owner has been seen to write output that the witness was not told of first.
+  [[nodiscard]] bool writes_unannounced() const { return writes_unannounced_; }
+  void note_unannounced_write() { writes_unannounced_ = true; }
+
   [[nodiscard]] std::uint64_t ledger_id() const { return ledger_id_; }
   [[nodiscard]] bool forked() const { return birthplace_.forked(); }
 
@@ -56,6 +61,7 @@ class WitnessFile {
   const Birthplace birthplace_;
   const MarkFolder folder_;
   const std::uint64_t ledger_id_;
+  std::atomic<bool> writes_unannounced_ = false;
   std::mutex mutex_;
   UniqueFd file_;
   std::vector<std::span<control::Slot>> extents_;
@@ -82,6 +88,9 @@ class Witnessed {
   void raise_output(std::uint64_t offset);
   // For output that was announced, and then not taken by the socket.
   void set_output(std::uint64_t offset);
+  // The socket has had this much output. If that is news, the owner may write more at any moment,
+  // to any session. Its slots then say that no store has enough, as each is next used.
+  void check_output(std::uint64_t offset);
 
   // After either of these it does nothing more.
   void park();
@@ -89,6 +98,7 @@ class Witnessed {
 
  private:
   bool has_slot();
+  void heed_unannounced_writes();
 
   std::shared_ptr<WitnessFile> file_;
   control::Statement statement_;
