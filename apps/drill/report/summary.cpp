@@ -26,6 +26,10 @@ void print_steady(const Json& result) {
       number(result, "latency_p50_ms"), number(result, "latency_p99_ms"),
       number(result, "latency_p999_ms")));
   if (!result.contains("cpu")) return;
+  if (const double dropped = number(result["rig"], "packets_dropped"); dropped > 0) {
+    say(fmt::format("  the rig could not keep up, and dropped {} packets", with_commas(dropped)),
+        kBad);
+  }
   const Json& cpu = result["cpu"];
   const bool disturbed =
       cpu["own_cores"] && number(cpu, "other_tasks") > 0.15 * number(cpu, "gateway_busy");
