@@ -41,7 +41,7 @@ TicketContents unprotected_contents(const control::DetailedCall& entry, int sock
 void call_claims(Shim& shim, std::span<const UniqueFd> sockets,
                  std::span<control::DetailedCall> entries) {
   const bool detached =
-      shim.calls().call(protocol::Op::claim, entries) == Status::untouched && is_detached(shim);
+      shim.calls().call(protocol::Op::claim, entries) == Status::untouched && shim.is_detached();
   for (std::size_t i = 0; i < entries.size(); ++i) {
     control::DetailedCall& entry = entries[i];
     if (detached) entry.call.status = Status::unprotected;
@@ -57,14 +57,6 @@ bool may_pass(Status status) {
 }
 
 }  // namespace
-
-// A daemon that is running puts back a filter that someone else has removed.
-bool is_detached(Shim& shim) {
-  shim.link().pump();
-  protocol::Call nothing{};
-  return shim.link().joined() == 0 &&
-         shim.calls().call_one(protocol::Op::inspect, nothing) == Status::untouched;
-}
 
 TicketContents contents_of(const control::DetailedCall& entry, const Terms& terms) {
   return {.flow = entry.call.flow,

@@ -15,9 +15,6 @@ namespace holdfast::client {
 // session until the daemon offers it again.
 std::vector<Resumed> claim(const std::shared_ptr<Shim>& shim, std::span<UniqueFd> sockets);
 
-// Whether Holdfast has been taken off the host, so that new connections are plain TCP.
-bool is_detached(Shim& shim);
-
 // The ticket for what a `claim` call, or an `arm` call with kFresh, has just returned.
 TicketContents contents_of(const control::DetailedCall& entry, const Terms& terms);
 

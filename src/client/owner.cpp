@@ -61,7 +61,7 @@ class Owner::Impl {
   [[nodiscard]] UniqueFd open_socket(const Address& address, control::Purpose purpose,
                                      const char* doing) const {
     UniqueFd socket;
-    const bool protect = shim && (purpose == control::Purpose::listen || !is_detached(*shim));
+    const bool protect = shim && (purpose == control::Purpose::listen || !shim->is_detached());
     throw_if(client::open_tcp_socket(address.family(), protect, socket), doing);
     if (const int fd = socket.get(); protect) {
       shim->link().ask({.kind = control::Kind::protect,

@@ -53,6 +53,13 @@ void Shim::catch_up() {
 
 bool Shim::is_held(Call call) { return calls_.call_one(Op::inspect, call) == Status::held; }
 
+// A daemon that is running puts back a filter that someone else has removed.
+bool Shim::is_detached() {
+  link_.pump();
+  Call nothing{};
+  return link_.joined() == 0 && calls_.call_one(Op::inspect, nothing) == Status::untouched;
+}
+
 void Shim::remember(SessionState& session, const Terms& terms) {
   const std::scoped_lock lock(mutex_);
   session.table_id = terms.welcome.table_id;

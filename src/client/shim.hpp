@@ -35,6 +35,8 @@ class Shim {
   void catch_up();
 
   bool is_held(protocol::Call call);
+  // Whether Holdfast has been taken off the host, so that new connections are plain TCP.
+  bool is_detached();
 
   // Lists a session for restoring, until forget(). `terms` are from before it was claimed or armed.
   void remember(SessionState& session, const Terms& terms);

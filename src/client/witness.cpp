@@ -1,6 +1,7 @@
 #include "client/witness.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/fs.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
@@ -11,7 +12,6 @@
 #include <limits>
 
 #include "base/random.hpp"
-#include "client/daemon_link.hpp"
 
 namespace holdfast::client {
 namespace {

@@ -11,13 +11,11 @@
 #include <vector>
 
 #include "client/birthplace.hpp"
-#include "client/marks.hpp"
+#include "client/terms.hpp"
 #include "client/ticket_contents.hpp"
 #include "control/witness.hpp"
 
 namespace holdfast::client {
-
-struct Terms;
 
 control::Statement statement_of(const TicketContents& ticket, control::Reach reach);
 
