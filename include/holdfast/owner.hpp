@@ -91,7 +91,8 @@ class Owner {
   ~Owner();
 
   [[nodiscard]] bool active() const;
-  // Makes a standby active now, and fences the present owner.
+  // Makes a standby active now, and fences the present owner. After Errc::no_daemon a frozen daemon
+  // may yet do that, unless you release() first. Events::activated then says so.
   void take_over();
   // Holds this owner's sessions and activates the standby, without waiting for sockets to close.
   // Call it after the last write to the store. The destructor does too.

@@ -152,6 +152,7 @@ void DaemonLink::handle(control::Message& message) {
     handle_welcome(message);
   } else if (message.kind == Kind::reply && !awaited_.empty()) {
     read_outcome(message, *awaited_.front());
+    if (awaited_.front()->activates && message.value == 0) become(Standing::active);
     finish(*awaited_.front());
     awaited_.pop_front();
   } else if (message.kind == Kind::activated) {
@@ -258,6 +259,7 @@ std::shared_ptr<Reply> DaemonLink::post_locked(const Request& request, bool wake
   }
   awaited_.push_back(std::make_shared<Reply>());
   awaited_.back()->wakes = wakes;
+  awaited_.back()->activates = request.kind == Kind::take_over;
   return awaited_.back();
 }
 
@@ -288,7 +290,6 @@ void DaemonLink::take_over() {
   if (standing_ == Standing::active) return;
   ask({.kind = Kind::take_over}, "take over");
   const std::scoped_lock lock(mutex_);
-  if (standing_ == Standing::standby) standing_ = Standing::active;
   notices_.activated = false;  // The caller knows.
 }
 

@@ -8,19 +8,11 @@
 #include <mutex>
 #include <vector>
 
-#include "client/marks.hpp"
+#include "client/terms.hpp"
 #include "control/channel.hpp"
 #include "holdfast/owner.hpp"
 
 namespace holdfast::client {
-
-// What the daemon said when it last let the owner in.
-struct Terms {
-  std::uint64_t number;  // Counts the welcomes, from one.
-  control::Welcome welcome;
-  std::vector<control::Upstream> upstreams;
-  MarkFolder marks;
-};
 
 enum class Standing : std::uint8_t { standby, active, fenced, released };
 
@@ -30,7 +22,8 @@ struct Reply {
   bool lost = false;  // It was not sent, or the connection broke. It may be sent again.
   std::error_code error;
   std::string text;
-  bool wakes = false;  // Makes event_fd() readable when done.
+  bool wakes = false;      // Makes event_fd() readable when done.
+  bool activates = false;  // If it succeeds, even after its caller has stopped waiting.
 };
 
 struct Request {

@@ -1,6 +1,7 @@
 #include "daemon/owner_service.hpp"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include "base/check.hpp"
 #include "control/convert.hpp"
@@ -63,6 +64,13 @@ void bind_by_force(int socket, const Address& local, u32 ifindex) {
   set(SOL_SOCKET, SO_REUSEADDR, 1);
 }
 
+// A request waits in the socket while the daemon is frozen, and its sender may have given up since.
+// Granting it would fence an owner for the sake of nobody.
+void require_still_waiting(const Client& client) {
+  pollfd hangup{client.socket.get(), POLLRDHUP, 0};
+  if (poll(&hangup, 1, 0) > 0) throw Refusal(Errc::no_daemon, "the request was given up");
+}
+
 }  // namespace
 
 OwnerService::~OwnerService() {
@@ -81,6 +89,7 @@ void OwnerService::hello(const control::Message& message) {
   if (!is_in_our_namespace(calls)) {
     throw Refusal(Errc::no_daemon, "the daemon on this socket serves another network namespace");
   }
+  require_still_waiting(*client_);
   owners_.join(client_,
                control::read_first<control::Hello>(message.body).value_or(control::Hello{}),
                control::cookie_of(calls));
@@ -95,6 +104,7 @@ void OwnerService::handle(const control::Message& message) {
     case Kind::recovered:
       return owners_.note_recovered(*client_);
     case Kind::take_over:
+      require_still_waiting(*client_);
       return owners_.take_over(*client_);
     case Kind::release:
       return owners_.release(*client_);

@@ -259,6 +259,36 @@ def test_a_frozen_predecessor_wakes_up_fenced(rig, meanwhile):
     capture.trace(peer).assert_only_stalled()
 
 
+def test_a_takeover_that_the_daemon_grants_late_activates_the_standby(rig):
+    daemon = rig.start_daemon()
+    peer, session = half_committed(rig, rig.start_puppet())
+    standby = rig.start_puppet(listen=None, if_taken="stand_by")
+    daemon.freeze()
+    with raises("no_daemon"):
+        standby.call("take_over")
+    daemon.thaw()
+    wait_until(lambda: standby.state()["active"])
+    assert_continues(peer, standby.resume(session.ticket, input=6))
+
+
+@pytest.mark.parametrize("successor", ["opening", "standby"])
+def test_a_takeover_that_was_given_up_fences_nobody(rig, successor):
+    daemon = rig.start_daemon()
+    peer, session = half_committed(rig, rig.start_puppet())
+    standby = rig.start_puppet(listen=None, if_taken="stand_by") if successor == "standby" else None
+    daemon.freeze()
+    with raises("no_daemon"):
+        standby.call("take_over") if standby else rig.start_puppet(if_taken="take_over")
+    if standby:
+        standby.call("release")
+    daemon.thaw()
+    rig.start_puppet(listen=None, store_id=2)
+    time.sleep(0.5)  # Nothing shows that the daemon has read the request.
+    session.commit(13)
+    session.write(b"ok")
+    assert receive(peer, 2) == b"ok"
+
+
 def test_a_session_in_drain_mode_is_plain_tcp(rig):
     rig.start_daemon(service="drain = true")
     app = rig.start_puppet()
