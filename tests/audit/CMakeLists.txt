@@ -1,5 +1,8 @@
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 
+add_executable(audit-handler handler.c)
+target_link_libraries(audit-handler PRIVATE holdfast PkgConfig::isal)
+
 # These are preloaded, so they would come ahead of a sanitizer's runtime.
 add_compile_options(-fno-sanitize=all)
 add_link_options(-fno-sanitize=all)

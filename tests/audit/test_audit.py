@@ -4,14 +4,14 @@ import dataclasses
 import pytest
 
 from audit.faults import Faults
-from audit.terminals import HABITS
+from audit.habits import USUAL
 from audit.trials import TRIALS, Trial, run_trial
 
 
 @pytest.mark.parametrize("name", ["impatient", "links"])
 def test_a_short_trial_has_no_finding(name, tmp_path):
     """Not `table`, where a forgotten terminal may take two minutes to draw its reset."""
-    habits = [each for each, habit in HABITS.items() if not habit.options]
+    habits = [each for each, habit in USUAL.items() if not habit.options]
     trial = dataclasses.replace(TRIALS[name], habits=habits)
     checker = run_trial(trial, f"1/{name}", tmp_path, terminals=150, seconds=20)
     assert not checker.findings

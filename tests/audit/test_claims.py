@@ -8,8 +8,8 @@ import time
 import pytest
 from harness.process import wait_until
 
+from audit.frames import reply_words
 from audit.peer import Peer
-from audit.terminals import reply_words
 
 
 def query(world, command):

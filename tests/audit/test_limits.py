@@ -1,6 +1,5 @@
 """Limits and failures that the manual states, at and just past each."""
 import sys
-from pathlib import Path
 
 import pytest
 from harness.network import HOST, PORT
@@ -14,9 +13,8 @@ MIB = 1 << 20
 
 def run_python(world, name, *arguments):
     """On the host, with this build's package."""
-    path = f"{world.environment['PYTHONPATH']}:{Path(__file__).parents[2]}/python"
-    return world.spawn(world.network.host, name, "env", f"PYTHONPATH={path}",
-                       f"LD_LIBRARY_PATH={BUILD}/lib", sys.executable, *arguments)
+    return world.spawn(world.network.host, name, "env", f"LD_LIBRARY_PATH={BUILD}/lib",
+                       sys.executable, *arguments)
 
 
 class Client:
@@ -72,6 +70,15 @@ def test_a_reader_that_throws_loses_neither_record_nor_session(client):
     assert wait_until(client.delivered) == ["5"]
     assert not (client.world.folder / "limits/fail once").exists()
     assert client.ask("nothing", 0) == "kept 0"
+
+
+def test_a_start_that_throws_loses_no_session(client):
+    assert client.ask("state", 5) == "kept 5"
+    (client.world.folder / "limits/fail to start").touch()
+    client.restart_server()
+    wait_until(lambda: "as ordered" in client.world.gateway.output())
+    client.restart_server()
+    assert client.ask("nothing", 0) == "kept 5"
 
 
 def test_input_that_is_never_consumed_resets_its_session_past_the_limit(client):

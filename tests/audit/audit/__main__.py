@@ -9,7 +9,7 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from .terminals import HABITS
+from .habits import HABITS
 from .trials import TRIALS, run_trial
 
 

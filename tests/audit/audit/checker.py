@@ -1,10 +1,16 @@
 """Judges a finished run from its files: the terminals' logs, the wire, and the disk's notes."""
+import json
+import re
+import struct
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from .excuses import Excuses
-from .history import History, Story, Terminal, distance
-from .recorder import ACK, ECE, FIN, SYN, Segment, segments
+from harness.network import PORT
+
+from .excuses import RESUME_SECONDS, Excuses
+from .habits import HABITS
+from .history import History, Story, distance, terminal_of
+from .recorder import ACK, ECE, FIN, SYN, Segment, Terminal, segments
 
 
 class Checker:
@@ -20,17 +26,27 @@ class Checker:
         for segment in segments(self.folder / "wire"):
             self.history.hear(segment)
             isns = every_isn[segment.terminal]
-            if segment.from_host and isns:
+            if segment.from_host and isns and not self.may_be_plain(segment.terminal, segment.time):
                 self.counts["segments"] += 1
                 self.check_durability(segment, isns)
                 self.check_flags(segment)
             elif not segment.from_host and segment.flags & SYN and segment.seq not in isns[-1:]:
                 isns.append(segment.seq)
-        for stories in self.history.stories.values():
-            for story in stories:
-                self.check_story(story)
+        stories = [story for each in self.history.stories.values() for story in each]
+        for story in stories:
+            self.check_story(story)
+        if (self.folder / "records").exists():
+            self.check_records(stories)
+        self.check_leftovers()
+        self.check_crashes()
         if not self.counts["replies"] or not self.counts["segments"]:
             self.findings["rig: nothing was recorded"].append("")
+
+    def may_be_plain(self, terminal: Terminal, time: float) -> bool:
+        """Or an earlier session on that port, which may still be closing."""
+        return bool(self.excuses.of("canary")) and any(
+            story.record.began <= time and self.excuses.may_be_plain(story)
+            for story in self.history.stories[terminal])
 
     def summary(self) -> str:
         verdict = f"see {self.folder}" if self.findings else "clean"
@@ -46,21 +62,66 @@ class Checker:
         self.counts["longest wait"] = max(self.counts["longest wait"], int(record.longest_wait))
         if fault := self.fault_in(story):
             self.findings[fault].append(str(story))
+        if HABITS[record.habit].is_prompt and any(
+                min(end, calm["end"]) - max(start, calm["start"]) > RESUME_SECONDS
+                for start, end in record.waits for calm in self.excuses.of("calm")):
+            self.findings["main job: a long wait with everything up"].append(str(story))
+
+    def check_records(self, stories: list[Story]) -> None:
+        """The back end gets each request once and in order, if it ignores numbers that it knows."""
+        seen: dict[tuple[int, int], tuple[int, int]] = {}
+        requests: Counter[int] = Counter()
+        for store, number, session, request in struct.iter_unpack(
+                "4Q", (self.folder / "records").read_bytes()):
+            if (store, number) not in seen:
+                seen[store, number] = session, requests[session]
+                requests[session] += 1
+            if seen[store, number] != (session, request):
+                self.findings["server: a wrong record"].append(f"{store} {number} {request=}")
+        self.counts["records"] = len(seen)
+        for story in stories:
+            if requests[story.durable.session] < story.record.replies:
+                self.findings["server: a reply without its record"].append(str(story))
+
+    def check_leftovers(self) -> None:
+        """A session that closed in order, long enough ago for every retry, is no longer listed."""
+        listed = self.folder / "sessions.json"
+        finished, = self.excuses.times("finished")
+        for session in json.loads(listed.read_text()):
+            stories = self.history.stories[terminal_of(session)]
+            if session["state"] == "unprotected":
+                if not self.may_be_plain(terminal_of(session), finished):
+                    self.findings["daemon: an unprotected session"].append(str(session))
+            elif any(story.record.result == "complete" and story.record.ended < finished - 90
+                     and story.durable.session == int(session["id"], 16) for story in stories):
+                self.findings["daemon: a closed session is still listed"].append(str(session))
+
+    def check_crashes(self) -> None:
+        """Trials kill with SIGKILL and SIGTERM alone. A restart would hide any other death."""
+        for log in [self.folder / "events", *self.folder.glob("*.log")]:
+            for line in re.findall(r"^.*(?:killed by signal (?!9\b|15\b)|Traceback).*",
+                                   log.read_text(errors="replace"), re.MULTILINE):
+                self.findings["a program crashed"].append(f"{log.name}: {line}")
 
     def fault_in(self, story: Story) -> str | None:
         record, excuses = story.record, self.excuses
         if record.result.startswith("wrong"):
             return "promise 2: wrong bytes"
+        if excuses.may_be_plain(story):
+            self.allowed["any end: opened outside a canary"] += 1
+            return None
         if record.result == "complete" and record.ending == "malformed":
             return "gateway: a malformed header was not reset"
         if record.result == "complete" and record.habit == "modern" and not story.closed:
             return "promise 3: an end with no FIN"  # Such a terminal takes ENOTCONN for one.
-        if record.result == "hung":
+        if record.result == "hung" and not excuses.for_waiting(story):
             return "promises 3 and 4: neither resumed nor reset"
         if record.result in ("complete", "left"):
-            early = story.reset < record.ended - 1 and not excuses.for_reset(story)
+            early = (story.reset < min(record.ended, story.own_reset)
+                     and not excuses.for_reset(story))
             return "promise 3: a RST on the wire" if early else None
-        judge = {"reset": excuses.for_reset, "ETIMEDOUT": excuses.for_time_out}.get(record.result)
+        judge = {"reset": excuses.for_reset, "ETIMEDOUT": excuses.for_time_out,
+                 "hung": excuses.for_waiting}.get(record.result)
         excuse = judge and judge(story)
         if not excuse:
             return f"promise 3: {record.result}"
@@ -73,7 +134,9 @@ class Checker:
         for isn in reversed(isns):
             durable = self.durable[segment.terminal, isn]
             taken, given = durable.at(segment.time)
-            if -taken <= distance(segment.ack, isn + 1 + taken) <= 0:
+            # An application that has closed commits nothing more, and the peer's FIN needs its ACK.
+            fin = durable.closed < segment.time
+            if -taken <= distance(segment.ack, isn + 1 + taken) <= fin:
                 acks = False
             end = segment.seq + segment.size + (segment.flags & FIN)
             if durable.host_isn is not None:
@@ -85,11 +148,16 @@ class Checker:
         self.findings[f"{what} beyond what was durable"].append(
             f"{segment} isn={isns[-1]} {latest.host_isn=} durable={latest.at(segment.time)}")
 
+    def is_dialling(self, syn: Segment) -> bool:
+        story = self.history.story_at(syn.terminal, syn.time)
+        return syn.terminal[2] != PORT and (not story or story.first_output in (
+            None, (syn.seq + 1) % 2**32))
+
     def check_flags(self, segment: Segment) -> None:
         kinds = segment.option_kinds()
         if 5 in kinds:
             self.findings["promise 1: a SACK block"].append(str(segment))
         if kinds - {1, 2, 3, 4, 5, 8} or segment.flags & ECE:
             self.findings["handshake: an option that is not supported"].append(str(segment))
-        if segment.flags & SYN and not segment.flags & ACK:
+        if segment.flags & (SYN | ACK) == SYN and not self.is_dialling(segment):
             self.findings["promise 3: a SYN on the wire"].append(str(segment))

@@ -31,12 +31,27 @@ class Excuses:
     def during(self, kind: str, time: float, margin: float = 0) -> bool:
         return any(span["start"] <= time <= span["end"] + margin for span in self.of(kind))
 
+    def may_be_plain(self, story: Story) -> bool:
+        """Whether it opened outside a canary, so that no promise covers it."""
+        return any(
+            story.record.address in span["addresses"] and span["start"] < story.greeted
+            for span in self.met(story, "canary"))
+
+    def is_orphan(self, story: Story) -> bool:
+        """Whether an owner may have died between its handshake and the storing of its ticket."""
+        stored = [*story.durable.times[1:], story.record.ended][0]
+        return any(span["start"] < stored and story.greeted < span["end"] + 1
+                   for span in self.of("outage") + self.of("lost owner"))
+
     def losses(self, story: Story) -> list[tuple[str, float]]:
         """Promise 4: the state of this very session that was lost, and when. Earliest first."""
         durable, found = story.durable, []
         for span in self.met(story, "lost table"):
-            if story.greeted < span["end"] and not durable.is_stored(span["end"]):
+            if (story.greeted < span["end"] and not durable.is_stored(span["end"])
+                    and (self.is_orphan(story) or self.of("cookies") or story.outbound)):
                 found.append(("table lost before its ticket was stored", span["end"]))
+        if story.outbound and self.is_orphan(story):
+            found.append(("dialled by an owner that never stored it", story.greeted))
         for span in self.met(story, "old store"):
             if durable.at(span["copied"]) != durable.at(span["end"]):
                 found.append(("store rolled back over its progress", span["end"]))
@@ -53,9 +68,12 @@ class Excuses:
             elif story.greeted < span["end"] and not durable.is_stored(span["start"]):
                 found.append(("a store deleted before its ticket was stored", span["end"]))
         for span in self.met(story, "late return"):
-            if story.greeted < span["start"] + 1:
+            if (story.greeted < span["start"] + 1
+                    and story.record.ended > span["start"] + self.hold_seconds - 1):
                 found.append(("no application within the hold time", span["end"]))
-        return sorted(found, key=lambda loss: loss[1])
+        # A session that has since been acknowledged for new input has outlived that loss.
+        return sorted((loss for loss in found if story.acknowledged <= durable.at(loss[1])[0]),
+                      key=lambda loss: loss[1])
 
     def is_doubtful(self, story: Story) -> bool:
         """Promise 4: rebuilt with no witness, it had input in flight and no retry in the hold time.
@@ -80,11 +98,22 @@ class Excuses:
 
     def for_reset(self, story: Story) -> str | None:
         record = story.record
-        if record.ending == "malformed" and record.received == record.asked:
+        if record.misbehaved:
             return "its own malformed header"
+        if any(span["address"] == record.address and story.greeted < span["end"]
+               for span in self.met(story, "operator's reset")):
+            return "the operator's command"
+        if self.of("small table") and not record.received and not story.acknowledged:
+            return "refused by a full table"
         if self.is_doubtful(story):
             return "witness and table lost, and no retry within the hold time"
         return next((kind for kind, _ in self.losses(story)), None)
+
+    def for_waiting(self, story: Story) -> str | None:
+        if self.met(story, "lost table") and any(story.record.ended < time + self.hold_seconds
+                                                 for _, time in self.losses(story)):
+            return "state and table lost, and the hold time is not over"
+        return None
 
     def for_time_out(self, story: Story) -> str | None:
         if not story.unanswered:

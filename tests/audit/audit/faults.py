@@ -10,7 +10,7 @@ from typing import Any
 
 from harness.network import PORT
 
-from .world import DAEMONS, GATEWAYS, World, preloading
+from .world import World, preloading
 
 
 class Faults:
@@ -60,13 +60,15 @@ class Faults:
 
     def kill_parent(self) -> None:
         old = self.world.gateway
-        os.kill(old.pid, signal.SIGKILL)
-        self.world.start_gateway()
-        self.world.supervise(3)
-        old.kill()
+        with self.span("lost owner"):
+            os.kill(old.pid, signal.SIGKILL)
+            self.world.start_gateway()
+            self.world.supervise(3)
+            old.kill()
 
     def signal_worker(self, *numbers: signal.Signals) -> None:
-        with contextlib.suppress(IndexError, ProcessLookupError, FileNotFoundError):
+        with self.span("lost owner"), contextlib.suppress(IndexError, ProcessLookupError,
+                                                          FileNotFoundError):
             worker = os.pidfd_open(self.rng.choice(self.world.gateway.children()))
             try:
                 for number in numbers:
@@ -91,23 +93,25 @@ class Faults:
         if self.rng.random() < 0.6:
             old.freeze()
         self.linger()
-        self.world.start_gateway("--take-over")
-        self.linger(2)
-        old.thaw()
-        self.world.supervise(2)
-        old.kill()
+        with self.span("lost owner"):
+            self.world.start_gateway("--take-over")
+            self.linger(2)
+            old.thaw()
+            self.world.supervise(2)
+            old.kill()
 
     def upgrade(self) -> None:
         old = self.world.gateway
         self.world.start_gateway("--standby")
         self.linger(2)
-        os.kill(old.pid, signal.SIGTERM)
-        self.world.supervise(2)
-        old.kill()
+        with self.span("lost owner"):
+            os.kill(old.pid, signal.SIGTERM)
+            self.world.supervise(2)
+            old.kill()
 
     def other_gateway(self) -> None:
-        self.world.gateway_program = str(self.rng.choice(GATEWAYS))
-        self.world.note(f"now {self.world.gateway_program}")
+        self.world.gateways.reverse()
+        self.world.note(f"now {self.world.gateways[0]}")
         self.rng.choice([self.kill, self.upgrade, self.take_over])()
 
     # The shim.
@@ -115,9 +119,8 @@ class Faults:
     def other_daemon(self) -> None:
         with self.world.daemon_lock:
             self.world.daemon.terminate()
-            self.world.command = next(str(each) for each in DAEMONS
-                                      if str(each) != self.world.command)
-            self.world.note(f"now {self.world.command}")
+            self.world.daemons.reverse()
+            self.world.note(f"now {self.world.daemons[0]}")
             self.world.start_daemon()
 
     def kill_daemon(self) -> None:
@@ -240,14 +243,15 @@ class Faults:
                 self.world.network.replace_host()
                 self.world.tune_host()
                 self.world.start_daemon()
-            self.world.network.host_up()
+            self.world.host_up()
 
     # The disk. The letters are those of disk.cpp.
 
     def disk(self, mode: str, longest: float) -> None:
-        self.world.set_disk(mode)
-        time.sleep(self.rng.uniform(0.05, longest))
-        self.world.set_disk("-")
+        with self.span("slow disk" if mode in "sz" else "lost owner"):
+            self.world.set_disk(mode)
+            time.sleep(self.rng.uniform(0.05, longest))
+            self.world.set_disk("-")
 
     def slow_disk(self) -> None:
         self.disk("s", 8)
@@ -278,6 +282,9 @@ class Faults:
     def blackout(self) -> None:
         self.drop("", 3)
 
+    def partition(self) -> None:
+        self.drop("", 25)
+
     def bottleneck(self) -> None:
         device = f"site{self.rng.randrange(len(self.world.sites)) + 2}"
         self.world.network.router.run("tc", "qdisc", "add", "dev", device, "root", "tbf", "rate",
@@ -294,13 +301,13 @@ class Faults:
     def new_interface(self) -> None:
         with self.world.daemon_lock, self.span("bad link"):
             self.world.network.replace_link()
-            self.world.network.host_up()
+            self.world.host_up()
 
     def flap_link(self) -> None:
         with self.world.daemon_lock, self.span("bad link"):
             self.world.network.host.ip("link set eth0 down", "addr flush dev eth0")
             self.linger(2)
-            self.world.network.host_up()
+            self.world.host_up()
 
     def toggle_offloads(self) -> None:
         settings = [word for feature in ("tx", "rx", "gro", "gso")

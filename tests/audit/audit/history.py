@@ -9,11 +9,13 @@ from datetime import datetime
 from operator import itemgetter
 from pathlib import Path
 
-from .recorder import ACK, FIN, RST, SYN, Segment, packed
+from harness.network import PORT
+
+from .habits import HABITS
+from .recorder import ACK, FIN, RST, SYN, Segment, Terminal, packed
 from .terminals import Record
 
-Terminal = tuple[bytes, int]
-_IMAGE, _INPUT_ENDED, _OUTPUT_ENDED = 1, 8, 16
+_IMAGE, _INPUT_ENDED, _OUTPUT_ENDED, _DISCARDING = 1, 8, 16, 128
 
 
 def distance(number: int, base: int) -> int:
@@ -24,6 +26,8 @@ def distance(number: int, base: int) -> int:
 class Durable:
     """How far a session's two streams were on disk, over time. An end counts as one byte."""
     host_isn: int | None = None
+    session: int = 0
+    closed: float = math.inf  # When the application durably closed it, and so gave up its input.
     times: list[float] = field(default_factory=lambda: [0.0])
     offsets: list[tuple[int, int]] = field(default_factory=lambda: [(0, 0)])
     batches: set[tuple[int, int]] = field(default_factory=set)  # Store id and sequence number.
@@ -49,10 +53,12 @@ def read_durable(path: Path) -> defaultdict[tuple[Terminal, int], Durable]:
     for time, session, taken, given, flags, store, batch, ticket in sorted(
             struct.iter_unpack("q6Q32s40x", path.read_bytes()), key=itemgetter(0)):
         if flags & _IMAGE:
-            address, port, host_isn, isn = struct.unpack(">16s2xH4xII", ticket)
-            by_id[session] = sessions[(address, port), isn]
-            by_id[session].host_isn = host_isn
+            address, host_port, port, host_isn, isn = struct.unpack(">16sHH4xII", ticket)
+            by_id[session] = sessions[(address, port, host_port), isn]
+            by_id[session].host_isn, by_id[session].session = host_isn, session
         if session in by_id:
+            if flags & _OUTPUT_ENDED and flags & _DISCARDING:
+                by_id[session].closed = min(by_id[session].closed, time / 1e9)
             by_id[session].batches.add((store, batch))
             by_id[session].add(time / 1e9, taken + bool(flags & _INPUT_ENDED),
                                given + bool(flags & _OUTPUT_ENDED))
@@ -67,11 +73,17 @@ class Story:
     greeted: float = math.inf  # When the host first answered its SYN.
     first_output: int | None = None  # The sequence number that the terminal agreed to.
     reset: float = math.inf  # When the host first sent it a RST.
+    own_reset: float = math.inf  # When it first sent one itself, having connected.
     unanswered: list[float] = field(default_factory=list)  # Its segments since the host's last.
+    acknowledged: int = 0  # How much of its input the host has acknowledged.
     closed: bool = False  # The host has sent it a FIN.
     last_input: float = 0.0  # When it last sent data.
     input_end: int = 0  # How far that data has reached.
     reason: str = "no record"  # What `holdfast resets` says.
+
+    @property
+    def outbound(self) -> bool:
+        return self.record.host_port != PORT
 
     def __str__(self) -> str:
         return (f"{self.record} isn={self.isn} greeted={self.greeted} rst={self.reset} "
@@ -82,6 +94,8 @@ class Story:
         if not segment.from_host:
             if self.first_output is None and segment.flags & (ACK | SYN) == ACK:
                 self.first_output = segment.ack
+            if segment.flags & RST and self.first_output is not None:
+                self.own_reset = min(self.own_reset, segment.time)
             if segment.size and self.isn is not None:
                 self.last_input = segment.time
                 end = distance(segment.seq + segment.size, self.isn + 1 + self.input_end)
@@ -90,14 +104,23 @@ class Story:
             return
         self.unanswered.clear()
         self.closed |= bool(segment.flags & FIN)
+        if segment.flags & (ACK | RST) == ACK and self.isn is not None:
+            if (offset := distance(segment.ack, self.isn + 1)) <= self.record.sent + 1:
+                self.acknowledged = max(self.acknowledged, offset)
         if segment.flags & SYN:
             self.greeted = min(self.greeted, segment.time)
         # A RST on a reused port may be meant for an earlier session. Its number tells.
         if segment.flags & RST and self.first_output is not None:
             if 0 <= distance(segment.seq, self.first_output) <= self.record.received + 1:
                 self.reset = min(self.reset, segment.time)
-            elif self.record.habit != "churn":  # Which alone reuses a port at once.
+            elif not HABITS[self.record.habit].reuses_port:
                 self.reset = min(self.reset, segment.time)
+
+
+def terminal_of(listed: dict[str, str]) -> Terminal:
+    """Of a session in the JSON of `holdfast sessions` or `resets`."""
+    (address, port), (_, host_port) = (listed[end].rsplit(":", 1) for end in ("peer", "local"))
+    return packed(address.strip("[]")), int(port), int(host_port)
 
 
 class History:
@@ -107,12 +130,11 @@ class History:
         for log in folder.glob("terminals-*.jsonl"):
             for line in log.read_text().splitlines():
                 record = Record(**json.loads(line))
-                self.stories[packed(record.address), record.port].append(Story(record))
+                terminal = packed(record.address), record.port, record.host_port
+                self.stories[terminal].append(Story(record))
         for reset in json.loads((folder / "resets.json").read_text() or "[]"):
-            address, port = reset["peer"].rsplit(":", 1)
-            terminal = packed(address.strip("[]")), int(port)
             time = datetime.fromisoformat(reset["time"]).timestamp()
-            story = self.story_at(terminal, time, margin=2)
+            story = self.story_at(terminal_of(reset), time, margin=2)
             if story and reset["reason"] != "reset_by_peer":
                 story.reason = reset["reason"]
 
@@ -126,5 +148,8 @@ class History:
             return
         if story.isn is None and segment.flags & SYN and not segment.from_host:
             story.isn, story.durable = segment.seq, self.durable[segment.terminal, segment.seq]
+            if story.outbound:
+                story.record.began = story.greeted = segment.time
+                story.first_output = segment.ack
         if story.isn is not None:
             story.hear(segment)

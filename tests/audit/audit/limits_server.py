@@ -5,6 +5,12 @@ from pathlib import Path
 import holdfast
 
 
+def fail_once(name: str) -> None:
+    if (order := Path(sys.argv[2], name)).exists():
+        order.unlink()
+        raise RuntimeError("as ordered")
+
+
 class Limits(holdfast.Handler):
     def on_input(self, connection: holdfast.Connection, data: bytes) -> int:
         line, newline, _ = data.partition(b"\n")
@@ -18,17 +24,28 @@ class Limits(holdfast.Handler):
                 connection.append_record(bytes(int(size)))
             elif what == b"output":
                 connection.send(bytes(int(size)))
+            elif what == b"later":
+                connection.set_timer(int(size) / 1000)
             connection.send(b"kept %d\n" % len(connection.state))
         except holdfast.Error:
             connection.send(b"refused\n")
         return len(line) + 1
 
+    def on_timer(self, connection: holdfast.Connection) -> None:
+        connection.state = b"due"
+        self.on_drain(connection)
+
+    def on_drain(self, connection: holdfast.Connection) -> None:
+        if connection.state == b"due" and connection.room:
+            connection.state = b""
+            connection.send(b"it is time\n")
+
+    def on_start(self, server: holdfast.Turn) -> None:
+        fail_once("fail to start")
+
     def on_records(self, records: list[holdfast.Record]) -> int:
-        folder = Path(sys.argv[2])
-        if (folder / "fail once").exists():
-            (folder / "fail once").unlink()
-            raise RuntimeError("the back end is down")
-        with (folder / "delivered").open("a") as delivered:
+        fail_once("fail once")
+        with Path(sys.argv[2], "delivered").open("a") as delivered:
             delivered.writelines(f"{len(record.data)}\n" for record in records)
         return len(records)
 

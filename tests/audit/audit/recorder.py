@@ -8,17 +8,19 @@ from pathlib import Path
 from typing import NamedTuple
 
 from harness.detour import DEVICE
-from harness.network import PORT
+from harness.network import HOST, HOST6
 
 FIN, SYN, RST, ACK, ECE = 1, 2, 4, 16, 64
 _SOL_PACKET, _STATISTICS, _IGNORE_OUTGOING, _RCVBUFFORCE, _TIMESTAMPNS = 263, 6, 23, 33, 35
 _KEPT = 112
 
+Terminal = tuple[bytes, int, int]  # Its address in 16 bytes, its port, and the host's port.
+
 
 class Segment(NamedTuple):
     time: float
     from_host: bool
-    terminal: tuple[bytes, int]  # Its address in 16 bytes, and its port.
+    terminal: Terminal
     seq: int
     ack: int
     flags: int
@@ -40,6 +42,7 @@ def packed(address: str) -> bytes:
 
 def segments(path: Path) -> Iterator[Segment]:
     mapped = packed("0.0.0.0")[:12]
+    host_subnets = packed(HOST)[:15], packed(HOST6)[:15]
     for seconds, nanoseconds, size, ip in struct.iter_unpack(f"qqq{_KEPT}s", path.read_bytes()):
         if ip[0] == 0x45 and ip[9] == 6:
             at, source, destination = 20, mapped + ip[12:16], mapped + ip[16:20]
@@ -49,8 +52,9 @@ def segments(path: Path) -> Iterator[Segment]:
             continue
         sport, dport, seq, ack, words, flags, window = struct.unpack_from(">HHIIBBH", ip, at)
         end = at + (words >> 4) * 4
-        yield Segment(seconds + nanoseconds / 1e9, sport == PORT,
-                      (destination, dport) if sport == PORT else (source, sport),
+        from_host = source.startswith(host_subnets)
+        yield Segment(seconds + nanoseconds / 1e9, from_host,
+                      (destination, dport, sport) if from_host else (source, sport, dport),
                       seq, ack, flags, window, size - end, ip[at + 20:end])
 
 

@@ -14,73 +14,17 @@ import struct
 import sys
 import time
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
-from harness.network import HOST, HOST6, PORT, family_of
+from harness.network import PORT, family_of
 
-_STEP, _WORD, _BLOCK = 0x9E3779B97F4A7C15, 2**64 - 1, 8192
-_ONES = sum(1 << 64 * i for i in range(_BLOCK // 8))
-_RAMP = sum((i * _STEP & _WORD) << 64 * i for i in range(_BLOCK // 8))
-_TCP, _SO_MAX_PACING_RATE = socket.IPPROTO_TCP, 47
+from .frames import BLOCK, STEP, reply_words
+from .habits import HABITS, MIB
+
 _TCP_REPAIR, _TCP_FASTOPEN_CONNECT, _PORTS_EACH = 19, 30, 50
 _HAS_MULTIPATH = Path("/proc/sys/net/mptcp").exists()
 _NOISE = random.randbytes(2 << 20)
-MIB = 1 << 20
-
-
-def reply_words(first: int, size: int) -> bytes:
-    """Up to a block of `first + i * _STEP`, as one addition with no carry between words."""
-    cut = (1 << 64 * (size // 8 + 1)) - 1
-    ones, ramp = _ONES & cut, _RAMP & cut
-    base, top = ones * (first & _WORD), ones << 63
-    words = ((base & ~top) + (ramp & ~top)) ^ ((base ^ ramp) & top)
-    return words.to_bytes(size + 8, "little")[:size]
-
-
-@dataclass(frozen=True)
-class Habit:
-    """Sizes are drawn between 16 and their limit, with the limit itself one time in five."""
-    share: float
-    request: int = 300
-    reply: int = 300
-    think: float = 2.0
-    requests: int = 10**9
-    pipeline: int = 1
-    piece: int = MIB  # Of a request, for each write.
-    flags: int = 0  # Of each write, which must then fit the buffer.
-    nap: float = 0.0  # The longest that it stops reading.
-    buffers: int = 0
-    endings: tuple[str, ...] = ("close", "half-close")
-    reuses_port: bool = False
-    options: tuple[tuple[int, int, int | bytes], ...] = ()  # For setsockopt().
-
-
-HABITS = {
-    "idle": Habit(30, think=100),
-    "chatty": Habit(25),
-    "urgent": Habit(2, piece=100, pipeline=3, flags=socket.MSG_OOB),
-    "modern": Habit(3, requests=5),  # Asks for Multipath TCP or Fast Open.
-    "one-byte": Habit(4, request=60, piece=1),
-    "pipelined": Habit(4, request=3000, reply=3000, pipeline=20, think=6),
-    "big-frames": Habit(1, request=MIB, pipeline=2, think=3),
-    "big-replies": Habit(0.7, reply=6 * MIB, think=5, nap=1),
-    "both-ways": Habit(1, request=MIB // 4, reply=MIB // 4, pipeline=4, think=3, requests=12),
-    "stopped-reader": Habit(3, request=50_000, reply=300_000, pipeline=6, nap=12, buffers=30_000,
-                            requests=12),
-    "tiny-buffers": Habit(4, request=20_000, reply=20_000, buffers=1, nap=2, pipeline=2),
-    "one-shot": Habit(8, reply=100_000, requests=1, endings=("half-close",), nap=2),
-    "corked": Habit(2, request=4000, pipeline=3, options=((_TCP, socket.TCP_CORK, 1),)),
-    "trickle": Habit(2, request=20_000, think=0.1,  # Nearly always has a segment in flight.
-                     options=((socket.SOL_SOCKET, _SO_MAX_PACING_RATE, 8000),)),
-    "upload": Habit(0.7, request=MIB // 2, reply=16, pipeline=4, requests=8,
-                    options=((_TCP, socket.TCP_CONGESTION, b"bbr"),)),
-    "clamped": Habit(2, reply=20_000, pipeline=2, options=((_TCP, socket.TCP_WINDOW_CLAMP, 2000),
-                                                           (_TCP, socket.TCP_CONGESTION, b"reno"))),
-    "silent": Habit(2, requests=0),
-    "churn": Habit(10, requests=2, think=1, reuses_port=True,
-                   endings=("close", "half-close", "abort", "vanish", "half-frame", "malformed")),
-}
 
 
 @dataclass
@@ -89,7 +33,9 @@ class Record:
     address: str
     port: int
     ending: str
-    began: float
+    began: float  # Zero if the host dialled: only the wire knows when.
+    host: str = ""
+    host_port: int = PORT
     connected: float = 0.0
     ended: float = 0.0
     sent: int = 0
@@ -97,6 +43,8 @@ class Record:
     received: int = 0
     replies: int = 0
     longest_wait: float = 0.0
+    waits: list[tuple[float, float]] = field(default_factory=list)  # Those of over a second.
+    misbehaved: bool = False  # It has begun to send its malformed header.
     result: str = "hung"
 
 
@@ -134,7 +82,8 @@ class Session:
     async def request(self) -> None:
         size, reply = self.size(self.habit.request), self.size(self.habit.reply)
         at = self.rng.randrange(MIB)
-        frame = struct.pack(">IIQ", size, 0, reply) + _NOISE[at:at + size - 16]
+        last = self.record.ending == "dismissed"
+        frame = struct.pack(">IIQ", size, last, reply) + _NOISE[at:at + size - 16]
         self.crc = zlib.crc32(frame, self.crc)
         self.record.asked += reply
         self.expected.put_nowait((self.crc, reply))
@@ -164,7 +113,10 @@ class Session:
             await self.expected.join()
             await self.pause(self.habit.think)
         self.expected.put_nowait(None)
+        if ending == "dismissed":
+            return
         if ending == "malformed":
+            self.record.misbehaved = True
             await self.write(struct.pack(">IIQ", 15, 0, 16))
             return
         if ending == "half-frame":
@@ -187,6 +139,8 @@ class Session:
             began = time.time()
             more = await self.receive(size - len(data))
             self.record.longest_wait = max(self.record.longest_wait, time.time() - began)
+            if time.time() > began + 1:
+                self.record.waits.append((began, time.time()))
             if not more:
                 await asyncio.sleep(0.2)  # If this was a reset, the sender has been told.
                 raise EOFError
@@ -200,9 +154,9 @@ class Session:
             raise WrongAnswer(f"header {number} {echoed:x}, not {self.record.replies} {crc:x}")
         if self.habit.nap and self.rng.random() < 0.3:
             await self.pause(self.habit.nap)
-        for at in range(0, size - 16, _BLOCK):
-            block = await self.read(min(_BLOCK, size - 16 - at))
-            if block != reply_words(nonce + at // 8 * _STEP, len(block)):
+        for at in range(0, size - 16, BLOCK):
+            block = await self.read(min(BLOCK, size - 16 - at))
+            if block != reply_words(nonce + at // 8 * STEP, len(block)):
                 raise WrongAnswer(f"body of reply {number} near byte {at}")
             await asyncio.sleep(0)
         self.record.replies += 1
@@ -258,12 +212,13 @@ def open_link(record: Record, rng: random.Random, keepalive: list[int]) -> socke
     return link
 
 
-async def converse(record: Record, rng: random.Random, keepalive: list[int],
+async def converse(link: socket.socket, record: Record, rng: random.Random,
                    stop: asyncio.Event) -> None:
-    with open_link(record, rng, keepalive) as link:
+    with link:
         session = Session(link, record, rng, stop)
         try:
-            await session.loop.sock_connect(link, (HOST6 if ":" in record.address else HOST, PORT))
+            if record.began:
+                await session.loop.sock_connect(link, (record.host, PORT))
             record.connected = time.time()
             await session.run()
         except WrongAnswer as error:
@@ -279,25 +234,49 @@ async def converse(record: Record, rng: random.Random, keepalive: list[int],
                 print(json.dumps(dataclasses.asdict(record)), flush=True)
 
 
-async def terminal(index: int, habit: str, address: str, rng: random.Random,
+async def terminal(index: int, habit: str, address: str, hosts: list[str], rng: random.Random,
                    keepalive: list[int], stop: asyncio.Event) -> None:
     await asyncio.sleep(rng.uniform(0, 2))
+    hosts = [host for host in hosts if family_of(host) == family_of(address)]
     turn = 0
     while not stop.is_set():
         port = 10_000 + index * _PORTS_EACH + turn % _PORTS_EACH
-        record = Record(habit, address, port, rng.choice(HABITS[habit].endings), time.time())
-        await converse(record, rng, keepalive, stop)
+        record = Record(habit, address, port, rng.choice(HABITS[habit].endings), time.time(),
+                        hosts[index % len(hosts)])
+        await converse(open_link(record, rng, keepalive), record, rng, stop)
         turn += not HABITS[habit].reuses_port or record.result == "EADDRNOTAVAIL"
         await asyncio.sleep(rng.choice([0, 0.01, 1]))
 
 
-async def main(seed: str, count: int, addresses: list[str], keepalive: list[int],
-               habits: list[str]) -> None:
+async def upstream(address: str, port: int, rng: random.Random, stop: asyncio.Event) -> None:
+    """The host dials this one, which then asks as a terminal does."""
+    loop, sessions = asyncio.get_running_loop(), []
+    with socket.create_server((address, port), family=family_of(address)) as listener:
+        listener.setblocking(False)
+
+        def accept() -> None:
+            with contextlib.suppress(BlockingIOError, ConnectionAbortedError):
+                link, host = listener.accept()
+                link.setblocking(False)
+                habit = rng.choice(["chatty", "idle", "pipelined", "one-shot", "silent", "batch"])
+                record = Record(habit, address, port, rng.choice(HABITS[habit].endings), 0,
+                                *host[:2])
+                sessions.append(asyncio.create_task(converse(link, record, rng, stop)))
+
+        loop.add_reader(listener, accept)
+        await stop.wait()
+        loop.remove_reader(listener)
+    await asyncio.gather(*sessions)
+
+
+async def main(seed: str, count: int, addresses: list[str], hosts: list[str],
+               upstreams: list[tuple[str, int]], keepalive: list[int], habits: list[str]) -> None:
     rng, stop = random.Random(seed), asyncio.Event()
     shares = [HABITS[habit].share * rng.uniform(0.4, 1.6) for habit in habits]
     everyone = asyncio.gather(*(
-        terminal(index, habit, rng.choice(addresses), random.Random(rng.random()), keepalive, stop)
-        for index, habit in enumerate(rng.choices(habits, shares, k=count))))
+        terminal(index, habit, rng.choice(addresses), hosts, random.Random(rng.random()), keepalive,
+                 stop) for index, habit in enumerate(rng.choices(habits, shares, k=count))),
+        *(upstream(*each, random.Random(rng.random()), stop) for each in upstreams))
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     asyncio.get_running_loop().add_signal_handler(signal.SIGINT, everyone.cancel)
     with contextlib.suppress(asyncio.CancelledError):

@@ -12,7 +12,7 @@ def trace(folder: Path, address: str, port: int) -> list[tuple[float, str]]:
              for line in (folder / "events").read_text().splitlines()]
     first = {True: 0, False: 0}
     for each in segments(folder / "wire"):
-        if each.terminal == (packed(address), port):
+        if each.terminal[0] == packed(address) and port in each.terminal[1:]:
             if each.flags & SYN:
                 first[each.from_host] = each.seq + 1
             flags = "".join(name for bit, name in enumerate("FSRP.U") if each.flags >> bit & 1)
@@ -27,7 +27,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("address", nargs="?")
-    parser.add_argument("port", nargs="?", type=int)
+    parser.add_argument("port", nargs="?", type=int, help="the host's, for an upstream")
     options = parser.parse_args()
     if options.port:
         for time, line in trace(options.folder, options.address, options.port):

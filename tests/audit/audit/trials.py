@@ -1,4 +1,6 @@
 """Which faults meet which terminals, and the running of one such trial."""
+import math
+import os
 import random
 import time
 from collections.abc import Callable
@@ -6,11 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from . import harm, state_disk
+from harness.network import HOST, HOST6
+
+from . import harm, operations, state_disk, succession
 from .checker import Checker
 from .faults import Faults as F
-from .terminals import HABITS
-from .world import World
+from .habits import DISMISSED, ODD, USUAL, up_to
+from .world import BUILD, GATEWAY, World, python_program
 
 Track = list[Callable[[F], None]]
 
@@ -35,7 +39,15 @@ class Trial:
     detour: bool = False
     own_state_disk: bool = False
     plain: bool = False
-    habits: list[str] = field(default_factory=lambda: list(HABITS))
+    habits: list[str] = field(default_factory=lambda: list(USUAL))
+    daemons: tuple[str, ...] = (f"{BUILD}/bin/holdfast",)  # It starts with the first.
+    gateways: tuple[list[str], ...] = ([GATEWAY],)
+    listen: str = "::"
+    hosts: tuple[str, ...] = (HOST, HOST6)
+    upstreams: int = 0  # For each site and family.
+    sack: bool = True  # Until the first reload, which may change it.
+    firewalls: bool = False
+    entries_each: int = 0  # In the table, for each terminal. Zero leaves it ample.
 
 
 TRIALS = {
@@ -56,8 +68,7 @@ TRIALS = {
     # Round trips of up to 600 ms, with packets reordered, doubled and corrupted.
     "far": Trial([[*REBUILDS, F.kill, F.kill_while_recovering, F.take_over, F.kill_both],
                   [F.drop_state, F.reload, F.kill_daemon], [F.rough_path], DISK], detour=True,
-                 habits=[name for name, habit in HABITS.items()
-                         if max(habit.request, habit.reply) <= 20_000]),
+                 habits=up_to(20_000)),
     "witness": Trial([[state_disk.power_cut, state_disk.tear_witness, F.take_over, F.take_over,
                        F.kill_and_drop_state, F.kill_while_rebuilding, F.change_workers],
                       [F.kill_daemon, F.drop_state, F.reload, state_disk.delete_witness],
@@ -65,7 +76,8 @@ TRIALS = {
     "late": Trial([[harm.return_at_the_deadline, harm.return_at_the_deadline_without_a_table,
                     F.kill], [F.slow_disk], [F.loss]], hold_seconds=15, keepalive=[10, 5, 100]),
     "versions": Trial([[F.other_gateway, F.other_gateway, F.kill, F.kill_and_drop_state],
-                       [F.other_daemon, F.other_daemon, F.reload], DISK, [F.loss]]),
+                       [F.other_daemon, F.other_daemon, F.reload], DISK, [F.loss]],
+                      daemons=(f"{BUILD}/bin/holdfast", f"{BUILD}/bin/holdfast-next-version")),
     # A host that is tuned oddly, and mostly terminals that come and go.
     "dialers": Trial([[*APPLICATION, F.kill_during_reload, F.kill_both, F.kill_and_drop_state],
                       [F.reload, F.interrupted_reload, F.look, F.drop_state], DISK,
@@ -74,7 +86,51 @@ TRIALS = {
                                    "ipv4.tcp_wmem": "4096 8192 32768", "ipv4.tcp_mtu_probing": 2},
                      habits=["churn", "one-shot", "modern", "silent", "corked", "trickle", "upload",
                              "both-ways", "tiny-buffers", "clamped"]),
+    # One fault at a time, and after each no terminal may wait long.
+    "prompt": Trial([[succession.then_calm(fault) for fault in (
+        F.kill, F.long_outage, F.kill_both, F.kill_worker, F.upgrade, F.take_over, F.freeze,
+        F.change_workers, F.kill_while_recovering, F.stalled_disk, F.kill_during_reload)]],
+        habits=up_to(300_000), sack=False, listen="0.0.0.0", hosts=(HOST, "198.18.1.3")),
+    "standby": Trial([[*[succession.fail_over] * 3, succession.fail_over_twice,
+                       succession.fail_over_without_a_table, succession.harm_a_standby,
+                       F.kill_worker], [*DAEMON, F.drop_state], DISK, [F.loss, F.blackout]],
+                     habits=[*USUAL, *ODD], sack=False,
+                     hosts=(HOST, HOST6, "198.18.1.3", "fd42:1::3")),
+    "handlers": Trial([[*APPLICATION, *[F.other_gateway] * 3, F.kill_and_drop_state],
+                       [*DAEMON, F.drop_state], DISK, [F.loss, F.blackout, F.shrink_path]],
+                      gateways=(python_program("handler_gateway"), [f"{BUILD}/bin/audit-handler"]),
+                      hold_seconds=30, habits=[*up_to(300_000), *DISMISSED], upstreams=3),
+    "streams": Trial([[F.kill, F.kill_while_recovering, F.freeze, F.take_over, F.upgrade,
+                       *REBUILDS], [*DAEMON, F.drop_state],
+                      [F.slow_disk, F.stalled_disk, F.failing_sync], LINK],
+                     gateways=(python_program("stream_gateway"),),
+                     habits=[*up_to(100_000), *DISMISSED], hold_seconds=30, sack=False),
+    # A hold time of a day, outages past the default one, and IPv6 alone.
+    "patient": Trial([[succession.outage_of_over_a_minute, F.kill, F.kill_and_drop_state,
+                       F.upgrade], [*DAEMON, F.interrupted_reload, F.look],
+                      [F.loss, F.partition, F.new_interface]],
+                     hold_seconds=86_400, habits=[*USUAL, *ODD], listen=HOST6, hosts=(HOST6,)),
+    # Strict connection tracking on the path and on the host, which sends with BBR.
+    "walled": Trial([[*APPLICATION, F.long_outage, *REBUILDS[:2]],
+                     [F.kill_daemon, F.reload, F.drop_state], DISK, [F.loss, F.blackout]],
+                    habits=[*USUAL, *ODD], firewalls=True, hold_seconds=30,
+                    host_sysctls={"ipv4.tcp_congestion_control": "bbr"}),
+    # The tombstones of short sessions keep the table full.
+    "crowded": Trial([[*APPLICATION, *REBUILDS[:2]], [F.kill_daemon, F.reload, F.drop_state], DISK],
+                     habits=up_to(100_000), entries_each=2, hold_seconds=30, sack=False),
+    "operated": Trial([[*APPLICATION, *REBUILDS[:2]], [operations.canary, operations.dry_run],
+                       [F.kill_daemon, F.drop_state, F.look, operations.reset_an_address], DISK],
+                      habits=up_to(300_000), hold_seconds=30, keepalive=[10, 5, 100],
+                      host_sysctls={"ipv4.tcp_timestamps": 0}),
 }
+# Another version's build, such as the last release's. All begins on it, and swaps back and forth.
+if OTHER := os.environ.get("AUDIT_OTHER_BUILD"):
+    TRIALS["release"] = Trial(
+        [[*[F.other_gateway] * 3, F.kill, F.kill_worker, F.kill_and_drop_state, F.reboot],
+         [*[F.other_daemon] * 3, succession.interrupted_upgrade, F.reload, F.drop_state], DISK,
+         [F.loss, F.blackout]], habits=[*USUAL, *ODD],
+        daemons=(f"{OTHER}/bin/holdfast", f"{BUILD}/bin/holdfast"),
+        gateways=([f"{OTHER}/bin/holdfast-gateway"], [GATEWAY]))
 
 
 def site_settings(rng: random.Random) -> list[dict[str, int]]:
@@ -101,8 +157,19 @@ def run_track(world: World, track: Track, seed: str, deadline: float, first: boo
 
 def run_trial(trial: Trial, seed: str, folder: Path, terminals: int, seconds: float) -> Checker:
     rng, world = random.Random(seed), World(folder, trial.hold_seconds, trial.plain)
-    world.host_sysctls = trial.host_sysctls
+    world.host_sysctls, world.sack = trial.host_sysctls, trial.sack
+    world.daemons, world.gateways = list(trial.daemons), list(trial.gateways)
+    world.listen, world.hosts = trial.listen, list(trial.hosts)
+    world.upstreams = [(address, 7100 + n) for site in (2, 3, 4) for n in range(trial.upstreams)
+                       for address in (f"198.18.{site}.2", f"fd42:{site}::2")]
+    if trial.host_sysctls.get("ipv4.tcp_syncookies") == 2:
+        world.spans.append({"kind": "cookies", "start": 0, "end": math.inf})
+    if trial.entries_each:
+        world.table_size = trial.entries_each * terminals
+        world.spans.append({"kind": "small table", "start": 0, "end": math.inf})
     try:
+        if trial.firewalls:
+            operations.raise_firewalls(world.network)
         if trial.own_state_disk:
             world.mount_state_disk()
         world.start()
@@ -117,7 +184,7 @@ def run_trial(trial: Trial, seed: str, folder: Path, terminals: int, seconds: fl
                                   n == 0) for n, track in enumerate(trial.tracks)]
             faults = sum(track.result() for track in tracks)
         # A terminal may take 120 s to retransmit, and only then learn that it has been reset.
-        world.finish(patience=trial.hold_seconds + 130)
+        world.finish(patience=min(trial.hold_seconds, 60) + 130)
     finally:
         world.close()
     checker = Checker(folder)

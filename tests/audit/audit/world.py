@@ -12,15 +12,11 @@ from pathlib import Path
 from typing import Any
 
 from harness.detour import Detour
-from harness.network import HOST_MAC, PORT, ROUTER_MAC, Namespace, Network
+from harness.network import HOST, HOST6, HOST_MAC, PORT, ROUTER_MAC, Namespace, Network, endpoint
 from harness.process import Process, wait_until
 
 BUILD = Path(os.environ["HOLDFAST_BUILD_DIR"]).resolve()
-# The version to upgrade from and to: another build, or else the tests' daemon with a new layout.
-_OTHER = os.environ.get("AUDIT_OTHER_BUILD")
-DAEMONS = [BUILD / "bin/holdfast",
-           Path(_OTHER, "bin/holdfast") if _OTHER else BUILD / "bin/holdfast-next-version"]
-GATEWAYS = [Path(build, "bin/holdfast-gateway") for build in (BUILD, _OTHER or BUILD)]
+DAEMON, GATEWAY = f"{BUILD}/bin/holdfast", f"{BUILD}/bin/holdfast-gateway"
 _CLONE_NEWNS = 0x20000
 
 
@@ -29,11 +25,21 @@ def preloading(module: str) -> list[str]:
             "ASAN_OPTIONS=verify_asan_link_order=0"]
 
 
+def python_program(module: str) -> list[str]:
+    """With this build's package."""
+    return ["env", f"LD_LIBRARY_PATH={BUILD}/lib", sys.executable, "-m", f"audit.{module}"]
+
+
 class World:
     def __init__(self, folder: Path, hold_seconds: int = 60, plain: bool = False) -> None:
         self.folder, self.store, self.plain = folder, folder / "store", plain
         self.hold_seconds, self.workers = hold_seconds, 3
-        self.command, self.gateway_program = str(DAEMONS[0]), str(GATEWAYS[0])
+        self.daemons, self.gateways = [DAEMON], [[GATEWAY]]  # The first of each is in use.
+        self.listen, self.hosts, self.sack = "::", [HOST, HOST6], True
+        self.upstreams: list[tuple[str, int]] = []
+        self.service_keys = ""
+        self.table_size = 0  # If set, each reload adds just one entry to it.
+        self.standbys: list[Process] = []
         self.network, self.sites = Network(), list[Namespace]()
         self.processes, self.terminals = list[Process](), list[Process]()
         self.spans: list[dict[str, Any]] = []  # What the faults did and when, for Excuses.
@@ -42,13 +48,14 @@ class World:
         self.daemon_lock = threading.Lock()
         self.environment = {
             **os.environ, "HOLDFAST_SOCKET": str(folder / "socket"), "AUDIT_DIR": str(folder),
-            "PYTHONPATH": os.pathsep.join(sys.path)}
+            "PYTHONPATH": os.pathsep.join([*sys.path, f"{Path(__file__).parents[3]}/python"])}
         (folder / "disk").write_text("-")
         (folder / "durable").touch()
 
     def start(self) -> None:
         self.configure()
         self.tune_host()
+        self.add_addresses()
         self.start_daemon()
         self.recorder = self.spawn(self.network.router, "recorder", sys.executable, "-m",
                                    "audit.recorder", str(self.folder / "wire"))
@@ -68,6 +75,15 @@ class World:
         for name, value in self.host_sysctls.items():
             self.network.host.sysctl(name, value)
 
+    def host_up(self) -> None:
+        self.network.host_up()
+        self.add_addresses()
+
+    def add_addresses(self) -> None:
+        for address in set(self.hosts) - {HOST, HOST6}:
+            self.network.host.ip(f"addr add {address} dev eth0" + " nodad" * (":" in address))
+            self.network.router.ip(f"neigh replace {address} lladdr {HOST_MAC} dev to-host")
+
     def note(self, event: str) -> None:
         with (self.folder / "events").open("a") as log:
             print(f"{time.time():.3f} {event}", file=log)
@@ -79,30 +95,42 @@ class World:
         return process
 
     def holdfast(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        command = self.command if _OTHER else DAEMONS[0]  # The tests' daemon has no commands.
+        # The tests' daemon with another layout has no commands.
+        command = self.daemons[0].removesuffix("-next-version")
         with self.network.host.entered():
             return subprocess.run([command, *arguments], env=self.environment, text=True,
                                   capture_output=True, timeout=60)
 
-    def configure(self, max_sessions: int = 40_000, copy_mib: int = 32, sack: bool = True) -> None:
+    def configure(self, max_sessions: int = 40_000, copy_mib: int = 32,
+                  sack: bool | None = None) -> None:
+        if self.table_size:
+            max_sessions = self.table_size = self.table_size + 1
         (self.folder / "holdfast.toml").write_text(
             f'socket = "{self.folder}/socket"\nstate_dir = "{self.folder}/state"\nmetrics = "off"\n'
             f"max_sessions = {max_sessions}\ninput_copy_mib = {copy_mib}\n"
             f'[[service]]\nname = "gateway"\nport = {PORT}\nhold_seconds = {self.hold_seconds}\n'
-            f"sack = {json.dumps(sack)}\n")
+            f"sack = {json.dumps(self.sack if sack is None else sack)}\n"
+            + f"upstreams = {json.dumps([endpoint(*each) for each in self.upstreams])}\n"
+            * bool(self.upstreams) + self.service_keys)
 
     def start_daemon(self, *prefix: str, wait: bool = True) -> None:
-        self.daemon = self.spawn(self.network.host, "daemon", *prefix, self.command, "daemon",
+        self.daemon = self.spawn(self.network.host, "daemon", *prefix, self.daemons[0], "daemon",
                                  "--config", str(self.folder / "holdfast.toml"))
         if wait:
             wait_until(lambda: self.holdfast("status").returncode == 0, "the daemon", 60)
 
     def start_gateway(self, *flags: str) -> None:
-        self.gateway = self.spawn(
+        self.gateway = self.spawn_gateway(*flags)
+
+    def spawn_gateway(self, *flags: str) -> Process:
+        gateway = self.spawn(
             self.network.host, f"gateway-{len(self.processes):03}", *preloading("disk"),
-            self.gateway_program, "--listen", f"[::]:{PORT}", "--dir",
-            str(self.store), "--workers", str(self.workers), *flags, *["--plain"] * self.plain)
-        self.note(f"started {self.gateway.log.stem} {flags} with {self.workers} workers")
+            *self.gateways[0], "--listen", endpoint(self.listen), "--dir", str(self.store),
+            "--workers", str(self.workers), *flags, *["--plain"] * self.plain,
+            *(word for each in self.upstreams for word in ("--upstream", endpoint(*each))))
+        if "--dry-run" not in flags:
+            self.note(f"started {gateway.log.stem} {flags} with {self.workers} workers")
+        return gateway
 
     def supervise(self, seconds: float) -> None:
         """Passes the time as systemd would with Restart=always."""
@@ -140,7 +168,10 @@ class World:
         if rng.random() < 0.5:
             site.ip("link set eth0 gso_max_segs 1")
         plan = {"seed": str(rng.random()), "count": count, "keepalive": keepalive, "habits": habits,
-                "addresses": addresses}
+                "addresses": [each for each in addresses
+                              if any((":" in each) == (":" in host) for host in self.hosts)],
+                "hosts": self.hosts,
+                "upstreams": [each for each in self.upstreams if each[0] in addresses]}
         with (self.folder / f"terminals-{n}.jsonl").open("w") as output:
             self.terminals.append(self.spawn(site, f"site-{n}", sys.executable, "-m",
                                              "audit.terminals", json.dumps(plan), stdout=output))
@@ -161,6 +192,12 @@ class World:
         deadline = time.time() + patience
         while time.time() < deadline and any(each.running() for each in self.terminals):
             self.supervise(0.2)
+        self.supervise(1)  # For the last records.
+        self.note("finished")
+        assert self.daemon.running(), "the daemon has exited"
+        for process in self.processes:
+            if (status := process.status()) and status < 0 and -status not in (9, 15):
+                self.note(f"{process.log.stem} was killed by signal {-status}")
         for command in ("status", "sessions", "resets"):
             (self.folder / f"{command}.json").write_text(self.holdfast(command, "--json").stdout)
         (self.folder / "sockets").write_text("\n".join(
@@ -168,7 +205,8 @@ class World:
         for each in self.terminals:
             each.signal_group(signal.SIGINT)
             assert each.wait() == 0, each.output()
-        self.gateway.kill()
+        for gateway in [*self.standbys, self.gateway]:
+            gateway.kill()
         self.network.router.ip("link del to-host")  # The recorder stops when all is quiet.
         assert self.recorder.terminate() == 0, self.recorder.output()
         (self.folder / "spans.json").write_text(json.dumps(self.spans))

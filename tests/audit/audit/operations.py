@@ -1,0 +1,50 @@
+"""What an operator may do to a host while other faults go on."""
+import time
+
+from harness.network import Network
+
+from .faults import Faults
+
+OUTSIDERS = ("198.18.4.2", "fd42:4::2")
+ROUTER_WALL = """table inet wall { chain forward {
+    type filter hook forward priority 0; ct state invalid counter drop; }; }"""
+HOST_WALL = """table inet wall {
+    chain input { type filter hook input priority 0; policy drop; iif lo accept;
+        tcp dport 7000 accept; ct state invalid drop; meta l4proto { icmp, icmpv6 } accept; }
+    chain output { type filter hook output priority 0; policy drop; oif lo accept;
+        tcp sport 7000 accept; ct state invalid drop; meta l4proto { icmp, icmpv6 } accept; }; }"""
+
+
+def raise_firewalls(network: Network) -> None:
+    network.router.nft(ROUTER_WALL)
+    network.router.sysctl("netfilter.nf_conntrack_tcp_loose", 0)
+    # A router that forgets a closing connection strands its peer, whatever the host does.
+    for state in ("close", "close_wait", "fin_wait", "last_ack", "time_wait"):
+        network.router.sysctl(f"netfilter.nf_conntrack_tcp_timeout_{state}", 600)
+    network.host.nft(HOST_WALL)
+
+
+def reload_with(faults: Faults, service_keys: str) -> None:
+    with faults.world.daemon_lock:
+        faults.world.service_keys = service_keys
+        faults.world.configure()
+        faults.command("reload")
+
+
+def canary(faults: Faults) -> None:
+    """For a while, the last site's new sessions are plain TCP."""
+    with faults.span("canary") as span:
+        span["addresses"] = OUTSIDERS
+        reload_with(faults, 'canary = ["198.18.2.0/23", "fd42:2::/31"]\n')
+        time.sleep(faults.rng.uniform(1, 10))
+        reload_with(faults, "")
+
+
+def reset_an_address(faults: Faults) -> None:
+    with faults.world.daemon_lock, faults.span("operator's reset") as span:
+        span["address"] = faults.rng.choice(OUTSIDERS)
+        faults.command("reset", "--peer", span["address"], "--rate", "200")
+
+
+def dry_run(faults: Faults) -> None:
+    faults.world.spawn_gateway("--dry-run").wait(60)

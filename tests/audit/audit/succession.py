@@ -1,0 +1,91 @@
+"""Faults in how one gateway or daemon follows another: standbys, upgrades and long absences."""
+import functools
+import os
+import signal
+import time
+from collections.abc import Callable
+
+from .faults import Faults
+from .world import preloading
+
+
+def keep_a_standby(faults: Faults) -> None:
+    """It stays through the other tracks' faults, until the next of these."""
+    world = faults.world
+    if not any(each.running() for each in world.standbys):
+        for each in world.standbys:
+            each.kill()
+        world.standbys = [world.spawn_gateway("--standby")]
+
+
+def promote(faults: Faults, meanwhile: Callable[[], None] = lambda: None) -> None:
+    world, old = faults.world, faults.world.gateway
+    keep_a_standby(faults)
+    with faults.span("outage"):
+        if faults.rng.random() < 0.3:
+            os.kill(old.pid, signal.SIGTERM)
+        else:
+            old.kill()
+        meanwhile()
+        world.gateway = world.standbys.pop()
+        world.supervise(faults.rng.choice([0.02, 0.2, 1]))
+        old.kill()
+
+
+def fail_over(faults: Faults) -> None:
+    promote(faults)
+    faults.world.supervise(1)
+    keep_a_standby(faults)
+
+
+def fail_over_twice(faults: Faults) -> None:
+    promote(faults)
+    fail_over(faults)
+
+
+def fail_over_without_a_table(faults: Faults) -> None:
+    with faults.span("blind"):
+        promote(faults, faults.drop_state)
+    keep_a_standby(faults)
+
+
+def harm_a_standby(faults: Faults) -> None:
+    """It is killed, or is frozen just when it is needed."""
+    keep_a_standby(faults)
+    standby, = faults.world.standbys
+    if faults.rng.random() < 0.5:
+        standby.kill()
+    else:
+        standby.freeze()
+        promote(faults, lambda: (faults.linger(), standby.thaw())[1])
+    keep_a_standby(faults)
+
+
+def interrupted_upgrade(faults: Faults) -> None:
+    """The other version's daemon is killed as it swaps the hooks, and either version follows."""
+    world = faults.world
+    with world.daemon_lock:
+        world.daemon.kill()
+        world.daemons.reverse()
+        world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=200", wait=False)
+        time.sleep(faults.rng.uniform(0.3, 3))
+        world.daemon.kill()
+        faults.linger(2)
+        faults.rng.shuffle(world.daemons)
+        world.note(f"now {world.daemons[0]}")
+        world.start_daemon()
+
+
+def outage_of_over_a_minute(faults: Faults) -> None:
+    with faults.gateway_down():
+        time.sleep(faults.rng.uniform(62, 80))
+
+
+def then_calm(fault: Callable[[Faults], None]) -> Callable[[Faults], None]:
+    @functools.wraps(fault)
+    def both(faults: Faults) -> None:
+        fault(faults)
+        with faults.span("calm"):
+            faults.world.supervise(4)
+
+    return both
