@@ -182,6 +182,13 @@ class Handle:
         raise TypeError(f"a {type(self).__name__} cannot be copied")
 
 
+def ask_each(name: str, owner: Handle, batch: int, count: int) -> list[int]:
+    """For a function that gives an int for each item of a batch."""
+    answers = (ctypes.c_int * count)()
+    call(name, owner.handle, batch, answers)
+    return list(answers)
+
+
 def sized(data: bytes) -> tuple[bytes, int]:
     """A buffer and its length in bytes, which len() is not for an array of wider items."""
     whole = data if isinstance(data, bytes) else bytes(memoryview(data))

@@ -39,6 +39,12 @@ class Session(Handle):
         count = function("session_read")(self.handle, room, limit)
         return None if count == -errno.EAGAIN else ctypes.string_at(room, native.check(count))
 
+    def take_carried_input(self) -> bytes:
+        """If you read fileno() yourself, these bytes come first. read() gives them too."""
+        carried = native.borrow("session_carried_input", self.handle)
+        call("session_drop_carried_input", self.handle)
+        return carried
+
     def write(self, data: bytes) -> int:
         """Returns how much was taken: zero if the socket is full."""
         count = function("session_write")(self.handle, *native.sized(data))
@@ -146,15 +152,12 @@ class Owner(Handle):
 
     def waiting(self, requests: Sequence[tuple[bytes, Position]]) -> list[bool]:
         """Whether each session's peer is waiting for an answer. Resume those first."""
-        answers = (ctypes.c_int * len(requests))()
         with _batch_of(requests) as batch:
-            call("owner_waiting", self.handle, batch, answers)
-        return [bool(answer) for answer in answers]
+            return list(map(bool, native.ask_each("owner_waiting", self, batch, len(requests))))
 
     def dry_run(self, requests: Sequence[tuple[bytes, Position]]) -> list[Error | None]:
-        statuses = (ctypes.c_int * len(requests))()
         with _batch_of(requests) as batch:
-            call("owner_dry_run", self.handle, batch, statuses)
+            statuses = native.ask_each("owner_dry_run", self, batch, len(requests))
         return [native.error_of(status) for status in statuses]
 
     def abandon(self, ticket: bytes) -> None:

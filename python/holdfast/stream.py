@@ -20,6 +20,13 @@ class Snapshot(NamedTuple):
         return Snapshot(blob, call("snapshot_version", *native.sized(blob)))
 
 
+def _ask_each(name: str, owner: Owner, streams: Sequence["Stream"]) -> list[int]:
+    with native.temporary("batch") as batch:
+        for each in streams:
+            call("batch_add_stream", batch, each.handle)
+        return native.ask_each(name, owner, batch, len(streams))
+
+
 class Stream(Handle):
     """Takes over a new Session, or is made from a stored blob and then given to resume()."""
 
@@ -43,13 +50,13 @@ class Stream(Handle):
              array(ctypes.c_void_p, (each.handle for each in streams)))
 
     @staticmethod
+    def waiting(owner: Owner, streams: Sequence["Stream"]) -> list[bool]:
+        """Whether each one's peer is waiting for an answer. Resume those first."""
+        return list(map(bool, _ask_each("owner_waiting", owner, streams)))
+
+    @staticmethod
     def dry_run(owner: Owner, streams: Sequence["Stream"]) -> list[Error | None]:
-        statuses = (ctypes.c_int * len(streams))()
-        with native.temporary("batch") as batch:
-            for each in streams:
-                call("batch_add_stream", batch, each.handle)
-            call("owner_dry_run", owner.handle, batch, statuses)
-        return [native.error_of(status) for status in statuses]
+        return list(map(native.error_of, _ask_each("owner_dry_run", owner, streams)))
 
     @staticmethod
     def confirm_all(owner: Owner, versions: Sequence[tuple["Stream", int]]) -> None:

@@ -2,6 +2,7 @@
 import array
 import copy
 import errno
+import os
 import re
 import select
 import socket
@@ -56,6 +57,30 @@ def test_a_successor_learns_which_peers_are_waiting(host):
         assert successor.waiting(requests) == [False, False, False]
         pairs[1][0].sendall(b"debit")
         wait_until(lambda: successor.waiting(requests) == [False, True, False])
+
+
+def test_a_successor_learns_which_streams_are_waiting(host):
+    with Owner("gateway", 1) as owner:
+        pairs = [accept(host, owner) for _ in range(2)]
+        streams = [Stream(Stream(session).snapshot().blob) for _, session in pairs]
+    with Owner("gateway", 1) as successor:
+        pairs[1][0].sendall(b"debit")
+        wait_until(lambda: Stream.waiting(successor, streams) == [False, True])
+
+
+def test_a_reader_of_the_descriptor_takes_the_carried_input_first(host):
+    with Owner("gateway", 1) as owner:
+        peer, old = accept(host, owner)
+        peer.sendall(b"debit;")
+        wait_until(old.read)
+    with Owner("gateway", 1) as owner:
+        [session] = owner.resume([(old.ticket, Position())])
+        assert session.take_carried_input() == b"debit;"
+        session.commit(6)
+        peer.sendall(b"credit;")
+        assert select.select([session], [], [], 20)[0]
+        assert os.read(session.fileno(), 99) == b"credit;"
+        session.commit(13)
 
 
 def test_a_session_passes_to_a_standby(host):
