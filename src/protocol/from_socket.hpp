@@ -42,6 +42,8 @@ HOLDFAST_INLINE Verdict splice(Session& s, Segment& segment, const World& world)
     splice.sent = splice.output_start;
     splice.seq_shift = (output_seq(s, splice.output_start - 1) - Offset{segment.seq.raw}).raw;
     splice.ts_shift = (read_clock(s.clock, world.now) - Offset{segment.tsval.raw}).raw;
+    // The shifts are all that a later adoption has to tell this socket from the first one.
+    if (splice.seq_shift == 0 && splice.ts_shift == 0) splice.ts_shift = 1;
     splice.scale = agreed.scaling ? segment.scale : 0;
     s.in.taken = splice.input_start;
     s.duplicates = 0;

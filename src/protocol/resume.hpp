@@ -29,10 +29,15 @@ HOLDFAST_INLINE void describe(const Session& s, Call& call, Detail& detail, Mill
   detail.facts = s.facts;
   detail.vouched = s.out.vouched;
   detail.ts_now = read_clock(s.clock, now);
-  detail.splice = {
-      splice.cookie,   splice.input_start, splice.output_start,           splice.seq_shift,
-      splice.ts_shift, splice.ifindex,     static_cast<u8>(splice.scale), 0,
-      s.provisional,   s.witnessed};
+  detail.splice = {.cookie = splice.cookie,
+                   .input_start = splice.input_start,
+                   .output_start = splice.output_start,
+                   .seq_shift = splice.seq_shift,
+                   .ts_shift = splice.ts_shift,
+                   .ifindex = splice.ifindex,
+                   .scale = static_cast<u8>(splice.scale),
+                   .provisional = s.provisional,
+                   .witnessed = s.witnessed};
 }
 
 HOLDFAST_INLINE Status claim(Session& s, const Claimant& who, const Detail& detail,
@@ -202,8 +207,13 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, co
                    ? max(s.out.acked + link.peer_room * kRoomUnit, s.out.sent)
                    : s.out.sent + kSmallWindow;
   outbid_lost_lead(s);
-  s.splice = {link.cookie,    link.input_start, link.output_start, detail.output_end,
-              link.seq_shift, link.ts_shift,    link.ifindex,      link.scale};
+  s.splice = {.input_start = link.input_start,
+              .output_start = link.output_start,
+              .sent = detail.output_end,
+              .seq_shift = link.seq_shift,
+              .ts_shift = link.ts_shift,
+              .ifindex = link.ifindex,
+              .scale = link.scale};
   own(s, who, link.cookie, world);
   enter(s, has_flag(call, kUnprotected) ? Phase::unprotected : Phase::live, world);
   // Nothing reaches or leaves a socket until its session is proved, so one that has neither
@@ -213,7 +223,7 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, co
   s.witnessed = link.witnessed != 0;
   s.unheard = !s.provisional;
   // The lost table may have shut the window, for a stalled commit or since the splice.
-  const bool spliced = link.seq_shift != 0;
+  const bool spliced = link.seq_shift != 0 || link.ts_shift != 0;
   s.closed = s.unheard &&
              (s.in.received > s.in.committed || (spliced && s.in.received == link.input_start));
 }

@@ -151,6 +151,21 @@ TEST(Rebuild, AnAdoptionLeadsToJustInsideASmallWindow) {
   EXPECT_EQ(empty_position(s), 10 + 575);
 }
 
+TEST(Rebuild, ASplicedSocketIsAdoptedShutWhateverNumbersItDrew) {
+  const auto adopts_shut = [](const Trace& t) {
+    Session s{};
+    adopt(s, {}, {}, t.detail(), {});
+    return s.closed;
+  };
+  EXPECT_FALSE(adopts_shut(Trace{}));
+  for (const bool twin : {false, true}) {
+    Trace t;
+    t.kill_application();
+    t.resume({}, twin);
+    EXPECT_TRUE(adopts_shut(t)) << twin;
+  }
+}
+
 TEST(Rebuild, ASecondLossDoesNotTurnDoubtIntoProof) {
   Detail socket = rebuilt().detail();
   socket.received = socket.input;

@@ -96,8 +96,9 @@ class Trace {
     ++world_.table_id;
   }
 
-  // Arms, and if that works connects a new socket and settles.
-  std::string resume(const Stored& stored) {
+  // Arms, and if that works connects a new socket and settles. A `twin` of the first socket happens
+  // to start with the very SEQ and TSval that the wire has.
+  std::string resume(const Stored& stored, bool twin = false) {
     detail_ = {.facts = facts_,
                .input = stored.input,
                .output_begin = stored.output_begin,
@@ -107,11 +108,12 @@ class Trace {
     std::string refusal = call(Op::arm, 0, stored.flags);
     if (status_ != Status::ok) return refusal;
     world_.owner_alive = world_.socket_exists = true;
-    constexpr Seq kNewIsn{0x7fff'fffe};
-    last_ = syn(kNewIsn);
+    const Seq isn = twin ? kLocalIsn + session_.splice.output_start : Seq{0x7fff'fffe};
+    last_ = syn(isn);
+    if (twin) last_.tsval = read_clock(session_.clock, world_.now);
     leave(cookie_);
     syn_ack_ = last_;
-    socket_isn_ = kNewIsn - session_.splice.output_start;
+    socket_isn_ = isn - session_.splice.output_start;
     const Line ack{.seq = session_.splice.output_start, .ack = session_.splice.input_start};
     after_handshake_ = socket_sends(ack);
     return call(Op::settle);
