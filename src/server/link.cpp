@@ -81,6 +81,7 @@ Link& Link::recover(Context& context, store::SavedSession saved) {
     link.arm_timer(std::chrono::milliseconds(link.saved_.timer_ms) - wall_time());
   }
   link.unoffered_ = !link.saved_.input.empty();
+  link.note_room();
   if (context.handler.on_resume && !link.ending()) link.call(context.handler.on_resume);
   return link;
 }
@@ -110,6 +111,7 @@ void Link::attach(Session session) {
   readable_ = must_read_all_ = !session_->carried_input().empty();
   context_.poller.add(session_->fd(), EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
   drop_output_before(written_);
+  note_room();
   wake();
 }
 
@@ -242,7 +244,7 @@ void Link::send(std::string_view bytes) {
   saved_.output.append(bytes);
   answered_ = true;
   context_.batch_bytes += bytes.size();
-  if (room() == 0) saved_.flags |= store::kWantsRoom;
+  note_room();
   changed();
 }
 

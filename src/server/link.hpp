@@ -99,6 +99,7 @@ class Link final : public Connection, public Watcher {
   void adjust_window();
 
   // link_output.cpp
+  void note_room();
   [[nodiscard]] bool can_drain() const;
   void drain();
   void write();

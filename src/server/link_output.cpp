@@ -27,6 +27,11 @@ std::size_t Link::room() const {
   return can_send() && unwritten < allowance_ ? allowance_ - unwritten : 0;
 }
 
+// Wherever room() can fall, since a handler that finds it zero waits for on_drain.
+void Link::note_room() {
+  if (can_send() && room() == 0) set_flags(store::kWantsRoom);
+}
+
 // Waiting for half keeps a slow reader from costing a callback for each few bytes.
 bool Link::can_drain() const {
   return saved_.has(store::kWantsRoom) && !ending() &&
@@ -78,6 +83,7 @@ void Link::write() {
   socket_full_ = taken < bytes.size();
   if (socket_full_) {
     allowance_ = std::max(kLeastAllowance, allowance_ - (allowance_ / 4));
+    note_room();
   } else if (saved_.has(store::kWantsRoom)) {
     allowance_ = std::min<std::size_t>(std::size_t{2} * allowance_, context_.bulk_budget);
   }

@@ -103,6 +103,17 @@ def test_timer_survives_a_crash_and_fires_once(bed):
     assert client.ask("echo next") == "next"
 
 
+def test_on_drain_follows_when_stored_output_leaves_a_recovered_session_no_room(bed):
+    client = bed.client()
+    text = "x" * 100_000
+    assert client.ask(f"echo {text}") == text
+    assert client.ask("timer 500", "echo set") == "set"
+    bed.process.kill()
+    time.sleep(0.5)  # So the timer fires before the splice has shown that the peer has it all.
+    bed.start()
+    assert client.hear() == "tick"
+
+
 def test_cancelled_timer_stays_cancelled(bed):
     client = bed.client()
     assert client.ask("timer 2000", "cancel", "echo cancelled") == "cancelled"

@@ -17,6 +17,8 @@ namespace {
 using holdfast::Connection;
 using Command = void (*)(Connection&, const std::string& argument);
 
+constexpr std::string_view kTickOwed = "tick owed";
+
 std::pair<std::string, std::string> split(std::string_view line) {
   const std::size_t space = std::min(line.find(' '), line.size());
   return {std::string(line.substr(0, space)),
@@ -85,9 +87,17 @@ std::size_t on_input(Connection& connection, std::string_view input) {
 void on_timer(Connection& connection) {
   if (connection.input().starts_with("forward")) {
     connection.pause_input(false);
+  } else if (connection.room() == 0) {
+    connection.set_state(kTickOwed);
   } else {
     say(connection, "tick");
   }
+}
+
+void on_drain(Connection& connection) {
+  if (connection.state() != kTickOwed) return;
+  connection.set_state("0");
+  say(connection, "tick");
 }
 
 void on_end(Connection& connection) {
@@ -107,6 +117,7 @@ int main(int argc, char** argv) {
   const holdfast::Handler handler{
       .on_input = on_input,
       .on_open = [](Connection& c) { c.set_state("0"); },
+      .on_drain = on_drain,
       .on_timer = on_timer,
       .on_end = on_end,
       .on_close = [](Connection& c,
