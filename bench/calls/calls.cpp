@@ -16,7 +16,7 @@
 
 #include "base/check.hpp"
 #include "drill/mapping.hpp"
-#include "holdfast/owner.hpp"
+#include "holdfast/stream.hpp"
 
 namespace holdfast {
 namespace {
@@ -31,6 +31,7 @@ struct Plan {
   unsigned workers;
   bool plain;
   bool both_families;
+  bool streams;
 };
 
 std::vector<Address> gateway_addresses(const Plan& plan) {
@@ -62,6 +63,7 @@ class Player {
   void play() {
     if (!is_worker_) check(setns(open(plan_.terminal.c_str(), O_RDONLY), CLONE_NEWNET), "setns");
     open_sessions();
+    if (plan_.streams) return use_streams();
     exchange();
     if (!plan_.plain) recover();
     end_sessions();
@@ -124,8 +126,12 @@ class Player {
     });
   }
 
-  void exchange() {
+  void send_requests() const {
     for (const UniqueFd& peer : peers_) check(write(peer.get(), "abc", 3), "send");
+  }
+
+  void exchange() {
+    send_requests();
     std::array<std::byte, 3> bytes{};
     for_each("read", false, [&](Session& session) {
       while (session.read(bytes) == -EAGAIN) sched_yield();
@@ -163,6 +169,7 @@ class Player {
     std::vector<ResumeRequest> requests;
     requests.reserve(sessions_.size());
     for (const Session& session : sessions_) requests.push_back({session.ticket(), {3, 0, 3}});
+    timed("waiting", [&] { return owner().waiting(requests).size(); });
     timed("dry_run", [&] {
       for (const std::error_code error : owner().dry_run(requests)) require(error);
       return requests.size();
@@ -206,6 +213,48 @@ class Player {
              [&](Session& it) { turn++ % 2 == 0 ? it.close() : it.abort(); });
   }
 
+  void use_streams() {
+    std::vector<Stream> streams;
+    for (Session& session : std::exchange(sessions_, {})) streams.emplace_back(std::move(session));
+    std::vector<std::string> rows(streams.size());
+    const auto each = [&](std::string_view name, const auto& call) {
+      timed(name, [&] {
+        for (std::size_t i = 0; i < streams.size(); ++i) call(streams[i], rows[i]);
+        return streams.size();
+      });
+    };
+    send_requests();
+    each("Stream::pump", [](Stream& stream, std::string&) {
+      for (stream.pump(); stream.input().empty(); stream.pump()) require(stream.error());
+    });
+    each("Stream::snapshot", [](Stream& stream, std::string& row) {
+      stream.send(stream.input());
+      stream.consume(stream.input().size());
+      row = stream.snapshot().encode();
+    });
+    each("Stream::confirm", [](Stream& stream, std::string&) {
+      stream.confirm(1);
+      require(stream.error());
+    });
+    if (plan_.plain) return;
+    if (is_worker_) owner().release();
+    streams.clear();
+    if (is_worker_) open_owner();
+    timed("Stream::resume", [&] { return resume_streams(rows, streams), streams.size(); });
+    each("Stream::abort", [](Stream& stream, std::string&) { stream.abort(); });
+  }
+
+  void resume_streams(std::span<const std::string> rows, std::vector<Stream>& streams) {
+    streams.reserve(rows.size());
+    std::vector<Stream*> batch;
+    for (const std::string& row : rows) {
+      batch.push_back(&streams.emplace_back(Snapshot::decode(row)));
+      if (batch.size() < kResumeBatch && streams.size() < rows.size()) continue;
+      Stream::resume(owner(), batch);
+      for (const Stream* const stream : std::exchange(batch, {})) require(stream->error());
+    }
+  }
+
   static void require(std::error_code error) {
     if (error) throw std::system_error(error);
   }
@@ -244,7 +293,7 @@ int main(int argc, char** argv) try {
   const std::vector<std::string> words(argv, argv + argc);
   return holdfast::run({words.at(1), words.at(2), std::stoul(words.at(3)),
                         static_cast<unsigned>(std::stoul(words.at(4))), words.at(5) == "plain",
-                        words.at(6) == "both"});
+                        words.at(6) == "both", words.at(7) == "stream"});
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 1;
