@@ -41,8 +41,7 @@ void settle_breach(Datapath& datapath, const Breach& breach) {
   datapath.call(protocol::Op::reset, doubtful);
   if (breach.since == 0 && doubtful.empty()) return;  // A first start.
   log("the filter on {} was detached or overtaken, and is restored: {} sessions reset, {} idle "
-      "ones "
-      "kept",
+      "ones kept",
       breach.name, doubtful.size(), kept);
 }
 

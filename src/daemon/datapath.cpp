@@ -219,30 +219,52 @@ Datapath::Survey Datapath::survey(const Config& config, bool first) {
   Coverage safe;
   std::ranges::set_intersection(found.addresses, first ? found.addresses : addresses_,
                                 std::inserter(safe.addresses, safe.addresses.end()));
+  std::vector<Link> unguarded;
   interfaces_.clear();
   for (const Link& link : list_links()) {
     const char* problem = why_not_covered(link, config);
     interfaces_[link.index] = {link.name, problem ? problem : ""};
     (problem ? found.ignored : found.wanted).push_back(link);
-    const auto known = covered_.find(link.index);
     if (problem) {
       safe.ignored.insert(link.index);
-    } else if (is_guarded(link)) {
+    } else if (is_guarded(link, Hook::ingress) && is_guarded(link, Hook::egress)) {
       safe.covered.insert(link.index);
-    } else if ((first || known != covered_.end()) && exists(link)) {
-      breaches_.push_back({link.index, link.name, first ? 0 : known->second.verified_at});
+    } else if (first || covered_.contains(link.index)) {
+      unguarded.push_back(link);
     }
   }
+  if (!unguarded.empty()) restore_firewall();  // To learn of damage before apply() hides it.
   firewall_.apply(firewall_script(config, safe));
+  // Only now, since the other hook could still go while the interface was open.
+  for (const Link& link : unguarded) {
+    if (exists(link) && (first || !lost_only_input(link))) note_breach(link);
+  }
+  found.open = std::move(safe.covered);
   return found;
 }
 
-// Leaves out of `links` those that it could not cover.
-void Datapath::attach(std::vector<Link>& links) {
+// The firewall drops input that has not been through the filter, so its peer sends it again.
+bool Datapath::lost_only_input(const Link& link) const {
+  if (firewall_damaged_at_ >= covered_.at(link.index).verified_at) return false;
+  if (!is_guarded(link, Hook::egress)) return false;
+  log("the filter on {} missed some input, and is restored: no session was harmed", link.name);
+  return true;
+}
+
+void Datapath::note_breach(const Link& link) {
+  const auto known = covered_.find(link.index);
+  breaches_.push_back(
+      {link.index, link.name, known == covered_.end() ? 0 : known->second.verified_at});
+}
+
+// Leaves out of those wanted the links that it could not cover.
+void Datapath::attach(Survey& found) {
   for (const auto direction : kDirections) {
-    std::erase_if(links, [&](const Link& link) {
+    std::erase_if(found.wanted, [&](const Link& link) {
       try {
-        install({link.index, direction}, plan_for(link, direction, *programs_));
+        const bool was_guarded =
+            install({link.index, direction}, plan_for(link, direction, *programs_));
+        if (!was_guarded && found.open.erase(link.index) != 0) note_breach(link);
         return false;
       } catch (const std::exception& error) {
         if (link.loopback) throw;
@@ -257,7 +279,7 @@ void Datapath::attach(std::vector<Link>& links) {
 void Datapath::cover(Survey& found) {
   write_addresses(*setup_->tables, found.addresses);
   addresses_ = found.addresses;
-  attach(found.wanted);
+  attach(found);
   Coverage coverage{.addresses = addresses_};
   for (const Link& link : found.ignored) {
     uncover(link);
@@ -287,7 +309,13 @@ void Datapath::cover_interfaces() {
 
 void Datapath::repair_firewall() {
   const std::lock_guard lock(mutex_);
-  if (firewall_.repair()) log("restored the nftables table, which something else had changed");
+  restore_firewall();
+}
+
+void Datapath::restore_firewall() {
+  if (!firewall_.repair()) return;
+  firewall_damaged_at_ = now();
+  log("restored the nftables table, which something else had changed");
 }
 
 bool Datapath::hooks_intact() {

@@ -84,6 +84,7 @@ class Datapath {
     std::vector<Link> wanted;
     std::vector<Link> ignored;
     std::set<Subnet> addresses;
+    std::set<u32> open;  // Found guarded, so the firewall lets their packets out.
   };
 
   [[nodiscard]] bool hooks_intact();
@@ -91,8 +92,11 @@ class Datapath {
   void restore_old_setup();
   void reconcile();
   Survey survey(const Config& config, bool first);
+  [[nodiscard]] bool lost_only_input(const Link& link) const;
+  void note_breach(const Link& link);
+  void restore_firewall();
   void cover(Survey& found);
-  void attach(std::vector<Link>& links);
+  void attach(Survey& found);
 
   Firewall firewall_;
   control::CallSocket calls_;
@@ -112,6 +116,7 @@ class Datapath {
   std::set<Subnet> addresses_;
   std::vector<Breach> breaches_;
   Millis verify_at_ = 0;
+  Millis firewall_damaged_at_ = 0;  // When that was last put right.
 };
 
 }  // namespace holdfast::daemon

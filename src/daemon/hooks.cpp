@@ -94,6 +94,7 @@ std::vector<Program> find_running() {
     }
   }
   if (ours.empty()) return ours;
+  // A generation that does not share the turn is never dormant, yet only one set can be adopted.
   const u32 newest = generation_of(*std::ranges::max_element(ours, {}, &Program::loaded_at));
   std::erase_if(ours, [&](const Program& program) { return generation_of(program) != newest; });
   return ours;
@@ -105,10 +106,8 @@ HookPlan plan_for(const Link& link, Hook::Direction direction, Programs& program
   return plan;
 }
 
-bool is_guarded(const Link& link) {
-  return std::ranges::all_of(kDirections, [&](Hook::Direction direction) {
-    return starts_with(acting_on({link.index, direction}), names_for(link, direction));
-  });
+bool is_guarded(const Link& link, Hook::Direction direction) {
+  return starts_with(acting_on({link.index, direction}), names_for(link, direction));
 }
 
 bool is_installed(const Hook& hook, const HookPlan& plan) {
@@ -132,7 +131,7 @@ void withdraw_dormant() {
   }
 }
 
-void install(const Hook& hook, const HookPlan& plan) {
+bool install(const Hook& hook, const HookPlan& plan) {
   clear(hook, plan);
   const std::vector<Program> present = programs_on(hook);
   std::vector<std::string> names;
@@ -145,8 +144,9 @@ void install(const Hook& hook, const HookPlan& plan) {
       hook.replace(present[i], *plan[i]);
     }
   }
-  if (in_place > 0) return;
+  if (in_place > 0) return true;
   for (const Program* program : std::views::reverse(plan)) hook.prepend(*program);
+  return false;
 }
 
 }  // namespace holdfast::daemon

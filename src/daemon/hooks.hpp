@@ -38,8 +38,8 @@ std::vector<Program> find_running();
 using HookPlan = std::vector<const Program*>;
 HookPlan plan_for(const Link& link, Hook::Direction direction, Programs& programs);
 
-// Whether both of the link's hooks start with the right programs of ours, dormant ones aside.
-bool is_guarded(const Link& link);
+// Whether that hook of the link starts with the right programs of ours, dormant ones aside.
+bool is_guarded(const Link& link, Hook::Direction direction);
 bool is_installed(const Hook& hook, const HookPlan& plan);
 
 // Puts a plan whose tables await their turn right behind the programs that have it. The other order
@@ -49,7 +49,8 @@ void line_up(const Hook& hook, const HookPlan& plan);
 // Undoes that on every interface, if the turn never came.
 void withdraw_dormant();
 
-// Makes our programs on the hook be exactly the plan's. Where is_guarded(), no packet goes unseen.
-void install(const Hook& hook, const HookPlan& plan);
+// Makes our programs on the hook be exactly the plan's. Returns whether it was guarded, in which
+// case no packet goes unseen.
+bool install(const Hook& hook, const HookPlan& plan);
 
 }  // namespace holdfast::daemon

@@ -76,6 +76,46 @@ def test_without_the_ingress_hook_no_input_reaches_a_protected_socket(rig, stage
 
 
 @pytest.mark.parametrize("held", [False, True])
+@pytest.mark.parametrize("how", ["detached", "overtaken"])
+def test_a_bypass_of_the_ingress_hook_alone_is_only_a_stall(rig, address, how, held):
+    stage = Stage(rig, address, top=SMALL)
+    talk = stage.open()
+    talk.exchange()
+    stage.suffer()
+    talk.peer_sends(100)
+    talk.app_reads(100)
+    stage.daemon.freeze()
+    hook = Hook(rig, INGRESS)
+    hook.detach_first() if how == "detached" else hook.add_rival(first=True)
+    talk.app_writes(5000)
+    if held:
+        stage.crash()
+    talk.peer_sends(100)
+    time.sleep(0.5)
+    stage.daemon.thaw()
+    wait_until(lambda: "is restored" in stage.daemon.output())
+    if held:
+        stage.restart()
+    else:
+        talk.app_commits()  # After a time-out the peer sends no more until this is acknowledged.
+    talk.verify()
+    assert ask(rig, "resets") == []
+
+
+def test_input_that_passed_both_the_hook_and_the_firewall_resets_its_session(rig, stage):
+    talk = stage.open()
+    talk.exchange()
+    stage.daemon.freeze()
+    Hook(rig, INGRESS).detach_first()
+    rig.net.host.nft("delete table inet holdfast")
+    talk.peer_sends(100)
+    talk.app_reads(100)
+    stage.daemon.thaw()
+    assert reasons(rig, talk.peer) == ["filter_bypassed"]
+    expect_reset(talk.peer)
+
+
+@pytest.mark.parametrize("held", [False, True])
 def test_sessions_outlive_their_interface_being_recreated(rig, stage, held):
     talk = stage.open()
     talk.exchange()

@@ -2,11 +2,12 @@
 import os
 import shlex
 import shutil
+from pathlib import Path
 
 import pytest
 
 import drilling
-from drilling import Drill, assert_all_survive, broken, fault, main_job
+from drilling import Drill, assert_all_survive, broken, endings, fault, main_job
 
 CONFIG = '"$(dirname "$HOLDFAST_SOCKET")/holdfast.toml"'
 HOLDFAST = '"$DRILL_BIN/holdfast"'
@@ -87,3 +88,23 @@ def test_canary_and_drain(drill):
         *change("drain = true"),
         expect("g['mode'] == 'drain' and g['live'] > g['unprotected'] > 0"),
         *change(""), expect("g['mode'] == 'protect'")), "--fit"))
+
+
+def detaching(direction):
+    """After a kill, so that the sockets' numbers differ from those on the wire."""
+    folders = [str(Path(__file__).parents[1] / name) for name in ("daemon", "harness")]
+    script = f"from operating import *; Hook(None, {direction}).detach_first()"
+    return fault(1, "kill") + run(
+        5, f"PYTHONPATH={shlex.quote(':'.join(folders))} /usr/bin/python3 -Bc '{script}'")
+
+
+def test_the_ingress_hook_is_deleted(drill):
+    assert_all_survive(drill.run(main_job(10) + detaching("INGRESS"), "--fit"))
+
+
+def test_the_egress_hook_is_deleted(drill):
+    """Until the daemon notices, the kernel's own ACKs get out, which breaks promise 1. Every
+    session that this may have touched must be reset, and none may go on wrongly or hang."""
+    result = drill.run(main_job(10) + detaching("EGRESS"), "--fit")
+    assert broken(result) <= {1, 3}
+    assert 0 < result["sessions_lost"] == endings(result, "reset") < result["sessions"]
