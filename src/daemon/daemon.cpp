@@ -18,6 +18,7 @@
 #include "daemon/detach.hpp"
 #include "daemon/files.hpp"
 #include "daemon/handshakes.hpp"
+#include "daemon/keeper.hpp"
 #include "daemon/log.hpp"
 #include "daemon/metrics.hpp"
 #include "daemon/self_test.hpp"
@@ -135,7 +136,13 @@ class Daemon {
   void change(const Config& config, Datapath::State state) {
     if (detached_) fail("the filter has been detached");
     const Datapath::Change change = datapath_.prepare(config, state);
-    owners_.across([&] { datapath_.commit(change); });
+    const auto before = datapath_.setup();
+    owners_.across([&] {
+      datapath_.commit(change);
+      for (const auto& [index, service] : change.setup->services) {
+        if (!before->services.contains(index)) recoveries_.start_afresh(index, service.name);
+      }
+    });
     nudges_.sweep_soon();
   }
 

@@ -271,9 +271,10 @@ void Owners::across(const std::function<void()>& commit) {
   commit();
   const auto after = datapath_.setup();
   for (Owner& owner : owners_) {
+    if (owner.standing == Standing::fenced) continue;  // Its service may have gone and come back.
     const u8 index = after->index_of(owner.service);
     if (index == 0 || after->services.at(index).uid != owner.uid) {
-      if (owner.standing != Standing::fenced) fence(owner);
+      fence(owner);
       continue;
     }
     // The library rejoins, and so learns of the new table, port or upstreams.

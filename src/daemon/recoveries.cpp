@@ -18,6 +18,11 @@ void Recoveries::owner_lost(u8 service) {
   if (record.began_at == 0) record.began_at = record.last_loss_at;
 }
 
+void Recoveries::start_afresh(u8 service, const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  records_.at(service) = {.logged = history_.counts(name)};
+}
+
 ByService Recoveries::since() const {
   const std::lock_guard lock(mutex_);
   ByService times{};
@@ -35,7 +40,7 @@ void Recoveries::finish(Record& record, const std::string& service, const Tally&
   const Millis ended_at = std::max(tally.last_resumed_at, record.unproved_at);
   recovery.duration = (ended_by_deadline ? now() : ended_at) - began_at;
   log("service {}: recovery over after {:.3f} s: {} sessions resumed, {} reset{}", service,
-      static_cast<double>(recovery.duration) / 1000, recovery.resumed, total(recovery.resets),
+      seconds(recovery.duration), recovery.resumed, total(recovery.resets),
       recovery.resets.empty() ? "" : fmt::format(" ({})", describe(recovery.resets)));
   record.last = std::move(recovery);
   ++record.completed;

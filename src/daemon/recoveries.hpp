@@ -34,6 +34,8 @@ class Recoveries {
   explicit Recoveries(const History& history) : history_(history) {}
 
   void owner_lost(u8 service);
+  // For a service that a reload has added, whose index may have been another's.
+  void start_afresh(u8 service, const std::string& name);
   // For take_census().
   [[nodiscard]] ByService since() const;
   // REQUIRES: `census` was taken with `since`, and its resets are in the history.

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from harness import HOST, wait_until
-from operating import SMALL, ask, refusal, reload
+from operating import SMALL, ask, reasons, refusal, reload
 
 
 def test_a_file_saved_on_windows_reloads(rig, stage):
@@ -64,3 +64,30 @@ def test_a_daemon_that_would_strand_sessions_does_not_start(rig, stage):
     rig.config_path.write_text(rig.config_path.read_text().replace("7000", "7001"))
     assert "would strand" in refusal(rig, "daemon", "--config", rig.config_path)
     talk.verify()
+
+
+def test_a_service_may_return_while_its_fenced_owner_still_runs(rig, stage):
+    second = '[[service]]\nname = "second"\nport = 7001\n'
+    reload(rig, service=second)
+    former = rig.start_puppet(listen=None, service="second")
+    reload(rig)
+    wait_until(lambda: former.state()["fenced"])
+    reload(rig, service=second)
+    rig.start_puppet(listen=None, service="second").listen(f"{HOST}:7001")
+
+
+def test_a_new_service_inherits_no_figures_from_one_that_has_gone(rig, stage):
+    reload(rig, service='[[service]]\nname = "old"\nport = 7001\n')
+    app = rig.start_puppet(listen=None, service="old")
+    app.listen(f"{HOST}:7001")
+    peer = rig.connect(port=7001)
+    ticket = app.accept().ticket
+    app.kill()
+    wait_until(lambda: rig.status("old")["held"] == 1)
+    session = rig.start_puppet(listen=None, service="old").resume(ticket, input=0)
+    wait_until(lambda: rig.status("old")["recoveries"] == 1)
+    session.abort()
+    assert reasons(rig, peer) == ["aborted"]
+    reload(rig)
+    reload(rig, service='[[service]]\nname = "new"\nport = 7001\n')
+    assert (rig.status("new")["recoveries"], rig.status("new")["last_recovery"]) == (0, None)
