@@ -8,10 +8,10 @@
 
 #include "cli/show.hpp"
 #include "daemon/checkup.hpp"
+#include "daemon/common.hpp"
 #include "daemon/daemon.hpp"
 #include "daemon/log.hpp"
 #include "daemon/process.hpp"
-#include "daemon/report.hpp"
 
 namespace holdfast::cli {
 namespace {

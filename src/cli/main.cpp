@@ -92,8 +92,8 @@ void add_changers(CLI::App& app, Options& options) {
       .pass<unsigned>("seconds", "Hold them for this long from now")
       ->check(CLI::Range(1U, daemon::kMaxHoldSeconds))
       ->required();
-  Command(app, options, "reload", "Make the daemon read its configuration again", reload)
-      .operator->();
+  const Command reloading(app, options, "reload", "Make the daemon read its configuration again",
+                          reload);
   Command(app, options, "drop-state", "Lose the session table, as a rehearsal", drop_state)
       ->add_flag("--yes", options.yes, "Really do it");
   Command(app, options, "detach", "Take Holdfast off this host, and stop the daemon", detach)

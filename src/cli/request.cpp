@@ -3,7 +3,7 @@
 #include <poll.h>
 
 #include "control/channel.hpp"
-#include "daemon/report.hpp"
+#include "daemon/common.hpp"
 
 namespace holdfast::cli {
 namespace {
@@ -19,7 +19,9 @@ control::Message next_reply(int socket, bool patient) {
   std::error_code error = control::receive(socket, reply);
   // A daemon that refuses before reading leaves a reset in front of its reason.
   if (error == std::errc::connection_reset) error = control::receive(socket, reply);
-  if (error == std::errc::connection_reset) daemon::fail("the daemon stopped before it answered");
+  if (error == std::errc::connection_reset) {
+    throw std::system_error(Errc::no_daemon, "the daemon stopped before it answered");
+  }
   if (error) daemon::fail("reading the daemon's answer: {}", error.message());
   if (reply.value != 0) daemon::fail("{}", reply.text());
   return reply;

@@ -2,15 +2,16 @@
 #pragma once
 
 #include <functional>
-#include <nlohmann/json.hpp>
 #include <string_view>
+
+#include "daemon/json.hpp"
 
 namespace holdfast::cli {
 
-using Json = nlohmann::ordered_json;
+using daemon::Json;
 
 // Calls `on_line` with each line of the answer. Throws the daemon's refusal as std::runtime_error,
-// and a daemon that is not there as std::system_error.
+// and a daemon that is not there, or stops meanwhile, as std::system_error.
 void ask(const Json& request, const std::function<void(std::string_view)>& on_line);
 
 // For an answer of one line.

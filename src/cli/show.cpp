@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include <map>
-
+#include "control/convert.hpp"
+#include "daemon/common.hpp"
 #include "daemon/log.hpp"
 
 namespace holdfast::cli {
@@ -41,18 +41,12 @@ std::string nonzero(const Json& counts) {
 }
 
 std::string explain(const std::string& reason) {
-  static const std::map<std::string, std::string> kMeanings{
-      {"reset_by_peer", "the peer sent a reset, or reconnected from the same port"},
-      {"aborted", "the application reset it"},
-      {"reset_by_operator", "`holdfast reset` was run"},
-      {"hold_expired", "no application resumed it within the hold time"},
-      {"input_behind", "the store lacks input that was acknowledged: an old copy?"},
-      {"input_ahead", "the store claims input that never arrived"},
-      {"output_missing", "the store cannot reproduce output that was sent"},
-      {"unproven", "the table was lost, and nothing showed that the store is current"},
-      {"filter_bypassed", "the filter was detached while the session was busy"}};
-  const auto found = kMeanings.find(reason);
-  return found == kMeanings.end() ? reason : fmt::format("{}: {}", reason, found->second);
+  for (std::size_t i = 0; i < daemon::kReasonCount; ++i) {
+    const auto known = static_cast<protocol::Reason>(i);
+    if (reason != daemon::name_of(known)) continue;
+    return fmt::format("{}: {}", reason, make_error_code(control::errc_of(known)).message());
+  }
+  return reason;
 }
 
 std::string recovery_text(const Json& recovery) {

@@ -1,15 +1,14 @@
 #include "client/marks.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 
 #include <array>
-#include <charconv>
 #include <string_view>
 
 #include "base/file.hpp"
 #include "client/failure.hpp"
 #include "client/record.hpp"
+#include "control/mark_names.hpp"
 #include "protocol/calls.hpp"
 
 namespace holdfast::client {
@@ -19,10 +18,6 @@ using Record = std::array<std::byte, 28>;
 constexpr Field<std::uint64_t> kId{0};
 constexpr Field<std::uint64_t> kInput{8};
 constexpr Field<std::uint64_t> kOutput{16};
-constexpr std::size_t kNameLength = 16;
-
-std::string name_of(std::uint64_t id) { return fmt::format("{:016x}", id); }
-std::string draft_name_of(std::uint64_t id) { return name_of(id) + ".new"; }
 
 }  // namespace
 
@@ -34,18 +29,14 @@ bool Marks::vouch_for(const Position& position) const {
 std::error_code MarkFolder::list(std::unordered_set<std::uint64_t>& ids) const {
   return error_from([&] {
     for (const std::string& name : list_directory(fd())) {
-      const char* const end = name.data() + name.size();
-      std::uint64_t id = 0;
-      if (name.size() == kNameLength && std::from_chars(name.data(), end, id, 16).ptr == end) {
-        ids.insert(id);
-      }
+      if (const auto id = control::parse_id(name)) ids.insert(*id);
     }
   });
 }
 
 std::error_code MarkFolder::load(std::uint64_t id, std::optional<Marks>& marks) const {
   marks.reset();
-  const UniqueFd file(openat(fd(), name_of(id).c_str(), O_RDONLY | O_CLOEXEC));
+  const UniqueFd file(openat(fd(), control::format_id(id).c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return errno == ENOENT ? std::error_code() : error_of_errno(errno);
   Record record{};
   if (read(file.get(), record.data(), record.size()) == std::ssize(record) && is_sealed(record) &&
@@ -62,12 +53,14 @@ std::error_code MarkFolder::save(std::uint64_t id, const Marks& marks) const {
   kOutput.set(record, marks.output);
   seal(record);
   const std::string_view bytes(reinterpret_cast<const char*>(record.data()), record.size());
-  return error_from([&] { publish_file(fd(), name_of(id), {&bytes, 1}, draft_name_of(id)); });
+  return error_from([&] {
+    publish_file(fd(), control::format_id(id), {&bytes, 1}, control::mark_draft_name(id));
+  });
 }
 
 void MarkFolder::remove(std::uint64_t id) const {
-  unlinkat(fd(), name_of(id).c_str(), 0);
-  unlinkat(fd(), draft_name_of(id).c_str(), 0);
+  unlinkat(fd(), control::format_id(id).c_str(), 0);
+  unlinkat(fd(), control::mark_draft_name(id).c_str(), 0);
 }
 
 }  // namespace holdfast::client

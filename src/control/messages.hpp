@@ -60,14 +60,14 @@ struct Hello {
   std::uint8_t unused[5];
 };
 
+// The service's Upstreams follow, to the end of the message.
 struct Welcome {
   std::uint64_t table_id;  // If it is not the one last seen, adopt every session.
   // Names the marks folder, and is kept in it. A ticket with another one has lost its marks.
   std::uint64_t ledger_id;
   std::uint16_t port;  // The service's.
   std::uint8_t active;
-  std::uint8_t upstream_count;  // That many Upstreams follow.
-  std::uint8_t unused[4];
+  std::uint8_t unused[5];  // Not always zero, from an older daemon.
 };
 
 struct Upstream {

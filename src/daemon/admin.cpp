@@ -6,8 +6,9 @@
 #include <deque>
 
 #include "control/convert.hpp"
-#include "daemon/control_server.hpp"
+#include "daemon/listing.hpp"
 #include "daemon/log.hpp"
+#include "daemon/sockets.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -85,9 +86,7 @@ class Admin::Answer {
 };
 
 void Admin::serve(const Client& client, const std::string& text) {
-  const auto setup = datapath_.setup();
-  if (client.uid != 0 &&
-      std::ranges::count(setup->config.services, client.uid, &ServiceConfig::uid) == 0) {
+  if (!datapath_.setup()->config.knows_user(client.uid)) {
     throw Refusal(Errc::not_permitted, "only root and the services' users may ask the daemon");
   }
   const Json request = parse_request(text);
@@ -182,15 +181,15 @@ u64 Admin::reset(const Json& request, const Client& client) {
 
 u64 Admin::hold(const Json& request) {
   const auto setup = datapath_.setup();
-  const auto seconds = request.at("seconds").get<Millis>();
-  if (seconds < 1 || seconds > kMaxHoldSeconds) fail("hold for 1 to {} seconds", kMaxHoldSeconds);
+  const auto length = request.at("seconds").get<Millis>();
+  if (length < 1 || length > kMaxHoldSeconds) fail("hold for 1 to {} seconds", kMaxHoldSeconds);
   std::vector<Call> calls;
   Selection(request, *setup, 0).for_each([&](const Selected& each) {
     if (each.state != State::held) return;
-    calls.push_back({.flow = each.flow, .id = each.session.facts.id, .offset = seconds * 1000});
+    calls.push_back({.flow = each.flow, .id = each.session.facts.id, .offset = length * 1000});
   });
   const u64 count = call_each(datapath_, protocol::Op::extend, std::move(calls));
-  log("an operator is holding {} sessions for {} s from now", count, seconds);
+  log("an operator is holding {} sessions for {} s from now", count, length);
   return count;
 }
 

@@ -7,6 +7,7 @@
 
 #include <functional>
 
+#include "daemon/report.hpp"
 #include "daemon/selection.hpp"
 
 namespace holdfast::daemon {

@@ -45,7 +45,7 @@ class Checkup {
 };
 
 u64 number_in(const fs::path& file, std::string_view label = "") {
-  const std::string text = read_file(file);
+  const std::string text = read_to_end(file);
   return std::stoull(text.substr(text.find(label) + label.size()));
 }
 

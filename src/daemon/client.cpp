@@ -1,6 +1,9 @@
 #include "daemon/client.hpp"
 
+#include <poll.h>
+
 #include <algorithm>
+#include <array>
 
 #include "control/convert.hpp"
 #include "daemon/log.hpp"
@@ -26,6 +29,26 @@ const ServiceConfig& authorise(const Setup& setup, const control::Hello& hello, 
                 name.empty() ? fmt::format("on port {}", hello.port) : '"' + printable(name) + '"');
 }
 
+bool wait_for(const Client& client, short events, Millis patience) {
+  std::array sources{pollfd{client.socket.get(), events, 0},
+                     pollfd{client.process.fd(), POLLIN, 0}};
+  int ready = 0;
+  while ((ready = poll(sources.data(), sources.size(), static_cast<int>(patience))) < 0 &&
+         errno == EINTR) {
+  }
+  return ready > 0 && sources[1].revents == 0;
+}
+
+bool send_reply(const Client& client, u32 error, std::string_view text, Millis patience) {
+  const auto body = std::as_bytes(std::span(text.substr(0, control::kMaxBody)));
+  while (true) {
+    const std::error_code result =
+        control::send(client.socket.get(), control::Kind::reply, error, body);
+    if (result != std::errc::operation_would_block) return !result;
+    if (!wait_for(client, POLLOUT, patience)) return false;
+  }
+}
+
 void notify(const Client& client, control::Kind kind, control::Bytes body,
             std::span<const int> descriptors) {
   std::ignore = control::send(client.socket.get(), kind, 0, body, descriptors);
@@ -36,8 +59,7 @@ void send_welcome(const Client& client, const Setup& setup, const ServiceConfig&
   const control::Welcome welcome{.table_id = setup.settings.table_id,
                                  .ledger_id = ledger.id,
                                  .port = service.listen.port,
-                                 .active = active,
-                                 .upstream_count = static_cast<u8>(service.upstreams.size())};
+                                 .active = active};
   std::vector<std::byte> body;
   const auto append = [&](const auto& part) {
     std::ranges::copy(control::bytes_of(part), std::back_inserter(body));

@@ -1,4 +1,4 @@
-// One end of the control socket, who is at the other, and what the daemon tells them unasked.
+// One end of the control socket, who is at the other, and how the daemon speaks to them.
 #pragma once
 
 #include "control/channel.hpp"
@@ -15,6 +15,11 @@ struct Client {
 
 // The service that the hello asks for. Throws Refusal if there is none, or it is another user's.
 const ServiceConfig& authorise(const Setup& setup, const control::Hello& hello, uid_t uid);
+
+// False if the client's process exits first. A forked child may keep the connection open.
+bool wait_for(const Client& client, short events, Millis patience);
+// Sends a reply, waiting while the client reads earlier ones. False if it has gone or stalled.
+bool send_reply(const Client& client, u32 error, std::string_view text, Millis patience);
 
 // Neither waits. A client that has gone is dealt with by its own thread, and one that has stopped
 // reading learns its standing when its next call is refused.

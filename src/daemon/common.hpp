@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cstring>
 #include <stdexcept>
@@ -30,6 +31,11 @@ inline Millis now() {
 
 inline Millis wall_clock() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
+// For people and JSON. A negative duration, such as the time left to a past deadline, gives zero.
+inline double seconds(Millis duration) {
+  return static_cast<double>(std::max<Millis>(duration, 0)) / 1000;
 }
 
 template <typename... Args>

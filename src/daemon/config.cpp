@@ -237,6 +237,10 @@ bool ServiceConfig::listens_on(const Address& local) const {
          (listen.ip == Address().ip || listen.ip == local.ip);
 }
 
+bool Config::knows_user(uid_t uid) const {
+  return uid == 0 || std::ranges::count(services, uid, &ServiceConfig::uid) > 0;
+}
+
 Config parse_config(std::string_view text, const std::string& file) {
   if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
     fail("{}:1: the file is UTF-16; save it as UTF-8", file);
@@ -251,7 +255,7 @@ Config parse_config(std::string_view text, const std::string& file) {
 }
 
 Config load_config(const std::string& file) {
-  return parse_config(read_file(file, kMaxFileBytes), file);
+  return parse_config(read_to_end(file, kMaxFileBytes), file);
 }
 
 }  // namespace holdfast::daemon

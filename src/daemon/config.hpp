@@ -32,6 +32,7 @@ struct ServiceConfig {
   std::vector<Address> upstreams;
 
   [[nodiscard]] bool listens_on(const Address& local) const;
+  [[nodiscard]] bool is_visible_to(uid_t reader) const { return reader == 0 || reader == uid; }
 };
 
 struct Sizes {
@@ -48,6 +49,9 @@ struct Config {
   Sizes sizes;
   u32 mark = 0x1000;
   std::vector<ServiceConfig> services;
+
+  // Whether it is root, or some service's user.
+  [[nodiscard]] bool knows_user(uid_t uid) const;
 };
 
 // Both throw std::runtime_error with "file:line: cause".

@@ -64,17 +64,6 @@ UniqueFd listen_on(const fs::path& path) {
   return listener;
 }
 
-// False if the client's process exits first. A forked child may keep the connection open.
-bool wait_for(const Client& client, short events, Millis patience) {
-  std::array sources{pollfd{client.socket.get(), events, 0},
-                     pollfd{client.process.fd(), POLLIN, 0}};
-  int ready = 0;
-  while ((ready = poll(sources.data(), sources.size(), static_cast<int>(patience))) < 0 &&
-         errno == EINTR) {
-  }
-  return ready > 0 && sources[1].revents == 0;
-}
-
 struct Outcome {
   u32 error = 0;
   std::string text;
@@ -105,15 +94,6 @@ bool receive(const Client& client, Message& message) {
 }
 
 }  // namespace
-
-bool send_reply(const Client& client, u32 error, std::string_view text, Millis patience) {
-  const auto body = std::as_bytes(std::span(text.substr(0, control::kMaxBody)));
-  while (true) {
-    const std::error_code result = control::send(client.socket.get(), Kind::reply, error, body);
-    if (result != std::errc::operation_would_block) return !result;
-    if (!wait_for(client, POLLOUT, patience)) return false;
-  }
-}
 
 ControlServer::ControlServer(fs::path path, Datapath& datapath, Owners& owners, Nudges& nudges,
                              AdminHandler admin)
@@ -158,9 +138,7 @@ void ControlServer::admit(UniqueFd socket) {
   ucred peer{};
   socklen_t size = sizeof peer;
   check(getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size), "identifying a client");
-  const auto setup = datapath_.setup();
-  const bool stranger = peer.uid != 0 && std::ranges::count(setup->config.services, peer.uid,
-                                                            &ServiceConfig::uid) == 0;
+  const bool stranger = !datapath_.setup()->config.knows_user(peer.uid);
   const long most = stranger ? kMaxConnectionsOfStrangers : kMaxConnectionsOfUser;
   auto client = std::make_shared<Client>(Client{std::move(socket), peer.uid, Process(peer.pid)});
   if (std::ranges::count_if(connections_, [&](const Connection& other) {

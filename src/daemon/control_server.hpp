@@ -11,9 +11,6 @@
 
 namespace holdfast::daemon {
 
-// Sends a reply, waiting while the client reads earlier ones. False if it has gone or stalled.
-bool send_reply(const Client& client, u32 error, std::string_view text, Millis patience);
-
 class ControlServer {
  public:
   using AdminHandler = std::function<void(const Client&, const std::string& request)>;

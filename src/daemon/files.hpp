@@ -1,25 +1,21 @@
-// Small files and private folders. Everything here throws std::system_error naming the path.
+// What the daemon needs beyond base/file.hpp. Both throw std::system_error naming the path.
 #pragma once
 
 #include <sys/types.h>
 
 #include <filesystem>
 #include <string>
-#include <string_view>
 
 #include "holdfast/unique_fd.hpp"
 
 namespace holdfast::daemon {
 
-// Refuses a file of more than `limit` bytes.
-std::string read_file(const std::filesystem::path& path, std::size_t limit = 1 << 16);
+// For a file that may not know its size, such as a pipe or one in /proc, or that must exist.
+// Refuses more than `limit` bytes.
+std::string read_to_end(const std::filesystem::path& path, std::size_t limit = 1 << 16);
 
-void write_all(int fd, std::string_view text, const std::filesystem::path& path);
-
-// Readers see the old text or the new. It outlives the daemon, but not a power cut.
-void replace_file(const std::filesystem::path& path, std::string_view text);
-
-// Makes the folder with `mode` if it is missing, and opens it.
+// Makes the folder with `mode` if it is missing, and opens it. Parents that are missing get the
+// usual mode, since they may be on the way to the control socket as well.
 UniqueFd open_folder(const std::filesystem::path& path, mode_t mode);
 
 }  // namespace holdfast::daemon

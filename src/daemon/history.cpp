@@ -8,8 +8,7 @@
 #include <fstream>
 #include <optional>
 
-#include "base/check.hpp"
-#include "daemon/files.hpp"
+#include "base/file.hpp"
 #include "daemon/log.hpp"
 
 namespace holdfast::daemon {
@@ -99,13 +98,13 @@ void History::append(std::string_view lines) {
   if (std::filesystem::file_size(paths_[1], missing) >= file_bytes_ && !missing) {
     std::filesystem::rename(paths_[1], paths_[0]);
   }
-  const UniqueFd file(check(open(paths_[1].c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
-                            "opening {}", paths_[1].native()));
+  const UniqueFd file = open_file(AT_FDCWD, paths_[1], O_RDWR | O_CREAT);
+  u64 end = file_size(file.get());
   char last = '\n';
-  if (pread(file.get(), &last, 1, lseek(file.get(), 0, SEEK_END) - 1) == 1 && last != '\n') {
-    write_all(file.get(), "\n", paths_[1]);  // A torn line must not take the next one with it.
+  if (end > 0 && pread(file.get(), &last, 1, static_cast<off_t>(end - 1)) == 1 && last != '\n') {
+    write_at(file.get(), "\n", end++);  // A torn line must not take the next one with it.
   }
-  write_all(file.get(), lines, paths_[1]);
+  write_at(file.get(), lines, end);
 }
 
 void History::record(const std::vector<Reset>& resets) {

@@ -48,20 +48,6 @@ int collect_notice(void* notices, void* data, std::size_t size) {
 
 }  // namespace
 
-Nudges::Nudges() : event_(check(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "creating an eventfd")) {}
-
-void Nudges::wake() { eventfd_write(event_.get(), 1); }
-
-void Nudges::sweep_soon() {
-  sweep_ = true;
-  wake();
-}
-
-void Nudges::offer_orphans() {
-  offer_ = true;
-  wake();
-}
-
 Keeper::Keeper(Datapath& datapath, Owners& owners, History& history, Recoveries& recoveries,
                Nudges& nudges)
     : datapath_(datapath),

@@ -7,30 +7,13 @@
 #include <atomic>
 #include <thread>
 
+#include "daemon/nudges.hpp"
 #include "daemon/orphans.hpp"
 #include "daemon/recoveries.hpp"
 #include "daemon/sockets.hpp"
 #include "daemon/ticker.hpp"
 
 namespace holdfast::daemon {
-
-// What other threads tell the keeper. Every call is quick and safe from any thread.
-class Nudges {
- public:
-  Nudges();
-  void sweep_soon();
-  void offer_orphans();
-  // Sweeps give way while sessions are being resumed.
-  void resume_in_progress() { resuming_at_ = now(); }
-  void wake();
-
- private:
-  friend class Keeper;
-  UniqueFd event_;
-  std::atomic<bool> sweep_{true};
-  std::atomic<bool> offer_{false};
-  std::atomic<Millis> resuming_at_{0};
-};
 
 class Keeper {
  public:

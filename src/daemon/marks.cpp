@@ -4,12 +4,11 @@
 #include <sys/stat.h>
 
 #include <array>
-#include <charconv>
 
 #include "base/check.hpp"
 #include "base/file.hpp"
 #include "base/random.hpp"
-#include "daemon/files.hpp"
+#include "control/mark_names.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -17,27 +16,19 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLedgerFile = "ledger";
-constexpr std::size_t kIdDigits = 16;
-
-std::optional<u64> parse_id(std::string_view text) {
-  u64 id = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), id, 16);
-  if (text.size() != kIdDigits || end != text.end() || id == 0) return std::nullopt;
-  return id;
-}
 
 // The folder belongs to the service's user, so nothing in it is followed or waited for.
 std::optional<u64> read_id(int folder) {
   const UniqueFd file(openat(folder, kLedgerFile, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (!file && errno != ENOENT && errno != ELOOP) check(-1, "opening a ledger");
-  std::string text(kIdDigits, '\0');
+  std::string text(control::kIdDigits, '\0');
   if (!file || read(file.get(), text.data(), text.size()) < 0) return std::nullopt;
-  return parse_id(text);
+  return control::parse_id(text);
 }
 
 u64 write_new_id(int folder) {
   const u64 id = random_id();
-  const std::string text = fmt::format("{:016x}\n", id);
+  const std::string text = control::format_id(id) + '\n';
   publish_file(folder, kLedgerFile, std::array{std::string_view(text)});
   return id;
 }
@@ -62,8 +53,8 @@ fs::path marks_folder(const fs::path& state_dir, const ServiceConfig& service) {
 
 Ledger open_ledger(const fs::path& state_dir, const ServiceConfig& service) {
   const fs::path path = marks_folder(state_dir, service);
-  open_folder(path.parent_path(), 0700);
-  UniqueFd folder = open_folder(path, 0700);
+  make_directory(path);
+  UniqueFd folder = open_directory(path);
   hand_over(folder.get(), path, service);
   const std::optional<u64> kept = read_id(folder.get());
   const u64 id = kept ? *kept : write_new_id(folder.get());
@@ -74,9 +65,7 @@ void clear_stale_marks(int folder, const Tables& tables) {
   // Files first: a session is in the table from before its first mark until after its last.
   std::multimap<u64, std::string> marks;
   for (const std::string& name : list_directory(folder)) {
-    const std::string_view text = name;
-    const auto id = parse_id(text.ends_with(".new") ? text.substr(0, kIdDigits) : text);
-    if (id) marks.emplace(*id, name);
+    if (const auto id = control::session_of_mark(name)) marks.emplace(*id, name);
   }
   if (marks.empty()) return;
   tables.for_each_session([&](const filter::Entry& entry) { marks.erase(entry.session.facts.id); });

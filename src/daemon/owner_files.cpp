@@ -1,7 +1,10 @@
 #include "daemon/owner_files.hpp"
 
+#include <fcntl.h>
+
 #include <nlohmann/json.hpp>
 
+#include "base/file.hpp"
 #include "daemon/files.hpp"
 #include "daemon/log.hpp"
 
@@ -16,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OwnerRecord, cookie, store_id, s
                                                 started, standing, listens, recovered)
 
 OwnerFiles::OwnerFiles(std::filesystem::path folder) : folder_(std::move(folder)) {
-  open_folder(folder_, 0700);
+  make_directory(folder_);
 }
 
 std::filesystem::path OwnerFiles::path_of(u64 cookie) const {
@@ -26,7 +29,7 @@ std::filesystem::path OwnerFiles::path_of(u64 cookie) const {
 std::vector<OwnerRecord> OwnerFiles::load() const {
   std::vector<OwnerRecord> records;
   for (const auto& file : std::filesystem::directory_iterator(folder_)) {
-    const auto json = nlohmann::json::parse(read_file(file.path()), nullptr, false);
+    const auto json = nlohmann::json::parse(read_to_end(file.path()), nullptr, false);
     if (file.path().extension() == ".json" && json.is_object()) {
       records.push_back(json.get<OwnerRecord>());
     } else {
@@ -38,7 +41,11 @@ std::vector<OwnerRecord> OwnerFiles::load() const {
 
 void OwnerFiles::save(const OwnerRecord& record) const {
   try {
-    replace_file(path_of(record.cookie), nlohmann::json(record).dump());
+    // Not synced: a record has to outlive the daemon, and no owner outlives a power cut.
+    const std::string draft = path_of(record.cookie).native() + ".new";
+    write_at(open_file(AT_FDCWD, draft, O_WRONLY | O_CREAT | O_TRUNC).get(),
+             nlohmann::json(record).dump(), 0);
+    std::filesystem::rename(draft, path_of(record.cookie));
   } catch (const std::system_error& error) {
     log("cannot record an owner for the next daemon: {}", error.what());
     erase(record.cookie);  // An old record could revive a fenced owner.

@@ -1,7 +1,9 @@
 // Serves the requests of one owner's connection.
 #pragma once
 
-#include "daemon/keeper.hpp"
+#include "daemon/nudges.hpp"
+#include "daemon/owners.hpp"
+#include "daemon/sockets.hpp"
 
 namespace holdfast::daemon {
 

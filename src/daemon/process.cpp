@@ -26,7 +26,7 @@ constexpr u64 kKillBit = u64{1} << (SIGKILL - 1);
 // Nothing if the task has gone. Any other failure must not pass for a death.
 std::optional<std::string> read_proc(const fs::path& path) {
   try {
-    return read_file(path);
+    return read_to_end(path);
   } catch (const std::system_error& error) {
     if (error.code().value() == ENOENT || error.code().value() == ESRCH) return std::nullopt;
     throw;

@@ -10,10 +10,6 @@ namespace {
 
 using filter::Counter;
 
-double seconds(Millis duration) {
-  return static_cast<double>(std::max<Millis>(duration, 0)) / 1000;
-}
-
 std::map<u8, u64> count_ordinary(const Setup& setup) {
   std::map<u8, u64> counts;
   for (const SocketInfo& socket : Sockets().ordinary_connections(setup.settings.mark)) {
@@ -107,10 +103,6 @@ void add_host(Json& out, const Sources& sources, const Setup& setup, const Censu
 
 }  // namespace
 
-std::string to_text(const Json& json) {
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
 Json make_status(const Sources& sources, uid_t uid) {
   const auto setup = sources.datapath.setup();
   auto counting = std::async(std::launch::async, count_ordinary, std::cref(*setup));
@@ -125,7 +117,7 @@ Json make_status(const Sources& sources, uid_t uid) {
               {"filter", setup->load_problem.empty() ? "current" : setup->load_problem},
               {"services", Json::array()}};
   for (const ServiceConfig& service : setup->config.services) {
-    if (!may_see(uid, service)) continue;
+    if (!service.is_visible_to(uid)) continue;
     const u8 index = setup->index_of(service.name);
     const Tally& tally = census.services.at(index);
     Json described = describe_service(service, tally, ordinary[index]);

@@ -1,9 +1,9 @@
 // The sessions that an operator's command applies to.
 #pragma once
 
-#include <variant>
-
-#include "daemon/report.hpp"
+#include "daemon/census.hpp"
+#include "daemon/history.hpp"
+#include "daemon/json.hpp"
 
 namespace holdfast::daemon {
 
@@ -36,9 +36,5 @@ class Selection {
   std::optional<State> state_;
   std::optional<u64> id_;
 };
-
-// One line of JSON each.
-std::string describe(const Selected& selected, const Setup& setup);
-std::string describe(const Reset& reset);
 
 }  // namespace holdfast::daemon

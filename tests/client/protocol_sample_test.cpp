@@ -70,7 +70,7 @@ TEST(ProtocolSample, Hello) {
 TEST(ProtocolSample, Welcome) {
   const Header header{.magic = kMagic, .version = kVersion, .kind = Kind::reply};
   const Welcome welcome{
-      .table_id = 0x99, .ledger_id = 0xaabb, .port = 7000, .active = 1, .upstream_count = 1};
+      .table_id = 0x99, .ledger_id = 0xaabb, .port = 7000, .active = 1, .unused = {1}};
   const Upstream upstream{.ip = ip_of(Address::parse("198.18.0.9:9000")), .port = 9000};
   EXPECT_EQ(hex_of(header, welcome, upstream), kWelcome);
   EXPECT_EQ(parsed_kind(kWelcome), Kind::reply);

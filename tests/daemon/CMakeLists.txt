@@ -14,12 +14,10 @@ endif()
 
 include(next_version.cmake)
 
-# They are preloaded, so they would come ahead of a sanitizer's runtime.
-foreach(name failing stepping)
-  add_library(daemon-${name} MODULE ${name}.cpp)
-  target_compile_options(daemon-${name} PRIVATE -fno-sanitize=all)
-  target_link_options(daemon-${name} PRIVATE -fno-sanitize=all)
-endforeach()
+# It is preloaded, so it would come ahead of a sanitizer's runtime.
+add_library(daemon-faults MODULE faults.cpp)
+target_compile_options(daemon-faults PRIVATE -fno-sanitize=all)
+target_link_options(daemon-faults PRIVATE -fno-sanitize=all)
 
 holdfast_add_pytest(JOBS 6 FILES
   test_commands.py

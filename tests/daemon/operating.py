@@ -6,6 +6,7 @@ import os
 import platform
 import pwd
 import shutil
+import socket
 import struct
 import threading
 from pathlib import Path
@@ -29,13 +30,13 @@ def refusal(rig, *arguments, **options):
     return done.stderr
 
 
-def peer_of(socket):
-    host, port = socket.getsockname()[:2]
+def peer_of(peer):
+    host, port = peer.getsockname()[:2]
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-def reasons(rig, socket):
-    found = wait_until(lambda: ask(rig, "resets", "--peer", peer_of(socket)), "a recorded reset")
+def reasons(rig, peer):
+    found = wait_until(lambda: ask(rig, "resets", "--peer", peer_of(peer)), "a recorded reset")
     return [each["reason"] for each in found]
 
 
@@ -50,10 +51,11 @@ def start_other_daemon(rig, binary, **options):
     return daemon
 
 
-def preloading(name, **settings):
-    """The environment for a program that runs under failing.cpp or stepping.cpp."""
-    library = Path(os.environ["HOLDFAST_BUILD_DIR"], "lib", f"libdaemon-{name}.so").resolve()
-    return {"LD_PRELOAD": str(library), "ASAN_OPTIONS": "verify_asan_link_order=0", **settings}
+def with_faults(rig):
+    """The environment in which files in the rig's folder turn on the faults of faults.cpp."""
+    library = Path(os.environ["HOLDFAST_BUILD_DIR"], "lib", "libdaemon-faults.so").resolve()
+    return {"LD_PRELOAD": str(library), "FAULTS": str(rig.dir),
+            "ASAN_OPTIONS": "verify_asan_link_order=0"}
 
 
 def as_user(name):
@@ -121,15 +123,18 @@ def _closing(fd):
 
 
 class Hook:
-    """One tcx hook in the rig's host, as another product or an administrator handles it."""
+    """One tcx hook, as another product or an administrator handles it. It is in the rig's host,
+    or without a rig in this process's namespace."""
 
     def __init__(self, rig, direction, device="eth0"):
-        self._host, self._direction = rig.net.host, direction
-        self._index = json.loads(self._host.run("ip", "-j", "link", "show", device))[0]["ifindex"]
+        self._entered = rig.net.host.entered if rig else contextlib.nullcontext
+        self._direction = direction
+        with self._entered():
+            self._index = socket.if_nametoindex(device)
 
     def ids(self):
         ids = (ctypes.c_uint32 * 64)()
-        with self._host.entered():
+        with self._entered():
             _bpf(_QUERY, "IIIIQI", self._index, self._direction, 0, 0, ctypes.addressof(ids), 64)
         return [each for each in ids if each]
 
@@ -149,9 +154,9 @@ class Hook:
         licence = ctypes.create_string_buffer(b"MIT")
         with _closing(_bpf(_LOAD, "IIQQIIQII16s", 3, 2, ctypes.addressof(code),
                            ctypes.addressof(licence), 0, 0, 0, 0, 0, b"rival")) as fd:
-            with self._host.entered():
+            with self._entered():
                 _bpf(_ATTACH, "IIII", self._index, fd, self._direction, 8 if first else 0)
 
     def detach_first(self):
-        with _closing(_bpf(_OPEN_BY_ID, "I", self.ids()[0])) as fd, self._host.entered():
+        with _closing(_bpf(_OPEN_BY_ID, "I", self.ids()[0])) as fd, self._entered():
             _bpf(_DETACH, "III", self._index, fd, self._direction)

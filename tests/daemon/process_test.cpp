@@ -29,7 +29,7 @@ class Child {
 
   [[nodiscard]] pid_t pid() const { return pid_; }
   void wait_for_stat(std::string_view text) const {
-    while (read_file(fmt::format("/proc/{}/stat", pid_)).find(text) == std::string::npos) {
+    while (read_to_end(fmt::format("/proc/{}/stat", pid_)).find(text) == std::string::npos) {
       std::this_thread::yield();
     }
   }

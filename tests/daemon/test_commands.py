@@ -69,7 +69,7 @@ def test_reset_tells_the_peer_the_application_and_the_next_daemon(rig, stage):
     rig.start_daemon()
     rig.drop_state()
     assert reasons(rig, chosen.peer) == ["reset_by_operator"]
-    assert "`holdfast reset` was run" in rig.cli("resets", "--last", "1").stdout
+    assert "an operator reset the session" in rig.cli("resets", "--last", "1").stdout
     assert ask(rig, "resets", "--peer", peer_of(spared.peer)) == []
     spared.verify()
 
@@ -119,6 +119,17 @@ def test_watch_follows_a_recovery_that_the_log_sums_up_in_one_line(rig):
     assert "200 sessions resumed, 0 reset" in summary
     lines = rig.cli("watch", "--json", "--count", "2", "--interval", "0.01").stdout.splitlines()
     assert [json.loads(line)["services"][0]["live"] for line in lines] == [200, 200]
+
+
+def test_watch_outlasts_a_daemon_that_dies_before_it_answers(rig):
+    daemon = rig.start_daemon(top=SMALL)
+    daemon.freeze()
+    watch = rig.spawn(program("holdfast"), "watch", "--interval", "0.05")
+    wait_until(lambda: f"pid={watch.pid}," in rig.net.host.run("ss", "-Hxp"), "its question")
+    daemon.kill()
+    rig.start_daemon()
+    wait_until(lambda: "0 live" in watch.output() or not watch.running())
+    assert watch.running() and "no daemon is running" in watch.output()
 
 
 def test_check_finds_problems_and_says_how_to_fix_them(rig):

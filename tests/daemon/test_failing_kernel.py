@@ -3,18 +3,13 @@ import pytest
 
 from harness import wait_until
 from harness.rig import program
-from operating import EGRESS, SMALL, Hook, ask, preloading, refusal, start_other_daemon
+from operating import EGRESS, SMALL, Hook, ask, refusal, start_other_daemon, with_faults
 
 
 @pytest.fixture
-def failing(rig):
-    return preloading("failing", FAILING=str(rig.dir))
-
-
-@pytest.fixture
-def talk(rig, stage, failing):
+def talk(rig, stage):
     stage.daemon.terminate()
-    stage.daemon = start_other_daemon(rig, program("holdfast"), env=failing)
+    stage.daemon = start_other_daemon(rig, program("holdfast"), env=with_faults(rig))
     return stage.open()
 
 
@@ -26,7 +21,7 @@ def test_a_reload_that_fails_after_the_switch_says_so_and_is_carried_through(rig
     wait_until(lambda: stage.app.state()["fenced"])
     (rig.dir / "detach").unlink()
     wait_until(lambda: Hook(rig, EGRESS, "lo").names() == ["hf_call", "hf_out_eth"])
-    assert Hook(rig, EGRESS).names() == ["hf_out_eth"]
+    wait_until(lambda: Hook(rig, EGRESS).names() == ["hf_out_eth"])
     stage.crash()
     rig.write_config(top=SMALL)
     rig.cli("reload")
@@ -47,10 +42,10 @@ def test_a_failed_list_of_addresses_is_not_taken_for_an_empty_one(rig, stage, ta
     talk.verify()
 
 
-def test_an_interrupted_list_of_interfaces_is_asked_for_again(rig, failing):
+def test_an_interrupted_list_of_interfaces_is_asked_for_again(rig):
     (rig.dir / "interrupt").touch()
     rig.write_config(top=SMALL)
     subjects = [each["subject"] for each in
-                ask(rig, "check", "--config", rig.config_path, env=failing, check=False)]
+                ask(rig, "check", "--config", rig.config_path, env=with_faults(rig), check=False)]
     assert not (rig.dir / "interrupt").exists()
     assert subjects.count("interface eth0") == subjects.count("interface lo") == 1

@@ -5,7 +5,7 @@ import pytest
 
 from harness import ScriptedPeer, pattern, wait_until
 from harness.rig import program
-from operating import EGRESS, INGRESS, SMALL, Hook, ask, preloading
+from operating import EGRESS, INGRESS, SMALL, Hook, ask, reasons, with_faults
 
 
 class Move:
@@ -13,12 +13,12 @@ class Move:
 
     def __init__(self, stage, size):
         self.stage, self.rig = stage, stage.rig
-        self.switch = self.rig.dir / "stepping"
+        self.switch = self.rig.dir / "step"
         self.switch.unlink(missing_ok=True)
         stage.daemon.kill()
         stage.daemon = self.rig.spawn(
             program("holdfast"), "daemon", "--config", self.rig.config_path,
-            env=preloading("stepping", STEPPING=str(self.switch)))
+            env=with_faults(self.rig))
         wait_until(lambda: "is serving" in stage.daemon.output(), "the daemon", 60)
         self.rig.write_config(top=SMALL.replace("4096", str(size), 1))
         self.switch.touch()
@@ -89,6 +89,21 @@ def test_a_daemon_that_wakes_does_not_use_a_stale_copy(rig, stage):
     assert ask(rig, "status")["table"]["capacity"] == 5000
     stage.suffer()
     talk.verify()
+
+
+def test_a_hook_that_goes_while_the_others_are_being_changed_is_a_bypass(rig, stage):
+    talk = stage.open()
+    talk.peer_sends(100)
+    talk.app_reads(100)
+    move = Move(stage, 4096)
+    move.finish()
+    move.switch.touch()
+    rig.net.host.ip("tuntap add later0 mode tun")
+    wait_until(move.stopped, "the new interface's first hook")
+    Hook(rig, EGRESS).detach_first()
+    move.switch.unlink()
+    stage.daemon.thaw()
+    assert reasons(rig, talk.peer) == ["filter_bypassed"]
 
 
 def test_a_keep_alive_is_answered_at_every_step(rig, link, stage):

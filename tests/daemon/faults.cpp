@@ -1,4 +1,6 @@
-// Preloaded into the daemon or a command. Each file in the folder $FAILING turns on one fault:
+// Preloaded into the daemon or a command. Each file in the folder $FAULTS turns on one fault:
+//   step       The daemon stops itself after each change to a hook and each batch of entries that
+//              it copies, as if frozen at just that point.
 //   detach     No program can be taken off a hook.
 //   routes     The kernel refuses to list routes.
 //   interrupt  The next list of interfaces is interrupted, and lacks eth0. This one removes itself.
@@ -11,6 +13,7 @@
 
 #include <array>
 #include <cerrno>
+#include <csignal>
 #include <cstdarg>
 #include <cstdlib>
 #include <cstring>
@@ -19,7 +22,7 @@
 namespace {
 
 std::string path_of(const char* fault) {
-  const char* folder = std::getenv("FAILING");
+  const char* folder = std::getenv("FAULTS");
   return std::string(folder != nullptr ? folder : "") + "/" + fault;
 }
 
@@ -39,12 +42,19 @@ extern "C" long syscall(long number, ...) noexcept {
   va_start(arguments, number);
   for (long& word : words) word = va_arg(arguments, long);
   va_end(arguments);
-  if (number == SYS_bpf && static_cast<int>(words[0]) == BPF_PROG_DETACH && is_on("detach")) {
+  const int command = number == SYS_bpf ? static_cast<int>(words[0]) : -1;
+  if (command == BPF_PROG_DETACH && is_on("detach")) {
     errno = ENOMEM;
     return -1;
   }
-  return next(syscall, "syscall")(number, words[0], words[1], words[2], words[3], words[4],
-                                  words[5]);
+  const long result =
+      next(syscall, "syscall")(number, words[0], words[1], words[2], words[3], words[4], words[5]);
+  const int cause = errno;
+  if (command == BPF_PROG_ATTACH || command == BPF_PROG_DETACH || command == BPF_MAP_UPDATE_BATCH) {
+    if (is_on("step")) static_cast<void>(raise(SIGSTOP));
+  }
+  errno = cause;
+  return result;
 }
 
 ssize_t mnl_socket_sendto(const mnl_socket* nl, const void* req, size_t siz) {
