@@ -38,6 +38,28 @@ nftables cannot guard the way out, since its last hook runs before tcx. So after
 keeps only the sessions that provably stood still: nothing uncommitted, and no data either way by the
 socket's own clocks.
 
+At first either hook's loss was settled that way. Deleting each under load showed what that cost:
+
+| Hook deleted | Load | Acknowledged early | Reset | Wrong bytes or hanging |
+|---|---|---|---|---|
+| Ingress, with the same rule | 1,004 sessions, 504 busy | 0 | 504 | 0 |
+| Ingress, now | The main job | 0 | 0 | 0 |
+| Egress | 1,004 sessions, 504 busy | 136, and 183 after a splice | 504 | 0 |
+| Egress | The main job | 1,029 | 25,567 | 0 |
+
+Each figure is from one run on a busy machine. Input that misses the filter is dropped by the firewall,
+so the ingress resets were needless, provided that the firewall stood all the while. Our first version
+looked at the egress hook before closing the interface, which a script that removes both hooks in turn
+could slip through. It now looks afterwards.
+
+The egress case still breaks promise 1. We built none of these:
+
+| Option | Why not |
+|---|---|
+| A second program behind ours, or a `tc` filter, that drops what was not rewritten | It runs for every packet, and does not help against a program that runs first. The former also goes with any tool that empties the hook. |
+| nftables spoils each protected packet, and the filter mends it | It would fail closed in every case, but costs two writes a packet, and rules and filter would have to change in step on every upgrade and downgrade. |
+| Attach by a pinned link, which a plain detach cannot remove | It needs bpffs, and root can detach a link too. |
+
 ## A stranger on the port
 A test in which another user listened on the port during an outage showed that they got no session, but
 also that nobody did: every splice's `bind` failed. Keeping the port reserved with a bound socket was
