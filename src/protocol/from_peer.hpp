@@ -156,6 +156,7 @@ HOLDFAST_INLINE Verdict carry(Session& s, Segment& segment, Offset start, const 
   const bool repeats = segment.span() != 0 && start < s.in.taken;
   const bool overruns = s.paused && segment.length != 0 && start >= max(s.in.offered, s.in.taken);
   if (trusted) learn(s, segment, start, ack, world.now);
+  if (trusted && (s.closed || overruns)) press_lead(s, segment, start);
   if (trusted && !overruns && segment.length != 0) {
     arrival.copy = plan_copy(s, start, segment.length, arrival.freed);
   }

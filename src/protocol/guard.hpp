@@ -7,6 +7,7 @@ namespace holdfast::protocol {
 
 // More than any one table is likely to add to Output::lead.
 constexpr Offset kLeadPerTable = 64;
+constexpr Offset kLeadStep = 4;
 
 // The peer takes no window from a SEQ below one that it has seen, so each table outbids the last.
 // Output that goes past the peer's window does that by itself, and needs room left for a new SEQ.
@@ -19,8 +20,21 @@ HOLDFAST_INLINE void outbid_lost_lead(Session& s) {
 // The step is small, since the probe may only have crossed the opening, and the next table has to
 // outbid it. An empty probe shows nothing: it may be a keep-alive.
 HOLDFAST_INLINE void seek_lead(Session& s) {
-  constexpr Offset kStep = 4;
-  if (window_from(s, s.in.released) != 0) raise(s.out.lead, empty_position(s) + kStep);
+  if (window_from(s, s.in.released) != 0) raise(s.out.lead, empty_position(s) + kLeadStep);
+}
+
+// A peer that repeats its input may have taken its last window from a SEQ that only a lost table
+// knew, and may have just one retry left. So the lead jumps past all that such a table can have
+// sent, or else to near the edge of the peer's window. What is spared there serves to shut the
+// window again, for further retries, and for later tables.
+HOLDFAST_INLINE void press_lead(Session& s, const Segment& segment, Offset start) {
+  const bool repeats = start <= s.in.committed && s.in.committed < start + segment.span() &&
+                       (segment.length > 1 || segment.has(kPsh | kFin));
+  if (!repeats || !was_restored(s)) return;
+  const u32 tables = max<u32>(s.tables_lost, 1);
+  const Offset half = (s.out.edge - empty_position(s)) >> 1;
+  const Offset spare = max(min<Offset>(u32{kLeadPerTable} / tables, half), kLeadStep);
+  raise(s.out.lead, min(s.out.edge - spare, s.out.vouched + kLeadPerTable * tables));
 }
 
 // The peer has sent input or has asked for room, so its timer is not about to end the connection.

@@ -99,6 +99,7 @@ HOLDFAST_INLINE Verdict examine(Session& s, Segment& segment, Offset start, cons
     return Verdict::pass;
   }
   if (!first_word && segment.span() == 0 && distance >= 0) return Verdict::absorb;
+  press_lead(s, segment, start);
   if (first_word || s.phase != Phase::live || is_quiet(s, world.now)) {
     close_window(s, segment.span() != 0);
   }

@@ -85,10 +85,6 @@ HOLDFAST_INLINE void close_window(Session& s, bool peer_is_retrying) {
   if (peer_is_retrying && !s.firm) {
     s.out.lead = empty_position(s) + 1;
     s.firm = true;
-  } else if (peer_is_retrying && s.out.sent < s.out.vouched) {
-    // It may have taken its window from output that only a lost table knew to be sent.
-    const Offset from = empty_position(s);
-    raise(s.out.lead, min(from + ((s.out.edge - from) >> 1), s.out.vouched + 1));
   }
 }
 

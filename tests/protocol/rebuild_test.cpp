@@ -90,6 +90,22 @@ TEST(Rebuild, EachTableOutbidsTheLeadOfTheLastHoweverManyKeepAlivesCame) {
   EXPECT_EQ(t.peer_sends({.seq = 99, .ack = 10, .window = 50}), "peer: seq 59 ack 100 win 0");
 }
 
+// The lost table may have sent output up to the edge, and the peer may hold it beyond a hole.
+TEST(Rebuild, ARetryMovesTheLeadToNearTheEdgeAndLeavesRoomForTheNextTable) {
+  Trace t;
+  for (const char* answer : {"peer: seq 946 ack 0 win 0", "peer: seq 978 ack 0 win 0"}) {
+    t.kill_application();
+    t.lose_table();
+    t.resume({.output_end = 5000});
+    t.peer_sends({.seq = 300, .ack = 10});
+    const Offset before = empty_position(t.session());
+    t.peer_sends({.seq = 100, .length = 100, .ack = 10});
+    t.peer_sends({.length = 1, .ack = 10});
+    EXPECT_EQ(empty_position(t.session()), before + 1);  // Neither is a retry.
+    EXPECT_EQ(t.peer_sends({.length = 100, .ack = 10}), answer);
+  }
+}
+
 TEST(Rebuild, ATicketThatComesAfterTheHoldTimeIsReset) {
   EXPECT_EQ(rebuilt(Trace::kHoldMs - 1).session().reason, Reason::none);
   EXPECT_EQ(rebuilt(Trace::kHoldMs).session().reason, Reason::hold_expired);
