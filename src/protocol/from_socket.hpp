@@ -126,6 +126,7 @@ HOLDFAST_INLINE Verdict carry(Session& s, Segment& segment, const World& world) 
     segment.flags = kFin | kAck;
     return Verdict::answer;
   }
+  if (s.aside) start_waking(s);  // The application has something to send.
   if (handshake || s.provisional) return Verdict::absorb;
 
   if (segment.span() != 0) {

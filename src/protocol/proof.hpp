@@ -19,10 +19,18 @@ constexpr Millis kSightingsVoid = INT64_MAX;
 // which may be just that of a stale store. So proof waits out the longest round trip that we
 // expect.
 constexpr Millis kQuietMs = 2000;
+// A first answer that comes this long after the probe was repeated tells of a link that loses them.
+constexpr Millis kCrowdedMs = 600;
 
 HOLDFAST_INLINE void seek_proof(Session& s, Made& made, Millis now) {
   start_waking(s);
   make_probe(s, made.add(), now);
+}
+
+// Nothing shows that either end of a provisional session is waiting for the other.
+HOLDFAST_INLINE bool seems_idle(const Session& s) {
+  return s.provisional && s.located && !s.in_flight && s.probed_at == 0 &&
+         s.out.acked == s.out.vouched;
 }
 
 // The peer's first word gives its place in our output, and the last TSval that it took from us.
@@ -35,8 +43,11 @@ HOLDFAST_INLINE void locate(Session& s, const Segment& segment, Offset ack, Mill
     s.clock.offset += static_cast<u32>(behind);
     s.splice.ts_shift += static_cast<u32>(behind);
   }
-  if (!s.located) outbid_lost_lead(s);
+  s.asked_at = 0;
+  if (s.located) return;
   s.located = true;
+  s.answered_at = now;
+  outbid_lost_lead(s);
 }
 
 // A keep-alive points one byte before the peer's real position, and may carry a made-up byte. To a
@@ -79,6 +90,8 @@ HOLDFAST_INLINE Verdict examine(Session& s, Segment& segment, Offset start, cons
     return Verdict::answer;
   }
   const bool first_word = !s.located;
+  const bool late = s.waking && s.asked_at != 0 && world.now - s.asked_at >= kCrowdedMs;
+  if (s.aside) start_waking(s);
   locate(s, segment, ack, world.now);
   // Linux sends its input in flight again behind a shut window too, and only there does it not give
   // up. That window also hides the input, so the peer gets no more than glimpses until it is known
@@ -97,6 +110,10 @@ HOLDFAST_INLINE Verdict examine(Session& s, Segment& segment, Offset start, cons
     if (segment.span() != 0) s.in_flight = distance + segment.span() > 0;
     if (!s.in_flight || !s.closed) give_room(s, world.now);
     return Verdict::pass;
+  }
+  if (first_word && late && segment.span() == 0 && distance == 0 && seems_idle(s)) {
+    s.aside = s.closed = true;  // Its window stays as the lost table left it, which may be shut.
+    return Verdict::absorb;
   }
   if (!first_word && segment.span() == 0 && distance >= 0) return Verdict::absorb;
   press_lead(s, segment, start);

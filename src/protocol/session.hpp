@@ -104,6 +104,7 @@ struct Session {
   bool in_flight;    // The peer is retrying input that no socket has, and is not probing.
   bool unheard;      // Adopted, and the peer has yet to show whether it has input in flight.
   bool watchful;     // The peer's last two probes were only seconds apart.
+  bool aside;        // While provisional: idle on a link that loses probes, and left for later.
   bool witnessed;   // While provisional: the witness knew the session, and the store is not behind.
   u16 tables_lost;  // Since the handshake.
 };

@@ -52,9 +52,20 @@ HOLDFAST_INLINE Status tick(Session& s, const World& world, Made& made) {
   if (s.wakes >= kMaxWakes) s.waking = false;
   if (!s.waking) return escort(s, made, world.now);
   if (s.splice.ifindex == 0) return Status::no_route;
-  if (world.now < rests_until(s)) return Status::pending;
+  // A plain probe tries the link first: after half a glimpse, the peer could not be left waiting.
+  const bool tries_link = seems_idle(s) && s.sighted_at == 0;
+  if (tries_link && s.asked_at != 0) s.aside = true;
+  if (world.now < rests_until(s)) {
+    // The answer to a keep-alive may be lost among the probes of other sessions.
+    if (keeps_alive(s, world.now)) make_ack(s, made.add(), s.in.committed, world.now);
+    return Status::pending;
+  }
   ++s.wakes;
   if (s.asked_at == 0) s.asked_at = world.now;
+  if (tries_link) {
+    make_probe(s, made.add(), world.now);
+    return Status::pending;
+  }
   // Behind a shut window Linux shows where its input in flight begins, which is proof too.
   if (is_guarded(s, world.now) && (!s.in_flight || (s.wakes & 1) == 0)) {
     glimpse(s, made, s.in_flight, world.now);

@@ -102,6 +102,7 @@ HOLDFAST_INLINE void glimpse(Session& s, Made& made, bool peer_is_retrying, Mill
 // Asks the daemon to repeat our last word until the peer shows that it has heard.
 HOLDFAST_INLINE void start_waking(Session& s) {
   s.waking = true;
+  s.aside = false;
   s.wakes = s.doubts = 0;
   s.asked_at = 0;
 }

@@ -20,6 +20,7 @@ Trace woken() {
   return t;
 }
 
+constexpr Offset kInterface = 1;
 constexpr Line kReply{.length = 20, .ack = 13};
 constexpr Line kAnswer{.seq = 13};
 
@@ -142,7 +143,6 @@ Trace rebuilt() {
 
 TEST(Waking, NothingIsSentWhileNoAnswerWouldCountAsProof) {
   Trace t = rebuilt();
-  constexpr Offset kInterface = 1;
   EXPECT_EQ(t.call(Op::tick, kInterface), "");
   EXPECT_EQ(t.status(), Status::pending);
   t.wait(kQuietMs);
@@ -151,6 +151,91 @@ TEST(Waking, NothingIsSentWhileNoAnswerWouldCountAsProof) {
   EXPECT_EQ(t.call(Op::tick), "");
   t.wait(kProbeGapMs);
   EXPECT_NE(t.call(Op::tick), "");
+}
+
+constexpr Line kIdle{.seq = 100};
+
+// The session was rebuilt, and its first probes were lost.
+Trace crowded() {
+  Trace t;
+  t.kill_application();
+  t.lose_table();
+  t.resume({.input = 100});
+  t.call(Op::tick, kInterface);
+  t.wait(kCrowdedMs);
+  return t;
+}
+
+// Ticks for that long, and counts the ticks that send anything.
+int wake_ups(Trace& t, Millis time) {
+  int count = 0;
+  for (; time > 0; time -= kProbeGapMs) {
+    t.wait(kProbeGapMs);
+    count += t.call(Op::tick, kInterface).empty() ? 0 : 1;
+  }
+  return count;
+}
+
+TEST(Waking, AnIdleSessionThatAnswersLateIsLeftForLaterAndProvedInTime) {
+  Trace t = crowded();
+  EXPECT_EQ(t.peer_sends(kIdle), "");
+  EXPECT_EQ(wake_ups(t, 8000), 0);
+  for (Millis time = 0; time < 22'000 && t.session().provisional; time += kProbeGapMs) {
+    if (wake_ups(t, kProbeGapMs) != 0) t.peer_sends(kIdle);
+  }
+  EXPECT_FALSE(t.session().provisional);
+  EXPECT_EQ(t.session().phase, Phase::live);
+}
+
+TEST(Waking, AnIdleSessionIsLeftForLaterAfterOneLostProbeButNeverAfterAGlimpse) {
+  Trace lost = rebuilt();
+  lost.wait(kQuietMs);
+  EXPECT_EQ(lost.call(Op::tick, kInterface), "peer: seq -1 ack 100 win 0");
+  EXPECT_EQ(wake_ups(lost, 6000), 0);
+
+  Trace answered = rebuilt();
+  answered.wait(kQuietMs);
+  answered.call(Op::tick, kInterface);
+  answered.peer_sends(kIdle);
+  EXPECT_EQ(wake_ups(answered, 5 * kProbeGapMs), 5);
+}
+
+TEST(Waking, ASessionWithInputInFlightIsNotLeftForLater) {
+  Trace t = crowded();
+  EXPECT_TRUE(t.peer_sends({.seq = 110}).ends_with(" win 0"));
+  t.wait(kQuietMs);
+  EXPECT_EQ(wake_ups(t, 5 * kProbeGapMs), 5);
+}
+
+TEST(Waking, AWordFromEitherEndCutsTheWaitShort) {
+  for (const bool from_peer : {false, true}) {
+    Trace t = crowded();
+    t.peer_sends(kIdle);
+    t.wait(kQuietMs);
+    from_peer ? t.peer_sends({.seq = 99}) : t.socket_sends({.seq = -1, .ack = 100});
+    EXPECT_EQ(t.session().wakes, 0);  // That has the daemon tick it soon.
+    EXPECT_EQ(wake_ups(t, kProbeGapMs), 1);
+  }
+}
+
+TEST(Waking, TurnsAreSpreadAndLeaveTimeForAnotherOutage) {
+  const auto turns = [](Millis hold) {
+    Session s{.deadline = hold};
+    std::set<Millis> all;
+    for (s.facts.id = 1; s.facts.id <= 1000; ++s.facts.id) all.insert(turn_of(s));
+    return all;
+  };
+  EXPECT_EQ(turns(25'000), std::set<Millis>{0});
+  EXPECT_LE(*turns(40'000).rbegin(), 10'000);
+  EXPECT_GT(turns(60'000).size(), 900U);
+  EXPECT_LE(*turns(600'000).rbegin(), 30'000);
+}
+
+TEST(Waking, APeerWithKeepAlivesIsAcknowledgedWhileNoProofCounts) {
+  Trace t = rebuilt();
+  t.peer_sends({.seq = 99});
+  EXPECT_LT(next_gap(t.session(), t.session().probed_at), 2 * kKeepAliveGapMs);
+  EXPECT_EQ(t.call(Op::tick, kInterface), "peer: seq 64 ack 100 win 0");
 }
 
 TEST(Waking, SightingsAsFarApartAsKeepAlivesAreNoProof) {
