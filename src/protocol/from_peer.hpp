@@ -133,6 +133,19 @@ HOLDFAST_INLINE Verdict stand_in(Session& s, Segment& segment, Offset start, boo
   return asks ? answer(s, segment, world) : Verdict::absorb;
 }
 
+// A sender that expects SACK blocks and gets none fills a hole only when its timer ends. If what
+// lay behind the hole were then acknowledged commit by commit, it would take that wait for a round
+// trip and lengthen its timer, hole after hole. It takes no sample from an ACK that also covers the
+// retransmission (RFC 6298 section 3). So the ACK waits for the last commit, or the next retry.
+HOLDFAST_INLINE void note_mending(Session& s, Offset start, Offset stop) {
+  const Offset next = max(s.in.taken, s.in.committed);
+  if (stop <= next) {
+    s.mending = false;
+  } else if (s.facts.agreed.sack && start <= next && stop < s.in.received) {
+    s.mending = true;
+  }
+}
+
 HOLDFAST_INLINE Verdict carry(Session& s, Segment& segment, Offset start, const World& world,
                               Arrival& arrival) {
   const Offset stop = start + (segment.partial ? kMaxWindowField : segment.span());
@@ -179,6 +192,7 @@ HOLDFAST_INLINE Verdict carry(Session& s, Segment& segment, Offset start, const 
   // With nothing to commit, no commit will open the window.
   if (probes && segment.span() == 0 && s.in.taken <= s.in.committed) give_room(s, world.now);
   if (trickles) seek_lead(s);
+  if (trusted && segment.span() != 0) note_mending(s, start, stop);
   if (probes || s.closed || (repeats && start < s.in.committed)) s.answer_due = true;
   // Behind a shut window, the peer's ACKs carry a SEQ that the socket has long passed.
   if (segment.span() == 0 && in_window && (!probes || brings_ack) && start < s.in.taken) {

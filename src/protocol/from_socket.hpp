@@ -77,7 +77,7 @@ HOLDFAST_INLINE Verdict dismiss(Segment& segment) {
 
 // Whether an empty segment that is not a probe has anything to tell the peer.
 HOLDFAST_INLINE bool is_news(Session& s, bool advanced) {
-  if (s.answer_due || s.in.committed > s.in.released) return true;
+  if (s.answer_due || due_ack(s) > s.in.released) return true;
   if (s.in.committed < s.in.taken) {
     // Sent now, a duplicate would point the peer at a segment that has arrived.
     if (!advanced && s.in.received > s.in.taken && s.duplicates < kDuplicateThreshold) {
@@ -155,7 +155,7 @@ HOLDFAST_INLINE Verdict carry(Session& s, Segment& segment, const World& world) 
     set_clock(s.clock, tsval, world.now);
     segment.tsval = next_tsval(s.clock, tsval);
   }
-  acknowledge(s, segment, s.in.committed, world.now);
+  acknowledge(s, segment, due_ack(s), world.now);
   return Verdict::pass;
 }
 

@@ -17,6 +17,8 @@ HOLDFAST_INLINE Status commit(Session& s, const Call& call, const World& world, 
   if (ended) s.in.fin = call.offset;
   s.in.committed = offset;
   s.in.waiting_since = world.now;
+  s.mending = s.mending && !s.closed && offset < min(s.in.taken, s.in.fin);
+  if (s.mending) return Status::ok;
   const bool shows_hole = s.duplicates != 0 && offset == s.in.taken;
   // With output in flight, or no room for a whole segment, the reply might not leave at once.
   // Behind the lead, a strict peer would not take its window.

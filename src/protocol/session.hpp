@@ -96,6 +96,7 @@ struct Session {
   bool firm;         // And did so with a SEQ that strict stacks count as new.
   bool paused;       // The application keeps the window from growing.
   bool answer_due;   // The peer has asked for an ACK, so the socket's next one goes out.
+  bool mending;      // A hole has been filled, and one ACK is to cover all that lay behind it.
   bool may_end;      // The application has asked for its FIN.
   bool connecting;   // The socket has yet to finish the splice's handshake.
   bool on_offer;     // Armed with kFresh and not yet settled, so no application has seen it.

@@ -31,6 +31,11 @@ HOLDFAST_INLINE u16 window_from(const Session& s, Offset ack) {
   return window_field(edge - ack, s.facts.agreed.local_scale);
 }
 
+// The ACK number for the socket's own segments.
+HOLDFAST_INLINE Offset due_ack(const Session& s) {
+  return s.mending ? s.in.released : s.in.committed;
+}
+
 // Writes the ACK number and the window. REQUIRES: released <= ack <= committed.
 HOLDFAST_INLINE void acknowledge(Session& s, Segment& segment, Offset ack, Millis now) {
   if (const i64 age = echo_age(s.clock, now); age != 0 && (ack > s.in.released || s.waking)) {

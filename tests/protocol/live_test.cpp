@@ -42,6 +42,22 @@ TEST(Live, ADuplicateAckShowsTheHoleButNoSackBlock) {
   EXPECT_EQ(t.socket_sends({.sack = {{10, 20}}}), "peer: seq 0 ack 0 win 1000");
 }
 
+TEST(Live, OneAckCoversWhatLayBehindAHoleUnlessThePeerAsksAgain) {
+  for (const bool asks : {false, true}) {
+    Trace t;
+    t.peer_sends({.seq = 10, .length = 20});
+    t.peer_sends({.length = 10});
+    EXPECT_EQ(t.socket_sends({.ack = 30, .window = 970}), "");
+    EXPECT_EQ(t.call(Op::commit, 20), "");
+    EXPECT_EQ(t.socket_sends({.ack = 30, .window = 970}), "");
+    if (asks) {
+      t.peer_sends({.length = 10});
+      EXPECT_EQ(t.socket_sends({.ack = 30, .window = 970}), "peer: seq 0 ack 20 win 980");
+    }
+    EXPECT_EQ(t.call(Op::commit, 30), "peer: seq 0 ack 30 win 970");
+  }
+}
+
 TEST(Live, AStalledCommitShutsTheWindowAndTheCommitReopensItFirst) {
   Trace t;
   t.peer_sends({.length = 5});

@@ -35,7 +35,7 @@ function(add_mutant name checker header from to)
 endfunction()
 
 add_mutant(early_ack "promise 1" from_socket.hpp
-  "acknowledge(s, segment, s.in.committed," "acknowledge(s, segment, max(s.in.taken, s.in.committed),")
+  "acknowledge(s, segment, due_ack(s)," "acknowledge(s, segment, max(s.in.taken, s.in.committed),")
 add_mutant(sack_to_peer "promise 1" voice.hpp "segment.sack_count = 0" "(void)0")
 add_mutant(misplaced_copy "promise 2" copy.hpp "static_cast<u32>(copy.end - start)" "0")
 add_mutant(shifted_splice "promise 2" from_socket.hpp
