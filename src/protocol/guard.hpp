@@ -40,10 +40,14 @@ HOLDFAST_INLINE void press_lead(Session& s, const Segment& segment, Offset start
 // The peer has sent input or has asked for room, so its timer is not about to end the connection.
 HOLDFAST_INLINE void give_room(Session& s, Millis now) {
   s.in_flight = false;
-  if (s.phase == Phase::live && !is_quiet(s, now)) s.closed = s.firm = false;
+  if (s.phase == Phase::live && !is_quiet(s, now)) open_window(s);
 }
 
-// Whether the window is shut because the peer may be retrying input that no socket has.
+// Whether the window is shut because the peer may be retrying input that no socket has. A commit or
+// a request for room opens it in every case. The cases differ in what an empty answer is worth:
+//   in_flight    Nothing, since the shut window hides input that is known to exist.
+//   unheard      It opens the window, unless it shows input in flight.
+//   provisional  Likewise, but only once it amounts to proof.
 HOLDFAST_INLINE bool is_guarded(const Session& s, Millis now) {
   return s.closed && (s.in_flight || s.unheard || (s.provisional && s.located)) &&
          !is_quiet(s, now);
@@ -58,7 +62,7 @@ HOLDFAST_INLINE void hear_first(Session& s, const Segment& segment, Offset start
     close_window(s, true);
     start_waking(s);
   } else if (s.closed && s.in.received <= s.in.committed) {
-    s.closed = s.firm = false;
+    open_window(s);
     start_waking(s);
   }
 }

@@ -19,8 +19,8 @@ HOLDFAST_INLINE void enter(Session& s, Phase phase, const World& world) {
 HOLDFAST_INLINE void end(Session& s, Reason reason, const World& world) {
   enter(s, Phase::ended, world);
   s.reason = reason;
-  // Linux keeps even a FIN back from a zero window.
-  s.provisional = s.paused = s.closed = s.in_flight = false;
+  open_window(s);  // Linux keeps even a FIN back from a zero window.
+  s.provisional = s.paused = s.in_flight = false;
   raise(s.in.edge, s.in.committed + kSmallWindow);
   if (reason != Reason::finished && reason != Reason::reset_by_peer) start_waking(s);
 }

@@ -138,7 +138,7 @@ HOLDFAST_INLINE Status settle(Session& s, const World& world, Made& made) {
     s.in_flight = s.splice.input_start <= s.in.committed;
     if (!s.in_flight) return Status::ok;
     start_waking(s);
-    glimpse(s, made, true, world.now);
+    glimpse(s, made, world.now);
   } else if (s.closed || cramped || s.in.received > s.in.released || has_output_on_its_way(s)) {
     start_waking(s);
     if (s.closed || cramped || s.in.committed > s.in.released) announce(s, made, world.now);

@@ -66,7 +66,7 @@ HOLDFAST_INLINE Status greet(Session& s, const World& world, Made& made) {
   }
   start_waking(s);
   if (s.closed) {
-    glimpse(s, made, s.in_flight, world.now);
+    glimpse(s, made, world.now);
   } else {
     announce(s, made, world.now);
   }

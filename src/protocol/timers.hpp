@@ -68,7 +68,7 @@ HOLDFAST_INLINE Status tick(Session& s, const World& world, Made& made) {
   }
   // Behind a shut window Linux shows where its input in flight begins, which is proof too.
   if (is_guarded(s, world.now) && (!s.in_flight || (s.wakes & 1) == 0)) {
-    glimpse(s, made, s.in_flight, world.now);
+    glimpse(s, made, world.now);
     return Status::pending;
   }
   if (s.phase == Phase::ended) {

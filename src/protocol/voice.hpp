@@ -93,14 +93,17 @@ HOLDFAST_INLINE void close_window(Session& s, bool peer_is_retrying) {
   }
 }
 
+// The next segment for the peer carries the room.
+HOLDFAST_INLINE void open_window(Session& s) { s.closed = s.firm = false; }
+
 // Opens a shut window for a moment, with a probe in between. A peer that waits for room sends at
 // once, and Linux tells of input in flight, which a shut window hides. Left open, the window would
 // end a peer that has used up its retries, at its next timeout.
-HOLDFAST_INLINE void glimpse(Session& s, Made& made, bool peer_is_retrying, Millis now) {
-  s.closed = s.firm = false;
+HOLDFAST_INLINE void glimpse(Session& s, Made& made, Millis now) {
+  open_window(s);
   make_ack(s, made.add(), s.in.committed, now);
   make_probe(s, made.add(), now);
-  close_window(s, peer_is_retrying);
+  close_window(s, s.in_flight);
   make_ack(s, made.add(), s.in.committed, now);
 }
 
@@ -116,7 +119,8 @@ HOLDFAST_INLINE void start_waking(Session& s) {
 // segment that does both can crash lwIP.
 HOLDFAST_INLINE void announce(Session& s, Made& made, Millis now) {
   if (s.closed) {
-    s.closed = s.firm = s.in_flight = s.unheard = false;
+    open_window(s);
+    s.in_flight = s.unheard = false;
     start_waking(s);
     s.doubts = kDoubts;
     if (s.in.committed > s.in.released) make_ack(s, made.add(), s.in.released, now);
