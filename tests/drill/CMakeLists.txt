@@ -2,8 +2,8 @@ if(NOT TARGET holdfast-drill)
   return()
 endif()
 
-add_executable(drill_test bottleneck_test.cpp checkers_test.cpp figures_test.cpp packet_test.cpp
-               scenario_test.cpp verdicts_test.cpp)
+add_executable(drill_test bottleneck_test.cpp checkers_test.cpp cores_test.cpp figures_test.cpp
+               packet_test.cpp scenario_test.cpp verdicts_test.cpp)
 target_link_libraries(drill_test PRIVATE drill_parts GTest::gmock_main)
 target_compile_definitions(drill_test PRIVATE SCENARIOS="${PROJECT_SOURCE_DIR}/scenarios")
 gtest_discover_tests(drill_test)

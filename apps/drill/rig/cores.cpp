@@ -21,11 +21,13 @@ Cores usable_cores() {
   return cores;
 }
 
-CorePlan CorePlan::make() {
-  const Cores all = usable_cores();
-  if (all.size() < 4) return {all, all};
+CorePlan CorePlan::divide(const Cores& all, std::size_t spare) {
+  if (all.size() < 4) return {all, all, all};
   const auto border = all.end() - std::min<std::ptrdiff_t>(16, std::ssize(all) / 2);
-  return {.gateway{border, all.end()}, .rig{all.begin(), border}};
+  const Cores gateway(border, all.end());
+  Cores working = gateway;
+  working.resize(gateway.size() - std::min(spare, gateway.size() / 8));
+  return {.gateway = gateway, .working = working, .rig{all.begin(), border}};
 }
 
 void pin_to(const Cores& cores) {

@@ -10,10 +10,11 @@ using Cores = std::vector<int>;
 // Who runs where. With fewer than four cores, both sides get them all.
 struct CorePlan {
   Cores gateway;  // At most 16.
+  Cores working;  // Those of them that get its processes and packets.
   Cores rig;
 
-  // Divides the cores that this process may use.
-  static CorePlan make();
+  // The gateway's last `spare` cores are not working, but at most one in eight.
+  static CorePlan divide(const Cores& all, std::size_t spare);
   [[nodiscard]] bool separate() const { return gateway != rig; }
 };
 

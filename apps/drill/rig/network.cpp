@@ -88,7 +88,7 @@ ip neighbour replace fd42::2 lladdr 02:00:00:00:00:02 dev lan
   // A veth receives on the sender's core. Steering moves the filter's and the kernel's work on
   // incoming packets to the gateway's cores, as a network card's interrupts would.
   if (cores_.separate()) {
-    Cores receivers = cores_.gateway;
+    Cores receivers = cores_.working;
     receivers.resize(std::min(receivers.size(), scenario_.gateway.receive_cores));
     run_shell(*host, fmt::format(R"(unshare --mount sh -ec 'mount -t sysfs sysfs /sys
 for queue in /sys/class/net/eth0/queues/rx-*; do echo {} > $queue/rps_cpus; done')",

@@ -25,7 +25,7 @@ struct Stage {
   [[nodiscard]] std::unique_ptr<ProcessGroup> launch(Command command, int output_fd) const {
     const auto host = network.host();
     command.where = host.get();
-    command.cores = cores.gateway;
+    command.cores = cores.working;
     command.environment.push_back(socket_variable());
     return std::make_unique<ProcessGroup>(command, output_fd);
   }

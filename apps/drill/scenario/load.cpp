@@ -203,6 +203,7 @@ void read_gateway(Fields& in, GatewaySettings& gateway) {
   in.number("sync_ms", gateway.sync_ms, 0, 60'000);
   in.flag("offload", gateway.offload);
   in.number("receive_cores", gateway.receive_cores, 1, 16);
+  in.number("spare_cores", gateway.spare_cores, 0, 2);
 }
 
 void read_daemon(Fields& in, DaemonSettings& daemon) {

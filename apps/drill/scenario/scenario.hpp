@@ -146,6 +146,7 @@ struct GatewaySettings {
   double sync_ms = 0;
   bool offload = true;
   std::size_t receive_cores = 16;
+  std::size_t spare_cores = 0;
 };
 
 struct DaemonSettings {
