@@ -119,6 +119,9 @@ class Owner {
   std::vector<Resumed> resume(std::span<const ResumeRequest> requests);
   // For each session, whether its peer is waiting for an answer. Only a hint.
   std::vector<bool> waiting(std::span<const ResumeRequest> requests);
+  // The indexes of those sessions, in the best order to resume them: first the peers that seem to
+  // need another exchange before their request is whole.
+  std::vector<std::size_t> waiting_order(std::span<const ResumeRequest> requests);
   // What resume() would say if the present owner stopped now. Changes nothing; works on standby.
   std::vector<std::error_code> dry_run(std::span<const ResumeRequest> requests);
   // Resets a held session instead of resuming it.

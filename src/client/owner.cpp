@@ -232,8 +232,15 @@ std::vector<Resumed> Owner::resume(std::span<const ResumeRequest> requests) {
 }
 
 std::vector<bool> Owner::waiting(std::span<const ResumeRequest> requests) {
+  std::vector<bool> results(requests.size());
+  for (const std::size_t index : waiting_order(requests)) results[index] = true;
+  return results;
+}
+
+std::vector<std::size_t> Owner::waiting_order(std::span<const ResumeRequest> requests) {
   impl_->require_parent("ask who is waiting");
-  return impl_->shim ? client::waiting(*impl_->shim, requests) : std::vector<bool>(requests.size());
+  if (!impl_->shim) return {};
+  return client::waiting_order(*impl_->shim, requests);
 }
 
 std::vector<std::error_code> Owner::dry_run(std::span<const ResumeRequest> requests) {

@@ -13,10 +13,13 @@ namespace holdfast::client {
 namespace {
 
 using protocol::Offset;
+using protocol::Status;
 
 // A handshake is late if it finishes on another CPU, or its neighbour has to be resolved first.
 constexpr std::chrono::milliseconds kSettlePatience{20};
 constexpr std::chrono::microseconds kFirstSettlePause{20};
+// About a first congestion window (RFC 6928).
+constexpr Offset kWindowful = 14600;
 constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 62;
 
 bool is_local(Address address, std::uint32_t scope) {
@@ -146,18 +149,26 @@ std::vector<Resumed> resume(const std::shared_ptr<Shim>& shim,
   return results;
 }
 
-std::vector<bool> waiting(Shim& shim, std::span<const ResumeRequest> requests) {
+std::vector<std::size_t> waiting_order(Shim& shim, std::span<const ResumeRequest> requests) {
   std::vector<protocol::Call> calls;
   calls.reserve(requests.size());
   for (const ResumeRequest& request : requests) {
     const TicketContents ticket = decode(request.ticket);
-    calls.push_back({.flow = ticket.flow, .id = ticket.facts.id});
+    calls.push_back({.flow = ticket.flow,
+                     .id = ticket.facts.id,
+                     .offset = static_cast<Offset>(request.position.output_end)});
   }
   shim.calls().call(protocol::Op::inspect, std::span(calls));
-  std::vector<bool> results(calls.size());
-  std::transform(calls.begin(), calls.end(), results.begin(),
-                 [](const protocol::Call& call) { return call.offset != 0; });
-  return results;
+  std::vector<std::size_t> order;
+  for (std::size_t i = 0; i < calls.size(); ++i) {
+    const bool found = calls[i].status == Status::ok || calls[i].status == Status::held;
+    if (found && calls[i].offset != 0) order.push_back(i);
+  }
+  // The less a peer has sent, the likelier it is that a shut window or Nagle's algorithm keeps back
+  // the rest of its request. The same is true of one that has sent a windowful.
+  std::ranges::stable_sort(
+      order, {}, [&](std::size_t i) { return calls[i].offset < kWindowful ? calls[i].offset : 0; });
+  return order;
 }
 
 std::vector<std::error_code> dry_run(const std::shared_ptr<Shim>& shim,
@@ -179,7 +190,7 @@ std::error_code abandon(const std::shared_ptr<Shim>& shim, const Ticket& ticket)
   if (!error) {
     protocol::Call call{.flow = contents.flow, .id = contents.facts.id};
     // The filter would let an owner abort a session of its own that is live.
-    if (shim->calls().call_one(protocol::Op::inspect, call) == protocol::Status::ok) {
+    if (shim->calls().call_one(protocol::Op::inspect, call) == Status::ok) {
       return Errc::session_owned;
     }
     shim->calls().call_one(protocol::Op::abort, call);

@@ -12,7 +12,7 @@ namespace holdfast::client {
 
 std::vector<Resumed> resume(const std::shared_ptr<Shim>& shim,
                             std::span<const ResumeRequest> requests);
-std::vector<bool> waiting(Shim& shim, std::span<const ResumeRequest> requests);
+std::vector<std::size_t> waiting_order(Shim& shim, std::span<const ResumeRequest> requests);
 std::vector<std::error_code> dry_run(const std::shared_ptr<Shim>& shim,
                                      std::span<const ResumeRequest> requests);
 // No error if the session had already ended.

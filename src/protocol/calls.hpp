@@ -28,8 +28,9 @@ enum class Op : u8 {
   mark,        // `offset` is acknowledged output that has been saved as a mark.
   close,       // Status::unfinished until the FIN is acknowledged. Made before close(2).
   abort,       // Resets the peer. Also takes an ownerless session of the caller's service.
-  inspect,     // Reports status and reason, and sets `offset` to 1 if the peer is waiting for us.
-               // Takes any session of the caller's service.
+  inspect,     // Reports status and reason. Takes any session of the caller's service. `offset` is
+               // the end of the stored output, or 0. It becomes 0 unless the peer is waiting for
+               // us, and else 1 more than the input that is unacknowledged.
   // For the daemon alone. `offset` of a tick, if not zero, is the interface that leads to the peer.
   tick,    // Runs the session's timers, notices a dead owner or socket, and forgets a tombstone.
            // With an id of zero, repeats the SYN-ACK of a handshake on the flow instead.

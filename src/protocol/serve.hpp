@@ -75,7 +75,9 @@ HOLDFAST_INLINE Status greet(Session& s, const World& world, Made& made) {
 
 HOLDFAST_INLINE Status inspect(const Session& s, Call& call) {
   // A peer that has been told a zero window may be keeping its next request back.
-  call.offset = s.in.received > s.in.released || s.out.sent > s.out.acked || s.closed ? 1 : 0;
+  const bool waits =
+      s.in.received > s.in.released || max(s.out.sent, call.offset) > s.out.acked || s.closed;
+  call.offset = waits ? 1 + s.in.received - s.in.released : 0;
   return s.phase == Phase::live ? Status::ok : Status::held;
 }
 

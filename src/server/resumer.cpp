@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
+#include <unordered_set>
 
 #include "server/link.hpp"
 
@@ -72,12 +73,13 @@ void Resumer::step() {
   if (next_ == round_.size()) end_round();
 }
 
-// The longer the splices took, the longer the queues that the last exchanges have to pass.
+// The longer the splices took, the longer the queues that the last exchanges have to pass, and the
+// further other workers may be behind.
 void Resumer::finish_waiting() {
   const Clock::time_point now = Clock::now();
   waiting_end_ = kNone;
   round_at_ = now + kPause;
-  priority_until_ = std::min(priority_until_, now + std::max(kPause, (now - started_) / 3));
+  priority_until_ = std::min(priority_until_, now + std::max(kPause, now - started_));
 }
 
 void Resumer::end_priority() {
@@ -92,25 +94,26 @@ void Resumer::put_waiting_first() {
   const auto rest = std::span(round_).subspan(next_);
   if (rest.size() <= kStep) return;
   std::vector<ResumeRequest> requests;
+  std::vector<std::uint64_t> asked;
   requests.reserve(rest.size());
   for (const std::uint64_t id : rest) {
+    const Link* const link = context_.find(id);
+    if (link == nullptr) continue;
     try {
-      if (const Link* link = context_.find(id)) requests.push_back(link->resume_request());
+      requests.push_back(link->resume_request());
+      asked.push_back(id);
     } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): resume() reports it.
     }
   }
-  const std::vector<bool> answers = context_.owner.waiting(requests);
-  std::vector<std::uint64_t> others;
-  std::size_t waiting = 0;
-  for (std::size_t asked = 0; const std::uint64_t id : rest) {
-    const bool was_asked = asked < requests.size() && requests[asked].ticket.id() == id;
-    if (was_asked && answers[asked++]) {
-      rest[waiting++] = id;
-    } else {
-      others.push_back(id);
-    }
+  std::vector<std::uint64_t> order;
+  for (const std::size_t index : context_.owner.waiting_order(requests)) {
+    order.push_back(asked[index]);
   }
-  std::ranges::copy(others, rest.subspan(waiting).begin());
+  const std::size_t waiting = order.size();
+  const std::unordered_set placed(order.begin(), order.end());
+  std::ranges::copy_if(rest, std::back_inserter(order),
+                       [&](std::uint64_t id) { return !placed.contains(id); });
+  std::ranges::copy(order, rest.begin());
   if (next_ == 0 && waiting > 0) {
     context_.agenda.first_replies_only = true;
     priority_until_ = context_.now + kLongestPriority;

@@ -138,6 +138,25 @@ TEST_F(Protected, OneCallResumesAndCommitsMoreThanADatagramHolds) {
   }
 }
 
+TEST_F(Protected, PeersThatSeemToKeepInputBackAreResumedFirst) {
+  const std::array<std::size_t, 5> sent{300, 0, 4, 0, 100};
+  const std::array<Peer, sent.size()> peers;
+  std::vector<Session> sessions;
+  std::vector<ResumeRequest> requests;
+  for (std::size_t i = 0; i < peers.size(); ++i) {
+    Session& session = sessions.emplace_back(accept());
+    ASSERT_EQ(session.ticket().peer(), Address::local_of(peers.at(i).fd()));
+    requests.push_back({session.ticket(), {}});
+    if (sent.at(i) == 0) continue;
+    peers.at(i).send(std::string(sent.at(i), 'x'));
+    read_from(session, sent.at(i));
+  }
+  requests[3].position.output_end = 2;  // Stored, and never written.
+  restart();
+  EXPECT_EQ(owner_.waiting_order(requests), (std::vector<std::size_t>{3, 2, 4, 0}));
+  EXPECT_EQ(owner_.waiting(requests), (std::vector{true, false, true, true, true}));
+}
+
 TEST_F(Protected, AnObserverMakesDryRunsAndNeverTakesTheStore) {
   const Peer peer;
   const Session old = accept();

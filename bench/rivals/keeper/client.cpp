@@ -121,8 +121,8 @@ std::vector<Session> Owner::accept(int listener, std::size_t limit) {
   return sessions;
 }
 
-std::vector<bool> Owner::waiting(std::span<const ResumeRequest> requests) {
-  return std::vector<bool>(requests.size());  // Asking a socket costs about as much as resuming it.
+std::vector<std::size_t> Owner::waiting_order(std::span<const ResumeRequest> /*requests*/) {
+  return {};  // Asking a socket costs about as much as resuming it.
 }
 
 std::vector<Resumed> Owner::resume(std::span<const ResumeRequest> requests) {
