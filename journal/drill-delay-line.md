@@ -33,6 +33,9 @@ would mean losing 45 segments in a row.
 
 ## What went wrong
 
+- A recovery of the main job is more than the line carries at once. Packets to the terminals then wait
+  up to 0.2 s for it, and neither `rig` figure shows that. [Every system's resume time](resume-time.md#following-the-slowest-sessions)
+  includes that wait.
 - The first queues had a slot for every session. The kernel refused a length of 68,192, so each of
   the eight is now 32,767 at most.
 - At load averages of 55 to 100, two runs of the main job lost 19 sessions each, mostly to time-outs,

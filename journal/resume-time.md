@@ -81,12 +81,82 @@ its peer to retransmit. A first version, with a fixed 30 ms of priority after th
 0.61 and 0.71 s after 14 s, and 1.00 s in a run in which the host took much of the CPU.
 The longer priority is not a proven gain over that.
 
-**Still missed:** 0.5 s after 14 s, in the classes that need two exchanges, and narrowly after 4 s.
-In one traced recovery every worker had spliced its waiting sessions by 0.33 s, yet the terminals saw
-0.52 s for one exchange and 0.76 s for two. That points to queues beyond the gateway, which the
-faster workers' backlog fills, but we did not measure them. With no outage, a single class sometimes
-takes 0.25 to 0.35 s while the rest take 0.13 s. That is the size of a retransmission time-out; the
-cause is not established.
+That still missed 0.5 s after 14 s, in the classes that need two exchanges, and narrowly after 4 s.
+And with no outage, a single class sometimes took 0.25 to 0.35 s while the rest took 0.13 s.
+
+## Following the slowest sessions
+
+`trace.patch` stamps every splice, read, write and sync in the gateway, every packet as the delay line
+takes it, and every call of the terminals, on one clock.
+
+```sh
+git apply $d/trace.patch && make product
+$d/trace.py record /dev/shm/trace $d/long-outage.toml
+$d/trace.py cores,workers,hops,slowest /dev/shm/trace
+```
+
+Nine recoveries after 14 s, in ms, as the median and range. The hops are means over the slowest 1% of
+the class.
+
+| Hop | `card` | `nagle` |
+|---|---|---|
+| Exec to splice | 283 (259–347) | 259 (206–332) |
+| Until the rest of the request passes the router: a sync, and our ACK's way out | | 112 (36–201) |
+| Until the worker reads it | 1 (1–2) | 34 (12–76) |
+| Until the reply is written: a sync, and the turns around it | 29 (26–53) | 65 (10–148) |
+| **Until the delay line takes the reply** | 79 (0–207) | 60 (0–164) |
+| Until the terminal has it | 0 (0–1) | 0 (0–7) |
+| The slowest session in all | 443 (379–737) | 622 (392–752) |
+
+**The last sessions met a queue in the drill's router, and some met it twice.** A waiting session is
+sent three packets: the reopening, the ACK and the reply. The gateway sends over 400,000 a second, and
+the delay line's eight threads carry 200,000 to 400,000 outward, depending on the host. A thread takes
+64 packets from each of twelve classes for each 64 from the router, so the backlog coming in never
+waits, and the replies do. The rig's cores were then 11 of 16 busy, and the gateway's 15 or 16. In the
+three runs for which we printed the counters, no receive backlog passed 150 packets or dropped one.
+
+**And a second exchange began at the worst time.** It came when its worker had gone on to the idle
+sessions, so each of its steps waited for 256 splices, and when faster workers had let their backlog in.
+
+To check the first cause, `thread-each-way.patch` gives each direction threads of its own. The wait at
+the router fell to 1 to 4 ms for `card`. But the backlog then reached the gateway sooner, the last
+splices came some 100 ms later, and `nagle` took 0.55, 0.64 and 0.60 s against 0.67, 0.75 and 0.62 s.
+A faster link moves the queue and does not meet the target, so the rig stays as it was.
+
+**With no outage it was not a retransmission**, as I had guessed. In 18 recoveries four sessions came
+last at 0.22 to 0.35 s, and each had simply been spliced late, among the idle. Three were slow readers:
+all that we had sent was acknowledged, so the filter saw nobody waiting, but the store held more. The
+worker now tells it where the stored output ends. The fourth's request reached the router only after
+the worker had asked who was waiting.
+
+## The order among the waiting
+
+A second exchange is free if it overlaps the others' splices. Only the handler knows whether a request
+is whole, and it sees the input only after the splice. But the filter knows how much has arrived, and
+the less there is, the likelier the rest is being kept back. So the waiting are sorted by that, with
+those that have sent a windowful at the front too. A wrong guess costs nothing: someone has to be first.
+
+Three runs each after 14 s, in turn, in seconds:
+
+| | Resume p99.9 | All spliced | Throughput at 90% |
+|---|---|---|---|
+| By recent activity, as before | 0.65, 0.73, 0.68 | 0.89, 0.71, 0.76 | 0.5, 0.6, 0.5 |
+| By the input that waits | 0.46, 0.48, 0.46 | 0.65, 0.66, 0.77 | 0.5, 0.6, 0.5 |
+| **That, with a longer priority** | 0.41, 0.41, 0.41 | 0.59, 0.53, 0.53 | 0.6, 0.6, 0.6 |
+| That, without the pause (`no-pause.patch`) | 0.44, 0.43, 0.49 | 0.57, 0.56, 0.56 | 0.6, 0.6, 0.6 |
+| That, in steps of 512 | 0.45, 0.42, 0.44 | 0.54, 0.49, 0.53 | 0.5, 0.5, 0.5 |
+
+The priority of first replies used to outlast the waiting sessions' splices by a third of their time,
+and now does by the whole, within the same 0.5 s. That keeps a fast worker's backlog away from a slow
+worker's last replies, with nothing shared between them, and the idle sessions are spliced in the lull.
+Three traced runs of that row gave 0.44 s each, so the last three rows are hard to tell apart.
+
+Not built:
+
+- *A zero window for the answered*, which would keep their backlog off the link too. It takes one more
+  packet to each, and outward packets are what is short.
+- *The ACK on the reply*, which would save one packet in three. The window would stand open at the old
+  ACK until the reply is written, and a peer that has used up its retries gives up on that.
 
 ## The recovery of 2.37 s
 
