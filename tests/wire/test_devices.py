@@ -176,6 +176,8 @@ def test_packets_of_more_than_64_kib(rig):
     for namespace, device in [(rig.net.terminal, "eth0"), (rig.net.router, "to-terminal"),
                               (rig.net.router, "to-host"), (rig.net.host, "eth0")]:
         namespace.ip(f"link set {device} gso_max_size 200000")
+    # Some kernels mark such packets with an 8-byte option, and a router counts it in each segment.
+    rig.net.router.ip("link set to-terminal mtu 1508", "link set to-host mtu 1508")
     stage = Stage(rig, HOST6)
     talk = stage.open()
     for _ in range(2):

@@ -61,11 +61,12 @@ def parse(packet: bytes, time: float = 0.0, size: int = 0) -> Segment | None:
     if len(packet) < 40:
         return None
     version = packet[0] >> 4
+    jumbo = size > 65_535 and packet[6] == socket.IPPROTO_HOPOPTS  # RFC 2675.
     if version == 4 and packet[9] == socket.IPPROTO_TCP and not packet[6] & 0x1f | packet[7]:
         start, end = (packet[0] & 15) * 4, int.from_bytes(packet[2:4], "big")
         ips = [socket.inet_ntop(socket.AF_INET, packet[at:at + 4]) for at in (12, 16)]
-    elif version == 6 and packet[6] == socket.IPPROTO_TCP:
-        start, end = 40, 40 + int.from_bytes(packet[4:6], "big")
+    elif version == 6 and packet[40 if jumbo else 6] == socket.IPPROTO_TCP:
+        start, end = 48 if jumbo else 40, 40 + int.from_bytes(packet[4:6], "big")
         ips = [socket.inet_ntop(socket.AF_INET6, packet[at:at + 16]) for at in (8, 24)]
     else:
         return None
