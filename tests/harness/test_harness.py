@@ -50,17 +50,33 @@ def stamped(port, flags, seq, ack, length, tsval, tsecr, time):
                    length, time)
 
 
+def check_clock(trace, overtaken):
+    with contextlib.nullcontext() if overtaken else pytest.raises(AssertionError, match="fell"):
+        trace.assert_timestamps_never_fall()
+
+
 @pytest.mark.parametrize("change, overtaken", [
     ({}, True), ({"length": 0, "ack": 5}, True), ({"seq": 201}, False), ({"ack": 12}, False),
-    ({"tsecr": 72}, False), ({"tsval": 1000}, False), ({"time": 2}, False)], ids=str)
+    ({"tsecr": 72}, False), ({"tsval": 1970}, False), ({"time": 1.05}, False),
+    ({"seq": 201, "tsval": 1999}, True), ({"seq": 201, "tsval": 1998, "time": 1.01}, False),
+    ({"ack": 12, "tsval": 1999, "time": 1.01}, False)], ids=str)
 def test_a_timestamp_that_fell_is_told_from_an_overtaken_segment(change, overtaken):
     late = dict(port=PORT, flags=".", seq=1, ack=11, length=100, tsval=1994, tsecr=70, time=1.03)
     trace = Trace([stamped(1, "S", 0, 0, 0, 50, 0, 0), stamped(PORT, "S.", 0, 1, 0, 1000, 50, 0),
                    stamped(1, ".", 1, 1, 10, 70, 1000, 0.9),
                    stamped(PORT, ".", 101, 11, 100, 2000, 70, 1),
                    stamped(1, ".", 11, 1, 10, 72, 2000, 1.01), stamped(**late | change)], 1)
-    with contextlib.nullcontext() if overtaken else pytest.raises(AssertionError, match="fell"):
-        trace.assert_timestamps_never_fall()
+    check_clock(trace, overtaken)
+
+
+@pytest.mark.parametrize("ack, echo, overtaken", [(1, 50, True), (11, 50, False), (1, 70, False)])
+def test_a_late_segment_is_held_against_the_first_that_overtook_it(ack, echo, overtaken):
+    trace = Trace([stamped(1, "S", 0, 0, 0, 50, 0, 0), stamped(PORT, "S.", 0, 1, 0, 1000, 50, 0),
+                   stamped(PORT, ".", 1, 1, 0, 2000, 50, 1),
+                   stamped(1, ".", 1, 1, 10, 70, 2000, 1.001),
+                   stamped(PORT, ".", 1, 11, 0, 2002, 70, 1.002),
+                   stamped(PORT, ".", 1, ack, 0, 1997, echo, 1.003)], 1)
+    check_clock(trace, overtaken)
 
 
 @pytest.mark.parametrize("peer", [70, 2_539_249_562])
@@ -69,8 +85,7 @@ def test_a_zero_echo_is_judged_alike_whatever_the_peers_clock(peer, fall, overta
     trace = Trace([stamped(1, "S", 0, 0, 0, peer, 0, 0), stamped(PORT, "S.", 0, 1, 0, 9, peer, 0),
                    stamped(PORT, ".", 1, 1, 0, 2000, peer, 1),
                    stamped(PORT, ".", 1, 1, 0, 2000 - fall, 0, 1)], 1)
-    with contextlib.nullcontext() if overtaken else pytest.raises(AssertionError, match="fell"):
-        trace.assert_timestamps_never_fall()
+    check_clock(trace, overtaken)
 
 
 def test_a_gap_in_the_stream_is_caught(plain):

@@ -76,7 +76,7 @@ class Trace:
         sent = [each for each in self.to_peer if "R" not in each.flags]
         if not (sent and sent[0].timestamps and self.from_peer[0].timestamps):
             return
-        clock = HostClock(self.from_peer[0], sent[0])
+        clock = HostClock(sent[0])
         for each in self.segments:
             if each.source[1] == self._peer_port:
                 clock.hear_peer(each)
