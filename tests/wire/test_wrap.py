@@ -1,13 +1,18 @@
-"""Real gigabytes, with a fault wherever 32 bits run out."""
+"""A fault wherever 32 bits run out: after real gigabytes, and on the host's own clock."""
 import contextlib
+import socket
+import time
+import zlib
 
 import pytest
 
-from harness import PuppetError, Stage, expect_reset
+from harness import PuppetError, Stage, expect_reset, wait_until
+from harness.segment import distance
 from support import (COMBINATIONS, SMALL_RECEIVE_BUFFER, TCP_OPTIONS, input_in_flight,
                      set_tcp_options)
 
 SLOW = 400  # Seconds for 2 GiB on a busy machine, under sanitizers.
+TCP_REPAIR, TCP_TIMESTAMP = 19, 24
 
 
 def wire_wrap(stage, direction):
@@ -93,3 +98,39 @@ def test_a_store_exactly_one_lap_old_is_reset(rig, direction, fault):
     with contextlib.suppress(PuppetError):
         stage.app.resume(talk.session.ticket, **old).write(b"?")
     assert expect_reset(talk.peer) == b""
+
+
+def set_host_clock(talk, value):
+    """Moves the first socket's clock on, in steps that the peer takes for forward ones. Then dates
+    the ticket to match, as if the clock had always been there."""
+    start = talk.trace().to_peer[-1].timestamps[0]
+    for step in (1, 2, 3):
+        tsval = (start + (value - start) % 2**32 * step // 3) & ~1  # Odd means microseconds.
+        made_at_ms = int(time.time() * 1000)
+        for name, setting in [(TCP_REPAIR, 1), (TCP_TIMESTAMP, distance(tsval, 0)),
+                              (TCP_REPAIR, -1)]:
+            talk.session.set_option(socket.IPPROTO_TCP, name, setting)
+        talk.exchange()
+    ticket = bytearray.fromhex(talk.session.ticket)[:-4]  # See docs/ticket-format.md.
+    age_ms = made_at_ms - int.from_bytes(ticket[32:40], "big")
+    ticket[88:92] = ((tsval - age_ms) % 2**32).to_bytes(4, "big")
+    talk.session.ticket = (ticket + zlib.crc32(ticket).to_bytes(4, "big")).hex()
+
+
+@pytest.mark.parametrize("fault, before_ms", [
+    ("crash", 1000), ("table-lost", 1000), ("crash-then-table-lost", 1000), ("crash", 3000)])
+def test_the_hosts_own_clock_wraps(stage, fault, before_ms):
+    """In the outage or after it. Then the ticket, from before the wrap, has to serve a rebuild."""
+    def has_wrapped():
+        talk.exchange()
+        return talk.trace().to_peer[-1].timestamps[0] < 600_000
+
+    talk = stage.open()
+    talk.exchange()
+    set_host_clock(talk, 2**32 - before_ms)
+    with stage.outage(fault, 1):
+        talk.peer_sends(100)
+    wait_until(has_wrapped, "the wrap")
+    stage.suffer("crash-then-table-lost")
+    assert has_wrapped()
+    talk.verify()
