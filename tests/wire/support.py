@@ -6,6 +6,7 @@ import socket
 import struct
 import termios
 import time
+from types import SimpleNamespace
 
 from harness import pattern, wait_until
 
@@ -26,6 +27,13 @@ def set_tcp_options(namespace, enabled):
 
 def unacknowledged(peer):
     return struct.unpack("i", fcntl.ioctl(peer, termios.TIOCOUTQ, b"\0" * 4))[0]
+
+
+def timers_of(peer):
+    """Its retransmission timeout and smoothed round trip, in seconds."""
+    info = peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 72)
+    timeout, round_trip = struct.unpack("8xI56xI", info)
+    return SimpleNamespace(timeout=timeout / 1e6, round_trip=round_trip / 1e6)
 
 
 def reset_by(peer):

@@ -1,12 +1,10 @@
 """Input that is lost on its way, from a peer that expects SACK blocks and gets none."""
-import socket
-import struct
 import time
 
 import pytest
 
 from harness import LEGACY, pattern, wait_until
-from support import NO_DELAY, carries_on, idle, say
+from support import NO_DELAY, carries_on, idle, say, timers_of
 
 
 def fill_a_hole(peer, session):
@@ -62,14 +60,10 @@ def test_a_peer_without_sack_is_told_of_each_commit(tun, stage):
 
 def test_linux_does_not_take_the_wait_at_a_hole_for_a_round_trip(rig, stage):
     """A sample of that wait would raise the smoothed round trip by an eighth of it."""
-    def round_trip():
-        info = talk.peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 72)
-        return struct.unpack_from("I", info, 68)[0] / 1e6
-
     talk = stage.open(options=[NO_DELAY])
     talk.exchange()
     idle(talk)
-    before = round_trip()
+    before = timers_of(talk.peer).round_trip
     with rig.net.dropping("iifname to-terminal ip length > 1000"):
         talk.peer_sends(1448)
         for _ in range(8):
@@ -81,4 +75,4 @@ def test_linux_does_not_take_the_wait_at_a_hole_for_a_round_trip(rig, stage):
     for offset in range(talk.read - 700, talk.read + 1, 100):
         talk.app_commits(offset)
     idle(talk)
-    assert round_trip() < before + 2 / 8
+    assert timers_of(talk.peer).round_trip < before + 2 / 8

@@ -4,13 +4,17 @@ import itertools
 import random
 import socket
 import struct
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import HOST, HOST6, Stage, pattern, wait_until
-from support import NO_DELAY, SMALL_RECEIVE_BUFFER, TCP_OPTIONS, set_tcp_options
+from support import (NO_DELAY, SMALL_RECEIVE_BUFFER, TCP_OPTIONS, set_tcp_options, timers_of,
+                     unacknowledged)
 
+TCP_CC_INFO = 26
 SIZES = (1, 7, 100, 1448, 1460, 5000, 70_000)
 FAULTS = ("crash", "crash", "crash", "table-lost", "crash-then-table-lost", "table-lost-then-crash")
 
@@ -59,15 +63,29 @@ STEPS = [peer_sends, peer_sends, peer_reads, app_reads, app_reads, app_commits, 
          app_stores_without_telling, app_writes, app_releases, app_pauses]
 
 
-def retransmission_timeout(peer):
-    info = peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 12)
-    return struct.unpack_from("I", info, 8)[0] / 1e6
+def is_throttled(peer):
+    """Whether BBR's own estimate would keep the peer's backlog for more than ten seconds."""
+    bbr = peer.getsockopt(socket.IPPROTO_TCP, TCP_CC_INFO, 8)
+    return bool(bbr) and 0 < struct.unpack("Q", bbr)[0] < unacknowledged(peer) / 10
 
 
-def forget_rate(peer):
-    """BBR takes the stalls for a slow path, and may then send a kilobyte a second for minutes,
-    though all is acknowledged at once. Reno keeps no such estimate."""
-    peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+@contextlib.contextmanager
+def relieving_throttled_peers(talks):
+    """BBR takes a series of timeouts for a rate limit, as it does on plain TCP, and may then send a
+    kilobyte a second for minutes. Only such a peer is moved to Reno, which keeps no estimate."""
+    def watch():
+        while not done.wait(0.2):
+            for peer in filter(is_throttled, (each.peer for each in talks)):
+                peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+
+    done = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        watcher = pool.submit(watch)
+        try:
+            yield
+        finally:
+            done.set()
+        watcher.result()
 
 
 def take_lost_input(talk):
@@ -78,7 +96,7 @@ def take_lost_input(talk):
     talk.peer_reads()
     while (read := talk.session.progress()[0]) < talk.sent:
         wait_until(lambda: talk.session.progress()[0] > read, f"input past {read}",
-                   60 + retransmission_timeout(talk.peer))
+                   60 + timers_of(talk.peer).timeout)
     talk.read = talk.committed = talk.sent
 
 
@@ -102,10 +120,10 @@ def test_a_random_walk_keeps_the_promises(rig, seed):
             time.sleep(dice.choice([0, 0, 0.003]))
         stage.suffer(dice.choice(FAULTS), dice.choice([0, 0, 0.3]))
     detour.loss = 0
-    for talk in talks:
-        forget_rate(talk.peer)
-        talk.session.pause(False)
-        talk.app_commits()
-        if "timestamps" not in offered:
-            take_lost_input(talk)
-        talk.verify()
+    with relieving_throttled_peers(talks):
+        for talk in talks:
+            talk.session.pause(False)
+            talk.app_commits()
+            if "timestamps" not in offered:
+                take_lost_input(talk)
+            talk.verify()
