@@ -225,8 +225,6 @@ class Puppet {
     if (op == "state") return {{"active", owner().active()}, {"fenced", fenced_}};
     if (op == "listen") {
       listeners_.push_back(owner().listen(address_in(command)));
-    } else if (op == "stop_listening") {
-      listeners_.clear();
     } else if (op == "abandon") {
       owner().abandon(resume_request(command).ticket);
     } else if (op == "finish_recovery") {
