@@ -50,7 +50,7 @@ Median, with the worst run in brackets. Rates are Mbit/s for one flow, and laten
 - Not offering it also means more time-outs: about 220 a run on each side at 1%, against 110 at the
   terminals and 6 at the gateway. That fits the worse 5 KB p99 at 0.1%, though that column is noisy.
 
-## Offering SACK can stall an upload
+## Offering SACK stalled uploads
 
 I expected slow uploads, but not failed runs. With SACK offered, 4 of the 12 runs at 1% ended with a
 session or two lost, and no run in another mode did. `uploads.toml` isolates it: 20 cubic uploads
@@ -62,16 +62,55 @@ at 1%, three runs of each mode, with the terminals' timers read after 19 s.
 | offered | 1.9, 1.8, 1.8 | 9.4 to 9.8 | 2.3 to 2.5 (11) | **4 of 60** |
 | not offered | 3.8, 3.9, 3.9 | 1.8 to 2.1 | 0.24 (0.28) | 0 of 60 |
 
-In the first run, the terminals' smoothed round trip on this 30 ms path had grown to between 60 and
-970 ms. My reading, not confirmed with a capture: Linux ignores bare duplicate ACKs once SACK is
-agreed, so a hole waits for a timer. The ACK that follows covers segments sent before the wait, the
-wait is taken for a round trip, and the next timer is longer still. No byte was wrong, but the drill
-counts such a session as a broken promise, and so would its user.
+No byte was wrong, but the drill counts such a session as a broken promise, and so would its user.
+
+### The cause
+
+`experiments/stalls/test_controls.py` adds a control: plain TCP behind a router that strips the
+receiver's blocks. That and a capture separate two effects.
+
+**Each hole waits for a timer, and that is Linux's.** Once SACK is agreed it ignores bare duplicate
+ACKs. The ACK that ends the wait covers segments that were sent only once, so F-RTO calls the timeout
+spurious and restores the window. The next hole then waits too, some 360 ms each on this path. A window
+that never shrinks may also be why cubic sometimes beat plain TCP at 0.1%.
+
+**The timer grew, and that was ours.** A kernel acknowledges all that lay behind a hole in one segment,
+which covers the retransmission and so gives no sample of the round trip. The gateway reads 256 KiB at
+a time, so a longer run took two commits. In the capture their ACKs are 1 ms apart, and the second
+covers only segments sent 0.7 s before, and at a later hole 1.05 s. Linux prefers that age to the
+timestamp echo. A longer timer makes the next sample older still.
+
+| Option | Result |
+|---|---|
+| Have the server layer commit the whole run at once | Leaves out applications on the library, and lets one session fill a batch. Not built. |
+| Correct the timestamp echo | Linux does not look at it for such an ACK. Not built. |
+| Discard input beyond a hole, so that all is sent again | Every loss costs a timeout and a slow start. Not built. |
+| **Keep the ACK back until the commits reach the end of the run** | Chosen. One flag in the session. |
+
+An application that stops short of the end delays the ACK until the peer's next retry, which is
+answered with the commit point. Sessions without SACK are left alone: their holes last one round trip
+and shrink the window, so nothing compounds.
+
+`uploads.toml` again, on Linux 6.18 at a load of about 45, three runs with all rows side by side:
+
+| Senders | SACK | Mbit/s a flow | Request p99, s | RTO, median (highest), s | Unfinished |
+|---|---|---|---|---|---|
+| cubic | plain TCP | 3.8 to 4.1 | 1.7 to 1.9 | 0.23 (0.24) | 0 of 60 |
+| | not offered | 3.1 to 3.6 | 2.3 to 2.6 | 0.24 (0.56) | 0 of 60 |
+| | offered, an ACK for each commit | 1.6 to 2.1 | 6.4 to 9.8 | 1.5 to 2.4 (13) | **5 of 60** |
+| | offered, one ACK | 3.2 to 3.3 | 3.3 to 3.5 | 0.24 (4.1) | 0 of 60 |
+| BBR | offered, an ACK for each commit | 1.9 to 2.1 | 8.4 to 10 | 1.0 to 1.4 (11) | **1 of 60** |
+| | offered, one ACK | 3.0 to 3.5 | 2.7 to 3.7 | 0.24 (0.49) | 0 of 60 |
+
+The one timer of 4.1 s was not traced. In the control, four flows got 2.7 to 3.7 Mbit/s each, and 2.7 to
+3.5 on plain TCP without blocks, so what is left is the price of sending none. The table of mixed traffic
+was measured with an ACK for each commit, and has not been repeated.
 
 ## Decision
 
-The default is now `sack = false`. Its worst median is a third of plain TCP's rate, and it never
-stalled. The other's is a sixtieth, with stalls that need no crash at all, only a lossy link.
+The default is `sack = false`. Its worst median is a third of plain TCP's rate. With SACK offered, BBR
+uploads at 1% loss get a tenth: 3.1 to 3.7 Mbit/s in the control, against 33 on plain TCP and 16 to 22
+with SACK not offered.
 
 It has a price in safety as well as speed. When the table is lost, the application is dead and its
 store has been rolled back, the peer's blocks can reveal output that the peer holds beyond a hole and
