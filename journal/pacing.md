@@ -122,7 +122,5 @@ drill's timers 24 to 418 ms late, so this shows only that nothing got much worse
   not retransmit a lone segment on duplicate ACKs.
 - After a long blackout the next wake-up may be 4 s away, where the sweep took half a second. Replies used to
   wait longer than that for their socket's timer.
-- Uploads with `sack = true` can still [stall under loss](sack.md). That needs no outage, and none of this
-  touches it.
 - All the drill's terminals share one kernel, whose timer wheel fires their retransmissions in batches.
   Some inbound loss here is due to that.
