@@ -30,7 +30,7 @@ void settle_breach(Datapath& datapath, const Breach& breach) {
   datapath.setup()->tables->for_each_session([&](const filter::Entry& entry) {
     const protocol::Session& session = entry.session;
     if (session.phase == Phase::ended || session.phase == Phase::unprotected) return;
-    if (session.splice.ifindex != breach.ifindex) return;
+    if (!breach.had_sessions || session.splice.ifindex != breach.ifindex) return;
     if (stood_still(entry, breach.since, sockets)) {
       ++kept;
     } else {

@@ -212,6 +212,11 @@ std::vector<InterfaceState> Datapath::interfaces() const {
   return published_;
 }
 
+std::set<u32> Datapath::covered_indexes() const {
+  const std::lock_guard lock(setup_mutex_);
+  return published_indexes_;
+}
+
 // The firewall closes an interface here, before its hooks are disturbed, and cover() opens it.
 Datapath::Survey Datapath::survey(const Config& config, bool first) {
   unsettled_ = true;
@@ -257,6 +262,15 @@ void Datapath::note_breach(const Link& link) {
       {link.index, link.name, known == covered_.end() ? 0 : known->second.verified_at});
 }
 
+// Such as an interface that appeared while no daemon ran, and that the firewall has kept closed.
+void Datapath::find_empty_breaches() {
+  if (breaches_.empty()) return;
+  std::set<u32> used;
+  setup_->tables->for_each_session(
+      [&](const filter::Entry& entry) { used.insert(entry.session.splice.ifindex); });
+  for (Breach& breach : breaches_) breach.had_sessions &= used.contains(breach.ifindex);
+}
+
 // Leaves out of those wanted the links that it could not cover.
 void Datapath::attach(Survey& found) {
   for (const auto direction : kDirections) {
@@ -279,6 +293,7 @@ void Datapath::attach(Survey& found) {
 void Datapath::cover(Survey& found) {
   write_addresses(*setup_->tables, found.addresses);
   addresses_ = found.addresses;
+  find_empty_breaches();
   attach(found);
   Coverage coverage{.addresses = addresses_};
   for (const Link& link : found.ignored) {
@@ -293,6 +308,7 @@ void Datapath::cover(Survey& found) {
   firewall_.apply(firewall_script(setup_->config, coverage));
   unsettled_ = false;
   const std::lock_guard lock(setup_mutex_);
+  published_indexes_ = std::move(coverage.covered);
   published_.clear();
   for (const auto& [index, state] : interfaces_) published_.push_back(state);
 }

@@ -22,6 +22,8 @@ struct Breach {
   u32 ifindex;
   std::string name;
   Millis since;  // Zero if it began while no daemon was watching.
+  // As the interface was opened again. Those that come to it later were not there for the breach.
+  bool had_sessions = true;
 };
 
 struct InterfaceState {
@@ -55,6 +57,7 @@ class Datapath {
 
   [[nodiscard]] std::shared_ptr<const Setup> setup() const;
   [[nodiscard]] std::vector<InterfaceState> interfaces() const;
+  [[nodiscard]] std::set<u32> covered_indexes() const;
 
   // Call the first when interfaces or addresses change, the second when nftables does, the third
   // often.
@@ -94,6 +97,7 @@ class Datapath {
   Survey survey(const Config& config, bool first);
   [[nodiscard]] bool lost_only_input(const Link& link) const;
   void note_breach(const Link& link);
+  void find_empty_breaches();
   void restore_firewall();
   void cover(Survey& found);
   void attach(Survey& found);
@@ -107,6 +111,7 @@ class Datapath {
   mutable std::mutex setup_mutex_;  // Never held across a system call.
   std::shared_ptr<const Setup> setup_;
   std::vector<InterfaceState> published_;
+  std::set<u32> published_indexes_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<Programs> programs_;  // Null before the first commit() and after remove().

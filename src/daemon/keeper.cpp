@@ -158,11 +158,16 @@ void Keeper::sweep() {
   counters_at_sweep_ = setup_->tables->counters();
   const Millis time = now();
   std::vector<Call> due;
+  std::vector<Call> astray;
+  const std::set<u32> covered = datapath_.covered_indexes();
   const ByService since = recoveries_.since();
   const Census census = take_census(*setup_->tables, since, [&](const auto& entry, bool alive) {
     const protocol::Session& s = entry.session;
     if (protocol::tick_due(s, alive, time)) due.push_back({.flow = entry.flow, .id = s.facts.id});
     if (s.waking && !ticker_.follows(s.facts.id)) ticker_.follow(entry.flow, s.facts.id);
+    if (s.waking && s.splice.ifindex != 0 && !covered.contains(s.splice.ifindex)) {
+      astray.push_back({.flow = entry.flow, .id = s.facts.id});
+    }
     if (is_orphan(s, alive)) {
       orphans_.add({{entry.flow, 0, s.facts.id}, s.service, s.store_id, s.owner});
     }
@@ -175,6 +180,7 @@ void Keeper::sweep() {
                   (s.phase == Phase::live && s.owner == 0);
   });
   sweep_cost_ = now() - time;
+  ticker_.reroute(std::move(astray));
   ticker_.tick(due);
   history_.record(std::exchange(resets_, {}));
   history_.forget_unasked(time);

@@ -21,8 +21,13 @@ class Ticker {
 
   // Ticks these now, and leaves each one's results in it.
   void tick(std::span<protocol::Call> calls);
+  // Tells sessions whose interface has gone of the one that leads to their peer now, if any does.
+  void reroute(std::vector<protocol::Call> calls);
 
  private:
+  // Gives each the covered interface that leads to its peer, or zero.
+  void find_routes(std::span<protocol::Call> calls);
+
   struct Waiting {
     Millis due;
     Flow flow;
