@@ -105,6 +105,8 @@ HOLDFAST_INLINE Verdict examine(Session& s, Segment& segment, Offset start, cons
   if (proves(s, segment, start, world.now)) {
     s.provisional = false;
     s.answer_due = true;
+    // The probe got through, but only an ACK stops a peer from counting its keep-alives.
+    if (segment.span() == 0 && s.probed_at != 0) s.doubts = kDoubts;
     raise(s.deadline, s.changed_at + world.hold_ms);
     // New input may yet be lost with this table too, so its commit is left to open the window.
     if (segment.span() != 0) s.in_flight = distance + segment.span() > 0;
@@ -113,6 +115,7 @@ HOLDFAST_INLINE Verdict examine(Session& s, Segment& segment, Offset start, cons
   }
   if (first_word && late && segment.span() == 0 && distance == 0 && seems_idle(s)) {
     s.aside = s.closed = true;  // Its window stays as the lost table left it, which may be shut.
+    s.sighted_at = 0;  // It may have been a keep-alive, and no probe will follow to show that.
     return Verdict::absorb;
   }
   if (!first_word && segment.span() == 0 && distance >= 0) return Verdict::absorb;

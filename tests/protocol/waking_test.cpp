@@ -218,6 +218,26 @@ TEST(Waking, AWordFromEitherEndCutsTheWaitShort) {
   }
 }
 
+TEST(Waking, KeepAlivesWithNoProbeBetweenThemAreNoProof) {
+  Trace t = crowded();
+  t.wait(kQuietMs);
+  t.peer_sends(kIdle);  // To a store that is one byte stale, this is what they look like.
+  t.wait(1000);
+  t.peer_sends(kIdle);
+  EXPECT_TRUE(t.session().provisional);
+}
+
+TEST(Waking, TheProofDoesNotEndTheAcksForAPeerWithKeepAlives) {
+  Trace t = rebuilt();
+  t.wait(kQuietMs);
+  t.peer_sends({.seq = 99});
+  while (t.session().provisional) {
+    wake_ups(t, kProbeGapMs);
+    t.peer_sends(kIdle);
+  }
+  EXPECT_EQ(wake_ups(t, kProbeGapMs), 1);
+}
+
 TEST(Waking, TurnsAreSpreadAndLeaveTimeForAnotherOutage) {
   const auto turns = [](Millis hold) {
     Session s{.deadline = hold};
