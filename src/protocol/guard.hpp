@@ -13,7 +13,7 @@ constexpr Offset kLeadStep = 4;
 // Output that goes past the peer's window does that by itself, and needs room left for a new SEQ.
 HOLDFAST_INLINE void outbid_lost_lead(Session& s) {
   const Offset end = s.out.vouched < s.out.edge ? s.out.vouched : s.out.sent;
-  s.out.lead = end + kLeadPerTable * s.tables_lost;
+  raise(s.out.lead, end + kLeadPerTable * s.tables_lost);
 }
 
 // A peer that probes an open window with data may be ignoring our empty segments for their low SEQ.
@@ -57,6 +57,7 @@ HOLDFAST_INLINE bool is_guarded(const Session& s, Millis now) {
 // there was no table.
 HOLDFAST_INLINE void hear_first(Session& s, const Segment& segment, Offset start) {
   s.unheard = false;
+  outbid_lost_lead(s);  // A socket that is catching up did not know where the peer's window is.
   if (segment.span() == 0 && start > s.in.received) {
     s.in_flight = true;
     close_window(s, true);

@@ -44,10 +44,9 @@ HOLDFAST_INLINE void locate(Session& s, const Segment& segment, Offset ack, Mill
     s.splice.ts_shift += static_cast<u32>(behind);
   }
   s.asked_at = 0;
-  if (s.located) return;
+  outbid_lost_lead(s);  // Each time, since the first word may have been on its way for long.
+  if (!s.located) s.answered_at = now;
   s.located = true;
-  s.answered_at = now;
-  outbid_lost_lead(s);
 }
 
 // A keep-alive points one byte before the peer's real position, and may carry a made-up byte. To a

@@ -90,6 +90,24 @@ TEST(Rebuild, EachTableOutbidsTheLeadOfTheLastHoweverManyKeepAlivesCame) {
   EXPECT_EQ(t.peer_sends({.seq = 99, .ack = 10, .window = 50}), "peer: seq 59 ack 100 win 0");
 }
 
+TEST(Rebuild, TheLeadFollowsAPeerWhoseFirstWordWasOld) {
+  Trace t = rebuilt();
+  t.peer_sends({.seq = 99, .ack = 10, .window = 15});
+  EXPECT_EQ(t.peer_sends({.seq = 99, .ack = 20}), "peer: seq 94 ack 100 win 1000");
+}
+
+TEST(Rebuild, TheLeadFollowsAPeerThatIsAheadOfTheAdoptedSocket) {
+  Detail socket{.facts = {.table_id = 1}, .output_begin = 10, .output_end = 10, .vouched = 5000};
+  socket.splice.peer_room = room_of(1024);
+  Session s{};
+  const World world{.table_id = 2, .owner_alive = true};
+  adopt(s, {}, {}, socket, world);
+  Segment word{.seq = input_seq(s, 0), .ack = output_seq(s, 4500), .window = 1024, .flags = kAck};
+  Arrival arrival{};
+  from_peer(s, word, world, arrival);
+  EXPECT_EQ(empty_position(s), 5000 + kLeadPerTable);
+}
+
 // The lost table may have sent output up to the edge, and the peer may hold it beyond a hole.
 TEST(Rebuild, ARetryMovesTheLeadToNearTheEdgeAndLeavesRoomForTheNextTable) {
   Trace t;
