@@ -5,9 +5,11 @@ import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
+from harness.network import PORT
 from harness.process import wait_until
 
 from audit.faults import Faults
+from audit.operations import TCX_EGRESS, TCX_INGRESS, is_hooked
 from audit.peer import Peer
 from audit.trials import Trial, run_trial
 from audit.world import preloading
@@ -142,3 +144,47 @@ def test_a_live_owner_restores_the_table_while_old_hooks_are_still_being_removed
         while not dropping.done():
             peer.exchange()
             time.sleep(0.1)
+
+
+def lose_gateway_and_table(world):
+    world.gateway.kill()
+    assert world.holdfast("drop-state", "--yes").returncode == 0
+    world.start_gateway()
+
+
+def is_provisional(world):
+    return '"provisional":true' in world.holdfast("sessions", "--json").stdout
+
+
+def test_a_rebuilt_session_is_still_probed_after_its_interface_is_replaced(patient_world):
+    """One answer names the old interface, and it takes two to prove the store."""
+    world, peer = patient_world, Peer(patient_world, silent=True)
+    time.sleep(0.5)
+    with world.network.dropping(f"tcp dport {PORT} limit rate over 1/hour burst 1 packets"):
+        lose_gateway_and_table(world)
+        wait_until(lambda: is_provisional(world), "the rebuild")
+        time.sleep(1)
+        world.network.replace_link()
+        world.host_up()
+    wait_until(lambda: not is_provisional(world), "the proof")
+    peer.exchange()
+
+
+def test_a_daemon_may_die_between_the_two_hooks_of_a_new_interface(patient_world):
+    """Some peer speaks just as the next daemon has added the second hook."""
+    world, peers = patient_world, [Peer(patient_world) for _ in range(100)]
+    world.daemon.kill()
+    world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=1000")
+    world.network.replace_link()
+    wait_until(lambda: any(is_hooked(world.network, hook) for hook in (TCX_INGRESS, TCX_EGRESS)))
+    world.daemon.kill()
+    world.host_up()
+    world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=300", wait=False)
+    for peer in peers:
+        peer.ask()
+        time.sleep(0.03)
+    for peer in peers:
+        peer.answer()
+    wait_until(lambda: world.holdfast("status").returncode == 0, "the daemon")
+    for peer in peers:
+        peer.exchange()

@@ -1,5 +1,6 @@
 """Limits and failures that the manual states, at and just past each."""
 import sys
+import time
 
 import pytest
 from harness.network import HOST, PORT
@@ -79,6 +80,17 @@ def test_a_start_that_throws_loses_no_session(client):
     wait_until(lambda: "as ordered" in client.world.gateway.output())
     client.restart_server()
     assert client.ask("nothing", 0) == "kept 5"
+
+
+@pytest.mark.parametrize("size", [70_000, 140_000])
+def test_a_timer_that_finds_no_room_after_a_restart_is_followed_by_on_drain(client, size):
+    client.link.settimeout(10)
+    client.link.sendall(f"output {size}\nlater 500\n".encode())
+    assert client.lines.read(size + 14).endswith(b"kept 0\nkept 0\n")
+    client.world.gateway.kill()
+    time.sleep(0.5)
+    client.restart_server()
+    assert client.lines.readline() == b"it is time\n"
 
 
 def test_input_that_is_never_consumed_resets_its_session_past_the_limit(client):

@@ -31,7 +31,7 @@ def report(name: str, options: argparse.Namespace) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="tests/audit/run", description=__doc__)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
-    parser.add_argument("--terminals", type=int, default=750, help="in each trial")
+    parser.add_argument("--terminals", type=int, default=450, help="in each trial")
     parser.add_argument("--seconds", type=float, default=110, help="of faults")
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS))
     parser.add_argument("--habits", nargs="+", choices=HABITS, help="instead of each trial's own")

@@ -26,7 +26,7 @@ class Checker:
         for segment in segments(self.folder / "wire"):
             self.history.hear(segment)
             isns = every_isn[segment.terminal]
-            if segment.from_host and isns and not self.may_be_plain(segment.terminal, segment.time):
+            if segment.from_host and isns and self.is_filtered(segment):
                 self.counts["segments"] += 1
                 self.check_durability(segment, isns)
                 self.check_flags(segment)
@@ -41,6 +41,10 @@ class Checker:
         self.check_crashes()
         if not self.counts["replies"] or not self.counts["segments"]:
             self.findings["rig: nothing was recorded"].append("")
+
+    def is_filtered(self, segment: Segment) -> bool:
+        return not (self.excuses.during("bypass", segment.time)
+                    or self.may_be_plain(segment.terminal, segment.time))
 
     def may_be_plain(self, terminal: Terminal, time: float) -> bool:
         """Or an earlier session on that port, which may still be closing."""
@@ -120,8 +124,8 @@ class Checker:
             early = (story.reset < min(record.ended, story.own_reset)
                      and not excuses.for_reset(story))
             return "promise 3: a RST on the wire" if early else None
-        judge = {"reset": excuses.for_reset, "ETIMEDOUT": excuses.for_time_out,
-                 "hung": excuses.for_waiting}.get(record.result)
+        judge = {"reset": excuses.for_reset, "ECONNREFUSED": excuses.for_refusal,
+                 "ETIMEDOUT": excuses.for_time_out, "hung": excuses.for_waiting}.get(record.result)
         excuse = judge and judge(story)
         if not excuse:
             return f"promise 3: {record.result}"

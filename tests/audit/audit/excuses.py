@@ -103,11 +103,18 @@ class Excuses:
         if any(span["address"] == record.address and story.greeted < span["end"]
                for span in self.met(story, "operator's reset")):
             return "the operator's command"
+        if (self.met(story, "bypass") and story.reason == "filter_bypassed"
+                or any(self.during("bypass", time, 1) for time in (story.greeted, story.reset))):
+            return "the filter was detached by force"
         if self.of("small table") and not record.received and not story.acknowledged:
             return "refused by a full table"
         if self.is_doubtful(story):
             return "witness and table lost, and no retry within the hold time"
         return next((kind for kind, _ in self.losses(story)), None)
+
+    def for_refusal(self, story: Story) -> str | None:
+        detached = self.during("bypass", story.record.ended, 1)
+        return "the filter was detached by force" if detached else None
 
     def for_waiting(self, story: Story) -> str | None:
         if self.met(story, "lost table") and any(story.record.ended < time + self.hold_seconds

@@ -1,10 +1,15 @@
 """What an operator may do to a host while other faults go on."""
+import ctypes
+import socket
 import time
 
 from harness.network import Network
+from harness.process import wait_until
 
 from .faults import Faults
 
+TCX_INGRESS, TCX_EGRESS = 46, 47
+_libbpf = ctypes.CDLL("libbpf.so.1")
 OUTSIDERS = ("198.18.4.2", "fd42:4::2")
 ROUTER_WALL = """table inet wall { chain forward {
     type filter hook forward priority 0; ct state invalid counter drop; }; }"""
@@ -44,6 +49,29 @@ def reset_an_address(faults: Faults) -> None:
     with faults.world.daemon_lock, faults.span("operator's reset") as span:
         span["address"] = faults.rng.choice(OUTSIDERS)
         faults.command("reset", "--peer", span["address"], "--rate", "200")
+
+
+def is_hooked(network: Network, hook: int) -> bool:
+    count = ctypes.c_uint32()
+    with network.host.entered():
+        _libbpf.bpf_prog_query(socket.if_nametoindex("eth0"), hook, 0, None, None,
+                               ctypes.byref(count))
+    return count.value > 0
+
+
+def detach_by_force(faults: Faults) -> None:
+    """As a tool that clears an interface's hooks does. The daemon may be slow to put them back."""
+    hooks = faults.rng.choice([[TCX_INGRESS], [TCX_EGRESS], [TCX_INGRESS, TCX_EGRESS]])
+    world = faults.world
+    with world.daemon_lock, faults.span("bypass"):
+        world.daemon.freeze()
+        with world.network.host.entered():
+            for hook in hooks:
+                _libbpf.bpf_prog_detach2(0, socket.if_nametoindex("eth0"), hook)
+        faults.linger(2)
+        world.daemon.thaw()
+        wait_until(lambda: all(is_hooked(world.network, hook) for hook in hooks), "the hooks", 60)
+        faults.command("status")
 
 
 def dry_run(faults: Faults) -> None:

@@ -10,14 +10,15 @@ from .world import World
 
 
 class Peer:
-    def __init__(self, world: World, port: int = 0) -> None:
+    def __init__(self, world: World, port: int = 0, silent: bool = False) -> None:
         self.link = world.network.terminal.open_socket()
         self.link.settimeout(60)
         self.link.bind(("", port))
         self.link.connect((HOST, PORT))
         self.replies = self.link.makefile("rb")
         self.number = self.crc = 0
-        self.exchange()
+        if not silent:
+            self.exchange()
 
     def ask(self, body: bytes = b"", reply: int = 16) -> None:
         frame = struct.pack(">IIQ", 16 + len(body), 0, reply) + body

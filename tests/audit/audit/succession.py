@@ -5,7 +5,10 @@ import signal
 import time
 from collections.abc import Callable
 
+from harness.process import wait_until
+
 from .faults import Faults
+from .operations import TCX_EGRESS, TCX_INGRESS, is_hooked
 from .world import preloading
 
 
@@ -73,6 +76,22 @@ def interrupted_upgrade(faults: Faults) -> None:
         faults.linger(2)
         faults.rng.shuffle(world.daemons)
         world.note(f"now {world.daemons[0]}")
+        world.start_daemon()
+
+
+def interrupted_new_interface(faults: Faults) -> None:
+    """The daemon is killed before, between or after the two hooks of a new eth0."""
+    world = faults.world
+    with world.daemon_lock, faults.span("bad link"):
+        world.daemon.kill()
+        world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=500")
+        world.network.replace_link()
+        if hook := faults.rng.choice([None, TCX_INGRESS, TCX_INGRESS, TCX_EGRESS]):
+            wait_until(lambda: is_hooked(world.network, hook), "the hook", 60)
+        world.daemon.kill()
+        world.note(f"hooked: {hook}")
+        world.host_up()
+        faults.linger(2)
         world.start_daemon()
 
 
