@@ -6,16 +6,13 @@ locate a finding. Of the other tests' code it uses only the harness's namespaces
 
 ```sh
 make
-tests/audit/run              # eleven trials at once with a fresh seed, 3 to 6 minutes; see --help
+tests/audit/run              # 22 trials at once with a fresh seed, in under 8 minutes; see --help
+AUDIT_OTHER_BUILD=DIR tests/audit/run  # and live upgrades from the version that was built in DIR
 ctest --test-dir build -R '^audit\.'   # fixed seeds, single claims, and each finding
 ```
 
 A seed fixes the terminals, their settings and the order of faults. It does not fix the timing.
 `audit/trace.py` judges a kept run again, or prints one terminal's segments among the faults.
-
-The check was made twice, by different checkers. The second made the list again from the manual,
-narrowed the excuses, and added the last six trials. A third made another run, judged finding 16, and
-reviewed what the second had loosened.
 
 ## How it looks
 
@@ -29,7 +26,14 @@ Three records are made apart from each other, and compared afterwards.
 
 Asking the shim what was committed would check it against itself, hence the disk record. That also
 makes promise 1 stricter: an ACK must follow the sync, not just the library call. To show that the
-check can fail, `test_audit.py` runs it on `--plain`, where it reports early ACKs and resets.
+check can fail, `test_audit.py` runs it on `--plain`, where it reports early ACKs and resets. Run once
+on each of the drill's three flawed gateways, it found 1,926 early ACKs in the one that commits early, and
+wrong bytes in 14 and 185 sessions of those that remake output and repeat input.
+
+Besides `holdfast-gateway` it runs three gateways of its own, written from the manual and the headers:
+a Python handler, a C handler with the same state, and a loop on streams and SQLite that rolls back a tenth
+of its transactions. The handlers pause, set timers, answer from another session's callback, close
+first, dial upstreams and log their records.
 
 Terminals have eighteen habits, in shares that the seed sets: idle, chatty, urgent data, asking for
 Multipath TCP or Fast Open, 1-byte writes, pipelined, 1 MiB frames, 6 MiB replies, bulk both ways,
@@ -37,6 +41,9 @@ stopped readers, the smallest buffers that Linux allows, half-close after one re
 trickle, BBR uploads, a clamped window, never a byte, and churn on one port. Churn ends by close,
 half-close, abort, vanishing without a word, half a frame or a malformed header. Half use IPv6. A third
 ask for ECN, a third have no TCP options, and a third have a random set. A fifth have a small MSS.
+The trials from `prompt` on add eight more: ping-pong, 120 requests and a FIN at once, an MSS of 88, a
+256 MiB buffer, delayed handshake ACKs, 25 s without reading, a FIN right after the handshake, and
+redialling from one port without a word.
 
 Each part's faults run in a thread of their own, so they come alone and together.
 
@@ -51,8 +58,23 @@ Each part's faults run in a thread of their own, so they come alone and together
 | `far` | Lost tables, reboots and 15 s outages at round trips of up to 600 ms, with packets reordered, doubled and corrupted. Light habits only |
 | `witness` | Sound stores, with the witness deleted, torn, or a second stale after a power cut, and a full `state_dir` |
 | `late` | The gateway returns within 0.15 s of the end of the hold time, with and without the table |
-| `versions` | The daemon changes layout under load. With `AUDIT_OTHER_BUILD`, daemon and gateway each swap with that build's |
+| `versions` | The daemon changes layout under load |
 | `dialers` | Mostly short sessions, on a host with SYN cookies always on, small buffers, offloads that change and a link that flaps |
+| `prompt` | One gateway fault at a time, with 4 s of calm after each, in which no terminal may wait 3 s. An IPv4 listener on two addresses, without SACK |
+| `standby` | A standby is always there, through daemon, table, disk and link faults. It is killed, or frozen when needed, or succeeds just as the table is lost. Four host addresses |
+| `handlers` | The Python and C handlers replace each other, with 18 upstreams for each store, amid all kinds of fault |
+| `streams` | The loop on streams, with lost tables, reboots and failing syncs |
+| `backups` | The same loop, with its database put back from a backup, with and without the table |
+| `rewired` | `eth0` is made anew, and the daemon killed before, between or after its two hooks, while sessions are rebuilt |
+| `bypass` | Hooks are detached by force. No byte may be wrong and no session may hang |
+| `patient` | A hold time of a day, outages of 62 to 80 s, partitions of up to 25 s, IPv6 alone |
+| `walled` | Strict connection tracking on the router, the manual's firewall on the host, which sends with BBR |
+| `crowded` | A table that tombstones keep full, and that is lost and moved |
+| `operated` | A canary that comes and goes, `reset --peer`, and dry runs. The host has no timestamps |
+| `release` | With `AUDIT_OTHER_BUILD` only. All starts on that build; daemon and gateway then swap with this one's, each at its own pace, amid kills, lost tables, reboots and killed upgrades |
+
+In every trial a program that dies of anything but the trial's own signals is a finding, and so is a
+session that the daemon still lists 90 s after its close.
 
 ## What may end a session
 
@@ -60,108 +82,98 @@ Each part's faults run in a thread of their own, so they come alone and together
 
 | End | Only if | Rests on |
 |---|---|---|
-| Reset | It sent a malformed header, and has had all its replies | The gateway's own choice |
+| Reset | It has sent a malformed header, or the operator named it, or it is new and the table is small | The gateway's or operator's choice; a stated limit |
+| Any, but a wrong byte | It opened outside a canary | It is not protected |
+| Reset, refusal | A hook had been detached by force | Known gap; the wire is not judged meanwhile |
 | Reset | Its store was deleted, or rolled back over its own ticket or progress | Promise 4 |
 | Reset | A batch with an entry of its own was damaged, or two in a row of its store | Promise 4 |
-| Reset | Its handshake was answered before a table or a store was lost, and its ticket was not on disk by then | Promise 4: no ticket |
-| Reset | No gateway came within the hold time | Promise 4 |
+| Reset | Its handshake was answered before a table or a store was lost, and its ticket was not on disk by then. For a table, also: an owner died before storing it, or it is outbound, or the host uses SYN cookies | Promise 4: no ticket |
+| Reset | It is outbound, and its owner died before storing it | Promise 4: no ticket |
+| Reset | No gateway came within the hold time, and that time has passed | Promise 4 |
+| Still waiting | Its state and the table are lost, and the hold time outlasts the trial | Promise 4 |
 | Reset | It was rebuilt after the witness was deleted or torn, had input in flight, and did not send it again from 2 s into the new table until it was reset as `unproven`, a whole hold time after the rebuild | Promise 4: a doubtful ticket. See finding 16 |
 | Time-out | Its last segment came while the table was lost and the gateway down, or within 3 s of that | Exception 2 |
 | Time-out | None of its SYNs met a listener | It never was a session |
 | Time-out | It was lost under promise 4, the table was lost too, and it sent nothing after the hold time | **Short of promise 4**, which says that it is reset. Nothing names such a peer, and the filter keeps no list of the strangers that it drops |
 
-The reset has a deadline too. With the table intact it must be on the wire within the hold time and
-15 s, which a trial may leave without a daemon. Without the table, no later segment may go unanswered.
-
-The first checker excused every session that was alive at a harm, any time-out after an outage of 20 s,
-and a forgotten session's time-out after any two lost tables. It logged only a total: 2,461 resets in its
-last run. Replaying that seed's three trials that lose state, with the narrow rules, gave no finding and
-2,094 resets. The totals differ because a seed does not fix the timing.
-
-| Kind | `table` | `harm` | `ruin` |
-|---|---|---|---|
-| Store deleted | | 699 | 410 |
-| Store rolled back over its progress | | 135 | 636 |
-| Store rolled back over its ticket | | | 83 |
-| One of its batches damaged | | 35 | 13 |
-| Two batches in a row damaged | | 62 | |
-| Table lost before its ticket was stored | 17 | | 4 |
+A loss excuses nothing once the session has been acknowledged for newer input. The reset has a deadline too.
+With the table intact it must be on the wire within the hold time and 15 s, which
+a trial may leave without a daemon. Without the table, no later segment may go unanswered.
 
 ## What is promised, and how it is checked
 
 "Trials" is the comparison above, and "claims" is `test_claims.py`, `test_host_claims.py` and
 `test_limits.py`. A path names the product's own tests, where only they check an item; they were matched
-by name, not read. A star marks an item that the first list lacked or left unchecked, and that is now
-checked here.
+by name, not read.
 
 | | Where | Promise | Check |
 |---|---|---|---|
 | 1 | Promise 1 | No ACK for an uncommitted byte or FIN, in any segment | Trials: each ACK field against the disk record at that instant |
 | 2 | | No SACK block | Trials: wire |
-| 3 | | Not even when the filter is detached by force | `daemon/test_hooks.py` |
+| 3 | | If the filter is detached by force, touched sessions are reset | Trial `bypass` |
 | 4 | Promise 2 | One exact stream each way | Trials: terminals |
-| 5 | | Also with packets reordered, doubled or corrupted * | Trial `far` |
+| 5 | | Also with packets reordered, doubled or corrupted | Trial `far` |
 | 6 | | Also past 2^31 and 2^32 | Claims, for output. `wire/test_wrap.py` for input |
 | 7 | Promise 3 | No RST, FIN or handshake within 20 s | Trials: terminals, and the wire for every session |
 | 8 | | Every segment is answered, with or without the daemon, and for a frozen owner or stalled disk | Trial `impatient`, by its terminals' survival |
-| 9 | | The answer shuts the window * | `test_findings.py`, as the terminal sees it |
-| 10 | | An impatient peer survives a lost table unless the application is down too * | Trial `restless` |
+| 9 | | The answer shuts the window | `test_findings.py`, as the terminal sees it |
+| 10 | | An impatient peer survives a lost table unless the application is down too | Trial `restless` |
 | 11 | | Sessions in the handshake or accept queue survive; SYNs are dropped, not refused | Trials: churn |
-| 12 | | Also with SYN cookies * | Trial `dialers` |
+| 12 | | Also with SYN cookies | Trial `dialers` |
 | 13 | | Exception 1 | `wire/test_outage.py` |
 | 14 | Promise 4 | Never a wrong offset | Trials `harm`, `ruin` |
-| 15 | | Only the sessions whose state was lost are reset * | Trials: the excuses |
-| 16 | | An explicit reset, by the hold time * | Trials: the deadline. Claims: the time, and with no daemon |
-| 17 | | A return at the deadline resumes or resets, and nothing hangs * | Trial `late` |
+| 15 | | Only the sessions whose state was lost are reset | Trials: the excuses |
+| 16 | | An explicit reset, by the hold time | Trials: the deadline. Claims: the time, and with no daemon |
+| 17 | | A return at the deadline resumes or resets, and nothing hangs | Trial `late` |
 | 18 | | A store exactly 2^32 bytes old is refused | `server/test_lap.py`, `client/test_marks.py` |
 | 19 | | The witness refuses a store that the wire cannot | `client/test_witness.py` |
-| 20 | | A lost, torn, stale or starved witness refuses no store * | Trial `witness` |
-| 21 | Main job | Resume times at 60,000 and 250,000 sessions, and every figure in the docs | The drill and `bench/`. **Not** repeated here |
+| 20 | | A lost, torn, stale or starved witness refuses no store | Trial `witness` |
+| 21 | Main job | Resume times at 60,000 and 250,000 sessions, and every figure in the docs | The drill and `bench/`. Here only the 3 s bound, at a few hundred sessions: trial `prompt` |
 | 22 | Architecture | No ECN, Fast Open or Multipath TCP is agreed; urgent data is in line | Trials |
-| 23 | | Nor TCP-MD5 * | Claims. TCP-AO: **nobody** |
+| 23 | | Nor TCP-MD5 | Claims. TCP-AO: **nobody** |
 | 24 | | The daemon may die, freeze or be replaced; traffic, accepts and commits go on | Trials, claims |
 | 25 | | It may die while it moves the table | Trials `links`, `table`, `dialers` |
 | 26 | | A lost table costs no stored session, with the owner alive or dead, or after a reboot | Trials |
 | 27 | | A rebooted terminal may reuse its port | Trials: churn |
-| 28 | | Committed input leaves the kernel's memory * | Claims: every map of the daemon's |
-| 29 | | A full input copy costs only time * | Trials: a copy of 1 MiB |
+| 28 | | Committed input leaves the kernel's memory | Claims: every map of the daemon's |
+| 29 | | A full input copy costs only time | Trials: a copy of 1 MiB |
 | 30 | | A SYN flood takes no session's place; ordinary sockets are left alone | `wire/test_handshake.py`, `daemon/test_rollout.py` |
-| 31 | Peers | Any offloads, and a link that goes down * | Trial `dialers` |
+| 31 | Peers | Any offloads, and a link that goes down | Trial `dialers` |
 | 32 | | lwIP, libslirp and the Windows model | `peers/` |
-| 33 | | Other devices, NAT, firewalls, fragments; the oldest kernel | `wire/`, `qemu/` |
+| 33 | | Firewalls; other devices, NAT, fragments; the oldest kernel | Trial `walled`; `wire/`, `qemu/` |
 | 34 | | Real Windows, a physical card, a suspended host | **Nobody** |
 | 35 | Standards | The listed departures, and no others | `protocol/standards_test.cpp`, for some |
 | 36 | Server | Output goes out only once durable, and is never made twice | Trials: each data segment and FIN against the disk record; the nonce |
 | 37 | | Partial messages are saved; a peer that does not read waits; half-close | Trials |
 | 38 | | A malformed header resets that session alone | Trials |
-| 39 | | Standby, take-over and its fence, another worker count, a dead worker | Trials |
+| 39 | | Standby, take-over and its fence, another worker count, a dead worker | Trials, and `standby` |
 | 40 | | A full, stalled or failing disk loses nothing; a torn tail is cut | Trials. A failed sync keeps its data in the page cache here |
-| 41 | | A second gateway is refused; a dry run changes nothing | Claims |
+| 41 | | A second gateway is refused; a dry run changes nothing | Claims; trial `operated` |
 | 42 | | Files are private, and used bytes are erased, also after a kill or take-over | Claims (20 s allowed) |
 | 43 | | A reply of gigabytes streams | Claims. `server/test_gateway.py` for its memory |
-| 44 | | The limits on state, record, output and unconsumed input * | Claims |
-| 45 | | A record reader that throws loses nothing * | Claims. The same for `on_start` and posted tasks: **nobody** |
-| 46 | | Timers, upstreams, the record backlog, callbacks that throw or crash | `server/test_features.py` |
-| 47 | Configuration | A reload loses no session; a bad file is refused; a full table refuses and evicts nobody; drain | Trials, claims |
-| 48 | | Another `mark`; a moved `state_dir` * | Claims |
-| 49 | | An interface in use cannot be taken out; window scaling is lent to a resume * | Claims |
-| 50 | | The limits on services, upstreams, canary subnets and a service's owners * | Claims |
+| 44 | | The limits on state, record, output and unconsumed input | Claims |
+| 45 | | A record reader or `on_start` that throws loses nothing | Claims. The same for posted tasks: **nobody** |
+| 46 | | Timers, pauses, `on_drain`, upstreams; each record once and in order | Trial `handlers`. The backlog, and callbacks that throw or crash: `server/test_features.py` |
+| 47 | Configuration | A reload loses no session; a bad file is refused; a full table refuses and evicts nobody; drain; a long hold time | Claims; trials `crowded`, `patient` |
+| 48 | | Another `mark`; a moved `state_dir` | Claims |
+| 49 | | An interface in use cannot be taken out; window scaling is lent to a resume | Claims |
+| 50 | | The limits on services, upstreams, canary subnets and a service's owners | Claims |
 | 51 | | The limits on all owners, a user's control connections and unmarked output; VRF members | **Nobody** |
-| 52 | | Canary, users and permissions, bad control messages | `daemon/test_rollout.py`, `test_security.py` |
+| 52 | | Canary; users and permissions, bad control messages | Trial `operated`; `daemon/test_security.py` |
 | 53 | Commands | `hold`, `detach`, `drop-state`, `resets` outliving the daemon, the states in `sessions` | Claims |
-| 54 | | `status`, `sessions`, `resets`, `hold` and `check` harm nothing under load * | Trials `restless`, `dialers` |
-| 55 | | `watch`, `reset`, the output of `check`, metrics and alerts | `daemon/test_commands.py`, `test_metrics.py` |
-| 56 | Operations | An upgrade or downgrade to another layout loses no session * | Trial `versions` |
+| 54 | | `status`, `sessions`, `resets`, `hold` and `check` harm nothing under load | Trials `restless`, `dialers` |
+| 55 | | `reset` ends only what it names; `watch`, the output of `check`, metrics and alerts | Trial `operated`; `daemon/test_commands.py`, `test_metrics.py` |
+| 56 | Operations | An upgrade or downgrade, of daemon, gateway or layout, loses no session | Trials `versions`, `release` |
 | 57 | | Packages, units, the firewall rules, the first move, rollback | `package/`, `qemu/test_systemd.py` |
-| 58 | API, integrating | The session and stream levels, C and Python, the examples, the page's commands | `client/`, `capi/`, `python/`, `examples/` |
+| 58 | API, integrating | Streams, `roll_back()`, C and Python; a restored backup is reset | Trials `streams`, `backups`, `handlers`. Bare sessions, threads, forks, the examples: `client/`, `examples/`, and never under random faults |
 | 59 | Formats | A batch and a ticket are as documented | Trials: the disk record is parsed by them |
 | 60 | Drill | Its checkers can fail | `drill/test_checkers.py` |
 
 ## Findings
 
-No run showed an early ACK, output ahead of its sync, or a wrong byte. Every finding cost a session
-its life or left it hanging. The fixed ones are tests in `test_findings.py`, each seen to fail before
-its fix and pass after it.
+No run showed a wrong byte, and none showed early output or an early ACK for data while the filter was
+attached. The fixed findings are tests in `test_findings.py`, each seen to fail before its fix and pass
+after it, unless the table says otherwise.
 
 | | What the terminal saw | Cause | State |
 |---|---|---|---|
@@ -182,6 +194,12 @@ its fix and pass after it.
 | 15 | With the smallest buffers, a hang with no end after repeated lost tables | One table shut the window with SEQ at the terminal's right edge. Later tables go no further than one short of it, so the terminal ignores every window that they open | Fixed; `protocol/rebuild_test.cpp`. Not seen in the one run since. No test repeats it on a real kernel |
 | 16 | `unproven`, as in 8, after the witness had been deleted and torn | Its last two retries were 33 s apart, so the next was due after the hold time. Only a session that the witness knows may outwait that | **Not changed**, and now allowed |
 | 17 | Nothing: found by reading, and not run | The fix of 15 moved the fields of `Detail::Link` and kept the calls' version. Across that upgrade, adoption takes an unproved session for a proved one, and an older library's window for zero | Fixed: the fields are back in place. `ProtocolSample.Call` failed on it too |
+| 18 | A hang with no end, in 7 of 15,812 sessions of trial `handlers` | After a restart a timer ran while stored output, long since acknowledged, filled the room. No `on_drain` followed | Fixed; `test_limits.py` |
+| 19 | Nothing | `serve()` exits if its only worker's `on_start` throws. The manual said that the worker is restarted | The manual was corrected |
+| 20 | An ACK for its FIN, which nobody had committed | A handler had closed first. Data sent then draws a reset, as it should | Promise 1 now says that closing commits that FIN |
+| 21 | `filter_bypassed`, though nobody had touched a hook | The daemon died between the two hooks of a new interface, and the next took the missing one for a bypass | Fixed |
+| 22 | `unproven`, with no probe in the whole hold time | After `eth0` was made anew, probes went to the old interface unless the socket had output to send | Fixed |
+| 23 | Early ACKs, SACK blocks and a splice's SYN, until its reset | An egress hook was detached by force. The manual listed that under promise 1 as kept | Now a known gap |
 
 In 16 the terminal had 300 bytes in flight. Its last retry came while the table was being dropped, and
 it answered probes for the 60 s between the rebuild and the reset. With no witness, that is just how a
@@ -191,128 +209,58 @@ witness resets nothing, and was corrected. That the tear hit this session's slot
 time of the reset, as the files were not kept. Judged again, that trial has this one reset allowed, and
 still reports the three hangs of 15. A power cut or a full `state_dir` is no such excuse.
 
-Not a broken promise, but worth knowing: after repeated table losses some terminals waited 90 to 150 s
-for a reply. Their own backed-off timers are the likely cause; none of these survivors was traced.
+Not a broken promise, but worth knowing: after repeated table losses a terminal can wait 100 to 210 s for
+a reply. One that waited 112 s was traced. Its input had been lost with a table, and both of its next
+retransmissions came in a later table's first 2 s, when nothing counts. The third was due 55 s on.
 
 One run under the sanitizers, after fix 1, had a terminal with tiny buffers hang in the short `table`
 trial. Its trace was not examined. Three trials of 150 such terminals each did not repeat it.
 
-## Where the checkers were wrong
+## Where the check itself was wrong
 
-- The first version allowed no loss at all in trial `table`, and was then loosened too far. See above.
-- The wait for the last sessions grew from 150 s to the hold time plus 130 s: a forgotten terminal
-  learns of its reset only at its next retransmission.
-- A Multipath terminal once got `ENOTCONN` from its own kernel, after a faultless close on the wire. That
-  now counts as the end of its stream, which is still a finding if it comes early.
-- A reload to a 1 MiB copy may be refused, and a connect may time out if every SYN meets an outage.
-  The manual says both.
-
-The third checker's view of those, and of one more change:
-
-| Change | As strict as the promises? |
-|---|---|
-| `ENOTCONN` ends a stream | Not quite: it covered Fast Open terminals too, and could hide a last reset. Such a session now needs the host's FIN on the wire. All 409 in two kept trials had one |
-| A refused reload | Yes: the manual refuses a size that is too small, the next reload must succeed, and every session is still judged. Nothing checks that the size really was too small |
-| A connect that times out | Yes, as no promise covers a terminal that never connected. But the rule is wider than its name: it takes any SYN on a bad link, however mild, or within 3 s of an outage. In the three kept cases no SYN was answered, and each came in an outage or those 3 s |
-| `table` left ctest | No rule is looser, but the suite covers less: only `tests/audit/run` now loses the table at random under this checker |
-
-## Runs
-
-Each has five trials of 750 terminals and 110 s of faults, unless it says otherwise. Linux 7.3.
-
-| Commit | Seed | Sessions | Faults | Result |
-|---|---|---|---|---|
-| 82580bd | 818462 | 1,310 | 19 | Three trials of 150 for 15 s. Finding 1 |
-| 82580bd | 961348 | 29,436 | 190 | Findings 1, 2 and 3, and the 47 s reboot |
-| 21ec441 | 894028 | 38,683 | 260 | Findings 1, 2 and 4, and time-outs of forgotten sessions |
-| b3ac13f | 914831 | 36,256 | 262 | Three trials clean. Finding 4, and forgotten sessions that timed out or still waited |
-| dde9e23 | 274243 | | | Void: a bug in the terminals, on adding Multipath TCP |
-| 8c840f2 | 950020 | 31,479 | 237 | 600 terminals, 100 s, with new faults and habits. Findings 5 and 6 |
-| 8c840f2 | 548970 | 26,723 | 151 | `impatient`, `links` and `table`, with 900 terminals, 100 s and no urgent data. Two clean. Findings 7 and 8 |
-| a0b2d89 | 701, 702, 703 | 450 | 53 | `table`, with tiny buffers only, 30 s. Clean |
-| a38b7fc | 161593 | 38,517 | 267 | Three trials clean. Finding 9 in `links`. Eight resets in `table`, of which four were traced, to findings 7 and 8 |
-| a33deea | 415727 | 42,435 | 268 | **Clean**, with 2,461 resets and 3 time-outs that the checker allows |
-
-The second checker's runs had 300 to 750 terminals and 30 to 110 s of faults, two trials at a time, on
-a shared machine and on code that was changing.
-
-| Commit | Trial and seed | Result |
+| Rule | Fault | Now |
 |---|---|---|
-| 52c4244 | `restless`, `harm` 466885; `far`, `dialers` 466525; `table` 513296; `ruin` 497971; `table`, `harm`, `ruin` 415727 | Clean |
-| 52c4244 | `restless` 997883 | 59 time-outs. The two that were traced waited, unproved, until their last retry met an open window |
-| 0a7b432 | `restless` 997883; `far` 6012 | Findings 10, 11 and 12; finding 8 |
-| 0a7b432 | `witness` 986286; `dialers` 581418 | Clean |
-| 5c952aa | `impatient` 173038; `versions` 129106, with 5a9017e | Clean |
-| 5c952aa | `links` 173038; `late` 129106 | A refused reload, and a connect that timed out: both the checker's mistakes |
-| e3b53e3 | `witness`, `ruin` 727147 | Clean |
-| 6fb8653 | `links`, `table` 517950 | Clean |
-| 9e271fd | `restless` 261487 | Findings 11 and 13 |
-| 9e271fd | `far` 261487; `witness`, `dialers` 660282 | Clean |
-| ddd838d | `versions` 29184, with 5a9017e and bulk habits | Finding 14 |
-| ddd838d | `impatient` 544849, with bulk habits | Clean |
-| e8907fd | `table`, `far` 936712 | Clean |
-| d0d641e | `restless` 975175 | Four time-outs. One was traced, to finding 13 |
-| d0d641e | `witness` 975175; `versions` 29184, as above | Clean |
-| d0d641e | `late`, `harm` 133439 | Clean |
+| Any session alive at a harm may be reset, and any may time out after 20 s | Too wide. One seed had 2,461 such resets; replayed with narrow rules it had 2,094, each with a cause of its own | The table above |
+| A terminal that will send a malformed header may be reset whenever it has all its replies | Too wide: also before it sent one | Only after |
+| A lost table excuses any session without a stored ticket | Too wide: the manual allows that only if its owner dies too, or with SYN cookies | As the manual |
+| A loss excuses a reset at any later time; a late gateway excuses one at any time | Too wide | Not once outlived; not before the hold time |
+| A RST in a session's last second is ignored | Too wide | Only after the terminal's own RST |
+| A restart hides a crash, and a wait of any length passes | Not judged at all | Both are findings; waits in trial `prompt` only |
+| `ENOTCONN` ends a Multipath stream, as its kernel can report a faultless close so | Could hide a last reset | It needs the host's FIN on the wire |
+| The last sessions get 150 s | Too short: a forgotten terminal learns of its reset only at its next retransmission | The hold time, of 60 s at most, plus 130 s |
+| A session has outlived a loss once newer input is on disk | Too narrow: recovery syncs the dead writer's last batch again | Once newer input is acknowledged |
+| The router in `walled` has default time-outs | It forgot closing connections and stranded six terminals, as it would with plain TCP | It keeps them for 600 s |
 
-### The whole run that found 15 and 16
+Still wider than their names: a connect may time out if each SYN met a bad link, however mild, or came
+within 3 s of an outage; a reload to a 1 MiB copy may be refused, and nothing checks that it really was too
+small. A failed sync keeps its data in the page cache, so no trial loses unsynced writes of the store.
+ctest runs only `impatient` and `links`, so only `tests/audit/run` loses the table at random.
 
-Commit 8b62b04, seed 462137, all eleven trials at once, with another test run on the machine for part of
-the time. **It was not clean.** Ten trials finished, with 95,855 sessions and 528 faults, and none had an
-early ACK, output ahead of its sync or a wrong byte.
+## Results
 
-| Trial | Result | Resets under promise 4 | Allowed time-outs |
-|---|---|---|---|
-| `impatient`, `links` | Clean | 0 | 0 |
-| `table` | Clean | 15 | 0 |
-| `harm` | Clean | 1,198 | 0 |
-| `ruin` | Clean | 1,342 | 45 |
-| `restless` | Clean | 13 | 14 |
-| `late` | Clean | 1,817 | 0 |
-| `dialers` | Clean | 54 | 0 |
-| `witness` | Finding 15 three times, and finding 16 once | 22 | 0 |
-| `far` | One session had not finished after 190 s | 55 | 5 |
-| `versions` | Void: the check sent commands to a program that is only a daemon. Run again alone, with that mended: clean, with 7,528 sessions and 17 resets that the totals leave out | | |
+Linux 7.3. A whole run has 110 s of faults in each trial. Partial runs had 150 to 900 terminals a trial
+and 15 to 110 s, often on a busy machine.
 
-The session in `far` was live, with an open window and all that it had sent acknowledged. Its corked
-terminal was holding back 264 bytes until its own timer, which had grown to 120 s. It looks like a long
-stall and not a hang, but the run ended before that was shown.
+| Commit | Trials and seed | Result |
+|---|---|---|
+| 82580bd | The first five: 818462, 961348 | Findings 1, 2 and 3 |
+| 21ec441, b3ac13f | The same: 894028, 914831 | Findings 1, 2 and 4 |
+| 8c840f2 | The same: 950020, 548970 | Findings 5 to 8 |
+| a38b7fc | The same: 161593 | Findings 7, 8 and 9 |
+| a33deea | The same: 415727 | Clean, with 42,435 sessions and 268 faults |
+| 52c4244, 0a7b432 | `restless` 997883; `far` 6012 | Findings 10, 11 and 12; finding 8 |
+| 9e271fd, d0d641e | `restless` 261487, 975175 | Findings 11 and 13 |
+| ddd838d | `versions` 29184, from 5a9017e, with bulk habits | Finding 14 |
+| 52c4244 to d0d641e | 27 other single trials | Clean |
+| 8b62b04 | The first eleven: 462137 | Findings 15 and 16 in `witness`. One corked terminal in `far` had not finished after 190 s, with its own timer at 120 s |
+| 0b30b82 | The same: 759496 | Clean, with 89,091 sessions and 578 faults |
+| 781413a | The same: 25834 | Clean, with 97,945 sessions and 591 faults. 19 terminals were lost with the table and timed out unreset, which is short of promise 4 |
+| 1a519c3 | `table`, `restless`, `dialers`, `ruin` 212806 | Clean |
+| 78d545e | `prompt`, `standby`, `handlers`, `streams`, `patient`, `release` 238824; `crowded`, `operated` 29963 | Finding 18 |
+| 8ebc69b, 7974935 | `walled`, `streams`, `crowded`, `operated`, `far`, `witness`, `late`, `harm` 620086; `handlers`, `streams` 43098 | Finding 20 |
+| a4f607f | `release`, `standby`, `prompt`, `impatient`, `links`, `table`, `versions` 948516 | Findings 21 and 22 in `table` |
+| 006f237 | `backups`, `bypass`, `handlers`, `restless`, `dialers` 880761 | Finding 23 |
+| 6642d86 | `bypass`, `release` 422175; `rewired` 113501 | Clean |
+| 6ddb64a | `release`, `restless`, `far`, `table`, `bypass`, `backups`, `witness` 554037 | Clean |
 
-| Resets under promise 4 | | Allowed time-outs | |
-|---|---|---|---|
-| No gateway within the hold time | 1,802 | Exception 2 | 5 |
-| Store rolled back | 1,302 | Never a session | 3 |
-| Store deleted | 838 | Lost with the table, and never reset: short of promise 4 | 56 |
-| Store damaged | 394 | | |
-| Table lost before the ticket was stored | 180 | | |
-
-### The last whole run
-
-Commit 0b30b82, seed 759496, all eleven trials at once, run once. **It was clean**, with 89,091 sessions
-and 578 faults. It was judged before the excuse for finding 16 and the rule about a FIN were added, so
-it needed no such excuse. A clean trial's files are not kept, so none of it was traced.
-
-| Trial | Sessions | Faults | Resets under promise 4 | Allowed time-outs | Longest wait, s |
-|---|---|---|---|---|---|
-| `impatient` | 5,995 | 44 | 0 | 0 | 39 |
-| `links` | 7,227 | 73 | 0 | 0 | 14 |
-| `table` | 4,832 | 61 | 73 | 0 | 77 |
-| `harm` | 9,434 | 47 | 1,501 | 0 | 7 |
-| `ruin` | 5,892 | 52 | 1,514 | 9 | 10 |
-| `restless` | 8,196 | 45 | 2 | 2 | 95 |
-| `far` | 1,981 | 51 | 33 | 1 | 206 |
-| `witness` | 7,306 | 56 | 68 | 0 | 80 |
-| `late` | 5,278 | 27 | 2,647 | 26 | 17 |
-| `versions` | 9,493 | 58 | 7 | 0 | 42 |
-| `dialers` | 23,457 | 64 | 79 | 0 | 23 |
-
-Of the 38 time-outs, 27 never were sessions, one is exception 2, and 10 were lost with the table and never
-reset, which is short of promise 4. Finding 15 had shown in one trial of many, so one clean run says little
-about its fix. `versions` ran without `AUDIT_OTHER_BUILD`, and so could not show finding 17.
-
-### After the last fix
-
-Commit 781413a, with finding 17 fixed, seed 25834, all eleven trials at once. **Clean**, with 97,945
-sessions and 591 faults. Of 27 allowed time-outs, 6 never were sessions, 2 fall under exception 2, and
-19 were lost with the table and never reset, which is short of promise 4. The longest wait was 161 s, in
-`far`.
+`release` always ran from 1a519c3.
