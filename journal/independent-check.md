@@ -229,6 +229,7 @@ trial. Its trace was not examined. Three trials of 150 such terminals each did n
 | `ENOTCONN` ends a Multipath stream, as its kernel can report a faultless close so | Could hide a last reset | It needs the host's FIN on the wire |
 | The last sessions get 150 s | Too short: a forgotten terminal learns of its reset only at its next retransmission | The hold time, of 60 s at most, plus 130 s |
 | A session has outlived a loss once newer input is on disk | Too narrow: recovery syncs the dead writer's last batch again | Once newer input is acknowledged |
+| A connect may time out only over outages that a fault began | Too narrow: a gateway also exits on a failed sync, and can be frozen before it listens | Those count too |
 | The router in `walled` has default time-outs | It forgot closing connections and stranded six terminals, as it would with plain TCP | It keeps them for 600 s |
 
 Still wider than their names: a connect may time out if each SYN met a bad link, however mild, or came
@@ -262,5 +263,6 @@ and 15 to 110 s, often on a busy machine.
 | 006f237 | `backups`, `bypass`, `handlers`, `restless`, `dialers` 880761 | Finding 23 |
 | 6642d86 | `bypass`, `release` 422175; `rewired` 113501 | Clean |
 | 6ddb64a | `release`, `restless`, `far`, `table`, `bypass`, `backups`, `witness` 554037 | Clean |
+| 6ddb64a | `release`, `handlers`, `streams`, `standby`, `impatient`, `prompt`, `walled`, `dialers` 201274 | Two connects timed out in `streams`: the check's own mistake |
 
 `release` always ran from 1a519c3.

@@ -127,7 +127,7 @@ class Excuses:
             return None
         if not story.record.connected and all(
                 self.during("outage", time, RESUME_SECONDS) or self.during("bad link", time)
-                for time in story.unanswered):
+                or self.during("frozen", time) for time in story.unanswered):
             return "never a session: no SYN of its met a listener"
         last = story.unanswered[-1]
         if self.during("blind", last, RESUME_SECONDS):

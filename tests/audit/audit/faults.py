@@ -84,9 +84,10 @@ class Faults:
         self.signal_worker(signal.SIGSTOP, self.rng.choice([signal.SIGCONT, signal.SIGKILL]))
 
     def freeze(self) -> None:
-        self.world.gateway.freeze()
-        self.linger(15)
-        self.world.gateway.thaw()
+        with self.span("frozen"):  # Perhaps before it has begun to listen.
+            self.world.gateway.freeze()
+            self.linger(15)
+            self.world.gateway.thaw()
 
     def take_over(self) -> None:
         old = self.world.gateway

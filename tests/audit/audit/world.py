@@ -139,6 +139,7 @@ class World:
             time.sleep(min(0.2, seconds))
             if not self.gateway.running():
                 self.note(f"the gateway exited with {self.gateway.status()}")
+                self.spans.append({"kind": "outage", "start": time.time() - 1, "end": time.time()})
                 self.gateway.kill()
                 self.start_gateway()
 
