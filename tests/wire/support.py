@@ -102,6 +102,13 @@ def answer(peer, session, count):
     session.wait_pumped(write_to=end)
 
 
+def ignore_output(peer, session, count):
+    """The application writes its first bytes, and a scripted peer stops receiving before them."""
+    peer.attentive = False
+    session.write(pattern(0, count))
+    peer.expect(end=count)
+
+
 def carries_on(peer, session):
     say(peer, session, 100)
     answer(peer, session, 100)

@@ -2,7 +2,7 @@
 import pytest
 
 from harness import LEGACY, Offer, Stage, pattern
-from support import answer, carries_on, say, spliced
+from support import answer, carries_on, ignore_output, say, spliced
 
 OFFERS = pytest.mark.parametrize("offer", [Offer(), LEGACY], ids=["modern", "legacy"])
 
@@ -179,9 +179,7 @@ def test_the_window_reopens_before_the_first_advancing_ack(tun, stage):
 def test_the_peer_may_acknowledge_more_than_the_new_socket_has_sent(tun, stage):
     peer, session = stage.script(tun)
     say(peer, session, 100)
-    peer.attentive = False
-    session.write(pattern(0, 5000))
-    peer.expect(end=5000)
+    ignore_output(peer, session, 5000)
     session = stage.replace(session, input=100, output_end=5000)
     assert session.output_start == 0
     peer.stream += pattern(0, 5000)  # It had them all along, and its ACK was lost.
@@ -202,9 +200,7 @@ def test_input_with_an_old_ack_is_taken_after_a_splice(tun, stage):
 def test_an_ack_for_unsent_output_releases_nothing(tun, stage):
     peer, session = stage.script(tun)
     say(peer, session, 100)
-    peer.attentive = False
-    session.write(pattern(0, 100))
-    peer.expect(end=100)
+    ignore_output(peer, session, 100)
     peer.inject(peer.segment(ack=5000))
     assert session.acknowledged() == 0
     stage.crash()

@@ -6,7 +6,7 @@ import pytest
 
 from harness import FAULTS, Offer, Stage, pattern
 from harness.segment import distance
-from support import carries_on, say, spliced
+from support import carries_on, ignore_output, say, spliced
 
 
 def paws_drops(namespace):
@@ -123,9 +123,7 @@ def test_the_peers_sack_blocks_are_translated(rig, tun, address, count):
 def test_sack_blocks_for_what_only_the_old_socket_sent_do_no_harm(tun, stage):
     peer, session = stage.script(tun)
     say(peer, session, 100)
-    peer.attentive = False
-    session.write(pattern(0, 10_000))
-    peer.expect(end=10_000)
+    ignore_output(peer, session, 10_000)
     session = stage.replace(session, input=100, output_end=10_000)
     session.write(pattern(0, 3000))
     peer.send(sack=((2896, 4344), (7240, 10_000)))

@@ -4,7 +4,7 @@ import socket
 import pytest
 
 from harness import LEGACY, Stage, packet, pattern
-from support import NO_DELAY, answer, carries_on, say, spliced
+from support import NO_DELAY, answer, carries_on, ignore_output, say, spliced
 
 WHEN = pytest.mark.parametrize("held", [False, True], ids=["live", "held"])
 HOP_BY_HOP, DESTINATION_OPTIONS = 0, 60
@@ -52,9 +52,7 @@ def test_a_damaged_reset_or_fin_ends_nothing(tun, stage, held, flags):
 def test_a_damaged_ack_releases_no_output(tun, stage, held):
     peer, session = stage.script(tun)
     say(peer, session, 100)
-    peer.attentive = False
-    session.write(pattern(0, 100))
-    peer.expect(end=100)
+    ignore_output(peer, session, 100)
     crash_if(held, stage)
     peer.inject(peer.segment(ack=100), damaged=True)
     assert stage.replace(session, input=100, output_end=100).output_start == 0
@@ -65,9 +63,7 @@ def test_a_damaged_ack_releases_no_output(tun, stage, held):
 def test_a_segment_outside_the_window_moves_nothing(tun, stage, held, seq):
     peer, session = stage.script(tun)
     say(peer, session, 100)
-    peer.attentive = False
-    session.write(pattern(0, 100))
-    peer.expect(end=100)
+    ignore_output(peer, session, 100)
     crash_if(held, stage)
     peer.inject(peer.segment(b"?" * 100, seq=seq, flags="F.", ack=100))
     stage.crash()
