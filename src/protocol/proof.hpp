@@ -101,6 +101,11 @@ HOLDFAST_INLINE Verdict examine(Session& s, Segment& segment, Offset start, cons
     // Only its next timeout can bring the proof. A store that is in no doubt can wait for that.
     if (s.witnessed) raise(s.deadline, s.born_at + kLongestRetryMs);
   }
+  // This is no sighting: it may have been a keep-alive, and no probe will follow to show that.
+  if (first_word && late && segment.span() == 0 && distance == 0 && seems_idle(s)) {
+    s.aside = s.closed = true;  // Its window stays as the lost table left it, which may be shut.
+    return Verdict::absorb;
+  }
   if (proves(s, segment, start, world.now)) {
     s.provisional = false;
     s.answer_due = true;
@@ -111,11 +116,6 @@ HOLDFAST_INLINE Verdict examine(Session& s, Segment& segment, Offset start, cons
     if (segment.span() != 0) s.in_flight = distance + segment.span() > 0;
     if (!s.in_flight || !s.closed) give_room(s, world.now);
     return Verdict::pass;
-  }
-  if (first_word && late && segment.span() == 0 && distance == 0 && seems_idle(s)) {
-    s.aside = s.closed = true;  // Its window stays as the lost table left it, which may be shut.
-    s.sighted_at = 0;  // It may have been a keep-alive, and no probe will follow to show that.
-    return Verdict::absorb;
   }
   if (!first_word && segment.span() == 0 && distance >= 0) return Verdict::absorb;
   press_lead(s, segment, start);

@@ -210,10 +210,12 @@ TEST(Waking, ASessionWithInputInFlightIsNotLeftForLater) {
 TEST(Waking, AWordFromEitherEndCutsTheWaitShort) {
   for (const bool from_peer : {false, true}) {
     Trace t = crowded();
+    wake_ups(t, kQuietMs);
     t.peer_sends(kIdle);
-    t.wait(kQuietMs);
+    EXPECT_EQ(wake_ups(t, kQuietMs), 0);
+    EXPECT_NE(t.session().wakes, 0);
     from_peer ? t.peer_sends({.seq = 99}) : t.socket_sends({.seq = -1, .ack = 100});
-    EXPECT_EQ(t.session().wakes, 0);  // That has the daemon tick it soon.
+    EXPECT_EQ(t.session().wakes, 0);  // Only that change has the daemon tick it soon.
     EXPECT_EQ(wake_ups(t, kProbeGapMs), 1);
   }
 }
