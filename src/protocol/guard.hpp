@@ -28,9 +28,10 @@ HOLDFAST_INLINE void seek_lead(Session& s) {
 // sent, or else to near the edge of the peer's window. What is spared there serves to shut the
 // window again, for further retries, and for later tables.
 HOLDFAST_INLINE void press_lead(Session& s, const Segment& segment, Offset start) {
-  const bool repeats = start <= s.in.committed && s.in.committed < start + segment.span() &&
-                       (segment.length > 1 || segment.has(kPsh | kFin));
-  if (!repeats || !was_restored(s)) return;
+  const bool repeats = start <= s.in.committed && s.in.committed < start + segment.span();
+  // A one-byte probe of a shut window shows that the peer has heard.
+  const bool obeys = s.closed && segment.length == 1 && !segment.has(kPsh | kFin);
+  if (!repeats || obeys || !was_restored(s)) return;
   const u32 tables = max<u32>(s.tables_lost, 1);
   const Offset half = (s.out.edge - empty_position(s)) >> 1;
   const Offset spare = max(min<Offset>(u32{kLeadPerTable} / tables, half), kLeadStep);

@@ -124,6 +124,17 @@ TEST(Rebuild, ARetryMovesTheLeadToNearTheEdgeAndLeavesRoomForTheNextTable) {
   }
 }
 
+TEST(Rebuild, APeerThatGoesOnProbingAnOpenWindowIsOutbidToo) {
+  Trace t;
+  t.kill_application();
+  t.lose_table();
+  t.wait(kQuietMs);
+  t.resume({.output_end = 5000});
+  t.peer_sends({.ack = 10});
+  EXPECT_EQ(t.peer_sends({.length = 1, .ack = 10}), "peer: seq 78 ack 0 win 1000");
+  EXPECT_EQ(t.peer_sends({.length = 1, .ack = 10}), "peer: seq 950 ack 0 win 1000");
+}
+
 TEST(Rebuild, ATicketThatComesAfterTheHoldTimeIsReset) {
   EXPECT_EQ(rebuilt(Trace::kHoldMs - 1).session().reason, Reason::none);
   EXPECT_EQ(rebuilt(Trace::kHoldMs).session().reason, Reason::hold_expired);
