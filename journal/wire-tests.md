@@ -65,6 +65,10 @@ without. Within it, a late segment is held against *every* segment that overtook
 higher ACK than any, and echo nothing that the peer sent after the first. New output passes only at one
 tick, since a probe that overtakes it does not show that it exists.
 
+Some 1,000 more tests passed under that rule, and the worst used 18 of the 50 ms: one segment, 21 ticks
+behind, in a test that loses the table. It was not kept. It may have been an adopted session's first word,
+whose clock lags by as long as the library took between reading it and calling the filter.
+
 No fall at all would be the true rule for each CPU, but a capture does not say which CPU sent a segment.
 
 ## The host's own timestamp at its wrap
