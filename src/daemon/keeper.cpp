@@ -38,6 +38,12 @@ bool is_orphan(const protocol::Session& session, bool owner_alive) {
          protocol::is_blank(session);
 }
 
+// The segments that the filter makes for it would go to an interface that has gone.
+bool is_astray(const protocol::Session& session, const std::set<u32>& covered) {
+  const bool may_speak = session.waking || session.phase == Phase::live;
+  return may_speak && session.splice.ifindex != 0 && !covered.contains(session.splice.ifindex);
+}
+
 int collect_notice(void* notices, void* data, std::size_t size) {
   if (const auto notice =
           control::read_first<filter::Notice>({static_cast<const std::byte*>(data), size})) {
@@ -139,6 +145,7 @@ bool Keeper::sweep_is_due() {
   if (nudges_.sweep_) return has_waited(kNudged);
   if (!has_waited(kUnsettled)) return false;
   if (unsettled_ || has_waited(kCalm)) return true;
+  if (datapath_.covered_indexes() != covered_at_sweep_) return true;
   if (now() >= first_expiry_ && has_waited(kChurning)) return true;
   const Counters counters = setup_->tables->counters();
   const auto moved = [&](Counter counter) {
@@ -159,13 +166,13 @@ void Keeper::sweep() {
   const Millis time = now();
   std::vector<Call> due;
   std::vector<Call> astray;
-  const std::set<u32> covered = datapath_.covered_indexes();
+  covered_at_sweep_ = datapath_.covered_indexes();
   const ByService since = recoveries_.since();
   const Census census = take_census(*setup_->tables, since, [&](const auto& entry, bool alive) {
     const protocol::Session& s = entry.session;
     if (protocol::tick_due(s, alive, time)) due.push_back({.flow = entry.flow, .id = s.facts.id});
     if (s.waking && !ticker_.follows(s.facts.id)) ticker_.follow(entry.flow, s.facts.id);
-    if (s.waking && s.splice.ifindex != 0 && !covered.contains(s.splice.ifindex)) {
+    if (is_astray(s, covered_at_sweep_)) {
       astray.push_back({.flow = entry.flow, .id = s.facts.id});
     }
     if (is_orphan(s, alive)) {
@@ -179,8 +186,9 @@ void Keeper::sweep() {
     unsettled_ |= state_of(s, alive) == State::held || s.waking || s.provisional ||
                   (s.phase == Phase::live && s.owner == 0);
   });
-  sweep_cost_ = now() - time;
+  unsettled_ |= !astray.empty();  // A route may come some time after its interface.
   ticker_.reroute(std::move(astray));
+  sweep_cost_ = now() - time;
   ticker_.tick(due);
   history_.record(std::exchange(resets_, {}));
   history_.forget_unasked(time);

@@ -135,6 +135,27 @@ def test_sessions_outlive_their_interface_being_recreated(rig, stage, held):
     talk.verify()
 
 
+def test_a_commit_is_acknowledged_through_an_interface_that_was_recreated(rig, stage):
+    talk = stage.open()
+    talk.exchange()
+    talk.peer_sends(100)
+    talk.app_reads(100)
+    with rig.net.dropping("tcp dport 7000"):  # No answer to a repeat can carry the ACK.
+        time.sleep(0.3)  # For the kernel's delayed ACK.
+        rig.net.router.ip("link del to-host")
+        rig.net._plug_in_host()
+        rig.net.host_up()
+
+        def a_commit_gets_through():
+            talk.app_commits(talk.committed + 1)
+            time.sleep(0.2)
+            return talk.trace().acknowledged() == talk.committed
+
+        wait_until(a_commit_gets_through)
+    talk.app_commits()
+    talk.verify()
+
+
 def test_an_address_that_the_filter_has_yet_to_learn_draws_no_reset(rig, address):
     stage = Stage(rig, address, top=SMALL)
     talk = stage.open()
