@@ -151,6 +151,31 @@ and now does by the whole, within the same 0.5 s. That keeps a fast worker's bac
 worker's last replies, with nothing shared between them, and the idle sessions are spliced in the lull.
 Three traced runs of that row gave 0.44 s each, so the last three rows are hard to tell apart.
 
+The main job's faults, closer together, on the commits before and after, in turn. Resume p99.9:
+
+| | Before | After |
+|---|---|---|
+| No outage | 0.14, 0.13, 0.35 | 0.13, 0.14, 0.13 |
+| 4 s | 0.43, 0.59, 0.43 | 0.34, 0.36, 0.37 |
+| 14 s | 0.60, 0.66, 0.58 | 0.39, 0.41, 0.39 |
+| 20 s | 0.55, 0.63, 0.69 | 0.64, 0.39, 0.43 |
+| One worker killed | 0.23, 0.28, 0.31 | 0.36, 0.18, 0.25 |
+| Upgrade | 0.36, 0.42, 0.51 | 0.55, 0.31, 0.35 |
+
+In the first run after the change the virtual cores waited 124 s for the host's, against 18 to 51 s
+in the others, and it missed 0.5 s twice. The slowest classes now need one exchange, over the longest
+round trip. What is left is 40 ms to start, 0.25 s in which the gateway's cores are full of splices
+and replies, and the wait at the router. The price is 0.1 s more until throughput is back.
+
+On the [narrow link](pacing.md), in six runs each on a busy machine, the times were alike. But two runs
+lost impatient sessions some 15 s after the partition, and none had before. So we ran that fault alone
+with eleven times the share of impatient peers: the old order lost two sessions in eight runs, and the
+new one none in seven. Three more runs, one of them of the old order, gave no result within 75 s.
+
+**Left as it is:** a connection that the dead gateway had accepted but not stored is handed over only
+when its worker has presented every ticket, which after a long outage is at about 0.5 s. In a class of
+a few hundred, that one session is the p99.9. It fits `churn` taking 0.57 s in one trace.
+
 Not built:
 
 - *A zero window for the answered*, which would keep their backlog off the link too. It takes one more
