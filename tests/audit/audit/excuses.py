@@ -122,12 +122,24 @@ class Excuses:
             return "state and table lost, and the hold time is not over"
         return None
 
+    def has_no_listener(self, time: float) -> bool:
+        """A gateway that has started still needs the daemon in order to listen."""
+        for outage in self.of("outage") + self.of("frozen"):
+            end = outage["end"]
+            for busy in self.of("busy daemon"):
+                if busy["start"] < end + 1:
+                    end = max(end, busy["end"])
+            if outage["start"] <= time <= end + RESUME_SECONDS:
+                return True
+        return False
+
     def for_time_out(self, story: Story) -> str | None:
         if not story.unanswered:
-            return None
+            lost = self.losses(story) and self.during("bad link", story.reset)
+            return "the link took its RST, and it never spoke again" if lost else None
         if not story.record.connected and all(
-                self.during("outage", time, RESUME_SECONDS) or self.during("bad link", time)
-                or self.during("frozen", time) for time in story.unanswered):
+                self.has_no_listener(time) or self.during("bad link", time)
+                for time in story.unanswered):
             return "never a session: no SYN of its met a listener"
         last = story.unanswered[-1]
         if self.during("blind", last, RESUME_SECONDS):

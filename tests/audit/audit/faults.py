@@ -118,14 +118,14 @@ class Faults:
     # The shim.
 
     def other_daemon(self) -> None:
-        with self.world.daemon_lock:
+        with self.world.using_daemon():
             self.world.daemon.terminate()
             self.world.daemons.reverse()
             self.world.note(f"now {self.world.daemons[0]}")
             self.world.start_daemon()
 
     def kill_daemon(self) -> None:
-        with self.world.daemon_lock:
+        with self.world.using_daemon():
             self.world.daemon.signal_group(self.rng.choice([signal.SIGKILL, signal.SIGTERM]))
             self.linger()
             if self.rng.random() < 0.4:  # Once more, as it starts.
@@ -136,13 +136,13 @@ class Faults:
             self.world.start_daemon()
 
     def freeze_daemon(self) -> None:
-        with self.world.daemon_lock:
+        with self.world.using_daemon():
             self.world.daemon.freeze()
             self.linger(7)
             self.world.daemon.thaw()
 
     def reload(self) -> None:
-        with self.world.daemon_lock:
+        with self.world.using_daemon():
             self.world.configure(self.rng.randint(40_000, 60_000), self.rng.choice([1, 8, 64]),
                                  self.rng.random() < 0.7)
             done = self.world.holdfast("reload")
@@ -160,7 +160,7 @@ class Faults:
 
     def interrupt(self, *command: str) -> None:
         """Kills the daemon while it swaps its hooks, one at a time, for `command`."""
-        with self.world.daemon_lock:
+        with self.world.using_daemon():
             self.world.daemon.kill()
             self.world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=200")
             self.world.configure(self.rng.randint(40_000, 60_000))
@@ -182,7 +182,7 @@ class Faults:
         self.world.network.host.nft("flush ruleset")
 
     def drop_state(self) -> None:
-        with self.world.daemon_lock, self.span("lost table"):
+        with self.world.using_daemon(), self.span("lost table"):
             self.command("drop-state", "--yes")
 
     def drop_state_twice(self) -> None:
@@ -211,7 +211,7 @@ class Faults:
             time.sleep(15 - before)
 
     def kill_during_reload(self) -> None:
-        with self.world.daemon_lock:
+        with self.world.using_daemon():
             self.world.daemon.kill()
             self.world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=200")
             self.world.configure(self.rng.randint(40_000, 60_000))
@@ -222,7 +222,7 @@ class Faults:
 
     def kill_both(self) -> None:
         """The gateway is back before the daemon."""
-        with self.world.daemon_lock:
+        with self.world.using_daemon():
             self.world.daemon.kill()
             self.kill()
             self.linger(7)
@@ -230,14 +230,14 @@ class Faults:
 
     def look(self) -> None:
         """What an operator runs meanwhile. None of it may harm a session."""
-        with self.world.daemon_lock:
+        with self.world.using_daemon():
             for command in ("status", "sessions", "resets"):
                 self.command(command, "--json")
             self.command("hold", "--seconds", "1")
             self.world.holdfast("check", "--config", str(self.world.folder / "holdfast.toml"))
 
     def reboot(self, meanwhile: Callable[[], None] = lambda: None) -> None:
-        with self.world.daemon_lock, self.span("blind"), self.gateway_down():
+        with self.world.using_daemon(), self.span("blind"), self.gateway_down():
             with self.span("lost table"):
                 self.world.daemon.kill()
                 meanwhile()
@@ -300,12 +300,12 @@ class Faults:
             f"route replace fd42:{n}::2 dev site{n} mtu lock {mtu}")
 
     def new_interface(self) -> None:
-        with self.world.daemon_lock, self.span("bad link"):
+        with self.world.using_daemon(), self.span("bad link"):
             self.world.network.replace_link()
             self.world.host_up()
 
     def flap_link(self) -> None:
-        with self.world.daemon_lock, self.span("bad link"):
+        with self.world.using_daemon(), self.span("bad link"):
             self.world.network.host.ip("link set eth0 down", "addr flush dev eth0")
             self.linger(2)
             self.world.host_up()
@@ -313,7 +313,7 @@ class Faults:
     def toggle_offloads(self) -> None:
         settings = [word for feature in ("tx", "rx", "gro", "gso")
                     for word in (feature, self.rng.choice(["on", "off"]))]
-        with self.world.daemon_lock:
+        with self.world.using_daemon():
             self.world.network.host.run("ethtool", "-K", "eth0", *settings)
 
     def rough_path(self) -> None:

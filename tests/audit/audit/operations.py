@@ -30,7 +30,7 @@ def raise_firewalls(network: Network) -> None:
 
 
 def reload_with(faults: Faults, service_keys: str) -> None:
-    with faults.world.daemon_lock:
+    with faults.world.using_daemon():
         faults.world.service_keys = service_keys
         faults.world.configure()
         faults.command("reload")
@@ -46,7 +46,7 @@ def canary(faults: Faults) -> None:
 
 
 def reset_an_address(faults: Faults) -> None:
-    with faults.world.daemon_lock, faults.span("operator's reset") as span:
+    with faults.world.using_daemon(), faults.span("operator's reset") as span:
         span["address"] = faults.rng.choice(OUTSIDERS)
         faults.command("reset", "--peer", span["address"], "--rate", "200")
 
@@ -63,7 +63,7 @@ def detach_by_force(faults: Faults) -> None:
     """As a tool that clears an interface's hooks does. The daemon may be slow to put them back."""
     hooks = faults.rng.choice([[TCX_INGRESS], [TCX_EGRESS], [TCX_INGRESS, TCX_EGRESS]])
     world = faults.world
-    with world.daemon_lock, faults.span("bypass"):
+    with world.using_daemon(), faults.span("bypass"):
         world.daemon.freeze()
         with world.network.host.entered():
             for hook in hooks:

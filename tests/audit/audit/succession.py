@@ -67,7 +67,7 @@ def harm_a_standby(faults: Faults) -> None:
 def interrupted_upgrade(faults: Faults) -> None:
     """The other version's daemon is killed as it swaps the hooks, and either version follows."""
     world = faults.world
-    with world.daemon_lock:
+    with world.using_daemon():
         world.daemon.kill()
         world.daemons.reverse()
         world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=200", wait=False)
@@ -82,7 +82,7 @@ def interrupted_upgrade(faults: Faults) -> None:
 def interrupted_new_interface(faults: Faults) -> None:
     """The daemon is killed before, between or after the two hooks of a new eth0."""
     world = faults.world
-    with world.daemon_lock, faults.span("bad link"):
+    with world.using_daemon(), faults.span("bad link"):
         world.daemon.kill()
         world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=500")
         world.network.replace_link()

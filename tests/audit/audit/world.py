@@ -1,4 +1,5 @@
 """A gateway host, its terminals and the recorder, in namespaces of their own."""
+import contextlib
 import ctypes
 import json
 import os
@@ -8,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -45,7 +47,7 @@ class World:
         self.spans: list[dict[str, Any]] = []  # What the faults did and when, for Excuses.
         self.host_sysctls: dict[str, int | str] = {}
         self.detour: Detour | None = None
-        self.daemon_lock = threading.Lock()
+        self._daemon_lock = threading.Lock()
         self.environment = {
             **os.environ, "HOLDFAST_SOCKET": str(folder / "socket"), "AUDIT_DIR": str(folder),
             "PYTHONPATH": os.pathsep.join([*sys.path, f"{Path(__file__).parents[3]}/python"])}
@@ -83,6 +85,14 @@ class World:
         for address in set(self.hosts) - {HOST, HOST6}:
             self.network.host.ip(f"addr add {address} dev eth0" + " nodad" * (":" in address))
             self.network.router.ip(f"neigh replace {address} lladdr {HOST_MAC} dev to-host")
+
+    @contextlib.contextmanager
+    def using_daemon(self) -> Iterator[None]:
+        """One fault at a time has it, and it may be away meanwhile."""
+        with self._daemon_lock:
+            start = time.time()
+            yield
+            self.spans.append({"kind": "busy daemon", "start": start, "end": time.time()})
 
     def note(self, event: str) -> None:
         with (self.folder / "events").open("a") as log:
