@@ -94,6 +94,7 @@ session that the daemon still lists 90 s after its close.
 | Reset | It was rebuilt after the witness was deleted or torn, had input in flight, and did not send it again from 2 s into the new table until it was reset as `unproven`, a whole hold time after the rebuild | Promise 4: a doubtful ticket. See finding 16 |
 | Time-out | Its last segment came while the table was lost and the gateway down, or within 3 s of that | Exception 2 |
 | Time-out | None of its SYNs met a listener | It never was a session |
+| Time-out | It was lost under promise 4, a link fault took its RST, and it sent nothing more | Promise 4: the reset was sent |
 | Time-out | It was lost under promise 4, the table was lost too, and it sent nothing after the hold time | **Short of promise 4**, which says that it is reset. Nothing names such a peer, and the filter keeps no list of the strangers that it drops |
 
 A loss excuses nothing once the session has been acknowledged for newer input. The reset has a deadline too.
@@ -200,6 +201,7 @@ after it, unless the table says otherwise.
 | 21 | `filter_bypassed`, though nobody had touched a hook | The daemon died between the two hooks of a new interface, and the next took the missing one for a bypass | Fixed |
 | 22 | `unproven`, with no probe in the whole hold time | After `eth0` was made anew, probes went to the old interface unless the socket had output to send | Fixed |
 | 23 | Early ACKs, SACK blocks and a splice's SYN, until its reset | An egress hook was detached by force. The manual listed that under promise 1 as kept | Now a known gap |
+| 24 | A stall of over 160 s, for two terminals without timestamps whose timers stood at 120 s | After `eth0` was made anew, the ACK of a commit with no reply went to the old interface, until the peer's next retransmission | Fixed, but for about a second after the route appears |
 
 In 16 the terminal had 300 bytes in flight. Its last retry came while the table was being dropped, and
 it answered probes for the 60 s between the rebuild and the reset. With no witness, that is just how a
@@ -229,7 +231,7 @@ trial. Its trace was not examined. Three trials of 150 such terminals each did n
 | `ENOTCONN` ends a Multipath stream, as its kernel can report a faultless close so | Could hide a last reset | It needs the host's FIN on the wire |
 | The last sessions get 150 s | Too short: a forgotten terminal learns of its reset only at its next retransmission | The hold time, of 60 s at most, plus 130 s |
 | A session has outlived a loss once newer input is on disk | Too narrow: recovery syncs the dead writer's last batch again | Once newer input is acknowledged |
-| A connect may time out only over outages that a fault began | Too narrow: a gateway also exits on a failed sync, and can be frozen before it listens | Those count too |
+| A connect may time out only over outages that a fault began | Too narrow: a gateway also exits on a failed sync, can be frozen before it listens, and cannot listen without a daemon | Those count too |
 | The router in `walled` has default time-outs | It forgot closing connections and stranded six terminals, as it would with plain TCP | It keeps them for 600 s |
 
 Still wider than their names: a connect may time out if each SYN met a bad link, however mild, or came
@@ -264,5 +266,7 @@ and 15 to 110 s, often on a busy machine.
 | 6642d86 | `bypass`, `release` 422175; `rewired` 113501 | Clean |
 | 6ddb64a | `release`, `restless`, `far`, `table`, `bypass`, `backups`, `witness` 554037 | Clean |
 | 6ddb64a | `release`, `handlers`, `streams`, `standby`, `impatient`, `prompt`, `walled`, `dialers` 201274 | Two connects timed out in `streams`: the check's own mistake |
+| f80c99d | `rewired`, `ruin`, `late`, `crowded`, `operated`, `links`, `versions` 488642 | One time-out in `ruin`, whose RST a blackout had taken: now an excuse |
+| f80c99d | All, with `release`: 283279. It took 5.5 minutes at a load average of 50 to 60 | Finding 24 in `rewired`. 14 connects timed out in `far`; in the one that was traced every SYN had met a gateway that was down or waiting for its daemon |
 
 `release` always ran from 1a519c3.

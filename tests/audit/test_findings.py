@@ -188,3 +188,19 @@ def test_a_daemon_may_die_between_the_two_hooks_of_a_new_interface(patient_world
     wait_until(lambda: world.holdfast("status").returncode == 0, "the daemon")
     for peer in peers:
         peer.exchange()
+
+
+def test_half_a_frame_is_acknowledged_through_a_new_interface_without_a_retry(patient_world):
+    """The daemon needs a moment to follow the route, so each peer tries a second after the last."""
+    world, peers = patient_world, [Peer(patient_world) for _ in range(15)]
+    time.sleep(0.5)
+    world.network.replace_link()
+    world.host_up()
+
+    def needs_no_retry(peer):
+        peer.link.send(b"\0")
+        time.sleep(1)
+        info = peer.link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104)
+        return struct.unpack("24xI72xI", info) == (0, 0)  # tcpi_unacked, tcpi_total_retrans
+
+    assert any(map(needs_no_retry, peers))
