@@ -109,14 +109,62 @@ drill's timers 24 to 418 ms late, so this shows only that nothing got much worse
 | Before | 1.1, 1.0, 2.2 | 1.1, 2.3, 2.7 | 8.0, 9.6, 8.7 |
 | After | 0.9, 0.8, 1.2 | 1.2, 1.6, 1.8 | 6.8, 7.1, 9.3 |
 
+## A rebuild on that link
+
+Three of eight runs still lost a keep-alive session, all after the lost table. A capture of the 17 s after
+the gateway's return showed 144,000 empty segments for 6,000 sessions, up to 21,000 a second, and 89,000
+drops. Only 700 sessions were waiting. The others each needed a probe, a zero window and two glimpses, and
+repeated whatever was lost, so the link stayed full for 11 s. Inbound there was room.
+
+| Option | Result |
+|---|---|
+| Probe no idle session | Not built. Only its answer tells an idle peer from one on its last retry, which needs a zero window at once. |
+| A fixed delay for all idle sessions | Not built. On a wide link it would hold up peers that a lost table had shut, for nothing. |
+| An idle session steps aside after an unanswered glimpse | Drops fell from 81,000 to 56,000 in a short run. But a queue passes the opening and drops the closing, and the peer would be left like that. |
+| **It steps aside after a late first answer or an unanswered plain probe** | Kept. The link is full for about 4.5 s. |
+| And the late first answer gets a zero window (`experiments/pacing/answer-late-words.patch`) | No loss in six short runs, against three sessions in one of six; but those three died of the daemon's missed notice, below. It costs a packet for each idle session and shuts its window. Not kept. |
+
+A session that stands aside is woken by a word from either end, and otherwise has a turn 9 to 28 s after
+its splice. Most busy ones are proved by their own next request before that, at no cost. A peer that has sent
+a keep-alive is acknowledged every 200 to 400 ms, in the quiet time too, and for four answers after the proof.
+
+Three faults of the first version, none of which the first nine runs showed:
+
+- A late first word counted as a sighting, though no probe followed. Two keep-alives could then prove a
+  store one byte stale, and a fresh seed (500025308) did.
+- The proof ended the ACKs for a keep-alive peer that had had only the probe. Two died so in one run.
+- A session could step aside just after its waking had been restarted. The next restart looked like no change,
+  and the daemon got no notice. One run lost nine sessions, most likely to that.
+
+Twelve runs before and twelve after, at a load average of 30 to 55. Medians, with the range:
+
+| | Before | After |
+|---|---|---|
+| Keep-alive sessions lost | 17, in six runs | 1 |
+| Other sessions lost, or unanswered at the end | 2 | 3 |
+| Dropped outbound, whole run | 114,000 (90,000 to 126,000) | 74,000 (70,000 to 79,000) |
+| Median resume of `card`, s | 3.4 (1.4 to 4.3) | 2.6 (1.9 to 3.1) |
+| Worst resume of `card`, s | 13 (8.3 to 23) | 13 (5.8 to 25) |
+| Worst resume, s | 33 (19 to 37) | 34 (27 to 38) |
+| The outage itself, s | 3.2 (1.1 to 7.7) | 3.7 (2.3 to 8.0) |
+
+Dropping the table took seconds on that machine, so most keep-alive peers had missed one probe or two before
+the gateway was back. The one that died had missed two, and was proved before we knew that it sent any.
+
+**The worst resume did not move**, and I had expected the probes to be its cause. The captures show `legacy`
+peers whose request was lost just after the partition, with their timer still at 15 s. The retry falls
+into the time without a table, or into the quiet time, and the next comes 30 s later. `keeper` takes the
+first. Keeping input from the quiet time would have saved three of the five in one run, but not the worst.
+
 ## What is left
 
 - **The required 1 s is missed on this link.** The first replies alone take over a second of its spare
   capacity, and resumed sessions send their backlog at once.
-- **A lost table still overloads it**, for about 10 s: each proof takes two rounds of three packets. That
-  is where the one lost session died; over eight runs from H on, three lost a keep-alive session, all there.
-  The 31 to 37 s are the `legacy` class, and the rest took 16 s at most. With no outage before it, `legacy`
-  took 10 s, so I put that down to timers left over from the partition.
+- **A rebuild can still cost a keep-alive peer** that has one probe left. And with 800 such peers, not 200, their
+  own ACKs fill the link.
+- An `impatient` peer dies in about one run of six, before any table is lost. In the two that I captured, the
+  link dropped every copy of a request on its way in.
+- An idle peer is not told of its room when it is proved, so its next request may wait for one window probe.
 - A peer without timestamps keeps its backed-off timer until its next clean round trip. If our ACK for its
   next segment is lost, that is now repeated. If the segment itself is lost, we can do nothing: Linux does
   not retransmit a lone segment on duplicate ACKs.

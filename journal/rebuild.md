@@ -72,8 +72,50 @@ first version failed 11 of a million schedules. The band has to start from all o
 can have sent, not from the peer's ACK; but not if that lies beyond the peer's window, or no room is left
 for a new SEQ. Doubling for strict peers, too, left the band at once, and is now a step of 4. The
 independent check then found the ninth table's lead exactly on the edge of a 576-byte window, where no
-later SEQ can pass it: adoption had guessed the window, and now reads it from the socket. One
-schedule in two million still fails, and `docs/standards.md` lists it.
+later SEQ can pass it: adoption had guessed the window, and now reads it from the socket.
+
+The band was at first set once, from the peer's first word or the adopted socket's counters. Both can be
+old: a socket that is catching up does not know how far the peer has come. Three of four million fresh
+schedules then hung or were reset, as the peer had taken a higher lead from the last table. It is now set
+again at each word until the proof, and at an adopted peer's first.
+
+### Output beyond a hole
+
+If the store's output runs past the peer's window, the lost table may have sent any of it, and a strict
+peer may have taken its window from any SEQ up to its edge. One schedule in two million (seed 858965) lost
+a peer with three retries to that. `experiments/lead/aim.patch` draws only such peers and faults, which
+gave enough failures to compare rules.
+
+| Rule | Failures in a million aimed schedules |
+|---|---|
+| Half way to the edge, at every segment with data | 325 |
+| To the last byte of the window, likewise | 2,980 |
+| To 256, 64 or 16 bytes short of it, then by halves, likewise | 200, 275, 585 |
+| To 64 short, then by halves, but only at a repeat of the oldest input | 22 |
+| And past the band, where the output ends inside the window | 10 |
+| **And at the first repeat, also while paused; each later table spares less** | 4 |
+
+The first four rows come from 200,000 to a million schedules each. I had thought the steps too slow, but
+they were as often too many: a burst that a glimpse let in halved the distance to nothing, and the window
+could never be shut again. A jump also leaves the next table more to outbid. Seed 700892218 showed a peer
+that then only probed, and was reset, so a probe of an open window makes the lead jump as well.
+
+Of the last four, two have stored output that ends within 70 bytes of the peer's edge, one has a store that
+was rolled back, and one a crash and a blackout on its last two retries. Keeping the band short of the edge
+would help the first two, but tables could then no longer outbid each other in a small window. Not built.
+
+## One state for the shut window
+
+`in_flight`, `unheard` and a located `provisional` all keep the window shut, so I tried to make them one.
+A commit or a request for room opens it in all three. They differ in what an empty answer is worth.
+
+| One rule | Result |
+|---|---|
+| An empty answer opens it | That is opening at the proof, which [lost terminals](#wrong-guesses). Three tests fail. |
+| It never does | Tried for adoption and for proof, it passes 200,000 schedules each. But every idle peer would get all 40 wake-ups, and wait for its probe timer at its next request. |
+| `unheard` stands for the provisional case too | On paper only. The first word ends it after an adoption and the proof after a rebuild, and a change of owner ends only the first, so the conditions move and do not go. Tables are [converted by name](table-layout-changes.md), so an older version would misread it. |
+
+So the flags stay. The window is opened in one function, and `is_guarded()` lists the three cases.
 
 The count was one byte at first, replaced by rename, and raised by every start that went on to fail. So
 a full disk gave two tables the same band, and a restart loop could use up all 256. Now it has 16 bits,

@@ -73,6 +73,22 @@ A million schedules then left 87 failures.
 | 2 | A strict peer held output up to its window's edge beyond a hole, so no SEQ was new. | Cannot be closed; listed there too. |
 | 1 | Seed 989157: a FIN that lay beyond a hole at an adoption was never noted, and the closed socket's RST passed for a crash. | Open. The session is held, and can be resumed. |
 
+## What fresh seeds still find
+
+The first two million seeds had been run and mended until one failure was left. Four million new ones gave
+eight, of which [three were mended](rebuild.md#outbidding-a-lost-table). Six million more then gave 13, and
+each of those fails without that work as well. What is left, with a seed that showed it:
+
+| Seed | What happens | Why it is left |
+|---|---|---|
+| 501613854, 700896746 | A strict peer counts retries of a lone FIN though its window is shut, and then the table is lost. The commonest. | It is the second exception to promise 3, or the gap for a lost ticket. The checker's excuse is too narrow. |
+| 901249019 | The same peer, adopted, has glimpses until its retries run out. | Not looked into further. |
+| 901153395 | The table is lost under an owner that never adopts it, and then stays away past the hold time. | The reset is due. The checker counts the hold time from the crash. |
+| 501419449 | Keep-alives prove a store one byte stale, with the witness and every answer lost. | A listed blind spot, which the checker does not count as one. |
+| 901183135 | The store's output is rolled back between two table losses, and the peer ignores our windows for ever. | Only the lost table and the lost output knew its SEQ. Listed in `docs/standards.md`. |
+| 502580254 | An adopted socket closes on a FIN that only the lost table saw. While the commit stalls, retries draw only its RST, which is dropped, and the peer gives up. | Open. The filter could answer in its place. |
+| 503606304, 902262770 | A crash comes between a retry and the socket's zero window. A peer with three retries then has one left, and a second fault takes it. | Open. |
+
 ## The quiet time
 
 It is the one fix with a cost: an owner that returns within 2 s of a table loss waits out the rest.
@@ -105,6 +121,3 @@ both directions without the witness.
 - Corruption, fragments and forged segments, which only the fuzzer sends.
 - The blind spots of `docs/standards.md`. They fail while [the witness](witness.md) is in force.
   Where it was lost, about 10 schedules in a million end in one; those are counted. The generator rolls a store back far more often than life does.
-- One weakness is left: after a table loss, each keep-alive of an idle peer doubles the lead of our
-  empty segments. After a second loss the peer then needs several probes, at its own backed-off pace,
-  to accept an open window (seed 2502294).
