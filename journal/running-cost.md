@@ -101,13 +101,42 @@ Only the upload's gain is clear of the ranges. The main job went from 1.13x to 1
 expected 1.08x. Flat-out bulk overflows the blocks: with `input_copy_mib = 1024` it took 3.9 (3.8-4.5)
 cores. In later runs on a busier host, latency was 1.28x and 1.42x `plain`, and bulk took 5.1 cores.
 
-The latency tail is not explained. Two runs without the daemon's sweeps (`no-sweeps`) were no better,
-though on a noisy host. Terminals retransmitted 5 to 8 segments in a steady window where `plain`'s sent
-none again, and I did not trace them. Two sets of runs that compared these builds were mostly lost
-to the host.
+[The latency tail](latency-tail.md) and the few retransmissions have their own entry.
 
-What is left to try is a commit that needs no lookup of its own when a reply follows
-([shared memory](calls.md)), which the profile puts at up to 0.28 cores.
+## A second try
+
+At 4b303b0, on the quiet machine, with packets steered to 15 cores and one left to the disk
+(`spare.toml`). There Holdfast took 1.14x the CPU of `plain` (1.11-1.17, nine pairs), and 1.12x (1.11-1.17,
+three pairs) with no core spare. `profile.py` splits the cores by where the kernel was entered, which repeats far
+better than the total does. In hundredths of a core, for three runs:
+
+| Part | As it is | `fetch-entry` | That, `prompt` and `slots` |
+|---|---|---|---|
+| The filter, incoming | 40, 38, 39 | 40, 38, 37 | 34, 34, 32 |
+| The filter, commits | 19, 19, 19 | 19, 19, 18 | 15, 14, 14 |
+| The filter, outgoing | 13, 12, 12 | 12, 12, 12 | 13, 12, 12 |
+| The commit's datagram | 13, 14, 14 | 14, 14, 13 | 13, 14, 14 |
+| nftables | 15, 14, 15 | 15, 16, 15 | 15, 15, 15 |
+| All busy cores, in other runs | 843, 846, 843 | | 849, 847, 838 |
+
+`plain` took 761, 741 and 752. So these five parts are the whole gap, and the library's share does not show.
+The target needs 0.2 to 0.3 cores, and none of these options went in:
+
+| Option | Result |
+|---|---|
+| `fetch-entry`: read all of an entry's cache lines at once | Nothing. I had expected 0.05 cores. |
+| `prompt`: [no made-up ACK just ahead of a reply](latency-tail.md#the-retransmissions) | Nothing beyond the noise: 730, 795 and 825 busy, against 815, 825 and 816. The first run was disturbed. |
+| `slots`: an array of 1,024 chunks in front of the hash map | 0.10 cores in the profile, and nothing in the total. An earlier daemon would not move the array, so a held session could not resume after a downgrade. |
+| `blocks-first`: free bulk input without a search of the chunks | Nothing. With `prompt` and `fetch-entry`, one upload ran at 8.0, 7.4 and 8.0 Gbit/s, against 8.3, 7.7 and 8.0. |
+| Small input inside the session's entry | Not built. 1 KiB a session leaves about 500 bytes, and concentrators send half the requests, of 200 to 2,000 bytes. |
+| Two nftables chains in place of four | Not built. `notrack` must come before address translation and rerouting, and the guards after them. |
+| No copy of a live session's small input | Not built. It saves 0.2 cores at most, but a request in flight at the crash then waits for the peer's timer. |
+
+One upload was at 0.93x `plain` in those rounds (0.84-0.96, six pairs) with no change, so the target of 0.9x is
+within its noise.
+
+What is left to try is a commit that needs no datagram when a reply follows ([shared memory](calls.md)). It
+could save the datagram's 0.14 cores and a little more, and would need `slots` too to reach the target.
 
 ## The ceilings
 

@@ -24,6 +24,7 @@ def line(scenario: str, name: str) -> str:
             f"busy {cpu['gateway_busy']:.2f} proc {cpu['gateway_processes']:.2f} "
             f"soft {cpu['gateway_softirq']:.2f} rig {cpu['rig_busy']:.1f} ms {latency} "
             f"segs {result['tcp']['steady']['gateway']['segments'] // 1000}k "
+            f"again {result['tcp']['steady']['terminals']['retransmitted']} "
             f"lost {result['sessions_lost']} wrong {result['promises'][1]['violations']} {resumes}")
 
 
