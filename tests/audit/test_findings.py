@@ -166,7 +166,8 @@ def test_a_rebuilt_session_is_still_probed_after_its_interface_is_replaced(patie
         time.sleep(1)
         world.network.replace_link()
         world.host_up()
-    wait_until(lambda: not is_provisional(world), "the proof")
+    # An idle session that has lost a probe may wait 30 s for its turn. The hold time is 60 s.
+    wait_until(lambda: not is_provisional(world), "the proof", 40)
     peer.exchange()
 
 
