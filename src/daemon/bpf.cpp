@@ -15,8 +15,14 @@ constexpr u32 kMaxProgramsOnHook = 64;
 constexpr u32 kBefore = 1U << 3;  // BPF_F_BEFORE
 constexpr u32 kAfter = 1U << 4;   // BPF_F_AFTER
 
+// The kernel refuses a description whose padding is not zero, which `{}` does not see to.
 template <typename Info>
-void read_info(int fd, Info& info) {
+void read_info(int fd, Info& info, std::span<u32> map_ids = {}) {
+  std::memset(&info, 0, sizeof info);
+  if constexpr (std::is_same_v<Info, bpf_prog_info>) {
+    info.nr_map_ids = map_ids.size();
+    info.map_ids = reinterpret_cast<std::uintptr_t>(map_ids.data());
+  }
   u32 size = sizeof info;
   check(bpf_obj_get_info_by_fd(fd, &info, &size), "reading a BPF object's description");
 }
@@ -92,9 +98,7 @@ std::optional<Program> Program::by_id(u32 id) {
 std::vector<Map> Program::maps() const {
   std::vector<u32> ids(info_.nr_map_ids);
   bpf_prog_info listing{};
-  listing.nr_map_ids = ids.size();
-  listing.map_ids = reinterpret_cast<std::uintptr_t>(ids.data());
-  read_info(fd(), listing);
+  read_info(fd(), listing, ids);
   std::vector<Map> maps;
   maps.reserve(ids.size());
   for (const u32 id : ids) {
