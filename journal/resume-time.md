@@ -167,6 +167,10 @@ in the others, and it missed 0.5 s twice. The slowest classes now need one excha
 round trip. What is left is 40 ms to start, 0.25 s in which the gateway's cores are full of splices
 and replies, and the wait at the router. The price is 0.1 s more until throughput is back.
 
+With 250,000 sessions, p99.9 after 4 s went from 0.84, 1.31 and 0.91 s to 0.64, 0.86 and 0.70 s. With no
+outage it stayed at about 0.35 s, and throughput came back at 0.65 s in place of 0.4. One run of each
+had a worst session of 1.5 to 1.6 s, which we did not trace.
+
 On the [narrow link](pacing.md), in six runs each on a busy machine, the times were alike. But two runs
 lost impatient sessions some 15 s after the partition, and none had before. So we ran that fault alone
 with eleven times the share of impatient peers: the old order lost two sessions in eight runs, and the
