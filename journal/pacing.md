@@ -122,7 +122,7 @@ repeated whatever was lost, so the link stayed full for 11 s. Inbound there was 
 | A fixed delay for all idle sessions | Not built. On a wide link it would hold up peers that a lost table had shut, for nothing. |
 | An idle session steps aside after an unanswered glimpse | Drops fell from 81,000 to 56,000 in a short run. But a queue passes the opening and drops the closing, and the peer would be left like that. |
 | **It steps aside after a late first answer or an unanswered plain probe** | Kept. The link is full for about 4.5 s. |
-| And the late first answer gets a zero window (`experiments/pacing/answer-late-words.patch`) | No loss in six short runs, against three sessions in one of six; but those three died of the daemon's missed notice, below. It costs a packet for each idle session and shuts its window. Not kept. |
+| **And the late first answer gets a zero window** | Kept. No loss in six short runs, against three sessions in one of six with silence (`experiments/pacing/ignore-late-words.patch`), though those three died of the daemon's missed notice, below. It costs a packet for each idle session and shuts its window, so silence won at first. Then a soak lost two keep-alive peers within a second of the return from a 7 s reboot. That was not reproduced or captured, but silence can do it: such a peer has no probe left, and only an ACK resets its count. |
 
 A session that stands aside is woken by a word from either end, and otherwise has a turn 9 to 28 s after
 its splice. Most busy ones are proved by their own next request before that, at no cost. A peer that has sent
@@ -136,7 +136,7 @@ Three faults of the first version, none of which the first nine runs showed:
 - A session could step aside just after its waking had been restarted. The next restart looked like no change,
   and the daemon got no notice. One run lost nine sessions, most likely to that.
 
-Twelve runs before and twelve after, at a load average of 30 to 55. Medians, with the range:
+Twelve runs before and twelve after, with late first answers still ignored, at a load average of 30 to 55. Medians, with the range:
 
 | | Before | After |
 |---|---|---|

@@ -103,8 +103,10 @@ HOLDFAST_INLINE Verdict examine(Session& s, Segment& segment, Offset start, cons
   }
   // This is no sighting: it may have been a keep-alive, and no probe will follow to show that.
   if (first_word && late && segment.span() == 0 && distance == 0 && seems_idle(s)) {
-    s.aside = s.closed = true;  // Its window stays as the lost table left it, which may be shut.
-    return Verdict::absorb;
+    // It is still answered, since the peer may have used up its keep-alives without a table.
+    s.aside = s.closed = true;
+    make_ack(s, segment, s.in.committed, world.now);
+    return Verdict::answer;
   }
   if (proves(s, segment, start, world.now)) {
     s.provisional = false;

@@ -178,7 +178,7 @@ int wake_ups(Trace& t, Millis time) {
 
 TEST(Waking, AnIdleSessionThatAnswersLateIsLeftForLaterAndProvedInTime) {
   Trace t = crowded();
-  EXPECT_EQ(t.peer_sends(kIdle), "");
+  EXPECT_EQ(t.peer_sends(kIdle), "peer: seq 64 ack 100 win 0");  // Or its keep-alives run out.
   EXPECT_EQ(wake_ups(t, 8000), 0);
   for (Millis time = 0; time < 22'000 && t.session().provisional; time += kProbeGapMs) {
     if (wake_ups(t, kProbeGapMs) != 0) t.peer_sends(kIdle);
