@@ -86,7 +86,7 @@ each of those fails without that work as well. What is left, with a seed that sh
 | 901153395 | The table is lost under an owner that never adopts it, and then stays away past the hold time. | The reset is due. The checker counts the hold time from the crash. |
 | 501419449 | Keep-alives prove a store one byte stale, with the witness and every answer lost. | A listed blind spot, which the checker does not count as one. |
 | 901183135 | The store's output is rolled back between two table losses, and the peer ignores our windows for ever. | Only the lost table and the lost output knew its SEQ. Listed in `docs/standards.md`. |
-| 502580254 | An adopted socket closes on a FIN that only the lost table saw. While the commit stalls, retries draw only its RST, which is dropped, and the peer gives up. | Open. The filter could answer in its place. |
+| 502580254 | An adopted socket closes on a FIN that only the lost table saw. While the commit stalls, retries draw only its RST, which is dropped, and the peer gives up. | Mended since: the filter answers in its place. |
 | 503606304, 902262770 | A crash comes between a retry and the socket's zero window. A peer with three retries then has one left, and a second fault takes it. | Open. |
 
 ## The quiet time

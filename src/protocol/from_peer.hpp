@@ -182,7 +182,10 @@ HOLDFAST_INLINE Verdict carry(Session& s, Segment& segment, Offset start, const 
   if (repeats && s.in.taken > s.in.committed && world.now - s.in.waiting_since >= kStallMs) {
     close_window(s, true);
   }
-  if (!has_socket || overruns) return stand_in(s, segment, start, acks_more, world);
+  // An adopted socket may have closed on a FIN that only the lost table saw, and would only reset.
+  const bool may_be_gone = s.closed && repeats && stop <= s.in.taken && !acks_more &&
+                           was_restored(s) && is_socket_done_sending(s);
+  if (!has_socket || may_be_gone || overruns) return stand_in(s, segment, start, acks_more, world);
 
   const bool probes = segment.span() == 0 ? start < s.in.released || start == s.in.taken - 1
                                           : start >= s.in.offered;

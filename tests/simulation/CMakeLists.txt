@@ -12,6 +12,7 @@ add_executable(simulation filter.cpp witness.cpp)
 target_link_libraries(simulation PRIVATE simulation_models)
 add_test(NAME simulation.schedules COMMAND simulation --schedules 100000)
 set_tests_properties(simulation.schedules PROPERTIES PROCESSORS 4)
+add_test(NAME simulation.adopted_socket_has_closed COMMAND simulation --seed 502580254)
 
 # Builds the simulation on a copy of the protocol with one bug planted. The test passes if `checker`
 # catches it. `header` is relative to src/protocol. Neither text may contain a semicolon.
