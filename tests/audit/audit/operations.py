@@ -63,7 +63,8 @@ def detach_by_force(faults: Faults) -> None:
     """As a tool that clears an interface's hooks does. The daemon may be slow to put them back."""
     hooks = faults.rng.choice([[TCX_INGRESS], [TCX_EGRESS], [TCX_INGRESS, TCX_EGRESS]])
     world = faults.world
-    with world.using_daemon(), faults.span("bypass"):
+    # Without the ingress hook alone, sessions only stall.
+    with world.using_daemon(), faults.span("bypass" if TCX_EGRESS in hooks else "bad link"):
         world.daemon.freeze()
         with world.network.host.entered():
             for hook in hooks:
