@@ -84,7 +84,7 @@ session that the daemon still lists 90 s after its close.
 |---|---|---|
 | Reset | It has sent a malformed header, or the operator named it, or it is new and the table is small | The gateway's or operator's choice; a stated limit |
 | Any, but a wrong byte | It opened outside a canary | It is not protected |
-| Reset, refusal | A hook had been detached by force | Known gap; the wire is not judged meanwhile |
+| Reset, refusal | An egress hook had been detached by force | Known gap; the wire is not judged meanwhile |
 | Reset | Its store was deleted, or rolled back over its own ticket or progress | Promise 4 |
 | Reset | A batch with an entry of its own was damaged, or two in a row of its store | Promise 4 |
 | Reset | Its handshake was answered before a table or a store was lost, and its ticket was not on disk by then. For a table, also: an owner died before storing it, or it is outbound, or the host uses SYN cookies | Promise 4: no ticket |
@@ -172,8 +172,9 @@ by name, not read.
 
 ## Findings
 
-No run showed a wrong byte, and none showed early output or an early ACK for data while the filter was
-attached. The fixed findings are tests in `test_findings.py`, each seen to fail before its fix and pass
+No run showed a wrong byte, and none showed early output or an early ACK for data of a protected session while
+the filter was attached.
+The fixed findings are tests in `test_findings.py`, each seen to fail before its fix and pass
 after it, unless the table says otherwise.
 
 | | What the terminal saw | Cause | State |
@@ -202,6 +203,7 @@ after it, unless the table says otherwise.
 | 22 | `unproven`, with no probe in the whole hold time | After `eth0` was made anew, probes went to the old interface unless the socket had output to send | Fixed |
 | 23 | Early ACKs, SACK blocks and a splice's SYN, until its reset | An egress hook was detached by force. The manual listed that under promise 1 as kept | Now a known gap |
 | 24 | A stall of over 160 s, for two terminals without timestamps whose timers stood at 120 s | After `eth0` was made anew, the ACK of a commit with no reply went to the old interface, until the peer's next retransmission | Fixed, but for about a second after the route appears |
+| 25 | An ACK before the commit, on 3 new connections of 2,347 in trial `streams` | They opened unprotected. Each redialled an address pair for which the host, having closed first, had a TIME-WAIT socket, after a lost table. Its SYN came on a new `eth0` before the filter did, and the kernel repeated its SYN-ACK before the peer its SYN. Those steps repeat it; that the nftables table misses such a SYN is inferred | **Not fixed**, and a known gap. It has no test and no excuse, so a run can report it |
 
 In 16 the terminal had 300 bytes in flight. Its last retry came while the table was being dropped, and
 it answered probes for the 60 s between the rebuild and the reset. With no witness, that is just how a
@@ -234,9 +236,15 @@ trial. Its trace was not examined. Three trials of 150 such terminals each did n
 | A connect may time out only over outages that a fault began | Too narrow: a gateway also exits on a failed sync, can be frozen before it listens, and cannot listen without a daemon | Those count too |
 | The router in `walled` has default time-outs | It forgot closing connections and stranded six terminals, as it would with plain TCP | It keeps them for 600 s |
 
-Still wider than their names: a connect may time out if each SYN met a bad link, however mild, or came
-within 3 s of an outage; a reload to a 1 MiB copy may be refused, and nothing checks that it really was too
-small. A failed sync keeps its data in the page cache, so no trial loses unsynced writes of the store.
+Still wider than their names:
+
+- A connect may time out if each SYN met a bad link, however mild, or came within 3 s of an outage or a
+  freeze. That time runs on while any fault is using the daemon, even one that leaves it serving.
+- After a durable close, one more byte may be acknowledged, and nothing checks that it was the FIN.
+- A reload to a 1 MiB copy may be refused, and nothing checks that it really was too small.
+- With a small table any new connection may be reset, and nothing checks that the table was full.
+
+A failed sync keeps its data in the page cache, so no trial loses unsynced writes of the store.
 ctest runs only `impatient` and `links`, so only `tests/audit/run` loses the table at random.
 
 ## Results
@@ -268,5 +276,9 @@ and 15 to 110 s, often on a busy machine.
 | 6ddb64a | `release`, `handlers`, `streams`, `standby`, `impatient`, `prompt`, `walled`, `dialers` 201274 | Two connects timed out in `streams`: the check's own mistake |
 | f80c99d | `rewired`, `ruin`, `late`, `crowded`, `operated`, `links`, `versions` 488642 | One time-out in `ruin`, whose RST a blackout had taken: now an excuse |
 | f80c99d | All, with `release`: 283279. It took 5.5 minutes at a load average of 50 to 60 | Finding 24 in `rewired`. 14 connects timed out in `far`; in the one that was traced every SYN had met a gateway that was down or waiting for its daemon |
+| b19d138 | `far`, `table`, `restless`, `release`, `backups`, `handlers`, `witness` 552872 | Clean |
+| b3ff8c9 | `rewired`, `links`, `streams`, `standby` 853942 | Clean |
+| e4d30f9 | All, with `release`: 775098, in 5.5 minutes | **Finding 25** in `streams`. The other 22 were clean. 122,771 sessions and 1,025 faults. 11 terminals were lost with the table and timed out unreset, which is short of promise 4 |
+| b26fcb5 | `table`, `restless`, `far`, `release`, `rewired`, `witness` 934265; `bypass` 159655, 618488 | Clean |
 
-`release` always ran from 1a519c3.
+`release` always ran from 1a519c3. No whole run with these 22 trials has been clean yet.
