@@ -203,7 +203,7 @@ after it, unless the table says otherwise.
 | 22 | `unproven`, with no probe in the whole hold time | After `eth0` was made anew, probes went to the old interface unless the socket had output to send | Fixed |
 | 23 | Early ACKs, SACK blocks and a splice's SYN, until its reset | An egress hook was detached by force. The manual listed that under promise 1 as kept | Now a known gap |
 | 24 | A stall of over 160 s, for two terminals without timestamps whose timers stood at 120 s | After `eth0` was made anew, the ACK of a commit with no reply went to the old interface, until the peer's next retransmission | Fixed, but for about a second after the route appears |
-| 25 | An ACK before the commit, on 3 new connections of 2,347 in trial `streams` | They opened unprotected. Each redialled an address pair for which the host, having closed first, had a TIME-WAIT socket, after a lost table. Its SYN came on a new `eth0` before the filter did, and the kernel repeated its SYN-ACK before the peer its SYN. Those steps repeat it; that the nftables table misses such a SYN is inferred | **Not fixed**, and a known gap. It has no test and no excuse, so a run can report it |
+| 25 | An ACK before the commit, on 3 new connections of 2,347 in trial `streams` | They opened unprotected. Each redialled an address pair for which the host, having closed first, had a TIME-WAIT socket, after a lost table. Its SYN came on a new `eth0` before the filter did, and the kernel repeated its SYN-ACK before the peer its SYN. The nftables rule reads the socket's mark, and a TIME-WAIT socket shows none | Fixed: on an interface that is neither covered nor ignored, a SYN passes only to an ordinary socket |
 
 In 16 the terminal had 300 bytes in flight. Its last retry came while the table was being dropped, and
 it answered probes for the 60 s between the rebuild and the reset. With no witness, that is just how a

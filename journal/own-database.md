@@ -87,6 +87,17 @@ postings and 2.3 s on inserting them. More threads, and a better plan for the se
 are the obvious next steps; neither was measured then. [Later work](resume-time.md#the-postgresql-gateway)
 found that the gateway and the database were taking turns, and brought it to 0.98–1.04 s.
 
+A trace then showed each thread idle for about a third of every step, waiting for its COMMIT. I expected
+0.7 s from splicing on meanwhile (`splice-while-committing`). Three alternating runs on an idle machine,
+the last pair on a busy host:
+
+| p99.9, s | After 1 s | After 10 s | Median reply after 10 s |
+|---|---|---|---|
+| One step for each transaction | 0.40, 0.41, 0.53 | 1.00, 1.02, 1.22 | 0.65, 0.62, 0.75 |
+| Splicing while it commits | 0.33, 0.34, 0.47 | 1.08, 1.05, 1.26 | 0.89, 0.88, 1.03 |
+
+So after a long outage the database sets the time, and earlier splices only queue for it. The steps stay.
+
 ## What it costs
 
 One process, 1,000 terminals that never pause (`test_throughput.py`), in three paired runs:

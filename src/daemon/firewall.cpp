@@ -47,6 +47,7 @@ std::string first_line(std::string_view text) {
 // Conntrack would see the sockets' sequence numbers and a splice's SYN, and so must not see
 // protected packets. The drops make a missing filter a stall, where it would be a broken promise.
 // `too_soon` takes the kernel's resets on an interface or address that the filter has yet to learn.
+// There, `early_syn` takes a SYN that finds a TIME-WAIT socket, which hides the listener's mark.
 std::string firewall_script(const Config& config, const Coverage& coverage) {
   std::set<u32> ports;
   std::set<u32> upstream_ports;
@@ -66,6 +67,10 @@ std::string firewall_script(const Config& config, const Coverage& coverage) {
     tcp sport @ports drop
     tcp dport @upstream_ports drop
   }}
+  chain early_syn {{
+    socket mark & {2} == 0 return
+    drop
+  }}
   chain prerouting {{
     type filter hook prerouting priority raw - 10;
     meta mark & {2} != 0 meta l4proto tcp notrack
@@ -75,6 +80,7 @@ std::string firewall_script(const Config& config, const Coverage& coverage) {
     meta mark & {2} != 0 return
     tcp dport @ports socket mark & {2} != 0 drop
     tcp sport @upstream_ports socket mark & {2} != 0 drop
+    tcp flags syn / syn,ack tcp dport @ports iif != @covered iif != @ignored goto early_syn
   }}
   chain output {{
     type filter hook output priority raw - 10;

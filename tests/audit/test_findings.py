@@ -1,18 +1,20 @@
 """What the independent check has found, each cut down to one kind of terminal and one fault."""
+import contextlib
+import errno
 import socket
 import struct
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.network import PORT
+from harness.network import HOST, PORT
 from harness.process import wait_until
 
 from audit.faults import Faults
 from audit.operations import TCX_EGRESS, TCX_INGRESS, is_hooked
 from audit.peer import Peer
 from audit.trials import Trial, run_trial
-from audit.world import preloading
+from audit.world import World, preloading, python_program
 
 
 def test_a_tiny_window_reopens_after_a_lost_table(tmp_path):
@@ -205,3 +207,31 @@ def test_half_a_frame_is_acknowledged_through_a_new_interface_without_a_retry(pa
         return struct.unpack("24xI72xI", info) == (0, 0)  # tcpi_unacked, tcpi_total_retrans
 
     assert any(map(needs_no_retry, peers))
+
+
+def test_a_redial_into_time_wait_on_a_new_interface_is_protected(tmp_path_factory):
+    """A handshake that began before the filter came would end unprotected."""
+    with contextlib.closing(World(tmp_path_factory.mktemp("w"))) as world:
+        world.gateways = [python_program("stream_gateway")]
+        world.start()
+        first = Peer(world, 20000)
+        first.link.sendall(struct.pack(">IIQ", 16, 1, 16))  # The gateway closes first.
+        first.replies.read()
+        first.replies.close()
+        first.link.close()
+        wait_until(lambda: ":20000" in world.network.host.run("ss", "-tn", "state", "time-wait"))
+        lose_gateway_and_table(world)
+        Peer(world)
+        world.daemon.freeze()
+        world.network.replace_link()
+        world.host_up()
+        with world.network.terminal.open_socket() as knock:
+            knock.settimeout(20)
+            assert knock.connect_ex((HOST, PORT + 1)) == errno.ECONNREFUSED  # The link works.
+        with ThreadPoolExecutor() as pool:
+            redial = pool.submit(Peer, world, 20000)
+            time.sleep(0.5)
+            half_open = world.network.host.run("ss", "-Htn", "state", "syn-recv")
+            world.daemon.thaw()
+            assert (half_open, redial.result().number) == ("", 1)
+        assert "unprotected" not in world.holdfast("sessions").stdout
