@@ -11,9 +11,9 @@ set_source_files_properties(layout.cpp PROPERTIES OBJECT_DEPENDS ${layout}
 
 add_library(holdfast_daemon STATIC
   admin.cpp archivist.cpp bpf.cpp breaches.cpp census.cpp checkup.cpp client.cpp common.cpp
-  config.cpp control_server.cpp daemon.cpp datapath.cpp detach.cpp files.cpp firewall.cpp
-  handshakes.cpp history.cpp hooks.cpp host_rules.cpp keeper.cpp layout.cpp links.cpp listing.cpp
-  log.cpp marks.cpp metrics.cpp move.cpp netlink.cpp nudges.cpp object.cpp orphans.cpp
+  config.cpp control_server.cpp daemon.cpp datapath.cpp datapath_cover.cpp detach.cpp files.cpp
+  firewall.cpp handshakes.cpp history.cpp hooks.cpp host_rules.cpp keeper.cpp layout.cpp links.cpp
+  listing.cpp log.cpp marks.cpp metrics.cpp move.cpp netlink.cpp nudges.cpp object.cpp orphans.cpp
   owner_files.cpp owner_service.cpp owners.cpp process.cpp recoveries.cpp report.cpp selection.cpp
   self_test.cpp setup.cpp sockets.cpp subnet.cpp syncer.cpp table_ids.cpp tables.cpp
   tcp_options.cpp ticker.cpp turn.cpp)

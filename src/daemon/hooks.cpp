@@ -149,4 +149,21 @@ bool install(const Hook& hook, const HookPlan& plan) {
   return false;
 }
 
+bool is_gone(const std::exception& error) {
+  const auto* system = dynamic_cast<const std::system_error*>(&error);
+  return system && system->code() == std::errc::no_such_device;
+}
+
+void for_each_hook(const Link& link, const std::function<void(const Hook&)>& change) {
+  try {
+    for (const auto direction : kDirections) change({link.index, direction});
+  } catch (const std::exception& error) {
+    if (!is_gone(error)) throw;
+  }
+}
+
+void uncover(const Link& link) {
+  for_each_hook(link, [](const Hook& hook) { install(hook, {}); });
+}
+
 }  // namespace holdfast::daemon

@@ -2,6 +2,7 @@
 // a program that runs first can pass a packet on without us. Others' programs are never touched.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -52,5 +53,11 @@ void withdraw_dormant();
 // Makes our programs on the hook be exactly the plan's. Returns whether it was guarded, in which
 // case no packet goes unseen.
 bool install(const Hook& hook, const HookPlan& plan);
+
+// An interface may vanish at any moment, and that is nobody's fault.
+bool is_gone(const std::exception& error);
+// Both of these pass over a link that is gone.
+void for_each_hook(const Link& link, const std::function<void(const Hook&)>& change);
+void uncover(const Link& link);
 
 }  // namespace holdfast::daemon

@@ -1,0 +1,163 @@
+// Keeps every interface either under the filter or closed by the firewall, and notes breaches.
+#include <algorithm>
+
+#include "daemon/datapath.hpp"
+#include "daemon/log.hpp"
+
+namespace holdfast::daemon {
+namespace {
+
+// A breach is dated from the last look, so a longer rest would reset sessions that were idle.
+constexpr Millis kLongestRestMs = 500;
+
+}  // namespace
+
+// The firewall closes an interface here, before its hooks are disturbed, and cover() opens it.
+Datapath::Survey Datapath::survey(const Config& config, bool first) {
+  unsettled_ = true;
+  Survey found{.at = now(), .addresses = local_addresses()};
+  Coverage safe;
+  std::ranges::set_intersection(found.addresses, first ? found.addresses : addresses_,
+                                std::inserter(safe.addresses, safe.addresses.end()));
+  std::vector<Link> unguarded;
+  interfaces_.clear();
+  for (const Link& link : list_links()) {
+    const char* problem = why_not_covered(link, config);
+    interfaces_[link.index] = {link.name, problem ? problem : ""};
+    (problem ? found.ignored : found.wanted).push_back(link);
+    if (problem) {
+      safe.ignored.insert(link.index);
+    } else if (is_guarded(link, Hook::ingress) && is_guarded(link, Hook::egress)) {
+      safe.covered.insert(link.index);
+    } else if (first || covered_.contains(link.index)) {
+      unguarded.push_back(link);
+    }
+  }
+  if (!unguarded.empty()) restore_firewall();  // To learn of damage before apply() hides it.
+  firewall_.apply(firewall_script(config, safe));
+  // Only now, since the other hook could still go while the interface was open.
+  for (const Link& link : unguarded) {
+    if (exists(link) && (first || !lost_only_input(link))) note_breach(link);
+  }
+  found.open = std::move(safe.covered);
+  return found;
+}
+
+// The firewall drops input that has not been through the filter, so its peer sends it again.
+bool Datapath::lost_only_input(const Link& link) const {
+  if (firewall_damaged_at_ >= covered_.at(link.index).verified_at) return false;
+  if (!is_guarded(link, Hook::egress)) return false;
+  log("the filter on {} missed some input, and is restored: no session was harmed", link.name);
+  return true;
+}
+
+void Datapath::note_breach(const Link& link) {
+  const auto known = covered_.find(link.index);
+  breaches_.push_back(
+      {link.index, link.name, known == covered_.end() ? 0 : known->second.verified_at});
+}
+
+// Such as an interface that appeared while no daemon ran, and that the firewall has kept closed.
+void Datapath::find_empty_breaches() {
+  if (breaches_.empty()) return;
+  std::set<u32> used;
+  setup_->tables->for_each_session(
+      [&](const filter::Entry& entry) { used.insert(entry.session.splice.ifindex); });
+  for (Breach& breach : breaches_) breach.had_sessions &= used.contains(breach.ifindex);
+}
+
+// Leaves out of those wanted the links that it could not cover.
+void Datapath::attach(Survey& found) {
+  for (const auto direction : kDirections) {
+    std::erase_if(found.wanted, [&](const Link& link) {
+      try {
+        const bool was_guarded =
+            install({link.index, direction}, plan_for(link, direction, *programs_));
+        if (!was_guarded && found.open.erase(link.index) != 0) note_breach(link);
+        return false;
+      } catch (const std::exception& error) {
+        if (link.loopback) throw;
+        if (!is_gone(error)) log("cannot cover {}: {}", link.name, error.what());
+        interfaces_[link.index].problem = error.what();
+        return true;
+      }
+    });
+  }
+}
+
+void Datapath::cover(Survey& found) {
+  write_addresses(*setup_->tables, found.addresses);
+  addresses_ = found.addresses;
+  find_empty_breaches();
+  attach(found);
+  Coverage coverage{.addresses = addresses_};
+  for (const Link& link : found.ignored) {
+    uncover(link);
+    coverage.ignored.insert(link.index);
+  }
+  covered_.clear();
+  for (const Link& link : found.wanted) {
+    covered_[link.index] = {link, found.at};
+    coverage.covered.insert(link.index);
+  }
+  firewall_.apply(firewall_script(setup_->config, coverage));
+  unsettled_ = false;
+  const std::lock_guard lock(setup_mutex_);
+  published_indexes_ = std::move(coverage.covered);
+  published_.clear();
+  for (const auto& [index, state] : interfaces_) published_.push_back(state);
+}
+
+void Datapath::reconcile() {
+  Survey found = survey(setup_->config, false);
+  cover(found);
+}
+
+void Datapath::cover_interfaces() {
+  const std::lock_guard lock(mutex_);
+  if (programs_) reconcile();
+}
+
+void Datapath::repair_firewall() {
+  const std::lock_guard lock(mutex_);
+  restore_firewall();
+}
+
+void Datapath::restore_firewall() {
+  if (!firewall_.repair()) return;
+  firewall_damaged_at_ = now();
+  log("restored the nftables table, which something else had changed");
+}
+
+bool Datapath::hooks_intact() {
+  for (auto& [index, covered] : covered_) {
+    const Millis checked_at = now();
+    for (const auto direction : kDirections) {
+      if (!is_installed({index, direction}, plan_for(covered.link, direction, *programs_))) {
+        return false;
+      }
+    }
+    covered.verified_at = checked_at;
+  }
+  return true;
+}
+
+void Datapath::verify_hooks() {
+  const std::lock_guard lock(mutex_);
+  const Millis began_at = now();
+  if (!programs_ || began_at < verify_at_) return;
+  const bool intact = !unsettled_ && hooks_intact();
+  // Each look takes the kernel's one lock for all network changes. Where that is slow, because it
+  // is in demand or the interfaces are many, looking as often would keep everyone else waiting.
+  verify_at_ = now() + std::min<Millis>(20 * (now() - began_at), kLongestRestMs);
+  if (intact) return;
+  if (unsettled_) verify_at_ = now() + kLongestRestMs;  // It has failed before, and may again.
+  reconcile();
+}
+
+std::vector<Breach> Datapath::take_breaches() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(breaches_, {});
+}
+
+}  // namespace holdfast::daemon
