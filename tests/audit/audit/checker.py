@@ -20,12 +20,15 @@ class Checker:
         self.allowed: Counter[str] = Counter()  # Early ends, by their excuse.
         self.folder, self.history = folder, History(folder)
         self.excuses, self.durable = Excuses(folder), self.history.durable
+        self.fins: set[tuple[Terminal, int]] = set()  # What terminals have sent so far, by number.
 
     def run(self) -> None:
         every_isn: defaultdict[Terminal, list[int]] = defaultdict(list)
         for segment in segments(self.folder / "wire"):
             self.history.hear(segment)
             isns = every_isn[segment.terminal]
+            if not segment.from_host and segment.flags & FIN:
+                self.fins.add((segment.terminal, (segment.seq + segment.size) % 2**32))
             if segment.from_host and isns and self.is_filtered(segment):
                 self.counts["segments"] += 1
                 self.check_durability(segment, isns)
@@ -139,7 +142,8 @@ class Checker:
             durable = self.durable[segment.terminal, isn]
             taken, given = durable.at(segment.time)
             # An application that has closed commits nothing more, and the peer's FIN needs its ACK.
-            fin = durable.closed < segment.time
+            fin = (durable.closed < segment.time
+                   and (segment.terminal, (isn + 1 + taken) % 2**32) in self.fins)
             if -taken <= distance(segment.ack, isn + 1 + taken) <= fin:
                 acks = False
             end = segment.seq + segment.size + (segment.flags & FIN)

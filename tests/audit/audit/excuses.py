@@ -106,7 +106,8 @@ class Excuses:
         if (self.met(story, "bypass") and story.reason == "filter_bypassed"
                 or any(self.during("bypass", time, 1) for time in (story.greeted, story.reset))):
             return "the filter was detached by force"
-        if self.of("small table") and not record.received and not story.acknowledged:
+        if self.of("small table") and not (record.received or story.acknowledged
+                                           or story.durable.is_stored(record.ended)):
             return "refused by a full table"
         if self.is_doubtful(story):
             return "witness and table lost, and no retry within the hold time"
@@ -124,11 +125,12 @@ class Excuses:
 
     def has_no_listener(self, time: float) -> bool:
         """A gateway that has started still needs the daemon in order to listen."""
-        for outage in self.of("outage") + self.of("frozen"):
+        frozen_early = [span for span in self.of("frozen") if not span["listening"]]
+        for outage in self.of("outage") + frozen_early:
             end = outage["end"]
-            for busy in self.of("busy daemon"):
-                if busy["start"] < end + 1:
-                    end = max(end, busy["end"])
+            for absence in self.of("no daemon"):
+                if absence["start"] < end + 1:
+                    end = max(end, absence["end"])
             if outage["start"] <= time <= end + RESUME_SECONDS:
                 return True
         return False

@@ -84,9 +84,10 @@ class Faults:
         self.signal_worker(signal.SIGSTOP, self.rng.choice([signal.SIGCONT, signal.SIGKILL]))
 
     def freeze(self) -> None:
-        with self.span("frozen"):  # Perhaps before it has begun to listen.
+        with self.span("frozen") as span:
             self.world.gateway.freeze()
             self.linger(15)
+            span["listening"] = self.world.is_listening()  # If so, it was all along.
             self.world.gateway.thaw()
 
     def take_over(self) -> None:
@@ -118,14 +119,14 @@ class Faults:
     # The shim.
 
     def other_daemon(self) -> None:
-        with self.world.using_daemon():
+        with self.world.using_daemon(), self.span("no daemon"):
             self.world.daemon.terminate()
             self.world.daemons.reverse()
             self.world.note(f"now {self.world.daemons[0]}")
             self.world.start_daemon()
 
     def kill_daemon(self) -> None:
-        with self.world.using_daemon():
+        with self.world.using_daemon(), self.span("no daemon"):
             self.world.daemon.signal_group(self.rng.choice([signal.SIGKILL, signal.SIGTERM]))
             self.linger()
             if self.rng.random() < 0.4:  # Once more, as it starts.
@@ -136,7 +137,7 @@ class Faults:
             self.world.start_daemon()
 
     def freeze_daemon(self) -> None:
-        with self.world.using_daemon():
+        with self.world.using_daemon(), self.span("no daemon"):
             self.world.daemon.freeze()
             self.linger(7)
             self.world.daemon.thaw()
@@ -151,9 +152,13 @@ class Faults:
                 done = self.world.holdfast("reload")
             assert done.returncode == 0, done.stderr
 
+    def slow_hooks(self, milliseconds: int) -> None:
+        with self.span("no daemon"):
+            self.world.daemon.kill()
+            self.world.start_daemon(*preloading("slow-hooks"), f"AUDIT_HOOK_MS={milliseconds}")
+
     def slow_reload(self) -> None:
-        self.world.daemon.kill()
-        self.world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=2000")
+        self.slow_hooks(2000)
         began = time.time()
         self.reload()
         assert time.time() - began > 6, "the move was not slowed"
@@ -161,15 +166,16 @@ class Faults:
     def interrupt(self, *command: str) -> None:
         """Kills the daemon while it swaps its hooks, one at a time, for `command`."""
         with self.world.using_daemon():
-            self.world.daemon.kill()
-            self.world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=200")
+            self.slow_hooks(200)
             self.world.configure(self.rng.randint(40_000, 60_000))
             killer = threading.Timer(self.rng.uniform(0.2, 2), self.world.daemon.kill)
-            killer.start()
-            self.world.holdfast(*command)
-            killer.join()
-            self.linger(2)
-            self.world.start_daemon()
+            with self.span("no daemon") as span:
+                span["start"] += killer.interval
+                killer.start()
+                self.world.holdfast(*command)
+                killer.join()
+                self.linger(2)
+                self.world.start_daemon()
 
     def interrupted_reload(self) -> None:
         self.interrupt("reload")
@@ -212,8 +218,7 @@ class Faults:
 
     def kill_during_reload(self) -> None:
         with self.world.using_daemon():
-            self.world.daemon.kill()
-            self.world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=200")
+            self.slow_hooks(200)
             self.world.configure(self.rng.randint(40_000, 60_000))
             killer = threading.Timer(self.rng.uniform(0, 1.5), self.kill)
             killer.start()
@@ -222,7 +227,7 @@ class Faults:
 
     def kill_both(self) -> None:
         """The gateway is back before the daemon."""
-        with self.world.using_daemon():
+        with self.world.using_daemon(), self.span("no daemon"):
             self.world.daemon.kill()
             self.kill()
             self.linger(7)
@@ -238,7 +243,7 @@ class Faults:
 
     def reboot(self, meanwhile: Callable[[], None] = lambda: None) -> None:
         with self.world.using_daemon(), self.span("blind"), self.gateway_down():
-            with self.span("lost table"):
+            with self.span("lost table"), self.span("no daemon"):
                 self.world.daemon.kill()
                 meanwhile()
                 self.world.network.replace_host()

@@ -65,12 +65,13 @@ def detach_by_force(faults: Faults) -> None:
     world = faults.world
     # Without the ingress hook alone, sessions only stall.
     with world.using_daemon(), faults.span("bypass" if TCX_EGRESS in hooks else "bad link"):
-        world.daemon.freeze()
-        with world.network.host.entered():
-            for hook in hooks:
-                _libbpf.bpf_prog_detach2(0, socket.if_nametoindex("eth0"), hook)
-        faults.linger(2)
-        world.daemon.thaw()
+        with faults.span("no daemon"):
+            world.daemon.freeze()
+            with world.network.host.entered():
+                for hook in hooks:
+                    _libbpf.bpf_prog_detach2(0, socket.if_nametoindex("eth0"), hook)
+            faults.linger(2)
+            world.daemon.thaw()
         wait_until(lambda: all(is_hooked(world.network, hook) for hook in hooks), "the hooks", 60)
         faults.command("status")
 

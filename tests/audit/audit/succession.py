@@ -67,7 +67,7 @@ def harm_a_standby(faults: Faults) -> None:
 def interrupted_upgrade(faults: Faults) -> None:
     """The other version's daemon is killed as it swaps the hooks, and either version follows."""
     world = faults.world
-    with world.using_daemon():
+    with world.using_daemon(), faults.span("no daemon"):
         world.daemon.kill()
         world.daemons.reverse()
         world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=200", wait=False)
@@ -83,16 +83,16 @@ def interrupted_new_interface(faults: Faults) -> None:
     """The daemon is killed before, between or after the two hooks of a new eth0."""
     world = faults.world
     with world.using_daemon(), faults.span("bad link"):
-        world.daemon.kill()
-        world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=500")
+        faults.slow_hooks(500)
         world.network.replace_link()
         if hook := faults.rng.choice([None, TCX_INGRESS, TCX_INGRESS, TCX_EGRESS]):
             wait_until(lambda: is_hooked(world.network, hook), "the hook", 60)
-        world.daemon.kill()
-        world.note(f"hooked: {hook}")
-        world.host_up()
-        faults.linger(2)
-        world.start_daemon()
+        with faults.span("no daemon"):
+            world.daemon.kill()
+            world.note(f"hooked: {hook}")
+            world.host_up()
+            faults.linger(2)
+            world.start_daemon()
 
 
 def outage_of_over_a_minute(faults: Faults) -> None:

@@ -9,7 +9,6 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -63,7 +62,7 @@ class World:
                                    "audit.recorder", str(self.folder / "wire"))
         wait_until(self.recorder.output, "the recorder")
         self.start_gateway()
-        wait_until(lambda: self.network.host.run("ss", "-Hltn"), "the listener")
+        wait_until(self.is_listening, "the listener")
 
     def mount_state_disk(self) -> None:
         """A small one, in a mount namespace that this thread and its children keep."""
@@ -86,13 +85,12 @@ class World:
             self.network.host.ip(f"addr add {address} dev eth0" + " nodad" * (":" in address))
             self.network.router.ip(f"neigh replace {address} lladdr {HOST_MAC} dev to-host")
 
-    @contextlib.contextmanager
-    def using_daemon(self) -> Iterator[None]:
-        """One fault at a time has it, and it may be away meanwhile."""
-        with self._daemon_lock:
-            start = time.time()
-            yield
-            self.spans.append({"kind": "busy daemon", "start": start, "end": time.time()})
+    def using_daemon(self) -> contextlib.AbstractContextManager[bool]:
+        """One fault at a time has it."""
+        return self._daemon_lock
+
+    def is_listening(self) -> bool:
+        return bool(self.network.host.run("ss", "-Hltn"))
 
     def note(self, event: str) -> None:
         with (self.folder / "events").open("a") as log:
