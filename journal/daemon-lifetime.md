@@ -52,6 +52,13 @@ so the ingress resets were needless, provided that the firewall stood all the wh
 looked at the egress hook before closing the interface, which a script that removes both hooks in turn
 could slip through. It now looks afterwards.
 
+The daemon first restored the hook and then reset the sessions. One that was killed in between left a
+sound-looking hook, so its successor kept sessions whose peers had dropped bytes that nobody had
+committed. A note in `state_dir` would have mended that except on a full disk. Instead the order is now
+the reverse: the interface is closed, the sessions are reset, and only then is the hook restored, so
+the missing hook is itself the record. Resets are calls, which need the loopback device's hooks; if
+those are gone too, only the two programs for calls go back first.
+
 The egress case still breaks promise 1. We built none of these:
 
 | Option | Why not |

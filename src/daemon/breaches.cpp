@@ -3,7 +3,6 @@
 #include <netinet/tcp.h>
 
 #include "daemon/census.hpp"
-#include "daemon/log.hpp"
 #include "daemon/sockets.hpp"
 
 namespace holdfast::daemon {
@@ -23,26 +22,21 @@ bool stood_still(const filter::Entry& entry, Millis since, Sockets& sockets) {
 
 }  // namespace
 
-void settle_breach(Datapath& datapath, const Breach& breach) {
+Harm harm_on(u32 ifindex, Millis since, const Tables& tables) {
   Sockets sockets;
-  std::vector<protocol::Call> doubtful;
-  u64 kept = 0;
-  datapath.setup()->tables->for_each_session([&](const filter::Entry& entry) {
+  Harm harm;
+  tables.for_each_session([&](const filter::Entry& entry) {
     const protocol::Session& session = entry.session;
     if (session.phase == Phase::ended || session.phase == Phase::unprotected) return;
-    if (!breach.had_sessions || session.splice.ifindex != breach.ifindex) return;
-    if (stood_still(entry, breach.since, sockets)) {
-      ++kept;
+    if (session.splice.ifindex != ifindex) return;
+    if (stood_still(entry, since, sockets)) {
+      ++harm.kept;
     } else {
-      doubtful.push_back(
+      harm.resets.push_back(
           {.flow = entry.flow, .reason = Reason::filter_bypassed, .id = session.facts.id});
     }
   });
-  datapath.call(protocol::Op::reset, doubtful);
-  if (breach.since == 0 && doubtful.empty()) return;  // A first start.
-  log("the filter on {} was detached or overtaken, and is restored: {} sessions reset, {} idle "
-      "ones kept",
-      breach.name, doubtful.size(), kept);
+  return harm;
 }
 
 }  // namespace holdfast::daemon

@@ -1,13 +1,27 @@
+// Which sessions a bypass of the filter may have harmed.
 #pragma once
 
-#include "daemon/datapath.hpp"
+#include <string>
+#include <vector>
+
+#include "daemon/tables.hpp"
+#include "protocol/calls.hpp"
 
 namespace holdfast::daemon {
 
-// Resets each session that may have had a packet go round the filter, and logs the breach.
-//
+// A time during which an interface's packets may have gone round the filter.
+struct Breach {
+  std::string name;
+  Millis since;  // Zero if it began while no daemon was watching.
+};
+
+struct Harm {
+  std::vector<protocol::Call> resets;
+  u64 kept = 0;
+};
+
 // While the filter was away, the kernel may have acknowledged uncommitted input, or sent data or a
 // FIN that the table knows nothing of. So only a session that provably stood still is kept.
-void settle_breach(Datapath& datapath, const Breach& breach);
+Harm harm_on(u32 ifindex, Millis since, const Tables& tables);
 
 }  // namespace holdfast::daemon

@@ -13,7 +13,6 @@
 #include "base/descriptors.hpp"
 #include "daemon/admin.hpp"
 #include "daemon/archivist.hpp"
-#include "daemon/breaches.hpp"
 #include "daemon/control_server.hpp"
 #include "daemon/detach.hpp"
 #include "daemon/files.hpp"
@@ -57,7 +56,6 @@ UniqueFd claim_state_dir(const std::filesystem::path& path) {
 // Returns the self-test's verdict.
 std::string start_datapath(Datapath& datapath, const Config& config) {
   datapath.commit(datapath.prepare(config, Datapath::State::keep));
-  for (const Breach& breach : datapath.take_breaches()) settle_breach(datapath, breach);
   std::string problem = run_self_test(datapath);
   if (!problem.empty()) log("the self-test failed, so sessions may not survive: {}", problem);
   return problem;
@@ -109,7 +107,6 @@ class Daemon {
       datapath_.repair_firewall();
     }
     if (now() - patrolled_at_ >= kPatrolMs) patrol();
-    for (const Breach& breach : datapath_.take_breaches()) settle_breach(datapath_, breach);
     return true;
   }
 

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "control/call_socket.hpp"
+#include "daemon/breaches.hpp"
 #include "daemon/firewall.hpp"
 #include "daemon/hooks.hpp"
 #include "daemon/setup.hpp"
@@ -16,15 +17,6 @@
 #include "daemon/tcp_options.hpp"
 
 namespace holdfast::daemon {
-
-// A time during which an interface's packets may have gone round the filter.
-struct Breach {
-  u32 ifindex;
-  std::string name;
-  Millis since;  // Zero if it began while no daemon was watching.
-  // As the interface was opened again. Those that come to it later were not there for the breach.
-  bool had_sessions = true;
-};
 
 struct InterfaceState {
   std::string name;
@@ -64,7 +56,6 @@ class Datapath {
   void cover_interfaces();
   void repair_firewall();
   void verify_hooks();
-  std::vector<Breach> take_breaches();
 
   // Takes everything out of the kernel, for good.
   void remove();
@@ -97,7 +88,8 @@ class Datapath {
   Survey survey(const Config& config, bool first);
   [[nodiscard]] bool lost_only_input(const Link& link) const;
   void note_breach(const Link& link);
-  void find_empty_breaches();
+  void settle_breaches(const Survey& found);
+  void let_calls_through(const Survey& found);
   void restore_firewall();
   void cover(Survey& found);
   void attach(Survey& found);
@@ -119,7 +111,7 @@ class Datapath {
   std::map<u32, Covered> covered_;
   std::map<u32, InterfaceState> interfaces_;
   std::set<Subnet> addresses_;
-  std::vector<Breach> breaches_;
+  std::map<u32, Breach> breaches_;  // By interface, until its sessions have been reset.
   Millis verify_at_ = 0;
   Millis firewall_damaged_at_ = 0;  // When that was last put right.
 };

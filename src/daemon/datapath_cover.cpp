@@ -1,4 +1,4 @@
-// Keeps every interface either under the filter or closed by the firewall, and notes breaches.
+// Keeps every interface either under the filter or closed by the firewall, and settles breaches.
 #include <algorithm>
 
 #include "daemon/datapath.hpp"
@@ -53,17 +53,35 @@ bool Datapath::lost_only_input(const Link& link) const {
 
 void Datapath::note_breach(const Link& link) {
   const auto known = covered_.find(link.index);
-  breaches_.push_back(
-      {link.index, link.name, known == covered_.end() ? 0 : known->second.verified_at});
+  breaches_.emplace(link.index,
+                    Breach{link.name, known == covered_.end() ? 0 : known->second.verified_at});
 }
 
-// Such as an interface that appeared while no daemon ran, and that the firewall has kept closed.
-void Datapath::find_empty_breaches() {
-  if (breaches_.empty()) return;
-  std::set<u32> used;
-  setup_->tables->for_each_session(
-      [&](const filter::Entry& entry) { used.insert(entry.session.splice.ifindex); });
-  for (Breach& breach : breaches_) breach.had_sessions &= used.contains(breach.ifindex);
+void Datapath::settle_breaches(const Survey& found) {
+  for (; !breaches_.empty(); breaches_.erase(breaches_.begin())) {
+    const auto& [index, breach] = *breaches_.begin();
+    Harm harm = harm_on(index, breach.since, *setup_->tables);
+    if (!harm.resets.empty()) {
+      let_calls_through(found);
+      if (calls_.call(protocol::Op::reset, std::span(harm.resets)) != protocol::Status::ok) {
+        fail("the filter did not take the resets for {}, which stays closed", breach.name);
+      }
+    } else if (breach.since == 0) {
+      continue;  // A first start, or an interface that appeared while no daemon ran.
+    }
+    log("the filter on {} was detached or overtaken: {} sessions reset, {} idle ones kept",
+        breach.name, harm.resets.size(), harm.kept);
+  }
+}
+
+// With no more than they need, so that a hook of the loopback device that was breached still shows.
+void Datapath::let_calls_through(const Survey& found) {
+  for (const Link& link : found.wanted) {
+    for (const auto direction : kDirections) {
+      if (!link.loopback || is_guarded(link, direction)) continue;
+      install({link.index, direction}, {plan_for(link, direction, *programs_).front()});
+    }
+  }
 }
 
 // Leaves out of those wanted the links that it could not cover.
@@ -88,8 +106,10 @@ void Datapath::attach(Survey& found) {
 void Datapath::cover(Survey& found) {
   write_addresses(*setup_->tables, found.addresses);
   addresses_ = found.addresses;
-  find_empty_breaches();
+  // A missing hook is all that tells the next daemon of a breach, so it is mended last.
+  settle_breaches(found);
   attach(found);
+  settle_breaches(found);  // Of hooks that went after the survey.
   Coverage coverage{.addresses = addresses_};
   for (const Link& link : found.ignored) {
     uncover(link);
@@ -153,11 +173,6 @@ void Datapath::verify_hooks() {
   if (intact) return;
   if (unsettled_) verify_at_ = now() + kLongestRestMs;  // It has failed before, and may again.
   reconcile();
-}
-
-std::vector<Breach> Datapath::take_breaches() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(breaches_, {});
 }
 
 }  // namespace holdfast::daemon

@@ -58,6 +58,10 @@ def with_faults(rig):
             "ASAN_OPTIONS": "verify_asan_link_order=0"}
 
 
+def is_stopped(process):
+    return os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT)
+
+
 def as_user(name):
     """Options for Rig.spawn() and its callers."""
     user = pwd.getpwnam(name)

@@ -1,9 +1,10 @@
-"""The kernel refuses a request of the daemon's, or gives it half an answer."""
+"""The kernel refuses a request of the daemon's, gives it half an answer, or ends it there."""
 import pytest
 
-from harness import wait_until
+from harness import expect_reset, wait_until
 from harness.rig import program
-from operating import EGRESS, SMALL, Hook, ask, refusal, start_other_daemon, with_faults
+from operating import (EGRESS, INGRESS, SMALL, Hook, ask, is_stopped, reasons, refusal,
+                       start_other_daemon, with_faults)
 
 
 @pytest.fixture
@@ -40,6 +41,27 @@ def test_a_failed_list_of_addresses_is_not_taken_for_an_empty_one(rig, stage, ta
     wait_until(lambda: Hook(rig, EGRESS, "later0").names() == ["hf_out_raw"])
     stage.suffer()
     talk.verify()
+
+
+@pytest.mark.parametrize("emptied", [
+    [(EGRESS, "eth0")], [(EGRESS, "eth0"), (INGRESS, "eth0"), (EGRESS, "lo"), (INGRESS, "lo")]],
+    ids=["one hook", "every hook"])
+def test_a_bypass_is_not_forgotten_by_a_daemon_that_dies_mending_it(rig, stage, talk, emptied):
+    talk.peer_sends(100)
+    talk.app_reads(100)
+    stage.daemon.freeze()
+    for hook in (Hook(rig, *each) for each in emptied):
+        while hook.ids():
+            hook.detach_first()
+    (rig.dir / "step").touch()
+    while not Hook(rig, EGRESS).ids():
+        stage.daemon.thaw()
+        wait_until(lambda: is_stopped(stage.daemon), "a step", 60)
+    stage.daemon.kill()
+    stage.daemon = rig.start_daemon()
+    expect_reset(talk.peer)
+    assert reasons(rig, talk.peer) == ["filter_bypassed"]
+    stage.open().exchange()
 
 
 def test_an_interrupted_list_of_interfaces_is_asked_for_again(rig):

@@ -51,7 +51,7 @@ def test_a_bypass_resets_the_sessions_that_it_may_have_touched(rig, stage, how, 
     expect_reset(busy.peer)
     assert reasons(rig, busy.peer) == ["filter_bypassed"]
     assert busy.session.end_reason() == "filter_bypassed"
-    assert hook.names() == ["hf_out_eth"] + ["rival"] * (how == "overtaken")
+    wait_until(lambda: hook.names() == ["hf_out_eth"] + ["rival"] * (how == "overtaken"))
     stage.conversations.remove(busy)
     if daemon == "dead":  # Nobody knows since when, so nothing can be vouched for.
         expect_reset(idle.peer)

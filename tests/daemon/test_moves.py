@@ -1,11 +1,9 @@
 """The daemon stalls or dies at each step of moving the table."""
-import os
-
 import pytest
 
 from harness import ScriptedPeer, pattern, wait_until
 from harness.rig import program
-from operating import EGRESS, INGRESS, SMALL, Hook, ask, reasons, with_faults
+from operating import EGRESS, INGRESS, SMALL, Hook, ask, is_stopped, reasons, with_faults
 
 
 class Move:
@@ -25,7 +23,7 @@ class Move:
         self.reload = self.rig.spawn(program("holdfast"), "reload")
 
     def stopped(self):
-        return os.waitid(os.P_PID, self.stage.daemon.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT)
+        return is_stopped(self.stage.daemon)
 
     def steps(self):
         """Yields while the daemon stands still, until the reload has ended."""
