@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Usage: stalls.py BUILD:SYSTEM... Says what the worker was doing while slow requests waited for it.
+"""Usage: stalls.py BUILD:SYSTEM... Says what the worker did while slow requests waited for it.
 
 It needs perf, and a build with trace.patch.
 """
@@ -86,7 +86,8 @@ def report(name: str) -> None:
                 states[int(re.findall(r"pid=(\d+)", rest)[0])].append((at, "woken", 0))
             else:
                 stack = []
-                samples[int(cpu)].append((at, "worker" if int(tid) in tids.values() else comm, stack))
+                who = "worker" if int(tid) in tids.values() else comm
+                samples[int(cpu)].append((at, who, stack))
     first, last = states[0][0][0], states[0][-1][0]
     lags, reads, writes = (group(events[kind], 2) for kind in ("lag", "read", "write"))
     batches, syncs = (group(events[kind], 3) for kind in ("batch", "sync"))
@@ -121,7 +122,8 @@ def report(name: str) -> None:
     print(*repeats.most_common(4))
     for state in ("running", "woken", "preempted"):
         print(state[:3], sum(leaves[state].values()) * 100 // len(slow),
-              top(leaves[state], 7 if state == "running" else 3), "|", top(leaves[state + " in"], 5))
+              top(leaves[state], 7 if state == "running" else 3), "|",
+              top(leaves[state + " in"], 5))
 
 
 if __name__ == "__main__":

@@ -14,7 +14,8 @@ from collections import defaultdict
 from pathlib import Path
 
 FOLDER = Path("/dev/shm/holdfast-trace")
-KINDS = "- reply read write batch pwrite sync commit turn sweep witness erase checkpoint lag".split()
+KINDS = ("- reply read write batch pwrite sync commit turn sweep witness erase checkpoint"
+         " lag").split()
 STAGES = "rig in queue sync out back".split()
 Event = tuple[int, int, int, int]
 
