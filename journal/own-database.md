@@ -98,6 +98,18 @@ the last pair on a busy host:
 
 So after a long outage the database sets the time, and earlier splices only queue for it. The steps stay.
 
+Planning each statement anew was the next suspect, and I expected 4% from planning it once (`prepared`).
+These three alternating runs are from another 32-core machine, with Linux 7.3 and a little other work:
+
+| p99.9, s | After 1 s | After 10 s |
+|---|---|---|
+| As it is | 0.18, 0.17, 0.21 | 0.67, 0.72, 0.64 |
+| Prepared statements | 0.16, 0.19, 0.24 | 0.63, 0.74, 0.74 |
+| Those, and steps of 384 | 0.19, 0.26, 0.23 | 0.60, 0.60, 0.75 |
+
+Neither is clear of the range, so neither went in. The same code meets the required 1 s on this machine
+and misses it on the last, so whether it does depends on the hardware under the database.
+
 ## What it costs
 
 One process, 1,000 terminals that never pause (`test_throughput.py`), in three paired runs:
