@@ -176,6 +176,11 @@ lost impatient sessions some 15 s after the partition, and none had before. So w
 with eleven times the share of impatient peers: the old order lost two sessions in eight runs, and the
 new one none in seven. Three more runs, one of them of the old order, gave no result within 75 s.
 
+**An upgrade's stall** is mostly requests that arrive during the splices, and wait until the worker next
+asks who is waiting. It asks when half the rest is done. In ten upgrades each (`upgrades.toml`) on a busy
+machine, p99.9 was 0.47 s (0.29–0.61) so, 0.30 (0.26–0.73) asking after each quarter, and 0.32 (0.28–0.57) after each
+eighth. Five on the same machine when quiet gave 0.31 (0.28–0.34) unchanged, so the load explains as much as the rule.
+
 **Left as it is:** a connection that the dead gateway had accepted but not stored is handed over only
 when its worker has presented every ticket, which after a long outage is at about 0.5 s. In a class of
 a few hundred, that one session is the p99.9. It fits `churn` taking 0.57 s in one trace.
