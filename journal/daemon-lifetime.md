@@ -57,7 +57,8 @@ sound-looking hook, so its successor kept sessions whose peers had dropped bytes
 committed. A note in `state_dir` would have mended that except on a full disk. Instead the order is now
 the reverse: the interface is closed, the sessions are reset, and only then is the hook restored, so
 the missing hook is itself the record. Resets are calls, which need the loopback device's hooks; if
-those are gone too, only the two programs for calls go back first.
+those are gone too, only the two programs for calls go back first. One window is left: a hook that goes
+while the daemon is already changing the hooks is noticed only by restoring it.
 
 The egress case still breaks promise 1. We built none of these:
 

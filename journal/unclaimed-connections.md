@@ -34,6 +34,21 @@ without the constant stays unprotected. A socket that has no SYN to show, becaus
 from a cookie, is protected if it has no input yet, and reset otherwise. Having the daemon remember when
 `drain` ended was not built: a detach deletes all that the daemon knows.
 
+## A SYN that the filter never saw
+A young table let any SYN-ACK out, so that a handshake from the last table could finish. The firewall was
+to stop every SYN that had missed the filter, but it cannot read a listener's mark behind a TIME-WAIT
+socket. The independent check got such a SYN through twice, and each time the connection opened
+unprotected: on a new interface, and, once a rule had closed that, with the ingress hook detached.
+
+| Option | Why not, or why |
+|---|---|
+| Drop every unstamped SYN that finds no ordinary socket | After a rollback, an ordinary listener could not be redialled for a minute. |
+| Stamp those too, with the spare bit | It marks traffic that we promise to leave alone, and misses a SYN that NAT redirects to the port. |
+| Let the claim protect it after all | Its options were never restricted, and the kernel may have acknowledged input. |
+| **Clear the SYN flag** | The SYN-ACK was let out only to draw a lost final ACK, and a keep-alive probe does that too. A peer that is still connecting ignores it and repeats its SYN, which the filter sees. |
+
+The rule for new interfaces stays, since it also keeps the listener from agreeing to options unseen.
+
 ## What we got wrong
 - **A claim that fails can just close its socket.** That is right while there is an entry, which then goes
   to another owner. Between the loss and the owner's rejoining there is none. Those sockets now wait in
@@ -53,6 +68,8 @@ which SYN cookies exist to avoid.
 ## What is left
 - A handshake with a SYN cookie, across a lost table. The kernel keeps nothing, and the helper that checks
   a cookie is only for programs that declare a GPL licence.
+- A SYN that missed the filter is saved without the constant, though its repeat was protected. If the table
+  is lost again before the claim, that session is unprotected.
 - The table and the owner both lost before the claim. The socket was the only record.
 - A listener that goes with no owner being lost, such as a fenced process that is killed later. Its
   handshakes get no repeats, and are found when their peers speak.

@@ -24,6 +24,14 @@ HOLDFAST_INLINE bool is_opening_lost(Packet* packet, const Scratch& x) {
          kernel::find<Opening>(&hf_openings, x.flow) == nullptr;
 }
 
+// The SYN may have gone with the last table, or round the filter, and then the connection would
+// open unprotected. Without its SYN flag a SYN-ACK is a keep-alive probe: a peer that is connected
+// answers it, and any other repeats its SYN, for the filter to see.
+HOLDFAST_INLINE int probe_instead(Packet* packet, Scratch& x) {
+  x.segment.flags = kAck;
+  return hf_replace(packet, 1) != 0 ? kNext : discard(Counter::drop_internal);
+}
+
 // The SYN or SYN-ACK of a new connection.
 HOLDFAST_STEP int hf_syn_out(Packet* packet) {
   Scratch& x = scratch();
@@ -38,9 +46,9 @@ HOLDFAST_STEP int hf_syn_out(Packet* packet) {
   if (x.segment.has(kAck)) {
     const Entry* entry = find_entry(x);
     const bool unprotected = entry != nullptr && entry->session.phase == Phase::unprotected;
-    return note_syn_ack(packet, x) || unprotected || is_opening_lost(packet, x)
-               ? let_out(packet)
-               : discard(Counter::drop_unknown_session);
+    if (note_syn_ack(packet, x) || unprotected) return let_out(packet);
+    return is_opening_lost(packet, x) ? probe_instead(packet, x)
+                                      : discard(Counter::drop_unknown_session);
   }
   const u32 service = static_cast<u32>(hf_service_of(packet, 1));
   return service != 0 && hf_open(packet, service, 1) != 0 ? let_out(packet)

@@ -141,7 +141,7 @@ def test_input_that_may_have_been_acknowledged_is_reset(rig):
 def test_a_handshake_outlives_the_table(rig, link, stage, offer, speaks):
     peer = half_open(stage, link, offer)
     rig.drop_state()
-    peer.attentive = True  # It answers the kernel's next SYN-ACK.
+    peer.attentive = True  # It answers the probe that the kernel's next SYN-ACK becomes.
     if speaks:
         peer.send(pattern(0, 100))
     session = stage.replace(stage.app.accept())
