@@ -62,6 +62,22 @@ def test_a_bypass_resets_the_sessions_that_it_may_have_touched(rig, stage, how, 
         each.verify()
 
 
+def test_a_hook_is_not_restored_until_its_sessions_can_be_reset(rig, stage):
+    talk = stage.open()
+    talk.peer_sends(100)
+    talk.app_reads(100)
+    rig.net.host.nft("table inet mute { chain out { type filter hook output priority 0;"
+                     " oif lo meta l4proto udp drop; }; }")
+    hook = Hook(rig, EGRESS)
+    hook.detach_first()
+    wait_until(lambda: stage.daemon.output().count("block UDP") > 1, "a second try")
+    assert hook.ids() == []
+    rig.net.host.nft("delete table inet mute")
+    expect_reset(talk.peer)
+    assert reasons(rig, talk.peer) == ["filter_bypassed"]
+    stage.open().exchange()
+
+
 def test_without_the_ingress_hook_no_input_reaches_a_protected_socket(rig, stage):
     talk = stage.open()
     talk.exchange()
