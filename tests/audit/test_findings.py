@@ -1,17 +1,19 @@
 """What the independent check has found, each cut down to one kind of terminal and one fault."""
 import contextlib
 import errno
+import json
 import socket
 import struct
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness.network import HOST, PORT
 from harness.process import wait_until
 
 from audit.faults import Faults
-from audit.operations import TCX_EGRESS, TCX_INGRESS, is_hooked
+from audit.operations import TCX_EGRESS, TCX_INGRESS, is_hooked, unhook
 from audit.peer import Peer
 from audit.trials import Trial, run_trial
 from audit.world import World, preloading, python_program
@@ -209,7 +211,20 @@ def test_half_a_frame_is_acknowledged_through_a_new_interface_without_a_retry(pa
     assert any(map(needs_no_retry, peers))
 
 
-def test_a_redial_into_time_wait_on_a_new_interface_is_protected(tmp_path_factory):
+def replace_interface(world):
+    world.network.replace_link()
+    world.host_up()
+    with world.network.terminal.open_socket() as knock:
+        knock.settimeout(20)
+        assert knock.connect_ex((HOST, PORT + 1)) == errno.ECONNREFUSED  # The link works.
+
+
+def detach_ingress(world):
+    unhook(world.network, TCX_INGRESS)
+
+
+@pytest.mark.parametrize("uncover", [replace_interface, detach_ingress])
+def test_a_redial_into_time_wait_that_misses_the_filter_is_protected(tmp_path_factory, uncover):
     """A handshake that began before the filter came would end unprotected."""
     with contextlib.closing(World(tmp_path_factory.mktemp("w"))) as world:
         world.gateways = [python_program("stream_gateway")]
@@ -223,15 +238,14 @@ def test_a_redial_into_time_wait_on_a_new_interface_is_protected(tmp_path_factor
         lose_gateway_and_table(world)
         Peer(world)
         world.daemon.freeze()
-        world.network.replace_link()
-        world.host_up()
-        with world.network.terminal.open_socket() as knock:
-            knock.settimeout(20)
-            assert knock.connect_ex((HOST, PORT + 1)) == errno.ECONNREFUSED  # The link works.
+        uncover(world)
         with ThreadPoolExecutor() as pool:
             redial = pool.submit(Peer, world, 20000)
             time.sleep(0.5)
             half_open = world.network.host.run("ss", "-Htn", "state", "syn-recv")
+            connected = world.network.terminal.run("ss", "-Htn", "state", "established")
             world.daemon.thaw()
-            assert (half_open, redial.result().number) == ("", 1)
-        assert "unprotected" not in world.holdfast("sessions").stdout
+            assert redial.result().number == 1 and ":20000" not in connected
+        assert not half_open or uncover is detach_ingress  # The firewall cannot stop that SYN.
+        listed = json.loads(world.holdfast("sessions", "--json").stdout)
+        assert [each["state"] for each in listed if each["peer"].endswith(":20000")] == ["live"]

@@ -59,6 +59,11 @@ def is_hooked(network: Network, hook: int) -> bool:
     return count.value > 0
 
 
+def unhook(network: Network, hook: int) -> None:
+    with network.host.entered():
+        _libbpf.bpf_prog_detach2(0, socket.if_nametoindex("eth0"), hook)
+
+
 def detach_by_force(faults: Faults) -> None:
     """As a tool that clears an interface's hooks does. The daemon may be slow to put them back."""
     hooks = faults.rng.choice([[TCX_INGRESS], [TCX_EGRESS], [TCX_INGRESS, TCX_EGRESS]])
@@ -67,9 +72,8 @@ def detach_by_force(faults: Faults) -> None:
     with world.using_daemon(), faults.span("bypass" if TCX_EGRESS in hooks else "bad link"):
         with faults.span("no daemon"):
             world.daemon.freeze()
-            with world.network.host.entered():
-                for hook in hooks:
-                    _libbpf.bpf_prog_detach2(0, socket.if_nametoindex("eth0"), hook)
+            for hook in hooks:
+                unhook(world.network, hook)
             faults.linger(2)
             world.daemon.thaw()
         wait_until(lambda: all(is_hooked(world.network, hook) for hook in hooks), "the hooks", 60)
