@@ -13,7 +13,7 @@ constexpr Time kQuiet = 2 * kSecond;
 
 void Causes::packet_lost() {
   lost_at_ = scheduler_.now();
-  hindered_ = true;
+  strikes_.hindered = unanswered_.hindered = true;
 }
 
 void Causes::reaches_host(const Packet& packet) {
@@ -32,14 +32,19 @@ void Causes::reaches_host(const Packet& packet) {
 void Causes::note() {
   note_outage();
   note_proof();
-  note_retries();
+  note_tries(strikes_, peer_.strikes());
+  note_tries(unanswered_, peer_.unanswered());
 }
 
 void Causes::note_outage() {
   const State state = application_.state();
   if (state == State::serving) served_at_ = scheduler_.now();
   if (state != State::done) {
-    if (scheduler_.now() - served_at_ >= kHold - kSecond) stalls_.allow_reset();
+    const Time away = scheduler_.now() - served_at_;
+    // With no entry, the hold time runs from the table's loss, which may be before the crash.
+    const bool is_unclaimed = host_.filter().session() == nullptr && away > kPromisedOutage &&
+                              scheduler_.now() >= host_.filter().born_at() + kHold;
+    if (away >= kHold - kSecond || is_unclaimed) stalls_.allow_reset();
   } else if (host_.filter().session() == nullptr && lost_at_ >= served_at_) {
     stalls_.allow_reset();  // As with TIME_WAIT, a FIN that is long delayed outlasts the tombstone.
   }
@@ -62,24 +67,23 @@ void Causes::note_proof() {
 }
 
 // The peer may give up only if none of the retries that it counted could have been answered.
-void Causes::note_retries() {
+void Causes::note_tries(Tries& tries, int count) {
   const Time now = scheduler_.now();
-  const int tries = peer_.tries();
-  if (tries > tries_ && tries_ != 0 && !hindered_) {
-    first_fair_try_at_ = std::min(first_fair_try_at_, last_try_at_);
-    was_owed_answer_ = last_try_at_ - first_fair_try_at_ >= kStall;
+  if (count > tries.count && tries.count != 0 && !tries.hindered) {
+    tries.first_fair_at = std::min(tries.first_fair_at, tries.last_at);
+    tries.was_owed_answer = tries.last_at - tries.first_fair_at >= kStall;
   }
-  if (tries > tries_) {
-    was_hindered_ = tries_ != 0 && (was_hindered_ || hindered_);
-    stalls_.allow_giving_up(was_hindered_ && !was_owed_answer_);
-    last_try_at_ = now;
-    hindered_ = lost_at_ == now;
-  } else if (tries < tries_) {
-    first_fair_try_at_ = kForever;
-    was_owed_answer_ = false;
+  if (count > tries.count) {
+    tries.was_hindered = tries.count != 0 && (tries.was_hindered || tries.hindered);
+    stalls_.allow_giving_up(tries.was_hindered && !tries.was_owed_answer);
+    tries.last_at = now;
+    tries.hindered = lost_at_ == now;
+  } else if (count < tries.count) {
+    tries.first_fair_at = kForever;
+    tries.was_owed_answer = false;
   }
-  tries_ = tries;
-  hindered_ = hindered_ || cannot_answer();
+  tries.count = count;
+  tries.hindered = tries.hindered || cannot_answer();
 }
 
 bool Causes::cannot_answer() const {

@@ -24,9 +24,19 @@ class Causes {
   void note();
 
  private:
+  // The peer's present run of tries of one kind.
+  struct Tries {
+    int count = 0;
+    Time last_at = 0;
+    bool hindered = false;      // Since the last one.
+    bool was_hindered = false;  // At any of them.
+    Time first_fair_at = kForever;
+    bool was_owed_answer = false;
+  };
+
   void note_outage();
   void note_proof();
-  void note_retries();
+  void note_tries(Tries& tries, int count);
   [[nodiscard]] bool cannot_answer() const;
 
   const Scheduler& scheduler_;
@@ -44,13 +54,8 @@ class Causes {
   Time rebuilt_at_ = 0;
   bool was_shown_ = false;  // A retransmission came when it could count as proof.
 
-  // Of the peer's present run of retries.
-  int tries_ = 0;
-  Time last_try_at_ = 0;
-  bool hindered_ = false;      // Since the last one.
-  bool was_hindered_ = false;  // At any of them.
-  Time first_fair_try_at_ = kForever;
-  bool was_owed_answer_ = false;
+  Tries strikes_;     // Retransmissions into an open window.
+  Tries unanswered_;  // Those behind a shut one, probes and keep-alives.
 };
 
 }  // namespace holdfast::simulation

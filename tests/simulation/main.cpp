@@ -24,6 +24,7 @@ class Tally {
   void add(const Outcome& outcome) {
     const std::scoped_lock lock(mutex_);
     ++(outcome.met_blind_spot ? blind_ : outcome.finished ? finished_ : reset_);
+    missed_resets_ += outcome.missed_reset ? 1 : 0;
     faults_ += outcome.faults;
     splices_ += outcome.splices;
     tables_lost_ += outcome.tables_lost;
@@ -41,9 +42,9 @@ class Tally {
   // Returns whether all went well.
   [[nodiscard]] bool print() const {
     fmt::print(
-        "{} finished, {} reset with a cause, {} in a blind spot; {} faults, {} splices, {} tables "
-        "lost\n",
-        finished_, reset_, blind_, faults_, splices_, tables_lost_);
+        "{} finished, {} ended with a cause ({} by a time-out with no ticket), {} in a blind spot; "
+        "{} faults, {} splices, {} tables lost\n",
+        finished_, reset_, missed_resets_, blind_, faults_, splices_, tables_lost_);
     for (const auto& [_, kind] : failures_) {
       fmt::print("FAILED {} times, replay with --seed {}: {}\n", kind.count, kind.seed,
                  kind.message);
@@ -62,6 +63,7 @@ class Tally {
   std::int64_t finished_ = 0;
   std::int64_t reset_ = 0;
   std::int64_t blind_ = 0;
+  std::int64_t missed_resets_ = 0;
   std::int64_t faults_ = 0;
   std::int64_t splices_ = 0;
   std::int64_t tables_lost_ = 0;

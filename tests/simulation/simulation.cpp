@@ -110,6 +110,10 @@ void Simulation::crash(const Fault& fault) {
   const bool is_opening =
       host_.filter().session() == nullptr && (!is_clean || next_fault_ < scenario_.faults.size());
   if (!application_.store().ticket && (scenario_.outbound || is_opening)) stalls_.allow_reset();
+  // An owner that dies before it has adopted may have added output since the table was lost.
+  if (outcome_.tables_lost != 0 && host_.filter().session() == nullptr) {
+    offsets_.table_lost(application_.store(), scenario_.peer.sack && scenario_.offer_sack);
+  }
   application_.crash(fault.duration);
   if (application_.roll_back(fault.rollback)) {
     offsets_.rolled_back(application_.store());
@@ -169,6 +173,9 @@ void Simulation::watch() {
   if (peer.failure() != Tcp::Failure::none && !std::exchange(saw_peer_fail_, true)) {
     // Nothing is promised to a peer that never had a connection.
     if (peer.is_connected()) stalls_.on_peer_failure(peer.failure(), is_impatient());
+    outcome_.missed_reset = peer.is_connected() && peer.failure() == Tcp::Failure::timed_out &&
+                            outcome_.tables_lost != 0 && !application_.store().ticket &&
+                            host_.filter().session() == nullptr;
     stalls_.allow_reset();
   }
 }

@@ -9,6 +9,7 @@ namespace holdfast::simulation {
 struct Outcome {
   bool finished = false;  // Both streams arrived whole. Otherwise it was reset, with a cause.
   bool met_blind_spot = false;
+  bool missed_reset = false;  // Its ticket was lost with the table, and the peer timed out first.
   int faults = 0;
   int splices = 0;
   int tables_lost = 0;

@@ -82,8 +82,9 @@ class Tcp {
   // A strict stack takes a smaller window only with a SEQ above this, and none beyond its own edge.
   [[nodiscard]] Bytes room() const { return room_; }
   [[nodiscard]] Bytes window_seq() const { return room_seq_; }
-  // The retries that count towards giving up.
-  [[nodiscard]] int tries() const { return strikes_ + unanswered_; }
+  // It gives up when either count passes its limit.
+  [[nodiscard]] int strikes() const { return strikes_; }
+  [[nodiscard]] int unanswered() const { return unanswered_; }
   [[nodiscard]] std::uint32_t clock() const;
   [[nodiscard]] std::uint32_t expected_seq() const { return receive_seq(expected_); }
   [[nodiscard]] Bytes send_offset(std::uint32_t seq) const;

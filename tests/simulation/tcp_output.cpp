@@ -137,7 +137,8 @@ void Tcp::send_data(Bytes at, Bytes length, bool fin) {
 void Tcp::note_refusal() {
   refused_ = true;
   backoff_ = std::max(backoff_ - 1, 0);
-  strikes_ = std::max(strikes_ - 1, 0);
+  int& tries = room_ == 0 ? unanswered_ : strikes_;
+  tries = std::max(tries - 1, 0);
   send_timer_ = now() + kRefusalRetry;
 }
 

@@ -31,7 +31,8 @@ class Terminal {
     const auto pending = [this](Time at) { return at > scheduler_.now() ? at : kForever; };
     return std::min({tcp_.next_timer(), pending(writes_at_), pending(reads_at_)});
   }
-  void stop_reading(Time duration) { reads_at_ = scheduler_.now() + duration; }
+  // No timer would wake it for a stop that ends at once.
+  void stop_reading(Time duration) { reads_at_ = scheduler_.now() + std::max<Time>(duration, 1); }
 
   void read() {
     for (const Run& run : tcp_.read()) {
