@@ -177,15 +177,22 @@ HOLDFAST_INLINE Verdict carry(Session& s, Segment& segment, Offset start, const 
     if (s.in.received <= s.in.committed) s.in.waiting_since = world.now;
     raise(s.in.received, stop);
   }
-  if (trusted && has_socket && s.unheard) hear_first(s, segment, start);
+  if (trusted && s.unheard) hear_first(s, segment, start);
   if (in_window && (trusted || has_socket)) raise(s.out.relayed, ack);
-  if (repeats && s.in.taken > s.in.committed && world.now - s.in.waiting_since >= kStallMs) {
+  // A window that is shut already may have been shut with no new SEQ.
+  if (repeats && s.in.taken > s.in.committed &&
+      (s.closed || world.now - s.in.waiting_since >= kStallMs)) {
     close_window(s, true);
   }
-  // An adopted socket may have closed on a FIN that only the lost table saw, and would only reset.
-  const bool may_be_gone = s.closed && repeats && stop <= s.in.taken && !acks_more &&
-                           was_restored(s) && is_socket_done_sending(s);
-  if (!has_socket || may_be_gone || overruns) return stand_in(s, segment, start, acks_more, world);
+  // The peer may have no retry to spare, and the socket may never answer this one: it may be about
+  // to die, or if adopted may have closed on a FIN that only the lost table saw.
+  const bool only_retries = s.closed && repeats && stop <= s.in.taken && !acks_more;
+  if (!has_socket || only_retries || overruns) return stand_in(s, segment, start, acks_more, world);
+  // A keep-alive's made-up byte may lie in the place of a committed FIN. A new socket starts there,
+  // and until it has been given that FIN it would take the byte for input.
+  if (segment.length == 1 && start == s.in.fin && start < s.in.committed) {
+    return answer(s, segment, world);
+  }
 
   const bool probes = segment.span() == 0 ? start < s.in.released || start == s.in.taken - 1
                                           : start >= s.in.offered;

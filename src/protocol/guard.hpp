@@ -59,6 +59,7 @@ HOLDFAST_INLINE bool is_guarded(const Session& s, Millis now) {
 HOLDFAST_INLINE void hear_first(Session& s, const Segment& segment, Offset start) {
   s.unheard = false;
   outbid_lost_lead(s);  // A socket that is catching up did not know where the peer's window is.
+  if (s.phase != Phase::live) return;
   if (segment.span() == 0 && start > s.in.received) {
     s.in_flight = true;
     close_window(s, true);

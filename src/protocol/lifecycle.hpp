@@ -13,7 +13,7 @@ HOLDFAST_INLINE void enter(Session& s, Phase phase, const World& world) {
   if (phase == Phase::held && s.on_offer) s.owner = s.store_id = 0;  // Anyone may try again.
   s.phase = phase;
   s.changed_at = world.now;
-  s.waking = s.aside = s.connecting = s.unheard = s.mending = false;
+  s.waking = s.aside = s.connecting = s.mending = false;
 }
 
 HOLDFAST_INLINE void end(Session& s, Reason reason, const World& world) {

@@ -51,8 +51,10 @@ HOLDFAST_INLINE void locate(Session& s, const Segment& segment, Offset ack, Mill
 
 // A keep-alive points one byte before the peer's real position, and may carry a made-up byte. To a
 // store that is one byte stale it looks like proof. So a lone byte counts only if it is pushed, and
-// an empty segment only if it comes twice and the position one further on is never seen.
-HOLDFAST_INLINE bool proves(Session& s, const Segment& segment, Offset start, Millis now) {
+// an empty segment only if it comes twice and the position one further on is never seen. Only a
+// probe would bring that to light, so the second has to be `asked` for.
+HOLDFAST_INLINE bool proves(Session& s, const Segment& segment, Offset start, bool asked,
+                            Millis now) {
   const Offset at = s.in.committed;
   if (segment.span() == 0 && start == at + 1) s.sighted_at = kSightingsVoid;
   if (is_quiet(s, now)) return false;
@@ -65,7 +67,7 @@ HOLDFAST_INLINE bool proves(Session& s, const Segment& segment, Offset start, Mi
     s.sighted_at = now;
     if (s.wakes > kBriskWakes) start_waking(s);
   }
-  return now - s.sighted_at >= kSightingGapMs;
+  return asked && now - s.sighted_at >= kSightingGapMs;
 }
 
 // The end of the output that the peer has, in order or not.
@@ -89,7 +91,8 @@ HOLDFAST_INLINE Verdict examine(Session& s, Segment& segment, Offset start, cons
     return Verdict::answer;
   }
   const bool first_word = !s.located;
-  const bool late = s.waking && s.asked_at != 0 && world.now - s.asked_at >= kCrowdedMs;
+  const bool asked = s.waking && s.asked_at != 0;
+  const bool late = asked && world.now - s.asked_at >= kCrowdedMs;
   if (s.aside) start_waking(s);
   locate(s, segment, ack, world.now);
   // Linux sends its input in flight again behind a shut window too, and only there does it not give
@@ -108,7 +111,7 @@ HOLDFAST_INLINE Verdict examine(Session& s, Segment& segment, Offset start, cons
     make_ack(s, segment, s.in.committed, world.now);
     return Verdict::answer;
   }
-  if (proves(s, segment, start, world.now)) {
+  if (proves(s, segment, start, asked, world.now)) {
     s.provisional = false;
     s.answer_due = true;
     // The probe got through, but only an ACK stops a peer from counting its keep-alives.

@@ -87,6 +87,8 @@ HOLDFAST_INLINE void make_reset(Segment& segment, Seq expected) {
 // the same stacks would ignore a reopening with a lower SEQ.
 HOLDFAST_INLINE void close_window(Session& s, bool peer_is_retrying) {
   s.closed = true;
+  // The peer's window may have kept the lead short of the output's end, and so of a SEQ it has had.
+  if (s.out.lead <= s.out.sent) s.firm = false;
   if (peer_is_retrying && !s.firm) {
     s.out.lead = empty_position(s) + 1;
     s.firm = true;
@@ -120,7 +122,9 @@ HOLDFAST_INLINE void start_waking(Session& s) {
 HOLDFAST_INLINE void announce(Session& s, Made& made, Millis now) {
   if (s.closed) {
     open_window(s);
-    s.in_flight = s.unheard = false;
+    s.in_flight = false;
+    // Without a new ACK, the peer may ignore this until its first word has set the lead.
+    if (s.in.committed > s.in.released) s.unheard = false;
     start_waking(s);
     s.doubts = kDoubts;
     if (s.in.committed > s.in.released) make_ack(s, made.add(), s.in.released, now);

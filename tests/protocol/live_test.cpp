@@ -63,9 +63,19 @@ TEST(Live, AStalledCommitShutsTheWindowAndTheCommitReopensItFirst) {
   t.peer_sends({.length = 5});
   t.socket_sends({.ack = 5, .window = 995});
   t.wait(kStallMs);
-  t.peer_sends({.length = 5});
-  EXPECT_EQ(t.socket_sends({.ack = 5, .window = 995}), "peer: seq 1 ack 0 win 0");
+  // The filter answers, since the socket might die first.
+  EXPECT_EQ(t.peer_sends({.length = 5}), "peer: seq 1 ack 0 win 0");
   EXPECT_EQ(t.call(Op::commit, 5), "peer: seq 1 ack 0 win 1000; peer: seq 1 ack 5 win 995");
+}
+
+TEST(Live, AStalledRetryThatBringsNewsReachesTheSocket) {
+  Trace t;
+  t.peer_sends({.length = 5});
+  t.socket_sends({.length = 9, .ack = 5, .window = 995});
+  t.wait(kStallMs);
+  EXPECT_EQ(t.peer_sends({.length = 5, .ack = 9}), "socket: seq 0+5 ack 9 win 1000");
+  EXPECT_EQ(t.socket_sends({.seq = 9, .ack = 5, .window = 995}), "peer: seq 10 ack 0 win 0");
+  EXPECT_EQ(t.peer_sends({.length = 8, .ack = 9}), "socket: seq 0+8 ack 9 win 1000");
 }
 
 TEST(Live, OnlyAnExactResetEndsIt) {

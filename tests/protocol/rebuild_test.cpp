@@ -40,16 +40,31 @@ TEST(Rebuild, AnIdlePeerProvesItTwiceAndADuplicateIsOnce) {
   t.peer_sends({.seq = 100, .ack = 30});
   t.peer_sends({.seq = 100, .ack = 30});
   EXPECT_TRUE(t.session().provisional);
-  t.wait(kSightingGapMs);
+  t.wait(kProbeGapMs);
+  t.call(Op::tick, 1);
   t.peer_sends({.seq = 100, .ack = 30});
   EXPECT_FALSE(t.session().provisional);
+}
+
+// They may be keep-alives, and the store one byte stale.
+TEST(Rebuild, SightingsThatNoProbeAskedForAreNoProof) {
+  for (const bool held : {false, true}) {
+    Trace t = rebuilt();
+    if (held) t.kill_application();
+    for (int i = 0; i < 5; ++i) {
+      t.peer_sends({.seq = 100, .ack = 30});
+      t.wait(1000);
+    }
+    EXPECT_TRUE(t.session().provisional) << held;
+  }
 }
 
 TEST(Rebuild, TheWindowStaysShutForInputInFlightUntilThePeerAsksForRoom) {
   Trace t = rebuilt(0);
   t.peer_sends({.seq = 110, .ack = 10});
-  for (const Millis gap : {kQuietMs, kSightingGapMs}) {
+  for (const Millis gap : {kQuietMs, kProbeGapMs}) {
     t.wait(gap);
+    t.call(Op::tick, 1);
     t.peer_sends({.seq = 100, .ack = 10});
   }
   ASSERT_FALSE(t.session().provisional);
@@ -108,6 +123,64 @@ TEST(Rebuild, TheLeadFollowsAPeerThatIsAheadOfTheAdoptedSocket) {
   EXPECT_EQ(empty_position(s), 5000 + kLeadPerTable);
 }
 
+TEST(Rebuild, TheFirstWordSetsTheLeadEvenAfterAChangeOfOwner) {
+  for (const Phase phase : {Phase::held, Phase::live}) {
+    Detail socket{.facts = {.table_id = 1, .agreed = {.peer_scale = 4}}, .vouched = 100'000};
+    socket.splice = {.seq_shift = 1, .peer_room = kAmpleRoom};
+    Session s{};
+    const World world{.hold_ms = Trace::kHoldMs, .table_id = 2, .owner_alive = true};
+    adopt(s, {}, {}, socket, world);
+    ASSERT_EQ(empty_position(s), kLeadPerTable);
+    enter(s, Phase::held, world);
+    enter(s, phase, world);
+    Made made{};
+    if (phase == Phase::live) settle(s, world, made);
+    Segment word{.seq = input_seq(s, 0), .ack = output_seq(s, 0), .window = 9000, .flags = kAck};
+    Arrival arrival{};
+    from_peer(s, word, world, arrival);
+    EXPECT_EQ(empty_position(s), 100'000 + kLeadPerTable);
+    EXPECT_EQ(s.closed, phase == Phase::held);
+  }
+}
+
+// An adopted socket that holds the peer's FIN, uncommitted, after the glimpse that greets the peer.
+struct AdoptedWithFin {
+  explicit AdoptedWithFin(u8 flags) {
+    Detail socket{.facts = {.table_id = 1}, .output_begin = 11, .output_end = 11, .received = 1};
+    socket.splice.peer_room = kAmpleRoom;
+    adopt(s, {}, {.flags = static_cast<u8>(kFinReceived | flags), .offset = 10}, socket, world);
+    Made made{};
+    call::greet(s, world, made);
+  }
+
+  Segment hear(Offset seq, u8 flags) {
+    Segment word{.seq = input_seq(s, seq), .ack = output_seq(s, 11), .window = 999, .flags = flags};
+    Arrival arrival{};
+    from_peer(s, word, world, arrival);
+    return word;
+  }
+
+  Session s{};
+  World world{.now = kQuietMs, .table_id = 2, .owner_alive = true};
+};
+
+TEST(Rebuild, TheGlimpsesEndAtThePeersFirstWordThoughTheSocketHasClosed) {
+  AdoptedWithFin adopted(kOutputEnded);
+  ASSERT_TRUE(is_socket_finished(adopted.s) && is_guarded(adopted.s, kQuietMs));
+  adopted.hear(1, kAck);
+  EXPECT_TRUE(adopted.s.closed);
+  EXPECT_FALSE(is_guarded(adopted.s, kQuietMs));
+}
+
+TEST(Rebuild, TheFirstRetryAfterAGlimpseGetsANewSeq) {
+  AdoptedWithFin adopted(0);
+  adopted.hear(1, kAck);
+  const Offset glimpsed_at = empty_position(adopted.s);
+  const Segment answer = adopted.hear(0, kAck | kFin);
+  EXPECT_EQ(output_offset(adopted.s, answer.seq), glimpsed_at + 1);
+  EXPECT_EQ(answer.window, 0);
+}
+
 // The lost table may have sent output up to the edge, and the peer may hold it beyond a hole.
 TEST(Rebuild, ARetryMovesTheLeadToNearTheEdgeAndLeavesRoomForTheNextTable) {
   Trace t;
@@ -150,7 +223,8 @@ TEST(Rebuild, AGlimpseOfRoomShowsInputThatAShutWindowHid) {
   t.peer_sends({.seq = 110, .ack = 10});
   EXPECT_TRUE(t.call(Op::tick).ends_with("peer: seq 95 ack 100 win 0"));
   for (int sighting = 0; sighting < 2; ++sighting) {
-    t.wait(kSightingGapMs);
+    t.wait(kProbeGapMs);
+    t.call(Op::tick);
     t.peer_sends({.seq = 100, .ack = 10});
   }
   ASSERT_FALSE(t.session().provisional);
@@ -168,7 +242,8 @@ TEST(Rebuild, KeepAlivesDoNotProveAStoreThatIsOneByteStale) {
   Trace t = rebuilt();
   t.peer_sends({.seq = 101, .ack = 30});
   for (const u32 garbage : {0U, 1U, 0U, 1U}) {
-    t.wait(1000);
+    t.wait(900);
+    t.call(Op::tick, 1);
     t.peer_sends({.seq = 100, .length = garbage, .ack = 30});
   }
   EXPECT_TRUE(t.session().provisional);

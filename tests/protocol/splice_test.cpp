@@ -33,6 +33,19 @@ TEST(Crash, RetriesGetAZeroWindowWithANewSeq) {
   EXPECT_EQ(t.peer_sends({.seq = 13, .ack = 20}), "");
 }
 
+TEST(Crash, ANewSeqIsFoundOnceThePeersWindowHasRoomForIt) {
+  Trace t = crashed();
+  EXPECT_EQ(t.peer_sends({.seq = 6, .length = 7, .ack = 20, .window = 0}),
+            "peer: seq 20 ack 6 win 0");
+  EXPECT_EQ(t.peer_sends({.seq = 6, .length = 7, .ack = 20}), "peer: seq 21 ack 6 win 0");
+
+  Trace late = crashed();  // An old segment shows a window that ends inside the output.
+  EXPECT_EQ(late.peer_sends({.seq = 6, .length = 7, .ack = 8, .window = 4}),
+            "peer: seq 12 ack 6 win 0");
+  EXPECT_EQ(late.peer_sends({.seq = 6, .length = 7, .ack = 20}), "peer: seq 21 ack 6 win 0");
+  EXPECT_EQ(late.peer_sends({.seq = 6, .length = 7, .ack = 20}), "peer: seq 21 ack 6 win 0");
+}
+
 TEST(Crash, TheHoldEndsWithAResetAtThePeersOwnNumber) {
   Trace t = crashed();
   t.wait(Trace::kHoldMs - 1);
@@ -98,6 +111,16 @@ TEST(Splice, AnAcknowledgedFinIsGivenToTheNewSocket) {
   t.kill_application();
   t.resume({.input = 3, .flags = kInputEnded});
   EXPECT_EQ(t.after_handshake(), "socket: FIN seq 3 ack 0 win 1000");
+}
+
+TEST(Splice, AKeepAlivesByteIsNotTakenForInputInThePlaceOfTheFin) {
+  Trace t;
+  t.peer_sends({.length = 3, .flags = kAck | kFin});
+  t.call(Op::commit, 3, kInputEnded);
+  t.kill_application();
+  t.resume({.input = 3, .flags = kInputEnded});
+  ASSERT_EQ(t.session().in.taken, 3);
+  EXPECT_EQ(t.peer_sends({.seq = 3, .length = 1}), "peer: seq 0 ack 4 win 999");
 }
 
 TEST(Splice, AWindowThatTheOldSocketFilledIsReopened) {

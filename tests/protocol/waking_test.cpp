@@ -264,6 +264,7 @@ TEST(Waking, SightingsAsFarApartAsKeepAlivesAreNoProof) {
   Trace t = rebuilt();
   for (int round = 0; round < 3; ++round) {
     t.wait(kQuietMs);
+    t.call(Op::tick, kInterface);
     t.peer_sends({.seq = 100});
   }
   EXPECT_TRUE(t.session().provisional);

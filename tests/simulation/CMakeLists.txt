@@ -12,7 +12,20 @@ add_executable(simulation filter.cpp witness.cpp)
 target_link_libraries(simulation PRIVATE simulation_models)
 add_test(NAME simulation.schedules COMMAND simulation --schedules 100000)
 set_tests_properties(simulation.schedules PROPERTIES PROCESSORS 4)
-add_test(NAME simulation.adopted_socket_has_closed COMMAND simulation --seed 502580254)
+
+# Schedules that once failed, and are too rare for the batch above.
+function(add_seed name seed)
+  add_test(NAME simulation.${name} COMMAND simulation --seed ${seed})
+endfunction()
+
+add_seed(adopted_socket_has_closed 502580254)
+add_seed(keep_alive_in_the_place_of_the_fin 1105951357)
+add_seed(keep_alives_while_held_are_no_proof 1204743198)
+add_seed(crash_before_the_zero_window 503606304)
+add_seed(crash_before_the_zero_window_and_a_loss 902262770)
+add_seed(glimpses_for_a_closed_socket 901249019)
+add_seed(crash_before_an_adopted_peers_first_word 1415716086)
+add_seed(lead_inside_the_output 1201427325)
 
 # Builds the simulation on a copy of the protocol with one bug planted. The test passes if `checker`
 # catches it. `header` is relative to src/protocol. Neither text may contain a semicolon.
