@@ -163,6 +163,9 @@ void Owners::check_rejoin(const OwnerRecord& joiner, const Owner* known) {
   if (!known && static_cast<std::size_t>(peers) >= kMaxOwnersOfService) {
     throw Refusal(Errc::table_full, "a service has at most {} owners", kMaxOwnersOfService);
   }
+  if (!known && owners_.size() >= filter::kMaxOwners) {
+    throw Refusal(Errc::table_full, "a host has at most {} owners", filter::kMaxOwners);
+  }
 }
 
 Standing Owners::standing_for(const OwnerRecord& joiner, const control::Hello& hello) {

@@ -97,7 +97,7 @@ HOLDFAST_MAP(hf_canaries, BPF_MAP_TYPE_LPM_TRIE, 4096,
              HOLDFAST_SIZES(Subnet, u8) int (*map_flags)[BPF_F_NO_PREALLOC];);
 HOLDFAST_MAP(hf_addresses, BPF_MAP_TYPE_LPM_TRIE, 1 << 16,
              HOLDFAST_SIZES(Subnet, u8) int (*map_flags)[BPF_F_NO_PREALLOC];);
-HOLDFAST_MAP(hf_callers, BPF_MAP_TYPE_HASH, 4096, HOLDFAST_SIZES(u64, Caller));
+HOLDFAST_MAP(hf_callers, BPF_MAP_TYPE_HASH, kMaxCallers, HOLDFAST_SIZES(u64, Caller));
 HOLDFAST_MAP(hf_sessions, BPF_MAP_TYPE_HASH, 1024, hf_flow* key; hf_entry * value;);
 HOLDFAST_MAP(hf_openings, BPF_MAP_TYPE_LRU_HASH, 1 << 16, HOLDFAST_SIZES(Flow, Opening));
 HOLDFAST_MAP(hf_chunks, BPF_MAP_TYPE_HASH, 1024, HOLDFAST_SIZES(ChunkKey, u8[kChunkBytes]));

@@ -16,6 +16,8 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): the filter i
 // Raise it whenever anything in this file or in Session changes shape.
 constexpr u32 kLayoutVersion = 4;
 constexpr u32 kMaxServices = 64;
+constexpr u32 kMaxOwners = 4096;
+constexpr u32 kMaxCallers = kMaxOwners + 64;  // The daemon's own sockets, and its predecessors'.
 
 // hf_settings: an array of one.
 struct Settings {
