@@ -68,6 +68,23 @@ The egress case still breaks promise 1. We built none of these:
 | nftables spoils each protected packet, and the filter mends it | It would fail closed in every case, but costs two writes a packet, and rules and filter would have to change in step on every upgrade and downgrade. |
 | Attach by a pinned link, which a plain detach cannot remove | It needs bpffs, and root can detach a link too. |
 
+## A flush beside a new interface
+The independent check ran `nft flush ruleset` while the daemon was attaching to a new `eth0`. For 0.27 s
+there was neither filter nor firewall: 8 connections got early ACKs and 4 got resets, and the daemon never
+knew, since the thread that repairs the firewall was the one attaching. Restarting the network and the
+firewall together is an ordinary thing to do.
+
+| Option | Why not, or why |
+|---|---|
+| Look for damage afterwards, and reset | Promise 1 would still be broken, and sessions lost. |
+| Give our table the flags `owner` and `persist` | It would cost nothing, but Debian 12's libnftables does not know `persist`, and an older daemon could not take the table back. |
+| Copy the guards into the daemon's own table only while it attaches | It misses a flush just before, and a frozen daemon. |
+| **Keep that copy always** | A flush passes over an owned table. Each packet meets two more chains, and leaves each at its first rule. |
+
+The daemon's record of when the firewall was last damaged went with that, since it can no longer be
+while a daemon lives. One that starts and finds no rules resets the sessions of any interface that has
+gone, if another has no filter.
+
 ## A stranger on the port
 A test in which another user listened on the port during an outage showed that they got no session, but
 also that nobody did: every splice's `bind` failed. Keeping the port reserved with a bound socket was

@@ -22,13 +22,13 @@ bool stood_still(const filter::Entry& entry, Millis since, Sockets& sockets) {
 
 }  // namespace
 
-Harm harm_on(u32 ifindex, Millis since, const Tables& tables) {
+Harm harm_since(Millis since, const Tables& tables, const std::function<bool(u32)>& is_breached) {
   Sockets sockets;
   Harm harm;
   tables.for_each_session([&](const filter::Entry& entry) {
     const protocol::Session& session = entry.session;
     if (session.phase == Phase::ended || session.phase == Phase::unprotected) return;
-    if (session.splice.ifindex != ifindex) return;
+    if (!is_breached(session.splice.ifindex)) return;
     if (stood_still(entry, since, sockets)) {
       ++harm.kept;
     } else {

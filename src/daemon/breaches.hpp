@@ -1,6 +1,7 @@
 // Which sessions a bypass of the filter may have harmed.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,7 @@ struct Harm {
 
 // While the filter was away, the kernel may have acknowledged uncommitted input, or sent data or a
 // FIN that the table knows nothing of. So only a session that provably stood still is kept.
-Harm harm_on(u32 ifindex, Millis since, const Tables& tables);
+// `is_breached` is asked about the interface that each session last used.
+Harm harm_since(Millis since, const Tables& tables, const std::function<bool(u32)>& is_breached);
 
 }  // namespace holdfast::daemon

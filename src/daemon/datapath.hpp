@@ -90,7 +90,6 @@ class Datapath {
   void note_breach(const Link& link);
   void settle_breaches(const Survey& found);
   void let_calls_through(const Survey& found);
-  void restore_firewall();
   void cover(Survey& found);
   void attach(Survey& found);
 
@@ -113,7 +112,6 @@ class Datapath {
   std::set<Subnet> addresses_;
   std::map<u32, Breach> breaches_;  // By interface, until its sessions have been reset.
   Millis verify_at_ = 0;
-  Millis firewall_damaged_at_ = 0;  // When that was last put right.
 };
 
 }  // namespace holdfast::daemon

@@ -33,8 +33,7 @@ Datapath::Survey Datapath::survey(const Config& config, bool first) {
       unguarded.push_back(link);
     }
   }
-  if (!unguarded.empty()) restore_firewall();  // To learn of damage before apply() hides it.
-  firewall_.apply(firewall_script(config, safe));
+  firewall_.apply(config, safe);
   // Only now, since the other hook could still go while the interface was open.
   for (const Link& link : unguarded) {
     if (exists(link) && (first || !lost_only_input(link))) note_breach(link);
@@ -45,7 +44,6 @@ Datapath::Survey Datapath::survey(const Config& config, bool first) {
 
 // The firewall drops input that has not been through the filter, so its peer sends it again.
 bool Datapath::lost_only_input(const Link& link) const {
-  if (firewall_damaged_at_ >= covered_.at(link.index).verified_at) return false;
   if (!is_guarded(link, Hook::egress)) return false;
   log("the filter on {} missed some input, and is restored: no session was harmed", link.name);
   return true;
@@ -59,8 +57,13 @@ void Datapath::note_breach(const Link& link) {
 
 void Datapath::settle_breaches(const Survey& found) {
   for (; !breaches_.empty(); breaches_.erase(breaches_.begin())) {
-    const auto& [index, breach] = *breaches_.begin();
-    Harm harm = harm_on(index, breach.since, *setup_->tables);
+    const u32 index = breaches_.begin()->first;
+    const Breach& breach = breaches_.begin()->second;
+    // With neither daemon nor firewall, a new interface carried the sessions of any that had gone.
+    const bool stood_open = breach.since == 0 && firewall_.was_absent();
+    Harm harm = harm_since(breach.since, *setup_->tables, [&](u32 used) {
+      return used == index || (stood_open && !interfaces_.contains(used));
+    });
     if (!harm.resets.empty()) {
       let_calls_through(found);
       if (calls_.call(protocol::Op::reset, std::span(harm.resets)) != protocol::Status::ok) {
@@ -120,7 +123,7 @@ void Datapath::cover(Survey& found) {
     covered_[link.index] = {link, found.at};
     coverage.covered.insert(link.index);
   }
-  firewall_.apply(firewall_script(setup_->config, coverage));
+  firewall_.apply(setup_->config, coverage);
   unsettled_ = false;
   const std::lock_guard lock(setup_mutex_);
   published_indexes_ = std::move(coverage.covered);
@@ -140,13 +143,7 @@ void Datapath::cover_interfaces() {
 
 void Datapath::repair_firewall() {
   const std::lock_guard lock(mutex_);
-  restore_firewall();
-}
-
-void Datapath::restore_firewall() {
-  if (!firewall_.repair()) return;
-  firewall_damaged_at_ = now();
-  log("restored the nftables table, which something else had changed");
+  if (firewall_.repair()) log("restored the nftables table, which something else had changed");
 }
 
 bool Datapath::hooks_intact() {

@@ -42,13 +42,10 @@ std::string first_line(std::string_view text) {
   return std::string(text.substr(0, text.find('\n')));
 }
 
-}  // namespace
-
-// Conntrack would see the sockets' sequence numbers and a splice's SYN, and so must not see
-// protected packets. The drops make a missing filter a stall, where it would be a broken promise.
+// These make a missing filter a stall, where it would be a broken promise.
 // `too_soon` takes the kernel's resets on an interface or address that the filter has yet to learn.
 // There, `early_syn` takes a SYN that finds a TIME-WAIT socket, which hides the listener's mark.
-std::string firewall_script(const Config& config, const Coverage& coverage) {
+std::string guards(const Config& config, const Coverage& coverage) {
   std::set<u32> ports;
   std::set<u32> upstream_ports;
   for (const ServiceConfig& service : config.services) {
@@ -58,29 +55,53 @@ std::string firewall_script(const Config& config, const Coverage& coverage) {
   const std::string sets = set_of("covered", "iface_index", coverage.covered) +
                            set_of("ignored", "iface_index", coverage.ignored) +
                            set_of("ports", "inet_service", ports) +
-                           set_of("upstream_ports", "inet_service", upstream_ports) +
-                           address_set("own4", AF_INET, coverage.addresses) +
-                           address_set("own6", AF_INET6, coverage.addresses);
-  return fmt::format(R"({0}table inet holdfast {{
-{1}
+                           set_of("upstream_ports", "inet_service", upstream_ports);
+  return fmt::format(R"({0}
   chain too_soon {{
     tcp sport @ports drop
     tcp dport @upstream_ports drop
   }}
   chain early_syn {{
-    socket mark & {2} == 0 return
+    socket mark & {1} == 0 return
     drop
-  }}
-  chain prerouting {{
-    type filter hook prerouting priority raw - 10;
-    meta mark & {2} != 0 meta l4proto tcp notrack
   }}
   chain input {{
     type filter hook input priority raw - 10;
-    meta mark & {2} != 0 return
-    tcp dport @ports socket mark & {2} != 0 drop
-    tcp sport @upstream_ports socket mark & {2} != 0 drop
+    meta mark & {1} != 0 return
+    tcp dport @ports socket mark & {1} != 0 drop
+    tcp sport @upstream_ports socket mark & {1} != 0 drop
     tcp flags syn / syn,ack tcp dport @ports iif != @covered iif != @ignored goto early_syn
+  }}
+  chain postrouting {{
+    type filter hook postrouting priority 400;
+    oif @covered return
+    meta mark & {1} != 0 meta l4proto tcp drop
+    oif @ignored return
+    tcp flags rst goto too_soon
+  }}
+)",
+                     sets, config.mark);
+}
+
+// Nobody else can change this table, and `flush ruleset` passes it over. It goes with the daemon.
+std::string owned_script(const std::string& rules) {
+  return fmt::format(
+      "delete table inet holdfast_daemon\ntable inet holdfast_daemon {{\n  flags owner;\n{}}}\n",
+      rules);
+}
+
+}  // namespace
+
+// Conntrack would see the sockets' sequence numbers and a splice's SYN, and so must not see
+// protected packets.
+std::string firewall_script(const Config& config, const Coverage& coverage) {
+  const std::string sets = address_set("own4", AF_INET, coverage.addresses) +
+                           address_set("own6", AF_INET6, coverage.addresses);
+  return fmt::format(R"({0}table inet holdfast {{
+{1}
+  chain prerouting {{
+    type filter hook prerouting priority raw - 10;
+    meta mark & {2} != 0 meta l4proto tcp notrack
   }}
   chain output {{
     type filter hook output priority raw - 10;
@@ -89,16 +110,9 @@ std::string firewall_script(const Config& config, const Coverage& coverage) {
     tcp flags rst ip saddr != @own4 goto too_soon
     tcp flags rst ip6 saddr != @own6 goto too_soon
   }}
-  chain postrouting {{
-    type filter hook postrouting priority 400;
-    oif @covered return
-    meta mark & {2} != 0 meta l4proto tcp drop
-    oif @ignored return
-    tcp flags rst goto too_soon
-  }}
 }}
 )",
-                     kDelete, sets, config.mark, kSelfTestIp);
+                     kDelete, sets + guards(config, coverage), config.mark, kSelfTestIp);
 }
 
 void try_firewall_script(const std::string& script) {
@@ -130,6 +144,7 @@ Firewall::Firewall() : context_(open_context()) {
       fail("nftables refused a table: {}", cause);
     }
   }
+  was_absent_ = try_run(kList).value_or("").find(" drop") == std::string::npos;
 }
 
 std::optional<std::string> Firewall::try_run(const std::string& commands) {
@@ -151,7 +166,9 @@ void Firewall::install(const std::string& script) {
   listing_ = try_run(kList);
 }
 
-void Firewall::apply(const std::string& script) {
+void Firewall::apply(const Config& config, const Coverage& coverage) {
+  const std::string script =
+      firewall_script(config, coverage) + owned_script(guards(config, coverage));
   if (script != script_) install(script);
 }
 
@@ -162,7 +179,7 @@ bool Firewall::repair() {
 }
 
 void Firewall::remove() {
-  run(kDelete);
+  run(kDelete + owned_script(""));
   script_.clear();
 }
 

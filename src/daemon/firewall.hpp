@@ -30,13 +30,17 @@ void try_firewall_script(const std::string& script);
 // Everyone's rules in this network namespace.
 std::string list_ruleset();
 
-// For one thread at a time. The rules outlive it.
+// For one thread at a time. The rules outlive it. While it lives, a copy of those that guard
+// uncovered interfaces also outlasts a flush.
 class Firewall {
  public:
   // Also claims the network namespace, until it is destroyed. Throws if another daemon has it.
   Firewall();
 
-  void apply(const std::string& script);
+  // Whether it found no rules of a predecessor's.
+  [[nodiscard]] bool was_absent() const { return was_absent_; }
+
+  void apply(const Config& config, const Coverage& coverage);
   // Puts the rules back if someone else has changed them, and says whether it had to.
   bool repair();
   void remove();
@@ -50,6 +54,7 @@ class Firewall {
   std::string script_;
   std::optional<std::string> listing_;
   std::string error_;
+  bool was_absent_ = false;
 };
 
 }  // namespace holdfast::daemon

@@ -249,3 +249,20 @@ def test_a_redial_into_time_wait_that_misses_the_filter_is_protected(tmp_path_fa
         assert not half_open or uncover is detach_ingress  # The firewall cannot stop that SYN.
         listed = json.loads(world.holdfast("sessions", "--json").stdout)
         assert [each["state"] for each in listed if each["peer"].endswith(":20000")] == ["live"]
+
+
+def test_a_flushed_firewall_opens_no_interface_that_the_filter_has_yet_to_cover(patient_world):
+    """The daemon is busy with the hooks, and the gateway commits nothing."""
+    world, peer = patient_world, Peer(patient_world)
+    world.daemon.kill()
+    world.start_daemon(*preloading("slow-hooks"), "AUDIT_HOOK_MS=2000")
+    world.gateway.freeze()
+    world.network.replace_link()
+    world.host_up()
+    world.network.host.nft("flush ruleset")
+    peer.ask()
+    time.sleep(1.5)
+    info = peer.link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 28)
+    assert struct.unpack("24xI", info) == (1,)  # tcpi_unacked
+    world.gateway.thaw()
+    peer.answer()

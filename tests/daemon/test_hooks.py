@@ -118,15 +118,41 @@ def test_a_bypass_of_the_ingress_hook_alone_is_only_a_stall(rig, address, how, h
     assert ask(rig, "resets") == []
 
 
-def test_input_that_passed_both_the_hook_and_the_firewall_resets_its_session(rig, stage):
+def detach_ingress(rig):
+    Hook(rig, INGRESS).detach_first()
+
+
+def recreate_interface(rig):
+    rig.net.router.ip("link del to-host")
+    rig.net._plug_in_host()
+    rig.net.host_up()
+
+
+@pytest.mark.parametrize("uncover", [detach_ingress, recreate_interface])
+def test_a_flush_lets_nothing_round_the_filter_while_a_daemon_lives(rig, stage, uncover):
     talk = stage.open()
     talk.exchange()
     stage.daemon.freeze()
-    Hook(rig, INGRESS).detach_first()
+    rig.net.host.nft("flush ruleset")
+    uncover(rig)
+    talk.peer_sends(100)
+    time.sleep(1)
+    assert talk.session.try_read() is None
+    stage.daemon.thaw()
+    talk.verify()
+    assert ask(rig, "resets") == []
+
+
+@pytest.mark.parametrize("uncover", [detach_ingress, recreate_interface])
+def test_input_that_passed_both_the_hook_and_the_firewall_resets_its_session(rig, stage, uncover):
+    talk = stage.open()
+    talk.exchange()
+    stage.daemon.kill()
     rig.net.host.nft("delete table inet holdfast")
+    uncover(rig)
     talk.peer_sends(100)
     talk.app_reads(100)
-    stage.daemon.thaw()
+    rig.start_daemon()
     assert reasons(rig, talk.peer) == ["filter_bypassed"]
     expect_reset(talk.peer)
 
@@ -139,9 +165,7 @@ def test_sessions_outlive_their_interface_being_recreated(rig, stage, held):
     if held:
         stage.crash()
     stage.daemon.freeze()
-    rig.net.router.ip("link del to-host")
-    rig.net._plug_in_host()
-    rig.net.host_up()
+    recreate_interface(rig)
     talk.peer_sends(100)
     time.sleep(1)
     stage.daemon.thaw()
@@ -158,9 +182,7 @@ def test_a_commit_is_acknowledged_through_an_interface_that_was_recreated(rig, s
     talk.app_reads(100)
     with rig.net.dropping("tcp dport 7000"):  # No answer to a repeat can carry the ACK.
         time.sleep(0.3)  # For the kernel's delayed ACK.
-        rig.net.router.ip("link del to-host")
-        rig.net._plug_in_host()
-        rig.net.host_up()
+        recreate_interface(rig)
 
         def a_commit_gets_through():
             talk.app_commits(talk.committed + 1)
