@@ -222,7 +222,10 @@ HOLDFAST_INLINE Verdict decide(Session& s, Segment& segment, const World& world,
     return may_answer_again(s, world.now) ? answer(s, segment, world) : Verdict::absorb;
   }
   if (!segment.has(kAck)) return Verdict::out_of_window;
-  if (start == s.in.released - 1 && segment.span() <= 1) note_probe(s, world.now);
+  if (start == s.in.released - 1 && segment.span() <= 1) {
+    note_probe(s, world.now);
+    free_lead(s, segment);
+  }
   if (s.provisional) {
     if (const Verdict verdict = examine(s, segment, start, world); verdict != Verdict::pass) {
       return verdict;

@@ -38,6 +38,14 @@ HOLDFAST_INLINE void press_lead(Session& s, const Segment& segment, Offset start
   raise(s.out.lead, min(s.out.edge - spare, s.out.vouched + kLeadPerTable * tables));
 }
 
+// The lead is kept inside the peer's window as we last knew it. A peer that ignores us for that may
+// send nothing but probes, which lie outside our window and teach us nothing else.
+HOLDFAST_INLINE void free_lead(Session& s, const Segment& probe) {
+  const bool current = !probe.partial && probe.ack == output_seq(s, s.out.acked);
+  if (!current || !was_restored(s) || s.provisional || s.out.lead < s.out.edge) return;
+  raise(s.out.edge, s.out.acked + (Offset{probe.window} << s.facts.agreed.peer_scale));
+}
+
 // The peer has sent input or has asked for room, so its timer is not about to end the connection.
 HOLDFAST_INLINE void give_room(Session& s, Millis now) {
   s.in_flight = false;

@@ -271,6 +271,21 @@ TEST(Rebuild, AnAdoptionLeadsToJustInsideASmallWindow) {
   EXPECT_EQ(empty_position(s), 10 + 575);
 }
 
+TEST(Rebuild, AProbeShowsRoomForALeadThatTheAdoptedWindowKeptBack) {
+  const Detail socket{.facts = {.table_id = 1}, .output_begin = 10, .output_end = 10};
+  Session s{};
+  const World world{.table_id = 2, .owner_alive = true};
+  adopt(s, {}, {}, socket, world);
+  const auto probe = [&](Offset ack) {
+    Segment word{.seq = input_seq(s, -1), .ack = output_seq(s, ack), .window = 500, .flags = kAck};
+    Arrival arrival{};
+    from_peer(s, word, world, arrival);
+    return empty_position(s);
+  };
+  EXPECT_EQ(probe(9), 10);
+  EXPECT_EQ(probe(10), 10 + kLeadPerTable);
+}
+
 TEST(Rebuild, ASplicedSocketIsAdoptedShutWhateverNumbersItDrew) {
   const auto adopts_shut = [](const Trace& t) {
     Session s{};

@@ -25,6 +25,7 @@ add_seed(crash_before_the_zero_window 503606304)
 add_seed(crash_before_the_zero_window_and_a_loss 902262770)
 add_seed(glimpses_for_a_closed_socket 901249019)
 add_seed(crash_before_an_adopted_peers_first_word 1415716086)
+add_seed(adopted_with_no_room_for_the_lead 2008361463)
 add_seed(lead_inside_the_output 1201427325)
 
 # Builds the simulation on a copy of the protocol with one bug planted. The test passes if `checker`
