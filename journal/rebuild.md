@@ -12,7 +12,7 @@ meanwhile, though its input in flight is lost with the table and only its own ti
 |---|---|
 | Believe the store | The simulation catches it at once, as a planted bug. |
 | Believe the first answer to a probe | A store 500 bytes stale looks like 500 bytes in flight, and a keep-alive looks like proof of a store one byte stale. |
-| **Data that covers the offset, or the exact offset twice, after 2 s of quiet** | Sound on the wire, but for four cases that [the witness](witness.md) answers. |
+| **Data that covers the offset, or the exact offset twice with a probe in between, after 2 s of quiet** | Sound on the wire, but for four cases that [the witness](witness.md) answers. |
 | Replace the 2 s by an echo of our new timestamp | On paper only. Linux remembers a TSval only from a segment at exactly its position, and our empty segments lead it. It would also lean on the wall clock across a reboot. |
 
 ## When to open the window
@@ -77,7 +77,8 @@ later SEQ can pass it: adoption had guessed the window, and now reads it from th
 The band was at first set once, from the peer's first word or the adopted socket's counters. Both can be
 old: a socket that is catching up does not know how far the peer has come. Three of four million fresh
 schedules then hung or were reset, as the peer had taken a higher lead from the last table. It is now set
-again at each word until the proof, and at an adopted peer's first.
+again at each word until the proof, and at an adopted peer's first, whoever owns the session by then.
+A peer that only probes shows its window that way. Without these last two rules a peer [could hang](simulation.md#mended).
 
 ### Output beyond a hole
 
@@ -113,7 +114,7 @@ A commit or a request for room opens it in all three. They differ in what an emp
 |---|---|
 | An empty answer opens it | That is opening at the proof, which [lost terminals](#wrong-guesses). Three tests fail. |
 | It never does | Tried for adoption and for proof, it passes 200,000 schedules each. But every idle peer would get all 40 wake-ups, and wait for its probe timer at its next request. |
-| `unheard` stands for the provisional case too | On paper only. The first word ends it after an adoption and the proof after a rebuild, and a change of owner ends only the first, so the conditions move and do not go. Tables are [converted by name](table-layout-changes.md), so an older version would misread it. |
+| `unheard` stands for the provisional case too | On paper only. The first word ends it after an adoption and the proof after a rebuild, and a commit ends only the first, so the conditions move and do not go. Tables are [converted by name](table-layout-changes.md), so an older version would misread it. |
 
 So the flags stay. The window is opened in one function, and `is_guarded()` lists the three cases.
 

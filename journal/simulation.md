@@ -75,19 +75,71 @@ A million schedules then left 87 failures.
 
 ## What fresh seeds still find
 
-The first two million seeds had been run and mended until one failure was left. Four million new ones gave
-eight, of which [three were mended](rebuild.md#outbidding-a-lost-table). Six million more then gave 13, and
-each of those fails without that work as well. What is left, with a seed that showed it:
+Each range of seeds was used once for a count, and then for mending.
+
+| Seeds | Failures | State of the code |
+|---|---|---|
+| 4 million | 8 | After the first two million had been mended. [Three were mended](rebuild.md#outbidding-a-lost-table) in turn. |
+| 6 million | 13 | |
+| 12 million each from 1100000000 and 1200000000 | 48 | Before all that follows. |
+| 24 million from 1400000000 | 11 | With the first six fixes below, and the first two corrections. |
+| 20 million from 2000000000 | 8 | With all but the last fix. |
+| **20 million from 2100000000** | **4** | With all. |
+
+In that last run 16,514,493 schedules finished and 247 ended in a blind spot. Another 3,485,256 ended with
+a cause, 338,551 of them because the ticket was lost with the table and the peer timed out before its reset.
+The four failures are the seeds above 2100000000 under [what is left](#what-is-left). The ranges differ by
+chance, so expect 2 to 4 in ten million.
+
+### Mended
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 1105951357 | **Wrong byte.** A new socket starts at the peer's FIN, and is given it a moment later. A keep-alive's garbage byte came in between, and was read as input. | The filter answers a lone byte in the place of a committed FIN. |
+| 1204743198 | **Wrong offset.** With the witness lost, keep-alives proved a store one byte stale while the session was held and no probe went out. That was wider than the listed blind spot. | The second sighting must follow a probe. |
+| 503606304, 902262770 | A crash came between a retry and the socket's zero window, which cost a peer one of three retries. | Behind a shut window the filter answers a retry that brings nothing new. That rule had been kept for adopted sockets (502580254). |
+| 1201427325 | One crash and no loss. An old segment showed a window that ended inside the output, so the lead was set there, and never again. | A lead that is not past the output is set again. |
+| 901249019 | An adopted socket had closed, so the peer's first word was not noted, and glimpses went on until its retries ran out. | The first word counts without a socket. |
+| Aimed only | A glimpse shuts the window with no new SEQ, and the next retry got none for half a second. | Any retry behind a shut window gets one. |
+| 1415716086 | **A hang.** Adoption guessed the peer's window, and a crash made the session forget that the first word was to correct the lead. | That outlasts a change of owner. |
+| 2008361463 | **A hang.** Adoption found the peer's window nearly shut, which kept the lead back, and the peer then only probed. | A probe shows the room. |
+
+`experiments/simulation/aim.patch` draws such cases more often. Both columns have the corrected checker.
+
+| `AIM` | Draws | Schedules | Failures before | After |
+|---|---|---|---|---|
+| `k` | Frequent keep-alives with a byte | 1,000,000 | 24 wrong bytes | 0 |
+| `3` | Three retries, and faults during a stall | 1,000,000 | 138 | 14 |
+| `h` | A crash just after a second table's adoption | 300,000 | 374 | 0 |
+| `l` | As in [output beyond a hole](rebuild.md#output-beyond-a-hole) | 1,000,000 | 4 | 4 |
+
+For `h`, setting the band again at every tick left 176, since the output had often gone before the tick.
+
+### Where the simulation was wrong
+
+All 20 planted bugs are still caught.
+
+| Seed | Fault | Correction |
+|---|---|---|
+| 700896746, 501613854 | One count held both kinds of retry, so a zero window that the peer had taken was still owed when the table was lost. The commonest failure. | Each kind is judged by itself. The first seed is the second exception to promise 3. The second is the gap for a lost ticket, which had passed unseen for other peers and is now counted. |
+| 901153395 | The hold time was counted from the crash, though the table had been lost before it. | With no entry it runs from the table's loss, if the application has also been away for over 20 s. |
+| 1402650952 | An owner added output to an old store after the second table loss, and died without adopting. | With the witness lost, that is counted as the second blind spot. |
+| 1413132415 | The model socket counted deferred retransmissions behind a shut window, and gave up. | It does not, as it already did not behind an open one. |
+| 1404719301 | The model peer slept through the end of a stop of no length. | A stop lasts 1 ms at least. |
+
+### What is left
+
+These still fail.
 
 | Seed | What happens | Why it is left |
 |---|---|---|
-| 501613854, 700896746 | A strict peer counts retries of a lone FIN though its window is shut, and then the table is lost. The commonest. | It is the second exception to promise 3, or the gap for a lost ticket. The checker's excuse is too narrow. |
-| 901249019 | The same peer, adopted, has glimpses until its retries run out. | Not looked into further. |
-| 901153395 | The table is lost under an owner that never adopts it, and then stays away past the hold time. | The reset is due. The checker counts the hold time from the crash. |
-| 501419449 | Keep-alives prove a store one byte stale, with the witness and every answer lost. | A listed blind spot, which the checker does not count as one. |
-| 901183135 | The store's output is rolled back between two table losses, and the peer ignores our windows for ever. | Only the lost table and the lost output knew its SEQ. Listed in `docs/standards.md`. |
-| 502580254 | An adopted socket closes on a FIN that only the lost table saw. While the commit stalls, retries draw only its RST, which is dropped, and the peer gives up. | Mended since: the filter answers in its place. |
-| 503606304, 902262770 | A crash comes between a retry and the socket's zero window. A peer with three retries then has one left, and a second fault takes it. | Open. |
+| 2109457411, 2115290812, 1409103148, 1401172243, 1105415572 | The half second before a zero window starts again whenever a socket takes input, so also at a splice. A retry just then, or a reopening just before the next fault, costs one of the peer's last. Most have three retries and a lone FIN; 2115290812 has five, and spent three without a table. | Keeping the time for a FIN adds a test to every ACK. Keeping it for all input would shut the window at many an ordinary resume. Neither was tried. |
+| 2114481199, 1423732500 | The first blind spot: with the witness lost, the peer held old output beyond a hole. Its ACK then passes all that we sent, and both ends stall with no reset. | The stream is wrong by then. A reset on such an ACK would give a stray segment that power. |
+| 501419449, 2011886678 | The third: keep-alives prove a store one byte stale, with the witness and every answer lost. | Listed in `docs/standards.md`. |
+| 901183135, 2010698466 | The store's output is rolled back between two table losses, and the peer ignores our windows for ever. | Only the lost table and the lost output knew its SEQ. Listed there too. |
+| 1210323736, 1412157490, 2016636578 | After a table loss the lead is at the edge of a strict peer's window, and no new SEQ is left. | Listed there too. |
+| 1206228358, 2015652722 | Loss, and a round trip longer than the gap between keep-alives, end a live session. | Plain TCP would fare no better. An excuse for late answers would cover too much. |
+| 2114391485 | A paused session refused input, and after the pause the peer's own timer took 1.4 s to send it again. | Only the pace suffers. |
 
 ## The quiet time
 
