@@ -266,3 +266,14 @@ def test_a_flushed_firewall_opens_no_interface_that_the_filter_has_yet_to_cover(
     assert struct.unpack("24xI", info) == (1,)  # tcpi_unacked
     world.gateway.thaw()
     peer.answer()
+
+
+def test_a_syn_that_misses_the_filter_in_an_outage_is_dropped_not_refused(patient_world):
+    world = patient_world
+    world.gateway.kill()
+    wait_until(lambda: not world.is_listening(), "the listeners to go")
+    world.daemon.freeze()
+    detach_ingress(world)
+    with world.network.terminal.open_socket() as link, pytest.raises(TimeoutError):
+        link.settimeout(1.5)
+        link.connect((HOST, PORT))
