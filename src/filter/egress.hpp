@@ -81,6 +81,13 @@ HOLDFAST_STEP int hf_session_out(Packet* packet) {
   return kernel::swallow();
 }
 
+// The refusal of a SYN that went round the ingress hook, which would have dropped it.
+HOLDFAST_INLINE bool refuses_for_no_listener(Packet* packet, const Scratch& x) {
+  if (!x.segment.has(kAck) || x.segment.seq.raw != 0) return false;
+  const u32 service = static_cast<u32>(hf_service_of(packet, 0));
+  return service != 0 && !service_at(service).drain && hf_find_socket(packet, 0) == kNoSocket;
+}
+
 // The kernel resets a segment that finds no socket. That can happen to a SYN whose listener dies
 // just after the filter has seen it. And an address can come up a moment before the daemon lists
 // it, so that segments of lost sessions reach the kernel as if in transit.
@@ -92,7 +99,8 @@ HOLDFAST_STEP int hf_is_hasty_reset(Packet* packet) {
       x.segment.ack == opening->theirs.seq + 1) {
     return 1;
   }
-  const u32 service = is_in_transit(x) ? service_either_way(packet) : 0;
+  if (!is_in_transit(x)) return refuses_for_no_listener(packet, x) ? 1 : 0;
+  const u32 service = service_either_way(packet);
   return service != 0 && may_yet_return(x, service) ? 1 : 0;
 }
 
