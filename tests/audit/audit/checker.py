@@ -3,6 +3,7 @@ import json
 import re
 import struct
 from collections import Counter, defaultdict
+from datetime import datetime
 from pathlib import Path
 
 from harness.network import PORT
@@ -29,6 +30,8 @@ class Checker:
             isns = every_isn[segment.terminal]
             if not segment.from_host and segment.flags & FIN:
                 self.fins.add((segment.terminal, (segment.seq + segment.size) % 2**32))
+            if segment.from_host and segment.flags & (SYN | ACK) == SYN | ACK:
+                self.excuses.greetings.append(segment.time)
             if segment.from_host and isns and self.is_filtered(segment):
                 self.counts["segments"] += 1
                 self.check_durability(segment, isns)
@@ -41,6 +44,7 @@ class Checker:
         if (self.folder / "records").exists():
             self.check_records(stories)
         self.check_leftovers()
+        self.check_history()
         self.check_crashes()
         if not self.counts["replies"] or not self.counts["segments"]:
             self.findings["rig: nothing was recorded"].append("")
@@ -102,6 +106,17 @@ class Checker:
             elif any(story.record.result == "complete" and story.record.ended < finished - 90
                      and story.durable.session == int(session["id"], 16) for story in stories):
                 self.findings["daemon: a closed session is still listed"].append(str(session))
+
+    def check_history(self) -> None:
+        """A reset is recorded once. Only a new table can bring its session back for another."""
+        latest: dict[str, float] = {}
+        for reset in json.loads((self.folder / "resets.json").read_text() or "[]"):
+            time = datetime.fromisoformat(reset["time"]).timestamp()
+            if reset["id"] in latest and not any(
+                    latest[reset["id"]] < span["end"] and span["start"] < time + 1
+                    for span in self.excuses.of("lost table")):
+                self.findings["daemon: a reset recorded twice"].append(str(reset))
+            latest[reset["id"]] = time
 
     def check_crashes(self) -> None:
         """Trials kill with SIGKILL and SIGTERM alone. A restart would hide any other death."""

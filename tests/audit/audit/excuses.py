@@ -1,4 +1,5 @@
 """The only ways in which a session may end early. Each rests on promise 4 or on an exception."""
+import itertools
 import json
 import tomllib
 from pathlib import Path
@@ -9,6 +10,7 @@ from .history import Story
 RESUME_SECONDS = 3  # The application is down until it has resumed, which may take this long.
 DAEMON_SECONDS = 15  # The longest that a trial leaves a timer without a daemon or a link.
 QUIET_SECONDS = 2  # A new table takes no proof for this long.
+CRAWL_SECONDS = 30
 
 
 class Excuses:
@@ -17,6 +19,7 @@ class Excuses:
         self.hold_seconds: int = configuration["service"][0]["hold_seconds"]
         self.spans: list[dict[str, Any]] = json.loads((folder / "spans.json").read_text())
         self.events = [line.split(" ", 1) for line in (folder / "events").read_text().splitlines()]
+        self.greetings: list[float] = []  # When the host sent a SYN-ACK, to anyone.
 
     def times(self, *beginnings: str) -> list[float]:
         return [float(time) for time, event in self.events if event.startswith(beginnings)]
@@ -121,6 +124,10 @@ class Excuses:
         if self.met(story, "lost table") and any(story.record.ended < time + self.hold_seconds
                                                  for _, time in self.losses(story)):
             return "state and table lost, and the hold time is not over"
+        sips = [*story.sips.values(), story.record.ended]
+        if sips[0] < story.record.ended - CRAWL_SECONDS and all(
+                later - earlier < RESUME_SECONDS for earlier, later in itertools.pairwise(sips)):
+            return "resumed, and still getting all that its own small window admits"
         return None
 
     def has_no_listener(self, time: float) -> bool:
@@ -135,12 +142,19 @@ class Excuses:
                 return True
         return False
 
+    def is_uncovered(self, time: float) -> bool:
+        """No listener can be reached through a new interface until the filter is on it."""
+        return any(span["start"] <= time <= span["end"] + RESUME_SECONDS
+                   and not any(span["end"] < each < time for each in self.greetings)
+                   for span in self.of("new link"))
+
     def for_time_out(self, story: Story) -> str | None:
         if not story.unanswered:
             lost = self.losses(story) and self.during("bad link", story.reset)
             return "the link took its RST, and it never spoke again" if lost else None
         if not story.record.connected and all(
-                self.has_no_listener(time) or self.during("bad link", time)
+                self.has_no_listener(time) or self.is_uncovered(time)
+                or self.during("bad link", time)
                 for time in story.unanswered):
             return "never a session: no SYN of its met a listener"
         last = story.unanswered[-1]

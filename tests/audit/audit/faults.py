@@ -305,7 +305,7 @@ class Faults:
             f"route replace fd42:{n}::2 dev site{n} mtu lock {mtu}")
 
     def new_interface(self) -> None:
-        with self.world.using_daemon(), self.span("bad link"):
+        with self.world.using_daemon(), self.span("bad link"), self.span("new link"):
             self.world.network.replace_link()
             self.world.host_up()
 

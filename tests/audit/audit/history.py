@@ -16,6 +16,7 @@ from .recorder import ACK, FIN, RST, SYN, Segment, Terminal, packed
 from .terminals import Record
 
 _IMAGE, _INPUT_ENDED, _OUTPUT_ENDED, _DISCARDING = 1, 8, 16, 128
+_SMALL_WINDOW = 512
 
 
 def distance(number: int, base: int) -> int:
@@ -79,6 +80,9 @@ class Story:
     closed: bool = False  # The host has sent it a FIN.
     last_input: float = 0.0  # When it last sent data.
     input_end: int = 0  # How far that data has reached.
+    room: tuple[int, int] = (0, 0)  # The ACK and window fields of its last segment.
+    # When the host sent each of its latest segments that began there and filled a small window.
+    sips: dict[int, float] = field(default_factory=dict)  # By sequence number.
     reason: str = "no record"  # What `holdfast resets` says.
 
     @property
@@ -101,7 +105,12 @@ class Story:
                 end = distance(segment.seq + segment.size, self.isn + 1 + self.input_end)
                 self.input_end += max(end, 0)
             self.unanswered.append(segment.time)
+            self.room = segment.ack, segment.window
             return
+        if 0 < segment.size < _SMALL_WINDOW and (segment.seq, segment.size) == self.room:
+            self.sips.setdefault(segment.seq, segment.time)
+        elif segment.size:
+            self.sips.clear()
         self.unanswered.clear()
         self.closed |= bool(segment.flags & FIN)
         if segment.flags & (ACK | RST) == ACK and self.isn is not None:
