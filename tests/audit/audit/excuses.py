@@ -1,6 +1,7 @@
 """The only ways in which a session may end early. Each rests on promise 4 or on an exception."""
 import itertools
 import json
+import re
 import tomllib
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,7 @@ class Excuses:
         self.hold_seconds: int = configuration["service"][0]["hold_seconds"]
         self.spans: list[dict[str, Any]] = json.loads((folder / "spans.json").read_text())
         self.events = [line.split(" ", 1) for line in (folder / "events").read_text().splitlines()]
+        self.sockets = (folder / "sockets").read_text()  # As `ss` showed them at the end.
         self.greetings: list[float] = []  # When the host sent a SYN-ACK, to anyone.
 
     def times(self, *beginnings: str) -> list[float]:
@@ -120,10 +122,28 @@ class Excuses:
         detached = self.during("bypass", story.record.ended, 1)
         return "the filter was detached by force" if detached else None
 
+    def is_corked(self, story: Story) -> bool:
+        """Its kernel has nothing in flight, and keeps less than a segment from an open window."""
+        record, (finished,) = story.record, self.times("finished")
+        found = re.search(
+            rf"ESTAB +0 +(\d+) +\[?{re.escape(record.address)}]?:{record.port} .*timer:\(persist.*"
+            r"\n.* mss:(\d+) .* notsent:\1 .* snd_wnd:(\d+)", self.sockets)
+        if record.habit != "corked" or not found:
+            return False
+        kept, segment, window = map(int, found.groups())
+        return (kept < segment <= window
+                and story.durable.at(finished) == (record.sent - kept, record.received))
+
     def for_waiting(self, story: Story) -> str | None:
         if self.met(story, "lost table") and any(story.record.ended < time + self.hold_seconds
                                                  for _, time in self.losses(story)):
             return "state and table lost, and the hold time is not over"
+        if story.record.misbehaved and self.during("bad link", story.reset) and any(
+                max(story.reset, story.record.ended - self.hold_seconds) < span["end"]
+                for span in self.met(story, "lost table")):
+            return "the link took its RST, the table was lost, and the hold time is not over"
+        if self.is_corked(story):
+            return "resumed, and waiting for the timer of its own cork"
         sips = [*story.sips.values(), story.record.ended]
         if sips[0] < story.record.ended - CRAWL_SECONDS and all(
                 later - earlier < RESUME_SECONDS for earlier, later in itertools.pairwise(sips)):
@@ -142,18 +162,27 @@ class Excuses:
                 return True
         return False
 
+    def has_greeted(self, since: float, until: float) -> bool:
+        return any(since < each < until for each in self.greetings)
+
+    def awaits_daemon(self, time: float) -> bool:
+        """A successor has taken over, and the daemon has gone before it could listen."""
+        return any(absence["start"] < lost["end"] + 1 and lost["start"] < min(time, absence["end"])
+                   and absence["start"] <= time <= absence["end"] + RESUME_SECONDS
+                   and not self.has_greeted(max(lost["start"], absence["start"]), time)
+                   for lost in self.of("lost owner") for absence in self.of("no daemon"))
+
     def is_uncovered(self, time: float) -> bool:
         """No listener can be reached through a new interface until the filter is on it."""
         return any(span["start"] <= time <= span["end"] + RESUME_SECONDS
-                   and not any(span["end"] < each < time for each in self.greetings)
-                   for span in self.of("new link"))
+                   and not self.has_greeted(span["end"], time) for span in self.of("new link"))
 
     def for_time_out(self, story: Story) -> str | None:
         if not story.unanswered:
             lost = self.losses(story) and self.during("bad link", story.reset)
             return "the link took its RST, and it never spoke again" if lost else None
         if not story.record.connected and all(
-                self.has_no_listener(time) or self.is_uncovered(time)
+                self.has_no_listener(time) or self.awaits_daemon(time) or self.is_uncovered(time)
                 or self.during("bad link", time)
                 for time in story.unanswered):
             return "never a session: no SYN of its met a listener"
