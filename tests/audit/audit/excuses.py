@@ -134,13 +134,17 @@ class Excuses:
         return (kept < segment <= window
                 and story.durable.at(finished) == (record.sent - kept, record.received))
 
+    def was_aborted_unheard(self, story: Story) -> bool:
+        """Its ticket went with the abort and its tombstone with the table, so nothing names it."""
+        return story.record.misbehaved and self.during("bad link", story.reset) and any(
+            max(story.reset, story.record.ended - self.hold_seconds) < span["end"]
+            for span in self.met(story, "lost table"))
+
     def for_waiting(self, story: Story) -> str | None:
         if self.met(story, "lost table") and any(story.record.ended < time + self.hold_seconds
                                                  for _, time in self.losses(story)):
             return "state and table lost, and the hold time is not over"
-        if story.record.misbehaved and self.during("bad link", story.reset) and any(
-                max(story.reset, story.record.ended - self.hold_seconds) < span["end"]
-                for span in self.met(story, "lost table")):
+        if self.was_aborted_unheard(story):
             return "the link took its RST, the table was lost, and the hold time is not over"
         if self.is_corked(story):
             return "resumed, and waiting for the timer of its own cork"
@@ -189,7 +193,7 @@ class Excuses:
         last = story.unanswered[-1]
         if self.during("blind", last, RESUME_SECONDS):
             return "exception 2: table lost and application down"
-        if self.losses(story) and self.met(story, "lost table"):
+        if self.losses(story) and self.met(story, "lost table") or self.was_aborted_unheard(story):
             return "state and table lost, and it never spoke after the hold time"
         return None
 
