@@ -21,7 +21,7 @@ class Checker:
         self.allowed: Counter[str] = Counter()  # Early ends, by their excuse.
         self.folder, self.history = folder, History(folder)
         self.excuses, self.durable = Excuses(folder), self.history.durable
-        self.fins: set[tuple[Terminal, int]] = set()  # What terminals have sent so far, by number.
+        self.fins: dict[tuple[Terminal, int], float] = {}  # When each was last sent, by its number.
 
     def run(self) -> None:
         every_isn: defaultdict[Terminal, list[int]] = defaultdict(list)
@@ -29,7 +29,7 @@ class Checker:
             self.history.hear(segment)
             isns = every_isn[segment.terminal]
             if not segment.from_host and segment.flags & FIN:
-                self.fins.add((segment.terminal, (segment.seq + segment.size) % 2**32))
+                self.fins[segment.terminal, (segment.seq + segment.size) % 2**32] = segment.time
             if segment.from_host and segment.flags & (SYN | ACK) == SYN | ACK:
                 self.excuses.greetings.append(segment.time)
             if segment.from_host and isns and self.is_filtered(segment):
@@ -104,8 +104,16 @@ class Checker:
                 if not self.may_be_plain(terminal_of(session), finished):
                     self.findings["daemon: an unprotected session"].append(str(session))
             elif any(story.record.result == "complete" and story.record.ended < finished - 90
-                     and story.durable.session == int(session["id"], 16) for story in stories):
+                     and story.durable.session == int(session["id"], 16)
+                     and not self.owes_fin(terminal_of(session), story, finished)
+                     for story in stories):
                 self.findings["daemon: a closed session is still listed"].append(str(session))
+
+    def owes_fin(self, terminal: Terminal, story: Story, now: float) -> bool:
+        """A fault took its last FIN, and its timer, of 120 s at most, may still be running."""
+        sent = self.fins.get((terminal, ((story.isn or 0) + 1 + story.record.sent) % 2**32), 0)
+        return sent > now - 120 and any(
+            self.excuses.during(fault, sent) for fault in ("bad link", "blind"))
 
     def check_history(self) -> None:
         """A reset is recorded once. Only a new table can bring its session back for another."""
