@@ -1,13 +1,20 @@
 """Limits and failures that the manual states, at and just past each."""
+import contextlib
+import json
+import pwd
+import select
+import signal
 import sys
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 from harness.network import HOST, PORT
 from harness.process import wait_until
 
 from audit.peer import Peer
-from audit.world import BUILD
+from audit.world import BUILD, World
 
 MIB = 1 << 20
 
@@ -27,11 +34,11 @@ class Client:
         self.link.connect((HOST, PORT))
         self.lines = self.link.makefile("rb")
 
-    def restart_server(self):
+    def restart_server(self, *flags):
         world = self.world
         world.gateway.kill()
         world.gateway = run_python(world, "limits", "-m", "audit.limits_server", f"{HOST}:{PORT}",
-                                   str(world.folder / "limits"))
+                                   str(world.folder / "limits"), *flags)
 
     def ask(self, what, size):
         self.link.sendall(f"{what} {size}\n".encode())
@@ -82,6 +89,16 @@ def test_a_start_that_throws_loses_no_session(client):
     assert client.ask("nothing", 0) == "kept 5"
 
 
+def test_a_posted_task_that_throws_ends_its_loop_and_no_session(client):
+    assert client.ask("state", 5) == "kept 5"
+    client.restart_server("--one-loop")
+    client.link.sendall(b"post 0\n")
+    assert client.world.gateway.wait() == 1 and "as posted" in client.world.gateway.output()
+    client.restart_server()
+    assert client.lines.readline() == b"kept 5\n"
+    assert client.ask("nothing", 0) == "kept 5"
+
+
 @pytest.mark.parametrize("size", [70_000, 140_000])
 def test_a_timer_that_finds_no_room_after_a_restart_is_followed_by_on_drain(client, size):
     client.link.settimeout(10)
@@ -101,17 +118,99 @@ def test_input_that_is_never_consumed_resets_its_session_past_the_limit(client):
         client.lines.readline()
 
 
-def test_the_owner_past_a_services_limit_is_refused_and_the_rest_go_on(patient_world):
-    world, peer = patient_world, Peer(patient_world)
-    wait_until(lambda: world.holdfast("status", "--json").stdout.count("store_id") == world.workers)
-    crowd = run_python(world, "crowd", "-c", """
-import holdfast
+CROWD = """
+import holdfast, os, signal, sys
+os.setuid(int(sys.argv[1]))
 owners = []
 try:
-    for store in range(1, 600):
-        owners.append(holdfast.Owner("gateway", store))
-except holdfast.Error:
-    print(len(owners))
-""")
-    assert crowd.wait(120) == 0 and int(crowd.output()) == 512 - world.workers
-    peer.exchange()
+    for service in sys.argv[2:]:
+        for store in range(1, 513):
+            owners.append(holdfast.Owner(service, store))
+except holdfast.Error as error:
+    print(len(owners), error.status.name, flush=True)
+else:
+    print(len(owners), "all", flush=True)
+signal.pause()
+"""
+
+
+def open_owners(world, user, *services):
+    """As many as it is given, up to 512 for each service. They stay open."""
+    crowd = run_python(world, f"crowd-{user}", "-c", CROWD, str(user), *services)
+    count, end = wait_until(crowd.output, "the crowd", 120).split()
+    return int(count), end
+
+
+@pytest.fixture
+def crowded():
+    """A world that other users can reach, with a session that must outlast the test."""
+    with tempfile.TemporaryDirectory() as folder, contextlib.closing(World(Path(folder))) as world:
+        world.folder.chmod(0o755)
+        world.start()
+        peer = Peer(world)
+        wait_until(lambda: world.holdfast("status", "--json").stdout.count("store_id")
+                   == world.workers)
+        yield world
+        peer.exchange()
+
+
+def add_services(world, users):
+    with (world.folder / "holdfast.toml").open("a") as file:
+        for n, user in enumerate(users):
+            file.write(f'[[service]]\nname = "s{n}"\nport = {8000 + n}\nuser = "{user.pw_name}"\n')
+    assert world.holdfast("reload").returncode == 0
+
+
+def test_the_owner_past_a_services_limit_is_refused(crowded):
+    assert open_owners(crowded, 0, "gateway") == (512 - crowded.workers, "TABLE_FULL")
+
+
+def test_the_connection_past_a_users_limit_is_refused(crowded):
+    user = pwd.getpwnam("nobody")
+    add_services(crowded, [user, user])
+    assert open_owners(crowded, user.pw_uid, "s0", "s1") == (600, "TABLE_FULL")
+    assert crowded.holdfast("status").returncode == 0
+
+
+def test_the_owner_past_the_hosts_limit_is_refused(crowded):
+    users = [user for user in pwd.getpwall() if user.pw_uid][:8]
+    add_services(crowded, users)
+    opened = [open_owners(crowded, user.pw_uid, f"s{n}") for n, user in enumerate(users)]
+    assert opened == [(512, "all")] * 7 + [(512 - crowded.workers, "TABLE_FULL")]
+
+
+WRITER = """
+import holdfast, select, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+owner = holdfast.Owner("gateway", 1)
+owner.finish_recovery()
+listener = owner.listen(sys.argv[1])
+while not (sessions := owner.accept(listener)):
+    select.select([listener], [], [])
+while True:
+    if signal.sigpending():
+        sessions[0].acknowledged()
+    select.select([], sessions, [], 0.1)
+    sessions[0].write(bytes(1 << 20))
+"""
+
+
+def test_output_stalls_at_2_gib_until_its_writer_asks_what_is_acknowledged(patient_world):
+    world = patient_world
+    world.gateway.kill()
+    writer = run_python(world, "writer", "-c", WRITER, f"{HOST}:{PORT}")
+    link, piece, received = Peer(world, silent=True).link, bytearray(MIB), 0
+
+    def has_stalled():
+        nonlocal received
+        while select.select([link], [], [], 0.2)[0]:
+            received += link.recv_into(piece)
+            assert received <= 2048 * MIB
+        return json.loads(world.holdfast("status", "--json").stdout)["drops"]["unmarked_output"]
+
+    wait_until(has_stalled, "the stall", 60)
+    assert received > 2047 * MIB
+    writer.signal_group(signal.SIGUSR1)
+    while received < 2100 * MIB:
+        assert (size := link.recv_into(piece))
+        received += size

@@ -1,4 +1,5 @@
 """A server whose clients say, in a line, how large a thing it is to make."""
+import dataclasses
 import sys
 from pathlib import Path
 
@@ -11,7 +12,13 @@ def fail_once(name: str) -> None:
         raise RuntimeError("as ordered")
 
 
+def throw(_: holdfast.Turn) -> None:
+    raise RuntimeError("as posted")
+
+
 class Limits(holdfast.Handler):
+    server: holdfast.Server | None = None
+
     def on_input(self, connection: holdfast.Connection, data: bytes) -> int:
         line, newline, _ = data.partition(b"\n")
         if not newline:
@@ -24,6 +31,8 @@ class Limits(holdfast.Handler):
                 connection.append_record(bytes(int(size)))
             elif what == b"output":
                 connection.send(bytes(int(size)))
+            elif what == b"post" and self.server:
+                self.server.post(throw)
             elif what == b"later":
                 connection.set_timer(int(size) / 1000)
             connection.send(b"kept %d\n" % len(connection.state))
@@ -52,4 +61,9 @@ class Limits(holdfast.Handler):
 
 if __name__ == "__main__":
     options = holdfast.ServerOptions(listen=sys.argv[1], directory=Path(sys.argv[2], "store"))
-    sys.exit(holdfast.serve(options, Limits()))
+    if "--one-loop" in sys.argv:
+        store = Path(options.directory, "store-0")  # As serve() names it.
+        Limits.server = holdfast.Server(dataclasses.replace(options, directory=store), Limits())
+        Limits.server.run()
+    else:
+        sys.exit(holdfast.serve(options, Limits()))
