@@ -74,7 +74,8 @@ Each part's faults run in a thread of their own, so they come alone and together
 | `release` | With `AUDIT_OTHER_BUILD` only. All starts on that build; daemon and gateway then swap with this one's, each at its own pace, amid kills, lost tables, reboots and killed upgrades |
 
 In every trial a program that dies of anything but the trial's own signals is a finding, and so is a
-session that the daemon still lists 90 s after its close.
+reset that is recorded twice, and a session that the daemon still lists 90 s after its close, unless a
+fault took its last FIN in the last 120 s.
 
 ## What may end a session
 
@@ -82,7 +83,7 @@ session that the daemon still lists 90 s after its close.
 
 | End | Only if | Rests on |
 |---|---|---|
-| Reset | It has sent a malformed header, or the operator named it, or it is new and the table is small | The gateway's or operator's choice; a stated limit |
+| Reset | It has sent a malformed header, or the operator named it, or the table is small and it has no stored ticket, ACK or reply | The gateway's or operator's choice; a stated limit |
 | Any, but a wrong byte | It opened outside a canary | It is not protected |
 | Reset, refusal | An egress hook had been detached by force | Known gap; the wire is not judged meanwhile |
 | Reset | Its store was deleted, or rolled back over its own ticket or progress | Promise 4 |
@@ -91,11 +92,14 @@ session that the daemon still lists 90 s after its close.
 | Reset | It is outbound, and its owner died before storing it | Promise 4: no ticket |
 | Reset | No gateway came within the hold time, and that time has passed | Promise 4 |
 | Still waiting | Its state and the table are lost, and the hold time outlasts the trial | Promise 4 |
+| Still waiting | The same, if the gateway had aborted it and a link fault took the RST | Promise 4: no table and no ticket |
+| Unfinished | For its last 30 s, each segment filled its whole window of under 512 bytes, at most 3 s apart | It was resumed. See finding 29 |
+| Unfinished | It is corked, its own kernel shows an open window and nothing in flight, and all else is committed and answered | It was resumed, and waits for its own timer |
 | Reset | It was rebuilt after the witness was deleted or torn, had input in flight, and did not send it again from 2 s into the new table until it was reset as `unproven`, a whole hold time after the rebuild | Promise 4: a doubtful ticket. See finding 16 |
 | Time-out | Its last segment came while the table was lost and the gateway down, or within 3 s of that | Exception 2 |
-| Time-out | None of its SYNs met a listener | It never was a session |
+| Time-out | None of its SYNs met a listener. That includes a new interface that is not covered yet, and a successor that waits for the daemon, both only while no SYN-ACK goes to anyone | It never was a session |
 | Time-out | It was lost under promise 4, a link fault took its RST, and it sent nothing more | Promise 4: the reset was sent |
-| Time-out | It was lost under promise 4, the table was lost too, and it sent nothing after the hold time | **Short of promise 4**, which says that it is reset. Nothing names such a peer, and the filter keeps no list of the strangers that it drops |
+| Time-out | It was lost under promise 4 or aborted unheard, the table was lost too, and it sent nothing after the hold time | **Short of promise 4**, which says that it is reset. Nothing names such a peer, and the filter keeps no list of the strangers that it drops |
 
 A loss excuses nothing once the session has been acknowledged for newer input. The reset has a deadline too.
 With the table intact it must be on the wire within the hold time and 15 s, which
@@ -111,7 +115,7 @@ by name, not read.
 |---|---|---|---|
 | 1 | Promise 1 | No ACK for an uncommitted byte or FIN, in any segment | Trials: each ACK field against the disk record at that instant |
 | 2 | | No SACK block | Trials: wire |
-| 3 | | If the filter is detached by force, touched sessions are reset | Trial `bypass` |
+| 3 | | If an egress hook is detached by force, touched sessions are reset; without the ingress hook they only stall | Trial `bypass`. A program put ahead: `daemon/test_hooks.py` |
 | 4 | Promise 2 | One exact stream each way | Trials: terminals |
 | 5 | | Also with packets reordered, doubled or corrupted | Trial `far` |
 | 6 | | Also past 2^31 and 2^32 | Claims, for output. `wire/test_wrap.py` for input |
@@ -131,7 +135,7 @@ by name, not read.
 | 20 | | A lost, torn, stale or starved witness refuses no store | Trial `witness` |
 | 21 | Main job | Resume times at 60,000 and 250,000 sessions, and every figure in the docs | The drill and `bench/`. Here only the 3 s bound, at a few hundred sessions: trial `prompt` |
 | 22 | Architecture | No ECN, Fast Open or Multipath TCP is agreed; urgent data is in line | Trials |
-| 23 | | Nor TCP-MD5 | Claims. TCP-AO: **nobody** |
+| 23 | | Nor TCP-MD5 | Claims. TCP-AO: **nobody**, as this kernel lacks it |
 | 24 | | The daemon may die, freeze or be replaced; traffic, accepts and commits go on | Trials, claims |
 | 25 | | It may die while it moves the table | Trials `links`, `table`, `dialers` |
 | 26 | | A lost table costs no stored session, with the owner alive or dead, or after a reboot | Trials |
@@ -153,13 +157,13 @@ by name, not read.
 | 42 | | Files are private, and used bytes are erased, also after a kill or take-over | Claims (20 s allowed) |
 | 43 | | A reply of gigabytes streams | Claims. `server/test_gateway.py` for its memory |
 | 44 | | The limits on state, record, output and unconsumed input | Claims |
-| 45 | | A record reader or `on_start` that throws loses nothing | Claims. The same for posted tasks: **nobody** |
+| 45 | | A record reader, `on_start` or a posted task that throws loses nothing | Claims |
 | 46 | | Timers, pauses, `on_drain`, upstreams; each record once and in order | Trial `handlers`. The backlog, and callbacks that throw or crash: `server/test_features.py` |
 | 47 | Configuration | A reload loses no session; a bad file is refused; a full table refuses and evicts nobody; drain; a long hold time | Claims; trials `crowded`, `patient` |
 | 48 | | Another `mark`; a moved `state_dir` | Claims |
 | 49 | | An interface in use cannot be taken out; window scaling is lent to a resume | Claims |
 | 50 | | The limits on services, upstreams, canary subnets and a service's owners | Claims |
-| 51 | | The limits on all owners, a user's control connections and unmarked output; VRF members | **Nobody** |
+| 51 | | The limits on all owners, a user's control connections and unmarked output | Claims. VRF members: **nobody**, as this kernel lacks them |
 | 52 | | Canary; users and permissions, bad control messages | Trial `operated`; `daemon/test_security.py` |
 | 53 | Commands | `hold`, `detach`, `drop-state`, `resets` outliving the daemon, the states in `sessions` | Claims |
 | 54 | | `status`, `sessions`, `resets`, `hold` and `check` harm nothing under load | Trials `restless`, `dialers` |
@@ -169,11 +173,28 @@ by name, not read.
 | 58 | API, integrating | Streams, `roll_back()`, C and Python; a restored backup is reset | Trials `streams`, `backups`, `handlers`. Bare sessions, threads, forks, the examples: `client/`, `examples/`, and never under random faults |
 | 59 | Formats | A batch and a ticket are as documented | Trials: the disk record is parsed by them |
 | 60 | Drill | Its checkers can fail | `drill/test_checkers.py` |
+| 61 | Promise 1 | A resume's input offset is a commit, and a close commits the FIN to come | Trials `handlers`, `streams`: one byte past the disk record, if the wire shows that it is a FIN |
+| 62 | Promise 4 | A backed-off peer that the witness knows is waited for, up to 140 s | `test_findings.py`, for finding 8. The upper end: **nobody** |
+| 63 | Changelog | 0.2.0 takes over 0.1.0's table, stores and tickets | Trial `release` |
+| 64 | | Direct writes are witnessed after `will_write()`; without it a crash and a lost table reset | `client/raw_writer_test.cpp`, `client/test_witness.py` |
+| 65 | | `waiting_order()`, and Python's `take_carried_input()` and `Stream.waiting()` | `client/session_test.cpp`, `python/test_client.py` |
+| 66 | | An idle rebuilt session is proved within 30 s, or when either end speaks | `test_findings.py`, for finding 22; `protocol/waking_test.cpp` |
+| 67 | | A reset is recorded once | Trials: the history has no session twice in one table |
+| 68 | | Released records stay released; a late takeover leaves an owner; a child in a new process namespace is a child | `store/records_test.cpp`, `client/test_owner.py`, `client/concurrency_test.cpp` |
+| 69 | | With SACK, uploads go on under loss; a reload that took effect says so | Trial `links`; `wire/test_holes.py`, `daemon/test_failing_kernel.py` |
+| 70 | | A keep-alive's garbage byte is never input, and keep-alives alone prove no store | `protocol/splice_test.cpp`, `protocol/rebuild_test.cpp`. No terminal here sends such a byte |
+| 71 | Configuration | A new interface is covered, and nothing passes one that is not, even after a flush while a daemon lives | Trials `links`, `patient`, `streams`, `rewired`, `bypass`; `test_findings.py` |
+| 72 | | Routed traffic is untouched; a new `user` fences the old; a stranger on the port gets no session | `wire/test_bystanders.py`, `daemon/test_security.py` |
+| 73 | | The exact counts of wake-ups, repeated SYN-ACKs and `max_handshakes` | **Nobody** here; `wire/test_outage.py` and `test_handshake.py` show that each is at work |
+| 74 | Operations | A filter that cannot load leaves the old one; a gateway outlives `detach` | `daemon/test_upgrade.py`, `test_rollout.py` |
+| 75 | API | Each error has its cause, and each call its behaviour without the daemon | `client/misuse_test.cpp`, `client/test_owner.py`. The waits of 5 s, 1 s and 20 ms are not timed |
+| 76 | Server | A taken port, the descriptor limit, and a store of another version or with no identity | `server/test_crashes.py`, `test_gateway.py`, `store/damage_test.cpp` |
+| 77 | Integrating | The shim keeps no payload on disk; the page's commands do what it says | `daemon/test_security.py`, `examples/test_integrating_page.py` |
 
 ## Findings
 
 No run showed a wrong byte, and none showed early output or an early ACK for data of a protected session while
-the filter was attached.
+the filter was attached. Findings 26 and 27 came from tests written while reviewing, not from a trial.
 The fixed findings are tests in `test_findings.py`, each seen to fail before its fix and pass
 after it, unless the table says otherwise.
 
@@ -204,6 +225,11 @@ after it, unless the table says otherwise.
 | 23 | Early ACKs, SACK blocks and a splice's SYN, until its reset | An egress hook was detached by force. The manual listed that under promise 1 as kept | Now a known gap |
 | 24 | A stall of over 160 s, for two terminals without timestamps whose timers stood at 120 s | After `eth0` was made anew, the ACK of a commit with no reply went to the old interface, until the peer's next retransmission | Fixed, but for about a second after the route appears |
 | 25 | An ACK before the commit, on 3 new connections of 2,347 in trial `streams` | They opened unprotected. Each redialled an address pair for which the host, having closed first, had a TIME-WAIT socket, after a lost table. Its SYN came on a new `eth0` before the filter did, and the kernel repeated its SYN-ACK before the peer its SYN. The nftables rule reads the socket's mark, and a TIME-WAIT socket shows none | Fixed: on an interface that is neither covered nor ignored, a SYN passes only to an ordinary socket |
+| 26 | The same, with the ingress hook detached by force in place of a new interface | The fix of 25 left out interfaces that the firewall takes to be covered, and a young table let any SYN-ACK out. With the table intact, the session was protected | Fixed: such a SYN-ACK goes out as a probe |
+| 27 | Nothing | The host took 4,091 owners, not 4,096, as the daemon's own five sockets were in the same map. The next got `try_again`, not `table_full` | Fixed; `test_limits.py` |
+| 28 | 99 ACKs before the commit on 8 connections, 5 of which had opened unprotected, and 4 resets with no record | `nft flush ruleset` came while the daemon was covering a new `eth0`. For 0.27 s there was neither filter nor firewall, and the daemon never knew | Fixed: a table that no flush touches has a copy of the guards. With no daemon it is a known gap |
+| 29 | With the smallest buffers, every byte in order, but at 114 bytes in 1.4 s for the last 170 s | A rebuilt socket's segments were 512 bytes, not 576, and the terminal's window stuck below that | **Not changed**; listed in `docs/peers.md`. It has no test |
+| 30 | 127 connects refused, not dropped | The ingress hook was detached while the gateway was down. With no socket, the SYN shows the firewall no mark, and the kernel's RST passed the egress hook | Fixed: the egress hook swallows that RST |
 
 In 16 the terminal had 300 bytes in flight. Its last retry came while the table was being dropped, and
 it answered probes for the 60 s between the rebuild and the reset. With no witness, that is just how a
@@ -212,6 +238,20 @@ sound session is lost, but only after two kinds of state were. The manual had sa
 witness resets nothing, and was corrected. That the tear hit this session's slot is inferred from the
 time of the reset, as the files were not kept. Judged again, that trial has this one reset allowed, and
 still reports the three hangs of 15. A power cut or a full `state_dir` is no such excuse.
+
+In 29 the terminal had 576 bytes of room. Linux does not widen a window that is within one segment of its
+room, so the 114 bytes that a short segment had left stayed. The host's kernel sends less than a segment
+only on its persist timer. The new socket sizes its segments by the largest window that it has seen,
+which was the catch-up step of 1,024 bytes. A smaller step was the obvious fix, and did not work: segments
+were 288 bytes, and windows stuck at 80. These terminals, all with the smallest buffers and a 20 ms round
+trip, got ten such windows in a row in 20 s of faults:
+
+| Faults | Terminals |
+|---|---|
+| None, on the plain gateway | 0 of 150 |
+| Kills | 0 of 150 |
+| Kills with a lost table | 3 of 90 |
+| The same, with a step of 576 bytes | 2 of 90, and 2 of 150 |
 
 Not a broken promise, but worth knowing: after repeated table losses a terminal can wait 100 to 210 s for
 a reply. One that waited 112 s was traced. Its input had been lost with a table, and both of its next
@@ -235,14 +275,21 @@ trial. Its trace was not examined. Three trials of 150 such terminals each did n
 | A session has outlived a loss once newer input is on disk | Too narrow: recovery syncs the dead writer's last batch again | Once newer input is acknowledged |
 | A connect may time out only over outages that a fault began | Too narrow: a gateway also exits on a failed sync, can be frozen before it listens, and cannot listen without a daemon | Those count too |
 | The router in `walled` has default time-outs | It forgot closing connections and stranded six terminals, as it would with plain TCP | It keeps them for 600 s |
+| After a durable close, one more byte may be acknowledged | Too wide | Only a FIN that the wire shows there |
+| A freeze, or any fault that is using the daemon, excuses a SYN | Too wide | Only a freeze before the listener, and a daemon that is away |
+| A SYN meets a listener as soon as a new interface is up, or a successor has started | Too narrow: the one must be covered first, and the other needs the daemon | Not before the next SYN-ACK to anyone, and 3 s at most after the interface or the daemon is there |
+| A session that has not ended is hung, unless its store or ticket was harmed | Too narrow: it may be slow through its own window or cork, or have been aborted unheard | Three rows of the table above, each counted by name. If it was aborted unheard and times out, that is short of promise 4 |
+| Every retry of a FIN comes within 90 s | Too short: one terminal's timer stood at 102 s | 120 s from a FIN that a fault took |
 
 Still wider than their names:
 
-- A connect may time out if each SYN met a bad link, however mild, or came within 3 s of an outage or a
-  freeze. That time runs on while any fault is using the daemon, even one that leaves it serving.
-- After a durable close, one more byte may be acknowledged, and nothing checks that it was the FIN.
+- A connect may time out if each SYN met a bad link, however mild, or came within 3 s of an outage.
+- A link fault is taken to have lost a RST if it was going on then, however mild, and whichever way.
+- While only the ingress hook is detached, the link counts as bad.
+- While an egress hook is detached, any refusal passes, as does the reset of any session that opened then.
+- A slow session passes whatever made its window small, and in finding 29 the host's segments did.
 - A reload to a 1 MiB copy may be refused, and nothing checks that it really was too small.
-- With a small table any new connection may be reset, and nothing checks that the table was full.
+- With a small table any connection without a stored ticket may be reset, and nothing checks that the table was full.
 
 A failed sync keeps its data in the page cache, so no trial loses unsynced writes of the store.
 ctest runs only `impatient` and `links`, so only `tests/audit/run` loses the table at random.
@@ -280,5 +327,13 @@ and 15 to 110 s, often on a busy machine.
 | b3ff8c9 | `rewired`, `links`, `streams`, `standby` 853942 | Clean |
 | e4d30f9 | All, with `release`: 775098, in 5.5 minutes | **Finding 25** in `streams`. The other 22 were clean. 122,771 sessions and 1,025 faults. 11 terminals were lost with the table and timed out unreset, which is short of promise 4 |
 | b26fcb5 | `table`, `restless`, `far`, `release`, `rewired`, `witness` 934265; `bypass` 159655, 618488 | Clean |
+| 6663d2f | All, with `release`: 960509 | **Finding 28** in `patient`, and 29 in `far`. 36 connects timed out in `patient`: the check's own mistake. The other 21 were clean. 159,300 sessions and 1,188 faults; 28 timed out unreset |
+| 5e8cbfa | All, with `release`: 41113 | **Finding 30** in `bypass`. 14 time-outs in `walled` and 3 unfinished sessions in `patient` and `far`: the check's own mistakes. The other 19 were clean. 148,853 sessions and 1,191 faults; 47 timed out unreset |
+| 060992a | All, with `release`: 932350 | Clean, with 164,230 sessions and 1,229 faults; 34 timed out unreset. Finding 30 was still there, and this seed did not meet it |
+| 060992a | All, with `release`: 961500 | 3 time-outs in `patient`: the check's own mistake. The other 22 were clean. 157,028 sessions and 1,217 faults; those 3 and 10 more timed out unreset |
+| d045997 | All, with `release`: 377100 | One session left over in `streams`: the check's own mistake. The other 22 were clean. 165,842 sessions and 1,233 faults; 23 timed out unreset |
 
-`release` always ran from 1a519c3. No whole run with these 22 trials has been clean yet.
+`release` always ran from 1a519c3. Those that timed out unreset had been lost with the table, and are the
+known gap under promise 4. Each trial with a mistake of the check's was judged again under the corrected
+rule, which then reported only the findings named. Four of these five runs needed such a correction, so
+a new seed may well show another: trace a report before believing it.
