@@ -332,8 +332,11 @@ and 15 to 110 s, often on a busy machine.
 | 060992a | All, with `release`: 932350 | Clean, with 164,230 sessions and 1,229 faults; 34 timed out unreset. Finding 30 was still there, and this seed did not meet it |
 | 060992a | All, with `release`: 961500 | 3 time-outs in `patient`: the check's own mistake. The other 22 were clean. 157,028 sessions and 1,217 faults; those 3 and 10 more timed out unreset |
 | d045997 | All, with `release`: 377100 | One session left over in `streams`: the check's own mistake. The other 22 were clean. 165,842 sessions and 1,233 faults; 23 timed out unreset |
+| 07fde18 | All, with `release`: 165707 | Clean, with 168,938 sessions and 1,228 faults; 45 timed out unreset |
+| 07fde18 | All, with `release`: 996308 | Clean, with 160,508 sessions and 1,203 faults; 33 timed out unreset |
 
 `release` always ran from 1a519c3. Those that timed out unreset had been lost with the table, and are the
-known gap under promise 4. Each trial with a mistake of the check's was judged again under the corrected
-rule, which then reported only the findings named. Four of these five runs needed such a correction, so
-a new seed may well show another: trace a report before believing it.
+known gap under promise 4. The last two runs came after the last fix and the last change to the rules.
+Each of the five before them but one needed a rule corrected, so a new seed may well need another. Judged
+again, those trials had only the findings named, and 29 is now counted, not reported. In the last two runs
+a terminal waited up to 230 s for a reply.
