@@ -102,7 +102,7 @@ HOLDFAST_INLINE void learn(Session& s, const Segment& segment, Offset start, Off
   }
   if (ack >= s.out.acked) {
     s.out.acked = ack;
-    s.out.edge = ack + (Offset{segment.window} << s.facts.agreed.peer_scale);
+    s.out.edge = ack + peer_window(s, segment);
     raise(s.out.sent, ack);
   }
   if (!s.closed && (took_output || (took_ack && !has_output_on_its_way(s)))) s.waking = false;

@@ -43,7 +43,7 @@ HOLDFAST_INLINE void press_lead(Session& s, const Segment& segment, Offset start
 HOLDFAST_INLINE void free_lead(Session& s, const Segment& probe) {
   const bool current = !probe.partial && probe.ack == output_seq(s, s.out.acked);
   if (!current || !was_restored(s) || s.provisional || s.out.lead < s.out.edge) return;
-  raise(s.out.edge, s.out.acked + (Offset{probe.window} << s.facts.agreed.peer_scale));
+  raise(s.out.edge, s.out.acked + peer_window(s, probe));
 }
 
 // The peer has sent input or has asked for room, so its timer is not about to end the connection.

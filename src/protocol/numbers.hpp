@@ -28,6 +28,11 @@ HOLDFAST_INLINE u16 window_field(Offset bytes, u8 scale) {
   return static_cast<u16>(min(max<Offset>(bytes, 0) >> scale, kMaxWindowField));
 }
 
+// The room, in bytes, that a segment from the peer offers.
+HOLDFAST_INLINE Offset peer_window(const Session& s, const Segment& segment) {
+  return Offset{segment.window} << s.facts.agreed.peer_scale;
+}
+
 // The window to show a socket that has been acknowledged up to `told`, when the peer is at `acked`
 // with `room` to spare. A socket that is behind may catch up even at a zero window, but in small
 // steps. It sizes its segments by the largest window that it has seen, and one that is larger than

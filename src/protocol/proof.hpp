@@ -36,7 +36,7 @@ HOLDFAST_INLINE bool seems_idle(const Session& s) {
 // The peer's first word gives its place in our output, and the last TSval that it took from us.
 HOLDFAST_INLINE void locate(Session& s, const Segment& segment, Offset ack, Millis now) {
   s.out.acked = s.out.relayed = s.out.sent = ack;
-  s.out.edge = ack + (Offset{segment.window} << s.facts.agreed.peer_scale);
+  s.out.edge = ack + peer_window(s, segment);
   hear_tsval(s.clock, segment, now);
   const i64 behind = segment.tsecr - read_clock(s.clock, now);
   if (segment.has_timestamps && segment.tsecr.raw != 0 && behind > 0) {

@@ -123,8 +123,7 @@ def detach_ingress(rig):
 
 
 def recreate_interface(rig):
-    rig.net.router.ip("link del to-host")
-    rig.net._plug_in_host()
+    rig.net.replace_link()
     rig.net.host_up()
 
 
