@@ -72,7 +72,7 @@ The egress case still breaks promise 1. We built none of these:
 The independent check ran `nft flush ruleset` while the daemon was attaching to a new `eth0`. For 0.27 s
 there was neither filter nor firewall: 8 connections got early ACKs and 4 got resets, and the daemon never
 knew, since the thread that repairs the firewall was the one attaching. Restarting the network and the
-firewall together is an ordinary thing to do.
+firewall together is an ordinary thing to do. Only the last option was built.
 
 | Option | Why not, or why |
 |---|---|
@@ -80,6 +80,8 @@ firewall together is an ordinary thing to do.
 | Give our table the flags `owner` and `persist` | It would cost nothing, but Debian 12's libnftables does not know `persist`, and an older daemon could not take the table back. |
 | Copy the guards into the daemon's own table only while it attaches | It misses a flush just before, and a frozen daemon. |
 | **Keep that copy always** | A flush passes over an owned table. Each packet meets two more chains, and leaves each at its first rule. |
+
+CPU was 1.12x `plain` before and 1.13x after, but the two were not run in turn, so the cost is not known.
 
 The daemon's record of when the firewall was last damaged went with that, since it can no longer be
 while a daemon lives. One that starts and finds no rules resets the sessions of any interface that has

@@ -108,7 +108,7 @@ These three alternating runs are from another 32-core machine, with Linux 7.3 an
 | Those, and steps of 384 | 0.19, 0.26, 0.23 | 0.60, 0.60, 0.75 |
 
 Neither is clear of the range, so neither went in. The same code meets the required 1 s on this machine
-and misses it on the last, so whether it does depends on the hardware under the database.
+and misses it on the last, and we did not find out whether the hardware or the kernel makes the difference.
 
 ## What it costs
 

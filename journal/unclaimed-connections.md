@@ -38,7 +38,7 @@ from a cookie, is protected if it has no input yet, and reset otherwise. Having 
 A young table let any SYN-ACK out, so that a handshake from the last table could finish. The firewall was
 to stop every SYN that had missed the filter, but it cannot read a listener's mark behind a TIME-WAIT
 socket. The independent check got such a SYN through twice, and each time the connection opened
-unprotected: on a new interface, and, once a rule had closed that, with the ingress hook detached.
+unprotected: on a new interface, and, once a rule had closed that, with the ingress hook detached. Only the last option was built.
 
 | Option | Why not, or why |
 |---|---|
@@ -48,6 +48,12 @@ unprotected: on a new interface, and, once a rule had closed that, with the ingr
 | **Clear the SYN flag** | The SYN-ACK was let out only to draw a lost final ACK, and a keep-alive probe does that too. A peer that is still connecting ignores it and repeats its SYN, which the filter sees. |
 
 The rule for new interfaces stays, since it also keeps the listener from agreeing to options unseen.
+Taking that rule for the whole fix was the wrong guess: it asked whether the interface was covered, and not
+whether this SYN had been seen.
+
+With no listener, such a SYN finds no socket, and the kernel refused it: 127 times in one trial. The egress
+hook now swallows that refusal wherever the ingress hook would have dropped the SYN. The other choice was
+to list it as a gap, since no session is harmed, but a terminal that is refused may give up.
 
 ## What we got wrong
 - **A claim that fails can just close its socket.** That is right while there is an entry, which then goes
