@@ -53,7 +53,8 @@ class Step {
   // Since the message arrived, or since the row was due. A message that was sent during an outage
   // counts from the start of the outage.
   [[nodiscard]] std::chrono::milliseconds age() const;
-  // The connection's index in ServerOptions::upstreams, if it leads to one.
+  // The connection's index in ServerOptions::upstreams, if it leads to one. A stored connection
+  // to an upstream that is no longer listed has the list's size.
   [[nodiscard]] std::optional<std::size_t> upstream() const;
 
   // The whole message, or the due row's value.

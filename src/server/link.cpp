@@ -57,10 +57,10 @@ Link& Link::add(Context& context, store::SavedSession saved, const Ticket& ticke
   return link;
 }
 
-Link& Link::open(Context& context, Session session) {
+Link& Link::open(Context& context, Session session, std::uint16_t upstream_place) {
   const Ticket& ticket = session.ticket();
   const Address peer = ticket.peer();
-  store::SavedSession saved{.id = ticket.id(), .origin = {peer.ip, peer.port}};
+  store::SavedSession saved{.id = ticket.id(), .origin = {peer.ip, peer.port, upstream_place}};
   std::ranges::copy(ticket.bytes(), saved.origin.ticket.begin());
   Link& link = add(context, std::move(saved), ticket);
   ++context.sockets;

@@ -39,7 +39,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   };
 
   // Both add the link to context.links. load() takes `saved`, or throws Errc::damaged_ticket.
-  static Link& open(Context& context, Session session);
+  static Link& open(Context& context, Session session, std::uint16_t upstream_place = 0);
   static Link& load(Context& context, store::SavedSession& saved);
   Link(Context& context, store::SavedSession saved, const Ticket& ticket);
 

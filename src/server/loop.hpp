@@ -34,6 +34,7 @@ class Loop {
   [[nodiscard]] Link* upstream(std::size_t index) const {
     return upstreams_ ? upstreams_->link(index) : nullptr;
   }
+  [[nodiscard]] const Upstreams& upstreams() const { return *upstreams_; }
   [[nodiscard]] Table& table() { return table_; }
   [[nodiscard]] int directory() const { return tenure_.lease->directory(); }
 

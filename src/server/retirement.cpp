@@ -17,7 +17,8 @@ bool Retirement::step(Context& context, Upstreams& upstreams) {
   if (context.now < due_) return false;
   due_ = context.now + kBetweenChecks;
   if (std::ranges::any_of(context.links, [](auto& each) { return !each.second->outbound(); }) ||
-      context.table.has_due_times()) {
+      context.table.has_due_times() || !context.store.records().peek().empty()) {
+    upstreams.reopen();
     unused_since_ = kNever;
     return false;
   }
@@ -25,7 +26,7 @@ bool Retirement::step(Context& context, Upstreams& upstreams) {
   if (context.links.empty() || context.now - unused_since_ >= kUpstreamGrace) upstreams.close_all();
   // Not at the first check, since the daemon may have sessions to offer that were never stored.
   return context.now > unused_since_ && context.links.empty() && !context.store.has_changes() &&
-         !context.store.syncing() && context.store.records().peek().empty();
+         !context.store.syncing();
 }
 
 }  // namespace holdfast::server

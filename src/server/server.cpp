@@ -88,7 +88,11 @@ void Server::run() try {
     const std::unique_ptr<Impl, void (*)(Impl*)> unset(impl_.get(),
                                                        [](Impl* impl) { impl->loop = nullptr; });
     impl_->loop = &loop;
-    loop.run(impl_->mailbox, impl_->on_serving, impl_->spare);
+    const auto on_serving = [this] {
+      if (impl_->on_serving) impl_->on_serving();
+      if (!impl_->on_standing_by) server::report_ready();
+    };
+    loop.run(impl_->mailbox, on_serving, impl_->spare);
   }
   server::erase_after_stop(impl_->options, log);
 } catch (const store::Fenced&) {

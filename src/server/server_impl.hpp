@@ -23,7 +23,7 @@ class Server::Impl {
 
   ServerOptions options;
   Handler handler;
-  std::function<void()> on_standing_by;
+  std::function<void()> on_standing_by;  // Set only in a worker of serve().
   std::function<void()> on_serving;
   bool spare = false;  // run() also returns once the store is empty.
   server::Siblings siblings;

@@ -2,9 +2,7 @@
 // is the same without the directory, and its workers follow their stores.
 #include <fcntl.h>
 #include <sys/prctl.h>
-#include <sys/signalfd.h>
 #include <sys/wait.h>
-#include <systemd/sd-daemon.h>
 
 #include <algorithm>
 #include <csignal>
@@ -16,6 +14,7 @@
 #include "server/memory_budget.hpp"
 #include "server/poller.hpp"
 #include "server/server_impl.hpp"
+#include "server/signals.hpp"
 #include "server/store_layout.hpp"
 #include "server/tenure.hpp"
 #include "server/worker.hpp"
@@ -27,10 +26,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr unsigned kMostWorkers = 1024;
-constexpr int kExitFenced = 3;   // A worker's status, which says nothing against its store.
-constexpr int kExitRetired = 4;  // Its store is a spare one, and is now empty.
 constexpr auto kLockCheck = 200ms;
 constexpr auto kStandbyCheck = 50ms;
+// A standby that was asked to leave a store takes it again if nobody has it after this long.
+constexpr auto kTimeToTakeBack = 1s;
 // Stores go to a standby one after another, so that each has the processors and the daemon to
 // itself while its peers wait.
 constexpr auto kHandOverGap = 50ms;
@@ -42,32 +41,6 @@ constexpr Clock::duration kFirstDelay = 5ms;
 // Short after a crash, since three of those get rid of a session that causes them.
 constexpr Clock::duration kLongestDelayAfterCrash = 100ms;
 constexpr Clock::duration kLongestDelayAfterError = 1s;
-
-// Turns the supervisor's signals into a descriptor for as long as it lives.
-class Signals {
- public:
-  Signals() {
-    sigset_t set;
-    sigemptyset(&set);
-    for (const int signal : {SIGTERM, SIGINT, SIGCHLD}) sigaddset(&set, signal);
-    pthread_sigmask(SIG_BLOCK, &set, &before_);
-    fd_.reset(check(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "create a signalfd"));
-  }
-  ~Signals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
-  [[nodiscard]] int fd() const { return fd_.get(); }
-  bool stop_asked() {
-    for (signalfd_siginfo info{}; read(fd(), &info, sizeof info) == sizeof info;) {
-      stop_asked_ = stop_asked_ || info.ssi_signo != SIGCHLD;
-    }
-    return stop_asked_;
-  }
-
- private:
-  sigset_t before_{};
-  UniqueFd fd_;
-  bool stop_asked_ = false;
-};
 
 std::string describe(int status) {
   return WIFSIGNALED(status) ? fmt::format("was killed by signal {}", WTERMSIG(status))
@@ -96,6 +69,7 @@ class Supervisor {
       if (!lock_) try_succession();
       read_reports();
       reap();
+      review_retired();
       review_start();
       report_readiness();
       poller_.wait_until(start_due_workers());
@@ -105,6 +79,13 @@ class Supervisor {
  private:
   // How far the workers of one store have got.
   enum class Stage : std::uint8_t { starting, standing_by, serving };
+  // What a worker tells its supervisor. An exit status could be the application's own.
+  enum class News : std::uint8_t {
+    standing_by,
+    serving,
+    fenced,   // It is ending, which says nothing against its store.
+    retired,  // It is ending, since its store is a spare one and is now empty.
+  };
 
   struct Slot {
     unsigned store = 0;
@@ -112,13 +93,15 @@ class Supervisor {
     Clock::time_point start_at = kAtOnce;  // When it started, or is to.
     Clock::duration delay{};
     Stage stage = Stage::starting;
+    std::optional<News> news;  // The last from this worker, or from the one that has just ended.
+    std::uint64_t last_holder = 0;  // Of the store's lease, when it was retired.
     bool failed = false;
     bool takes_over = false;
   };
 
   struct Report {
-    unsigned slot;
-    unsigned serving;
+    pid_t pid;
+    News news;
   };
 
   // A standby goes on without the lock.
@@ -185,7 +168,7 @@ class Supervisor {
   void report_readiness() {
     const auto is_starting = [](const Slot& slot) { return slot.stage == Stage::starting; };
     const bool ready = started_ || told_standing_by_ || std::ranges::none_of(slots_, is_starting);
-    if (ready && !std::exchange(told_ready_, true)) sd_notify(0, "READY=1");
+    if (ready && !std::exchange(told_ready_, true)) report_ready();
   }
 
   void review_standby() {
@@ -200,10 +183,31 @@ class Supervisor {
     if (told_standing_by_) log_("standing by");
   }
 
-  // A standby's worker needs someone to follow. A free store is for the directory's holder to open.
-  [[nodiscard]] bool may_start(const Slot& slot) const {
+  // The number of the store's last holder, or nothing while it has one.
+  [[nodiscard]] std::optional<std::uint64_t> holder_if_free(const Slot& slot) const {
     const std::filesystem::path path = store_path(options_.directory, slot.store);
-    return lock_ || (is_store(path) && store::Lease::Watch(path).is_held());
+    if (!is_store(path)) return slot.last_holder;
+    const store::Lease::Watch watch(path);
+    return watch.is_held() ? std::nullopt : std::optional(watch.holder());
+  }
+
+  // A standby with more workers takes a retired store, and may leave sessions in it.
+  void review_retired() {
+    for (Slot& slot : slots_) {
+      if (slot.start_at == kNever && holder_if_free(slot) != slot.last_holder) {
+        slot.start_at = kAtOnce;
+      }
+    }
+  }
+
+  // A standby's worker needs someone to follow. A free store is for the directory's holder to open,
+  // unless that has asked for it and cannot.
+  [[nodiscard]] bool may_start(const Slot& slot) const {
+    if (lock_) return true;
+    const std::filesystem::path path = store_path(options_.directory, slot.store);
+    return is_store(path) &&
+           (store::Lease::Watch(path).is_held() ||
+            (slot.news == News::fenced && Clock::now() > slot.start_at + kTimeToTakeBack));
   }
 
   // A successor that cannot serve must fail now, while its predecessor still does.
@@ -214,8 +218,7 @@ class Supervisor {
 
   Clock::time_point start_due_workers() {
     Clock::time_point next = Clock::now() + (lock_ ? kLockCheck : kStandbyCheck);
-    for (unsigned index = 0; index < slots_.size(); ++index) {
-      Slot& slot = slots_[index];
+    for (Slot& slot : slots_) {
       if (slot.pid != 0) continue;
       if (slot.start_at > Clock::now()) {
         next = std::min(next, slot.start_at);
@@ -226,7 +229,8 @@ class Supervisor {
       std::fflush(nullptr);
       siblings_.seen_by(slot.store).set_behind(lock_ != nullptr);
       slot.pid = check(fork(), "start a worker");
-      if (slot.pid == 0) be_worker(index, parent);
+      if (slot.pid == 0) be_worker(slot, parent);
+      slot.news.reset();
       slot.start_at = Clock::now();
     }
     return next;
@@ -245,24 +249,29 @@ class Supervisor {
     return options;
   }
 
-  [[noreturn]] void be_worker(unsigned index, pid_t parent) const {
-    const ServerOptions options = options_for(slots_[index]);
+  [[noreturn]] void be_worker(const Slot& slot, pid_t parent) const {
+    const ServerOptions options = options_for(slot);
+    const Log log(handler_, options.directory);
+    // It cannot fail while the supervisor lives, which reads the pipe at once.
+    const auto tell = [&](News news) {
+      const Report report{getpid(), news};
+      std::ignore = write(reporter_.get(), &report, sizeof report);
+    };
     int status = 1;
     try {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       if (getppid() != parent) _exit(status);
-      const auto send = [&](Report report) {
-        check(write(reporter_.get(), &report, sizeof report), "report to the supervisor");
-      };
       const bool retired = run_worker(
-          options, handler_, slots_[index].store >= workers_,
-          siblings_.seen_by(slots_[index].store), [&] { send({index, 0}); },
-          [&] { send({index, 1}); });
-      status = retired ? kExitRetired : 0;
+          options, handler_, slot.store >= workers_, siblings_.seen_by(slot.store),
+          [&] { tell(News::standing_by); }, [&] { tell(News::serving); });
+      if (retired) tell(News::retired);
+      status = 0;
     } catch (const std::exception& error) {
-      Log(handler_, options.directory)("{}", error.what());
+      log("{}", error.what());
       const auto* const failure = dynamic_cast<const std::system_error*>(&error);
-      if (failure != nullptr && failure->code() == Errc::fenced) status = kExitFenced;
+      if (failure != nullptr && failure->code() == Errc::fenced) tell(News::fenced);
+    } catch (...) {
+      log("a callback threw something that is not a std::exception");
     }
     std::fflush(nullptr);
     _exit(status);
@@ -270,11 +279,14 @@ class Supervisor {
 
   void read_reports() {
     for (Report report{}; read(reports_.get(), &report, sizeof report) == sizeof report;) {
-      Slot& slot = slots_.at(report.slot);
-      slot.stage = report.serving != 0 ? Stage::serving : Stage::standing_by;
-      slot.failed = false;
-      siblings_.seen_by(slot.store).set_behind(false);
-      if (slot.stage == Stage::serving && !lock_) log_("worker {} has taken over", slot.store);
+      const auto slot = std::ranges::find(slots_, report.pid, &Slot::pid);
+      if (slot == slots_.end()) continue;
+      slot->news = report.news;
+      if (report.news != News::serving && report.news != News::standing_by) continue;
+      slot->stage = report.news == News::serving ? Stage::serving : Stage::standing_by;
+      slot->failed = false;
+      siblings_.seen_by(slot->store).set_behind(false);
+      if (slot->stage == Stage::serving && !lock_) log_("worker {} has taken over", slot->store);
     }
   }
 
@@ -288,14 +300,18 @@ class Supervisor {
         log_("worker {} is dumping core", slot.store);
         dumping_.push_back(slot.pid);
         plan_restart(slot, true, false);
-      } else if (WIFEXITED(status) && WEXITSTATUS(status) == kExitRetired) {
+        continue;
+      }
+      read_reports();  // Its last may have come just now.
+      if (slot.news == News::retired) {
         log_("store {} is empty, and needs no worker", slot.store);
         slot.pid = 0;
         slot.start_at = kNever;
+        slot.last_holder = holder_if_free(slot).value_or(0);
       } else {
         log_("worker {} {}", slot.store, describe(status));
         const bool crashed = WIFSIGNALED(status);
-        plan_restart(slot, crashed, !crashed && WEXITSTATUS(status) != kExitFenced);
+        plan_restart(slot, crashed, !crashed && slot.news != News::fenced);
       }
     }
   }

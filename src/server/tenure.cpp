@@ -1,6 +1,7 @@
 #include "server/tenure.hpp"
 
 #include <sys/socket.h>
+#include <systemd/sd-daemon.h>
 
 #include <algorithm>
 #include <thread>
@@ -31,8 +32,6 @@ bool has_history(const std::filesystem::path& store) {
   return !error && size > 0;
 }
 
-// The one way in which a store changes hands. A first start, a crash, an upgrade and a rollback
-// differ only in whether the store has a holder, and in how that one comes to lose it.
 // Any port will do to show that the address is this host's, and takes nobody's connections.
 void try_address(const Address& listen) {
   sockaddr_storage address{};
@@ -43,6 +42,8 @@ void try_address(const Address& listen) {
         listen.to_string());
 }
 
+// The one way in which a store changes hands. A first start, a crash, an upgrade and a rollback
+// differ only in whether the store has a holder, and in how that one comes to lose it.
 class Acquisition {
  public:
   Acquisition(const ServerOptions& options, const Log& log, const Mailbox& mailbox,
@@ -74,8 +75,8 @@ class Acquisition {
         fence_at = std::min(fence_at, Clock::now() + kTimeToLeave);
       } else if (options_.if_taken == IfTaken::refuse && Clock::now() > patience) {
         throw std::system_error(Errc::store_taken, options_.directory.string());
-      } else if (options_.if_taken == IfTaken::stand_by && !std::exchange(told, true)) {
-        on_standing_by_ ? on_standing_by_() : log_("standing by");
+      } else if (options_.if_taken == IfTaken::stand_by && !told) {
+        told = stand_by();
       }
       const pid_t holder = watch_->process();
       watch_->wait(kFollowingGap);
@@ -95,6 +96,24 @@ class Acquisition {
       if (lease_) return true;
     }
     return false;
+  }
+
+  // A worker leaves the checks and the announcement to its supervisor. Without the daemon, both
+  // wait: the holder may be a predecessor that is just dying.
+  bool stand_by() {
+    if (on_standing_by_) {
+      on_standing_by_();
+      return true;
+    }
+    try {
+      rehearse_start(options_);
+    } catch (const std::system_error& error) {
+      if (error.code() != Errc::no_daemon) throw;
+      return false;
+    }
+    log_("standing by");
+    report_ready();
+    return true;
   }
 
   // Does beforehand all that can be done while the holder serves.
@@ -190,6 +209,8 @@ void rehearse_start(const ServerOptions& options) {
   if (options.listen) try_address(*options.listen);
   std::ranges::for_each(options.also_listen, try_address);
 }
+
+void report_ready() { sd_notify(0, "READY=1"); }
 
 void erase_after_stop(const ServerOptions& options, const Log& log) {
   std::this_thread::sleep_for(kStandbyGrace);

@@ -27,13 +27,16 @@ OwnerOptions owner_options(const ServerOptions& options, std::uint64_t store_id,
 // Throws what would stop a server with these options from serving, and disturbs no running one.
 void rehearse_start(const ServerOptions& options);
 
+// Tells systemd, if that has started the process, that it serves or stands by.
+void report_ready();
+
 // Erases what is dead in the store, unless a successor wants it. REQUIRES: its Tenure has ended.
 void erase_after_stop(const ServerOptions& options, const Log& log);
 
 // The two rights that a server needs: to write a store, and to own that store's sessions.
 struct Tenure {
-  // Gives nothing if the mailbox is stopped first. A standby calls `on_standing_by`, or else logs,
-  // once it has caught up with the store.
+  // Gives nothing if the mailbox is stopped first. Once a standby has caught up with the store, it
+  // calls `on_standing_by`, or else rehearses its start and says that it stands by.
   static std::optional<Tenure> acquire(const ServerOptions& options, const Log& log,
                                        const Mailbox& mailbox,
                                        const std::function<void()>& on_standing_by);

@@ -1,6 +1,7 @@
 #include "server/upstreams.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 #include "server/link.hpp"
 
@@ -9,34 +10,76 @@ namespace {
 
 // A backlog comes a window at a time, so an empty socket does not show that it is over.
 constexpr std::chrono::milliseconds kGapInBacklog{250};
+// The kernel would repeat an unanswered SYN for two minutes, at ever longer intervals.
+constexpr std::chrono::milliseconds kLeastTimeToConnect{4000};
 
 }  // namespace
 
 Upstreams::Upstreams(Context& context) : context_(context) {
-  for (const Address& address : context.options.upstreams) slots_.push_back({.address = address});
-  if (slots_.empty()) return;
+  for (const Address& address : context.options.upstreams) {
+    const auto place = std::ranges::count(slots_, address, &Slot::address) + 1;
+    slots_.push_back({.address = address, .place = static_cast<std::uint16_t>(place)});
+  }
+  std::vector<const Link*> stored;
   for (const auto& [id, link] : context.links) {
-    Slot* const slot = free_slot(link->peer());
-    if (slot != nullptr && link->outbound()) slot->session = id;
+    if (link->outbound()) stored.push_back(link.get());
+  }
+  // Those that know their slots go first. The others are in the same order at every start.
+  std::ranges::sort(stored, {}, [&](const Link* link) {
+    return std::tuple(!can_serve(link), own_slot(*link) == slots_.size(), link->id());
+  });
+  for (const Link* link : stored) {
+    std::size_t index = own_slot(*link);
+    if (index == slots_.size() || slots_[index].session != 0) {
+      index = find_slot(link->peer(), [](const Slot& slot) { return slot.session == 0; });
+    }
+    if (index < slots_.size()) {
+      slots_[index].session = link->id();
+    } else if (can_serve(link)) {
+      context.log("the stored session with {} is no upstream's any more, and is not dialled again",
+                  link->peer().to_string());
+    }
   }
 }
 
-Upstreams::Slot* Upstreams::free_slot(const Address& address) {
-  const auto found = std::ranges::find_if(slots_, [&](const Slot& slot) {
-    const Link* const link = context_.find(slot.session);
-    return slot.address == address && (link == nullptr || link->ending());
-  });
-  return found == slots_.end() ? nullptr : &*found;
+template <typename Test>
+std::size_t Upstreams::find_slot(const Address& address, Test test) const {
+  const auto fits = [&](const Slot& slot) { return slot.address == address && test(slot); };
+  return std::ranges::find_if(slots_, fits) - slots_.begin();
 }
+
+std::size_t Upstreams::own_slot(const Link& link) const {
+  const std::uint16_t place = link.saved().origin.upstream_place;
+  return find_slot(link.peer(), [&](const Slot& slot) { return slot.place == place; });
+}
+
+// A link outlives its connection, and may be one that this server can never resume.
+bool Upstreams::can_serve(const Link* link) const {
+  return link != nullptr && !link->ending() && link->core().error() != Errc::foreign_ticket &&
+         !(context_.options.plain && link->core().ticket().is_protected());
+}
+
+bool Upstreams::is_free(const Slot& slot) const { return !can_serve(context_.find(slot.session)); }
 
 Link* Upstreams::link(std::size_t index) const {
   return index < slots_.size() ? context_.find(slots_[index].session) : nullptr;
 }
 
+std::size_t Upstreams::index_of(const Link& link) const {
+  for (const std::size_t index :
+       {find_slot(link.peer(), [&](const Slot& slot) { return slot.session == link.id(); }),
+        own_slot(link)}) {
+    if (index < slots_.size()) return index;
+  }
+  return find_slot(link.peer(), [](const Slot&) { return true; });
+}
+
 Clock::time_point Upstreams::due() const {
   Clock::time_point due = kNever;
   for (const Slot& slot : slots_) {
-    if (!slot.connecting && context_.find(slot.session) == nullptr) {
+    if (slot.connecting) {
+      due = std::min(due, slot.give_up_at);
+    } else if (wanted_ && is_free(slot)) {
       due = std::min(due, slot.next_attempt);
     }
   }
@@ -69,8 +112,11 @@ void Upstreams::step(Slot& slot) {
   if (slot.connected.take() && slot.connecting) {
     context_.poller.remove(slot.connecting.get());
     open(slot, context_.owner.claim(std::move(slot.connecting)));
-  } else if (!slot.connecting && context_.now >= slot.next_attempt &&
-             context_.find(slot.session) == nullptr) {
+  } else if (slot.connecting) {
+    if (context_.now < slot.give_up_at) return;
+    stop_connecting(slot);
+    throw std::system_error(std::make_error_code(std::errc::timed_out), "connect");
+  } else if (wanted_ && context_.now >= slot.next_attempt && is_free(slot)) {
     dial(slot);
   }
 }
@@ -85,21 +131,23 @@ void Upstreams::dial(Slot& slot) {
   slot.connecting = context_.owner.connect(slot.address, options.upstream_source);
   slot.retry = std::clamp(2 * slot.retry, options.first_retry, options.longest_retry);
   slot.next_attempt = context_.now + slot.retry;
+  slot.give_up_at = context_.now + std::max(slot.retry, kLeastTimeToConnect);
   context_.poller.add(slot.connecting.get(), EPOLLOUT, slot.connected);
 }
 
 void Upstreams::adopt(Session session) {
-  Slot* const slot = free_slot(session.ticket().peer());
-  if (slot == nullptr) return session.abort();
-  stop_connecting(*slot);
-  open(*slot, std::move(session));
+  const std::size_t index =
+      find_slot(session.ticket().peer(), [&](const Slot& slot) { return is_free(slot); });
+  if (index == slots_.size()) return session.abort();
+  stop_connecting(slots_[index]);
+  open(slots_[index], std::move(session));
 }
 
 void Upstreams::close_all() {
-  for (Slot& slot : slots_) {
-    stop_connecting(slot);
-    slot.next_attempt = kNever;
-    if (Link* const link = context_.find(slot.session)) link->close();
+  wanted_ = false;
+  for (Slot& slot : slots_) stop_connecting(slot);
+  for (const auto& [id, link] : context_.links) {
+    if (link->outbound() && link->core().admitted()) link->close();
   }
 }
 
@@ -112,7 +160,7 @@ void Upstreams::open(Slot& slot, Session session) {
   slot.failing = false;
   slot.opened_at = context_.now;
   slot.session = session.ticket().id();  // First, so that on_open finds it.
-  Link::open(context_, std::move(session));
+  Link::open(context_, std::move(session), slot.place);
 }
 
 }  // namespace holdfast::server

@@ -116,7 +116,9 @@ static_assert(sizeof(Entry) == 80);
 struct Origin {
   std::array<std::uint8_t, 16> peer_ip{};
   std::uint16_t peer_port = 0;
-  std::array<std::uint16_t, 3> reserved{};
+  // Which of the upstreams with this address it was dialled for, from 1, or zero if unknown.
+  std::uint16_t upstream_place = 0;
+  std::array<std::uint16_t, 2> reserved{};
   std::array<std::byte, Ticket::kSize> ticket{};
 };
 static_assert(sizeof(Origin) == 152);

@@ -158,10 +158,10 @@ class Lease::Watch {
   void ask_holder_to_leave() const;
   // Whether a process has called wait() in the last tenth of a second.
   [[nodiscard]] bool is_watched() const;
-
- private:
+  // The number of the present or last holder. Each has a new one.
   [[nodiscard]] std::uint64_t holder() const { return view_.page().word >> kHolderShift; }
 
+ private:
   Lease view_;
 };
 

@@ -120,13 +120,10 @@ StepPeer& StepHandler::peer_of(Connection& connection) {
 void StepHandler::describe(StepPeer& peer) {
   const Link& link = peer.notes.link();
   const Loop& loop = *Server::Impl::of(context_->server).loop;
-  const std::vector<Address>& upstreams = queue_.options_.upstreams;
-  for (std::size_t index = 0; link.outbound() && index < upstreams.size(); ++index) {
-    const bool is_current = loop.upstream(index) == &link;
-    if (is_current) queue_.upstreams_[index] = link.id();
-    if (is_current || (peer.upstream < 0 && upstreams[index] == peer.address)) {
-      peer.upstream = static_cast<int>(index);
-    }
+  if (link.outbound()) {
+    const std::size_t index = loop.upstreams().index_of(link);
+    peer.upstream = static_cast<int>(index);
+    if (loop.upstream(index) == &link) queue_.upstreams_[index] = link.id();
   }
   peer.framing = framing_for(queue_.options_, link.outbound());
   peer.phase = link.can_send() ? StepPeer::Phase::open : StepPeer::Phase::silent;

@@ -1,0 +1,70 @@
+"""No store is left without a worker, and every kind of server checks and reports its start."""
+import os
+import signal
+import socket
+
+import pytest
+from harness import wait_until
+from python_programs import start_relay, start_steps
+from terminals import connect_all, exchange_all
+from test_standby import listening_pids, start, start_standby
+from testbed import UPSTREAM, Client
+
+
+@pytest.fixture
+def daemon(rig):
+    return rig.start_daemon(service=f'upstreams = ["{UPSTREAM}"]')
+
+
+@pytest.mark.parametrize("status", [0, 3, 4])
+def test_a_worker_is_restarted_whatever_status_it_exits_with(rig, daemon, status):
+    server = start_relay(rig, 1)
+    terminal = Client(rig.connect())
+    first = terminal.ask("one")
+    assert terminal.ask(f"exit {status}") not in ("", first)
+    assert f"exited with status {status}" in server.output()
+
+
+def test_a_retired_store_gets_a_worker_again_once_a_standby_has_served_it(rig, daemon):
+    gateway = start(rig, line="serving", workers=2)
+    keeps_it = connect_all(rig, 30)
+    gateway.terminate()
+    gateway = start(rig, line="serving", workers=1)
+    standby = start_standby(rig, workers=2)
+    for terminal in keeps_it:
+        terminal.socket.close()
+    wait_until(lambda: "needs no worker" in gateway.output(), "the retirement")
+    wait_until(lambda: len(listening_pids(rig)) == 2, "the standby's listener")
+    terminals = connect_all(rig, 30)
+    standby.kill()
+    exchange_all(terminals)
+
+
+def test_a_standby_takes_back_a_store_that_its_successor_cannot_serve(rig, daemon):
+    gateway = start(rig, line="serving", workers=1)
+    terminals = connect_all(rig, 3)
+    standby = start_standby(rig, workers=1)
+    os.kill(gateway.pid, signal.SIGSTOP)  # It keeps the directory, and starts no worker.
+    os.kill(gateway.children()[0], signal.SIGKILL)
+    wait_until(lambda: "taken over" in standby.output(), "the standby")
+    os.kill(standby.pid, signal.SIGSTOP)  # So that it does not see the successor's short tenure.
+    start_relay(rig, 0, line="AssertionError", store="store/store-0").wait()
+    os.kill(standby.pid, signal.SIGCONT)
+    exchange_all(terminals)
+
+
+def test_a_standby_on_steps_that_could_not_serve_ends(rig, daemon):
+    start_steps(rig)
+    standby = start_steps(rig, if_taken="STAND_BY", listen="198.18.9.9:7000")
+    assert standby.wait() != 0
+    assert "listen on 198.18.9.9" in standby.output()
+    assert "standing by" not in standby.output()
+
+
+def test_steps_tell_systemd_when_they_serve_and_when_they_stand_by(rig, daemon):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(str(rig.dir / "notify"))
+        systemd.settimeout(20)
+        for _ in range(2):
+            start_steps(rig, if_taken="STAND_BY", env={"NOTIFY_SOCKET": systemd.getsockname()})
+            assert systemd.recv(100) == b"READY=1"

@@ -1,0 +1,107 @@
+"""Each upstream has one connection that can serve, and keeps its own across a restart."""
+import re
+import socket
+import struct
+
+import pytest
+from harness import TERMINAL, wait_until
+from harness.network import endpoint
+from python_programs import start_relay, start_steps
+from testbed import UPSTREAM, Client, listen_upstream
+
+OTHER = endpoint(TERMINAL, 9001)
+
+
+@pytest.fixture
+def daemon(rig):
+    return rig.start_daemon(service=f'upstreams = ["{UPSTREAM}", "{OTHER}"]')
+
+
+def accept(listener):
+    connection = listener.accept()[0]
+    connection.settimeout(20)
+    return Client(connection)
+
+
+def accept_in_order(listener, count):
+    accepted = [accept(listener) for _ in range(count)]
+    by_greeting = {each.hear(): each for each in accepted}
+    return [by_greeting[f"you are {index}"] for index in range(count)]
+
+
+def reset(client):
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    client.lines.close()
+    client.socket.close()
+
+
+def test_upstreams_with_one_address_keep_their_places(rig, daemon):
+    listener = listen_upstream(rig)
+    server = start_steps(rig, upstreams=[UPSTREAM] * 8)
+    links, terminal = accept_in_order(listener, 8), Client(rig.connect())
+    # The second time, another upstream has been put ahead of them.
+    for upstreams in [UPSTREAM] * 8, [OTHER] + [UPSTREAM] * 8:
+        server.kill()
+        server = start_steps(rig, upstreams=upstreams)
+        indexes = range(len(upstreams) - 8, len(upstreams))
+        assert [each.ask("who") for each in links] == [f"you are {index}" for index in indexes]
+        terminal.say("order")
+        assert [each.hear() for each in links] == [f"order {index}" for index in indexes]
+
+
+def test_an_upstream_is_dialled_while_its_closed_step_waits(rig, daemon):
+    listener = listen_upstream(rig)
+    start_steps(rig, upstreams=[UPSTREAM] * 2)
+    _, second = accept_in_order(listener, 2)
+    reset(second)
+    second = accept(listener)
+    assert {second.hear(), second.hear()} == {"you are 1", "again 1"}
+
+
+def test_an_upstream_that_is_no_longer_listed_does_not_pass_for_a_terminal(rig, daemon):
+    listener = listen_upstream(rig)
+    server = start_steps(rig)
+    (former,) = accept_in_order(listener, 1)
+    server.kill()
+    start_steps(rig, upstreams=[OTHER], line="no upstream's any more")
+    assert former.ask("who") == "you are 1"
+
+
+def test_a_plain_server_dials_an_upstream_that_was_protected(rig, daemon):
+    listener = listen_upstream(rig)
+    server = start_steps(rig)
+    accept_in_order(listener, 1)
+    server.kill()
+    start_steps(rig, plain=True)
+    accept_in_order(listener, 1)
+
+
+def test_a_silent_upstream_gets_new_attempts(rig, daemon):
+    capture = rig.capture()
+    listener = listen_upstream(rig)
+    with rig.net.dropping("tcp dport 9000"):
+        start_steps(rig)
+        wait_until(lambda: len({each.source for each in capture.segments()}) > 1,
+                   "a SYN from a second port")
+    accept_in_order(listener, 1)
+
+
+def test_a_spare_store_dials_its_upstream_until_its_records_are_gone(rig, daemon):
+    server = start_relay(rig, 2)
+    workers, payments = set(), set()
+    while len(workers) < 2:
+        terminal, payment = Client(rig.connect()), str(len(payments))
+        workers.add(terminal.ask(payment))
+        payments.add(payment)
+        terminal.socket.shutdown(socket.SHUT_WR)
+        assert terminal.lines.read() == ""
+    rig.wait_status(live=0)
+    server.terminate()
+    server = start_relay(rig, 1)
+    wait_until(lambda: server.output().count("cannot reach") == 2, "both stores' first attempts")
+    listener = listen_upstream(rig)
+    links = [accept(listener), accept(listener)]
+    wait_until(lambda: set(re.findall(r"delivered (\d+)", server.output())) == payments, "records")
+    for link in links:
+        link.socket.shutdown(socket.SHUT_WR)
+    wait_until(lambda: "needs no worker" in server.output(), "the spare worker to go")
