@@ -1,10 +1,13 @@
 #pragma once
 
+#include <cxxabi.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
 #include <system_error>
 
+#include "base/process_failure.hpp"
 #include "client/release.hpp"
 #include "client/stream_core.hpp"
 #include "holdfast/connection.hpp"
@@ -203,6 +206,10 @@ void Link::call(Event event, Body body) {
     });
     // Returning zero from on_input shows nothing.
     if (event != Event::input) context_.probation.succeeded(event);
+  } catch (const ProcessFailure&) {
+    throw;
+  } catch (const abi::__forced_unwind&) {  // The thread is being ended, as by pthread_exit().
+    throw;
   } catch (const std::exception& error) {
     handler_threw(event, error.what());
   } catch (...) {

@@ -1,6 +1,8 @@
 // The C++ interface to steps.
 #include "holdfast/steps.hpp"
 
+#include <cxxabi.h>
+
 #include <csignal>
 #include <stdexcept>
 
@@ -54,6 +56,9 @@ Steps::Impl::Impl(ServerOptions options, StepOptions step_options)
     std::exception_ptr failure;
     try {
       server_.run();
+    } catch (const abi::__forced_unwind&) {
+      queue_->stop(nullptr);
+      throw;
     } catch (...) {
       failure = std::current_exception();
     }
