@@ -1,5 +1,6 @@
 #include "base/standard_error.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/stat.h>
@@ -17,6 +18,8 @@ namespace {
 
 // The descriptor is shared with other processes, so it cannot be made non-blocking.
 bool write_now(std::string& text) {
+  // One that is close-on-exec is a file or socket that took the number after it was closed.
+  if (fcntl(STDERR_FILENO, F_GETFD) != 0) return false;
   pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
   struct stat status{};
   if (poll(&output, 1, 0) != 1 || output.revents != POLLOUT || fstat(output.fd, &status) != 0) {

@@ -1,4 +1,5 @@
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 
 # An ordinary interpreter cannot load a sanitized library.
-holdfast_add_pytest(FILES test_client.py test_failover.py test_records.py test_server.py JOBS 4 LABELS nosan)
+holdfast_add_pytest(FILES test_client.py test_failover.py test_records.py test_server.py
+  test_standard_error.py JOBS 4 LABELS nosan)
