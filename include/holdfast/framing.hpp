@@ -42,13 +42,15 @@ class Framing {
   static Framing function(Function function, std::size_t limit = kDefaultLimit);
 
   [[nodiscard]] std::size_t limit() const { return limit_; }
-  // `searched` is how much of this input an earlier call found no message in.
+  // `searched` is how much of this input an earlier call of this framing found no message in.
   [[nodiscard]] Frame find(std::string_view input, std::size_t searched = 0) const;
   // Appends the message that has this body. Throws std::invalid_argument, and appends nothing, if
   // find() would not give the body back, or if the header has more in it than the length.
   void append_message(std::string& out, std::string_view body) const;
 
  private:
+  friend class Stream;
+
   explicit Framing(std::size_t limit);
   [[nodiscard]] std::ptrdiff_t measure(std::string_view input, std::size_t searched) const;
 

@@ -147,6 +147,11 @@ enum {
  * it cannot tell yet; or a negative number if these bytes are no message. It must depend on the
  * bytes alone. A server calls it on its own thread. */
 typedef ssize_t (*holdfast_framing_fn)(void* context, const void* bytes, size_t size);
+/* Two results that do not blame the bytes. The first is like an exception from a function in C++.
+ * The second says that the process cannot go on: a server stops, with every session held. With
+ * either, holdfast_stream_message() fails and changes nothing. */
+#define HOLDFAST_FRAMING_RAISED (-0x7ffffffe)
+#define HOLDFAST_FRAMING_FAILED (-0x7fffffff)
 
 /* `limit` is the longest message, or zero for 1 MiB. A header has a length of 2 or 4 bytes
  * (`width`) at `offset`. The header ends there, unless `header_size` is more. */
@@ -332,6 +337,9 @@ ssize_t holdfast_stream_input(const holdfast_stream* stream, const void** bytes)
  * is none. The bytes last as the input's do. */
 int holdfast_stream_message(holdfast_stream* stream, const holdfast_framing* framing,
                             holdfast_frame* out);
+/* The same, for a caller that has run its own framing function on the input, with that result. */
+int holdfast_stream_message_of_size(holdfast_stream* stream, ssize_t size, size_t limit,
+                                    holdfast_frame* out);
 int holdfast_stream_consume(holdfast_stream* stream, size_t size);
 int holdfast_stream_send(holdfast_stream* stream, const void* bytes, size_t size);
 int holdfast_stream_end_output(holdfast_stream* stream);

@@ -3,6 +3,8 @@ import enum
 
 TICKET_SIZE = 128
 ADDRESS_SIZE = 56
+FRAMING_RAISED = -0x7ffffffe
+FRAMING_FAILED = -0x7fffffff
 LENGTH_ASCII = 1
 LENGTH_LITTLE_ENDIAN = 2
 LENGTH_INCLUSIVE = 4
@@ -175,6 +177,7 @@ SIGNATURES = {
     "stream_load": "ipzzzp",
     "stream_load_tls": "ipzzzpzp",
     "stream_message": "ippp",
+    "stream_message_of_size": "ipZzp",
     "stream_new": "ipzzp",
     "stream_new_tls": "ipzzppzp",
     "stream_pause_input": "ipi",

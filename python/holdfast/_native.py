@@ -61,9 +61,16 @@ def print_exception() -> None:
     with contextlib.suppress(OSError):
         poller = select.poll()
         poller.register(_STANDARD_ERROR, select.POLLOUT)
-        if poller.poll(0) == [(_STANDARD_ERROR, select.POLLOUT)]:
+        # One that is not inheritable is a file or socket that took the number after it was closed.
+        if (os.get_inheritable(_STANDARD_ERROR)
+                and poller.poll(0) == [(_STANDARD_ERROR, select.POLLOUT)]):
             text = traceback.format_exc().encode(errors="replace")
             os.write(_STANDARD_ERROR, text[-select.PIPE_BUF:])
+
+
+def is_process_failure(error: BaseException) -> bool:
+    """Whether it says that the process cannot go on, and nothing about any peer."""
+    return isinstance(error, MemoryError) or not isinstance(error, Exception)
 
 
 def check(result: int) -> int:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from . import _declarations as declared, _native as native
-from ._native import Handle, unsigned
+from ._native import Handle, call, unsigned
 
 
 class Frame(NamedTuple):
@@ -21,6 +21,8 @@ class Frame(NamedTuple):
 class Framing(Handle):
     """Make one by length(), delimiter() or function(). `limit` is the longest message, by default
     1 MiB. A session that sends a longer one is reset."""
+
+    _function: tuple[Callable[[bytes], int], int] | None = None  # With its limit.
 
     def __init__(self, maker: str, *arguments: object) -> None:
         self._arguments = arguments  # A callback must outlive every server that has it.
@@ -44,11 +46,44 @@ class Framing(Handle):
     def function(measure: Callable[[bytes], int], *, limit: int = 0) -> "Framing":
         """`measure` gives the size of the message that the bytes start with, which may be more than
         they hold, or zero if it cannot tell yet. It raises if they are no message."""
+        def size_of(data: bytes) -> int:
+            return max(-1, min(measure(data).__index__(), 2**62))
+
         def callback(_: int, start: int, size: int) -> int:
             try:
-                return max(-1, min(measure(ctypes.string_at(start, size)).__index__(), 2**62))
-            except BaseException:
+                return size_of(ctypes.string_at(start, size))
+            except BaseException as error:
+                native.print_exception()
+                return (declared.FRAMING_FAILED if native.is_process_failure(error)
+                        else declared.FRAMING_RAISED)
+
+        made = Framing("function", native.callback_type("framing")(callback), None, unsigned(limit))
+        made._function = size_of, limit
+        return made
+
+    def find_in(self, stream: int | None) -> Frame | None:
+        """For Stream.message(). A function runs here and not as a callback, since this may be the
+        main thread, and ctypes would swallow what a signal handler raises."""
+        frame = native.struct_type("frame")()
+        if self._function is None:
+            found = call("stream_message", stream, self.handle, ctypes.byref(frame))
+        else:
+            size_of, limit = self._function
+            data = native.borrow("stream_input", stream)
+            found = call("stream_message_of_size", stream, _verdict(size_of, data) if data else 0,
+                         limit, ctypes.byref(frame))
+        return Frame.of(frame) if found else None
+
+
+def _verdict(size_of: Callable[[bytes], int], data: bytes) -> int:
+    """An exception blames the bytes only if it comes again. A signal handler's does not."""
+    try:
+        return size_of(data)
+    except Exception as first:
+        if not native.is_process_failure(first):
+            try:
+                size_of(data)
+            except type(first):
                 native.print_exception()
                 return -1
-
-        return Framing("function", native.callback_type("framing")(callback), None, unsigned(limit))
+        raise

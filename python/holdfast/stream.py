@@ -213,9 +213,7 @@ class Stream(Handle):
 
     def message(self, framing: Framing) -> Frame | None:
         """The whole message that the input starts with. Consume it once it is handled."""
-        frame = native.struct_type("frame")()
-        found = call("stream_message", self.handle, framing.handle, ctypes.byref(frame))
-        return Frame.of(frame) if found else None
+        return framing.find_in(self.handle)
 
     def consume(self, size: int) -> None:
         call("stream_consume", self.handle, unsigned(size))

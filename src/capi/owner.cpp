@@ -74,7 +74,6 @@ int holdfast_owner_process_events(holdfast_owner* owner) {
     Events events = need(owner).owner.process_events();
     const std::scoped_lock lock(owner->mutex);
     std::ranges::move(events.accepted, std::back_inserter(owner->accepted));
-    owner->connected.clear();
     std::ranges::move(events.connected, std::back_inserter(owner->connected));
     return (events.activated ? HOLDFAST_EVENT_ACTIVATED : 0) |
            (events.fenced ? HOLDFAST_EVENT_FENCED : 0) |

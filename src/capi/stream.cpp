@@ -127,6 +127,15 @@ int holdfast_stream_message(holdfast_stream* stream, const holdfast_framing* fra
   });
 }
 
+int holdfast_stream_message_of_size(holdfast_stream* stream, ssize_t size, size_t limit,
+                                    holdfast_frame* out) {
+  return guarded([&] {
+    const holdfast_framing known{Framing::function([size](std::string_view) { return size; },
+                                                   limit != 0 ? limit : Framing::kDefaultLimit)};
+    return holdfast_stream_message(stream, &known, out);
+  });
+}
+
 int holdfast_stream_consume(holdfast_stream* stream, size_t size) {
   return guarded([&] { need(stream).stream.consume(size); });
 }

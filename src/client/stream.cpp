@@ -145,8 +145,10 @@ Frame Stream::message(const Framing& framing) {
     throw std::invalid_argument("the framing's limit is over the Stream's limit on input");
   }
   const std::uint64_t begin = self.core.now().consumed;
-  const Frame frame = framing.find(bytes, self.searched.first == begin ? self.searched.second : 0);
-  self.searched = {begin, frame || frame.error ? 0 : bytes.size()};
+  const bool goes_on =
+      self.searched.begin == begin && self.searched.delimiter == framing.delimiter_;
+  const Frame frame = framing.find(bytes, goes_on ? self.searched.size : 0);
+  self.searched = {begin, frame || frame.error ? 0 : bytes.size(), framing.delimiter_};
   // Without a socket there is nothing to reset yet, and the same input is there after resume().
   if (frame.error && self.core.is(Phase::open)) {
     self.core.abort(frame.error);

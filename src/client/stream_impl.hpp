@@ -38,6 +38,12 @@ class Stream::Impl {
   struct Pending : Saved {
     client::SnapshotPlace place;
   };
+  // The input in which a framing last found no message.
+  struct Searched {
+    std::uint64_t begin = 0;
+    std::size_t size = 0;
+    std::string delimiter;
+  };
   // Output from that offset on waits for other Streams' confirmations.
   struct Withheld {
     std::uint64_t from;
@@ -251,8 +257,7 @@ class Stream::Impl {
   std::vector<Withheld> withheld;
   std::uint64_t forwarded_end = 0;  // Of the output that may follow from another Stream's input.
   std::uint64_t shown_end = 0;      // Of the input that the application has seen or saved.
-  // Where the input began when a framing last found no message, and how long it was.
-  std::pair<std::uint64_t, std::size_t> searched;
+  Searched searched;
   UniqueFd events;      // An epoll with the socket alone, once event_fd() has been called.
   bool unseen = false;  // It was resumed with input, and has not been pumped since.
   bool paused = false;

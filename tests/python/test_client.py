@@ -4,6 +4,7 @@ import copy
 import errno
 import os
 import select
+import signal
 import socket
 import subprocess
 from pathlib import Path
@@ -11,7 +12,7 @@ from pathlib import Path
 import pytest
 from harness import TERMINAL, expect_reset, receive, wait_until
 from holdfast import (Commit, Error, Framing, IfTaken, Owner, Position, Snapshot, SnapshotFields,
-                      Status, Stream, Ticket)
+                      Status, Stream, Ticket, _declarations, _native)
 
 GATEWAY = "198.18.1.2:7000"
 ROOT = Path(__file__).parents[2]
@@ -124,6 +125,41 @@ def test_a_stream_is_reset_by_input_that_breaks_its_framing(host):
             stream.consume(3)
             assert stream.message(framing) is None and stream.error.status is status
             expect_reset(peer)
+
+
+@pytest.mark.parametrize("raised", [SystemExit, KeyboardInterrupt, TimeoutError])
+def test_a_signal_during_a_framing_function_is_not_blamed_on_the_peer(host, raised):
+    signals = [signal.SIGUSR1]
+
+    def measure(data):
+        while signals:
+            signal.raise_signal(signals.pop())
+        return int(data[:1])
+
+    def handler(*_):
+        raise raised
+
+    framing, before = Framing.function(measure), signal.signal(signal.SIGUSR1, handler)
+    with Owner("gateway", 1) as owner:
+        peer, session = accept(host, owner)
+        stream = Stream(session)
+        peer.sendall(b"3ab")
+        wait_until(lambda: stream.pump() or len(stream.input) == 3)
+        with pytest.raises(raised):
+            stream.message(framing)
+        signal.signal(signal.SIGUSR1, before)
+        assert stream.error is None and stream.message(framing).body == b"3ab"
+
+
+def test_one_framing_does_not_skip_what_another_has_searched(host):
+    etx, line = Framing.delimiter(b"\3"), Framing.delimiter(b"\n")
+    with Owner("gateway", 1) as owner:
+        peer, session = accept(host, owner)
+        stream = Stream(session)
+        peer.sendall(b"pay 1\npay 2\n")
+        wait_until(lambda: stream.pump() or len(stream.input) == 12)
+        assert stream.message(etx) is None
+        assert stream.message(line).body == b"pay 1"
 
 
 def test_a_reader_of_the_descriptor_takes_the_carried_input_first(host):
@@ -366,3 +402,19 @@ def test_an_unstored_upstream_session_arrives_apart_from_the_terminals(host):
             return events.connected
 
         assert wait_until(arrivals)[0].ticket.id == old.ticket.id
+
+
+def test_an_upstream_session_waits_for_the_thread_that_was_told_of_it(host):
+    switch = host.net.terminal.open_socket()
+    switch.bind((TERMINAL, 9000))
+    switch.listen()
+    with Owner("gateway", 1) as owner:
+        connecting = owner.connect(f"{TERMINAL}:9000")
+        select.select([], [connecting], [])
+        old = owner.claim(connecting)
+    with Owner("gateway", 1) as owner:
+        owner.finish_recovery()
+        # One thread has made this call, and another makes it before the first takes the session.
+        wait_until(lambda: _native.call("owner_process_events", owner.handle)
+                   & _declarations.EVENT_CONNECTED)
+        assert [each.ticket.id for each in owner.process_events().connected] == [old.ticket.id]
