@@ -26,6 +26,7 @@ class Session::Impl {
     std::uint16_t flags = 0;  // kInputEnded and kPaused.
     std::vector<std::byte> carried;
     std::uint64_t shim_rounds = 0;
+    std::uint16_t seq_bands = 0;
   };
 
   // `shim` is null for a plain owner.
@@ -60,7 +61,7 @@ class Session::Impl {
   std::error_code check_read(std::uint64_t offset, bool input_ended);
   ssize_t at_end();
   ssize_t failed(int cause);
-  void keep_seq_bands();
+  void keep_seq_bands(std::uint16_t bands);
   void fit_window_to(std::uint64_t committed);
   void forget_unprotected() noexcept;
   std::error_code update();

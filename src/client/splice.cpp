@@ -226,7 +226,8 @@ Resumed Splicer::finish(Attempt& attempt) {
       .input = static_cast<std::uint64_t>(call.input),
       .flags = static_cast<std::uint16_t>(call.flags & (protocol::kInputEnded | protocol::kPaused)),
       .carried = std::move(attempt.carried),
-      .shim_rounds = attempt.shim_rounds};
+      .shim_rounds = attempt.shim_rounds,
+      .seq_bands = attempt.settled.seq_bands};
   return {.session = Session(std::make_unique<Session::Impl>(std::move(start), shim_))};
 }
 

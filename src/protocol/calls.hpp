@@ -24,7 +24,7 @@ constexpr Millis kHeartbeatGapMs = 200;
 enum class Op : u8 {
   // Entries are a Call.
   update = 1,  // The whole state of a live session, so any doubt is settled by sending it again.
-               // In: input, kInputEnded, kPaused, kShutDown, kReplyFollows. Out: kSeqFarAhead.
+               // In: input, kInputEnded, kPaused, kShutDown, kReplyFollows. Out: kSeqAhead.
   close,       // Made before close(2). Status::unfinished until the FIN is acknowledged.
   abort,       // Resets the peer. Also takes a held session of the caller's service.
   inspect,     // Reports status and reason. Takes any session of the caller's service.
@@ -85,7 +85,7 @@ enum CallFlag : u16 {
   kFinReceived = 1 << 9,   // Detail::received counts the peer's FIN.
   kPeerWaits = 1 << 10,    // For an ACK, for output or for a window.
   kTended = 1 << 15,       // The owner has taken the session's timer over from the daemon.
-  kSeqFarAhead = 1 << 14,  // Describe the session, and keep Detail::seq_bands in its record.
+  kSeqAhead = 1 << 14,     // Keep Call::seq_bands in the session's record.
 };
 
 enum class Status : u8 {
@@ -129,8 +129,9 @@ struct Call {
   Offset input;  // The end of the input that the caller has, without a FIN.
   u32 ifindex;   // The interface of a link-local peer, whom no route can find. Otherwise zero.
   union {
-    u32 delay_ms;  // From now until the next tick, or the deadline.
-    u32 length;    // Of a deposit.
+    u32 delay_ms;   // From now until the next tick, or the deadline.
+    u32 length;     // Of a deposit.
+    u16 seq_bands;  // As in Detail.
   };
 };
 

@@ -39,14 +39,30 @@ HOLDFAST_INLINE bool is_old_duplicate(const Clock& clock, const Segment& segment
   return segment.has_timestamps && has_echo(clock, now) && clock.echo - segment.tsval > kReorderMs;
 }
 
-// Updates TS.Recent.
+HOLDFAST_INLINE bool is_before_echo(const Clock& clock, const Segment& segment, Millis now) {
+  return segment.has_timestamps && has_echo(clock, now) && segment.tsval - clock.echo < 0;
+}
+
+// Updates TS.Recent. Like Linux, it takes zero for none, which some stacks put in their SYN.
 HOLDFAST_INLINE void hear_tsval(Clock& clock, const Segment& segment, Millis now) {
-  if (!segment.has_timestamps || (has_echo(clock, now) && segment.tsval - clock.echo < 0)) return;
+  if (!segment.has_timestamps || segment.tsval.raw == 0 || is_before_echo(clock, segment, now)) {
+    return;
+  }
   if (clock.echo_at == 0) {
     clock.first_echo = segment.tsval;
     clock.first_echo_at = now;
   }
   clock.echo = segment.tsval;
+  clock.echo_at = now;
+}
+
+// The socket echoes a newer TSval than ours if that came in fragments, which only it can check.
+HOLDFAST_INLINE void hear_sockets_echo(Clock& clock, const Segment& segment, Millis now) {
+  if (!segment.has_timestamps || segment.tsecr.raw == 0 || clock.echo_at == 0 ||
+      segment.tsecr - clock.echo <= 0) {
+    return;
+  }
+  clock.echo = segment.tsecr;
   clock.echo_at = now;
 }
 

@@ -99,7 +99,9 @@ HOLDFAST_INLINE void note_filled_hole(Session& s, Offset start, Offset stop) {
 // Notes how far the input now goes, and plans its copy.
 HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, Millis now, Arrival& arrival) {
   const Incoming& in = arrival.incoming;
-  if (in.trusted && segment.length != 0) {
+  // Once the numbers can have wrapped, only PAWS to the letter tells new input from old.
+  const bool may_be_old = s.in.committed > INT32_MAX && is_before_echo(s.clock, segment, now);
+  if (in.trusted && segment.length != 0 && !may_be_old) {
     arrival.copy = plan_copy(s, in.start, segment.length, arrival.freed);
   }
   merge_paths();
@@ -142,10 +144,12 @@ HOLDFAST_INLINE bool is_retry(const Session& s, const Segment& segment, const In
 }
 
 // Shuts the window for a retry whose ACK has to wait, for a stalled commit or the session's turn.
-// A window that is zero already may have been shut with no new SEQ.
+// A window that is zero already may have been shut with no new SEQ. A timeout repeats the oldest
+// input, unlike a tail loss probe (RFC 8985 section 7.3).
 HOLDFAST_INLINE void stop_retries(Session& s, const Incoming& in, Offset stop, Millis now) {
   const bool stalled = is_zero(s.window) || now - s.in.waiting_since >= kStallMs;
-  if (is_queued(s) ? stop > s.in.last_ack_sent : stalled && is_commit_due(s)) {
+  const bool counts = is_zero(s.window) || in.start <= s.in.committed;
+  if (is_queued(s) ? stop > s.in.last_ack_sent : stalled && counts && is_commit_due(s)) {
     shut_window(s, true);
   } else if (stalled && in.brings_lost_input && !is_zero(s.window)) {
     shut_window(s, true);
@@ -156,7 +160,8 @@ HOLDFAST_INLINE void stop_retries(Session& s, const Incoming& in, Offset stop, M
 // Returns `pass` if it is for the socket to answer.
 HOLDFAST_INLINE Verdict choose_answerer(Session& s, const Segment& segment, const Incoming& in,
                                         const World& world) {
-  if (in.owes_window) return Verdict::acknowledge;
+  // The socket has to hear of it too if it has output to send again, which waits for any ACK.
+  if (in.owes_window && !(in.finds_socket && has_output_on_its_way(s))) return Verdict::acknowledge;
   const Offset stop = in.start + segment.span();
   if (is_retry(s, segment, in)) stop_retries(s, in, stop, world.now);
   merge_paths();
@@ -233,7 +238,7 @@ HOLDFAST_INLINE bool is_owed_answer_too(const Session& s, const Segment& segment
   // After a table loss, input that is new to us may be the peer's last retry.
   const bool may_be_retry = s.window == Window::zero_retrying && in.in_window &&
                             segment.span() != 0 && in.start <= s.in.committed;
-  return may_be_retry || (is_zero(s.window) && is_retry(s, segment, in)) ||
+  return in.owes_window || may_be_retry || (is_zero(s.window) && is_retry(s, segment, in)) ||
          (in.brings_ack && in.start == s.in.last_ack_sent - 1) || outlasts_meter(s, world);
 }
 

@@ -8,9 +8,10 @@
 
 namespace holdfast::protocol {
 
-// Input that has waited this long for a commit gets a zero window when the peer repeats it. That is
-// after the second retry of the most impatient peer that we know of, which gives up at its fourth.
-constexpr Millis kStallMs = 500;
+// The oldest input that has waited this long for a commit gets a zero window when the peer repeats
+// it. That is at its first timeout, since Linux may give up at its second. A copy that comes sooner
+// is the path's.
+constexpr Millis kStallMs = 100;
 // No stack that we know of gives up within this long of its first try.
 constexpr Millis kLongRetryMs = 2000;
 
@@ -96,9 +97,9 @@ HOLDFAST_INLINE void hear_of_input(Session& s, const Segment& segment, Offset st
   }
 }
 
-// Raises our SEQ past what a lost table may have used, but only for a peer that needs a window from
-// us. One that only acknowledges is left alone, and its NAT with it. Returns whether the segment is
-// a window probe that no socket would answer: uC/TCP-IP's is a duplicate ACK.
+// Raises our SEQ past what a lost table may have used. Unless that is likely to be needed, a peer
+// that only acknowledges is left alone, and its NAT with it. Returns whether the segment is a
+// window probe that no socket would answer: uC/TCP-IP's is a duplicate ACK.
 HOLDFAST_INLINE bool pass_lost_wl1_if_needed(Session& s, const Segment& segment, Offset start,
                                              Offset ack, Millis now) {
   const Offset edge = ack + peer_window(s, segment);
@@ -106,7 +107,8 @@ HOLDFAST_INLINE bool pass_lost_wl1_if_needed(Session& s, const Segment& segment,
   const bool probes = empty && start == s.in.last_ack_sent && ack == s.out.acked &&
                       ack == s.out.sent && edge == s.out.edge && s.asked_at == 0 &&
                       now - s.changed_at >= kLongRetryMs;
-  if (empty && start >= s.in.last_ack_sent && !probes) return false;
+  const bool only_acknowledges = empty && start >= s.in.last_ack_sent && !probes;
+  if (only_acknowledges && !is_likely_behind_wl1(s)) return false;
   // A probe lies outside our window, so nothing else takes the room that it shows for our SEQ.
   if (ack == s.out.acked) raise(s.out.edge, edge);
   const Offset floor = s.updates.floor;
@@ -117,7 +119,13 @@ HOLDFAST_INLINE bool pass_lost_wl1_if_needed(Session& s, const Segment& segment,
     pass_lost_wl1_at_once(s);
   }
   if (s.updates.floor == floor) return false;
-  if (s.phase == Phase::live && is_open_and_heard(s.window)) reopen_window(s);
+  if (only_acknowledges && s.may_hide_input) {
+    // It has ignored any pulse so far, so this segment shows nothing of its input.
+    on(s, WindowEvent::doubt);
+    if (s.phase == Phase::live && !is_queued(s)) on(s, TimerEvent::wake);
+  } else if (s.phase == Phase::live && is_open_and_heard(s.window)) {
+    reopen_window(s);
+  }
   return probes;
 }
 

@@ -34,7 +34,7 @@ HOLDFAST_INLINE void describe(const Session& s, Call& call, Detail& detail, Mill
   detail.promised_window = static_cast<u32>(max<Offset>(s.in.promised - s.in.committed, 0));
   detail.ts_now = read_clock(s.clock, now);
   detail.mark = s.path.mark;
-  detail.seq_bands = last_seq_band(s);
+  detail.seq_bands = outgrows_seq_band(s) ? last_seq_band(s) : 0;
   detail.splice = {.cookie = splice.cookie,
                    .input_start = splice.input_start,
                    .output_start = splice.output_start,

@@ -154,7 +154,7 @@ HOLDFAST_INLINE Status reopen(Session& s, const World& world, Made& made) {
     }
     reopen_window(s);
   } else if (is_commit_due(s) && s.in.committed == s.in.last_ack_sent &&
-             world.now - s.in.waiting_since >= kLongRetryMs) {
+             world.now - s.in.waiting_since >= kStallMs) {
     return Status::ok;  // The commit has stalled, and is left to reopen. See wake_peer().
   } else if (needs_pulse(s)) {
     on(s, TimerEvent::wake);
@@ -272,7 +272,10 @@ HOLDFAST_INLINE void serve(Session& s, Op op, const Claimant& who, Call& call, D
   call.status = dispatch(s, op, who, call, detail, world, made);
   if (call.status == Status::not_found || call.status == Status::not_yours) return;
   if (s.phase == Phase::ended) call.reason = s.reason;
-  if (op == Op::update && outgrows_seq_band(s)) call.flags |= kSeqFarAhead;
+  if (op == Op::update && outgrows_seq_band(s)) {
+    call.flags |= kSeqAhead;
+    call.seq_bands = last_seq_band(s);
+  }
   if (op >= Op::claim && op <= Op::settle) describe(s, call, detail, world.now);
 }
 

@@ -40,7 +40,9 @@ HOLDFAST_INLINE Verdict answer(Session& s, Segment& segment, const Offset& start
                                const World& world) {
   // Before a large recovery a keep-alive leaves the window open, which spares a reopening.
   if (is_held(s) && !has_socket(s) && (segment.span() != 0 || world.credit == Credit::unlimited)) {
-    shut_window(s, segment.span() != 0 && start + segment.span() > s.in.last_ack_sent);
+    // An ACK for all of it needs no new SEQ, and no commit would follow to put that on record.
+    const Offset ack = has_probe_byte(segment) ? s.in.last_ack_sent : s.in.committed;
+    shut_window(s, segment.span() != 0 && start + segment.span() > ack);
   }
   merge_paths();
   const bool plain =
@@ -93,6 +95,13 @@ HOLDFAST_INLINE Verdict reset(Session& s, Segment& segment, Offset start, const 
                      (live && segment.seq == world.socket_expects);
   if (segment.partial || !is_in_window(s, start, start, 0)) return Verdict::out_of_window;
   if (!exact) return challenge(s, world.now, Verdict::out_of_window);
+  // Both FINs are acknowledged, so the peer has closed, and has answered a late segment of ours. A
+  // new socket may have yet to send its own FIN again.
+  if (s.in.last_ack_sent > s.in.fin && min(s.out.acked, s.out.highest_ack) > s.out.fin) {
+    end(s, Reason::finished, world);
+    on(s, TimerEvent::stop);
+    return Verdict::absorb;
+  }
   end(s, Reason::reset_by_peer, world);
   segment.seq = world.socket_expects;
   segment.flags = kRst;

@@ -125,13 +125,17 @@ HOLDFAST_INLINE void shut_window(Session& s, bool peer_counts_retries) {
 // A lost table may have left the peer's SND.WL1 past the end of our output, one SEQ further for
 // each time that it shut the window with no output in between. So the SEQs past the output are
 // divided into bands, and each table uses a band above those of the tables that were lost before
-// it. Long before a table needs a further band, the owner notes that in the version record.
+// it. The owner notes in the version record that a table has gone past the output at all, and
+// long before it needs a further band.
 constexpr Offset kSeqsPerTable = 64;
 constexpr Offset kSeqStep = 4;
 
-// The last band that this table has reached, or soon may. A session's first table has band zero.
+// The last band that this table has reached, or soon may. Band zero is the output's own SEQ, so a
+// session's first table is in band one as soon as it goes past that.
 HOLDFAST_INLINE u16 last_seq_band(const Session& s) {
-  const Offset ahead = max<Offset>(s.updates.floor - s.out.sent_bound, 0) + (kSeqsPerTable >> 1);
+  const Offset lead = s.updates.floor - s.out.sent_bound;
+  if (lead <= 0) return 0;
+  const Offset ahead = max(lead + (kSeqsPerTable >> 1), kSeqsPerTable);
   return static_cast<u16>(min<u64>(static_cast<u64>(ahead) / kSeqsPerTable, INT16_MAX));
 }
 
@@ -152,6 +156,9 @@ HOLDFAST_INLINE void bound_lost_wl1(Session& s) {
 HOLDFAST_INLINE bool may_be_behind_wl1(const Session& s) {
   return s.updates.lost_wl1 > max(s.updates.floor, s.out.acked);
 }
+
+// The record says that a table went past the output, or else one was lost before it could say so.
+HOLDFAST_INLINE bool is_likely_behind_wl1(const Session& s) { return s.tables_lost > 1; }
 
 // Moves our SEQ into this table's band, unless the stored output reaches the edge of the peer's
 // window. That output will pass SND.WL1 by itself, and the SEQs in the window are better kept.

@@ -93,6 +93,19 @@ TEST(Live, AStalledCommitShutsTheWindowAndTheCommitReopensItFirst) {
   EXPECT_EQ(t.commit(5), "peer: seq 0 ack 1 win 999; peer: seq 0 ack 5 win 995");
 }
 
+// Linux may give up at its second timeout, 200 ms being its shortest.
+TEST(Live, TheFirstTimeoutShutsTheWindowButNeitherATailProbeNorThePathsCopy) {
+  Trace t;
+  t.peer_sends({.length = 15});
+  t.socket_sends({.ack = 15, .window = 985});
+  t.wait(5000);
+  t.commit(5);
+  EXPECT_EQ(t.peer_sends({.seq = 5, .length = 5}), "socket: seq 5+5 ack 0 win 1000");
+  t.wait(200);
+  EXPECT_EQ(t.peer_sends({.seq = 10, .length = 5}), "socket: seq 10+5 ack 0 win 1000");
+  EXPECT_EQ(t.peer_sends({.seq = 5, .length = 5}), "peer: seq 1 ack 5 win 0");
+}
+
 TEST(Live, AStalledRetryThatBringsNewsReachesTheSocketAndIsAnsweredWithoutIt) {
   Trace t;
   t.peer_sends({.length = 5});
@@ -134,10 +147,56 @@ TEST(Live, AnAckFromBehindAShrunkenWindowStillCounts) {
 
 TEST(Live, AMicrosecondClockMayWrapWhileThePeerIsIdle) {
   Clock clock{};
-  hear_tsval(clock, {.tsval = {0}, .has_timestamps = true}, 1);
+  hear_tsval(clock, {.tsval = {1}, .has_timestamps = true}, 1);
   const Segment later{.tsval = {2'400'000'000}, .has_timestamps = true};
   EXPECT_TRUE(is_old_duplicate(clock, later, 2));
   EXPECT_FALSE(is_old_duplicate(clock, later, 2'400'001));
+}
+
+TEST(Live, ATsvalOfZeroSaysNothingOfThePeersClock) {
+  Clock clock{};
+  hear_tsval(clock, {.tsval = {0}, .has_timestamps = true}, 1);
+  const Segment next{.tsval = {2'400'000'000}, .has_timestamps = true};
+  EXPECT_FALSE(is_old_duplicate(clock, next, 2));
+  hear_tsval(clock, next, 2);
+  EXPECT_EQ(clock.echo, next.tsval);
+  EXPECT_EQ(clock.first_echo, next.tsval);
+}
+
+TEST(Live, ACommitEchoesTheTsvalOfInputThatCameInFragments) {
+  Trace t;
+  t.wait(400);
+  t.peer_sends({.length = 500, .partial = true});
+  const Seq tsval = t.last().tsval;
+  t.socket_sends({.ack = 900, .window = 100, .echo = tsval});
+  t.commit(900);
+  EXPECT_EQ(t.last().tsecr, tsval);
+}
+
+TEST(Live, OnceTheNumbersCanHaveWrappedNoOlderSegmentIsCopied) {
+  constexpr Offset kWrapped = Offset{1} << 32;
+  Trace t;
+  t.kill_application();
+  t.lose_table_and_refill({.input = kWrapped});
+  t.peer_sends({.seq = kWrapped, .length = 5});
+  t.peer_sends({.seq = kWrapped + 5, .length = 5, .age = 500});
+  EXPECT_EQ(t.session().copy.end, kWrapped + 5);
+  t.peer_sends({.seq = kWrapped + 5, .length = 5});
+  EXPECT_EQ(t.session().copy.end, kWrapped + 10);
+}
+
+TEST(Live, AResetFromAPeerThatHasClosedInOrderFinishesTheSession) {
+  for (const bool has_our_fin : {false, true}) {
+    Trace t;
+    t.commit(0, kShutDown);
+    t.socket_sends({.flags = kFin | kAck});
+    t.peer_sends({.ack = has_our_fin ? 1 : 0, .flags = kFin | kAck});
+    t.kill_application();
+    t.resume({.flags = kInputEnded | kOutputEnded});
+    ASSERT_EQ(t.session().in.last_ack_sent, 1);
+    EXPECT_EQ(t.peer_sends({.seq = 1, .flags = kRst}), has_our_fin ? "" : "socket: RST");
+    EXPECT_EQ(t.session().reason, has_our_fin ? Reason::finished : Reason::reset_by_peer);
+  }
 }
 
 TEST(Live, AnUpdateCanBeRepeated) {

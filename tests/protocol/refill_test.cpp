@@ -302,10 +302,32 @@ TEST(LostWl1, TheOwnerIsToldToRecordEachFurtherBandLongBeforeItIsUsed) {
     lost.peer_sends({.seq = record.input - 1});
     EXPECT_GE(lost.session().updates.floor, wl1 + kSeqsPerTable / 4);
     t.commit(record.input + 1);
-    ASSERT_EQ((t.flags() & kSeqFarAhead) != 0, wl1 >= kSeqsPerTable / 2);
-    t.call(Op::describe);
-    record.seq_bands = t.detail().seq_bands;
+    ASSERT_EQ((t.flags() & kSeqAhead) != 0, wl1 > 0);
+    if (wl1 > 0) record.seq_bands = t.seq_bands();
   }
+}
+
+// It answers the first pulse as an idle peer would, whether or not it has taken the window.
+TEST(LostWl1, APeerThatOnlyAcknowledgesIsPulsedFromTheNewBandIfTheRecordSaysSo) {
+  Trace t;
+  t.kill_application();
+  Stored record = kTrimmed;
+  record.seq_bands = 1;
+  t.lose_table_and_refill(record);
+  t.resume(kTrimmed);
+  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}), "socket: seq 100 ack 30 win 1000");
+  EXPECT_EQ(t.tick(),
+            "peer: seq 158 ack 100 win 1000; peer: seq 29 ack 100 win 1000; "
+            "peer: seq 158 ack 100 win 0");
+  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}), "peer: seq 158 ack 100 win 1000");
+}
+
+TEST(LostWl1, SoIsAnyPeerAtItsSecondTableLoss) {
+  Trace t = refilled();
+  t.lose_table_and_refill(kTrimmed);
+  t.resume(kTrimmed);
+  t.peer_sends({.seq = 100, .ack = 30});
+  EXPECT_TRUE(t.tick().starts_with("peer: seq 158 ack 100 win 1000"));
 }
 
 // 13 bytes received and 6 committed; 20 bytes sent and acknowledged.

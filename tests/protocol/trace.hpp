@@ -28,6 +28,7 @@ struct Line {
   std::optional<std::pair<Offset, Offset>> sack;
   Seq echo{};
   bool partial = false;
+  Millis age = 0;  // Of a peer's TSval.
 };
 
 // A store's position, or a version record's.
@@ -58,6 +59,7 @@ class Trace {
   [[nodiscard]] const Session& session() const { return session_; }
   [[nodiscard]] Status status() const { return status_; }
   [[nodiscard]] u16 flags() const { return flags_; }
+  [[nodiscard]] u16 seq_bands() const { return seq_bands_; }
   [[nodiscard]] const Detail& detail() const { return detail_; }
   [[nodiscard]] const Segment& last() const { return last_; }
   [[nodiscard]] Millis now() const { return world_.now; }
@@ -114,6 +116,7 @@ class Trace {
     status_ = entry.status;
     flags_ = entry.flags;
     delay_ = entry.delay_ms;
+    seq_bands_ = entry.seq_bands;
     std::string words;
     for (u32 i = 0; i < made.count; ++i) {
       last_ = made[i];
@@ -259,7 +262,7 @@ class Trace {
                     .window = line.window,
                     .flags = line.flags,
                     .partial = line.partial,
-                    .tsval = own == kPeerIsn ? wire_clock() : clock(),
+                    .tsval = own == kPeerIsn ? wire_clock() - line.age : clock(),
                     .tsecr = line.echo,
                     .has_timestamps = true};
     if (line.sack) {
@@ -305,6 +308,7 @@ class Trace {
   Segment syn_ack_{};
   Status status_ = Status::untouched;
   u16 flags_ = 0;
+  u16 seq_bands_ = 0;
   Millis delay_ = 0;
   std::string after_handshake_;
   u64 owner_ = 1;

@@ -22,11 +22,15 @@ set_tests_properties(simulation.schedules PROPERTIES PROCESSORS 4)
 
 # Situations that once failed, and are too rare for the batch above. Each runs with many seeds, so
 # it does not depend on the number of steps that the protocol takes.
-file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.json)
+# Those in scenarios/open show known issues, and are expected to fail.
+file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.json scenarios/open/*.json)
 foreach(scenario IN LISTS scenarios)
   cmake_path(GET scenario STEM name)
   add_test(NAME simulation.${name}
            COMMAND simulation --scenario ${scenario} --schedules 2000 --threads 1)
+  if(scenario MATCHES "/open/[^/]*$")
+    set_tests_properties(simulation.${name} PROPERTIES WILL_FAIL TRUE)
+  endif()
 endforeach()
 
 include(planted_bugs.cmake)

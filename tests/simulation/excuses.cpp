@@ -3,8 +3,6 @@
 namespace holdfast::simulation {
 namespace {
 
-// A retry that comes sooner is not yet owed a zero window.
-constexpr Time kStall = 500;
 // The peer's limit is ten repeats, a second apart.
 constexpr Time kFinRepeats = 11 * kSecond;
 
@@ -66,25 +64,20 @@ void Excuses::watch_peer(Bytes output_sent) {
   note_tries(unanswered_, peer_.unanswered());
 }
 
-// The peer may give up only if no two of the retries that it counted could have been answered.
+// The peer may give up only if at most one of its tries got through. Nothing shows the first that
+// arrives to be a retry.
 void Excuses::note_tries(Tries& tries, int count) {
-  const Time now = scheduler_.now();
   if (count > tries.count) {
     if (tries.count == 0) {
       tries.any_hindrance.reset();
+      tries.fair = 0;
     } else if (tries.hindrance) {
       tries.any_hindrance = tries.hindrance;
-    } else if (!tries.was_too_early) {
-      tries.first_fair_at = std::min(tries.first_fair_at, tries.last_at);
-      tries.was_owed_answer = tries.last_at - tries.first_fair_at >= kStall;
     }
-    giving_up_ = tries.was_owed_answer ? std::nullopt : tries.any_hindrance;
-    tries.last_at = now;
+    if (!tries.hindrance && !tries.was_too_early) ++tries.fair;
+    giving_up_ = tries.fair > 1 ? std::nullopt : tries.any_hindrance;
     tries.was_too_early = false;
-    if (lost_at_ != now) tries.hindrance.reset();
-  } else if (count < tries.count) {
-    tries.first_fair_at = kForever;
-    tries.was_owed_answer = false;
+    if (lost_at_ != scheduler_.now()) tries.hindrance.reset();
   }
   tries.count = count;
   if (!tries.hindrance) tries.hindrance = hindrance();

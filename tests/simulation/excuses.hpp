@@ -94,12 +94,10 @@ class Excuses {
   // The peer's present run of tries of one kind.
   struct Tries {
     int count = 0;
-    Time last_at = 0;
     std::optional<Ending> hindrance;  // Since the last one.
     bool was_too_early = false;
     std::optional<Ending> any_hindrance;
-    Time first_fair_at = kForever;
-    bool was_owed_answer = false;
+    int fair = 0;  // Those that got through, the first transmission included.
   };
 
   [[nodiscard]] std::optional<Ending> excuse_for_reset() const;

@@ -63,6 +63,12 @@ void Simulation::lose_table(bool with_crash) {
     excuses_.allow_reset(Ending::table_lost_without_version, kAfterHold);
   }
   if (has_closed_) excuses_.allow_reset(Ending::late_fin, 2 * kHold);
+  // Only its answer to a probe can show that a peer has nothing in flight, and a socket that
+  // outlives the table gets no input from the copy.
+  const Tcp& peer = terminal_.tcp();
+  waits_for_peers_timers_ |=
+      !is_down || scenario_.peer.family != Family::linux_like || peer.acknowledged() < peer.sent();
+  pace_.wait_until(refilled_at);
   clocks_.table_lost();
   host_.lose_table(refilled_at);
   ++outcome_.tables_lost;
@@ -71,6 +77,7 @@ void Simulation::lose_table(bool with_crash) {
 void Simulation::reboot(Time duration) {
   host_.reboot(duration);
   crash({.duration = duration});
+  waits_for_peers_timers_ = true;
   excuses_.allow_reset(Ending::rebooted, kPromptly);
   excuses_.nobody_runs_until(host_.daemon_back_at());
   clocks_.table_lost();

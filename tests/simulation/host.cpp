@@ -157,6 +157,7 @@ void Host::refill() {
     Request request =
         request_for(record_->ticket, record_->progress,
                     control::is_unsaved(record_->state) ? protocol::kFresh : 0, scheduler_.now());
+    request.detail.seq_bands = record_->seq_bands;
     filter_.call(Filter::kDaemon, Op::refill, request);
     if (ended == Reason::none) filter_.deposit_lost_copy();
     request.call.reason = ended;

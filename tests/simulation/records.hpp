@@ -10,6 +10,7 @@ struct Record {
   Ticket ticket;
   control::VersionState state;
   Position progress;
+  std::uint16_t seq_bands = 0;
 
   static control::VersionState offered(Time now);
   // Judges a store as it was loaded. Returns why it is refused, if it is.

@@ -81,7 +81,10 @@ void Simulation::flush_peer() {
     }
     travel([this, packet] {
       if (packet.data.length != 0) storms_.data_arrives();
-      if (!host_.filter().is_refilled()) excuses_.arrives_before_refill();
+      if (!host_.filter().is_refilled()) {
+        excuses_.arrives_before_refill();
+        waits_for_peers_timers_ = true;
+      }
       host_.filter().ingress(packet);
     });
   }
@@ -117,7 +120,7 @@ void Simulation::watch() {
   const Bytes acknowledged = checkers_.commits.acknowledged() + (state == State::done ? 1 : 0);
   has_closed_ = peer.input_ended() && acknowledged > scenario_.input.end();
   // Without the input copy, progress waits for the peer's timers.
-  const bool has_copy = outcome_.tables_lost == 0 && !was_store_replaced_ &&
+  const bool has_copy = !waits_for_peers_timers_ && !was_store_replaced_ &&
                         scenario_.chunk_room == kAmpleChunks && !scenario_.copies_race &&
                         scenario_.path.fragment_percent == 0;
   const bool is_calm = has_copy && !excuses_.has_lost_packets() && scenario_.path.jitter == 0 &&

@@ -60,6 +60,7 @@ class Simulation {
   std::optional<Ending> peer_ending_;
   bool is_leaping_ = false;
   bool was_store_replaced_ = false;
+  bool waits_for_peers_timers_ = false;  // A lost table has left no other way to go on.
   int takings_ = 0;
   bool has_closed_ = false;  // Both streams are whole, and the host is done with them.
   std::size_t next_fault_ = 0;

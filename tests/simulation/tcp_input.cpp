@@ -195,6 +195,9 @@ void Tcp::receive(const Packet& packet) {
   }
   unanswered_ = 0;
   restart_idle_timer();
+  // Every ACK starts Linux's persist timer again. Keep-alives are left out, which would hang plain
+  // TCP after one lost window update.
+  if (is_linux() && probing_ && start >= expected_) send_timer_ = kForever;
   if (stack_.fin_rule == FinRule::on_every_ack && awaits_fin_ack() &&
       packet.ack == send_seq(una_)) {
     resend_head();

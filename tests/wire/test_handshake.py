@@ -114,8 +114,8 @@ def test_options_that_cannot_be_carried_are_not_agreed(rig, link):
     carries_on(peer, stage.replace(stage.app.accept()))
 
 
-@pytest.mark.parametrize("asked", [False, True], ids=["default", "asked"])
-def test_sack_is_agreed_only_if_the_service_asks(rig, tun, asked):
+@pytest.mark.parametrize("asked", [False, True], ids=["turned-off", "default"])
+def test_sack_is_agreed_unless_the_service_turns_it_off(rig, tun, asked):
     stage = Stage(rig, ask_for_sack=asked)
     peer, session = stage.script(tun)
     assert peer.agreed(SACK_PERMITTED) == asked

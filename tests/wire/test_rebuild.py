@@ -109,6 +109,28 @@ def test_the_peer_is_answered_from_the_record_while_no_application_runs(link, st
     peer.expect_open_window()
 
 
+@pytest.mark.parametrize("committed_by", ["commit", "resume"])
+def test_a_silent_peer_gets_its_window_from_past_a_lost_tables_seq(tun, stage, committed_by):
+    peer, session = stage.script(tun)
+    say(peer, session, 100)
+    say(peer, session, 100, commit=False)
+    stage.crash()
+    stage.rig.wait_status(held=1)
+    peer.send(pattern(100, 200), seq=100)
+    wl1 = peer.expect(window=0).seq
+    assert wl1 > 0
+    session = stage.replace(session, input=200 if committed_by == "resume" else 100)
+    if committed_by == "commit":
+        session.read(100)
+        session.commit(200)
+    peer.expect(ack=200, window=bool)
+    stage.crash()
+    stage.rig.drop_state()
+    peer.listen()
+    stage.replace(session, input=200)
+    peer.expect(seq=lambda at: at > wl1, window=bool, timeout=5)
+
+
 def test_a_frozen_application_keeps_a_peer_with_keep_alives_through_a_table_loss(rig, stage):
     talk = stage.open(options=KEEP_ALIVE)
     talk.exchange()

@@ -27,7 +27,7 @@ struct ServiceConfig {
   std::string user = "root";
   uid_t uid = 0;
   u32 hold_seconds = 60;
-  bool sack = false;
+  bool sack = true;
   bool drain = false;
   bool serve_unprotectable = false;
   std::optional<std::vector<Subnet>> canary;

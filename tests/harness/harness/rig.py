@@ -65,14 +65,11 @@ class Rig:
 
     def write_config(self, top: str = MODEST_TABLES, service: str = "", hold_seconds: int = 60,
                      ask_for_sack: bool = True) -> Path:
-        """One service, "gateway". `top` and `service` are more TOML for those two places.
-
-        It asks for SACK, so that the peer's own options decide which way a test goes.
-        """
+        """One service, "gateway". `top` and `service` are more TOML for those two places."""
         self.config_path.write_text(
             f'socket = "{self.socket_path}"\nstate_dir = "{self.dir}/state"\n{top}\n'
             f'[[service]]\nname = "gateway"\nport = {PORT}\nhold_seconds = {hold_seconds}\n'
-            + ("sack = true\n" if ask_for_sack else "")
+            + ("" if ask_for_sack else "sack = false\n")
             + ("" if service.startswith("user") else 'user = "root"\n') + service + "\n")
         return self.config_path
 
