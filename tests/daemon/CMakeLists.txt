@@ -44,9 +44,14 @@ holdfast_add_pytest(FILES test_under_load.py LABELS heavy ENVIRONMENT
 if(HOLDFAST_SANITIZE)
   return()
 endif()
-add_test(NAME daemon.build_0_2_0
-         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/build-0.2.0 ${PROJECT_BINARY_DIR}/release-0.2.0)
-set_tests_properties(daemon.build_0_2_0 PROPERTIES FIXTURES_SETUP release_0_2_0 PROCESSORS 8 COST 300)
+foreach(version IN ITEMS 0.2.0 0.3.0)
+  string(REPLACE . _ name ${version})
+  add_test(NAME daemon.build_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/build-release ${version}
+                                             ${PROJECT_BINARY_DIR}/release-${version})
+  set_tests_properties(daemon.build_${name} PROPERTIES FIXTURES_SETUP release_${name} PROCESSORS 8
+                       COST 300)
+endforeach()
+set_property(TEST daemon.test_under_load APPEND PROPERTY FIXTURES_REQUIRED release_0_3_0)
 holdfast_add_pytest(JOBS 4 FILES test_from_0_2_0.py)
-set_tests_properties(daemon.test_from_0_2_0 daemon.test_under_load PROPERTIES
-                     FIXTURES_REQUIRED release_0_2_0)
+set_property(TEST daemon.test_from_0_2_0 daemon.test_under_load APPEND PROPERTY FIXTURES_REQUIRED
+             release_0_2_0)

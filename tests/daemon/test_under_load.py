@@ -28,6 +28,10 @@ def expect(condition):
     return f"{HOLDFAST} status --json | /usr/bin/python3 -c {shlex.quote(script + ', s')}"
 
 
+def serving(condition):
+    return f"until {expect(condition)} 2>/dev/null; do sleep 0.5; done"
+
+
 def assert_nobody_dropped(result):
     """Unprotected sessions are acknowledged early, as plain TCP is, and that is all."""
     assert result["sessions_lost"] == 0 and result["last_answers"] == result["sessions"]
@@ -52,9 +56,6 @@ def test_upgrade_resize_and_downgrade(drill, tmp_path, monkeypatch):
         return (run(at_s, f"ln -sf {built / name} {beside}/installed")
                 + fault(at_s + 1, "daemon-restart"))
 
-    def serving(condition):
-        return f"until {expect(condition)} 2>/dev/null; do sleep 0.5; done"
-
     assert_all_survive(drill.run(
         main_job(34)
         + install(1, "holdfast-next-version")
@@ -67,21 +68,38 @@ def test_upgrade_resize_and_downgrade(drill, tmp_path, monkeypatch):
         + fault(29, "kill"), "--fit"))
 
 
-def test_the_upgrade_from_0_2_0(drill, tmp_path, monkeypatch):
+def install_release(version, tmp_path, monkeypatch):
+    """Has the drill run that release. Returns the command that installs this build in its place."""
     built, beside = drilling.BIN, tmp_path / "bin"
     beside.mkdir()
     shutil.copy(built / "holdfast-drill", beside)
     os.symlink(built.parent / "lib", tmp_path / "lib")
-    os.symlink(built.parent / "release-0.2.0/build/bin", beside / "installed")
+    os.symlink(built.parent / f"release-{version}/build/bin", beside / "installed")
     for name in ("holdfast", "holdfast-gateway"):
         (beside / name).write_text(f'#!/bin/sh\nexec {beside}/installed/{name} "$@"\n')
         (beside / name).chmod(0o755)
     monkeypatch.setattr(drilling, "BIN", beside)
+    return f"ln -sfn {built} {beside}/installed"
+
+
+def test_the_upgrade_from_0_3_0(drill, tmp_path, monkeypatch):
+    install = install_release("0.3.0", tmp_path, monkeypatch)
+    assert_all_survive(drill.run(
+        main_job(20)
+        + run(1, expect("s['version'] == '0.3.0'"), install)
+        + fault(2, "daemon-restart")
+        + run(8, serving("s['version'] != '0.3.0'"))
+        + fault(10, "upgrade")
+        + fault(15, "kill", outage_s=1, drop_state=True), "--fit"))
+
+
+def test_the_upgrade_from_0_2_0(drill, tmp_path, monkeypatch):
+    install = install_release("0.2.0", tmp_path, monkeypatch)
     assert_all_survive(drill.run(
         main_job(30)
         + run(1, expect("s['version'] == '0.2.0'"))
         + fault(3, "kill", outage_s=10)
-        + run(4, f"ln -sfn {built} {beside}/installed")
+        + run(4, install)
         + fault(5, "daemon-restart")
         + run(20, expect("s['version'] != '0.2.0'"))
         + fault(22, "kill", outage_s=1, drop_state=True), "--fit"))

@@ -1,0 +1,7 @@
+if(HOLDFAST_SANITIZE OR NOT TARGET holdfast_tls)
+  return()
+endif()
+
+include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
+holdfast_add_pytest(JOBS 6 FILES test_from_0_3_0.py)
+set_tests_properties(releases.test_from_0_3_0 PROPERTIES FIXTURES_REQUIRED release_0_3_0)

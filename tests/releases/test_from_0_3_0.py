@@ -1,0 +1,156 @@
+"""What release 0.3.0 has stored opens whole, and its host upgrades in any order of the parts."""
+import contextlib
+import fcntl
+import json
+import os
+import ssl
+import subprocess
+import termios
+from pathlib import Path
+
+import pytest
+
+from harness import HOST, PORT, receive, wait_until
+from harness.network import endpoint
+from harness.terminal import Terminal
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ["HOLDFAST_BUILD_DIR"]).resolve()
+OLD = BUILD / "release-0.3.0"
+
+
+@contextlib.contextmanager
+def old_programs():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("HOLDFAST_BUILD_DIR", str(OLD / "build"))
+        yield
+
+
+@pytest.fixture
+def old_daemon(rig):
+    with old_programs():
+        daemon = rig.start_daemon()
+        assert json.loads(rig.cli("status", "--json").stdout)["version"] == "0.3.0"
+    return daemon
+
+
+def upgrade_daemon(rig, old_daemon):
+    assert old_daemon.terminate() == 0
+    rig.start_daemon()
+
+
+def key_file(rig):
+    (rig.dir / "key").write_bytes(bytes(range(32)))
+    return rig.dir / "key"
+
+
+def start_python(rig, release, *argv):
+    """`release` is OLD or ROOT, and gives the package and the library."""
+    build = BUILD if release == ROOT else OLD / "build"
+    process = rig.spawn("/usr/bin/python3", *argv, env={"PYTHONPATH": str(release / "python"),
+                                                        "LD_LIBRARY_PATH": str(build / "lib")})
+    wait_until(lambda: rig.net.host.run("ss", "-Hltn", f"sport = {PORT}"), "the listener")
+    return process
+
+
+def wait_acknowledged(peer):
+    wait_until(lambda: fcntl.ioctl(peer, termios.TIOCOUTQ, bytes(4)) == bytes(4), "the ACK")
+
+
+@pytest.mark.parametrize("first", ["daemon", "gateway", "standby"])
+@pytest.mark.parametrize("encrypted", [False, True], ids=["clear", "encrypted"])
+def test_the_gateway_loses_no_session(rig, old_daemon, encrypted, first):
+    key = ["--store-key", key_file(rig)] if encrypted else []
+    with old_programs():
+        gateway = rig.start_gateway(*key)
+    terminals = [rig.terminal() for _ in range(20)]
+    for each in terminals:
+        each.exchange()
+    if first == "daemon":
+        upgrade_daemon(rig, old_daemon)
+        terminals.append(rig.terminal())
+        for each in terminals:
+            each.exchange()
+    terminals[0].send(reply=3_000_000)  # Stuck behind the terminal's window.
+    half = terminals[1].frame(4000)
+    terminals[1].socket.sendall(half[:1000])
+    wait_acknowledged(terminals[1].socket)
+    if first == "standby":
+        successor = rig.start_gateway(*key, "--standby", wait=False)
+        wait_until(lambda: "standing by" in successor.output(), "the standby")
+    gateway.kill()
+    terminals[1].socket.sendall(half[1000:])
+    for each in terminals[2:10]:
+        each.send(3000)
+    if first != "standby":
+        successor = rig.start_gateway(*key)
+    for each in terminals:
+        each.receive_all()
+        each.exchange()
+    if first != "daemon":
+        upgrade_daemon(rig, old_daemon)
+    successor.kill()
+    rig.drop_state()
+    rig.start_gateway(*key)
+    for each in terminals:
+        each.exchange()
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_a_tls_session_goes_on(rig, old_daemon, version):
+    pem = rig.dir / "server.pem"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=gw",
+                    "-keyout", f"{pem}.key", "-out", pem], check=True, capture_output=True)
+    options = ["--store-key", key_file(rig), "--tls-cert", pem, "--tls-key", f"{pem}.key"]
+    with old_programs():
+        gateway = rig.start_gateway(*options)
+    context = ssl.create_default_context(cafile=pem)
+    context.maximum_version = version
+    with context.wrap_socket(rig.connect(), server_hostname="gw") as peer:
+        terminal = Terminal(peer)
+        terminal.exchange()
+        gateway.kill()
+        terminal.send(3000)
+        upgrade_daemon(rig, old_daemon)
+        rig.start_gateway(*options)
+        terminal.receive_all()
+        terminal.exchange()
+
+
+@pytest.mark.parametrize("encrypted", [False, True], ids=["clear", "encrypted"])
+def test_steps_keep_their_states_rows_and_waiting_messages(rig, old_daemon, encrypted):
+    argv = [Path(__file__).with_name("ledger.py"), endpoint(HOST), rig.dir / "store"]
+    argv += [key_file(rig)] if encrypted else []
+    ledger = start_python(rig, OLD, *argv)
+    peer = rig.connect()
+    lines = peer.makefile("r")
+    peer.sendall(b"one\nlater\n")
+    assert [lines.readline(), lines.readline()] == ["1  []\n", "2 one [one]\n"]
+    (rig.dir / "store.paused").touch()
+    peer.sendall(b"three\n" + b"4" * 1000 + b"\nfi")
+    wait_acknowledged(peer)
+    ledger.kill()
+    (rig.dir / "store.paused").unlink()
+    upgrade_daemon(rig, old_daemon)
+    start_python(rig, ROOT, *argv)
+    peer.sendall(b"ve\n")
+    heard = [lines.readline() for _ in range(4)]
+    heard.remove("due stale=0\n")
+    assert heard == ["3 later [one,later]\n", "4 three [one,later,three]\n",
+                     f"5 {'4' * 1000} [one,later,three,{'4' * 1000}]\n"]
+
+
+def test_the_counter_goes_on_from_its_snapshots_and_tickets(rig, old_daemon):
+    incr = b"*2\r\n$4\r\nINCR\r\n$4\r\nhits\r\n"
+    argv = [OLD / "examples/resp-counter/counter.py", endpoint(HOST), rig.dir / "counters.db"]
+    counter = start_python(rig, OLD, *argv)
+    peer = rig.connect()
+    peer.sendall(incr + incr[:10])
+    assert receive(peer, 4) == b":1\r\n"
+    wait_acknowledged(peer)
+    counter.kill()
+    upgrade_daemon(rig, old_daemon)
+    rig.drop_state()  # So that only the ticket and the version record know the session.
+    start_python(rig, ROOT, *argv)
+    peer.sendall(incr[10:])
+    assert receive(peer, 4) == b":2\r\n"
