@@ -16,13 +16,17 @@ namespace {
 
 using holdfast::Step;
 
+constexpr std::size_t kLongestLine = 100;
+constexpr std::size_t kLongestId = kLongestLine - std::string_view("reversed \n").size();
+
 std::pair<std::string_view, std::string> split(std::string_view line) {
   const std::size_t space = std::min(line.find(' '), line.size());
   return {line.substr(0, space), std::string(line.substr(std::min(space + 1, line.size())))};
 }
 
 // It has a row "open ID", which names the terminal, while a payment waits for the issuer, and a row
-// "undo ID" while a reversal does.
+// "undo ID" while a reversal does. A payment that is open in a restored store may have been
+// approved since, so it gets a row "check ID", which is for a person.
 class Switch {
  public:
   Switch(holdfast::Steps& steps, std::chrono::milliseconds timeout)
@@ -34,9 +38,7 @@ class Switch {
     } else if (step.kind() == Step::Kind::message) {
       from_terminal(step);
     } else if (step.kind() == Step::Kind::due) {
-      const auto [what, id] = split(step.key());
-      if (what == "open") step.send_body(std::stoull(std::string(step.bytes())), "declined " + id);
-      reverse(step, id);
+      time_out(step);
     } else if (step.kind() == Step::Kind::closed) {
       for (const std::string_view line : step.unacknowledged()) {
         const auto [what, id] = split(line.substr(0, line.size() - 1));
@@ -48,7 +50,7 @@ class Switch {
  private:
   void from_terminal(Step& step) const {
     const auto [what, id] = split(step.body());
-    if (what != "pay") {
+    if (what != "pay" || id.size() > kLongestId) {
       step.abort(step.connection());
     } else if (step.send_body(steps_.upstream(), "debit " + id)) {
       step.put("open " + id, std::to_string(step.connection()), timeout_);
@@ -63,6 +65,17 @@ class Switch {
     if (what != "debited") return;
     const auto terminal = step.take("open " + id);  // None if the answer is late.
     if (terminal && !step.send_body(std::stoull(*terminal), "approved " + id)) reverse(step, id);
+  }
+
+  void time_out(Step& step) const {
+    const auto [what, id] = split(step.key());
+    if (what == "open" && step.stale()) {
+      step.put("check " + id, step.bytes());
+      std::cerr << "payment " + id + " is open in an old copy of the store: check it\n";
+      return;
+    }
+    if (what == "open") step.send_body(std::stoull(std::string(step.bytes())), "declined " + id);
+    reverse(step, id);
   }
 
   // Again and again, until it is answered.
@@ -82,7 +95,7 @@ int main(int count, char** arguments) try {
   holdfast::Steps steps({.listen = holdfast::Address::parse(arguments[1]),
                          .directory = arguments[2],
                          .upstreams = {holdfast::Address::parse(arguments[3])},
-                         .framing = holdfast::Framing::delimiter("\n", 100)},
+                         .framing = holdfast::Framing::delimiter("\n", kLongestLine)},
                         {.per_connection = 64});
   const Switch payments(steps, std::chrono::milliseconds(std::stoi(arguments[4])));
   std::vector<std::jthread> pool(4);

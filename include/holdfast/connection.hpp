@@ -39,7 +39,8 @@ class Connection {
 
   // Queues output. Throws std::length_error past kMaxOutput, and std::logic_error if !can_send().
   // A callback is not blamed for another session that was accepted, though: what that cannot send
-  // is dropped, as if its peer had left a moment later, and past kMaxOutput it is reset.
+  // is dropped, as if its peer had left a moment later, and past kMaxOutput it is reset. An answer
+  // to input that is offered after its session's reset is dropped too.
   virtual void send(std::string_view bytes) = 0;
   [[nodiscard]] virtual bool can_send() const = 0;
   // How much more is worth sending now. send() takes more than this, but once it is zero an

@@ -43,7 +43,7 @@ struct Handler {
   std::function<void(Connection&)> on_open;
   // A session found in the store, before any other callback for it. Rebuild what you keep in
   // memory. find() and upstream() already know every session. One that has ended meanwhile gets
-  // on_close next, and one whose store is stale gets no callback at all.
+  // its input and on_close next, and one whose store is stale gets no callback at all.
   std::function<void(Connection&)> on_resume;
   // room() had fallen to zero, perhaps before a restart, and no longer is.
   std::function<void(Connection&)> on_drain;
@@ -95,8 +95,8 @@ struct ServerOptions {
 
   // A session is reset when on_input consumes nothing of this much.
   std::size_t max_input = std::size_t{16} << 20;
-  // All input waits while a store holds more than this in unreleased records. The sessions that
-  // append the most wait from seven eighths of it on.
+  // Terminals' input waits while a store holds more than this in unreleased records. The sessions
+  // that append the most wait from seven eighths of it on.
   std::uint64_t max_record_backlog = std::uint64_t{1} << 30;
 
   // Set on every session's socket, new or resumed, after SO_KEEPALIVE and TCP_NODELAY are turned

@@ -57,7 +57,8 @@ class Step {
   // to an upstream that is no longer listed has the list's size.
   [[nodiscard]] std::optional<std::size_t> upstream() const;
 
-  // The whole message, or the due row's value.
+  // The whole message, or the due row's value. Of a closed step after a reset, the input that was
+  // no whole message.
   [[nodiscard]] std::string_view bytes() const;
   // The message without its header or delimiter.
   [[nodiscard]] std::string_view body() const;
@@ -72,7 +73,7 @@ class Step {
   [[nodiscard]] const std::vector<std::string>& unacknowledged() const;
 
   // False if that connection can no longer send. After true and a commit, the peer acknowledges
-  // the message, or else the connection's closed step lists it.
+  // the message, or else the connection's closed step lists it. That step waits for this one.
   bool send(std::uint64_t connection, std::string_view bytes);
   // The same, and the library adds the length prefix or the delimiter.
   bool send_body(std::uint64_t connection, std::string_view body);

@@ -1,9 +1,11 @@
 """Whole messages, and one atomic step for each."""
+import atexit
 import ctypes
 import errno
 import struct
 import threading
 import time
+import weakref
 from collections.abc import Iterator
 from typing import Any, Self
 
@@ -188,6 +190,7 @@ class Steps(Handle):
             call("options_set_number", given, Option.STEPS_PER_CONNECTION, unsigned(per_connection))
             call("options_set_number", given, Option.HALF_CLOSE, half_close)
             super().__init__("steps", native.create("steps_open", given))
+        _open.add(self)
 
     def __iter__(self) -> Iterator[Step]:
         while not self.stopped:
@@ -219,18 +222,22 @@ class Steps(Handle):
             self._users.discard(threading.get_ident())
 
     def _take_wake(self) -> bool:
-        woken, self._wakes[:] = bool(self._wakes), []
-        return woken
+        try:
+            self._wakes.pop()
+        except IndexError:
+            return False
+        return True
 
     def begin(self, connection: int = 0) -> Step:
         """A step that nothing prompted. Given a connection, it has and may set that one's state."""
         out = _ONE_POINTER()
-        check(function("steps_begin", waits=False)(self.handle, connection, out))
+        check(function("steps_begin", waits=False)(self.handle, unsigned(connection), out))
         return Step(out[0])
 
     def wake(self) -> None:
         """Makes one call of next() return None: one that waits, or else the next that would."""
-        self._wakes.append(None)
+        if len(self._wakes) <= len(self._users):
+            self._wakes.append(None)
         function("steps_wake", waits=False)(self.handle)
 
     def stop(self) -> None:
@@ -262,3 +269,13 @@ class Steps(Handle):
             time.sleep(0.001)
         if handle:
             self._free(handle)
+
+
+_open: weakref.WeakSet[Steps] = weakref.WeakSet()
+
+
+@atexit.register
+def _free_all() -> None:
+    """The library's thread must not call a framing function once the interpreter is ending."""
+    for steps in list(_open):
+        steps.free()

@@ -102,6 +102,8 @@ Frame Framing::find(std::string_view input, std::size_t searched) const {
 
 void Framing::append_message(std::string& out, std::string_view body) const {
   require(!function_, "only the application knows how to make a message for its own framing");
+  require(prefix_.header_size + body.size() + delimiter_.size() <= limit_,
+          "the message is longer than the framing's limit");
   if (delimiter_.empty()) {
     out.append(header_for(prefix_, body.size())).append(body);
     return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "server/poller.hpp"
 
 namespace holdfast::server {
@@ -21,6 +23,8 @@ class Companion {
   // A batch is about to start. After the `last`, it changes nothing more.
   virtual void before_batch(bool last) = 0;
 
+  // The loop holds this while it changes the table, which other threads read.
+  [[nodiscard]] virtual std::unique_lock<std::mutex> lock_table() = 0;
   // In place of Handler::on_due. The row stays in the table.
   virtual void on_due(const StoredRow& row) = 0;
   // Whether input from an outage has been consumed, and still waits to be handled.

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "server/undelivered.hpp"
+
 namespace holdfast::server {
 namespace {
 
@@ -92,15 +94,16 @@ Link& Link::load(Context& context, store::SavedSession& saved) {
 
 void Link::judged(Judged verdict) {
   core_.judged(std::move(verdict));
+  unoffered_ = !saved_.input.empty();
   if (!core_.admitted()) return;
   if (ending()) return abandon(context_.owner, saved_);
   if (!StreamCore::is_version(saved_.version)) changed();
-  unoffered_ = !saved_.input.empty();
   reset_if_poisonous();
   note_room();
 }
 
 void Link::announce() {
+  announced_ = true;
   if (context_.handler.on_resume && !core_.handshaking() &&
       context_.guard.verdict(saved_) == CrashGuard::kInnocent) {
     call(Event::resume, [&] { context_.handler.on_resume(*this); });
@@ -161,7 +164,6 @@ std::string& Link::keep(Keeper& keeper) {
 void Link::kept_section_changed() {
   saved_.extras_changed = true;
   changed();
-  context_.store.changed(saved_);
 }
 
 std::uint64_t Link::may_drop(std::uint64_t offset) {
@@ -184,14 +186,26 @@ void Link::handler_threw(Event event, const char* what) {
   if (standing_ == Standing::inherited && !ending() &&
       context_.probation.excuses(event, id(), context_.now)) {
     context_.log("setting {} aside: the handler threw: {}", peer().to_string(), what);
-    standing_ = Standing::set_aside;
   } else {
     context_.log("resetting {}: the handler threw: {}", peer().to_string(), what);
     end(Errc::aborted);
   }
+  standing_ = Standing::set_aside;
+}
+
+void Link::keep_input_as_row() {
+  const std::string_view input = core_.stored_input();
+  if (input.empty() || saved_.has(store::kDiscardsInput)) return;
+  context_.log("{} bytes from {} were not handled, and are kept under {}", input.size(),
+               peer().to_string(), undelivered_prefix(id()));
+  const auto lock = context_.companion != nullptr ? context_.companion->lock_table()
+                                                  : std::unique_lock<std::mutex>();
+  context_.table.insert(undelivered_input_key(id()), input);
+  context_.table.keep_changes();
 }
 
 void Link::discard() {
+  if (!is_current() && keeper_ == nullptr) keep_input_as_row();
   run_timer_until(Timer::off, kNever);
   context_.store.forget(saved_);
   context_.links.erase(id());
@@ -239,15 +253,26 @@ void Link::take_turn(std::size_t quantum) {
   if (quantum > 0 && timer_ == Timer::due) fire_timer();
   core_.pause_input(wants_window_closed());
   flush();
-  if (core_.is(Phase::ended)) {
-    log_tls_failure();
-    if (context_.handler.on_close && !core_.handshaking() &&
-        context_.guard.verdict(saved_) != CrashGuard::kEvenOnClose) {
-      call(Event::close, [&] { context_.handler.on_close(*this, core_.error()); });
-    }
-    if (keeper_ == nullptr) discard();
-  } else if (can_read() || can_offer() || can_drain()) {
-    queue_for_bulk();
+  if (core_.is(Phase::ended) && (keeper_ != nullptr || !can_offer())) {
+    deliver_close();
+    if (keeper_ == nullptr) return discard();
+  }
+  if (can_read() || can_offer() || can_drain()) queue_for_bulk();
+}
+
+void Link::deliver_close() {
+  log_tls_failure();
+  bool delivered = false;
+  if (context_.handler.on_close && !core_.handshaking() &&
+      context_.guard.verdict(saved_) != CrashGuard::kEvenOnClose) {
+    call(Event::close, [&] {
+      context_.handler.on_close(*this, core_.error());
+      delivered = true;
+    });
+  }
+  // A handler that has asked for the end wants no more of the input.
+  if (!delivered && unoffered_ && is_current() && core_.error() != Errc::aborted) {
+    keep_input_as_row();
   }
 }
 

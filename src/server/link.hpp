@@ -55,7 +55,8 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void resumed(const ResumeRequest& request, Resumed result);
   // Resets the session now. The handler hears of it on the link's next turn.
   void end(std::error_code reason);
-  // Destroys the link without a word to the handler.
+  // Destroys the link without a word to the handler. Input that the handler was never shown is kept
+  // as a row.
   void discard();
   [[nodiscard]] bool ending() const { return aborting_ || core_.is(Phase::ended); }
   [[nodiscard]] bool usable() const {
@@ -74,9 +75,10 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void trim_when_due();
   void trim();
 
-  // Returns the keeper's section. From now on on_close may be repeated, and the keeper must
-  // discard() the link.
+  // Returns the keeper's section. From now on on_close may be repeated, and may come ahead of
+  // the last input, and the keeper must discard() the link.
   std::string& keep(Keeper& keeper);
+  [[nodiscard]] bool can_offer() const { return unoffered_ && !blocked(); }
   // Even a session that has ended is saved again.
   void kept_section_changed();
 
@@ -95,7 +97,9 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   [[nodiscard]] Address peer() const override;
   [[nodiscard]] bool outbound() const override { return outbound_; }
   [[nodiscard]] Server& server() const override { return context_.server; }
-  [[nodiscard]] std::string_view input() const override { return core_.input(); }
+  [[nodiscard]] std::string_view input() const override {
+    return is_current() ? core_.stored_input() : std::string_view();
+  }
   void pause_input(bool paused) override;
   void send(std::string_view bytes) override;
   [[nodiscard]] bool can_send() const override { return usable() && !core_.output_ended(); }
@@ -115,7 +119,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   enum class Standing : std::uint8_t {
     opened,     // By this process.
     inherited,  // From a predecessor.
-    set_aside,  // Inherited, and the handler threw: see Probation. Only on_close is still called.
+    set_aside,  // The handler threw, or aborted it. Only on_close is still called.
   };
   enum class Timer : std::uint8_t {
     off,  // Or stored, and waiting for a socket.
@@ -132,7 +136,11 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   template <typename Body>
   void call(Event event, Body body);
   [[nodiscard]] bool gets_callbacks() const { return usable() && standing_ != Standing::set_aside; }
+  // The store was not refused for this session, so it may be shown and changed.
+  [[nodiscard]] bool is_current() const { return core_.admitted() || announced_; }
   void greet();
+  void deliver_close();
+  void keep_input_as_row();
   void handler_threw(Event event, const char* what);
   void reset_if_poisonous();
   void watch_socket();
@@ -150,9 +158,9 @@ class Link final : public Connection, public Watcher, private client::StreamCore
 
   // link_input.cpp
   [[nodiscard]] bool blocked() const;
+  [[nodiscard]] bool waits_for_records() const;
   [[nodiscard]] bool wants_window_closed() const;
   [[nodiscard]] bool can_read() const;
-  [[nodiscard]] bool can_offer() const { return unoffered_ && !blocked(); }
   void read(std::size_t quantum);
   void offer(std::size_t quantum);
   std::size_t offer_bytes(std::string_view bytes);
@@ -191,9 +199,11 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   Timer timer_ = Timer::off;
   std::uint8_t listed_ = 0;
   const bool outbound_;
-  bool aborting_ = false;   // The running callback has called abort().
-  bool answered_ = false;   // Output has been made since the socket was attached.
-  bool unoffered_ = false;  // The handler may want some of the input.
+  bool announced_ = false;      // Also if it had ended before it was judged, and so has no record.
+  bool aborting_ = false;       // The running callback has called abort().
+  bool answered_ = false;       // Output has been made since the socket was attached.
+  bool unoffered_ = false;      // The handler may want some of the input.
+  bool offering_late_ = false;  // The running callback has input of a session that has ended.
   bool paused_ = false;
 };
 

@@ -24,8 +24,9 @@ Before* Link::will_change() {
 
 // A batch holds one state of the session, so one version a batch is enough.
 void Link::changed() {
-  if (!core_.admitted()) return;
-  if (std::exchange(version_batch_, context_.next_batch) != context_.next_batch) {
+  if (!is_current()) return;
+  if (core_.admitted() &&
+      std::exchange(version_batch_, context_.next_batch) != context_.next_batch) {
     saved_.version = core_.next_version();
   }
   if (core_.encrypts() && enlist(kUnsealed)) context_.agenda.unsealed.push_back(id());
@@ -35,7 +36,9 @@ void Link::changed() {
 // An abort ends the session's version record before the batch can be written, so no successor can
 // resume a session whose abort was announced to someone else.
 void Link::keep_changes() {
-  if (std::exchange(aborting_, false)) end(Errc::aborted);
+  if (!std::exchange(aborting_, false)) return;
+  standing_ = Standing::set_aside;
+  end(Errc::aborted);
 }
 
 void Link::undo_changes(const Before& before, std::string_view state) {
@@ -68,7 +71,8 @@ void Link::send(std::string_view bytes) {
   // callback is running. What is meant for an upstream is never dropped in silence.
   const bool bystander = context_.undo.own() != this && !outbound_;
   if (!can_send()) {
-    if (bystander || !core_.admitted()) return;
+    // Nor is it a fault to answer input that is offered after the session's end.
+    if (bystander || !core_.admitted() || offering_late_) return;
     throw std::logic_error("send() on a session whose output has ended");
   }
   const std::size_t unacknowledged = saved_.output.size() + core_.unsealed() + bytes.size();
@@ -104,7 +108,9 @@ void Link::append_record(std::string_view bytes) {
   if (!context_.handler.on_records) throw std::logic_error("append_record() needs on_records");
   require_at_most(bytes.size(), kMaxRecord, "a record");
   context_.store.records().append(id(), bytes);
-  if (context_.backlog != Backlog::low && !outbound_) late_record_bytes_ += bytes.size();
+  if (context_.backlog >= (outbound_ ? Backlog::full : Backlog::high)) {
+    late_record_bytes_ += bytes.size();
+  }
   context_.batch_bytes += bytes.size();
 }
 
@@ -122,8 +128,8 @@ void Link::close() {
 }
 
 void Link::abort() {
-  if (will_change() == nullptr) return end(Errc::aborted);
   aborting_ = true;
+  if (will_change() == nullptr) keep_changes();
 }
 
 }  // namespace holdfast::server

@@ -12,18 +12,30 @@ namespace {
 constexpr std::size_t kWaitingInput = std::size_t{256} << 10;
 // While the backlog is high, a session may add this part of its limit.
 constexpr std::uint64_t kBacklogShares = 256;
+// An upstream may add this part, once the backlog is full.
+constexpr std::uint64_t kUpstreamShares = 8;
 // A read of this much shows that input had piled up.
 constexpr std::size_t kBacklog = std::size_t{8} << 10;
 
 }  // namespace
 
 bool Link::blocked() const {
+  // The peer may have been acknowledged for input that had to wait.
+  if (core_.is(Phase::ended)) {
+    return paused_ || standing_ == Standing::set_aside || !is_current() || core_.handshaking() ||
+           context_.guard.verdict(saved_) != CrashGuard::kInnocent;
+  }
   if (!gets_callbacks()) return true;
   if (saved_.has(store::kDiscardsInput)) return false;
   // An upstream may not read again until its replies are taken, so its input never waits for room.
-  return paused_ || (saved_.has(store::kWantsRoom) && !outbound_) ||
-         context_.backlog == Backlog::full ||
-         late_record_bytes_ > context_.options.max_record_backlog / kBacklogShares;
+  return paused_ || (saved_.has(store::kWantsRoom) && !outbound_) || waits_for_records();
+}
+
+// An upstream may be what confirms the records, so it waits only for its own.
+bool Link::waits_for_records() const {
+  const std::uint64_t limit = context_.options.max_record_backlog;
+  if (outbound_) return late_record_bytes_ > limit / kUpstreamShares;
+  return context_.backlog == Backlog::full || late_record_bytes_ > limit / kBacklogShares;
 }
 
 void Link::backlog_changed() {
@@ -69,12 +81,14 @@ void Link::offer(std::size_t quantum) {
     if (saved_.has(store::kDiscardsInput)) {
       consumed = bytes.size();
     } else if (!bytes.empty()) {
+      offering_late_ = ending();
       call(Event::input, [&] {
         const std::size_t claimed =
             context_.handler.on_message ? offer_message(bytes) : offer_bytes(bytes);
         if (claimed > 0) context_.probation.succeeded(Event::input);
         consumed = claimed;
       });
+      offering_late_ = false;
     }
     if (consumed > 0) {
       core_.consume(consumed);
@@ -100,7 +114,7 @@ std::size_t Link::offer_bytes(std::string_view bytes) {
 std::size_t Link::offer_message(std::string_view bytes) {
   const Frame frame = framing_for(context_.options, outbound_)->find(bytes, searched_);
   searched_ = frame.message.empty() ? static_cast<std::uint32_t>(bytes.size()) : 0;
-  if (frame.error) {
+  if (frame.error && !ending()) {
     context_.log("resetting {}: {}", peer().to_string(), frame.error.message());
     end(frame.error);
   } else if (!frame.message.empty()) {
@@ -111,7 +125,7 @@ std::size_t Link::offer_message(std::string_view bytes) {
 
 void Link::deliver_end() {
   if (!core_.input_ended() || saved_.has(store::kEndDelivered)) return;
-  if (blocked() || unoffered_) return;
+  if (ending() || blocked() || unoffered_) return;
   call(Event::end, [&] {
     set_flags(store::kEndDelivered);
     if (saved_.has(store::kDiscardsInput)) return;

@@ -24,11 +24,12 @@ const Tls* Link::tls_to_begin() const {
 }
 
 void Link::seal() {
-  listed_ &= ~kUnsealed;
   core_.seal();
+  note_room();  // Records are longer than their clear text.
   core_.drop_input_before(core_.now().consumed);
   core_.save_tls(saved_.extras[store::kTlsSection]);
   saved_.extras_changed = true;
+  listed_ &= ~kUnsealed;  // Last, since the list is being walked.
 }
 
 void Link::log_tls_failure() {

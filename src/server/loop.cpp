@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "server/due_rows.hpp"
 #include "server/server_impl.hpp"
@@ -18,6 +19,7 @@ constexpr std::size_t kAcceptStep = 32;
 constexpr std::size_t kSmallOutput = std::size_t{16} << 10;
 constexpr auto kAcceptRetry = 100ms;
 constexpr auto kRecordsRetry = 5ms;
+constexpr auto kLastRecords = 100ms;
 
 // Bulk sessions may add to a batch what they would move at this rate during one sync. A fast disk
 // thus gets small batches, which keeps small requests quick, and a slow one still gets its volume.
@@ -140,14 +142,40 @@ void Loop::wind_down() {
   listeners_.clear();
   trim_early(0);
   store_->save_trims();
-  for (int batches = 0; batches < 2 && !store_->disk_full(); ++batches) {
-    if (!store_->syncing()) commit(Clock::now(), true);
-    while (!store_->finish(durable_)) {
-      if (store_->disk_full()) return;
-      pollfd event{.fd = store_->event_fd(), .events = POLLIN};
-      poll(&event, 1, -1);
+  if (store_->syncing()) sync_last_changes();
+  sync_last_changes();
+  offer_last_records();
+}
+
+// Finishes the batch that is in flight, or else a new one.
+void Loop::sync_last_changes() {
+  if (!store_->syncing()) commit(Clock::now(), true);
+  while (!store_->finish(durable_)) {
+    if (store_->disk_full()) {
+      throw std::system_error(ENOSPC, std::generic_category(), "save the last changes");
     }
-    release_batch();
+    pollfd event{.fd = store_->event_fd(), .events = POLLIN};
+    poll(&event, 1, -1);
+  }
+  table_.batch_is_durable();
+  release_batch();
+}
+
+// The peers have been answered for them, and the store may never be opened again. A successor that
+// is waiting must not wait for a slow back end, though.
+void Loop::offer_last_records() {
+  store::RecordQueue& queue = store_->records();
+  const std::uint64_t released = queue.released();
+  const Clock::time_point until = Clock::now() + kLastRecords;
+  records_at_ = kAtOnce;
+  while (records_at_ < until && Clock::now() < until && !tenure_.lease->asked_to_leave()) {
+    std::this_thread::sleep_until(records_at_);
+    context_.now = Clock::now();
+    read_records();
+  }
+  if (queue.released() != released || store_->has_changes()) sync_last_changes();
+  if (const std::uint64_t left = queue.end() - queue.released(); left > 0) {
+    context_.log("{} records stay in the store, since the back end has not taken them", left);
   }
 }
 
@@ -185,7 +213,7 @@ void Loop::process_owner_events() {
   for (Session& session : events.accepted) {
     // The shim takes a stored session for a new one if its resume is still being retried. Dropping
     // it leaves it held for the next try; opening it would handle its first input twice.
-    if (find(session.ticket().id()) == nullptr) Link::open(context_, std::move(session));
+    if (find(session.ticket().id()) == nullptr) open(std::move(session));
   }
   for (Session& session : events.connected) {
     if (find(session.ticket().id()) == nullptr) upstreams_->adopt(std::move(session));
@@ -214,13 +242,15 @@ void Loop::accept_on(const Address& address) {
     complain_of_accept(error.what());
     accept_at_ = std::min(accept_at_, context_.now + kAcceptRetry);
   }
-  for (Session& session : sessions) {
-    if (context_.links.size() < context_.most_sockets) {
-      Link::open(context_, std::move(session));
-    } else {
-      complain_of_accept("the descriptor limit is reached");
-      session.abort();
-    }
+  for (Session& session : sessions) open(std::move(session));
+}
+
+void Loop::open(Session session) {
+  if (context_.links.size() < context_.most_sockets) {
+    Link::open(context_, std::move(session));
+  } else {
+    complain_of_accept("the descriptor limit is reached");
+    session.abort();
   }
 }
 
@@ -317,6 +347,7 @@ void Loop::finish_batch() {
     context_.log("{}", full ? "the disk is full: sessions wait" : "the disk has room again");
   }
   if (!finished) return;
+  table_.batch_is_durable();
   usual_sync_ += (context_.now - batch_started_ - usual_sync_) / 8;
   context_.bulk_budget =
       std::clamp(usual_sync_ / 1us * kBulkBytesPerMicrosecond, kLeastBulkBudget, kMostBulkBudget);
@@ -358,6 +389,7 @@ void Loop::commit(Clock::time_point now, bool last) {
   }
   context_.agenda.unsealed.clear();
   store_->commit(now);
+  table_.batch_has_started();
   ++context_.next_batch;
 }
 

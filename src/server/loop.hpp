@@ -42,6 +42,8 @@ class Loop {
   [[nodiscard]] Clock::time_point next_due() const;
   void turn();
   void wind_down();
+  void sync_last_changes();
+  void offer_last_records();
 
   void start_accepting();
   void start_serving();
@@ -49,6 +51,7 @@ class Loop {
   void process_owner_events();
   void accept();
   void accept_on(const Address& address);
+  void open(Session session);
   void complain_of_accept(std::string_view cause);
 
   void run_clocks();

@@ -58,7 +58,10 @@ void check_row_size(std::string_view key, std::string_view value) {
 std::string_view StoredRow::key() const { return section_of(saved).substr(sizeof(DueTime) + 1); }
 
 RowTable::RowTable(store::Store& store, store::Recovered& found)
-    : store_(store), next_id_((random_id() >> 1) + 1) {
+    : store_(store),
+      next_id_((random_id() >> 1) + 1),
+      unsynced_from_(next_id_),
+      unbatched_from_(next_id_) {
   const auto is_session = [](const store::SavedSession& each) { return !each.has(store::kRow); };
   const auto rows = std::ranges::partition(found.sessions, is_session);
   for (store::SavedSession& saved : rows) load(std::move(saved));
@@ -124,13 +127,26 @@ std::unique_ptr<StoredRow> RowTable::exchange(const std::string& key,
                                               std::unique_ptr<StoredRow> row) {
   const auto place = rows_.try_emplace(key).first;
   place->second.swap(row);
-  if (row && row->due != kNever) schedule_.erase({row->due, row->id()});
-  if (const StoredRow* const now = place->second.get(); now == nullptr) {
+  if (row && row->due != kNever) {
+    schedule_.erase({row->due, row->id()});
+    unsynced_.erase(row->id());
+  }
+  if (StoredRow* const now = place->second.get(); now == nullptr) {
     rows_.erase(place);
+  } else if (now->due != kNever && now->id() >= unsynced_from_ && now->id() < next_id_) {
+    unsynced_.emplace(now->id(), now);
   } else if (now->due != kNever) {
     schedule_.emplace(std::pair(now->due, now->id()), now);
   }
   return row;
+}
+
+void RowTable::batch_is_durable() {
+  unsynced_from_ = unbatched_from_;
+  while (!unsynced_.empty() && unsynced_.begin()->first < unsynced_from_) {
+    StoredRow* const row = unsynced_.extract(unsynced_.begin()).mapped();
+    schedule_.emplace(std::pair(row->due, row->id()), row);
+  }
 }
 
 const StoredRow* RowTable::find(std::string_view key) const {

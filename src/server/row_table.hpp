@@ -58,13 +58,17 @@ class RowTable final : public Table {
   void keep_changes();
   void undo_changes();
 
+  // A row cannot be due before it is durable, since a crash would give it another id.
+  void batch_has_started() { unbatched_from_ = next_id_; }
+  void batch_is_durable();
+
   // The rows that were loaded are from an old copy of the store.
   void mark_stale();
 
   // Rows are not due until this has been called, and input from an outage has had time to come.
   void start_clock(Clock::time_point now, bool after_outage);
   [[nodiscard]] Clock::time_point due() const;
-  [[nodiscard]] bool has_due_times() const { return !schedule_.empty(); }
+  [[nodiscard]] bool has_due_times() const { return !schedule_.empty() || !unsynced_.empty(); }
   // Calls `on_due` once for each of some rows whose time has come. The rows stay.
   void run_due(Clock::time_point now, bool input_is_behind,
                const std::function<void(const StoredRow&)>& on_due);
@@ -79,9 +83,12 @@ class RowTable final : public Table {
 
   store::Store& store_;
   std::uint64_t next_id_;
+  std::uint64_t unsynced_from_;  // The ids from here up to the next.
+  std::uint64_t unbatched_from_;
   Rows rows_;
   std::vector<std::pair<std::string, std::unique_ptr<StoredRow>>> replaced_;
   std::map<std::pair<Clock::time_point, std::uint64_t>, const StoredRow*> schedule_;
+  std::map<std::uint64_t, StoredRow*> unsynced_;  // Those that have due times, by id.
   Clock::time_point not_before_ = kNever;
   Clock::time_point catch_up_until_;
   bool stale_ = false;

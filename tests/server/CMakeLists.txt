@@ -24,13 +24,18 @@ add_gateway_variant(damaged-record broken/damaged_record.cpp WRAPS ${serve})
 
 add_gateway_variant(faulty faults.cpp)
 
-add_executable(holdfast-testbed testbed.cpp)
-target_link_libraries(holdfast-testbed PRIVATE holdfast fmt::fmt)
+add_library(server_testbed OBJECT testbed.cpp)
+target_link_libraries(server_testbed PUBLIC holdfast fmt::fmt)
+add_executable(holdfast-testbed)
+target_link_libraries(holdfast-testbed PRIVATE server_testbed)
+add_executable(holdfast-testbed-faulty faults.cpp)
+target_link_libraries(holdfast-testbed-faulty PRIVATE server_testbed ${CMAKE_DL_LIBS})
 
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 holdfast_add_pytest(JOBS 6
   FILES test_bad_disks.py test_commit_page.py test_crashes.py test_features.py test_gateway.py
         test_mishaps.py test_old_copies.py test_standby.py test_store.py test_succession.py)
+holdfast_add_pytest(JOBS 6 FILES test_limits_and_endings.py)
 holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_lap.py)
 # An ordinary interpreter cannot load a sanitized library.
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_supervision.py test_upstreams.py)

@@ -114,6 +114,18 @@ const std::map<std::string, Command> kCommands{
                  const std::string& ms) { c.set_timer(std::chrono::milliseconds(std::stoi(ms))); }},
     {"cancel", [](Connection& c, const std::string&) { c.cancel_timer(); }},
     {"record", [](Connection& c, const std::string& text) { c.append_record(text); }},
+    {"fill",
+     [](Connection& c, const std::string& size) { say(c, std::string(std::stoul(size), 'x')); }},
+    {"release",
+     [](Connection& c, const std::string& path) {
+       std::filesystem::remove(path);
+       say(c, "released");
+     }},
+    {"stop",
+     [](Connection& c, const std::string&) {
+       c.server().stop();
+       say(c, "stopping");
+     }},
     {"pause", [](Connection& c, const std::string&) { c.pause_input(true); }},
     {"unpause",
      [](Connection& c, const std::string& id) {
@@ -192,6 +204,13 @@ void on_end(Connection& connection) {
   connection.close();
 }
 
+void on_close(Connection& connection, std::error_code reason) {
+  if (connection.input().starts_with("forward")) {
+    connection.append_record(fmt::format("unsent: {}", connection.input().size()));
+  }
+  connection.append_record("closed: " + reason.message());
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -210,8 +229,7 @@ int main(int argc, char** argv) {
       .on_drain = on_drain,
       .on_timer = on_timer,
       .on_end = on_end,
-      .on_close = [](Connection& c,
-                     std::error_code reason) { c.append_record("closed: " + reason.message()); },
+      .on_close = on_close,
       .on_records = [&](std::span<const holdfast::Record> records) -> std::size_t {
         if (std::filesystem::exists(directory + ".hold")) return 0;
         std::ofstream out(directory + ".records", std::ios::app);

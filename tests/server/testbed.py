@@ -1,5 +1,6 @@
 """Runs testbed.cpp, and speaks its line protocol."""
 import socket
+import struct
 
 from harness import HOST, TERMINAL, wait_until
 from harness.network import endpoint
@@ -23,16 +24,25 @@ class Client:
         self.say(*lines)
         return self.hear()
 
+    def reset(self):
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.lines.close()
+        self.socket.close()
+
 
 class Bed:
-    def __init__(self, rig, *upstream):
-        self.rig, self.upstream = rig, upstream
+    def __init__(self, rig, *upstream, faulty=False):
+        """A `faulty` one's disk obeys the files that faults.cpp lists."""
+        self.rig, self.upstream, self.faulty = rig, upstream, faulty
         self.daemon = rig.start_daemon(service=f'upstreams = ["{UPSTREAM}"]' if upstream else "")
         self.start()
 
     def spawn(self, **options):
-        self.process = self.rig.spawn(program("holdfast-testbed"), endpoint(HOST),
-                                      self.rig.dir / "store", *self.upstream, **options)
+        if self.faulty:
+            options["env"] = {"FAULT_DIR": str(self.rig.dir), **options.get("env", {})}
+        self.process = self.rig.spawn(program("holdfast-testbed" + "-faulty" * self.faulty),
+                                      endpoint(HOST), self.rig.dir / "store", *self.upstream,
+                                      **options)
 
     def start(self, **options):
         self.spawn(**options)

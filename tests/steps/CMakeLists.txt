@@ -4,8 +4,12 @@ add_executable(framing_test framing_test.cpp)
 target_link_libraries(framing_test PRIVATE holdfast GTest::gtest_main)
 gtest_discover_tests(framing_test)
 
-add_executable(steps-script-cpp script.cpp)
-target_link_libraries(steps-script-cpp PRIVATE holdfast fmt::fmt)
+add_library(steps_script OBJECT script.cpp)
+target_link_libraries(steps_script PUBLIC holdfast fmt::fmt)
+add_executable(steps-script-cpp)
+target_link_libraries(steps-script-cpp PRIVATE steps_script)
+add_executable(steps-script-faulty ../server/faults.cpp)
+target_link_libraries(steps-script-faulty PRIVATE steps_script ${CMAKE_DL_LIBS})
 
 add_executable(steps-script-c script.c)
 set_target_properties(steps-script-c PROPERTIES C_STANDARD 11)
@@ -17,5 +21,10 @@ target_link_libraries(steps-switch-faulty PRIVATE example_steps_switch ${CMAKE_D
 target_link_options(steps-switch-faulty PRIVATE LINKER:--wrap=_ZN8holdfast4Step6commitEv)
 
 holdfast_add_pytest(FILES test_steps.py test_switch.py JOBS 6 LABELS tsan)
+holdfast_add_pytest(FILES test_endings.py JOBS 6 LABELS tsan)
+
+add_executable(steps_queue_test queue_test.cpp)
+target_link_libraries(steps_queue_test PRIVATE holdfast GTest::gtest_main)
+gtest_discover_tests(steps_queue_test TEST_PREFIX steps.)
 # An ordinary interpreter cannot load a sanitized library.
 holdfast_add_pytest(FILES test_languages.py test_handlers.py JOBS 4 LABELS nosan)

@@ -77,6 +77,8 @@ TEST(Framing, MakesNoMessageThatWouldBeReadAsAnother) {
   EXPECT_THROW(Framing::length({.width = 2}).append_message(out, std::string(65536, 'x')),
                std::invalid_argument);
   EXPECT_THROW(Framing::length({.offset = 1}).append_message(out, "x"), std::invalid_argument);
+  EXPECT_THROW(Framing::delimiter("\n", 3).append_message(out, "abc"), std::invalid_argument);
+  EXPECT_THROW(Framing::length({}, 5).append_message(out, "ab"), std::invalid_argument);
   EXPECT_EQ(out, "");
 }
 

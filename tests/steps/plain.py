@@ -3,6 +3,7 @@ import dataclasses
 import errno
 import sys
 import threading
+import time
 
 import pytest
 from holdfast import Error, Framing, ServerOptions, Status, StepKind, Steps
@@ -27,13 +28,24 @@ with Steps(options) as steps:
     waiting.start()
     steps.wake()
     waiting.join()
+    waiting = [threading.Thread(target=steps.next, daemon=True) for _ in range(4)]
+    for thread in waiting:
+        thread.start()
+    while len(steps._users) < len(waiting):
+        time.sleep(0.001)
+    for _ in waiting:
+        steps.wake()
+    for thread in waiting:
+        thread.join()
+    with pytest.raises(OverflowError):
+        steps.begin(2**64)
     with steps.begin() as step:
         error_of(step.put, bytes(1025), b"")
         error_of(step.set_state, b"")
         step.put(b"", b"no key")
         step.put(b"large", bytes(range(256)) * 4096)
         step.put(b"due", b"", due=0)
-    steps.next().roll_back()
+    next(iter(steps)).roll_back()
     late = steps.begin()
     steps.stop()
     assert all(each.kind is StepKind.DUE and not each.roll_back() for each in steps)

@@ -16,6 +16,7 @@
 //   begin X ID         sends that connection's state here instead, and replaces it with X
 //   await FILE         prints "awaiting FILE", and waits until it exists
 //   die N              raises SIGKILL in the first N deliveries
+//   next N             the state must be N, or empty for 0, and becomes N + 1; or else "wrong"
 //   add KEY            adds one to a row                 fill N             sends N bytes more
 //
 // An opened step sends "hello" and the upstream's index. An ended step sends "ended". A due step
@@ -51,7 +52,11 @@ std::string run_own(Step& step, const std::string& name, const std::string& firs
   }
   if (name == "die" && step.deliveries() <= std::stoul(first)) static_cast<void>(raise(SIGKILL));
   if (name == "add") step.put(first, std::to_string(std::stoi(step.get(first).value_or("0")) + 1));
-  if (name == "fill") step.send_body(step.connection(), std::string(std::stoul(first) - 1, 'x'));
+  if (name == "next") {
+    const bool in_turn = step.state() == (first == "0" ? "" : first);
+    step.set_state(in_turn ? std::to_string(std::stoi(first) + 1) : "wrong");
+  }
+  if (name == "fill") step.send(step.connection(), std::string(std::stoul(first) - 1, 'x') + '\n');
   return "ok";
 }
 
@@ -113,6 +118,7 @@ void handle(Steps& steps, Step& step) {
     if (step.stale()) std::cerr << "a stale row is due\n";
     step.put(step.key(), step.bytes(), milliseconds(50));
   } else if (step.kind() == Step::Kind::due) {
+    std::cerr << fmt::format("due {} is {}\n", step.key(), step.sequence());
     step.send_body(std::stoull(std::string(step.bytes())),
                    fmt::format("due {} {:d}", step.key(), step.stale()));
   } else if (step.kind() == Step::Kind::closed) {
@@ -121,12 +127,13 @@ void handle(Steps& steps, Step& step) {
       answer += fmt::format("|{}:{}", message.size(), message.front());
     }
     step.put(fmt::format("closed-{}", step.connection()), answer);
+    if (!step.bytes().empty()) step.put(fmt::format("rest-{}", step.connection()), step.bytes());
   } else {
     std::istringstream commands{std::string(step.body())};
     for (std::string command; step && std::getline(commands, command, ';');) {
       answer += ";" + run(steps, step, command);
     }
-    if (step) step.send_body(step.connection(), answer.erase(0, 1));
+    if (step) step.send(step.connection(), answer.erase(0, 1) + '\n');
   }
   if (step) step.commit();
 }
@@ -146,6 +153,10 @@ int main(int count, char** arguments) try {
                                   .framing = holdfast::Framing::delimiter("\n", 1000),
                                   .first_retry = milliseconds(std::stoi(given["first_retry"]))};
   if (given.contains("key")) options.store_key = holdfast::Key::read(given["key"]);
+  if (given.contains("certificate")) {
+    options.tls = holdfast::Tls::server(
+        {.certificate = given["certificate"], .private_key = given["private_key"]});
+  }
   if (given.contains("source")) options.upstream_source = holdfast::Address::parse(given["source"]);
   if (given.contains("standby")) options.if_taken = holdfast::IfTaken::stand_by;
   Steps steps(options, {.per_connection = std::stoul(given["per_connection"]),

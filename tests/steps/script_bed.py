@@ -1,6 +1,8 @@
 """Runs script.cpp or one of its translations, and holds the conversation that all must pass."""
+import fcntl
 import socket
 import struct
+import termios
 from pathlib import Path
 
 from harness import HOST, TERMINAL, expect_reset, wait_until
@@ -84,9 +86,42 @@ class ScriptBed:
         return client
 
 
+def faulty_bed(rig, *options):
+    """Its disk obeys the files that tests/server/faults.cpp lists."""
+    return ScriptBed(rig, *options, spawn=lambda *rest: rig.spawn(
+        program("steps-script-faulty"), *rest, env={"FAULT_DIR": str(rig.dir)}))
+
+
+class Gate:
+    """Holds a step at one of its commands."""
+
+    def __init__(self, bed, name="gate"):
+        self.bed, self.path = bed, bed.rig.dir / name
+
+    def __str__(self):
+        return f"await {self.path}"
+
+    def wait_reached(self):
+        wait_until(lambda: f"awaiting {self.path}" in self.bed.process.output(), "the step")
+
+    def open(self):
+        self.path.touch()
+
+
+def wait_acknowledged(peer):
+    wait_until(lambda: fcntl.ioctl(peer.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4),
+               "the acknowledgment")
+
+
 def closed_step_of(client, witness):
     return wait_until(lambda: (row := witness.ask(f"get closed-{client.id}")) != "none" and row,
                       "the closed step")
+
+
+def undelivered(client, witness):
+    """The lines that have been kept for that connection."""
+    witness.say(f"rows holdfast/undelivered/{client.id}/", "echo end")
+    return [line.partition("=")[2] for line in iter(witness.hear, "end") if "=" in line]
 
 
 def converse(rig, spawn):

@@ -1,11 +1,9 @@
 """What steps promise, through script.cpp."""
 import contextlib
-import fcntl
 import os
 import shutil
 import signal
 import socket
-import termios
 import time
 
 import pytest
@@ -13,28 +11,8 @@ from harness import HOST, expect_reset, wait_until
 from harness.network import endpoint
 from harness.rig import program
 from script_bed import (CRASHES_APPLICATION, FINISHED, INPUT_BEHIND, RESET_BY_PEER, SMALL_WINDOW,
-                        ScriptBed, accept_lines, closed_step_of, converse, listen_upstream)
-
-
-class Gate:
-    """Holds a step at one of its commands."""
-
-    def __init__(self, bed, name="gate"):
-        self.bed, self.path = bed, bed.rig.dir / name
-
-    def __str__(self):
-        return f"await {self.path}"
-
-    def wait_reached(self):
-        wait_until(lambda: f"awaiting {self.path}" in self.bed.process.output(), "the step")
-
-    def open(self):
-        self.path.touch()
-
-
-def wait_acknowledged(peer):
-    wait_until(lambda: fcntl.ioctl(peer.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4),
-               "the acknowledgment")
+                        Gate, ScriptBed, accept_lines, closed_step_of, converse, listen_upstream,
+                        undelivered, wait_acknowledged)
 
 
 def stored_bytes(rig):
@@ -94,6 +72,7 @@ def test_a_step_that_always_kills_the_process_costs_only_its_own_connection(rig)
     assert innocent.hear() == "ok;spared"
     assert closed_step_of(guilty, innocent).startswith(f"{CRASHES_APPLICATION}|")
     assert innocent.ask("get past-the-gap") == "none"
+    assert undelivered(guilty, innocent) == ["die 1000", "put past-the-gap x -1"]
 
 
 def test_of_two_steps_that_take_a_row_one_gets_it(rig):
@@ -309,6 +288,8 @@ def test_an_old_copy_of_the_store_repeats_no_message_and_marks_its_rows(rig):
     expect_reset(client.socket)
     assert idle.ask("get paid;get row") == "none;x"
     wait_until(lambda: "a stale row is due" in bed.process.output())
+    assert undelivered(client, idle) == [f"{gate};add paid"]
+    assert f"kept under holdfast/undelivered/{client.id}/" in bed.process.output()
 
 
 def leave_a_message_waiting(rig):

@@ -2,13 +2,14 @@
 import collections
 import contextlib
 import random
+import shutil
 import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import HOST, PORT, wait_until
+from harness import HOST, PORT, expect_reset, wait_until
 from harness.network import endpoint
 from harness.rig import program
 from script_bed import UPSTREAM, Lines, accept_lines, listen_upstream
@@ -171,3 +172,29 @@ def test_a_payment_is_reversed_if_its_terminal_leaves_before_the_approval(rig, l
     wait_until(lambda: issuer.seen["reverse"]["left"], "the reversal")
     assert pay(other, "next") == ["approved next"]
     assert debits_of(issuer) == {"left": 1, "next": 1}
+
+
+def test_an_id_that_the_issuer_could_not_answer_costs_only_its_terminal(rig):
+    issuer, _, [terminal, other] = open_switch(rig, 2)
+    assert pay(terminal, "x" * 90) == ["approved " + "x" * 90]
+    terminal.say("pay " + "y" * 91)
+    expect_reset(terminal.socket)
+    assert pay(other, "next") == ["approved next"]
+    assert debits_of(issuer) == {"x" * 90: 1, "next": 1}
+
+
+def test_an_old_copy_of_the_store_reverses_no_payment_that_was_approved_since(rig):
+    issuer, switch, [terminal] = open_switch(rig, 1, timeout_ms=5000)
+    issuer.answers.clear()
+    terminal.say("pay good")
+    wait_until(lambda: issuer.seen["debit"]["good"], "the debit")
+    switch.freeze()
+    shutil.copytree(rig.dir / "store", rig.dir / "copy")
+    switch.thaw()
+    issuer.answers.set()
+    assert terminal.hear() == "approved good"
+    switch.kill()
+    shutil.rmtree(rig.dir / "store")
+    (rig.dir / "copy").rename(rig.dir / "store")
+    switch = start_switch(rig)
+    wait_until(lambda: "payment good is open in an old copy" in switch.output(), "the report")

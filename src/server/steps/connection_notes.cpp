@@ -39,6 +39,12 @@ void ConnectionNotes::note_commit(Step::Kind kind) {
   set_head(next);
 }
 
+void ConnectionNotes::reach(Milestone milestone) {
+  Head next = head();
+  next.milestones |= milestone;
+  set_head(next);
+}
+
 void ConnectionNotes::send(std::string_view message) {
   if (message.empty()) return;
   if (section_.size() >= trim_at_) link_.trim();

@@ -15,8 +15,12 @@ namespace holdfast::server {
 // has had, and where those that were sent to it end. While this exists, the link outlives its end.
 class ConnectionNotes final : private Link::Keeper {
  public:
-  // The steps that have been committed, as bits.
-  enum Milestone : std::uint8_t { kOpened = 1, kEnded = 2 };
+  // As bits.
+  enum Milestone : std::uint8_t {
+    kOpened = 1,  // That step is committed.
+    kEnded = 2,   // So is that, or there will be none.
+    kBroken = 4,  // A message is missing or cannot be handled, so the rest must not be.
+  };
 
   explicit ConnectionNotes(Link& link);
   ConnectionNotes(const ConnectionNotes&) = delete;
@@ -30,6 +34,7 @@ class ConnectionNotes final : private Link::Keeper {
   [[nodiscard]] std::uint64_t uncommitted() const { return head().uncommitted; }
   // Each gives the session a new version.
   void note_commit(Step::Kind kind);
+  void reach(Milestone milestone);
   void note_change() { link_.kept_section_changed(); }
 
   // If the link cannot send it, it stays unacknowledged. Not from a callback.

@@ -33,7 +33,7 @@ void server::Effects::clear() {
 
 bool Step::Impl::send(std::uint64_t to, std::string_view message, bool add_framing) {
   require_at_most(effects.output.size() + message.size(), Connection::kMaxOutput, "output");
-  const Framing* const framing = queue->framing_if_open(to);
+  const Framing* const framing = queue->prepare_to_send(*this, to);
   if (framing == nullptr) return false;
   const std::size_t before = effects.output.size();
   if (add_framing) {

@@ -42,6 +42,7 @@ struct Effects {
 
   std::vector<Action> actions;
   std::string output;
+  std::vector<StepPeer*> receivers;  // Whose closed steps wait for it. Under the queue's lock.
   bool sets_state = false;
   std::string state;
   std::map<std::string, RowChange, std::less<>> changes;
@@ -97,6 +98,7 @@ class Step::Impl : public holdfast_step {
   unsigned roll_backs = 0;
   bool awaited = false;  // The next batch would like to have its commit.
   bool finished = false;
+  bool undelivered = false;  // It was finished without a commit, and its bytes are to be kept.
 };
 
 }  // namespace holdfast

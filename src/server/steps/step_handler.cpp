@@ -5,6 +5,7 @@
 #include "server/catch_up.hpp"
 #include "server/loop.hpp"
 #include "server/server_impl.hpp"
+#include "server/undelivered.hpp"
 
 namespace holdfast::server {
 namespace {
@@ -79,19 +80,36 @@ void StepHandler::attach(Context& context) {
 
 void StepHandler::detach() noexcept {
   const Lock lock(queue_.mutex_);
+  stop_serving();
+}
+
+// REQUIRES: the lock.
+void StepHandler::stop_serving() {
   if (queue_.serving()) queue_.notes_->excuse_all();
   queue_.table_ = nullptr;
   queue_.loop_sleeps_ = false;
 }
 
-void StepHandler::on_start() {
-  // The messages of a session that was stale or damaged go with it.
-  for (const StoredRow* row : context_->table.list(stored_key(KeySpace::message))) {
+// The messages of a session that was stale or damaged may have been handled, or may follow a gap.
+void StepHandler::keep_orphans() {
+  RowTable& table = context_->table;
+  std::map<std::uint64_t, std::size_t> counts;
+  for (const StoredRow* row : table.list(stored_key(KeySpace::message))) {
     const auto [connection, sequence] = key_of(*row);
-    if (context_->find(connection) == nullptr) {
-      context_->table.erase(message_key(connection, sequence));
-    }
+    if (context_->find(connection) != nullptr) continue;
+    table.insert(undelivered_message_key(connection, sequence),
+                 row->value().substr(sizeof(MessageHead)));
+    table.erase(message_key(connection, sequence));
+    ++counts[connection];
   }
+  for (const auto& [connection, count] : counts) {
+    context_->log("{} messages of a stale or damaged session are kept under {}", count,
+                  undelivered_prefix(connection));
+  }
+}
+
+void StepHandler::on_start() {
+  keep_orphans();
   std::vector<StepPeer*> held;
   std::vector<ResumeRequest> requests;
   for (auto& [id, peer] : queue_.peers_) {
@@ -127,18 +145,20 @@ void StepHandler::describe(StepPeer& peer) {
   }
   peer.framing = framing_for(queue_.options_, link.outbound());
   peer.phase = link.can_send() ? StepPeer::Phase::open : StepPeer::Phase::silent;
-  peer.discards = link.saved().has(store::kDiscardsInput);
+  // A close drops the messages that wait, so any that were stored after one had been given out.
+  peer.broken = peer.notes.has(ConnectionNotes::kBroken);
   peer.known = peer.notes.has(ConnectionNotes::kOpened);
   peer.state = link.state();
 }
 
-// The store has lost one of its messages to damage, so those that remain must not be handled.
-void StepHandler::reset_for_gap(StepPeer& peer) {
-  context_->log("resetting {}: the store has lost one of its messages", peer.address.to_string());
-  peer.notes.link().end(Errc::input_behind);
-  const Lock lock(queue_.mutex_);
-  peer.phase = StepPeer::Phase::silent;
-  peer.discards = true;
+// What follows a message that cannot be handled would have a gap. REQUIRES: the lock.
+void StepHandler::break_off(StepPeer& peer, Errc reason, std::string_view why) {
+  context_->log("resetting {}: {}; its messages are kept under {}", peer.address.to_string(), why,
+                undelivered_prefix(peer.notes.link().id()));
+  peer.notes.link().end(reason);
+  peer.notes.reach(ConnectionNotes::kBroken);
+  peer.phase = std::max(peer.phase, StepPeer::Phase::silent);
+  peer.broken = true;
 }
 
 void StepHandler::restore_steps(StepPeer& peer) {
@@ -146,7 +166,10 @@ void StepHandler::restore_steps(StepPeer& peer) {
   if (!peer.notes.has(ConnectionNotes::kOpened)) make_step(Kind::opened, &peer);
   const std::string prefix = message_key(link.id(), 0).substr(0, 1 + sizeof link.id());
   const std::vector<const StoredRow*> rows = context_->table.list(prefix);
-  if (rows.size() != peer.notes.uncommitted()) reset_for_gap(peer);
+  if (rows.size() != peer.notes.uncommitted() && !peer.broken) {
+    const Lock lock(queue_.mutex_);
+    break_off(peer, Errc::input_behind, "the store has lost one of its messages");
+  }
   for (const StoredRow* row : rows) {
     const auto head = store::load<MessageHead>(row->value());
     const std::string_view message = row->value().substr(sizeof head);
@@ -219,9 +242,9 @@ void StepHandler::review_pause(StepPeer& peer) const {
 }
 
 void StepHandler::on_close(StepPeer& peer) {
-  if (std::exchange(peer.over, true)) return;
   closing_.push_back(peer.notes.link().id());
   due_ = kAtOnce;
+  if (std::exchange(peer.over, true)) return;
   peer.notes.note_change();  // Saves what the peer acknowledged last.
   const Lock lock(queue_.mutex_);
   peer.phase = StepPeer::Phase::silent;
@@ -230,11 +253,19 @@ void StepHandler::on_close(StepPeer& peer) {
 // REQUIRES: every commit has been applied, under this hold of the lock.
 void StepHandler::make_closed_steps() {
   for (const std::uint64_t id : std::exchange(closing_, {})) {
-    StepPeer& peer = queue_.peers_.at(id);
-    if (peer.pending > 0) continue;  // Also if it is listed twice.
+    const auto found = queue_.peers_.find(id);
+    if (found == queue_.peers_.end()) continue;
+    StepPeer& peer = found->second;
+    const Link& link = peer.notes.link();
+    if (peer.pending > 0 || link.can_offer()) continue;  // It will be listed again.
+    if (peer.senders > 0) {
+      closing_.push_back(id);
+      continue;
+    }
     peer.phase = StepPeer::Phase::sealed;
     Step::Impl& step = make_step(Kind::closed, &peer);
-    step.reason = peer.notes.link().core().error();
+    if (!link.saved().has(store::kDiscardsInput)) set_content(step, link.input());
+    step.reason = link.core().error();
     step.lost = peer.notes.unacknowledged();
     step.unacknowledged = step.lost.size();
   }

@@ -22,6 +22,7 @@ class StepHandler final : public Companion {
   // step_handler.cpp: from events to steps.
   void attach(Context& context) override;
   void detach() noexcept override;
+  std::unique_lock<std::mutex> lock_table() override { return Lock(queue_.mutex_); }
   void on_due(const StoredRow& row) override;
 
   // step_handler_commits.cpp: from commits to the store.
@@ -38,7 +39,8 @@ class StepHandler final : public Companion {
   // step_handler.cpp
   StepPeer& peer_of(Connection& connection);
   void describe(StepPeer& peer);
-  void reset_for_gap(StepPeer& peer);
+  void break_off(StepPeer& peer, Errc reason, std::string_view why);
+  void keep_orphans();
   void restore_steps(StepPeer& peer);
   void on_start();
   void on_message(StepPeer& peer, const Frame& frame);
@@ -51,6 +53,7 @@ class StepHandler final : public Companion {
 
   // step_handler_commits.cpp
   [[nodiscard]] bool waits_for_upstream(const Step::Impl& due) const;
+  void stop_serving();
   void exchange(bool batch_follows);
   void publish();
   void give_up_on(Step::Impl& step);

@@ -4,6 +4,7 @@
 #include "server/catch_up.hpp"
 #include "server/server_impl.hpp"
 #include "server/steps/step_handler.hpp"
+#include "server/undelivered.hpp"
 
 namespace holdfast::server {
 namespace {
@@ -78,10 +79,7 @@ void StepHandler::before_batch(bool last) {
   publish();
   if (!last) await_commits(lock);
   exchange(true);
-  if (last) {
-    lock.unlock();
-    return detach();
-  }
+  if (last) return stop_serving();
   woke_at_ = context_->now;
   queue_.unlock_and_notify(lock, true);
 }
@@ -166,10 +164,8 @@ void StepHandler::give_up_on(Step::Impl& step) {
     queue_.delayed_.splice(queue_.delayed_.end(), made_, step.place);
     return;
   }
-  context_->log("resetting {}: its step keeps taking the process down",
-                step.peer->address.to_string());
-  step.peer->notes.link().end(Errc::crashes_application);
-  step.peer->discards = true;  // What follows it would have a gap.
+  break_off(*step.peer, Errc::crashes_application, "its step keeps taking the process down");
+  step.undelivered = true;
   queue_.finish(made_, step);
 }
 
@@ -190,6 +186,11 @@ void StepHandler::apply(Step::Impl& step) {
     }
   }
   if (step.is(Kind::message) && !step.row.empty()) table.erase(step.row);
+  if (step.undelivered && !step.content.empty()) {
+    table.insert(step.is(Kind::message) ? undelivered_message_key(step.connection, step.sequence)
+                                        : undelivered_input_key(step.connection),
+                 step.content);
+  }
   apply_actions(step);
   if (step.effects.sets_state && !step.is(Kind::closed)) {
     queue_.own_peer(step)->notes.link().set_state(step.effects.state);
@@ -218,6 +219,7 @@ void StepHandler::apply_actions(const Step::Impl& step) {
       link.end_output();
     } else {
       link.close();
+      if (!link.saved().has(store::kEndDelivered)) peer->notes.reach(ConnectionNotes::kEnded);
     }
     if (action.what == Action::kAbort) link.abort();
     peer->notes.note_change();

@@ -24,6 +24,11 @@ bool is_suspect(const Step::Impl& step) {
   return step.note != nullptr && step.note->deaths >= StepQueue::kDeathsToSuspect;
 }
 
+void release_receivers(Step::Impl& step) {
+  for (StepPeer* peer : step.effects.receivers) --peer->senders;
+  step.effects.receivers.clear();
+}
+
 }  // namespace
 
 Step::Impl& StepQueue::make_step(StepList& list, StepList& spare, Kind kind) {
@@ -40,7 +45,7 @@ Step::Impl& StepQueue::make_step(StepList& list, StepList& spare, Kind kind) {
   step.effects.clear();
   step.note = nullptr;
   step.roll_backs = 0;
-  step.from_outage = step.awaited = step.finished = false;
+  step.from_outage = step.awaited = step.finished = step.undelivered = false;
   return step;
 }
 
@@ -58,7 +63,8 @@ void StepQueue::admit(StepPeer& peer) {
     Step::Impl& step = peer.waiting.front();
     const bool is_message = step.is(Kind::message);
     const std::size_t most = is_message && !peer.exclusive ? step_options_.per_connection : 1;
-    if (peer.discards && (is_message || step.is(Kind::ended))) {
+    if ((peer.discards || peer.broken) && (is_message || step.is(Kind::ended))) {
+      step.undelivered = !peer.discards;
       finish(peer.waiting, step);
     } else if (peer.admitted >= most) {
       return;
@@ -102,7 +108,9 @@ std::optional<std::size_t> StepQueue::next(Clock::time_point deadline,
   while (!stopped_) {
     const Clock::time_point now = Clock::now();
     while (count < steps.size() && (steps[count] = take_ready(now)) != nullptr) ++count;
-    if (count > 0 || std::exchange(wake_requested_, false) || now >= deadline) {
+    if (count > 0 || wakes_ > 0 || now >= deadline) {
+      if (count == 0 && wakes_ > 0) --wakes_;
+      if (wakes_ > 0) has_steps_.notify_one();  // This thread may have been woken for one.
       unlock_and_notify(lock, !steps_are_quick());
       return count;
     }
@@ -121,6 +129,7 @@ std::optional<std::size_t> StepQueue::next(Clock::time_point deadline,
 
 // One upstream answers for all the terminals, so it cannot wait its turn among them.
 StepList& StepQueue::next_ready_list() {
+  if (!unnoted_.empty() && can_note()) return unnoted_;
   if (ready_from_upstreams_.empty() || (!ready_.empty() && upstream_turns_ >= kUpstreamTurns)) {
     upstream_turns_ = 0;
     return ready_;
@@ -138,8 +147,11 @@ Step::Impl* StepQueue::take_ready(Clock::time_point now) {
       finish(ready, step);
       continue;
     }
+    if (step.note == nullptr && !can_note()) {
+      move(ready, step, unnoted_);  // Those that were rolled back must get past it.
+      continue;
+    }
     if (step.note == nullptr) {
-      if (notes_->full()) break;
       step.note = &notes_->add({.connection = step.connection,
                                 .sequence = step.sequence,
                                 .arrived_ms = to_ms(step.arrived),
@@ -178,13 +190,13 @@ Step::Impl& StepQueue::begin(std::uint64_t connection) {
   step.arrived = Clock::now();
   step.deliveries = 1;
   give_out(step, step.arrived);
-  step.sequence = step.number;
+  step.sequence = next_begun_++;
   return step;
 }
 
 void StepQueue::wake() {
   Lock lock(mutex_);
-  wake_requested_ = true;
+  wakes_ = std::min(wakes_, idle_threads_) + 1;
   lock.unlock();
   has_steps_.notify_one();
 }
@@ -202,14 +214,16 @@ Outcome StepQueue::commit(Step::Impl& step) {
     return Outcome::conflict;
   }
   for (const auto& [key, change] : step.effects.changes) changes_[key] = &change;
+  release_receivers(step);
+  finish(out_, step);
   for (const Action& action : step.effects.actions) {
     const auto found = action.what == Action::kSend ? peers_.end() : peers_.find(action.connection);
     if (found == peers_.end()) continue;
     StepPeer& target = found->second;
     target.phase = std::max(target.phase, StepPeer::Phase::silent);
     target.discards |= action.what != Action::kEndOutput;
+    admit(target);  // Drops what waits, in the same batch.
   }
-  finish(out_, step);
   if (step.effects.sets_state) {
     StepPeer& own = *own_peer(step);
     own.state = step.effects.state;
@@ -225,6 +239,7 @@ Outcome StepQueue::commit(Step::Impl& step) {
 }
 
 void StepQueue::take_back(Step::Impl& step) {
+  release_receivers(step);
   step.effects.clear();
   if (step.is(Kind::begun)) return finish(out_, step);
   step.note->out = 0;

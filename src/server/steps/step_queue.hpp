@@ -12,6 +12,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/random.hpp"
 #include "server/mailbox.hpp"
 #include "server/row_table.hpp"
 #include "server/steps/connection_notes.hpp"
@@ -36,8 +37,10 @@ struct StepPeer {
 
   // Under the queue's lock.
   Phase phase = Phase::open;
-  bool known = false;  // Its opened step is committed, and its closed step is not.
-  bool discards = false;
+  bool known = false;       // Its opened step is committed, and its closed step is not.
+  bool discards = false;    // The application has closed it.
+  bool broken = false;      // As ConnectionNotes::kBroken.
+  std::size_t senders = 0;  // Sends to it by other connections' steps that are still out.
   std::string state;
   std::uint64_t state_version = 0;
   StepList waiting;
@@ -78,7 +81,8 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   // step_queue_lookups.cpp: for the application's threads.
 
   [[nodiscard]] bool stopped() const;
-  [[nodiscard]] const Framing* framing_if_open(std::uint64_t connection) const;
+  // Null if the connection cannot send. Otherwise its closed step waits for this one.
+  [[nodiscard]] const Framing* prepare_to_send(Step::Impl& step, std::uint64_t connection);
   [[nodiscard]] std::uint64_t upstream(std::size_t index) const;
   [[nodiscard]] std::optional<Address> peer(std::uint64_t connection) const;
   [[nodiscard]] std::vector<std::uint64_t> connections() const;
@@ -109,8 +113,9 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   void add(StepList& from, Step::Impl& step);
   void admit(StepPeer& peer);
   [[nodiscard]] std::size_t ready_count() const {
-    return ready_.size() + ready_from_upstreams_.size();
+    return ready_.size() + ready_from_upstreams_.size() + (can_note() ? unnoted_.size() : 0);
   }
+  [[nodiscard]] bool can_note() const { return notes_ && !notes_->full(); }
   [[nodiscard]] bool steps_are_quick() const;
   StepList& next_ready_list();
   void offer(StepList& from, Step::Impl& step);
@@ -140,10 +145,14 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   std::unordered_map<std::uint64_t, StepPeer> peers_;
   std::vector<std::uint64_t> upstreams_;
   std::uint64_t next_number_ = 1;
+  // A step that was never durable leaves nothing to count on from, so each process starts at
+  // random.
+  std::uint64_t next_begun_ = (random_id() >> 2) + 1;
 
   // Each step is in one of these lists, or waits with its peer.
   StepList ready_;
   StepList ready_from_upstreams_;
+  StepList unnoted_;  // Their turn came while there was no room for another note.
   StepList suspects_;
   StepList delayed_;
   StepList out_;
@@ -155,7 +164,7 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   unsigned upstream_turns_ = 0;  // Since another step was given out.
   std::size_t idle_threads_ = 0;
   bool thread_is_waking_ = false;
-  bool wake_requested_ = false;
+  std::size_t wakes_ = 0;
   Clock::duration usual_step_{};
   std::size_t awaited_ = 0;
   bool loop_awaits_ = false;

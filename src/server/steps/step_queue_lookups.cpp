@@ -21,10 +21,16 @@ StepPeer* StepQueue::own_peer(const Step::Impl& step) {
   return found == peers_.end() ? nullptr : &found->second;
 }
 
-const Framing* StepQueue::framing_if_open(std::uint64_t connection) const {
+const Framing* StepQueue::prepare_to_send(Step::Impl& step, std::uint64_t connection) {
   const Lock lock(mutex_);
-  const StepPeer* const peer = find_peer(connection);
-  return peer != nullptr && peer->phase == StepPeer::Phase::open ? peer->framing : nullptr;
+  const auto found = peers_.find(connection);
+  if (found == peers_.end() || found->second.phase != StepPeer::Phase::open) return nullptr;
+  StepPeer& peer = found->second;
+  if (&peer != step.peer) {
+    step.effects.receivers.push_back(&peer);
+    ++peer.senders;
+  }
+  return peer.framing;
 }
 
 std::uint64_t StepQueue::upstream(std::size_t index) const {

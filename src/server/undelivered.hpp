@@ -1,0 +1,28 @@
+// Input that may not be handled is kept as rows of the application's, for a person to look at.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "server/row_table.hpp"
+
+namespace holdfast::server {
+
+inline std::string undelivered_prefix(std::uint64_t connection) {
+  return fmt::format("holdfast/undelivered/{}/", connection);
+}
+
+// These are stored keys. A connection's messages are in order, and its other input is last.
+inline std::string undelivered_message_key(std::uint64_t connection, std::uint64_t sequence) {
+  return stored_key(KeySpace::application,
+                    fmt::format("{}{:020}", undelivered_prefix(connection), sequence));
+}
+
+inline std::string undelivered_input_key(std::uint64_t connection) {
+  return stored_key(KeySpace::application, undelivered_prefix(connection) + "input");
+}
+
+}  // namespace holdfast::server

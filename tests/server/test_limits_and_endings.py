@@ -1,0 +1,104 @@
+"""What has been acknowledged is handled, and limits cost only those who pass them."""
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+from harness import HOST, expect_reset, wait_until
+from harness.network import endpoint
+from harness.rig import program
+from terminals import connect_all, exchange_all, survives, wait_acknowledged
+from testbed import UPSTREAM, Bed, Client, listen_upstream
+
+
+@pytest.mark.parametrize("outage", [False, True])
+def test_input_that_waited_for_room_is_offered_although_the_peer_resets(rig, outage):
+    bed = Bed(rig)
+    client = Client(rig.connect(options=[(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)]))
+    client.say("fill 4000000", *(line for n in range(100) for line in (f"record {n}", "echo x")))
+    wait_acknowledged(client)
+    assert bed.records() == []
+    if outage:
+        bed.process.kill()
+    client.reset()
+    if outage:
+        bed.start()
+    wait_until(lambda: "closed" in "".join(bed.records()), "on_close")
+    assert bed.records()[:-1] == [str(n) for n in range(100)]
+
+
+def test_on_close_has_the_paused_input_of_a_session_that_ended_in_an_outage(rig):
+    bed = Bed(rig, UPSTREAM)
+    client = bed.client()
+    client.say("forward payment")
+    wait_acknowledged(client)
+    bed.process.kill()
+    client.reset()
+    bed.start()
+    wait_until(lambda: "closed" in "".join(bed.records()), "on_close")
+    assert bed.records()[0] == "unsent: 16"
+
+
+def test_no_input_is_offered_after_an_abort(rig):
+    bed = Bed(rig)
+    client = bed.client()
+    client.say("abort", "record too late")
+    expect_reset(client.socket)
+    wait_until(bed.records, "on_close")
+    assert bed.records()[0].startswith("closed")
+
+
+def test_a_stop_offers_the_records_of_its_last_batches(rig):
+    bed = Bed(rig)
+    client, (worker,) = bed.client(), bed.process.children()
+    bed.process.popen.send_signal(signal.SIGSTOP)  # So that no other worker starts.
+    assert client.ask("record last", "stop") == "stopping"
+    wait_until(lambda: Path(f"/proc/{worker}/stat").read_text().split()[2] == "Z", "the stop")
+    assert bed.records() == ["last"]
+
+
+def test_an_upstream_is_heard_while_the_backlog_is_full(rig):
+    listener = listen_upstream(rig)
+    bed = Bed(rig, UPSTREAM)
+    far, client, hold = Client(listener.accept()[0]), bed.client(), rig.dir / "store.hold"
+    far.socket.settimeout(20)
+    hold.touch()
+    client.say("record " + "x" * 800_000)
+    wait_acknowledged(client)
+    client.say("record " + "x" * 800_000)
+    wait_until(lambda: "input waits" in bed.process.output(), "a full backlog")
+    client.say("echo served")
+    assert far.ask(f"release {hold}") == "released"
+    assert client.hear() == "served"
+
+
+def test_output_that_was_delivered_does_not_count_against_the_budget_after_a_kill(rig):
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    terminals = connect_all(rig, 12)
+    for terminal in terminals:
+        terminal.exchange(16, 70_000)
+    gateway.kill()
+    rig.start_gateway("--max-memory", "512KiB", workers=1)
+    exchange_all(terminals)
+
+
+def test_connections_from_an_outage_do_not_pass_the_limit_on_sessions(rig):
+    rig.start_daemon()
+
+    def start():
+        process = rig.spawn("prlimit", "--nofile=200", program("holdfast-gateway"), "--listen",
+                            endpoint(HOST), "--dir", rig.dir / "store", "--workers", "1")
+        wait_until(lambda: "serving" in process.output(), "the gateway")
+        return process
+
+    gateway = start()
+    stored = connect_all(rig, 130)
+    gateway.kill()
+    late = [rig.terminal() for _ in range(20)]
+    gateway = start()
+    served = [terminal for terminal in late if survives(terminal)]
+    assert len(served) == 200 - 64 - len(stored)
+    gateway.kill()
+    start()
+    exchange_all(stored + served)

@@ -1,0 +1,78 @@
+// Steps with no daemon and no connection.
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <filesystem>
+#include <holdfast/steps.hpp>
+#include <set>
+#include <thread>
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Queue : public testing::Test {
+ protected:
+  void TearDown() override { std::filesystem::remove_all(options_.directory); }
+
+  const ServerOptions options_{
+      .directory = testing::TempDir() + "steps-" + std::to_string(getpid()),
+      .plain = true,
+      .framing = Framing::delimiter("\n")};
+};
+
+TEST_F(Queue, EveryCommitThatSucceedsDuringAStopTakesEffect) {
+  std::atomic<std::size_t> committed = 0;
+  std::atomic<std::size_t> keys = 0;
+  for (int stops = 0; stops < 25; ++stops) {
+    Steps steps(options_);
+    ASSERT_EQ(steps.begin().rows().size(), committed);
+    const std::size_t goal = committed + 50;
+    std::vector<std::jthread> threads(8);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        try {
+          for (bool serving = true; serving;) {
+            Step step = steps.begin();
+            step.put(std::to_string(keys++), "");
+            serving = step.commit();
+            if (serving && ++committed == goal) steps.stop();
+          }
+        } catch (const std::system_error& error) {
+          EXPECT_EQ(error.code().value(), ESHUTDOWN);
+        }
+      });
+    }
+  }
+}
+
+TEST_F(Queue, BegunStepsOfDifferentProcessesHaveDifferentSequences) {
+  std::set<std::uint64_t> sequences;
+  for (int starts = 0; starts < 3; ++starts) {
+    EXPECT_TRUE(sequences.insert(Steps(options_).begin().sequence()).second);
+    std::filesystem::remove_all(options_.directory);  // As if nothing had become durable.
+  }
+}
+
+TEST_F(Queue, StepsGoOnAfterMoreWereRolledBackThanCanBeOut) {
+  constexpr std::size_t kMostOut = 65536;
+  constexpr std::size_t kRows = kMostOut + 100;
+  Steps steps(options_);
+  Step putting = steps.begin();
+  for (std::size_t row = 0; row < kRows; ++row) putting.put(std::to_string(row), "", 0ms);
+  ASSERT_TRUE(putting.commit());
+  std::vector<Step> out;
+  while (out.size() < kMostOut) ASSERT_TRUE(out.emplace_back(steps.next(60s)));
+  ASSERT_FALSE(steps.next(100ms));
+  out.clear();
+  for (std::size_t left = kRows; left > 0; --left) {
+    Step step = steps.next(20s);
+    ASSERT_TRUE(step) << left << " are left";
+    step.commit();
+  }
+}
+
+}  // namespace
+}  // namespace holdfast
