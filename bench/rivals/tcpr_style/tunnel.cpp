@@ -152,7 +152,9 @@ Verdict Tunnel::from_wire(const Flow& flow, Segment& segment) {
   Arrival arrival;
   from_peer(s, segment, world, arrival);
   if (arrival.copy.length != 0) finish_copy(s, 0);  // TCPR keeps no input.
-  return arrival.verdict;
+  if (arrival.verdict != Verdict::pass_and_answer) return arrival.verdict;
+  make(flow, arrival.answer, true);
+  return Verdict::pass;
 }
 
 Verdict Tunnel::from_kernel(const Flow& flow, Segment& segment) {
