@@ -38,14 +38,14 @@ JNIEnv* env_of_this_thread() {
 ssize_t measure(void* rule, const void* bytes, size_t size) {
   JNIEnv* const env = env_of_this_thread();
   jobject buffer = env->NewDirectByteBuffer(const_cast<void*>(bytes), static_cast<jlong>(size));
-  jint result = -1;
+  jint result = HOLDFAST_FRAMING_FAILED;
   if (buffer != nullptr) {
     result = env->CallStaticIntMethod(known().native, known().measure, static_cast<jobject>(rule),
                                       buffer);
   }
   if (env->ExceptionCheck() == JNI_TRUE) {
     env->ExceptionDescribe();  // This clears it too.
-    result = -1;
+    result = HOLDFAST_FRAMING_FAILED;
   }
   env->DeleteLocalRef(buffer);  // This thread never returns to Java, which would do it.
   return result;

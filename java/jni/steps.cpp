@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cerrno>
+#include <memory>
 #include <vector>
 
 #include "bridge.hpp"
@@ -186,6 +187,21 @@ jobjectArray Java_holdfast_Native_rows(JNIEnv* env, jclass /*unused*/, jlong ste
 jboolean Java_holdfast_Native_commit(JNIEnv* env, jclass /*unused*/, jlong step) {
   return guarded(env, [&] {
     const int result = holdfast_step_commit(step_of(step));
+    return static_cast<jboolean>(result == -ESHUTDOWN ? 0 : check(env, result));
+  });
+}
+
+jboolean Java_holdfast_Native_reply(JNIEnv* env, jclass /*unused*/, jlong step, jbyteArray array,
+                                    jbyteArray state_array) {
+  return guarded(env, [&] {
+    // Java has given the step up, so it must not stay out if there is no memory for the copies.
+    std::unique_ptr<holdfast_step, void (*)(holdfast_step*)> owner(step_of(step),
+                                                                   holdfast_step_roll_back);
+    const std::string bytes = copy_of(env, array);
+    const std::string state = state_array == nullptr ? "" : copy_of(env, state_array);
+    const int result =
+        holdfast_step_reply(owner.release(), bytes.data(), bytes.size(),
+                            state_array == nullptr ? nullptr : state.data(), state.size());
     return static_cast<jboolean>(result == -ESHUTDOWN ? 0 : check(env, result));
   });
 }

@@ -36,6 +36,7 @@ public final class Binding {
     closingReleasesThreadsThatWait();
     aRuleRunsOnTheLibrarysThread();
     lengthsTakeTheirFlags();
+    aReplyThatComesTooLateIsListed();
     System.out.println("passed");
   }
 
@@ -172,6 +173,23 @@ public final class Binding {
       }
     }
     assert !kept.hasRemaining() && Thread.getAllStackTraces().size() <= threads;
+  }
+
+  private static void aReplyThatComesTooLateIsListed() throws Exception {
+    byte[] line = "line\n".getBytes(UTF_8);
+    try (Steps steps = Steps.open(options("late"))) {
+      Socket peer = sending(line);
+      Step step = nextOf(steps, Step.Kind.MESSAGE);
+      peer.setSoLinger(true, 0);
+      peer.close();
+      while (step.send(step.connection(), NOTHING)) Thread.sleep(1);
+      assert step.reply(line, line);
+      try (Step closed = nextOf(steps, Step.Kind.CLOSED)) {
+        assert closed.unacknowledged().size() == 1
+            && Arrays.equals(closed.unacknowledged().get(0), line);
+        assert Arrays.equals(closed.state(), line);
+      }
+    }
   }
 
   private static void lengthsTakeTheirFlags() throws Exception {

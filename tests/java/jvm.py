@@ -31,9 +31,9 @@ def sanitizer_environment() -> dict[str, str]:
 
 
 def java(rig: Rig, main: str, *arguments: object, flags: Sequence[str] = CHECKED,
-         native: bool = True, **options: Any) -> Process:
+         native: bool = True, wrapper: Sequence[str] = (), **options: Any) -> Process:
     jars = [*map(str, Path(program("../share/java")).glob("*.jar")), *NETTY]
-    return rig.spawn(JDK / "java", *flags, f"-XX:ErrorFile={rig.dir}/jvm-%p.txt",
+    return rig.spawn(*wrapper, JDK / "java", *flags, f"-XX:ErrorFile={rig.dir}/jvm-%p.txt",
                      "-XX:-UsePerfData", f"-Djava.library.path={program('../lib')}",
                      "-cp", ":".join(jars), main, *map(str, arguments),
                      env=sanitizer_environment() if native else {}, **options)

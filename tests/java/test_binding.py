@@ -11,9 +11,7 @@ ROOT = Path(__file__).resolve().parents[2]
 def test_lifetimes_threads_arrays_and_errors(rig):
     checks = java(rig, "Binding", rig.dir)
     assert checks.wait(120) == 0
-    # What the rule throws is printed, as any exception that leaves a thread.
-    checks.log.write_text(re.sub(r"Exception in thread .*meant to be thrown", "", checks.output()))
-    assert checks.output().endswith("passed\n")
+    assert "meant to be thrown" in checks.output() and checks.output().endswith("passed\n")
 
 
 def test_the_numbers_are_those_of_the_c_interface():

@@ -5,6 +5,7 @@ import pytest
 from harness import HOST, PORT, expect_reset, receive
 
 from jvm import CHECKED, java, wait_for
+from tills import expect
 
 
 def start(rig, *variants):
@@ -12,11 +13,6 @@ def start(rig, *variants):
         rig.start_daemon()
     flags = [*CHECKED, "-Dio.netty.leakDetection.level=paranoid"]
     return wait_for(java(rig, "Pipelines", HOST, PORT, rig.dir, *variants, flags=flags), "started")
-
-
-def expect(peer, *lines):
-    wanted = "".join(f"{line}\n" for line in lines).encode()
-    assert receive(peer, len(wanted)) == wanted
 
 
 def connect(rig):

@@ -108,6 +108,19 @@ def test_a_reversal_is_repeated_through_a_crash_and_a_late_answer_is_dropped(rig
     assert read(terminal)[1]["trace"] == 2
 
 
+@both
+def test_nonsense_just_after_a_restart_costs_only_its_senders(rig, main):
+    site = ByHand(rig, main, NEVER)
+    terminals = [site.pay(trace)[0] for trace in range(1, 6)]
+    site.crash()
+    for terminal in terminals[1:]:
+        terminal.sendall(frame("0800"))
+    for terminal in terminals[1:]:
+        expect_reset(terminal)
+    terminals[0].sendall(frame("0200", amount=100, trace=9, terminal=7))
+    assert read(site.issuer)[1]["trace"] == 9
+
+
 def test_a_row_from_an_old_copy_of_the_store_is_left_to_an_operator(rig):
     site = ByHand(rig, STEPS, 200)
     terminal, _ = site.pay(1)

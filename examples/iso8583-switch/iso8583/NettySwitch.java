@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.SimpleUserEventChannelHandler;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.LengthFieldPrepender;
 import io.netty.handler.codec.MessageToMessageCodec;
@@ -21,20 +22,23 @@ import java.util.List;
 public final class NettySwitch implements Payments.Links {
   private final HoldfastServerChannel server = new HoldfastServerChannel();
   private final Payments payments;
+  private volatile boolean failed;
 
   private NettySwitch(Settings settings) { payments = new Payments(this, settings.timeout()); }
 
   public static void main(String[] arguments) throws InterruptedException {
     Settings settings = Settings.of(arguments);
     HoldfastEventLoop loop = new HoldfastEventLoop(settings.options());
+    NettySwitch service = new NettySwitch(settings);
     try {
-      Channel server = new NettySwitch(settings).on(loop).bind(settings.listen()).sync().channel();
+      Channel server = service.on(loop).bind(settings.listen()).sync().channel();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> server.close().awaitUninterruptibly()));
       System.out.println("started");
       server.closeFuture().sync();
     } finally {
       loop.shutdownGracefully();
     }
+    if (service.failed) System.exit(1);
   }
 
   @Override
@@ -85,6 +89,17 @@ public final class NettySwitch implements Payments.Links {
     protected void channelRead0(ChannelHandlerContext context, Message message) {
       payments.onMessage(CurrentStep.get(), message);
     }
+
+    /** A message that makes no sense is its sender's fault, and says nothing of this release. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      Throwable first = cause instanceof DecoderException ? cause.getCause() : cause;
+      if (first instanceof IllegalArgumentException) {
+        CurrentStep.get().abort(CurrentStep.get().connection());
+      } else {
+        context.fireExceptionCaught(cause);
+      }
+    }
   }
 
   private final class DueAndClosed extends SimpleUserEventChannelHandler<Step> {
@@ -95,6 +110,13 @@ public final class NettySwitch implements Payments.Links {
       } else {
         payments.onClosed(step);
       }
+    }
+
+    /** If serving ends by itself, this is told why before the server channel closes. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      failed = true;
+      context.fireExceptionCaught(cause);
     }
   }
 }

@@ -21,6 +21,7 @@ public final class Framing {
     /**
      * Returns the size of the message that {@code input} starts with, which may be more than has
      * arrived, or zero if it cannot tell yet. A negative result or an exception resets the session.
+     * An error such as OutOfMemoryError ends serving, with the sessions held.
      * The result must depend on the bytes alone. Keep neither the buffer nor a view of it.
      */
     int measure(ByteBuffer input);

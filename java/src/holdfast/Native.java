@@ -2,11 +2,13 @@ package holdfast;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import holdfast.internal.Log;
 import java.nio.ByteBuffer;
 
 /** The C interface. Text crosses as UTF-8 in arrays, since JNI's strings are not UTF-8. */
 final class Native {
   private static final int EINVAL = 22;
+  private static final int FRAMING_RAISED = -0x7ffffffe;
 
   static { System.loadLibrary("holdfast-jni"); }
 
@@ -55,6 +57,8 @@ final class Native {
   /** Keys and values in turn. */
   static native byte[][] rows(long step, byte[] prefix);
   static native boolean commit(long step);
+  /** The state may be null. */
+  static native boolean reply(long step, byte[] bytes, byte[] state);
   static native void rollBack(long step);
 
   // The native code calls these two, and Step's constructor.
@@ -65,10 +69,14 @@ final class Native {
     throw new HoldfastException(new Status(status), text);
   }
 
+  /** An error that it lets through is the process's, and ends serving with the sessions held. */
   private static int measure(Framing.Rule rule, ByteBuffer input) {
     ByteBuffer view = input.asReadOnlyBuffer();
     try {
-      return rule.measure(view);
+      return Math.max(rule.measure(view), -1);
+    } catch (Exception | StackOverflowError | AssertionError thrown) {
+      Log.warn("A framing function has failed", thrown);
+      return FRAMING_RAISED;
     } finally {
       view.limit(0);  // The memory is the library's, so a rule that keeps this finds it empty.
     }

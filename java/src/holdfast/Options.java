@@ -43,12 +43,14 @@ public final class Options {
 
   private final List<Setting> settings;
   private final int upstreams;
+  private final int stepsPerConnection;
 
-  public Options() { this(List.of(), 0); }
+  public Options() { this(List.of(), 0, 1); }
 
-  private Options(List<Setting> settings, int upstreams) {
+  private Options(List<Setting> settings, int upstreams, int stepsPerConnection) {
     this.settings = settings;
     this.upstreams = upstreams;
+    this.stepsPerConnection = stepsPerConnection;
   }
 
   /** Without it, the server takes no new sessions, and needs a service or a port. */
@@ -73,7 +75,7 @@ public final class Options {
 
   /** Adds one. The server keeps a session to each, and connects again when one ends. */
   public Options upstream(String address) {
-    return new Options(text(UPSTREAM, address).settings, upstreams + 1);
+    return new Options(text(UPSTREAM, address).settings, upstreams + 1, stepsPerConnection);
   }
 
   /** How many have been added. */
@@ -91,7 +93,11 @@ public final class Options {
   }
 
   /** How many steps of one connection may be out at once. The default, 1, keeps them in order. */
-  public Options stepsPerConnection(int count) { return number(STEPS_PER_CONNECTION, count); }
+  public Options stepsPerConnection(int count) {
+    return new Options(number(STEPS_PER_CONNECTION, count).settings, upstreams, count);
+  }
+
+  public int stepsPerConnection() { return stepsPerConnection; }
 
   /** Whether a peer's FIN gives an ENDED step. By default it closes the connection. */
   public Options halfClose(boolean allowed) { return number(HALF_CLOSE, allowed ? 1 : 0); }
@@ -165,6 +171,6 @@ public final class Options {
   private Options with(Setting setting) {
     List<Setting> more = new ArrayList<>(settings);
     more.add(setting);
-    return new Options(more, upstreams);
+    return new Options(more, upstreams, stepsPerConnection);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -34,6 +35,9 @@ public final class Step implements AutoCloseable {
   /** A row of the store's table. */
   public record Row(byte[] key, byte[] value) {}
 
+  /** Keys that start with this are the Netty channel's. Only such a prefix lists their rows. */
+  public static final String RESERVED = "\0holdfast\0";
+
   private static final Kind[] KINDS = Kind.values();
   private static final byte[] NOTHING = {};
 
@@ -50,8 +54,8 @@ public final class Step implements AutoCloseable {
   private final int bodySize;
   private final byte[] key;
   private final byte[] state;
-  private final List<byte[]> unacknowledged;
   private final boolean stale;
+  private final List<byte[]> unacknowledged = new ArrayList<>(0);
   private long handle;
 
   /** For the native code, which passes null for an empty array. */
@@ -72,7 +76,7 @@ public final class Step implements AutoCloseable {
     this.bodySize = bodySize;
     this.key = key == null ? NOTHING : key;
     this.state = state == null ? NOTHING : state;
-    this.unacknowledged = unacknowledged == null ? List.of() : List.of(unacknowledged);
+    if (unacknowledged != null) this.unacknowledged.addAll(List.of(unacknowledged));
     this.stale = stale;
   }
 
@@ -112,7 +116,10 @@ public final class Step implements AutoCloseable {
   public Status reason() { return new Status(status); }
 
   /** Of a CLOSED step: the messages that the peer is not known to have, oldest first. */
-  public List<byte[]> unacknowledged() { return unacknowledged; }
+  public List<byte[]> unacknowledged() { return Collections.unmodifiableList(unacknowledged); }
+
+  /** Adds to that list, for a layer that queues messages before it sends them. */
+  public void addUnacknowledged(byte[] message) { unacknowledged.add(message); }
 
   /** Whether the due row is from an old copy of the store. */
   public boolean stale() { return stale; }
@@ -168,7 +175,9 @@ public final class Step implements AutoCloseable {
   public synchronized List<Row> rows(byte[] prefix) {
     byte[][] parts = Native.rows(live(), requireNonNull(prefix));
     List<Row> rows = new ArrayList<>(parts.length / 2);
-    for (int i = 0; i < parts.length; i += 2) rows.add(new Row(parts[i], parts[i + 1]));
+    for (int i = 0; i < parts.length; i += 2) {
+      if (isReserved(prefix) || !isReserved(parts[i])) rows.add(new Row(parts[i], parts[i + 1]));
+    }
     return rows;
   }
 
@@ -185,15 +194,16 @@ public final class Step implements AutoCloseable {
     return Native.commit(step);
   }
 
-  /** Sends to the step's own connection and commits. */
+  /** Sends to the step's own connection and commits. If that has ended, CLOSED lists the reply. */
   public boolean reply(byte[] message) { return reply(message, null); }
 
   /** The same, and sets that connection's state unless it is null. */
   public synchronized boolean reply(byte[] message, byte[] next) {
     if (connection == 0) throw new IllegalStateException("the step has no connection");
-    send(connection, message);
-    if (next != null) setState(next);
-    return commit();
+    requireNonNull(message);
+    long step = live();
+    handle = 0;
+    return Native.reply(step, message, next);
   }
 
   /** The step comes again, after a pause that grows to 1 s. Does nothing once it is over. */
@@ -211,6 +221,11 @@ public final class Step implements AutoCloseable {
   private long live() {
     if (handle == 0) throw new IllegalStateException("the step is committed or rolled back");
     return handle;
+  }
+
+  private static boolean isReserved(byte[] name) {
+    int size = RESERVED.length();
+    return name.length >= size && Arrays.equals(name, 0, size, utf8(RESERVED), 0, size);
   }
 
   private static byte[] utf8(String text) { return text.getBytes(UTF_8); }

@@ -2,6 +2,7 @@ package holdfast;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import holdfast.internal.Log;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,6 +129,7 @@ public final class Steps implements AutoCloseable {
     if (steps == 0) return;
     Native.free(steps);
     retained.forEach(Native::release);
+    Log.drain();
   }
 
   private Step nextWithin(int millis) { return call(null, steps -> Native.next(steps, millis)); }

@@ -24,9 +24,13 @@ public final class CurrentStep {
 
   /**
    * Keeps the step open until the executor is given one task, which it runs in that step on the
-   * caller's thread: {@code future.whenCompleteAsync(reply, CurrentStep.hold())}.
+   * caller's thread: {@code future.whenCompleteAsync(reply, CurrentStep.hold())}. If that
+   * callback throws, the step is undone as for an exception that no handler takes.
    */
-  public static Executor hold() { return scope().hold(); }
+  public static Executor hold() {
+    Executor held = scope().hold();
+    return task -> held.execute(() -> Futures.run(task));
+  }
 
   private static Scope scope() {
     Scope scope = Scope.current();

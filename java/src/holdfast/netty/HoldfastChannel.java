@@ -1,11 +1,13 @@
 package holdfast.netty;
 
-import holdfast.Step;
+import holdfast.internal.Log;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AbstractChannel;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelId;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelMetadata;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -13,15 +15,10 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelConfig;
 import io.netty.channel.DefaultChannelPipeline;
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.function.Consumer;
 
 /**
  * A connection that outlives the process. Its pipeline reads one whole message at a time, each in a
@@ -29,35 +26,35 @@ import java.util.function.Consumer;
  * channel of the store, is part of that step.
  *
  * <p>After a restart the pipeline is built again, and channelActive has the connection's state.
- * What it writes, puts or sets is dropped, since that was done when the connection opened.
+ * What it writes, puts, sets or closes is dropped, since that was done when the connection opened.
+ *
+ * <p>close() is part of the current step too, and its future completes at once. closeFuture() and
+ * channelInactive follow in the connection's CLOSED step.
  */
 public final class HoldfastChannel extends AbstractChannel {
   private static final ChannelMetadata METADATA = new ChannelMetadata(false);
-
-  /** Netty closes a channel at once, but the connection follows only if the step commits. */
-  private enum State { OPEN, SET_ASIDE, CLOSING, CLOSED, CLOSE_UNDONE }
 
   private final HoldfastServerChannel server;
   private final long connection;
   private final int upstream;
   private final InetSocketAddress peer;
-  private final boolean rebuilt = Scope.isReplaying();
   private final ChannelConfig config = new Config();
-  private final Queue<Step> unread = new ArrayDeque<>(1);
-  private volatile State state = State.OPEN;
+  private final Output output;
+  private final Input input;
   private volatile boolean open = true;
-  private boolean readAsked;
-  /** Whose the bytes in the outbound buffer are. */
-  private Scope writer;
-  private boolean flushIsDue;
+  /** Netty fires channelInactive only for a channel that was active until it closed it. */
+  private volatile boolean retiring;
+  private boolean flushesForClose;
 
-  HoldfastChannel(
-      HoldfastServerChannel server, long connection, int upstream, InetSocketAddress peer) {
+  HoldfastChannel(HoldfastServerChannel server, long connection, int upstream,
+      InetSocketAddress peer, Output output) {
     super(server, new Id(connection));
     this.server = server;
     this.connection = connection;
     this.upstream = upstream;
     this.peer = peer;
+    this.output = output;
+    this.input = new Input(this);
   }
 
   /** The same across crashes. Keep this, and not the channel, in a row. */
@@ -83,7 +80,7 @@ public final class HoldfastChannel extends AbstractChannel {
 
   @Override
   public boolean isOpen() {
-    return open;
+    return open && (retiring || !output.isClosedFor(Scope.current()));
   }
 
   @Override
@@ -91,10 +88,24 @@ public final class HoldfastChannel extends AbstractChannel {
     return isOpen() && server.isActive();
   }
 
+  /** A pipeline asks this for each event, so the current step learns whose it must flush. */
+  @Override
+  public EventLoop eventLoop() {
+    EventLoop loop = super.eventLoop();
+    Scope scope = Scope.current();
+    if (scope != null) scope.touch(this);
+    return loop;
+  }
+
+  @Override
+  public Unsafe unsafe() {
+    return ((NettyUnsafe) super.unsafe()).head;
+  }
+
   @Override
   protected boolean isCompatible(EventLoop loop) {
     if (loop == server.eventLoop()) return true;
-    // Netty would go on to close each child, and a wrong release must not end the sessions.
+    // No child could be served, and a wrong release must not end the sessions.
     server.fail(new IllegalStateException("the child group must be the server's own event loop"));
     return false;
   }
@@ -122,68 +133,21 @@ public final class HoldfastChannel extends AbstractChannel {
   @Override
   protected void doClose() {
     open = false;
-    if (!ending()) {
-      Scope scope = Scope.current();
-      Runnable close = () -> endNow(step -> step.close(connection));
-      if (scope == null) {
-        close.run();
-      } else if (scope.cause() == Scope.Cause.REPLAY) {
-        setAside(close);  // This is how a ChannelInitializer fails.
-      } else {
-        scope.step().close(connection);
-        closingIn(scope);
-      }
-    }
-    dropUnread();
   }
 
   @Override
   protected void doBeginRead() {
-    readAsked = true;
-    if (!unread.isEmpty()) server.loop().executeOutsideSteps(this::readWhatWaits);
+    input.askForRead(true);
   }
 
   @Override
-  protected Object filterOutboundMessage(Object message) {
-    if (!(message instanceof ByteBuf bytes)) {
-      throw new UnsupportedOperationException("a pipeline must turn each message into a ByteBuf");
-    }
-    Scope scope = Scope.current();
-    if (scope == null) throw refuseWrite();
-    if (scope.cause() == Scope.Cause.REPLAY) {
-      bytes.release();
-      return Unpooled.EMPTY_BUFFER;
-    }
-    writer = scope;
-    if (!flushIsDue) scope.flushAfterThisTask(this);
-    flushIsDue = true;
-    return message;
-  }
-
-  /** All that is flushed together is one message, so that a CLOSED step lists it whole. */
-  @Override
-  protected void doWrite(ChannelOutboundBuffer output) throws Exception {
-    while (!output.isEmpty()) {
-      int count = output.size();
-      Throwable failure = send(gather(output));
-      for (int i = 0; i < count; i++) {
-        if (failure == null) {
-          output.remove();
-        } else {
-          output.remove(failure);
-        }
-      }
-    }
+  protected void doWrite(ChannelOutboundBuffer unused) {
+    throw new UnsupportedOperationException("writes go to writeInStep()");
   }
 
   @Override
   protected AbstractUnsafe newUnsafe() {
-    return new AbstractUnsafe() {
-      @Override
-      public void connect(SocketAddress remote, SocketAddress local, ChannelPromise promise) {
-        safeSetFailure(promise, new UnsupportedOperationException("list upstreams in the options"));
-      }
-    };
+    return new NettyUnsafe();
   }
 
   @Override
@@ -191,68 +155,112 @@ public final class HoldfastChannel extends AbstractChannel {
     return new DefaultChannelPipeline(this) {
       @Override
       protected void onUnhandledInboundException(Throwable cause) {
-        if (Scope.current() != null) Scope.current().fail();
-        reset(cause);
+        if (!(cause instanceof Closed)) blame(cause);
       }
     };
   }
 
-  boolean ending() { return state != State.OPEN; }
+  Input input() { return input; }
 
-  boolean closeWasUndone() { return state == State.CLOSE_UNDONE; }
+  void placeProbes() {
+    if (isRegistered()) input.probes().place();
+  }
 
-  void receive(Step step) {
-    if (!ending()) {
-      unread.add(step);
-      readWhatWaits();
-    } else if (state == State.CLOSED) {
-      step.commit();  // Input after a close is discarded.
+  /** Undoes the current step, if there is one, for a fault of this pipeline's. For any thread. */
+  void blame(Throwable cause) {
+    Scope scope = Scope.current();
+    if (scope != null) {
+      scope.blame(cause);
+    } else if (isActive()) {
+      server.loop().execute(() -> server.probation().failed(Scope.Cause.BEGUN, connection, cause));
+    }
+  }
+
+  /** The pipeline has lost something that it needs, through no fault of its own. */
+  void reset(String why) {
+    if (!isActive()) return;
+    Log.warn("Resetting " + peer + ": " + why, null);
+    server.children().abort(connection);
+  }
+
+  /** For a pipeline that is no longer in step with its connection's bytes. */
+  boolean resetIfStreamCodec() {
+    ChannelHandler codec = input.probes().streamCodec();
+    if (codec != null) reset(codec.getClass().getName() + " has lost its place in the stream");
+    return codec != null;
+  }
+
+  /** Closes the channel and not its connection, in the current scope. */
+  void retire() {
+    input.rollBackUnread();
+    if (!isRegistered()) return;
+    retiring = true;
+    super.unsafe().close(voidPromise());
+  }
+
+  void writeInStep(Object message, ChannelPromise promise) {
+    Throwable refusal;
+    try {
+      refusal = tryWrite(message);
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+    if (refusal == null) {
+      promise.trySuccess();
     } else {
-      step.rollBack();
+      promise.tryFailure(refusal);
     }
   }
 
-  /** Closes the channel alone, in the current scope. */
-  void connectionEnded() {
-    if (!ending()) closingIn(Scope.current());
-    unsafe().close(voidPromise());
+  void flushInStep() {
+    if (Scope.current() != null) output.flush(Scope.current());
   }
 
-  void dropUnread() {
-    while (!unread.isEmpty()) unread.poll().rollBack();
-  }
-
-  /** At the end of a task that wrote to it. */
-  void flushWritten() {
-    flushIsDue = false;
-    unsafe().flush();
-    if (!flushIsDue) writer = null;
-  }
-
-  private void readWhatWaits() {
-    while (!unread.isEmpty() && isRegistered() && (readAsked || config.isAutoRead())) {
-      readAsked = false;
-      Step step = unread.poll();
-      Scope scope = new Scope(step);
-      if (step.kind() == Step.Kind.ENDED) {
-        scope.run(() -> pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE));
-      } else {
-        ByteBuf message = Unpooled.wrappedBuffer(step.bytes());
-        scope.commitOnlyIf(() -> decodedWhole(message));
-        scope.run(() -> pipeline().fireChannelRead(message).fireChannelReadComplete());
+  void closeInStep() {
+    Scope scope = Scope.current();
+    if (!isActive()) return;
+    if (scope == null) {
+      new Scope(server, Scope.Cause.BEGUN, connection).run(this::closeInStep);
+      return;
+    }
+    boolean hasFailed = scope.connection() == connection && scope.lookForExceptionCaught();
+    if (scope.cause() == Scope.Cause.REPLAY) {
+      // An initializer that closes, for whatever reason, leaves no pipeline that could serve.
+      if (hasFailed || pipeline().context(ChannelInitializer.class) != null) {
+        blame(
+            new IllegalStateException("the channel was closed while its pipeline was built again"));
       }
+    } else if (hasFailed && server.probation().doubtsClose(this)) {
+      blame(new Probation.ClosedAfterException());
+    } else {
+      flushBeforeClose();
+      output.close(scope);
     }
   }
 
-  private boolean decodedWhole(ByteBuf message) {
-    boolean kept = message.refCnt() > 0 && message.isReadable();
-    if (!kept || ending() || pipeline().context(ByteToMessageDecoder.class) == null) {
-      server.probation().succeeded(Scope.Cause.INPUT);
-      return true;
+  /** Makes the handlers give up the writes that they have queued. One of them may close again. */
+  private void flushBeforeClose() {
+    if (flushesForClose) return;
+    flushesForClose = true;
+    flush();
+    flushesForClose = false;
+  }
+
+  /** Returns why it could not, or null. */
+  private Throwable tryWrite(Object message) {
+    Scope scope = Scope.current();
+    if (!isActive()) return new Closed();
+    if (scope == null) return refuseWrite();
+    if (!(message instanceof ByteBuf bytes)) {
+      var refusal = new UnsupportedOperationException("a pipeline must turn each message into a"
+          + " ByteBuf, and not leave a " + message.getClass().getName());
+      blame(refusal);
+      return refusal;
     }
-    reset(new IllegalStateException("a decoder has kept part of a message, which a crash would"
-        + " lose: give the options the framing that the decoder expects"));
-    return false;
+    scope.touch(this);
+    scope.flushAgain();
+    if (scope.cause() == Scope.Cause.REPLAY) return null;
+    return output.write(scope, ByteBufUtil.getBytes(bytes)) ? null : new Closed();
   }
 
   private IllegalStateException refuseWrite() {
@@ -263,62 +271,17 @@ public final class HoldfastChannel extends AbstractChannel {
     return refusal;
   }
 
-  private static byte[] gather(ChannelOutboundBuffer output) throws Exception {
-    int[] size = {0};
-    output.forEachFlushedMessage(part -> {
-      size[0] = Math.addExact(size[0], ((ByteBuf) part).readableBytes());
-      return true;
-    });
-    ByteBuffer all = ByteBuffer.allocate(size[0]);
-    output.forEachFlushedMessage(part -> {
-      ((ByteBuf) part).readBytes(all.limit(all.position() + ((ByteBuf) part).readableBytes()));
-      return true;
-    });
-    return all.array();
+  /** The failure of a write to a connection that has ended, which is no fault of the writer's. */
+  private static final class Closed extends ClosedChannelException {
+    private static final long serialVersionUID = 1;
   }
 
-  /** Returns why it could not, or null. */
-  private Throwable send(byte[] message) {
-    try {
-      boolean sent = message.length == 0 || writer.step().send(connection, message);
-      return sent ? null : new ClosedChannelException();
-    } catch (RuntimeException failure) {
-      eventLoop().execute(() -> pipeline().fireExceptionCaught(failure));
-      return failure;
-    }
-  }
+  private final class NettyUnsafe extends AbstractUnsafe {
+    private final Head head = new Head(HoldfastChannel.this, this);
 
-  private void closingIn(Scope scope) {
-    state = State.CLOSING;
-    scope.whenOver(committed -> state = committed ? State.CLOSED : State.CLOSE_UNDONE);
-  }
-
-  /** Safe from any thread. */
-  private void reset(Throwable cause) {
-    if (!server.isActive() || state == State.SET_ASIDE) return;
-    HoldfastServerChannel.warn("The pipeline of " + this + " has failed", cause);
-    Runnable abort = () -> {
-      endNow(step -> step.abort(connection));
-      server.loop().begin(() -> unsafe().close(voidPromise()));
-    };
-    if (rebuilt && !ending()) {
-      setAside(abort);
-    } else {
-      abort.run();
-    }
-  }
-
-  private void setAside(Runnable end) {
-    state = State.SET_ASIDE;
-    server.probation().failed(Scope.isReplaying() ? Scope.Cause.REPLAY : Scope.Cause.INPUT, end);
-  }
-
-  private void endNow(Consumer<Step> end) {
-    state = State.CLOSED;
-    if (!server.isActive()) return;
-    try (Step step = server.steps().begin()) {
-      end.accept(step);
-      step.commit();
+    @Override
+    public void connect(SocketAddress remote, SocketAddress local, ChannelPromise promise) {
+      safeSetFailure(promise, new UnsupportedOperationException("list upstreams in the options"));
     }
   }
 
@@ -337,7 +300,7 @@ public final class HoldfastChannel extends AbstractChannel {
       if (isRegistered() && !eventLoop().inEventLoop()) {
         eventLoop().execute(this::autoReadCleared);
       } else {
-        readAsked = false;
+        input.askForRead(false);
       }
     }
   }

@@ -7,9 +7,7 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The one thread on which a store's channels run, in place of NioEventLoopGroup. It waits for steps
@@ -36,13 +34,8 @@ public final class HoldfastEventLoop extends SingleThreadEventLoop {
    * that step loses a race for a row. A crash before the commit loses it.
    */
   public void begin(Runnable task) {
-    executeOutsideSteps(() -> {
-      Scope scope = newScope();
-      scope.whenRefused(() -> {
-        if (server.isActive()) begin(task);
-      });
-      scope.run(task);
-    });
+    Runnable inStep = () -> Timers.runInStep(server, 0, this, task);
+    executeOutsideSteps(() -> server.children().whenReady(inStep));
   }
 
   @Override
@@ -58,49 +51,35 @@ public final class HoldfastEventLoop extends SingleThreadEventLoop {
 
   @Override
   public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-    return super.schedule(asTimer(task), delay, unit);
+    return Timers.set(this, task, timer -> super.schedule(timer, delay, unit));
   }
 
   @Override
   public <V> ScheduledFuture<V> schedule(Callable<V> task, long delay, TimeUnit unit) {
-    AtomicReference<V> result = new AtomicReference<>();
-    Runnable timer = asTimer(() -> {
-      try {
-        result.set(task.call());
-      } catch (Exception failure) {
-        throw new CompletionException(failure);
-      }
-    });
-    return super.schedule(() -> {
-      try {
-        timer.run();
-      } catch (CompletionException wrapped) {
-        throw (Exception) wrapped.getCause();
-      }
-      return result.get();
-    }, delay, unit);
+    return Timers.setCall(this, task, timer -> super.schedule(timer, delay, unit));
   }
 
   @Override
   public ScheduledFuture<?> scheduleAtFixedRate(
       Runnable task, long delay, long period, TimeUnit unit) {
-    return super.scheduleAtFixedRate(asTimer(task), delay, period, unit);
+    return Timers.set(this, task, timer -> super.scheduleAtFixedRate(timer, delay, period, unit));
   }
 
   @Override
   public ScheduledFuture<?> scheduleWithFixedDelay(
       Runnable task, long delay, long pause, TimeUnit unit) {
-    return super.scheduleWithFixedDelay(asTimer(task), delay, pause, unit);
+    return Timers.set(this, task, timer -> super.scheduleWithFixedDelay(timer, delay, pause, unit));
   }
 
   @Override
   protected void run() {
     try {
       while (!isShuttingDown()) {
-        if (server != null && server.isActive()) {
+        if (server != null && server.isActive() && server.children().isReady()) {
           server.serve(Duration.ofNanos(hasTasks() ? 0 : delayNanos(System.nanoTime())));
           runAllTasks(TASKS_AT_A_TIME_NANOS);
         } else {
+          if (server != null) server.children().watchReplays();
           Runnable task = takeTask();
           if (task != null) safeExecute(task);
         }
@@ -126,12 +105,4 @@ public final class HoldfastEventLoop extends SingleThreadEventLoop {
   }
 
   void executeOutsideSteps(Runnable task) { super.execute(task); }
-
-  private Scope newScope() { return new Scope(Scope.Cause.OTHER, () -> server.steps().begin()); }
-
-  private Runnable asTimer(Runnable task) {
-    Objects.requireNonNull(task);
-    Scope scope = Scope.current();
-    return scope == null || scope.cause() == Scope.Cause.INPUT ? task : () -> newScope().run(task);
-  }
 }

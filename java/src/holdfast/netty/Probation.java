@@ -1,53 +1,204 @@
 package holdfast.netty;
 
-import java.util.ArrayList;
+import holdfast.Step;
+import holdfast.internal.Log;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells a session that makes its pipeline fail from a release whose pipelines fail for everyone.
- * The end of a stored session waits until that is known, so that a rollback still finds it.
+ * Tells a session that makes its pipeline fail from a release whose pipelines fail for everyone, by
+ * the rule of the server layer. For the event loop alone, but for {@link #doubtsInput}.
+ *
+ * <p>A kind of step is on probation, for terminals and for upstreams apart, until as many sessions
+ * have passed it as the store had. Meanwhile a session that fails it is set aside and not reset, so
+ * that a rollback still finds it.
  */
 final class Probation {
   /** Long enough for the other waiting sessions to have gone the same way. */
-  private static final int WAIT_SECONDS = 2;
-  private static final int FAILURES_ALLOWED = 3;
+  private static final Duration REVIEW = Duration.ofSeconds(2);
+  private static final Duration WAIT_IF_FEW = Duration.ofMinutes(1);
+  private static final Duration WAIT_IF_MANY = Duration.ofHours(1);
+  private static final int FEW = 3;
+  private static final byte[] NOTHING = {};
+
+  /** The blame for a step whose handler took an exception and closed its channel. */
+  static final class ClosedAfterException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ClosedAfterException() { super("exceptionCaught has closed the channel"); }
+  }
+
+  /** The sessions that have passed and failed one kind of step. */
+  private static final class Tally {
+    private final Set<Long> passed = new HashSet<>();
+    private final Set<Long> failed = new HashSet<>();
+    /** The failures that can show the release to be unfit. */
+    private int alarms;
+    private boolean proven;
+  }
+
+  private static final class Side {
+    private final Set<Long> stored = new HashSet<>();
+    private final Map<Scope.Cause, Tally> tallies = new EnumMap<>(Scope.Cause.class);
+
+    Tally tally(Scope.Cause cause) {
+      Tally tally = tallies.computeIfAbsent(cause, unused -> new Tally());
+      tally.proven |= tally.passed.size() >= stored.size();
+      return tally;
+    }
+  }
+
+  private record Suspect(Tally tally, Scope.Cause cause, boolean wasCaught, long sinceNanos) {}
 
   private final HoldfastServerChannel server;
-  private final long[] successes = new long[Scope.Cause.values().length];
-  private final long[] failures = new long[Scope.Cause.values().length];
-  private final List<Runnable> ends = new ArrayList<>();
+  private final Side terminals = new Side();
+  private final Side upstreams = new Side();
+  private final Map<Long, Suspect> setAside = new HashMap<>();
+  /** Those whose input has already made a process give up. */
+  private final Set<Long> knownToFail = new HashSet<>();
+  private final Set<Long> mayClose = new HashSet<>();
+  private final Set<Long> withNoPipeline = new HashSet<>();
+  private volatile boolean doubtsInput;
 
   Probation(HoldfastServerChannel server) { this.server = server; }
 
-  synchronized void succeeded(Scope.Cause cause) { successes[cause.ordinal()]++; }
-
-  /** Runs {@code end} after a while, unless the release has proved unfit by then. */
-  synchronized void failed(Scope.Cause cause, Runnable end) {
-    failures[cause.ordinal()]++;
-    ends.add(end);
-    if (ends.size() > 1) return;
-    HoldfastEventLoop loop = server.loop();
-    loop.executeOutsideSteps(() -> loop.schedule(this::conclude, WAIT_SECONDS, TimeUnit.SECONDS));
+  void addStored(long connection, int upstream) {
+    side(upstream).stored.add(connection);
+    doubtsInput = true;
   }
 
-  private void conclude() {
-    try {
-      takeEnds().forEach(Runnable::run);
-    } catch (IllegalStateException unfit) {
-      server.fail(unfit);
+  void addKnownToFail(long connection) { knownToFail.add(connection); }
+
+  /** Safe from any thread. */
+  boolean doubtsInput() { return doubtsInput; }
+
+  /** Whether a close that an exception prompted must wait, like a reset. */
+  boolean doubtsClose(HoldfastChannel child) {
+    return !side(child.upstream()).tally(Scope.Cause.INPUT).proven
+        && !mayClose.contains(child.connection());
+  }
+
+  boolean isSetAside(long connection) { return setAside.containsKey(connection); }
+
+  /** Whether its pipeline cannot be opened or closed, so that its steps pass it by. */
+  boolean hasNoPipeline(long connection) { return withNoPipeline.contains(connection); }
+
+  /** Its CLOSED step is committed. */
+  void forget(long connection) {
+    knownToFail.remove(connection);
+    mayClose.remove(connection);
+    withNoPipeline.remove(connection);
+  }
+
+  void passed(Scope.Cause cause, long connection) {
+    HoldfastChannel child = server.children().get(connection);
+    if (child == null) return;
+    Tally tally = side(child.upstream()).tally(cause);
+    if (!tally.proven && !tally.failed.contains(connection)) tally.passed.add(connection);
+    if (cause != Scope.Cause.INPUT) return;
+    doubtsInput = !terminals.tally(cause).proven || !upstreams.tally(cause).proven;
+    if (!knownToFail.remove(connection) || !server.isActive()) return;
+    try (Step step = server.steps().begin()) {
+      Notes.FAILED.take(step, connection, 0, NOTHING);
+      step.commit();
     }
   }
 
-  private synchronized List<Runnable> takeEnds() {
-    for (int i = 0; i < failures.length; i++) {
-      if (failures[i] <= FAILURES_ALLOWED || failures[i] <= successes[i]) continue;
-      throw new IllegalStateException("pipelines failed for " + failures[i]
-          + " stored sessions and succeeded " + successes[i]
-          + " times, so this release seems unfit; the sessions are held for a rollback");
+  /** The connection is zero if the step had none. */
+  void failed(Scope.Cause cause, long connection, Throwable fault) {
+    if (!server.isActive() || isSetAside(connection)) return;
+    HoldfastChannel child = server.children().get(connection);
+    Log.warn(
+        child == null ? "A step has failed" : "The pipeline of " + child + " has failed", fault);
+    if (child == null || isOutOfMemory(fault)) return;
+    Side side = side(child.upstream());
+    Tally tally = side.tally(cause);
+    boolean mustWait = cause == Scope.Cause.REPLAY || !tally.proven && cause != Scope.Cause.OPENED;
+    if (mustWait && !isTimeOut(fault)) {
+      putAside(connection, side,
+          new Suspect(tally, cause, fault instanceof ClosedAfterException, System.nanoTime()));
+    } else {
+      convict(connection, cause);
     }
-    List<Runnable> taken = List.copyOf(ends);
-    ends.clear();
-    return taken;
+  }
+
+  private Side side(int upstream) { return upstream < 0 ? terminals : upstreams; }
+
+  /** A full heap is the process's trouble, whichever step meets it. */
+  private static boolean isOutOfMemory(Throwable fault) {
+    return fault instanceof OutOfMemoryError || fault.getCause() instanceof OutOfMemoryError;
+  }
+
+  /** A peer's silence says nothing of the release. The jar that has these classes is optional. */
+  private static boolean isTimeOut(Throwable fault) {
+    return fault.getClass().getName().startsWith("io.netty.handler.timeout.");
+  }
+
+  private void putAside(long connection, Side side, Suspect suspect) {
+    suspect.tally.passed.remove(connection);
+    boolean isNews = suspect.tally.failed.add(connection) && !suspect.wasCaught
+        && !(suspect.cause == Scope.Cause.INPUT && knownToFail.contains(connection));
+    if (isNews && side.stored.contains(connection)) suspect.tally.alarms++;
+    setAside.put(connection, suspect);
+    if (setAside.size() == 1) reviewLater();
+  }
+
+  private void reviewLater() {
+    server.loop().schedule(this::review, REVIEW.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void review() {
+    if (!server.isActive()) return;
+    for (Suspect suspect : setAside.values()) {
+      if (suspect.tally.alarms > FEW && !isOutvoted(suspect.tally)) {
+        giveUp(suspect.tally);
+        return;
+      }
+    }
+    for (long connection : List.copyOf(setAside.keySet())) {
+      Suspect suspect = setAside.get(connection);
+      Duration wait = suspect.tally.failed.size() > FEW ? WAIT_IF_MANY : WAIT_IF_FEW;
+      boolean hasWaited = System.nanoTime() - suspect.sinceNanos >= wait.toNanos();
+      if (isOutvoted(suspect.tally) || hasWaited) decide(connection, setAside.remove(connection));
+    }
+    if (!setAside.isEmpty()) reviewLater();
+  }
+
+  private static boolean isOutvoted(Tally tally) {
+    return tally.proven || tally.passed.size() >= tally.failed.size();
+  }
+
+  private void decide(long connection, Suspect suspect) {
+    if (!suspect.wasCaught) {
+      convict(connection, suspect.cause);
+      return;
+    }
+    // Its message comes again, and the handler has its way.
+    mayClose.add(connection);
+    server.children().get(connection).input().undo();
+  }
+
+  private void convict(long connection, Scope.Cause cause) {
+    if (cause == Scope.Cause.OPENED || cause == Scope.Cause.CLOSED) withNoPipeline.add(connection);
+    server.children().abort(connection);
+  }
+
+  /** The notes keep a few bad messages from stopping every later process too. */
+  private void giveUp(Tally tally) {
+    try (Step step = server.steps().begin()) {
+      setAside.forEach((connection, suspect) -> {
+        if (suspect.cause == Scope.Cause.INPUT) Notes.FAILED.put(step, connection, 0, NOTHING, 0);
+      });
+      step.commit();
+    }
+    server.fail(new IllegalStateException("pipelines failed for " + tally.failed.size()
+        + " sessions and succeeded for " + tally.passed.size()
+        + ", so this release seems unfit; the sessions are held for a rollback"));
   }
 }

@@ -2,54 +2,63 @@ package holdfast.netty;
 
 import holdfast.Step;
 import io.netty.util.concurrent.FastThreadLocal;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * A step, and a count of the tasks that are still working on it. A task holds the scope from when
- * it is submitted until it has run, and the last to finish commits the step.
+ * it is submitted until it has run. When the last has finished, the event loop commits the step.
  */
 final class Scope {
   private static final FastThreadLocal<Scope> CURRENT = new FastThreadLocal<>();
+  private static final int FRAMES_TO_SEARCH = 48;
 
   /** What prompted the work. */
   enum Cause {
-    /** An event that the commit consumes for good, such as a message or a due row. */
+    OPENED,
+    /** A message, or the end of the input. */
     INPUT,
-    /** A connection's start, which a restart replays, or a timer, or the application. */
-    OTHER,
+    CLOSED,
+    DUE,
+    /** A timer, or the application. */
+    BEGUN,
     /** Something that has happened before, and is repeated to rebuild a pipeline. Never commits. */
-    REPLAY
+    REPLAY;
+
+    /** Whether the commit consumes the event for good, so that no restart repeats it. */
+    boolean isConsumed() { return this == INPUT || this == CLOSED || this == DUE; }
   }
 
+  private final HoldfastServerChannel server;
   private final Cause cause;
-  private final Supplier<Step> source;
+  private final long connection;
+  private final Set<HoldfastChannel> touched = new LinkedHashSet<>(2);
+  private final List<Runnable> beforeCommit = new ArrayList<>(2);
+  private final List<Consumer<Boolean>> whenOver = new ArrayList<>(2);
   private Step step;
   private int holds = 1;
+  private boolean flushIsDue;
   private boolean failed;
-  private BooleanSupplier condition = () -> true;
-  private Consumer<Boolean> whenOver = committed -> {};
-  /** Used on the event loop alone, and empty between its tasks. */
-  private final Queue<HoldfastChannel> unflushed = new ArrayDeque<>(1);
-  private volatile Thread writer;
+  private Throwable fault;
+  private volatile boolean hasCaught;
 
   /** The caller holds it, until {@link #run} returns. */
-  Scope(Step step) {
-    this.cause = step.kind() == Step.Kind.OPENED ? Cause.OTHER : Cause.INPUT;
-    this.source = null;
+  Scope(HoldfastServerChannel server, Cause cause, Step step) {
+    this(server, cause, step.connection());
     this.step = step;
   }
 
-  /** The same, with a step that is begun only if it is needed. */
-  Scope(Cause cause, Supplier<Step> source) {
+  /** The same, with a step that is begun only if it is needed. The connection may be zero. */
+  Scope(HoldfastServerChannel server, Cause cause, long connection) {
+    this.server = server;
     this.cause = cause;
-    this.source = source;
-    this.failed = cause == Cause.REPLAY;
+    this.connection = connection;
   }
 
   /** Null if this thread is working on none. */
@@ -64,6 +73,7 @@ final class Scope {
       executor.execute(task);
       return;
     }
+    scope.lookForExceptionCaught();
     Executor held = scope.hold();
     try {
       executor.execute(() -> held.execute(task));
@@ -73,10 +83,14 @@ final class Scope {
     }
   }
 
+  HoldfastServerChannel server() { return server; }
+
   Cause cause() { return cause; }
 
+  long connection() { return connection; }
+
   synchronized Step step() {
-    if (step == null) step = source.get();
+    if (step == null) step = server.steps().begin(connection);
     return step;
   }
 
@@ -90,26 +104,51 @@ final class Scope {
     };
   }
 
-  /** Makes the step roll back in the end. */
+  /** Makes the step roll back in the end, and blames nobody. */
   synchronized void fail() { failed = true; }
 
-  /** The step commits only if this holds once every task has run. */
-  synchronized void commitOnlyIf(BooleanSupplier holdsThen) { condition = holdsThen; }
+  /** The same, and blames the step's own connection, in whichever pipeline it has failed. */
+  synchronized void blame(Throwable exception) {
+    failed = true;
+    if (fault == null) fault = exception;
+  }
 
-  /** The action learns whether the step committed, on whichever thread finishes it. */
-  synchronized void whenOver(Consumer<Boolean> action) { whenOver = whenOver.andThen(action); }
+  synchronized boolean failed() { return failed; }
+
+  /**
+   * Whether a handler's exceptionCaught is doing the work, or has passed some on. Netty gives a
+   * handler its own exception directly, so only the stack shows it. It looks only while it matters.
+   */
+  boolean lookForExceptionCaught() {
+    boolean matters =
+        cause == Cause.REPLAY || cause == Cause.INPUT && server.probation().doubtsInput();
+    if (matters && !hasCaught) {
+      boolean found = StackWalker.getInstance().walk(frames
+          -> frames.limit(FRAMES_TO_SEARCH)
+              .anyMatch(frame -> frame.getMethodName().equals("exceptionCaught")));
+      if (found) hasCaught = true;
+    }
+    return hasCaught;
+  }
+
+  /** The action runs on the event loop once every task has run, unless the work has failed. */
+  synchronized void beforeCommit(Runnable action) { beforeCommit.add(action); }
+
+  /** The action learns whether the step committed, on the event loop and in no scope. */
+  synchronized void whenOver(Consumer<Boolean> action) { whenOver.add(action); }
 
   /** The action runs if the work succeeded and the store refused the commit. */
   void whenRefused(Runnable action) {
     whenOver(committed -> {
-      if (!committed && !failed) action.run();
+      if (!committed && !failed() && cause != Cause.REPLAY) action.run();
     });
   }
 
-  void flushAfterThisTask(HoldfastChannel channel) {
-    writer = Thread.currentThread();
-    unflushed.add(channel);
-  }
+  /** A handler of that channel may have queued a write, so it is flushed before the end. */
+  synchronized void touch(HoldfastChannel channel) { flushIsDue |= touched.add(channel); }
+
+  /** A write has completed, and its listener may have made another. */
+  synchronized void flushAgain() { flushIsDue = true; }
 
   /** Runs the task in this scope, and gives up one hold. */
   void run(Runnable task) {
@@ -120,11 +159,12 @@ final class Scope {
       task.run();
       done = true;
     } finally {
-      while (writer == Thread.currentThread() && !unflushed.isEmpty()) {
-        unflushed.poll().flushWritten();
+      CURRENT.set(null);
+      try {
+        release(done);
+      } finally {
+        CURRENT.set(outer);
       }
-      CURRENT.set(outer);
-      release(done);
     }
   }
 
@@ -133,11 +173,53 @@ final class Scope {
       failed |= !done;
       if (--holds > 0) return;
     }
+    if (server.loop().inEventLoop()) {
+      flushOrFinish();
+      return;
+    }
+    try {
+      server.loop().executeOutsideSteps(this::flushOrFinish);
+    } catch (RejectedExecutionException stopped) {
+      if (step != null) step.rollBack();
+    }
+  }
+
+  private void flushOrFinish() {
+    if (!flushIsDue) {
+      finish();
+      return;
+    }
+    flushIsDue = false;
+    holds = 1;
+    run(() -> List.copyOf(touched).forEach(HoldfastChannel::flush));
+  }
+
+  private void finish() {
     boolean committed = false;
-    try (Step last = step) {
-      committed = !failed && condition.getAsBoolean() && (last == null || last.commit());
+    try {
+      committed = cause != Cause.REPLAY && commit();
     } finally {
-      whenOver.accept(committed);
+      if (step != null) step.rollBack();
+      judge(committed);
+      for (Consumer<Boolean> action : whenOver) action.accept(committed);
+    }
+  }
+
+  private boolean commit() {
+    try {
+      for (int i = 0; i < beforeCommit.size() && !failed; i++) beforeCommit.get(i).run();
+      return !failed && (step == null || step.commit());
+    } catch (RuntimeException exception) {
+      blame(exception);
+      return false;
+    }
+  }
+
+  private void judge(boolean committed) {
+    if (fault != null) {
+      server.probation().failed(cause, connection, fault);
+    } else if (committed || cause == Cause.REPLAY && !failed) {
+      server.probation().passed(cause, connection);
     }
   }
 }

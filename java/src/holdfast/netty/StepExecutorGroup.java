@@ -3,9 +3,12 @@ package holdfast.netty;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.netty.util.concurrent.MultithreadEventExecutorGroup;
+import io.netty.util.concurrent.ScheduledFuture;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 
 /**
  * For handlers that block, in place of DefaultEventExecutorGroup. A message's step commits only
@@ -32,6 +35,29 @@ public final class StepExecutorGroup extends MultithreadEventExecutorGroup {
     @Override
     public void lazyExecute(Runnable task) {
       execute(task);
+    }
+
+    @Override
+    public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+      return Timers.set(this, task, timer -> super.schedule(timer, delay, unit));
+    }
+
+    @Override
+    public <V> ScheduledFuture<V> schedule(Callable<V> task, long delay, TimeUnit unit) {
+      return Timers.setCall(this, task, timer -> super.schedule(timer, delay, unit));
+    }
+
+    @Override
+    public ScheduledFuture<?> scheduleAtFixedRate(
+        Runnable task, long delay, long period, TimeUnit unit) {
+      return Timers.set(this, task, timer -> super.scheduleAtFixedRate(timer, delay, period, unit));
+    }
+
+    @Override
+    public ScheduledFuture<?> scheduleWithFixedDelay(
+        Runnable task, long delay, long pause, TimeUnit unit) {
+      return Timers.set(
+          this, task, timer -> super.scheduleWithFixedDelay(timer, delay, pause, unit));
     }
 
     @Override

@@ -1,0 +1,204 @@
+package holdfast.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerAdapter;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandler;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.CombinedChannelDuplexHandler;
+import io.netty.handler.codec.ByteToMessageCodec;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.MessageToMessageCodec;
+import io.netty.handler.codec.MessageToMessageDecoder;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+
+/**
+ * Handlers on both sides of each decoder and behind each encoder of a pipeline. They see what Netty
+ * tells no channel: that a decoder has kept its input, or that an encoder has thrown.
+ */
+final class Probes {
+  /** Netty's own handlers whose state is that of a whole stream. */
+  private static final List<String> STREAM_CODECS =
+      List.of("io.netty.handler.codec.compression.", "io.netty.handler.ssl.");
+
+  private static final ClassValue<Boolean> TAKES_MESSAGES = new ClassValue<>() {
+    @Override
+    protected Boolean computeValue(Class<?> type) {
+      try {
+        var read = type.getMethod("channelRead", ChannelHandlerContext.class, Object.class);
+        return read.getDeclaringClass() != ChannelInboundHandlerAdapter.class;
+      } catch (NoSuchMethodException outboundOnly) {
+        return false;
+      }
+    }
+  };
+
+  private final HoldfastChannel channel;
+  private final Runnable onLateOutput;
+  private List<ChannelHandler> arrangement = List.of();
+  private volatile List<Decoder> decoders = List.of();
+  private volatile boolean hasHeld;
+
+  /** {@code onLateOutput} runs when a decoder gives up what it held, and no message prompted it. */
+  Probes(HoldfastChannel channel, Runnable onLateOutput) {
+    this.channel = channel;
+    this.onLateOutput = onLateOutput;
+  }
+
+  /** Puts them in place, again if handlers have come or gone. */
+  void place() {
+    ChannelPipeline pipeline = channel.pipeline();
+    if (handlers().equals(arrangement)) return;
+    handlers().stream().filter(Probe.class ::isInstance).forEach(pipeline::remove);
+    List<String> names = new ArrayList<>(pipeline.toMap().keySet());
+    List<Decoder> found = new ArrayList<>();
+    boolean hasTaker = false;
+    for (int i = names.size() - 1; i >= 0; i--) {
+      ChannelHandlerContext context = pipeline.context(names.get(i));
+      if (context == null) continue;
+      ChannelHandler handler = context.handler();
+      EventExecutor thread = context.executor() == channel.eventLoop() ? null : context.executor();
+      if (handler instanceof ChannelOutboundHandler) {
+        pipeline.addAfter(thread, context.name(), null, new Encoding());
+      }
+      if (decodesBytes(handler) || hasTaker && mayGather(handler)) {
+        Decoder decoder = watch(context, hasTaker, found.isEmpty());
+        pipeline.addBefore(thread, context.name(), null, decoder.new Entry());
+        pipeline.addAfter(thread, context.name(), null, decoder.new Exit());
+        found.add(decoder);
+      }
+      hasTaker |=
+          handler instanceof ChannelInboundHandler && TAKES_MESSAGES.get(handler.getClass());
+    }
+    decoders = found;
+    arrangement = handlers();
+  }
+
+  /** Whether a decoder has passed nothing on since its last input. */
+  boolean holding() {
+    for (Decoder decoder : decoders) {
+      if (decoder.holding && !decoder.context.isRemoved()) return true;
+    }
+    return false;
+  }
+
+  /** Whether that has been so at any time since {@link #forgetHolding}. */
+  boolean hasHeld() { return hasHeld; }
+
+  void forgetHolding() { hasHeld = false; }
+
+  /** Null, or a handler that cannot go on once it has missed or repeated any part of its stream. */
+  ChannelHandler streamCodec() {
+    for (ChannelHandler handler : handlers()) {
+      for (Class<?> type = handler.getClass(); type != null; type = type.getSuperclass()) {
+        if (STREAM_CODECS.stream().anyMatch(type.getName()::startsWith)) return handler;
+      }
+    }
+    return null;
+  }
+
+  private List<ChannelHandler> handlers() {
+    return new ArrayList<>(channel.pipeline().toMap().values());
+  }
+
+  private Decoder watch(ChannelHandlerContext context, boolean hasTaker, boolean isLast) {
+    Decoder decoder = new Decoder(context, hasTaker, isLast);
+    decoder.holding = decoders.stream().anyMatch(old -> old.context == context && old.holding);
+    return decoder;
+  }
+
+  private static boolean decodesBytes(ChannelHandler handler) {
+    return handler instanceof ByteToMessageDecoder || handler instanceof ByteToMessageCodec
+        || handler instanceof CombinedChannelDuplexHandler;
+  }
+
+  /** A handler that channels may share has nothing of any one of them. */
+  private static boolean mayGather(ChannelHandler handler) {
+    return (handler instanceof MessageToMessageDecoder || handler instanceof MessageToMessageCodec)
+        && !((ChannelHandlerAdapter) handler).isSharable();
+  }
+
+  private interface Probe extends ChannelHandler {}
+
+  /** Its fields belong to the decoder's thread. */
+  private final class Decoder {
+    private final ChannelHandlerContext context;
+    /** With no handler behind it that takes messages, it is the application, and holds nothing. */
+    private final boolean hasTaker;
+    private final boolean isLast;
+    private volatile boolean holding;
+    private Object input;
+    private boolean gave;
+    private boolean gaveInput;
+
+    Decoder(ChannelHandlerContext context, boolean hasTaker, boolean isLast) {
+      this.context = context;
+      this.hasTaker = hasTaker;
+      this.isLast = isLast;
+    }
+
+    private void checkAllWasRead(ByteBuf bytes) {
+      boolean kept = bytes.isReadable() && bytes.refCnt() > 1 && !gaveInput;
+      if (!kept || context.isRemoved() || !channel.isActive()) return;
+      channel.blame(new IllegalStateException("a decoder has kept part of a message, which a crash"
+          + " would lose: give the options the framing that the decoder expects"));
+    }
+
+    private final class Entry extends ChannelInboundHandlerAdapter implements Probe {
+      @Override
+      public void channelRead(ChannelHandlerContext here, Object message) {
+        ByteBuf bytes = decodesBytes(context.handler()) && message instanceof ByteBuf buffer
+            ? buffer.retain()
+            : null;
+        input = message;
+        gave = false;
+        gaveInput = false;
+        here.fireChannelRead(message);
+        input = null;
+        holding = hasTaker && !gave;
+        if (holding) hasHeld = true;
+        if (bytes == null) return;
+        checkAllWasRead(bytes);
+        bytes.release();
+      }
+    }
+
+    private final class Exit extends ChannelInboundHandlerAdapter implements Probe {
+      @Override
+      public void channelRead(ChannelHandlerContext here, Object message) {
+        gave = true;
+        gaveInput |= message == input;
+        if (holding && input == null) onLateOutput.run();
+        holding = false;
+        if (isLast && Scope.isReplaying()) {
+          ReferenceCountUtil.release(message);  // The application has had what it is made of.
+        } else {
+          here.fireChannelRead(message);
+        }
+      }
+    }
+  }
+
+  /** Netty gives an encoder's exception to the write's promise alone, at which few look. */
+  private final class Encoding extends ChannelOutboundHandlerAdapter implements Probe {
+    @Override
+    public void write(ChannelHandlerContext here, Object message, ChannelPromise promise) {
+      Scope scope = Scope.current();
+      here.write(message, promise);
+      Throwable cause = promise.cause();
+      if (scope == null || cause == null) return;
+      if (cause instanceof IOException || cause instanceof CancellationException) return;
+      scope.blame(cause);
+    }
+  }
+}

@@ -1,0 +1,29 @@
+# J8. A step that threw was committed half done
+
+Status: fixed
+
+**Found by** an independent test of Java and TLS, by a model that had not written the code.
+
+**How it showed.** A callback on `CurrentStep.hold()` put a row and threw. All of 10 were booked, with no reply, reset or warning.
+So it was with an encoder that threw.
+
+**Cause.** A `CompletableFuture` or a write's promise took the exception, so the task seemed to have returned.
+
+**Fix.** A handler behind each encoder looks at the promise when the write returns (`Probes`). The executor of `hold()` looks at
+the future that its task has completed (`Futures`). Either undoes the step, and blames the step's own session, even if the encoder
+is an upstream's. A failure that `whenComplete` merely passes on from its source does not count.
+
+The JDK has no public way from a future's task to the future, so JNI reads the task's fields `dep` and `src`. On a JDK without
+them each such step fails with an error that says so.
+
+**Wrong turns.** A new `hold` that wraps the callback needs no private field, but would have left every program that follows the
+manual wrong, or broken it. Failing the step for any failed task of `submit()` was written and removed: a listener that handles
+such a failure is ordinary Netty, and cannot be seen.
+
+**What remains.** Netty catches and logs the exception of a `ChannelFutureListener`, and gives that of `submit()` to its future.
+Such a step commits, and the manual says so.
+
+**Tests.** `tests/java/test_netty_bytes.py`: `test_an_exception_that_a_future_or_a_promise_takes_undoes_its_step`.
+
+**Cost.** A program that answered an encoder's exception in a listener, or a held callback's in a later stage, now has its step
+undone. The binding depends on two private fields of the JDK.

@@ -1,0 +1,103 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import holdfast.netty.HoldfastEventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.CombinedChannelDuplexHandler;
+import io.netty.handler.codec.ByteToMessageCodec;
+import io.netty.handler.codec.DelimiterBasedFrameDecoder;
+import io.netty.handler.codec.LineBasedFrameDecoder;
+import io.netty.handler.codec.MessageToMessageDecoder;
+import io.netty.handler.codec.MessageToMessageEncoder;
+import io.netty.handler.codec.compression.JdkZlibEncoder;
+import io.netty.handler.codec.string.StringDecoder;
+import io.netty.handler.codec.string.StringEncoder;
+import io.netty.handler.stream.ChunkedWriteHandler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The handlers that stand before those of {@link Tills}, by variant. */
+final class Codecs {
+  private Codecs() {}
+
+  static void addTo(ChannelPipeline pipeline, List<String> variants, boolean isUpstream) {
+    if (isUpstream && variants.contains("zlib")) pipeline.addLast(new JdkZlibEncoder());
+    if (variants.contains("chunked")) pipeline.addLast(new ChunkedWriteHandler());
+    if (variants.contains("codec")) {
+      pipeline.addLast(new Records());
+    } else if (variants.contains("combined")) {
+      var records = new DelimiterBasedFrameDecoder(
+          100, Unpooled.copiedBuffer(";\n", UTF_8), Unpooled.copiedBuffer(";", UTF_8));
+      pipeline.addLast(new CombinedChannelDuplexHandler<>(records, new StringEncoder()));
+    } else {
+      pipeline.addLast(new LineBasedFrameDecoder(1 << 20));
+    }
+    pipeline.addLast(new StringDecoder(), new StringEncoder(), new FirstOfList());
+    if (isUpstream && variants.contains("numbers")) pipeline.addLast(new Numbers());
+    if (variants.contains("batches")) pipeline.addLast(new Batches());
+  }
+
+  static void finishBatchLater(HoldfastEventLoop loop) {
+    loop.begin(()
+                   -> Batches.lastToGather.fireChannelRead(
+                       ((Batches) Batches.lastToGather.handler()).finish()));
+  }
+
+  /** Each record ends with a semicolon, which a line's end may follow. */
+  private static final class Records extends ByteToMessageCodec<StringBuilder> {
+    @Override
+    protected void encode(ChannelHandlerContext context, StringBuilder text, ByteBuf out) {
+      out.writeCharSequence(text, UTF_8);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+      int size = in.bytesBefore((byte) ';');
+      if (size < 0) return;
+      out.add(in.readCharSequence(size, UTF_8).toString());
+      in.skipBytes(in.readableBytes() == 2 ? 2 : 1);
+    }
+  }
+
+  /** It throws for an empty list. */
+  private static final class FirstOfList extends MessageToMessageEncoder<List<String>> {
+    @Override
+    protected void encode(ChannelHandlerContext context, List<String> list, List<Object> out) {
+      out.add(list.get(0));
+    }
+  }
+
+  private static final class Numbers extends MessageToMessageEncoder<String> {
+    private int number;
+
+    @Override
+    protected void encode(ChannelHandlerContext context, String text, List<Object> out) {
+      out.add(++number + " " + text);
+    }
+  }
+
+  /** A line that ends with a comma goes on in the next. */
+  private static final class Batches extends MessageToMessageDecoder<String> {
+    private static ChannelHandlerContext lastToGather;
+    private final List<String> lines = new ArrayList<>();
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      lines.add(line);
+      if (line.endsWith(",")) {
+        lastToGather = context;
+        System.out.println("gathered " + lines.size());
+      } else {
+        out.add(finish());
+      }
+    }
+
+    private String finish() {
+      String batch = String.join("", lines);
+      lines.clear();
+      return batch;
+    }
+  }
+}

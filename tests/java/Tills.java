@@ -1,0 +1,221 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import holdfast.Framing;
+import holdfast.Options;
+import holdfast.Step;
+import holdfast.netty.CurrentStep;
+import holdfast.netty.HoldfastChannel;
+import holdfast.netty.HoldfastEventLoop;
+import holdfast.netty.HoldfastServerChannel;
+import holdfast.netty.StepExecutorGroup;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.EventExecutorGroup;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+
+/**
+ * A Netty server with an upstream, which carries out the commands of each line in one step. A line
+ * is commands with commas between them. Usage: HOST PORT FOLDER [VARIANT...].
+ */
+public final class Tills extends SimpleChannelInboundHandler<String> {
+  private static final HoldfastServerChannel SERVER = new HoldfastServerChannel();
+  private static final Map<String, Channel> BY_NAME = new ConcurrentHashMap<>();
+  private static final ByteBuf LINE_END =
+      Unpooled.unreleasableBuffer(Unpooled.copiedBuffer(";\n", UTF_8));
+
+  private static List<String> variants;
+  private static Path folder;
+  private static HoldfastEventLoop loop;
+  private static ChannelGroup everyone;
+
+  private Tills() {}
+
+  public static void main(String[] arguments) throws InterruptedException {
+    variants = List.of(arguments);
+    folder = Path.of(arguments[2]);
+    Options options = new Options().directory(folder.resolve("store")).framing(Framing.lines());
+    if (variants.contains("upstream")) options = options.upstream("198.18.0.2:7100");
+    if (variants.contains("concurrent")) options = options.stepsPerConnection(4);
+    loop = new HoldfastEventLoop(options);
+    everyone = new DefaultChannelGroup(loop);
+    EventExecutorGroup group = variants.contains("group") ? new StepExecutorGroup(8) : null;
+    new ServerBootstrap()
+        .group(loop)
+        .channelFactory(() -> SERVER)
+        .handler(new Events())
+        .childHandler(new ChannelInitializer<HoldfastChannel>() {
+          @Override
+          protected void initChannel(HoldfastChannel channel) {
+            ChannelPipeline pipeline = channel.pipeline();
+            Codecs.addTo(pipeline, variants, channel.upstream() >= 0);
+            pipeline.addLast(group, channel.upstream() >= 0 ? new SignOn() : new Tills());
+          }
+        })
+        .bind(arguments[0], Integer.parseInt(arguments[1]))
+        .sync();
+    if (variants.contains("announce")) loop.begin(() -> everyone.writeAndFlush("back\n"));
+    System.out.println("started");
+    SERVER.closeFuture().sync();
+    System.out.println("server closed");
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    Step step = CurrentStep.get();
+    if (variants.contains("one-session")) {
+      String key = "online " + context.channel().remoteAddress();
+      if (step.get(key) != null)
+        context.writeAndFlush("no\n").addListener(ChannelFutureListener.CLOSE);
+      step.put(key, new byte[0], null);
+    }
+    everyone.add(context.channel());
+    context.writeAndFlush("hello\n");
+    context.channel().closeFuture().addListener(done -> tellUpstream("gone " + name()));
+    if (variants.contains("timer")) context.executor().execute(() -> tick(context));
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (variants.contains("inactive-throws")) throw new IllegalStateException("a bad handler");
+    tellUpstream("logoff " + name());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (variants.contains("catches")) {
+      context.writeAndFlush("error\n").addListener(ChannelFutureListener.CLOSE);
+    } else {
+      context.fireExceptionCaught(cause);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, String line) {
+    if (variants.contains("bad-release")) throw new IllegalStateException("a bad release");
+    for (String command : line.split(",")) {
+      String[] words = command.split(" ", 2);
+      write(context, words[0], words.length > 1 ? words[1] : "");
+    }
+  }
+
+  private static void write(ChannelHandlerContext context, String verb, String text) {
+    switch (verb) {
+      case "say" -> context.writeAndFlush(text + "\n");
+      case "write" -> context.write(text + "\n");
+      case "write-all" -> everyone.write(text + "\n");
+      case "all" -> everyone.writeAndFlush(text + "\n");
+      case "forward" -> context.writeAndFlush(tellUpstream(text) ? "sent\n" : "declined\n");
+      case "tell" -> tellUpstream(text);
+      case "end" -> context.write(LINE_END);
+      case "unencodable" -> context.writeAndFlush(List.of());
+      case "close" -> context.close();
+      case "kick" -> BY_NAME.get(text).close();
+      default -> change(context, verb, text);
+    }
+  }
+
+  private static void change(ChannelHandlerContext context, String verb, String text) {
+    Step step = CurrentStep.get();
+    switch (verb) {
+      case "name" -> {
+        step.setState(text.getBytes(UTF_8));
+        BY_NAME.put(text, context.channel());
+      }
+      case "count" -> context.write("count " + count() + "\n");
+      case "rows" -> context.write("rows " + step.rows("").size() + "\n");
+      case "notes" -> context.write("notes " + step.rows("\0holdfast\0").size() + "\n");
+      case "wait" -> waitAt(text);
+      case "later" -> finishLater(context, text, CompletableFuture.completedFuture(0));
+      case "failed" -> finishLater(context, text, CompletableFuture.failedFuture(new Exception()));
+      case "timer" ->
+        loop.begin(() -> context.executor().schedule(() -> obey(context, text), 1, MILLISECONDS));
+      case "finish-batch" -> Codecs.finishBatchLater(loop);
+      default -> throw new IllegalArgumentException(verb);
+    }
+  }
+
+  /** These commands have plus signs between them. */
+  private static void obey(ChannelHandlerContext context, String commands) {
+    new Tills().channelRead0(context, commands.replace('+', ','));
+  }
+
+  private static void finishLater(
+      ChannelHandlerContext context, String commands, CompletableFuture<Integer> answer) {
+    answer.whenCompleteAsync((value, failure) -> obey(context, commands), CurrentStep.hold());
+  }
+
+  /** Says the session's name once it has one. */
+  private static void tick(ChannelHandlerContext context) {
+    if (name().isEmpty()) {
+      context.executor().schedule(() -> tick(context), 20, MILLISECONDS);
+    } else {
+      context.writeAndFlush("tick " + name() + "\n");
+    }
+  }
+
+  private static String name() { return new String(CurrentStep.get().state(), UTF_8); }
+
+  private static int count() {
+    byte[] before = CurrentStep.get().get("count");
+    int count = before == null ? 1 : before.length + 1;
+    CurrentStep.get().put("count", new byte[count], null);
+    return count;
+  }
+
+  private static boolean tellUpstream(String text) {
+    Channel upstream = SERVER.upstream(0);
+    if (upstream != null) upstream.writeAndFlush(text + "\n");
+    return upstream != null;
+  }
+
+  private static void waitAt(String gate) {
+    System.out.println("at " + gate);
+    while (!Files.exists(folder.resolve(gate))) LockSupport.parkNanos(5_000_000);
+    System.out.println("past " + gate);
+  }
+
+  private static final class SignOn extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      if (variants.contains("slow-sign-on")) waitAt("sign-on");
+      context.writeAndFlush("sign-on\n");
+    }
+  }
+
+  private static final class Events extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object child) {
+      boolean isUpstream = ((HoldfastChannel) child).upstream() >= 0;
+      if (isUpstream && variants.contains("slow-accept")) waitAt("accept");
+      context.fireChannelRead(child);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      List<byte[]> lost = ((Step) event).unacknowledged();
+      System.out.println("closed, and lost ["
+          + lost.stream()
+              .map(each -> new String(each, UTF_8).strip())
+              .collect(Collectors.joining("|"))
+          + "]");
+    }
+  }
+}

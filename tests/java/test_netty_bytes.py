@@ -1,0 +1,174 @@
+"""What a Netty pipeline reads and writes, in races and crashes. Tills.java has the commands."""
+import zlib
+
+import pytest
+from harness import expect_reset
+
+from tills import Tills, expect, read_line, reset, send
+
+threads = pytest.mark.parametrize("variant", ["inline", "group"])
+
+
+def overtake(site, first, second, second_goes_on="say done"):
+    """The second writes to the upstream between two writes of the first, whose step stays open."""
+    send(first, "tell a,wait first,tell c,say done")
+    site.wait("at first")
+    send(second, f"tell b,{second_goes_on}")
+
+
+@pytest.mark.parametrize("commits_first", ["first", "second"])
+def test_interleaved_writes_leave_in_the_order_of_the_pipeline(rig, commits_first):
+    site = Tills(rig, "group", "upstream", "numbers")
+    upstream, peers = site.accept(), {"first": site.connect(), "second": site.connect()}
+    expect(upstream, "1 sign-on")
+    overtake(site, *peers.values(), "wait second,say done")
+    site.wait("at second")
+    for gate in sorted(peers, key=lambda name: name != commits_first):
+        site.open(gate)
+        expect(peers[gate], "done")
+    expect(upstream, "2 a", "3 b", "4 c")
+    send(peers["first"], "notes")
+    expect(peers["first"], "notes 0")
+
+
+def test_a_committed_write_that_awaits_its_turn_is_sent_once_after_a_crash(rig):
+    site = Tills(rig, "group", "upstream")
+    upstream, first, second = site.accept(), site.connect(), site.connect()
+    expect(upstream, "sign-on")
+    overtake(site, first, second, "rows,notes")
+    expect(second, "rows 0", "notes 0")
+    send(second, "rows,notes")
+    expect(second, "rows 0", "notes 1")
+    site.server.kill()
+    site.open("first")
+    site.start()
+    expect(upstream, "b", "a", "c")
+    site.crash()
+    send(second, "tell last")
+    expect(upstream, "last")
+
+
+def test_writes_whose_turn_never_came_are_listed_in_the_closed_step(rig):
+    site = Tills(rig, "group", "upstream")
+    upstream, first, second = site.accept(), site.connect(), site.connect()
+    expect(upstream, "sign-on")
+    send(first, "tell a,wait first")
+    site.wait("at first")
+    send(second, "tell b,say done")
+    expect(second, "done")
+    site.listener.close()
+    reset(upstream)
+    while send(second, "forward x") or read_line(second) == "sent":
+        pass
+    site.open("first")
+    site.wait("a|b")
+
+
+def test_a_compressed_stream_is_whole_under_load_and_is_reset_by_a_restart(rig):
+    site = Tills(rig, "group", "upstream", "zlib")
+    upstream, inflater, got = site.accept(), zlib.decompressobj(), b""
+    while b"sign-on" not in got:
+        got += inflater.decompress(upstream.recv(4096))
+    peers = [site.connect() for _ in range(8)]
+    lines = [[f"pay {i} {n} {part}" for n in range(30) for part in "ab"] for i in range(8)]
+    for peer, own in zip(peers, lines):
+        send(peer, *(f"tell {a},tell {b}" for a, b in zip(own[::2], own[1::2])))
+    while got.count(b"\n") < 1 + 8 * 60:
+        got += inflater.decompress(upstream.recv(4096))
+    for i, own in enumerate(lines):
+        assert [line for line in got.decode().splitlines() if line.startswith(f"pay {i}")] == own
+    site.crash()
+    expect_reset(upstream)
+
+
+def test_a_buffer_that_is_written_twice_is_sent_twice(rig):
+    peer = Tills(rig).connect()
+    send(peer, "end,end", "end")
+    expect(peer, ";", ";", ";")
+
+
+@threads
+@pytest.mark.parametrize("queue", ["plain", "chunked"])
+def test_unflushed_writes_are_sent_to_any_channel_and_before_a_close(rig, variant, queue):
+    site = Tills(rig, variant, queue)
+    peer, other = site.connect(), site.connect()
+    send(peer, "write-all news")
+    expect(peer, "news")
+    expect(other, "news")
+    send(peer, "write approved,close")
+    expect(peer, "approved")
+    assert peer.recv(1) == b""
+
+
+@threads
+def test_an_exception_that_a_future_or_a_promise_takes_undoes_its_step(rig, variant):
+    site = Tills(rig, variant)
+    for line in ("later count+nonsense", "failed count+nonsense", "count,unencodable"):
+        culprit = site.connect()
+        send(culprit, line)
+        expect_reset(culprit)
+    peer = site.connect()
+    send(peer, "rows", "failed say declined")  # This callback deals with its future's failure.
+    expect(peer, "rows 0", "declined")
+
+
+@pytest.mark.parametrize("decoder", ["codec", "combined"])
+def test_any_decoder_that_keeps_part_of_a_message_resets_its_session(rig, decoder):
+    site = Tills(rig, decoder)
+    for line in ("say part", "say whole;say part"):
+        peer = site.connect()
+        send(peer, "say sound;")
+        expect(peer, "sound")
+        send(peer, line)
+        expect_reset(peer)
+
+
+@threads
+def test_what_a_decoder_has_gathered_survives_crashes(rig, variant):
+    site = Tills(rig, variant, "batches")
+    peer = site.connect()
+    words = [letter * 3000 for letter in "abc"]
+    for count, word in enumerate(words, 1):
+        send(peer, f"say {word},")
+        site.wait(f"gathered {count}")
+        site.sync()
+        site.crash()
+    send(peer, "say last", "rows,notes")
+    expect(peer, *words, "last", "rows 0", "notes 0")
+
+
+def test_a_batch_that_a_timer_has_finished_is_not_gathered_again(rig):
+    site = Tills(rig, "batches")
+    peer, other = site.connect(), site.connect()
+    send(peer, "count,")
+    site.wait("gathered 1")
+    send(other, "finish-batch")
+    expect(peer, "count 1")
+    site.crash()
+    send(peer, "say next")
+    expect(peer, "next")
+
+
+@pytest.mark.parametrize("variant, size", [("inline", 300_000), ("concurrent", 1)])
+def test_a_batch_that_cannot_be_kept_is_whole_without_a_crash_and_reset_by_one(rig, variant, size):
+    site = Tills(rig, variant, "batches")
+    peer, word = site.connect(), "x" * size
+    send(peer, f"say {word},", "say last")
+    expect(peer, word, "last")
+    site.crash()
+    send(peer, f"say {word},")
+    site.wait("gathered 1")
+    site.sync()
+    site.crash()
+    expect_reset(peer)
+
+
+def test_a_batch_that_loses_a_race_is_read_again_whole(rig):
+    site = Tills(rig, "group", "batches")
+    loser, winner = site.connect(), site.connect()
+    send(loser, "say one,", "count,", "wait gate,say three")
+    site.wait("at gate")
+    send(winner, "count")
+    expect(winner, "count 1")
+    site.open("gate")
+    expect(loser, "one", "count 2", "three")

@@ -1,0 +1,205 @@
+"""When a Netty channel opens and closes, and who is blamed. Tills.java has the commands."""
+import os
+import select
+import time
+
+import pytest
+from harness import HOST, PORT, expect_reset
+
+from jvm import java, wait_for
+from tills import Tills, expect, read_line, reset, send
+
+threads = pytest.mark.parametrize("variant", ["inline", "group"])
+
+
+@threads
+def test_the_first_broadcasts_after_a_restart_reach_every_session(rig, variant):
+    site = Tills(rig, variant)
+    peers = [site.connect() for _ in range(200)]
+    site.server.kill()
+    send(peers[0], "all block")
+    site.start("announce")
+    for peer in peers:
+        assert {read_line(peer), read_line(peer)} == {"back", "block"}
+
+
+@threads
+def test_a_close_is_told_once_through_a_crash_and_with_the_state_of_its_session(rig, variant):
+    site = Tills(rig, variant, "upstream")
+    upstream, till, boss = site.accept(), site.connect(), site.connect()
+    expect(upstream, "sign-on")
+    send(till, "name till,say ok")
+    expect(till, "ok")
+    send(boss, "name boss", "kick till,say ok")
+    expect(boss, "ok")
+    assert till.recv(1) == b""
+    site.crash()
+    till.close()
+    expect(upstream, "gone till", "logoff till")
+    site.crash()
+    send(boss, "tell last")
+    expect(upstream, "last")
+
+
+def test_an_upstream_is_not_given_out_before_its_sign_on(rig):
+    site = Tills(rig, "group", "upstream", "slow-sign-on")
+    upstream = site.accept()
+    site.wait("at sign-on")
+    till = site.connect()
+    send(till, "forward early")
+    expect(till, "declined")
+    site.open("sign-on")
+    expect(upstream, "sign-on")
+    send(till, "forward pay")
+    expect(upstream, "pay")
+
+
+def test_an_upstream_is_not_given_to_another_thread_before_it_is_registered(rig):
+    site = Tills(rig, "group", "upstream", "slow-accept")
+    till = site.connect()
+    send(till, "wait redial,forward pay")
+    site.wait("at redial")
+    site.listener.listen()
+    site.wait("at accept")
+    site.open("redial")
+    site.wait("past redial")
+    site.open("accept")
+    assert read_line(till) in ("sent", "declined")
+    expect(site.accept(), "sign-on")
+
+
+@threads
+def test_a_close_in_a_replay_is_dropped(rig, variant):
+    site = Tills(rig, variant, "one-session")
+    peers = [site.connect() for _ in range(5)]
+    site.crash()
+    for peer in peers:
+        send(peer, "say still here")
+        expect(peer, "still here")
+
+
+@threads
+def test_a_timer_from_channel_active_writes_and_has_its_sessions_state(rig, variant):
+    site = Tills(rig, variant, "timer")
+    peer = site.connect()
+    send(peer, "name seven")
+    expect(peer, "tick seven")
+
+
+def test_a_timer_reaches_those_who_stay_although_a_receiver_hangs_up(rig):
+    site = Tills(rig)
+    stays, leaves = site.connect(), site.connect()
+    send(stays, "timer all tick+wait gate")
+    site.wait("at gate")
+    reset(leaves)
+    time.sleep(0.3)  # For the library to see it. If that takes longer, the test is only weaker.
+    site.open("gate")
+    expect(stays, "tick")
+    send(stays, "say next")
+    expect(stays, "next")
+    site.wait("closed, and lost [tick]")
+
+
+def test_a_timer_that_loses_a_race_runs_again(rig):
+    site = Tills(rig, "group")
+    slow, quick = site.connect(), site.connect()
+    send(slow, "timer count+wait gate")
+    site.wait("at gate")
+    send(quick, "count")
+    expect(quick, "count 1")
+    site.open("gate")
+    expect(slow, "count 2")
+
+
+def test_a_channel_inactive_that_throws_does_not_hold_up_the_closed_step(rig):
+    site = Tills(rig, "inactive-throws")
+    site.connect().close()
+    site.wait("closed, and lost []", 2)  # The first is undone with the handler's work.
+    peer = site.connect()
+    send(peer, "notes")
+    expect(peer, "notes 0")
+
+
+@threads
+def test_a_bad_release_that_catches_and_closes_loses_no_session(rig, variant):
+    site = Tills(rig, variant, "catches")
+    culprit, *peers = [site.connect() for _ in range(6)]
+    site.crash("bad-release")
+    for peer in peers:
+        send(peer, "say served")
+    site.wait("exceptionCaught has closed the channel", len(peers))
+    site.crash()
+    send(culprit, "nonsense")
+    for peer in peers:
+        expect(peer, "served")
+    expect(culprit, "error")
+    assert culprit.recv(1) == b""
+
+
+def test_a_bad_release_that_gets_few_requests_loses_no_session_old_or_new(rig):
+    site = Tills(rig)
+    stored = site.connect()
+    site.crash("bad-release")
+    peers = [stored, site.connect()]
+    for peer in peers:
+        send(peer, "say served")
+    site.wait("a bad release", len(peers))
+    assert select.select(peers, [], [], 3)[0] == []  # Their fate is first weighed after 2 s.
+    site.crash()
+    for peer in peers:
+        expect(peer, "served")
+
+
+def test_a_few_bad_messages_stop_one_process_and_not_the_next(rig):
+    site = Tills(rig)
+    peers = [site.connect() for _ in range(8)]
+    site.crash()
+    for peer in peers[:4]:
+        send(peer, "nonsense")
+    site.wait("seems unfit")
+    site.wait("server closed")
+    site.crash()
+    site.wait("IllegalArgumentException: nonsense", 4)
+    assert select.select(peers, [], [], 3)[0] == []
+    for peer in peers[4:]:
+        send(peer, "say served")
+        expect(peer, "served")
+    for peer in peers[:4]:
+        expect_reset(peer)
+
+
+def test_a_full_heap_in_a_framing_function_ends_serving_and_no_session(rig):
+    def start(heap):
+        return wait_for(java(rig, "FullHeap", f"{HOST}:{PORT}", rig.dir / "store", heap), "started")
+
+    rig.start_daemon()
+    server = start("free")
+    peer = rig.connect(timeout=60)
+    send(peer, "ab")
+    expect(peer, "ab")
+    server.kill()
+    server = start("full")
+    send(peer, "cd")
+    wait_for(server, "OutOfMemoryError")
+    assert server.wait(30) == 1
+    server.log.write_text(server.output().replace("Exception in thread", ""))
+    start("free")
+    expect(peer, "cd")
+
+
+def test_a_log_that_nobody_reads_stops_no_session(rig):
+    rig.start_daemon()
+    os.mkfifo(pipe := rig.dir / "pipe")
+    with open(os.open(pipe, os.O_RDWR | os.O_NONBLOCK), "wb", buffering=0) as unread:
+        wrapper = ["sh", "-c", f'exec "$@" 2>{pipe}', "sh"]
+        wait_for(java(rig, "Tills", HOST, PORT, rig.dir, wrapper=wrapper), "started")
+        other = rig.connect(timeout=60)
+        expect(other, "hello")
+        while unread.write(bytes(4096)):
+            pass
+        culprit = rig.connect(timeout=60)
+        expect(culprit, "hello")
+        send(culprit, "nonsense")
+        expect_reset(culprit)
+        send(other, "say served")
+        expect(other, "served")

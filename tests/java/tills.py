@@ -1,0 +1,72 @@
+"""Runs Tills.java, and plays its terminals and its upstream."""
+import socket
+import struct
+
+from harness import HOST, PORT, Process, Rig, receive
+
+from jvm import CHECKED, java, wait_for
+from switching import ISSUER, ISSUER_PORT, UPSTREAMS
+
+
+def expect(peer: socket.socket, *lines: object) -> None:
+    wanted = "".join(f"{line}\n" for line in lines).encode()
+    assert receive(peer, len(wanted)) == wanted
+
+
+def read_line(peer: socket.socket) -> str:
+    line = b""
+    while not line.endswith(b"\n"):
+        line += receive(peer, 1)
+    return line.decode().strip()
+
+
+def send(peer: socket.socket, *lines: str) -> None:
+    peer.sendall("".join(f"{line}\n" for line in lines).encode())
+
+
+def reset(peer: socket.socket) -> None:
+    peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    peer.close()
+
+
+class Tills:
+    def __init__(self, rig: Rig, *variants: str) -> None:
+        self.rig, self.variants = rig, variants
+        rig.start_daemon(service=UPSTREAMS)
+        self.listener = rig.net.terminal.open_socket()
+        self.listener.bind((ISSUER, ISSUER_PORT))
+        self.listener.settimeout(60)
+        rig.cleanup.enter_context(self.listener)
+        if "slow-accept" not in variants:
+            self.listener.listen()
+        self.server = self.start()
+
+    def start(self, *more: str) -> Process:
+        flags = [*CHECKED, "-Dio.netty.leakDetection.level=paranoid"]
+        self.server = java(self.rig, "Tills", HOST, PORT, self.rig.dir, *self.variants, *more,
+                           flags=flags)
+        return wait_for(self.server, "started")
+
+    def crash(self, *more: str) -> None:
+        self.server.kill()
+        self.start(*more)
+
+    def connect(self) -> socket.socket:
+        peer = self.rig.connect(timeout=60)
+        expect(peer, "hello")
+        return peer
+
+    def accept(self) -> socket.socket:
+        upstream = self.rig.cleanup.enter_context(self.listener.accept()[0])
+        upstream.settimeout(60)
+        return upstream
+
+    def wait(self, text: str, times: int = 1) -> None:
+        wait_for(self.server, text, times)
+
+    def open(self, gate: str) -> None:
+        (self.rig.dir / gate).touch()
+
+    def sync(self) -> None:
+        """Returns once all that has been committed is durable."""
+        self.connect()
