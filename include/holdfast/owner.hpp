@@ -41,6 +41,8 @@ struct OwnerOptions {
   // Opens inactive whatever `if_taken` says, and stays so until take_if_free() or take_over(). For
   // an application whose own lock on the store decides who comes next.
   bool passive = false;
+  // Where the owner will listen. Without `service`, it tells apart services that share `port`.
+  std::optional<Address> address;
 };
 
 struct ResumeRequest {

@@ -71,12 +71,15 @@ DaemonLink::DaemonLink(const OwnerOptions& options, int call_socket)
       timer_(opened(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC))),
       hello_{.store_id = observer_ ? random_id() : options.store_id,
              .port = options.port,
-             .if_taken = options.passive ? control::kPassive
-                                         : static_cast<std::uint8_t>(options.if_taken)} {
+             .if_taken =
+                 options.passive ? control::kPassive : static_cast<std::uint8_t>(options.if_taken),
+             .wants_place = 1} {
   if (options.service.size() >= sizeof hello_.service) {
     throw std::system_error(Errc::unknown_service, "the service's name is too long");
   }
   options.service.copy(hello_.service, options.service.size());
+  if (options.service.empty() && options.address)
+    hello_.set_address(control::ip_of(*options.address));
   watch(poller_.get(), timer_.get());
   watch(poller_.get(), call_socket_);
   send_heartbeat_if_due();
@@ -328,10 +331,13 @@ bool DaemonLink::wait(Clock::duration patience, const std::function<bool()>& don
   return false;
 }
 
-std::shared_ptr<Reply> DaemonLink::declare_listener(int socket, const Address& address) {
+std::shared_ptr<Reply> DaemonLink::declare_listener(std::uint64_t cookie, const Address& address) {
   const std::scoped_lock lock(mutex_);
+  std::erase_if(listeners_, [&](const control::Ref& each) {
+    return each.id == 0 && control::local_of(each.flow) == address;
+  });
   if (listeners_.size() == control::kMaxRefs) listeners_.erase(listeners_.begin());
-  listeners_.push_back({.flow = control::flow_of(address, {}), .id = control::cookie_of(socket)});
+  listeners_.push_back({.flow = control::flow_of(address, {}), .id = cookie});
   return post_listener();
 }
 

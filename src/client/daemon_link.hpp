@@ -82,8 +82,8 @@ class DaemonLink {
   // runs out first. Later waits then end at once, until the daemon is heard from again.
   bool wait(Clock::duration patience, const std::function<bool()>& done);
 
-  // A new daemon is told these again.
-  std::shared_ptr<Reply> declare_listener(int socket, const Address& address);
+  // A new daemon is told these again. The cookie is zero for an address that another program has.
+  std::shared_ptr<Reply> declare_listener(std::uint64_t cookie, const Address& address);
   void declare_recovered();
   // The daemon sends its offers of outbound sessions before it answers that.
   [[nodiscard]] std::shared_ptr<const Reply> recovered_reply() const;

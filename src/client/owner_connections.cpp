@@ -88,18 +88,28 @@ UniqueFd Owner::listen(const Address& address) {
                               fmt::format("listen on {}, although the service has port {}",
                                           address.to_string(), fmt::join(service->ports, ", ")));
     }
+    if (service->place.shares_port != 0 && !service->has_address(control::ip_of(address))) {
+      throw std::system_error(
+          Errc::wrong_address,
+          fmt::format("listen on {}, although another service has that port too: listen on {}",
+                      address.to_string(),
+                      control::address_of(service->place.address, address.port).to_string()));
+    }
   }
   UniqueFd listener =
       open_socket(impl_->shim.get(), address.family(), impl_->shim != nullptr, "listen");
   if (impl_->shim) client::keep_syns(listener.get());
-  check_cause(client::bind_to(listener.get(), address), "listen on", address);
+  int cause = client::bind_to(listener.get(), address);
   // The kernel cuts the backlog to net.core.somaxconn.
-  check(::listen(listener.get(), std::numeric_limits<int>::max()), "listen on {}",
-        address.to_string());
+  if (cause == 0 && ::listen(listener.get(), std::numeric_limits<int>::max()) < 0) cause = errno;
+  // The connections that the filter has accepted there are this owner's all the same.
+  if (cause == EADDRINUSE && impl_->shim) impl_->shim->link().declare_listener(0, address);
+  check_cause(cause, "listen on", address);
   if (!impl_->shim) return listener;
   impl_->shim->listeners().add(listener.get(), address);
   // The daemon then closes any listener that a predecessor's child has kept open.
-  const auto reply = impl_->shim->link().declare_listener(listener.get(), address);
+  const auto reply =
+      impl_->shim->link().declare_listener(control::cookie_of(listener.get()), address);
   if (!impl_->shim->is_serving()) allow_time_for(*impl_->shim, reply);
   return listener;
 }

@@ -115,6 +115,11 @@ control::PackedOptions read_options(int socket, int family) {
   return packed;
 }
 
+void start_keep_alive(int socket) {
+  if (get(socket, {SOL_SOCKET, SO_KEEPALIVE}) == 0) return;
+  for (const int value : {0, 1}) setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &value, sizeof value);
+}
+
 void apply_options(int socket, int family, const control::PackedOptions& options) {
   unsigned at = 0;
   for (const Option& option : kOptions) {

@@ -12,5 +12,8 @@ bool is_kept_option(int family, int level, int name);
 // Those in which the socket differs from a new one.
 control::PackedOptions read_options(int socket, int family);
 void apply_options(int socket, int family, const control::PackedOptions& options);
+// For a spliced socket. Linux does not start the keep-alive timer at the end of a simultaneous
+// open.
+void start_keep_alive(int socket);
 
 }  // namespace holdfast::client

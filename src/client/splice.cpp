@@ -21,6 +21,13 @@ int family_of(const Attempt& attempt) {
   return control::local_of(attempt.entry.call.flow).family();
 }
 
+bool is_link_local(const protocol::Flow& flow) {
+  return std::ranges::any_of(std::array{flow.local, flow.peer}, [](const protocol::Ip& ip) {
+    const auto bytes = control::address_of(ip, 0).ip;
+    return bytes[0] == 0xfe && (bytes[1] & 0xc0) == 0x80;
+  });
+}
+
 }  // namespace
 
 void Attempt::fail(std::error_code why) {
@@ -91,8 +98,11 @@ void Splicer::call_each(Op op, std::span<Attempt> attempts, Step step, Handler h
 void Splicer::arm(std::span<Attempt> attempts) {
   call_each(Op::arm, attempts, Step::opened, [&](Attempt& attempt, const auto& entry) {
     if (entry.call.status != Status::ok) return fail_as(attempt, entry.call);
+    if (attempt.scope == 0 && is_link_local(entry.call.flow))
+      attempt.scope = entry.detail.splice.ifindex;
     if (!attempt.ticket) {
-      const TicketContents contents = contents_of(entry, *shim_);
+      TicketContents contents = contents_of(entry, *shim_);
+      contents.scope = attempt.scope;
       Judged taken = take_blank_record(*shim_, contents, entry.detail.mark);
       if (taken.error) return attempt.fail(taken.error);
       attempt.record = std::move(taken.record);
@@ -171,6 +181,7 @@ void Splicer::settle(std::span<Attempt> attempts) {
     if (status == Status::ok) {
       attempt.settled = entry.detail;
       attempt.step = Step::settled;
+      start_keep_alive(attempt.socket.get());
     } else if (status == Status::pending) {
       if (now > attempt.connected_at + manner_.handshake_patience) attempt.fail(Errc::try_again);
     } else if (status == Status::ended || was_missed(entry.call)) {

@@ -17,6 +17,12 @@ protocol::Flow flow_of(const Address& local, const Address& peer) {
 Address local_of(const protocol::Flow& flow) { return address_of(flow.local, flow.local_port); }
 Address peer_of(const protocol::Flow& flow) { return address_of(flow.peer, flow.peer_port); }
 
+bool accepts(const Address& bound, const Address& local) {
+  static const Address any_ipv4 = Address::parse("0.0.0.0:1");
+  return bound.port == local.port && (bound.ip == local.ip || bound.ip == Address{}.ip ||
+                                      (bound.ip == any_ipv4.ip && local.family() == AF_INET));
+}
+
 Errc errc_of(protocol::Reason reason) {
   using protocol::Reason;
   switch (reason) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 
 #include "protocol/facts.hpp"
 
@@ -29,6 +30,7 @@ enum class Kind : std::uint16_t {
   release,    // Gives up the store. Closing the connection, or dying, does the same.
   admin,      // From the command-line tool, as a connection's first message. Defined by the daemon.
   listens,    // Refs with the local address and, as the id, the cookie of each of its listeners.
+              // The id is zero for one that it could not bind.
 
   // From the daemon.
   reply = 64,  // `value` is zero or an Errc. If not zero, the body is a sentence for the user.
@@ -62,15 +64,33 @@ struct Hello {
   std::uint64_t rejoin_table_id;
   std::uint16_t port;
   std::uint8_t if_taken;  // One of the four values above.
-  std::uint8_t unused[5];
+  std::uint8_t wants_place;
+  std::uint8_t unused[4];
+
+  // Where the owner will listen, or zero. It lies behind the end of an empty name, where a daemon
+  // of release 0.3.0 passes over it.
+  static constexpr std::size_t kAddressAt = 16;
+  void set_address(const protocol::Ip& ip) { std::memcpy(service + kAddressAt, &ip, sizeof ip); }
+  [[nodiscard]] protocol::Ip address() const {
+    protocol::Ip ip{};
+    if (service[0] == 0) std::memcpy(&ip, service + kAddressAt, sizeof ip);
+    return ip;
+  }
 };
 
-// The service's ports follow, of 16 bits each, and then its Upstreams, to the end of the message.
+// A Place may follow. Then come the service's ports, of 16 bits each, and then its Upstreams, to
+// the end of the message.
 struct Welcome {
   std::uint64_t table_id;  // If it is not the one last seen, adopt every session.
   std::uint16_t ports;     // How many.
   std::uint8_t active;
-  std::uint8_t unused[5];
+  std::uint8_t has_place;
+  std::uint32_t hold_seconds;  // Zero from a daemon of release 0.3.0.
+};
+
+struct Place {
+  protocol::Ip address;       // The service's only one. All zero: any.
+  std::uint32_t shares_port;  // Another service has one of its ports, on another address.
 };
 
 struct Upstream {

@@ -1,6 +1,6 @@
 find_package(absl REQUIRED)
 find_package(nlohmann_json REQUIRED)
-set(HOLDFAST_DAEMON_LIBRARIES cpp-httplib libbpf libmnl libnftables libsystemd tomlplusplus
+set(HOLDFAST_DAEMON_LIBRARIES libbpf libmnl libnftables libsystemd tomlplusplus
     CACHE INTERNAL "What the daemon links with")
 pkg_check_modules(daemon_libraries REQUIRED IMPORTED_TARGET ${HOLDFAST_DAEMON_LIBRARIES})
 
@@ -15,6 +15,7 @@ add_library(holdfast_daemon STATIC
   admin/detach.cpp
   admin/listing.cpp
   admin/metrics.cpp
+  admin/page_server.cpp
   admin/report.cpp
   admin/selection.cpp
   config/config.cpp
@@ -39,6 +40,7 @@ add_library(holdfast_daemon STATIC
   datapath/tcp_options.cpp
   datapath/turn.cpp
   datapath/upgrade.cpp
+  owners/addresses.cpp
   owners/client.cpp
   owners/commit_pages.cpp
   owners/nudges.cpp
@@ -67,6 +69,7 @@ add_library(holdfast_daemon STATIC
   sys/nft_listing.cpp
   sys/object.cpp
   sys/process.cpp
+  sys/secret.cpp
   sys/sockets.cpp
   sys/subnet.cpp
   sys/tcx.cpp

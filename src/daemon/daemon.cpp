@@ -30,6 +30,7 @@ namespace {
 
 // The kernel tells nobody when a program is detached, so the hooks are read this often.
 constexpr Millis kPatrolMs = 100;
+constexpr Millis kFileCheckMs = 500;
 constexpr Millis kSweeperPatienceMs = 10'000;
 
 // Before any thread starts, so that each inherits the mask.
@@ -131,17 +132,26 @@ class Daemon {
     patrolled_at_ = now();
     datapath_.verify_hooks();
     owners_.reap();
-    handshakes_.repeat_due();
+    handshakes_.repeat_due(owners_.addresses().outage_ended_at());
+    if (now() - checked_files_at_ >= kFileCheckMs) check_files();
     if (now() - fed_watchdog_at_ >= 1000 && now() - sweeper_.alive_at() < kSweeperPatienceMs) {
       fed_watchdog_at_ = now();
       sd_notify(0, "WATCHDOG=1");
     }
   }
 
+  void check_files() {
+    const std::unique_lock lock(changing_, std::try_to_lock);
+    if (!lock || detached_) return;
+    checked_files_at_ = now();
+    owners_.mend_records();
+  }
+
   // If it throws, nothing has changed. Otherwise call datapath_.finish().
   void change(const Config& config, Datapath::State state) {
     if (detached_) fail("the filter has been detached");
     const Datapath::Change change = datapath_.prepare(config, state);
+    owners_.refuse_ambiguity(*change.setup);
     const auto before = datapath_.setup();
     owners_.across([&] {
       datapath_.commit(change);
@@ -196,7 +206,9 @@ class Daemon {
   void serve_metrics(const std::optional<Address>& address) {
     metrics_.reset();
     try {
-      if (address) metrics_.emplace(*address, [this] { return make_status(sources_, 0); });
+      if (!address) return;
+      metrics_ =
+          std::make_unique<MetricsServer>(*address, [this] { return make_status(sources_, 0); });
     } catch (const std::exception& error) {
       log("{}", error.what());
     }
@@ -229,7 +241,7 @@ class Daemon {
 
   std::mutex changing_;  // One change of the datapath at a time. Guards the next two as well.
   bool detached_ = false;
-  std::optional<MetricsServer> metrics_;
+  std::unique_ptr<MetricsServer> metrics_;
   Admin admin_{datapath_,
                history_,
                sources_,
@@ -237,6 +249,7 @@ class Daemon {
                 [this](bool reset) { return detach(reset); }, [] { kill(getpid(), SIGTERM); }}};
   ControlServer control_;
   Millis patrolled_at_ = 0;
+  Millis checked_files_at_ = now();
   Millis fed_watchdog_at_ = 0;
 };
 

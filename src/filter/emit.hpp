@@ -55,11 +55,16 @@ HOLDFAST_STEP int hf_answer_peer(Packet* packet) {
   return queue_for_host(packet, x.link_bytes);
 }
 
+HOLDFAST_STEP int hf_address_to_socket(Packet* packet) {
+  if (hf_replace(packet, 0) == 0 || !address_to_loopback(packet, scratch().link_bytes)) return 0;
+  packet->mark = packet->tc_index = kForSocket;
+  return 1;
+}
+
 // The same for the socket. The host's rules meet it on the interface that the peer's segments use.
 HOLDFAST_STEP int hf_answer_socket(Packet* packet) {
   const Scratch& x = scratch();
-  if (hf_replace(packet, 0) == 0 || !address_to_loopback(packet, x.link_bytes)) return kDrop;
-  packet->mark = packet->tc_index = kForSocket;
+  if (hf_address_to_socket(packet) == 0) return kDrop;
   keep_on_this_cpu(packet);  // So that a splice ends within its connect(2).
   // A redirect would lose the route, and without one a loopback address is refused.
   if (packet->ifindex == kLoopback) return kNext;

@@ -6,10 +6,12 @@
 
 namespace holdfast::filter {
 
-HOLDFAST_INLINE bool is_chosen(const Scratch& x, u32 index) {
+// The canary's subnets choose among terminals, and not among upstreams.
+HOLDFAST_INLINE bool is_chosen(const Scratch& x, u32 index, bool outbound) {
   const Service& service = service_at(index);
   const Subnet peer = host_subnet(index, x.flow.peer);
-  return !service.drain && (!service.canary || kernel::find<u8>(&hf_canaries, peer) != nullptr);
+  return !service.drain &&
+         (outbound || !service.canary || kernel::find<u8>(&hf_canaries, peer) != nullptr);
 }
 
 // Notes the first SYN, ours or theirs, and makes Scratch::segment what the other end is to get.
@@ -19,7 +21,7 @@ HOLDFAST_STEP int hf_note_syn(Packet* packet, u32 service, int outbound) {
   opening = {};
   opening.service = static_cast<u8>(service);
   opening.outbound = outbound != 0;
-  opening.protect = is_chosen(x, service);
+  opening.protect = is_chosen(x, service, opening.outbound);
   restrict_syn(x.segment, service_at(service).sack || !opening.protect);
   if (opening.outbound) {
     opening.ours = x.segment;

@@ -30,7 +30,7 @@ HOLDFAST_STEP int hf_find_socket(Packet* packet, int listeners_only) {
     tuple.ipv6.sport = peer_port;
     tuple.ipv6.dport = swap(x.flow.local_port);
   }
-  x.world.socket_exists = false;
+  x.world.socket_exists = x.is_half_open = false;
   x.world.socket_expects = x.segment.seq;
   auto* socket = kernel::call<BPF_FUNC_skc_lookup_tcp, bpf_sock*>(packet, &tuple, bytes,
                                                                   i64{BPF_F_CURRENT_NETNS}, u64{0});
@@ -39,6 +39,8 @@ HOLDFAST_STEP int hf_find_socket(Packet* packet, int listeners_only) {
   int kind = x.world.socket_exists ? kConnection : kListener;
   if (const auto* full = kernel::call<BPF_FUNC_sk_fullsock, bpf_sock*>(socket)) {
     kind |= (full->mark & mark) != 0 ? kMarked : kOrdinary;
+  } else {
+    x.is_half_open = kernel::call<BPF_FUNC_get_listener_sock, bpf_sock*>(socket) != nullptr;
   }
   if (const auto* tcp = kernel::call<BPF_FUNC_tcp_sock, bpf_tcp_sock*>(socket)) {
     x.world.socket_expects = {tcp->rcv_nxt};
@@ -110,6 +112,17 @@ HOLDFAST_STEP int hf_service_of([[maybe_unused]] Packet* packet, int outbound) {
     return static_cast<int>(find_service(flow.peer, flow.peer_port, kUpstreamPort));
   const u32 exact = find_service(flow.local, flow.local_port, kListenPort);
   return static_cast<int>(exact != 0 ? exact : find_service({}, flow.local_port, kListenPort));
+}
+
+// Whether that service's application takes connections to Scratch::flow's address, when it is up.
+HOLDFAST_STEP int hf_is_listened_on([[maybe_unused]] Packet* packet, u32 service) {
+  const Flow& flow = scratch().flow;
+  Endpoint bound{flow.local, flow.local_port, static_cast<u16>(service)};
+  if (kernel::find<u8>(&hf_listeners, bound) != nullptr) return 1;
+  bound.ip = {};
+  if (kernel::find<u8>(&hf_listeners, bound) != nullptr) return 1;
+  bound.ip.words[2] = kMappedWord;
+  return is_v4(flow.local) && kernel::find<u8>(&hf_listeners, bound) != nullptr ? 1 : 0;
 }
 
 HOLDFAST_INLINE u32 service_either_way(Packet* packet) {

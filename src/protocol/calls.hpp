@@ -84,6 +84,8 @@ enum CallFlag : u16 {
   kUnprotected = 1 << 8,   // The session is plain TCP.
   kFinReceived = 1 << 9,   // Detail::received counts the peer's FIN.
   kPeerWaits = 1 << 10,    // For an ACK, for output or for a window.
+  kIfHeld = 1 << 12,       // Reset it only if it is held. Otherwise: Status::out_of_range.
+  kIfLive = 1 << 13,       // The same, only if it is live.
   kTended = 1 << 15,       // The owner has taken the session's timer over from the daemon.
   kSeqAhead = 1 << 14,     // Keep Call::seq_bands in the session's record.
 };

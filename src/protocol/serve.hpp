@@ -245,6 +245,7 @@ HOLDFAST_INLINE Status dispatch(Session& s, Op op, const Claimant& who, Call& ca
   if (!is_daemons(op) && who.service != s.service) return Status::not_yours;
   notice_lost_owner(s, world);
   if (s.phase == Phase::unprotected && op != Op::claim) return call::unprotected(s, op, world);
+  if (has_flag(call, s.phase == Phase::live ? kIfHeld : kIfLive)) return Status::out_of_range;
   if (is_daemons(op) || op == Op::tend) {
     const Op duty = op == Op::tend ? call::duty_of_owner(s, call, world) : op;
     merge_paths();
@@ -257,7 +258,11 @@ HOLDFAST_INLINE Status dispatch(Session& s, Op op, const Claimant& who, Call& ca
     const bool asks = op == Op::inspect || op >= Op::claim;
     return s.reason == Reason::finished && (!asks || op == Op::adopt) ? Status::ok : Status::ended;
   }
-  if (op == Op::inspect || op == Op::describe) return has_socket(s) ? Status::ok : Status::held;
+  if (op == Op::inspect || op == Op::describe) {
+    // An owner that has given a handshake up may try again.
+    const bool is_own_attempt = s.phase == Phase::connecting && s.owner == world.cookie;
+    return has_socket(s) && !is_own_attempt ? Status::ok : Status::held;
+  }
   if (op == Op::claim) return claim(s, who, detail, world);
   if (op == Op::arm) return arm(s, who, call, detail, world, made);
   return call::by_owner(s, op, who, call, detail, world, made);

@@ -200,7 +200,8 @@ OwnerOptions owner_options(const ServerOptions& options, std::uint64_t store_id,
           .store_id = store_id,
           .if_taken = if_taken,
           .socket_path = options.socket_path,
-          .plain = options.plain};
+          .plain = options.plain,
+          .address = options.listen};
 }
 
 void rehearse_start(const ServerOptions& options) {

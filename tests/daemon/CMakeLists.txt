@@ -24,10 +24,12 @@ holdfast_add_pytest(JOBS 6 FILES
   test_config.py
   test_containers.py
   test_dashboard.py
+  test_deferred_output.py
   test_failing_kernel.py
   test_hooks.py
   test_includes.py
   test_input_copy.py
+  test_listeners.py
   test_metrics.py
   test_moves.py
   test_owners.py

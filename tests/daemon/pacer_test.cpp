@@ -29,6 +29,7 @@ struct Path {
   Millis stalls_at = 0;
   Millis stalls_until = 0;
   u32 dead_in_three = 0;  // So many peers of each three die shortly before the return.
+  u32 neighbours = 0;  // Another service's peers, who die then too. It went down first, for good.
 };
 
 struct Outcome {
@@ -42,8 +43,16 @@ struct Outcome {
 class Recovery {
  public:
   explicit Recovery(const Path& path, u32 surveyed = kSessions) : path_(path) {
-    Pacer::Survey survey{.waiting = surveyed, .backlogged = surveyed};
-    for (u32 id = 0; id < Panel::kSize; ++id) survey.sample.push_back({.id = id});
+    Pacer::Survey survey;
+    if (path.neighbours != 0) {
+      auto& neighbours = survey.services[1] = {path.neighbours, path.neighbours};
+      for (u32 i = 0; i < std::min<u32>(path.neighbours, Panel::kSize); ++i) {
+        neighbours.sample.push_back({.id = kSessions + i, .service = 1});
+      }
+      pacer_.take(survey, now_);
+    }
+    auto& own = survey.services[0] = {surveyed, surveyed};
+    for (u32 id = 0; id < Panel::kSize; ++id) own.sample.push_back({.id = id});
     pacer_.take(survey, now_);
   }
 
@@ -64,7 +73,7 @@ class Recovery {
 
  private:
   [[nodiscard]] bool is_dead(protocol::u64 id) const {
-    return id % 3 < path_.dead_in_three && now_ > kReturn - 500;
+    return (id >= kSessions || id % 3 < path_.dead_in_three) && now_ > kReturn - 500;
   }
 
   // False if the link drops it. Otherwise a live peer's answer comes a round trip later.
@@ -150,6 +159,14 @@ TEST(Pacer, AShortQueueIsFoundByItsLosses) {
 TEST(Pacer, DeadPeersHoldUpNobody) {
   const Path path{.dead_in_three = 1};
   EXPECT_LT(Recovery(path).run().resumed_after, goal(path) + 200);
+}
+
+TEST(Pacer, TheDeadPeersOfAnotherServiceHoldUpNobody) {
+  for (const u32 neighbours : {70, 300, 60'000}) {
+    const Outcome outcome = Recovery({.neighbours = neighbours}).run();
+    EXPECT_LT(outcome.resumed_after, goal({})) << neighbours;
+    EXPECT_EQ(outcome.dropped, 0) << neighbours;
+  }
 }
 
 TEST(Pacer, TheFirstRateIsThatOfAllWhoTurnOutToWait) {

@@ -186,3 +186,23 @@ def test_a_dry_run_counts_and_resets_nothing_and_the_log_says_who_asked(rig, sta
         each.verify()
     wait_until(lambda: f"process {asker} of user 0" in stage.daemon.output())
     assert '"dry_run":true' in stage.daemon.output()
+
+
+def test_a_slow_reset_of_held_sessions_spares_those_that_are_live_again(rig, stage):
+    talks = [stage.open() for _ in range(2)]
+    for each in talks:
+        each.exchange()
+    stage.crash()
+    rig.wait_status(held=2)
+    app = rig.start_puppet(listen=None)
+    names = {peer_of(each.peer): each for each in talks}
+    resetting = rig.spawn(program("holdfast"), "reset", "--state", "held", "--rate", "0.25")
+    first = wait_until(lambda: ask(rig, "resets"), "the first reset")[0]["peer"]
+    spared = next(each for name, each in names.items() if name != first)
+    spared.resume(app)
+    assert resetting.wait() == 0
+    spared.verify()
+    stage.conversations = [spared]
+    stage.app = app
+    stage.suffer()
+    spared.verify()

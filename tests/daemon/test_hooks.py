@@ -5,7 +5,7 @@ import pytest
 
 from harness import PORT, Stage, expect_reset, wait_until
 from harness.hooks import has_tcx
-from harness.network import HOST
+from harness.network import HOST, HOST_MAC
 from operating import EGRESS, INGRESS, SMALL, Hook, ask, reasons, refusal, reload
 
 
@@ -307,3 +307,16 @@ def test_the_self_test_notices_a_firewall_that_would_stop_a_splice(rig):
     rig.start_daemon()
     assert ask(rig, "status")["self_test"] == "passed"
     assert capture.segments() == []
+
+
+def test_an_idle_session_resumes_after_its_interface_has_joined_a_bridge(rig, stage):
+    talk = stage.open()
+    talk.exchange()
+    with rig.net.dropping():  # The peer says nothing that could show its new way in.
+        rig.net.host.ip(f"link add br0 address {HOST_MAC} type bridge", "addr flush dev eth0",
+                        "route del default via fd42:1::1", "link set eth0 master br0")
+        rig.net.host_up("br0")
+        wait_until(lambda: covered(rig) == {"lo", "br0"}, "the bridge to be covered")
+        stage.suffer()
+        stage.suffer()
+    talk.verify()

@@ -1,6 +1,9 @@
 """Bulk input is copied into blocks, and the rest into chunks. A replacement cannot tell, and it
 gets the copy even if the table was lost meanwhile."""
+import os
+import re
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -120,3 +123,21 @@ def test_small_input_crosses_a_move_to_a_table_with_as_many_slots_or_fewer(rig, 
     stage.crash()
     reload(rig, top=f"max_sessions = 4000\ninput_copy_mib = {mib}")
     resume_from_the_copy_alone(stage)
+
+
+def test_a_move_leaves_no_input_in_the_daemons_memory(rig, stage):
+    card = b"CARD=4111111111111111;"
+    talks = [stage.open() for _ in range(20)]
+    for size, talk in enumerate(talks):
+        talk.peer.sendall(card * (1 + 20 * size))
+        talk.session.read(len(card) * (1 + 20 * size))
+    stage.crash()
+    for size in (5000, 6000):
+        reload(rig, top=f"max_sessions = {size}\ninput_copy_mib = 8")
+    stage.daemon.freeze()
+    regions = [(int(begin, 16), int(end, 16)) for begin, end in re.findall(
+        r"^(\w+)-(\w+) rw-p", Path(f"/proc/{stage.daemon.pid}/maps").read_text(), re.M)]
+    # The limit leaves out a sanitizer's shadow.
+    with open(f"/proc/{stage.daemon.pid}/mem", "rb", 0) as memory:
+        assert not any(card in os.pread(memory.fileno(), end - begin, begin)
+                       for begin, end in regions if end - begin <= 64 << 20)

@@ -1,4 +1,5 @@
 """Prometheus metrics and alert rules."""
+import contextlib
 import json
 import re
 import subprocess
@@ -76,6 +77,34 @@ def test_a_taken_metrics_port_does_not_stop_the_daemon(rig):
     taken.close()
     rig.cli("reload")
     assert scrape(rig)
+
+
+def test_no_client_of_the_metrics_port_holds_memory_descriptors_or_a_stop(rig):
+    daemon = rig.start_daemon(top=SMALL)
+
+    def visit():
+        return rig.connect("127.0.0.1", 9747, namespace=rig.net.host)
+
+    def descriptors():
+        return len(list(Path(f"/proc/{daemon.pid}/fd").iterdir()))
+
+    with pytest.raises(ConnectionError):
+        visit().sendall(bytes(64 << 20))
+    before = descriptors()
+    for _ in range(300):
+        visit().sendall(b"GET /metrics HTTP/1.1\r\n")
+    assert "holdfast_sessions" in scrape(rig)
+    assert descriptors() < before + 80
+    slow = visit()
+    slow.sendall(b"GET /metrics HTTP/1.1\r\n")
+    daemon.popen.terminate()
+
+    def has_ended():
+        with contextlib.suppress(ConnectionError):
+            slow.sendall(b"A: b\r\n")
+        return not daemon.running()
+
+    wait_until(has_ended, "the daemon's end", 8)
 
 
 def test_an_odd_interface_name_stays_text(rig, stage):

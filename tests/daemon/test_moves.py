@@ -1,7 +1,10 @@
 """The daemon stalls or dies at each step of moving the table."""
+import socket
+import time
+
 import pytest
 
-from harness import ScriptedPeer, pattern, wait_until
+from harness import PORT, ScriptedPeer, pattern, wait_until
 from harness.rig import program
 from operating import EGRESS, INGRESS, SMALL, Hook, ask, is_stopped, with_faults
 
@@ -140,3 +143,32 @@ def test_a_connection_that_is_opening_outlives_its_listener_during_a_move(link, 
         assert session.read(100) == pattern(0, 100)
         assert not [each for each in peer.listen(0) if "R" in each.flags]
         session.abort()
+
+
+def test_a_move_does_not_forget_that_a_gateway_is_waiting(rig):
+    daemon = rig.start_daemon(top=SMALL, hold_seconds=6)
+    gateway = rig.start_gateway(workers=1)
+    terminal = rig.terminal(options=[(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+                                     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1),
+                                     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)])
+    terminal.exchange()
+    daemon.kill()
+    gateway.kill()
+    gateway = rig.start_gateway(workers=1, wait=False)
+    time.sleep(7.5)
+    rig.write_config(top=SMALL.replace("4096", "5000", 1), hold_seconds=6)
+    (rig.dir / "step").touch()
+    daemon = rig.spawn(program("holdfast"), "daemon", "--config", rig.config_path,
+                       env=with_faults(rig))
+    wait_until(lambda: is_stopped(daemon), "the first step", 60)
+    gateway.freeze()
+    while "moved the sessions" not in daemon.output():
+        daemon.thaw()
+        wait_until(lambda: is_stopped(daemon), "the next step")
+    capture = rig.capture()
+    terminal.send()
+    wait_until(lambda: any(each.source[1] == PORT for each in capture.segments()), "an answer")
+    (rig.dir / "step").unlink()
+    gateway.thaw()
+    daemon.thaw()
+    terminal.receive_all()

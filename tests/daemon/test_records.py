@@ -235,3 +235,23 @@ def test_check_warns_of_records_on_a_disk(rig):
     assert checked.wait() == 0 and level(checked.output()) == "ok"
     rig.config_path.write_text(f'socket = "/usr/holdfast/control.sock"\nstate_dir = "{rig.dir}"')
     assert level(rig.cli("check", "--config", rig.config_path, "--json").stdout) == "warning"
+
+
+def test_a_service_that_cannot_have_its_records_keeps_no_other_from_resuming(rig):
+    folder = rig.dir / "control.sock.other.records.new"
+    daemon, gateway, terminals = serving(rig, 2, service=OTHER)
+    daemon.kill()
+    gateway.kill()
+    file_of(rig, "other").unlink()
+    folder.mkdir()  # No draft of a new file can be made.
+    rig.start_daemon()
+    rig.start_gateway()
+    for each in terminals:
+        each.exchange()
+    rig.drop_state()
+    terminals[0].exchange()
+    assert [(each["service"], each["kind"]) for each in ask(rig, "status")["obstacles"]] == [
+        ("other", "records")]
+    folder.rmdir()
+    wait_until(lambda: not ask(rig, "status")["obstacles"], "the file to be made")
+    assert rig.start_puppet(listen=None, service="other").state()["active"]

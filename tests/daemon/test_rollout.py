@@ -182,3 +182,16 @@ def test_an_upstream_is_reached_unprotected_after_a_detach(rig):
     session.write(b"hello")
     with upstream.accept()[0] as peer:
         assert receive(peer, 5) == b"hello"
+
+
+def test_a_canary_leaves_no_upstream_unprotected(rig):
+    stage = Stage(rig, top=SMALL, service=f'canary = []\nupstreams = ["{TERMINAL}:8000"]')
+    upstream = rig.net.terminal.open_socket()
+    upstream.bind((TERMINAL, 8000))
+    upstream.listen()
+    session = stage.app.connect(f"{TERMINAL}:8000")
+    assert session.protected and not stage.open().session.protected
+    stage.conversations = []
+    with upstream.accept()[0] as peer:
+        stage.replace(session).write(b"ok")
+        assert receive(peer, 2) == b"ok"

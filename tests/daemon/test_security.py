@@ -5,11 +5,14 @@ import socket
 import stat
 import struct
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 
 from harness import HOST, PORT, PuppetError, wait_until
 from harness.network import TERMINAL
+from harness.rig import program
 from operating import SMALL, as_user, ask, copy_programs, refusal, reload
 
 OWNER, STRANGER = as_user("daemon"), as_user("nobody")
@@ -106,6 +109,89 @@ def test_a_stranger_who_binds_the_port_in_an_outage_gets_nothing(rig, shared):
     assert resumed.read(4) == b"more"
     assert not squatter.try_accept()
     assert not any(set(each.flags) & set("RFS") for each in capture.segments())
+
+
+def test_a_stranger_who_binds_the_port_in_an_outage_gets_no_new_connection(rig, shared):
+    _, app, _, session = shared
+    app.kill()
+    early = rig.connect()
+    early.sendall(b"early")
+    squatter = rig.start_puppet(plain=True, **STRANGER)
+    with pytest.raises(TimeoutError):
+        rig.connect(timeout=1.5)
+    app = rig.start_puppet(listen=None, **OWNER)
+    app.resume(session.ticket, input=8)
+    with pytest.raises(PuppetError, match="EADDRINUSE"):
+        app.listen(f"{HOST}:{PORT}")
+    assert app.accept().read(5) == b"early"
+    with pytest.raises(TimeoutError):
+        rig.connect(timeout=1.5)
+    assert not squatter.try_accept()
+
+
+def test_the_services_own_user_may_serve_plain_tcp_while_sessions_are_held(rig, shared):
+    shared[1].kill()
+    plain = rig.start_puppet(plain=True, **OWNER)
+    rig.connect()
+    assert plain.accept()
+
+
+def test_a_strangers_listener_resets_no_session_while_the_table_is_refilled(rig, shared):
+    _, app, peer, session = shared
+    app.kill()
+    rig.start_puppet(plain=True, **STRANGER)
+    capture = rig.capture()
+    segment = rig.net.terminal.open_socket(kind=socket.SOCK_RAW, protocol=socket.IPPROTO_TCP)
+    peer.sendall(b"more")
+    wait_until(lambda: any(each.window == 0 for each in capture.segments()), "the filter's answer")
+    sent = next(each for each in capture.segments() if each.length == 4)
+    header = struct.pack("!HHIIBBHHH", sent.source[1], PORT, sent.seq, sent.ack, 0x50, 0x10, 500, 0,
+                         0)
+    pseudo = socket.inet_aton(TERMINAL) + socket.inet_aton(HOST) + struct.pack("!HH", 6, 20)
+    checksum = ~(int.from_bytes(pseudo + header, "big") % 0xffff) & 0xffff
+    duplicate_ack = header[:16] + struct.pack("!HH", checksum, 0)
+    for _ in range(3):
+        dropping = rig.spawn(program("holdfast"), "drop-state", "--yes")
+        while dropping.running():
+            segment.sendto(duplicate_ack, (HOST, 0))
+            time.sleep(0.0002)
+    assert not any("R" in each.flags for each in capture.segments())
+    assert_resumes(rig, session)
+
+
+def test_owners_are_admitted_when_proc_hides_other_users(rig, shared):
+    daemon, app, _, session = shared
+    daemon.kill()
+    app.kill()
+    script = ("mount -t proc -o hidepid=1,gid=999 proc /proc && exec setpriv --inh-caps=-all"
+              ' --bounding-set=-all,+sys_admin,+net_admin "$@"')
+    daemon = rig.spawn("unshare", "--mount", "sh", "-c", script, "sh", program("holdfast"),
+                       "daemon", "--config", rig.config_path)
+    wait_until(lambda: "is serving" in daemon.output(), "the daemon", 60)
+    assert_resumes(rig, session)
+
+
+def records_of(process):
+    """The inodes of the files of version records that it has open."""
+    links = Path(f"/proc/{process.pid}/fd").iterdir()
+    return {each.stat().st_ino for each in links if ".records" in os.readlink(each)}
+
+
+@pytest.mark.parametrize("by", ["reload", "restart"])
+def test_a_former_user_keeps_neither_the_records_nor_the_port(rig, shared, by):
+    daemon, app, _, session = shared
+    former = records_of(app.process)
+    app.process.freeze()
+    if by == "reload":
+        reload(rig, service='user = "nobody"')
+    else:
+        daemon.kill()
+        rig.start_daemon(top=SMALL, service='user = "nobody"')
+    heir = rig.start_puppet(**STRANGER)
+    assert former and records_of(heir.process) and not former & records_of(heir.process)
+    assert heir.resume(session.ticket, input=8).read(8)
+    rig.connect()
+    assert heir.accept()
 
 
 def test_state_is_private_and_no_payload_is_kept_or_logged(rig, shared):

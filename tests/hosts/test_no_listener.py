@@ -2,11 +2,13 @@
 import errno
 import socket
 import struct
+import time
 
 import pytest
 
-from harness import wait_until
+from harness import expect_reset, wait_until
 from harness.network import HOST, PORT, TERMINAL, family_of
+from harness.terminal import Terminal
 from hosting import add_chain
 
 
@@ -76,3 +78,62 @@ def test_a_firewall_still_keeps_a_peer_out(rig):
     add_chain(rig.net.host, "input", f"ip saddr {TERMINAL} drop")
     assert check_health(rig) == errno.EAGAIN
     rig.wait_status(held=1)
+
+
+def test_a_peer_that_the_firewall_rejects_is_reset_and_never_served(rig, address):
+    _, old = hold_one(rig, address)
+    add_chain(rig.net.host, "input", "tcp sport 5555 reject with tcp reset")
+    barred = rig.terminal(address, source_port=5555)
+    barred.send()
+    rig.start_gateway(address=address)
+    old.exchange()
+    expect_reset(barred.socket)
+
+
+def test_a_lost_final_ack_is_asked_for_again_at_any_time_in_an_outage(rig):
+    hold_one(rig)
+    time.sleep(2.2)
+    with rig.net.dropping("tcp sport 5555 tcp flags == ack"):
+        rig.connect(source_port=5555)
+        assert rig.status()["held"] == 1
+    rig.wait_status(held=2)
+
+
+def test_no_syn_ack_is_repeated_within_a_second(rig):
+    rig.start_daemon()
+    app = rig.start_puppet()
+    rig.connect()
+    app.accept()
+    capture = rig.capture()
+    with rig.net.dropping("tcp flags == ack"):
+        app.kill()
+        ports = []
+        for _ in range(12):
+            ports.append(rig.connect().getsockname()[1])
+            time.sleep(0.1)
+
+        def answers(port):
+            return [each.time for each in capture.trace(port).to_peer if "S" in each.flags]
+
+        wait_until(lambda: all(len(answers(port)) > 1 for port in ports), "the repeats")
+    assert min(answers(port)[1] - answers(port)[0] for port in ports) > 0.9
+
+
+def test_a_link_local_peer_that_dials_in_an_outage_is_served(rig):
+    rig.net.host.ip("addr add fe80::2/64 dev eth0 nodad")
+    rig.net.router.ip("addr add fe80::1/64 dev to-host nodad")
+    rig.start_daemon()
+    gateway = rig.start_gateway(address="::")
+    rig.terminal().exchange()
+    gateway.kill()
+    with rig.net.router.entered():
+        scope = socket.if_nametoindex("to-host")
+    peer = rig.net.router.open_socket(socket.AF_INET6)
+    peer.settimeout(10)
+    peer.connect(("fe80::2", PORT, 0, scope))
+    terminal = Terminal(peer)
+    for _ in range(2):
+        terminal.send()
+        gateway = rig.start_gateway(address="::")
+        terminal.receive_all()
+        gateway.kill()

@@ -35,12 +35,17 @@ u64 call_each(Datapath& datapath, protocol::Op op, std::vector<Call> calls) {
   return std::ranges::count(calls, Status::ok, &Call::status);
 }
 
-std::vector<Call> resets_for(const std::vector<Selected>& chosen) {
+std::vector<Call> resets_for(const std::vector<Selected>& chosen, std::optional<State> only = {}) {
+  // A session may have changed its state since it was chosen.
+  const auto flags = static_cast<u16>((only == State::held ? protocol::kIfHeld : 0) |
+                                      (only == State::live ? protocol::kIfLive : 0));
   std::vector<Call> calls;
   for (const Selected& each : chosen) {
     if (each.session.facts.id == 0) continue;
-    calls.push_back(
-        {.flow = each.flow, .reason = Reason::reset_by_operator, .id = each.session.facts.id});
+    calls.push_back({.flow = each.flow,
+                     .flags = flags,
+                     .reason = Reason::reset_by_operator,
+                     .id = each.session.facts.id});
   }
   return calls;
 }
@@ -186,8 +191,9 @@ u64 Admin::reset(const Json& request, const Client& client) {
     const std::vector<Selected> batch(waiting.begin(), end);
     waiting.erase(waiting.begin(), end);
     tried += static_cast<double>(batch.size());
-    count += unprotected ? reset_unprotected(batch)
-                         : call_each(datapath_, protocol::Op::reset, resets_for(batch));
+    count += unprotected
+                 ? reset_unprotected(batch)
+                 : call_each(datapath_, protocol::Op::reset, resets_for(batch, selection.state()));
   }
   return count;
 }

@@ -81,7 +81,10 @@ void remove_files(const Config& config) {
     fs::remove_all(config.state_dir / name);
   }
   rmdir(config.state_dir.c_str());
-  for (const ServiceConfig& service : config.services) fs::remove(records_path(config, service));
+  for (const ServiceConfig& service : config.services) {
+    fs::remove(records_path(config, service));
+    fs::remove(user_path(config, service));
+  }
   fs::remove(table_count_path(config));
   fs::remove_all(config.beside_socket("owners"));
   if (fs::is_socket(config.socket)) fs::remove(config.socket);

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
-#include <httplib.h>
 
 namespace holdfast::daemon {
 namespace {
@@ -137,39 +136,16 @@ std::string format_metrics(const Json& status) {
   return page.take();
 }
 
-MetricsServer::MetricsServer(const Address& address, std::function<Json()> status)
-    : status_(std::move(status)), server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(2); };
-  server_->set_keep_alive_max_count(1);
-  server_->set_keep_alive_timeout(1);
-  server_->set_read_timeout(1);
-  server_->set_payload_max_length(0);
-  // In place of the library's SO_REUSEPORT, which would share the port with whoever has it.
-  server_->set_socket_options([](int socket) {
-    const int on = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-    setsockopt(socket, IPPROTO_IP, IP_FREEBIND, &on, sizeof on);  // We start before the network.
-  });
-  server_->Get("/metrics", [this](const httplib::Request&, httplib::Response& response) {
-    response.set_content(page(), "text/plain; version=0.0.4; charset=utf-8");
-  });
-  if (!server_->bind_to_port(ip_text(address), address.port, AI_NUMERICHOST)) {
-    fail("cannot listen for metrics on {}: is it in use?", address.to_string());
-  }
-  thread_ = std::jthread([this] {
-    server_->listen_after_bind();
-    stopped_ = true;
-  });
-}
-
-MetricsServer::~MetricsServer() {
-  while (!server_->is_running() && !stopped_) std::this_thread::yield();  // Or stop() does nothing.
-  server_->stop();
+MetricsServer::MetricsServer(const Address& address, std::function<Json()> status) try
+    : status_(std::move(status)),
+      server_(address,
+              {"/metrics", "text/plain; version=0.0.4; charset=utf-8", [this] { return page(); }}) {
+} catch (const std::system_error& error) {
+  fail("cannot listen for metrics on {}: {}", address.to_string(), error.code().message());
 }
 
 // Anyone who can reach the port may ask, so counting gets at most a tenth of one core.
 std::string MetricsServer::page() {
-  const std::lock_guard lock(mutex_);
   if (const Millis began_at = now(); began_at >= page_expires_at_) {
     page_ = format_metrics(status_());
     page_expires_at_ = began_at + 10 * (now() - began_at);

@@ -2,14 +2,9 @@
 #pragma once
 
 #include <functional>
-#include <memory>
-#include <thread>
 
+#include "daemon/admin/page_server.hpp"
 #include "daemon/admin/report.hpp"
-
-namespace httplib {
-class Server;
-}
 
 namespace holdfast::daemon {
 
@@ -20,20 +15,14 @@ class MetricsServer {
  public:
   // Throws if the address cannot be had.
   MetricsServer(const Address& address, std::function<Json()> status);
-  ~MetricsServer();
-  MetricsServer(const MetricsServer&) = delete;
-  MetricsServer& operator=(const MetricsServer&) = delete;
 
  private:
   std::string page();
 
   std::function<Json()> status_;
-  std::mutex mutex_;
   std::string page_;
   Millis page_expires_at_ = 0;
-  std::unique_ptr<httplib::Server> server_;
-  std::atomic<bool> stopped_{false};
-  std::jthread thread_;
+  PageServer server_;
 };
 
 }  // namespace holdfast::daemon

@@ -21,7 +21,7 @@ std::map<u8, u64> count_ordinary(const Setup& setup) {
 
 Json describe_owners(const std::vector<Owners::Summary>& owners, const std::string& service) {
   Json list = Json::array();
-  for (const auto& [record, client] : owners) {
+  for (const auto& [record, client, listeners] : owners) {
     if (record.service != service) continue;
     if (record.standing != Standing::active && record.standing != Standing::standby) continue;
     list.push_back({{"pid", record.pid},
@@ -74,10 +74,18 @@ Json describe_service(const ServiceConfig& service, const Tally& tally, u64 ordi
 }
 
 // Null if the kernel will not say. The rest of the status matters most when something is wrong.
-Json describe_obstacles(const Config& config) {
+Json describe_obstacles(const Config& config, const Records& records) {
   Json list = Json::array();
   try {
-    for (const Obstacle& each : find_obstacles(config)) {
+    std::vector<Obstacle> found = find_obstacles(config);
+    for (const ServiceConfig& service : config.services) {
+      const std::string problem = records.problem_of(service.name);
+      if (problem.empty()) continue;
+      found.push_back({service.name, "records", problem + ", so no gateway can own the service",
+                       false,
+                       "make room beside the socket, or stop the gateway that has the old file"});
+    }
+    for (const Obstacle& each : found) {
       list.push_back({{"service", each.service},
                       {"kind", each.kind},
                       {"cause", each.cause},
@@ -122,7 +130,7 @@ void add_host(Json& out, const Sources& sources, const Setup& setup, const Censu
   const GuardDrops guarded = read_guard_drops();
   out["drops"]["ipsec"] = guarded.ipsec;
   out["drops"]["uncovered_interface"] = guarded.uncovered;
-  out["obstacles"] = describe_obstacles(setup.config);
+  out["obstacles"] = describe_obstacles(setup.config, sources.datapath.records());
 }
 
 }  // namespace

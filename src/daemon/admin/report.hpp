@@ -8,7 +8,7 @@
 namespace holdfast::daemon {
 
 struct Sources {
-  const Datapath& datapath;
+  Datapath& datapath;
   const Owners& owners;
   const History& history;
   const Recoveries& recoveries;

@@ -76,7 +76,7 @@ Census take_census(const Tables& tables, const ByService& since, const SessionVi
 void write_prospects(const Setup& setup, const Census& census, bool few_options) {
   for (const auto& [index, service] : setup.services) {
     (*setup.tables)["hf_prospects"].put(
-        u32{index}, filter::Prospect{census.services.at(index).awaited == 0, few_options});
+        u32{index}, filter::Prospect{census.services.at(index).awaited == 0, few_options, true});
   }
 }
 

@@ -50,6 +50,21 @@ void refuse_uncovering(const Config& running, const Config& next, const Tables& 
   });
 }
 
+// A reload can be refused, but no service resumes unless a daemon starts. So one does while any
+// service has its file.
+void provide_records(Records& records, const Config& config, bool is_reload) {
+  std::size_t failures = 0;
+  for (const ServiceConfig& service : config.services) {
+    const bool had_failed = !records.problem_of(service.name).empty();
+    try {
+      records.provide(config, service);
+    } catch (const std::exception& error) {
+      if (++failures == config.services.size() || (is_reload && !had_failed)) throw;
+      log("no gateway can own service {} for now: {}", service.name, error.what());
+    }
+  }
+}
+
 // Fills in the tables and programs. `old` are the running tables, if any.
 void load(Datapath::Change& change, Setup& next, const std::shared_ptr<const Tables>& old) {
   const bool reuse = !change.starts_empty && old->fit(next.config.sizes);
@@ -97,7 +112,7 @@ Datapath::Change Datapath::prepare(const Config& config, State state) {
   if (kept) refuse_stranding(*next, *kept);
   if (kept && current && config.interfaces != current->config.interfaces)
     refuse_uncovering(current->config, config, *kept);
-  for (const ServiceConfig& service : config.services) records_.provide(config, service);
+  provide_records(records_, config, current != nullptr);
   // A daemon may have died in the middle of a refill.
   Change change{.setup = next, .starts_empty = !kept, .refills = settings.refilling != 0};
   if (kept && current && current->load_problem.empty() && kept->fit(config.sizes)) {
@@ -203,9 +218,25 @@ void Datapath::hand_over(const Change& change, const Survey& found) {
   if (upgrades) remove_0_2_files(change.setup->config);
 }
 
+protocol::Status Datapath::call_on(control::CallSocket& socket, protocol::Op op,
+                                   std::span<protocol::Call> calls) {
+  if (op != protocol::Op::reset) return socket.call(op, calls);
+  const auto is_conditional = [](const protocol::Call& call) {
+    return has_flag(call, protocol::kIfHeld | protocol::kIfLive);
+  };
+  std::vector<protocol::Call> ending;
+  std::ranges::remove_copy_if(calls, std::back_inserter(ending), is_conditional);
+  records_.end(*setup(), std::exchange(ending, {}));
+  const protocol::Status status = socket.call(op, calls);
+  std::ranges::copy_if(calls, std::back_inserter(ending), [&](const protocol::Call& call) {
+    return is_conditional(call) && call.status == protocol::Status::ok;
+  });
+  records_.end(*setup(), ending);
+  return status;
+}
+
 protocol::Status Datapath::call(protocol::Op op, std::span<protocol::Call> calls) {
-  if (op == protocol::Op::reset) records_.end(*setup(), calls);
-  return calls_.call(op, calls);
+  return call_on(calls_, op, calls);
 }
 
 void Datapath::call_in_bulk(protocol::Op op, std::span<protocol::Call> calls) {
@@ -216,10 +247,8 @@ void Datapath::call_in_bulk(protocol::Op op, std::span<protocol::Call> calls) {
     const auto part = calls.first(std::min(share, calls.size()));
     if (part.empty()) break;
     calls = calls.subspan(part.size());
-    parts.push_back(std::async(std::launch::async, [this, &socket, op, part] {
-      if (op == protocol::Op::reset) records_.end(*setup(), part);
-      return socket.call(op, part);
-    }));
+    parts.push_back(std::async(std::launch::async,
+                               [this, &socket, op, part] { return call_on(socket, op, part); }));
   }
   for (auto& part : parts) part.get();
 }

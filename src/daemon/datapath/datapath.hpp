@@ -64,7 +64,7 @@ class Datapath {
   void remove();
 
   // Makes calls as the daemon. Each entry gets its own status.
-  // A reset ends the version record first.
+  // A reset ends the version record first, unless the filter may spare the session.
   protocol::Status call(protocol::Op op, std::span<protocol::Call> calls);
   // The same on several threads, and without keeping call() waiting. For an operator's commands.
   void call_in_bulk(protocol::Op op, std::span<protocol::Call> calls);
@@ -81,6 +81,8 @@ class Datapath {
     std::set<u32> breached;  // Found without the filter, by a daemon that found no rules either.
   };
 
+  protocol::Status call_on(control::CallSocket& socket, protocol::Op op,
+                           std::span<protocol::Call> calls);
   [[nodiscard]] bool hooks_intact();
   void hand_over(const Change& change, const Survey& found);
   void refill(const Tables* lost);

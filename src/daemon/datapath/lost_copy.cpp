@@ -1,10 +1,8 @@
 #include "daemon/datapath/lost_copy.hpp"
 
-#include <sys/mman.h>
-
 #include <cstring>
 
-#include "base/check.hpp"
+#include "daemon/sys/secret.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -21,28 +19,12 @@ struct Buffers {
   std::array<control::FetchCall, protocol::kMaxFetches> calls;
 };
 
-struct Erase {
-  void operator()(Buffers* buffers) const {
-    explicit_bzero(buffers, sizeof *buffers);
-    munmap(buffers, sizeof *buffers);
-  }
-};
-
-// This is card data, so it stays out of the swap space and of core files.
-std::unique_ptr<Buffers, Erase> secret_buffers() {
-  void* const place =
-      mmap(nullptr, sizeof(Buffers), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  check(place == MAP_FAILED ? -1 : 0, "making room for the input copy");
-  std::unique_ptr<Buffers, Erase> buffers(static_cast<Buffers*>(place));
-  check(mlock(place, sizeof(Buffers)), "locking the input copy in memory");
-  check(madvise(place, sizeof(Buffers), MADV_DONTDUMP), "keeping the input copy out of core files");
-  return buffers;
-}
-
 // Packs bytes into calls.
 class Depositor {
  public:
-  explicit Depositor(control::CallSocket& calls) : calls_(calls) {}
+  explicit Depositor(control::CallSocket& calls) : calls_(calls) {
+    if (!room_.is_locked()) fail("cannot lock the input copy in memory");
+  }
 
   [[nodiscard]] std::span<std::byte> element() { return buffers_->element; }
 
@@ -72,7 +54,8 @@ class Depositor {
 
  private:
   control::CallSocket& calls_;
-  std::unique_ptr<Buffers, Erase> buffers_ = secret_buffers();
+  SecretBuffer room_{sizeof(Buffers)};
+  Buffers* buffers_ = reinterpret_cast<Buffers*>(room_.data());
   std::size_t count_ = 0;
 };
 

@@ -133,6 +133,8 @@ void move_sessions(const Tables& from, const Tables& to) {
     });
     copy_map(from, to, "hf_sessions", lease);
     others.get();
+    // Or a hold that is overdue would seem to have nobody waiting for it.
+    if (from.has("hf_called_at")) copy_map(from, to, "hf_called_at", lease);
     lease.pass_to(to);
   } catch (...) {
     lease.give_up();

@@ -1,7 +1,9 @@
 #include "daemon/datapath/records.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 
 #include "base/check.hpp"
@@ -45,15 +47,46 @@ RecordFile create(const fs::path& path, u32 sessions) {
   }
 }
 
+RecordFile copy(const RecordFile& old, const fs::path& path) {
+  const std::string draft = path.native() + ".new";
+  unlink(draft.c_str());
+  try {
+    UniqueFd file = open_file(AT_FDCWD, draft, O_RDWR | O_CREAT | O_EXCL);
+    const auto size = static_cast<off_t>(control::RecordHeader::offset_of(old.slots()));
+    for (off_t at = 0; at < size;) {
+      if (check(sendfile(file.get(), old.fd(), &at, size - at), "copying it") == 0) break;
+    }
+    auto copied = RecordFile::open(std::move(file), boot_id());
+    if (!copied) fail("it has just been damaged");
+    fs::rename(draft, path);
+    return std::move(*copied);
+  } catch (const std::exception& error) {
+    unlink(draft.c_str());
+    fail("cannot renew {} for its new user: {}", path.native(), error.what());
+  }
+}
+
 }  // namespace
+
+fs::path user_path(const Config& config, const ServiceConfig& service) {
+  return config.beside_socket(service.name + ".user");
+}
+
+std::optional<uid_t> last_user(const Config& config, const ServiceConfig& service) {
+  const fs::path path = user_path(config, service);
+  struct stat status{};
+  std::error_code missing;
+  uid_t uid = 0;
+  const bool is_known = lstat(path.c_str(), &status) == 0 && status.st_uid == 0 &&
+                        absl::SimpleAtoi(fs::read_symlink(path, missing).native(), &uid);
+  return is_known ? std::optional(uid) : std::nullopt;
+}
 
 fs::path records_path(const Config& config, const ServiceConfig& service) {
   return config.beside_socket(service.name + ".records");
 }
 
-std::shared_ptr<const RecordFile> Records::provide(const Config& config,
-                                                   const ServiceConfig& service) {
-  const std::lock_guard lock(mutex_);
+RecordFile Records::open_or_create(const Config& config, const ServiceConfig& service) {
   const fs::path path = records_path(config, service);
   const auto known = files_.find(service.name);
   UniqueFd found = known == files_.end()
@@ -65,10 +98,44 @@ std::shared_ptr<const RecordFile> Records::provide(const Config& config,
   if (existed && !file) {
     log("replacing {}, which is damaged or from another boot: its sessions cannot be resumed",
         path.native());
+    files_.erase(service.name);  // The new one may need its room.
   }
-  if (!file) file = create(path, config.sizes.sessions);
-  file->grow(config.sizes.sessions);
-  return files_[service.name] = std::make_shared<RecordFile>(std::move(*file));
+  return file ? std::move(*file) : create(path, config.sizes.sessions);
+}
+
+std::shared_ptr<const RecordFile> Records::provide(const Config& config,
+                                                   const ServiceConfig& service) {
+  const std::lock_guard lock(mutex_);
+  try {
+    RecordFile file = open_or_create(config, service);
+    file.grow(config.sizes.sessions);
+    problems_.erase(service.name);
+    return files_[service.name] = std::make_shared<RecordFile>(std::move(file));
+  } catch (const std::exception& error) {
+    problems_[service.name] = error.what();
+    throw;
+  }
+}
+
+std::string Records::problem_of(const std::string& service) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = problems_.find(service);
+  return found == problems_.end() ? "" : found->second;
+}
+
+// A descriptor cannot be taken back, so the former user is left with a file that nobody else uses.
+void Records::hand_over(const Config& config, const ServiceConfig& service) {
+  const std::scoped_lock lock(changing_, mutex_);
+  const std::optional<uid_t> last = last_user(config, service);
+  const auto file = files_.find(service.name);
+  if (last == service.uid || file == files_.end()) return;
+  if (last) {
+    file->second = std::make_shared<RecordFile>(copy(*file->second, records_path(config, service)));
+  }
+  const std::string path = user_path(config, service);
+  unlink(path.c_str());
+  std::error_code ignored;  // A full file system must not stop a recovery.
+  fs::create_symlink(std::to_string(service.uid), path, ignored);
 }
 
 std::shared_ptr<const RecordFile> Records::of(const std::string& service) const {
@@ -80,7 +147,9 @@ std::shared_ptr<const RecordFile> Records::of(const std::string& service) const 
 void Records::remove(const Config& config, const ServiceConfig& service) {
   const std::lock_guard lock(mutex_);
   files_.erase(service.name);
+  problems_.erase(service.name);
   unlink(records_path(config, service).c_str());
+  unlink(user_path(config, service).c_str());
 }
 
 void Records::end(const Setup& setup, std::span<const protocol::Call> resets) const {

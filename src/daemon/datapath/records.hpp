@@ -15,6 +15,9 @@ namespace holdfast::daemon {
 using control::RecordFile;
 
 std::filesystem::path records_path(const Config& config, const ServiceConfig& service);
+// A symbolic link, which needs no room, to the number of the user who has been given that file.
+std::filesystem::path user_path(const Config& config, const ServiceConfig& service);
+std::optional<uid_t> last_user(const Config& config, const ServiceConfig& service);
 
 // Safe from any thread.
 class Records {
@@ -22,6 +25,11 @@ class Records {
   // The service's file, with room for max_sessions. It makes a new one in place of a file that is
   // missing, is from another boot, or has been cut short or overwritten by its application.
   std::shared_ptr<const RecordFile> provide(const Config& config, const ServiceConfig& service);
+  // Why the last provide() for that service failed. Empty if it did not.
+  [[nodiscard]] std::string problem_of(const std::string& service) const;
+  // If another user has had the service's file, moves the records to a new one.
+  // REQUIRES: that user's owners are fenced, and no owner joins meanwhile.
+  void hand_over(const Config& config, const ServiceConfig& service);
   // Null if none has been provided.
   [[nodiscard]] std::shared_ptr<const RecordFile> of(const std::string& service) const;
   // For a service that has been removed.
@@ -33,15 +41,17 @@ class Records {
   // slot could be freed, and taken by a new session, between another's read and write.
   template <typename Change>
   void change(const std::string& service, Change change) const {
-    const auto file = of(service);
     const std::lock_guard lock(changing_);
-    if (file) change(*file);
+    if (const auto file = of(service)) change(*file);
   }
 
  private:
+  RecordFile open_or_create(const Config& config, const ServiceConfig& service);
+
   mutable std::mutex changing_;
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const RecordFile>> files_;  // By service.
+  std::map<std::string, std::string> problems_;
 };
 
 }  // namespace holdfast::daemon

@@ -43,7 +43,7 @@ Lists read_share(const Setup& setup, const Records& records, RecordFile::Share s
       // Linux connects from even ports.
       found[((flow.local_port ^ flow.peer_port) / 2) % share.of].push_back(*record);
     };
-    records.of(service.name)->for_each(deal, share);
+    if (const auto file = records.of(service.name)) file->for_each(deal, share);
   }
   return found;
 }

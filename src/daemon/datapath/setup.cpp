@@ -61,7 +61,8 @@ filter::Service record_of(const ServiceConfig& service) {
                          .sack = service.sack,
                          .drain = service.drain,
                          .canary = service.canary.has_value(),
-                         .serve_unprotectable = service.serve_unprotectable};
+                         .serve_unprotectable = service.serve_unprotectable,
+                         .uid = service.uid};
   service.name.copy(record.name, sizeof record.name - 1);
   return record;
 }

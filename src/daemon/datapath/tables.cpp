@@ -115,7 +115,7 @@ bool is_dormant(const Program& program) {
 
 Tables Tables::create(const Sizes& sizes, const Tables* predecessor) {
   const Object object = open_sized(sizes);
-  for (const char* name : {kTurnMap, kGuardMap, "hf_pages"}) {
+  for (const char* name : {kTurnMap, kGuardMap, "hf_pages", "hf_listeners"}) {
     if (!predecessor || !predecessor->maps_.contains(name)) continue;
     check(bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), name),
                             (*predecessor)[name].fd()),

@@ -12,20 +12,45 @@
 
 namespace holdfast::daemon {
 
-const ServiceConfig& authorise(const Setup& setup, const control::Hello& hello, uid_t uid) {
+namespace {
+
+bool asks_for(const control::Hello& hello, const ServiceConfig& service) {
   const std::string name = text_of(hello.service);
-  const ServiceConfig* refused = nullptr;
+  return name.empty() ? service.has_port(hello.port) : service.name == name;
+}
+
+}  // namespace
+
+std::vector<const ServiceConfig*> services_for(const Setup& setup, const control::Hello& hello,
+                                               uid_t uid) {
+  const Address address = control::address_of(hello.address(), hello.port);
+  std::vector<const ServiceConfig*> found;
   for (const auto& [index, service] : setup.services) {
-    if (name.empty() ? !service.has_port(hello.port) : service.name != name) {
-      continue;
-    }
-    if (service.uid == uid) return service;
-    refused = &service;
+    if (!asks_for(hello, service) || service.uid != uid) continue;
+    if (service.listens_on(address)) return {&service};
+    found.push_back(&service);
   }
-  if (refused) {
-    throw Refusal(Errc::not_permitted, "only the user {} may own service \"{}\"", refused->user,
-                  refused->name);
+  return found;
+}
+
+const ServiceConfig& authorise(const Setup& setup, const control::Hello& hello, uid_t uid,
+                               std::string_view had) {
+  const auto found = services_for(setup, hello, uid);
+  for (const ServiceConfig* service : found) {
+    if (found.size() == 1 || service->name == had) return *service;
   }
+  if (!found.empty()) {
+    throw Refusal(
+        Errc::unknown_service,
+        "services \"{}\" and \"{}\" both have port {}: name one, or listen on its address",
+        found[0]->name, found[1]->name, hello.port);
+  }
+  for (const auto& [index, service] : setup.services) {
+    if (!asks_for(hello, service)) continue;
+    throw Refusal(Errc::not_permitted, "only the user {} may own service \"{}\"", service.user,
+                  service.name);
+  }
+  const std::string name = text_of(hello.service);
   throw Refusal(Errc::unknown_service, "the daemon's configuration has no service {}",
                 name.empty() ? fmt::format("on port {}", hello.port) : '"' + printable(name) + '"');
 }
@@ -67,16 +92,26 @@ void send_refs(const Client& client, control::Kind kind, std::span<const control
   }
 }
 
-void send_welcome(const Client& client, const Setup& setup, const ServiceConfig& service,
-                  const RecordFile& records, const Map& page, bool active) {
+void send_welcome(const Client& client, const control::Hello& hello, const Setup& setup,
+                  const ServiceConfig& service, const RecordFile& records, const Map& page,
+                  bool active) {
   const control::Welcome welcome{.table_id = setup.settings.table_id,
                                  .ports = static_cast<u16>(service.ports.size()),
-                                 .active = active};
+                                 .active = active,
+                                 .has_place = hello.wants_place,
+                                 .hold_seconds = service.hold_seconds};
   std::vector<std::byte> body;
   const auto append = [&](const auto& part) {
     std::ranges::copy(control::bytes_of(part), std::back_inserter(body));
   };
   append(welcome);
+  if (welcome.has_place != 0) {
+    const bool shares_port = std::ranges::any_of(setup.config.services, [&](const auto& other) {
+      return other.name != service.name &&
+             std::ranges::find_first_of(other.ports, service.ports) != other.ports.end();
+    });
+    append(control::Place{control::ip_of(service.address), shares_port ? 1U : 0U});
+  }
   for (const u16 port : service.ports) append(port);
   for (const Address& upstream : service.upstreams) {
     append(control::Upstream{control::ip_of(upstream), upstream.port});

@@ -13,8 +13,12 @@ struct Client {
   Process process;
 };
 
-// The service that the hello asks for. Throws Refusal if there is none, or it is another user's.
-const ServiceConfig& authorise(const Setup& setup, const control::Hello& hello, uid_t uid);
+// Those of that user's services that the hello may be asking for.
+std::vector<const ServiceConfig*> services_for(const Setup& setup, const control::Hello& hello,
+                                               uid_t uid);
+// The one such service, or of several, the one that the owner `had`. Otherwise it throws Refusal.
+const ServiceConfig& authorise(const Setup& setup, const control::Hello& hello, uid_t uid,
+                               std::string_view had);
 
 // False if the client's process exits first. A forked child may keep the connection open.
 bool wait_for(const Client& client, short events, Millis patience);
@@ -26,7 +30,8 @@ bool send_reply(const Client& client, u32 error, std::string_view text, Millis p
 void notify(const Client& client, control::Kind kind, control::Bytes body = {},
             std::span<const int> descriptors = {});
 void send_refs(const Client& client, control::Kind kind, std::span<const control::Ref> refs);
-void send_welcome(const Client& client, const Setup& setup, const ServiceConfig& service,
-                  const RecordFile& records, const Map& page, bool active);
+void send_welcome(const Client& client, const control::Hello& hello, const Setup& setup,
+                  const ServiceConfig& service, const RecordFile& records, const Map& page,
+                  bool active);
 
 }  // namespace holdfast::daemon

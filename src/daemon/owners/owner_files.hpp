@@ -27,7 +27,6 @@ struct OwnerRecord {
   pid_t pid = 0;
   u64 started = 0;
   Standing standing = Standing::standby;
-  bool listens = false;
   bool recovered = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/convert.hpp"
 #include "daemon/sys/log.hpp"
 #include "daemon/sys/sockets.hpp"
 
@@ -20,6 +21,24 @@ bool same_store(const OwnerRecord& a, const OwnerRecord& b) {
 void hang_up(std::shared_ptr<Client>& client) {
   if (client) shutdown(client->socket.get(), SHUT_RDWR);
   client.reset();
+}
+
+// A frozen process keeps them open, and another user cannot bind beside them.
+void close_former_users_listeners(const Setup& setup, const ServiceConfig& service) {
+  const std::optional<uid_t> former = last_user(setup.config, service);
+  if (!former || former == service.uid) return;
+  Sockets sockets;
+  std::vector<ListenerId> closing;
+  for (const SocketInfo& each : sockets.listeners()) {
+    const Address bound = control::local_of(each.flow);
+    const bool is_in_the_way =
+        service.has_port(bound.port) &&
+        (service.listens_on(bound) || control::accepts(bound, {service.address.ip, bound.port}));
+    if (is_in_the_way && each.uid == former && (each.mark & setup.settings.mark) != 0) {
+      closing.push_back({each.cookie, each.uid, bound});
+    }
+  }
+  sockets.destroy_listeners(closing);
 }
 
 }  // namespace
@@ -121,8 +140,9 @@ void Owners::activate(Owner& owner) {
 void Owners::promote_standby(const OwnerRecord& store) {
   if (holder_of(store)) return;
   Owner* next = find([&](const Owner& owner) {
-    return owner.standing == Standing::standby && owner.client && !owner.passive &&
-           same_store(owner, store) && !owner.process.is_doomed();
+    return owner.standing == Standing::standby && owner.client &&
+           owner.hello.if_taken != control::kPassive && same_store(owner, store) &&
+           !owner.process.is_doomed();
   });
   if (!next) return;
   activate(*next);
@@ -201,19 +221,23 @@ void Owners::join(const std::shared_ptr<Client>& client, const control::Hello& h
   const std::lock_guard lock(mutex_);
   if (stopping_) throw Refusal(Errc::no_daemon, "the daemon is stopping");
   const auto setup = datapath_.setup();
-  const ServiceConfig& service = authorise(*setup, hello, client->uid);
-  if (hello.store_id == 0) throw Refusal(Errc::not_permitted, "a store id cannot be zero");
-  const auto records = datapath_.records().provide(setup->config, service);
-  const OwnerRecord joiner{cookie, hello.store_id, service.name};
   const auto is_joiner = [&](const Owner& owner) { return owner.cookie == cookie; };
-  check_rejoin(joiner, find(is_joiner));
+  const Owner* const known = find(is_joiner);
+  const ServiceConfig& service = authorise(*setup, hello, client->uid, known ? known->service : "");
+  if (hello.store_id == 0) throw Refusal(Errc::not_permitted, "a store id cannot be zero");
+  datapath_.records().provide(setup->config, service);
+  datapath_.records().hand_over(setup->config, service);
+  const auto records = datapath_.records().of(service.name);
+  const OwnerRecord joiner{cookie, hello.store_id, service.name};
+  check_rejoin(joiner, known);
   const Standing standing = standing_for(joiner, hello);
 
   Owner* owner = find(is_joiner);
   if (!owner) owner = &owners_.emplace_back(Owner{joiner});
   hang_up(owner->client);
   owner->client = client;
-  owner->passive = hello.if_taken == control::kPassive;
+  owner->hello = hello;
+  owner->records_id = records->id();
   owner->process = Process(client->process.pid(), client->process.started());
   owner->uid = client->uid;
   owner->pid = owner->process.pid();
@@ -224,9 +248,9 @@ void Owners::join(const std::shared_ptr<Client>& client, const control::Hello& h
     owner->standing = standing;
     publish(*owner);
   }
-  send_welcome(*client, *setup, service, *records, *pages_.provide(cookie),
+  send_welcome(*client, hello, *setup, service, *records, *pages_.provide(cookie),
                standing == Standing::active);
-  if (owner->listens || owner->recovered) listeners_.taker_ready();
+  if (!owner->listeners.empty() || owner->recovered) listeners_.taker_ready();
 }
 
 void Owners::disconnected(const Client& client) {
@@ -269,7 +293,12 @@ std::vector<ListenerId> Owners::note_listeners(const Client& client,
                                                std::vector<ListenerId> listeners) {
   const std::lock_guard lock(mutex_);
   Owner& owner = owner_of(client);
-  if (!std::exchange(owner.listens, true) && owner.standing == Standing::active) files_.save(owner);
+  const auto setup = datapath_.setup();
+  const u8 service = setup->index_of(owner.service);
+  std::erase_if(listeners, [&](const ListenerId& each) {
+    return !setup->services.at(service).has_port(each.address.port);
+  });
+  for (const ListenerId& each : listeners) addresses_.add(service, each.address);
   owner.listeners = std::move(listeners);
   listeners_.taker_ready();
   return std::exchange(abandoned_listeners_, {});
@@ -286,6 +315,18 @@ void Owners::note_recovered(const Client& client) {
 OwnerRecord Owners::record_of(const Client& client) {
   const std::lock_guard lock(mutex_);
   return static_cast<const OwnerRecord&>(owner_of(client));
+}
+
+void Owners::refuse_ambiguity(const Setup& next) const {
+  const std::lock_guard lock(mutex_);
+  for (const Owner& owner : owners_) {
+    if (owner.standing == Standing::fenced) continue;
+    if (services_for(next, owner.hello, owner.uid).size() <= 1) continue;
+    fail(
+        "process {} asks for service \"{}\" by its port alone, and could not tell it from another "
+        "after a restart: first make that program name its service, or listen on its address",
+        owner.pid, owner.service);
+  }
 }
 
 void Owners::across(const std::function<void()>& commit) {
@@ -308,12 +349,42 @@ void Owners::across(const std::function<void()>& commit) {
       hang_up(owner.client);
     }
   }
+  for (const auto& [index, service] : after->services)
+    close_former_users_listeners(*after, service);
+}
+
+void Owners::mend_records() {
+  const std::lock_guard lock(mutex_);
+  const auto setup = datapath_.setup();
+  for (const auto& [index, service] : setup->services) {
+    try {
+      const u64 id = datapath_.records().provide(setup->config, service)->id();
+      datapath_.records().hand_over(setup->config, service);
+      for (Owner& owner : owners_) {
+        if (owner.service == service.name && owner.records_id != id) hang_up(owner.client);
+      }
+    } catch (const std::exception&) {
+      continue;  // The status names the cause.
+    }
+  }
 }
 
 std::vector<Owners::Summary> Owners::list() const {
   const std::lock_guard lock(mutex_);
   std::vector<Summary> summaries;
-  for (const Owner& owner : owners_) summaries.push_back({owner, owner.client});
+  for (const Owner& owner : owners_) summaries.push_back({owner, owner.client, owner.listeners});
+  return summaries;
+}
+
+std::vector<Owners::Summary> Owners::list_listening() const {
+  std::vector<Summary> summaries = list();
+  std::unordered_set<u64> open;
+  for (const SocketInfo& each : Sockets().listeners()) open.insert(each.cookie);
+  for (Summary& each : summaries) {
+    std::erase_if(each.listeners, [&](const ListenerId& listener) {
+      return listener.cookie != 0 && !open.contains(listener.cookie);
+    });
+  }
   return summaries;
 }
 

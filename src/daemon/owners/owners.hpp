@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "daemon/datapath/datapath.hpp"
+#include "daemon/owners/addresses.hpp"
 #include "daemon/owners/client.hpp"
 #include "daemon/owners/commit_pages.hpp"
 #include "daemon/owners/owner_files.hpp"
@@ -36,8 +37,12 @@ class Owners {
   // The client's record. Refuses a fenced owner.
   [[nodiscard]] OwnerRecord record_of(const Client& client);
 
+  // Throws if an owner's successor could not tell which service of `next` is its own.
+  void refuse_ambiguity(const Setup& next) const;
   // Runs `commit`, which changes the datapath's setup, while no owner can come or go.
   void across(const std::function<void()>& commit);
+  // Replaces files of version records that are lost, and has the owners fetch them. Call it often.
+  void mend_records();
   // For a daemon that is stopping: ends every connection, and admits no more, but retires nobody.
   void hang_up_all();
   // Notices the deaths of owners that have no connection. Call it often.
@@ -46,14 +51,19 @@ class Owners {
   struct Summary {
     OwnerRecord record;
     std::shared_ptr<Client> client;  // Null if it is not connected.
+    std::vector<ListenerId> listeners;
   };
   [[nodiscard]] std::vector<Summary> list() const;
+  // The same, less the listeners that have been closed.
+  [[nodiscard]] std::vector<Summary> list_listening() const;
+  ListenAddresses& addresses() { return addresses_; }
 
  private:
   struct Owner : OwnerRecord {
     Process process;
     std::shared_ptr<Client> client;  // Null until it rejoins.
-    bool passive = false;
+    control::Hello hello{};          // Its latest.
+    u64 records_id = 0;              // Of the file that it was given then.
     std::vector<ListenerId> listeners;
   };
 
@@ -75,6 +85,7 @@ class Owners {
 
   Datapath& datapath_;
   CommitPages pages_{datapath_};
+  ListenAddresses addresses_{datapath_};
   Listeners listeners_;
   OwnerFiles files_;
   mutable std::mutex mutex_;

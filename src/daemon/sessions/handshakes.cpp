@@ -1,39 +1,45 @@
 #include "daemon/sessions/handshakes.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "protocol/handshake.hpp"
 
 namespace holdfast::daemon {
 namespace {
 
-// The kernel's own schedule: five repeats, and a half-open connection lives for 63 s.
-constexpr Millis kFirstGapMs = 1000;
-constexpr Millis kLastGapMs = 16'000;
-constexpr Millis kHalfOpenMs = 63'000;
+// The kernel's own schedule, by the age of the SYN-ACK.
+constexpr std::array<Millis, 5> kRepeatsMs{1000, 3000, 7000, 15'000, 31'000};
+// A listener may outlive its owner's connection to us by a moment.
+constexpr Millis kLingerMs = 1000;
+constexpr Millis kRestFactor = 20;  // A multiple of the time that a look has taken.
 
 }  // namespace
 
-void Handshakes::repeat_due() {
-  if (const Millis lost_at = lost_at_; lost_at != handled_loss_at_) {
-    handled_loss_at_ = lost_at;
-    gap_ = kFirstGapMs;
-    due_at_ = std::min(due_at_, lost_at + gap_);
-  }
-  if (now() < due_at_) return;
+// Outside an outage, a handshake with no request socket has a SYN cookie. Repeating those would
+// multiply a flood. The filter passes over one that the kernel repeats itself.
+void Handshakes::repeat_due(Millis outage_ended_at) {
+  const Millis time = now();
+  if (time < rests_until_) return;
+  const Millis lost_at = lost_at_;
+  if (std::exchange(handled_loss_at_, lost_at) != lost_at) looked_at_ = 0;
+  const Millis last_answer_at = std::min(std::max(lost_at + kLingerMs, outage_ended_at), time);
+  if (looked_at_ > last_answer_at + kRepeatsMs.back()) return;
   std::vector<protocol::Call> calls;
   const auto setup = datapath_.setup();
   (*setup->tables)["hf_openings"].for_each<Flow, protocol::Opening>(
       [&](const Flow& flow, const protocol::Opening& opening) {
-        // A listener may outlive its owner's connection to us by a moment.
-        const Millis age = handled_loss_at_ - opening.ours_at;
-        if (opening.ours_at != 0 && age > -kFirstGapMs && age < kHalfOpenMs) {
+        const auto is_due = [&](Millis age) {
+          return opening.ours_at + age > looked_at_ && opening.ours_at + age <= time;
+        };
+        if (opening.ours_at != 0 && opening.ours_at <= last_answer_at &&
+            std::ranges::any_of(kRepeatsMs, is_due)) {
           calls.push_back({.flow = flow});
         }
       });
-  gap_ *= 2;
-  due_at_ = calls.empty() || gap_ > kLastGapMs ? protocol::kNever : now() + gap_;
+  looked_at_ = time;
   datapath_.call(protocol::Op::tick, calls);
+  rests_until_ = time + kRestFactor * (now() - time);
 }
 
 }  // namespace holdfast::daemon

@@ -1,5 +1,5 @@
-// Repeats SYN-ACKs in place of a listener that has died. If a peer's final ACK was lost, nothing
-// else would draw another, and a peer that waits to be spoken to would wait for ever.
+// Repeats SYN-ACKs in place of a listener that has died or is away. If a peer's final ACK was lost,
+// nothing else would draw another, and a peer that waits to be spoken to would wait for ever.
 #pragma once
 
 #include <atomic>
@@ -14,15 +14,15 @@ class Handshakes {
 
   // Safe from any thread.
   void owner_lost() { lost_at_ = now(); }
-  // Call it often, from one thread.
-  void repeat_due();
+  // Call it often, from one thread. `outage_ended_at` is kNever while some listener is away.
+  void repeat_due(Millis outage_ended_at);
 
  private:
   Datapath& datapath_;
   std::atomic<Millis> lost_at_{now()};  // An owner may have died while no daemon ran.
   Millis handled_loss_at_ = 0;
-  Millis due_at_ = protocol::kNever;
-  Millis gap_ = 0;
+  Millis looked_at_ = 0;
+  Millis rests_until_ = 0;
 };
 
 }  // namespace holdfast::daemon

@@ -92,7 +92,8 @@ void NoticeReader::round() {
   std::erase_if(notices_, [&](const filter::Notice& notice) {
     const bool queued = notice.kind == filter::NoticeKind::queued;
     const bool answered = notice.kind == filter::NoticeKind::answered;
-    if (queued) pacer_.add({notice.flow, notice.id}, notice.rank, notice.weight, time);
+    if (queued)
+      pacer_.add({notice.flow, notice.id, notice.service}, notice.rank, notice.weight, time);
     if (answered) pacer_.answered(notice.id, notice.round_trip);
     return queued || answered;
   });
@@ -106,7 +107,8 @@ void NoticeReader::round() {
   const bool turns_on = survey && pacer_.take(*survey, time);
   pacer_.run(*meter_, time);
   if (turns_on) {
-    log("{} sessions have input waiting, so their recovery will be paced", survey->waiting);
+    log("{} sessions have input waiting, so their recovery will be paced",
+        survey->total(&Pacer::Survey::Service::waiting));
   }
   const std::scoped_lock lock(mutex_);
   pacing_ = {pacer_.is_pressed(), pacer_.is_expectant(), pacer_.timer_lag()};

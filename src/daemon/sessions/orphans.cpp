@@ -10,15 +10,21 @@ struct Taker {
   std::vector<control::Ref> refs;
 };
 
-bool may_take(const OwnerRecord& owner, const Orphan& orphan, bool outbound) {
-  if (orphan.store_id == 0) return outbound ? owner.recovered : owner.listens;
+bool may_take(const Owners::Summary& taker, const Orphan& orphan, bool outbound) {
+  const OwnerRecord& owner = taker.record;
+  if (orphan.store_id == 0) {
+    const auto accepts = [&](const ListenerId& each) {
+      return control::accepts(each.address, control::local_of(orphan.ref.flow));
+    };
+    return outbound ? owner.recovered : std::ranges::any_of(taker.listeners, accepts);
+  }
   return owner.recovered && owner.store_id == orphan.store_id && owner.cookie != orphan.last_owner;
 }
 
 Taker* choose(std::vector<Taker>& takers, const Orphan& orphan, bool outbound, std::size_t& turn) {
   for (std::size_t tried = 0; tried < takers.size(); ++tried) {
     Taker& taker = takers[turn++ % takers.size()];
-    if (may_take(taker.owner.record, orphan, outbound)) return &taker;
+    if (may_take(taker.owner, orphan, outbound)) return &taker;
   }
   return nullptr;
 }
@@ -48,7 +54,7 @@ void Orphans::offer() {
   if (fresh_.empty()) return;
   const auto setup = datapath_.setup();
   std::map<u8, std::vector<Taker>> takers;
-  for (const Owners::Summary& owner : owners_.list()) {
+  for (const Owners::Summary& owner : owners_.list_listening()) {
     if (owner.record.standing != Standing::active || !owner.client) continue;
     takers[setup->index_of(owner.record.service)].push_back({owner});
   }

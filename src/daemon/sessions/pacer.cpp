@@ -38,11 +38,12 @@ constexpr std::size_t kLargestBatch = 512;
 
 void Pacer::Survey::add(const protocol::Flow& flow, const protocol::Session& s, bool held,
                         Millis time) {
-  const SessionRef session{flow, s.facts.id};
+  const SessionRef session{flow, s.facts.id, s.service};
   if (s.queue != protocol::Queue::none) {
     queued.push_back({session, protocol::rank_of(s), protocol::weight_of(s, time)});
   }
   if (!held || s.facts.agreed.outbound) return;
+  auto& [waiting, backlogged, sample] = services[s.service];
   if (s.in.received > s.in.last_ack_sent) {
     ++waiting;
     if (time - s.in.waiting_since >= kBacklogWaitMs) ++backlogged;
@@ -51,30 +52,46 @@ void Pacer::Survey::add(const protocol::Flow& flow, const protocol::Session& s, 
   if (sample.size() < Panel::kSize && !protocol::is_unheard(s.window)) sample.push_back(session);
 }
 
+u32 Pacer::Survey::total(u32 Service::* count) const {
+  u32 sum = 0;
+  for (const auto& [index, service] : services) sum += service.*count;
+  return sum;
+}
+
 bool Pacer::take(const Survey& survey, Millis time) {
   if (has_queue()) return false;
-  waiting_ = survey.waiting;
-  const bool was_on = std::exchange(is_on_, survey.backlogged >= kLargeRecovery);
-  if (waiting_ < kLikelyLarge) {
-    panel_.reset();
-  } else if (!panel_ || began_at_ != 0) {
-    panel_.emplace(survey.sample);
+  surveyed_ = survey.services;
+  const bool was_on =
+      std::exchange(is_on_, survey.total(&Survey::Service::backlogged) >= kLargeRecovery);
+  const bool is_likely_large = survey.total(&Survey::Service::waiting) >= kLikelyLarge;
+  std::erase_if(panels_, [&](const auto& each) {
+    const auto service = surveyed_.find(each.first);
+    return !is_likely_large || service == surveyed_.end() || recovering_.contains(each.first) ||
+           !each.second.represents(service->second.sample);
+  });
+  for (const auto& [index, service] : surveyed_) {
+    if (is_likely_large) panels_.try_emplace(index, service.sample);
   }
-  began_at_ = 0;
-  start_pace();
+  recovering_.clear();
   // Their notices were lost, or went to an earlier daemon.
   for (const auto& [session, rank, weight] : survey.queued) add(session, rank, weight, time);
   return is_on_ && !was_on;
 }
 
-void Pacer::start_pace() { pace_ = {waiting_, panel_ ? panel_->round_trip() : 0}; }
+void Pacer::recover(protocol::u8 service) {
+  if (recovering_.empty()) {
+    const auto panel = panels_.find(service);
+    pace_ = {0, panel != panels_.end() ? panel->second.round_trip() : 0};
+    waiting_ = joined_ = 0;
+  }
+  recovering_.insert(service);
+  waiting_ += surveyed_[service].waiting;
+  pace_.expect(waiting_);
+}
 
 void Pacer::add(const SessionRef& session, Rank rank, protocol::u16 weight, Millis time) {
-  if (began_at_ == 0) {
-    began_at_ = time;
-    joined_ = 0;
-    start_pace();
-  }
+  if (recovering_.empty()) began_at_ = time;
+  if (!recovering_.contains(session.service)) recover(session.service);
   if (weight != 0) {
     reopenings_[weight].push_back(session);
     pace_.expect(++joined_);
@@ -85,7 +102,25 @@ void Pacer::add(const SessionRef& session, Rank rank, protocol::u16 weight, Mill
 }
 
 void Pacer::answered(protocol::u64 id, Millis round_trip) {
-  if (panel_) panel_->answered(id, round_trip, pace_);
+  for (auto& [service, panel] : panels_) {
+    protocol::Pace unused{0, 0};
+    panel.answered(id, round_trip, recovering_.contains(service) ? pace_ : unused);
+  }
+}
+
+bool Pacer::is_busy() const {
+  return has_queue() ||
+         std::ranges::any_of(panels_, [](const auto& each) { return each.second.is_learning(); });
+}
+
+void Pacer::probe(Millis time) {
+  Millis silence = protocol::kNever;
+  for (auto& [service, panel] : panels_) {
+    const bool steers = has_queue() && recovering_.contains(service);
+    if (steers) silence = std::min(silence, panel.note_overdue(pace_, time));
+    if (steers || panel.is_learning()) panel.probe(call_filter_, pace_, time);
+  }
+  pace_.set_silence(silence == protocol::kNever ? 0 : silence);
 }
 
 bool Pacer::is_wanted(Millis time) const {
@@ -115,7 +150,7 @@ void Pacer::run(Meter& meter, Millis time) {
   give_turns(meter, time);
   is_held_back_ = is_wanted(time) && !is_behind(meter, time);
   // Ahead of a batch, a probe would always find room in a short queue that the batch overflows.
-  if (panel_ && is_busy()) panel_->probe(call_filter_, pace_, time);
+  probe(time);
 }
 
 void Pacer::give_turns(Meter& meter, Millis time) {

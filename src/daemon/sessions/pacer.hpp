@@ -3,7 +3,7 @@
 #pragma once
 
 #include <map>
-#include <optional>
+#include <set>
 
 #include "daemon/sessions/panel.hpp"
 #include "protocol/queue.hpp"
@@ -23,9 +23,16 @@ class Pacer {
 
     void add(const protocol::Flow& flow, const protocol::Session& s, bool held, Millis time);
 
-    protocol::u32 waiting = 0;     // Held sessions whose peers have sent input.
-    protocol::u32 backlogged = 0;  // Those of them whose input has waited for long.
-    std::vector<SessionRef> sample;
+    struct Service {
+      protocol::u32 waiting = 0;     // Held sessions whose peers have sent input.
+      protocol::u32 backlogged = 0;  // Those of them whose input has waited for long.
+      std::vector<SessionRef> sample;
+    };
+
+    // The sum of that count.
+    [[nodiscard]] protocol::u32 total(protocol::u32 Service::* count) const;
+
+    std::map<protocol::u8, Service> services;
     std::vector<Queued> queued;
   };
 
@@ -38,7 +45,7 @@ class Pacer {
   void run(protocol::Meter& meter, Millis time);
 
   // Whether run() is due again within a millisecond.
-  [[nodiscard]] bool is_busy() const { return has_queue() || (panel_ && panel_->is_learning()); }
+  [[nodiscard]] bool is_busy() const;
   // Whether it is due again at once.
   [[nodiscard]] bool is_behind(const protocol::Meter& meter, Millis time) const;
   // First replies are waiting, so the daemon should start nothing long.
@@ -49,7 +56,7 @@ class Pacer {
     return is_on_ && has_queue() ? std::min<Millis>(2 * pace_.round_trip(), 1000) : 0;
   }
   // Whether the next sweep may turn the meter on.
-  [[nodiscard]] bool is_expectant() const { return panel_ && !is_on_; }
+  [[nodiscard]] bool is_expectant() const { return !panels_.empty() && !is_on_; }
 
  private:
   using Line = std::deque<SessionRef>;
@@ -59,13 +66,18 @@ class Pacer {
   }
   [[nodiscard]] bool is_wanted(Millis time) const;
   [[nodiscard]] protocol::i64 credit(const protocol::Meter& meter, Millis time) const;
-  void start_pace();
+  void recover(protocol::u8 service);
+  void probe(Millis time);
   void give_turns(protocol::Meter& meter, Millis time);
   void serve(Line& line, protocol::Op op, protocol::i64 packets_each, protocol::Meter& meter,
              Millis time);
 
   CallFilter call_filter_;
-  std::optional<Panel> panel_;
+  // Services come back one by one, and the peers of one that stays away say nothing of the others'.
+  std::map<protocol::u8, Survey::Service> surveyed_;
+  std::map<protocol::u8, Panel> panels_;
+  std::set<protocol::u8>
+      recovering_;             // Those whose sessions have joined the queue since the survey.
   bool is_on_ = false;         // The meter.
   bool is_held_back_ = false;  // The last run left sessions waiting, and no credit.
   protocol::Pace pace_{0, 0};
@@ -76,7 +88,7 @@ class Pacer {
   std::map<protocol::u16, Line> reopenings_;  // By weight.
   // Repeats whose first copy may still be on its way, each with when the socket asked to send it.
   std::deque<std::pair<SessionRef, Millis>> unconfirmed_;
-  protocol::u32 waiting_ = 0;
+  protocol::u32 waiting_ = 0;  // Among the services that are recovering.
   protocol::u32 joined_ = 0;
   Millis began_at_ = 0;  // When the queue last ceased to be empty.
   Millis ran_at_ = 0;

@@ -1,6 +1,7 @@
 #include "daemon/sessions/panel.hpp"
 
 #include <algorithm>
+#include <unordered_set>
 #include <utility>
 
 namespace holdfast::daemon {
@@ -25,20 +26,26 @@ Millis Panel::round_trip() const {
   return known.empty() ? 0 : known[known.size() / 2];
 }
 
-void Panel::note_overdue(protocol::Pace& pace, Millis time) {
-  pace.set_silence(0);
+bool Panel::represents(const std::vector<SessionRef>& sessions) const {
+  std::unordered_set<protocol::u64> ids;
+  for (const Member& member : members_) ids.insert(member.session.id);
+  const auto is_member = [&](const SessionRef& each) { return ids.contains(each.id); };
+  return 4 * std::ranges::count_if(sessions, is_member) >= 3 * std::ssize(sessions);
+}
+
+Millis Panel::note_overdue(protocol::Pace& pace, Millis time) {
   for (; !awaited_.empty(); awaited_.pop_front()) {
     const auto [member, sent_at] = awaited_.front();
     if (member->unanswered == 0) continue;
     const Millis overdue = time - (sent_at + member->least + pace.patience());
-    if (overdue < 0) return;
-    if (heard_up_to_ <= sent_at) return pace.set_silence(overdue);
+    if (overdue < 0) break;
+    if (heard_up_to_ <= sent_at) return overdue;
     pace.missed();
   }
+  return 0;
 }
 
-void Panel::probe(const CallFilter& call_filter, protocol::Pace& pace, Millis time) {
-  note_overdue(pace, time);
+void Panel::probe(const CallFilter& call_filter, const protocol::Pace& pace, Millis time) {
   if (time < next_at_ || members_.empty()) return;
   next_at_ = time + (is_learning() ? 1 : pace.probe_gap());
   for (std::size_t i = 0; i < kTriesPerProbe; ++i) {

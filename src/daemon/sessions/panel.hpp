@@ -17,6 +17,7 @@ using protocol::Millis;
 struct SessionRef {
   protocol::Flow flow;
   protocol::u64 id;
+  protocol::u8 service;
 };
 
 // Makes the calls to the filter, and leaves each one's results in it.
@@ -33,8 +34,13 @@ class Panel {
   // The median of those, or zero.
   [[nodiscard]] Millis round_trip() const;
 
-  // Sends the next probe if one is due, and tells `pace` of those that were lost.
-  void probe(const CallFilter& call_filter, protocol::Pace& pace, Millis time);
+  // Whether most of these sessions are its members.
+  [[nodiscard]] bool represents(const std::vector<SessionRef>& sessions) const;
+
+  // Tells `pace` of the probes that were lost. Returns the silence, for Pace::set_silence().
+  Millis note_overdue(protocol::Pace& pace, Millis time);
+  // Sends the next probe if one is due.
+  void probe(const CallFilter& call_filter, const protocol::Pace& pace, Millis time);
   void answered(protocol::u64 id, Millis round_trip, protocol::Pace& pace);
 
  private:
@@ -51,8 +57,6 @@ class Panel {
     const Member* member;
     Millis sent_at;
   };
-
-  void note_overdue(protocol::Pace& pace, Millis time);
 
   std::vector<Member> members_;
   std::deque<Probe> awaited_;  // Those to peers that answered their last one.

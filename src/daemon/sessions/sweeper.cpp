@@ -141,6 +141,18 @@ bool Sweeper::sweep_is_due() {
          ((moved(Counter::opened) || moved(Counter::adopted)) && has_waited(kChurning));
 }
 
+std::map<u8, ListenAddresses::Found> Sweeper::find_listeners() const {
+  std::map<u8, ListenAddresses::Found> found;
+  for (const auto& [index, service] : setup_->services) found[index] = {};
+  for (const auto& [owner, client, listeners] : owners_.list_listening()) {
+    const auto its = found.find(setup_->index_of(owner.service));
+    if (its == found.end() || owner.standing != Standing::active) continue;
+    its->second.is_waiting |= !client;
+    for (const ListenerId& each : listeners) its->second.listening.insert(each.address);
+  }
+  return found;
+}
+
 void Sweeper::sweep() {
   nudges_.sweep_ = false;
   unsettled_ = has_new_taker_ = false;
@@ -151,6 +163,8 @@ void Sweeper::sweep() {
   std::vector<Call> due;
   std::vector<std::pair<u8, u64>> spent;  // The tombstones that this sweep removes.
   Pacer::Survey survey;
+  auto listeners =
+      find_listeners();  // First, so that an owner that dies meanwhile counts somewhere.
   const ByService since = recoveries_.since();
   const Census census = take_census(*setup_->tables, since, [&](const auto& entry, bool alive) {
     const protocol::Session& s = entry.session;
@@ -158,6 +172,11 @@ void Sweeper::sweep() {
     if (protocol::has_timer(s) && !ticker_.follows(s.facts.id))
       ticker_.follow(entry.flow, s.facts.id);
     survey.add(entry.flow, s, state_of(s, alive) == State::held, time);
+    const auto its = listeners.find(s.service);
+    if (its != listeners.end() && state_of(s, alive) == State::held && s.store_id != 0) {
+      its->second.is_waiting = true;
+      if (!s.facts.agreed.outbound) its->second.held.insert(control::local_of(entry.flow));
+    }
     if (is_orphan(s, alive)) {
       orphans_.add({{entry.flow, 0, s.facts.id}, s.service, s.store_id, s.owner});
     }
@@ -174,6 +193,7 @@ void Sweeper::sweep() {
                   s.queue != protocol::Queue::none || (s.phase == Phase::live && s.owner == 0);
   });
   sweep_cost_ = now() - time;
+  first_expiry_ = std::min(first_expiry_, owners_.addresses().update(listeners, time));
   write_prospects(*setup_, census, !datapath_.tcp_options().switched_off().empty());
   reader_.pass_on(std::move(survey));
   ticker_.tick(due);

@@ -33,6 +33,7 @@ class Sweeper {
   void on_notice(const filter::Notice& notice, Millis timer_lag);
   void on_reset(const Flow& flow, u64 id, u8 service, Reason reason, Millis at, u64 cookie);
   [[nodiscard]] bool sweep_is_due();
+  [[nodiscard]] std::map<u8, ListenAddresses::Found> find_listeners() const;
   void sweep();
 
   Datapath& datapath_;
@@ -52,7 +53,7 @@ class Sweeper {
   Millis sweep_cost_ = 0;
   bool unsettled_ = false;      // The last sweep found something that needs another soon.
   bool has_new_taker_ = false;  // An owner got ready for offers while a sweep was wanted.
-  Millis first_expiry_ = protocol::kNever;  // Among the tombstones that it saw.
+  Millis first_expiry_ = protocol::kNever;  // Among the tombstones and addresses that it saw.
   Counters counters_at_sweep_{};
   std::atomic<Millis> alive_at_{now()};
   std::jthread thread_;

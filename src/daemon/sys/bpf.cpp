@@ -1,6 +1,7 @@
 #include "daemon/sys/bpf.hpp"
 
 #include "base/check.hpp"
+#include "daemon/sys/secret.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -54,11 +55,12 @@ void Map::write_batch(const void* keys, const void* values, u32 count) const {
   check(bpf_map_update_batch(fd(), keys, values, &count, nullptr), "filling {}", name());
 }
 
+// The values may be the peers' input.
 void Map::scan(const BatchVisitor& visit, u64 flags) const {
-  constexpr u32 kBatchBytes = 4 << 20;
-  const u32 batch = std::min(kBatch, kBatchBytes / info_.value_size);
+  constexpr u32 kBatchBytes = 1 << 20;
+  const u32 batch = std::min({kBatch, kBatchBytes / info_.value_size, info_.max_entries});
   std::vector<std::byte> keys(std::size_t{batch} * info_.key_size);
-  std::vector<std::byte> values(std::size_t{batch} * info_.value_size);
+  const SecretBuffer values(std::size_t{batch} * info_.value_size);
   std::vector<std::byte> place(std::max<std::size_t>(info_.key_size, sizeof(u64)));
   const bpf_map_batch_opts options{sizeof options, flags, 0};
   for (void* from = nullptr;; from = place.data()) {

@@ -23,12 +23,13 @@ constexpr std::size_t kPendingField = 31;
 constexpr u64 kExitingFlags = 0x4 | 0x400;  // PF_EXITING, PF_SIGNALED
 constexpr u64 kKillBit = u64{1} << (SIGKILL - 1);
 
-// Nothing if the task has gone. Any other failure must not pass for a death.
+// Nothing if the task has gone, or `hidepid` keeps it from us. Its pidfd then tells of its end.
 std::optional<std::string> read_proc(const fs::path& path) {
   try {
     return read_to_end(path);
   } catch (const std::system_error& error) {
-    if (error.code().value() == ENOENT || error.code().value() == ESRCH) return std::nullopt;
+    const int cause = error.code().value();
+    if (cause == ENOENT || cause == ESRCH || cause == EPERM) return std::nullopt;
     throw;
   }
 }

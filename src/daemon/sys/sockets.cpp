@@ -38,6 +38,7 @@ SocketInfo parse_socket(const nlmsghdr& message) {
   SocketInfo info{.flow = {ip_of(socket.idiag_family, socket.id.idiag_src),
                            ip_of(socket.idiag_family, socket.id.idiag_dst),
                            ntohs(socket.id.idiag_sport), ntohs(socket.id.idiag_dport)},
+                  .uid = socket.idiag_uid,
                   .state = socket.idiag_state};
   std::memcpy(&info.cookie, socket.id.idiag_cookie, sizeof info.cookie);
   if (const nlattr* mark = find_attribute(message, sizeof socket, INET_DIAG_MARK)) {
@@ -105,6 +106,16 @@ std::vector<SocketInfo> Sockets::ordinary_connections(u32 mark) {
         inet_diag_req_v2{family, IPPROTO_TCP, 0, 0, 1U << TCP_ESTABLISHED | 1U << TCP_CLOSE_WAIT});
     mnl_attr_put(request, INET_DIAG_REQ_BYTECODE, sizeof test, &test);
     std::ranges::copy(netlink_.list("sockets", parse_socket), std::back_inserter(found));
+  }
+  return found;
+}
+
+std::vector<SocketInfo> Sockets::listeners() {
+  std::vector<SocketInfo> found;
+  for (const u8 family : {AF_INET, AF_INET6}) {
+    netlink_.request(SOCK_DIAG_BY_FAMILY, NLM_F_DUMP,
+                     inet_diag_req_v2{family, IPPROTO_TCP, 0, 0, 1U << TCP_LISTEN});
+    std::ranges::copy(netlink_.list("listeners", parse_socket), std::back_inserter(found));
   }
   return found;
 }

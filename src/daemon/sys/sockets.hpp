@@ -13,11 +13,12 @@ struct SocketInfo {
   Flow flow{};
   u64 cookie = 0;
   u32 mark = 0;
+  uid_t uid = 0;
   u8 state = 0;  // TCP_ESTABLISHED and so on.
 };
 
 struct ListenerId {
-  u64 cookie = 0;
+  u64 cookie = 0;  // Zero if its owner could not bind it.
   uid_t uid = 0;
   Address address;
 };
@@ -35,6 +36,7 @@ class Sockets {
   // Established connections that do not carry `mark`.
   std::vector<SocketInfo> ordinary_connections(u32 mark);
   std::unordered_set<u64> udp_cookies();
+  std::vector<SocketInfo> listeners();
 
  private:
   Netlink netlink_{NETLINK_SOCK_DIAG};

@@ -1,0 +1,17 @@
+# G14. Small faults between services
+
+Status: partly fixed
+
+An independent test of permissions and limits, by a model that had not written them, found four.
+
+The first is fixed. With one port on two addresses, a gateway could listen on the wildcard or on the
+other service's address, which kept that service from listening, and the other's ticket gave
+`session_owned` in place of `foreign_ticket`. The library did not know the service's address. The
+welcome now has it, for a library that asks, and `listen()` fails with `wrong_address` where the port is
+shared. Binding to the service's address in place of a wildcard was rejected, since that address may
+come to the host later. The test is `test_no_owner_listens_on_or_resumes_another_services_address` in
+`tests/daemon/test_listeners.py`.
+
+These are open: a service that is added in a freed index shows its user the removed one's ended
+sessions; root's refused start leaves a store of root's; and the refusals of too many owners or
+connections end with "the session table is full".
