@@ -10,12 +10,16 @@ namespace holdfast::protocol {
 constexpr Millis kAnswerGapMs = 100;
 // Some stacks repeat their FIN at every ACK. Those that count retries wait longer than this.
 constexpr Millis kFinAnswerGapMs = 250;
+// So that copies which the path has delayed do not take the answer to a last retry.
+constexpr Millis kSpareFinAnswers = 3;
 
 namespace peer {
 
-HOLDFAST_INLINE bool may_answer_again(Session& s, Millis now, Millis gap = kAnswerGapMs) {
-  if (now - s.answered_at < gap) return false;
-  s.answered_at = now;
+// After a pause, `spare` more answers may follow the first at once, as if they came later.
+HOLDFAST_INLINE bool may_answer_again(Session& s, Millis now, Millis gap = kAnswerGapMs,
+                                      Millis spare = 0) {
+  if (now + spare * gap - s.answered_at < gap) return false;
+  s.answered_at = max(s.answered_at + gap, now);
   return true;
 }
 
@@ -112,9 +116,8 @@ HOLDFAST_INLINE Verdict reset(Session& s, Segment& segment, Offset start, const 
 HOLDFAST_INLINE Verdict stand_in(Session& s, const Segment& segment, Offset start, bool acks_more,
                                  Millis now) {
   if (segment.length == 0 && segment.has(kFin) && start >= s.in.committed) {
-    // The limit never holds back the first zero window.
-    const Millis gap = is_zero(s.window) && s.zero_at < s.answered_at ? 0 : kFinAnswerGapMs;
-    return may_answer_again(s, now, gap) ? Verdict::acknowledge : Verdict::absorb;
+    const bool answers = may_answer_again(s, now, kFinAnswerGapMs, kSpareFinAnswers);
+    return answers ? Verdict::acknowledge : Verdict::absorb;
   }
   if (segment.span() != 0 || start < s.in.last_ack_sent) return Verdict::acknowledge;
   // A record may lack a FIN that was acknowledged, and a keep-alive then looks like a plain ACK.

@@ -109,7 +109,9 @@ TEST(Coincidence, AFinIsAnsweredHoweverSoonAfterAZeroWindow) {
   Trace t;
   t.kill_application();
   t.peer_sends({.length = 5});
-  EXPECT_EQ(t.peer_sends({.seq = 5, .flags = kFin | kAck}), "peer: seq 0 ack 0 win 0");
+  for (Millis copy = 0; copy <= kSpareFinAnswers; ++copy) {
+    EXPECT_EQ(t.peer_sends({.seq = 5, .flags = kFin | kAck}), "peer: seq 0 ack 0 win 0");
+  }
   EXPECT_EQ(t.peer_sends({.seq = 5, .flags = kFin | kAck}), "");
 }
 
@@ -121,6 +123,7 @@ TEST(Coincidence, AFinGetsItsFirstZeroWindowHoweverSoonAfterAnotherAnswer) {
   t.peer_sends({.flags = kSyn});
   t.wait(1);
   EXPECT_TRUE(t.peer_sends({.flags = kFin | kAck}).ends_with("ack 0 win 0"));
+  for (Millis copy = 1; copy < kSpareFinAnswers; ++copy) t.peer_sends({.flags = kFin | kAck});
   EXPECT_EQ(t.peer_sends({.flags = kFin | kAck}), "");
 }
 

@@ -63,10 +63,12 @@ TEST(Crash, NothingIsKeptFromBeyondTheWindow) {
 }
 
 // FreeRTOS+TCP and Watt-32 send it again at every ACK.
-TEST(Crash, ARepeatedFinIsNotAnsweredAtOnce) {
+TEST(Crash, ARepeatedFinIsAnsweredOnlyAFewTimesAtOnce) {
   Trace t;
   t.kill_application();
-  EXPECT_EQ(t.peer_sends({.flags = kAck | kFin}), "peer: seq 0 ack 0 win 0");
+  for (Millis copy = 0; copy <= kSpareFinAnswers; ++copy) {
+    EXPECT_EQ(t.peer_sends({.flags = kAck | kFin}), "peer: seq 0 ack 0 win 0");
+  }
   t.wait(kFinAnswerGapMs - 1);
   EXPECT_EQ(t.peer_sends({.flags = kAck | kFin}), "");
   t.wait(1);
