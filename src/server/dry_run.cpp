@@ -27,11 +27,13 @@ std::uint64_t progress_of(const store::SavedSession& session) {
          std::popcount(session.flags & (store::kInputEnded | store::kOutputEnded));
 }
 
-void count_store(const ServerOptions& options, const std::filesystem::path& path, DryRun& counts) {
+// Returns how many sessions are out of reach because of these options or this process's limits.
+std::size_t count_store(const ServerOptions& options, const std::filesystem::path& path,
+                        DryRun& counts) {
   const UniqueFd directory = open_directory(path);
   const Keys keys = server::keys_of(options);
   const auto store_id = store::read_store_id(directory.get(), keys);
-  if (!store_id) return;
+  if (!store_id) return 0;
   const store::Recovered found = read_store(directory.get(), *store_id, keys);
   ++counts.stores;
   counts.sessions += found.sessions.size() + found.doubted.size();
@@ -44,10 +46,14 @@ void count_store(const ServerOptions& options, const std::filesystem::path& path
   Owner owner(looking);
   const std::vector<std::error_code> verdicts = owner.dry_run(requests);
   std::size_t current = 0;
+  std::size_t foreign = 0;
   std::unordered_map<std::uint64_t, std::uint64_t> refused;  // Their progress, by id.
   for (std::size_t i = 0; i < verdicts.size(); ++i) {
     if (!verdicts[i]) {
       ++current;
+    } else if (options.plain ? requests[i].ticket.is_protected()
+                             : verdicts[i] == Errc::foreign_ticket) {
+      ++foreign;
     } else if (verdicts[i] == Errc::stale_store || verdicts[i] == Errc::input_behind ||
                verdicts[i] == Errc::output_missing) {
       refused[found.sessions[i].id] = progress_of(found.sessions[i]);
@@ -60,10 +66,22 @@ void count_store(const ServerOptions& options, const std::filesystem::path& path
       if (before != refused.end() && before->second < progress_of(session)) ++current;
     }
   }
-  counts.resumable += std::min(current, server::most_sockets());
+  const std::size_t resumable = std::min(current, server::most_sockets());
+  counts.resumable += resumable;
+  return foreign + current - resumable;
 }
 
 }  // namespace
+
+void server::rehearse_store(const ServerOptions& options, const std::filesystem::path& path) {
+  DryRun counts;
+  if (const std::size_t lost = count_store(options, path, counts); lost != 0) {
+    throw store::Unusable(fmt::format(
+        "this server could not resume {} of the {} sessions in {}: check its service, its option "
+        "`plain`, and its limit on open files, which allows {} sessions",
+        lost, counts.sessions, path.string(), most_sockets()));
+  }
+}
 
 DryRun dry_run(const ServerOptions& options) {
   if (!server::is_store(options.directory)) return dry_run_serve(options);

@@ -213,7 +213,9 @@ class Supervisor {
   // A successor that cannot serve must fail now, while its predecessor still does.
   void rehearse() const {
     rehearse_start(options_);
-    check_stores(options_, true);
+    for (const unsigned store : check_stores(options_, true)) {
+      rehearse_store(options_, store_path(options_.directory, store));
+    }
   }
 
   Clock::time_point start_due_workers() {

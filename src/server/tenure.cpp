@@ -65,7 +65,7 @@ class Acquisition {
 
  private:
   bool await_lease() {
-    if (options_.if_taken == IfTaken::take_over) rehearse_start(options_);
+    if (options_.if_taken == IfTaken::take_over) rehearse();
     const Clock::time_point patience = Clock::now() + kDyingRival;
     Clock::time_point fence_at = kNever;
     for (bool told = false; !mailbox_.stopped();) {
@@ -98,6 +98,12 @@ class Acquisition {
     return false;
   }
 
+  // A worker that replaces a crashed one has no time to read its store twice.
+  void rehearse() const {
+    rehearse_start(options_);
+    if (!on_standing_by_) rehearse_store(options_, options_.directory);
+  }
+
   // A worker leaves the checks and the announcement to its supervisor. Without the daemon, both
   // wait: the holder may be a predecessor that is just dying.
   bool stand_by() {
@@ -106,7 +112,7 @@ class Acquisition {
       return true;
     }
     try {
-      rehearse_start(options_);
+      rehearse();
     } catch (const std::system_error& error) {
       if (error.code() != Errc::no_daemon) throw;
       return false;

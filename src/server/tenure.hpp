@@ -26,6 +26,8 @@ OwnerOptions owner_options(const ServerOptions& options, std::uint64_t store_id,
 
 // Throws what would stop a server with these options from serving, and disturbs no running one.
 void rehearse_start(const ServerOptions& options);
+// The same for a successor that could not resume the sessions of that store.
+void rehearse_store(const ServerOptions& options, const std::filesystem::path& path);
 
 // Tells systemd, if that has started the process, that it serves or stands by.
 void report_ready();

@@ -4,9 +4,11 @@ import signal
 import socket
 
 import pytest
-from harness import wait_until
+from harness import HOST, PORT, wait_until
+from harness.network import endpoint
+from harness.rig import program
 from python_programs import start_relay, start_steps
-from terminals import connect_all, exchange_all
+from terminals import connect_all, exchange_all, wait_acknowledged
 from test_standby import listening_pids, start, start_standby
 from testbed import UPSTREAM, Client
 
@@ -59,6 +61,31 @@ def test_a_standby_on_steps_that_could_not_serve_ends(rig, daemon):
     assert standby.wait() != 0
     assert "listen on 198.18.9.9" in standby.output()
     assert "standing by" not in standby.output()
+
+
+@pytest.mark.parametrize("role", ["--standby", "--take-over"])
+@pytest.mark.parametrize("flaw", ["files", "plain", "service"])
+def test_a_successor_that_could_not_resume_the_sessions_ends(rig, role, flaw):
+    rig.start_daemon(service='[[service]]\nname = "other"\nport = 7001\nuser = "root"')
+    start(rig, line="serving", workers=1)
+    terminals = connect_all(rig, 70)
+    successor = rig.spawn("prlimit", f"--nofile={128 if flaw == 'files' else 1000}",
+                          program("holdfast-gateway"), role, "--dir", rig.dir / "store", "--listen",
+                          endpoint(HOST, 7001 if flaw == "service" else PORT),
+                          *["--plain"] * (flaw == "plain"))
+    assert successor.wait() != 0
+    assert f"could not resume {6 if flaw == 'files' else 70} of the 70" in successor.output()
+    exchange_all(terminals)
+
+
+def test_a_standby_on_steps_that_could_not_resume_the_sessions_ends(rig, daemon):
+    start_steps(rig, upstreams=[])
+    terminal = Client(rig.connect())
+    terminal.say("stored")
+    wait_acknowledged(terminal)
+    standby = start_steps(rig, if_taken="STAND_BY", upstreams=[], plain=True)
+    assert standby.wait() != 0
+    assert "could not resume 1 of the 1" in standby.output()
 
 
 def test_steps_tell_systemd_when_they_serve_and_when_they_stand_by(rig, daemon):
