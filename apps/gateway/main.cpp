@@ -50,6 +50,9 @@ int main(int argc, char** argv) try {
   app.add_option("--old-store-key", old_store_keys, "Move the store from this key to --store-key")
       ->type_name("FILE")
       ->needs(key);
+  app.add_flag("--encrypt-clear-store", options.encrypt_clear_store,
+               "Give a store that has been used without a key its first")
+      ->needs(key);
   auto* tls_cert = app.add_option("--tls-cert", tls.certificate, "Serve TLS with this PEM chain");
   auto* tls_key = app.add_option("--tls-key", tls.private_key, "Its private key, in PEM");
   tls_cert->type_name("FILE")->needs(tls_key)->needs(key);

@@ -124,7 +124,8 @@ enum holdfast_number_option {
   /* For steps. */
   HOLDFAST_OPTION_STEPS_PER_CONNECTION, /* Out at one time. The default is 1, which keeps order. */
   HOLDFAST_OPTION_HALF_CLOSE,
-  HOLDFAST_OPTION_TLS_HANDSHAKE_MS = 64 /* For a server. */
+  HOLDFAST_OPTION_ENCRYPT_CLEAR_STORE = 56, /* For a server, in the start with its first key. */
+  HOLDFAST_OPTION_TLS_HANDSHAKE_MS = 64     /* For a server. */
 };
 
 enum holdfast_if_taken { HOLDFAST_REFUSE, HOLDFAST_STAND_BY, HOLDFAST_TAKE_OVER };

@@ -61,6 +61,8 @@ struct Judged {
   std::error_code error;
   bool unanswered = false;  // The peer has sent input past the position, or output is unsent.
   bool waiting = false;     // What waiting() would have said of it.
+  // It was reset because an old copy of the store was presented. This copy has its last state.
+  bool lost_by_another_copy = false;
 };
 
 // A session, or the reason for none. Delete the ticket only if session_ended(error).
@@ -146,19 +148,25 @@ class Owner {
   std::vector<std::error_code> dry_run(std::span<const ResumeRequest> requests);
   // Resets a held session instead of resuming it.
   void abandon(const Ticket& ticket);
+  // The same by Ticket::id(), for a session whose ticket cannot be read. Does nothing if the id has
+  // no version record, or is another store's.
+  void abandon(std::uint64_t id);
   // Declares that every ticket in the store has been presented. Sessions that the predecessor
   // accepted but never stored then arrive in Events::accepted. With threads, call it once all
   // have returned from resume(). Repeating it is harmless.
   void finish_recovery();
 
   // One number that is kept for the store beside the version records, or zero. A session that has
-  // ended has no record to judge a store by. So the server layer marks the last transaction that
-  // deleted a session, and takes a store that lacks it to be an old copy. Neither call waits.
+  // ended has no record to judge a store by. So you can mark the last transaction that deleted a
+  // session, and take a store that lacks it to be an old copy. Neither call waits.
   [[nodiscard]] std::uint64_t store_mark() const;
   void set_store_mark(std::uint64_t mark);
 
   // Session::commit() for many of this owner's sessions, with one system call for each 64.
   void commit(std::span<Commit> commits);
+
+  // For the library's own use.
+  [[nodiscard]] Impl& impl() const { return *impl_; }
 
  private:
   std::shared_ptr<Impl> impl_;

@@ -14,7 +14,7 @@ struct Record {
   std::uint64_t number = 0;
   std::uint64_t session = 0;
   std::string_view bytes;
-  // Someone must look into it. Mostly the disk lost it, and only store_id and number are known. If
+  // Someone must look into it. If it has no bytes, the disk or a restore has lost a record. If
   // it has bytes, it is from the last moment of a stale copy of the store, and its peer may have
   // sent the same request again.
   bool damaged = false;

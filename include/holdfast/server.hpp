@@ -103,10 +103,13 @@ struct ServerOptions {
   // on.
   std::vector<SocketOption> socket_options;
 
-  // Encrypts and authenticates the store. One that has no key yet, or one of `old_store_keys`, is
-  // moved to this key while it serves. One that needs any other key is refused and left as it is.
+  // Encrypts and authenticates the store. One that has one of `old_store_keys` is moved to this key
+  // while it serves. One that needs any other key is refused and left as it is.
   std::optional<Key> store_key;
   std::vector<Key> old_store_keys;
+  // So is a store that has been used without a key, since anyone who can write its files could have
+  // made it. Set this for the one start that gives a store its first key.
+  bool encrypt_clear_store = false;
 
   // TLS for new sessions: Tls::server() for those that are accepted, and Tls::client() for each
   // upstream that has it. Both need a store key. A stored session goes on as it began. The handler

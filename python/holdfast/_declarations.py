@@ -320,6 +320,7 @@ class Option(enum.IntEnum):
     LONGEST_RETRY_MS = 41
     STEPS_PER_CONNECTION = 42
     HALF_CLOSE = 43
+    ENCRYPT_CLEAR_STORE = 56
     TLS_HANDSHAKE_MS = 64
 
 

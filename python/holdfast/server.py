@@ -85,6 +85,7 @@ class ServerOptions:
     socket_options: Sequence[tuple[int, int, int]] = ()  # Each is a level, a name and a value.
     store_key: str | os.PathLike[str] | None = None  # A file of 32 raw bytes.
     old_store_keys: Sequence[str | os.PathLike[str]] = ()
+    encrypt_clear_store: bool = False  # For the one start that gives a used store its first key.
     tls: Tls | None = None  # These two need a store key.
     upstream_tls: Mapping[str, Tls] = dataclasses.field(default_factory=dict)  # By address.
     tls_handshake_ms: int | None = None

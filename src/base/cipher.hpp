@@ -32,7 +32,12 @@ class Keys {
   [[nodiscard]] bool can_read(KeyId id) const { return id == kNoKey || keys_.contains(id); }
   [[nodiscard]] const Key& at(KeyId id) const { return keys_.at(id); }
 
+  // Whoever can write a store's files can forge a clear store, so it takes leave to encrypt one.
+  void refuse_clear_stores() { refuses_clear_ = current_ != kNoKey; }
+  [[nodiscard]] bool refuses_clear_stores() const { return refuses_clear_; }
+
  private:
+  bool refuses_clear_ = false;
   KeyId current_ = kNoKey;
   std::map<KeyId, Key> keys_;
 };

@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -71,6 +73,23 @@ void write_at(int file, std::string_view bytes, std::uint64_t offset) {
     bytes.remove_prefix(written);
     offset += written;
   }
+}
+
+void drop_cached_pages(int file) { posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED); }
+
+void sync_data(int file, std::string_view name) {
+  if (fdatasync(file) == 0) return;
+  const int error = errno;
+  drop_cached_pages(file);
+  errno = error;
+  check(-1, "sync {}", name);
+}
+
+void write_in_place(int file) {
+  int flags = 0;
+  if (ioctl(file, FS_IOC_GETFLAGS, &flags) < 0) return;
+  flags |= FS_NOCOW_FL;
+  ioctl(file, FS_IOC_SETFLAGS, &flags);  // File systems that never copy on write refuse this.
 }
 
 void publish_file(int directory, const std::string& name, std::span<const std::string_view> parts,

@@ -26,6 +26,14 @@ std::uint64_t file_size(int file);
 // Gives nothing for a missing file.
 std::string read_file(int directory, const std::string& name);
 void write_at(int file, std::string_view bytes, std::uint64_t offset);
+// Pages whose write has failed stay in the cache as if the disk had them. On ext4, even a later
+// write through such a page is synced without error, and reads as zeros after a reboot.
+void drop_cached_pages(int file);
+// fdatasync(), which drops the file's cached pages if it fails.
+void sync_data(int file, std::string_view name);
+// For a file that will be mapped, while it is still empty. Where files are copied on write, each
+// store to a page needs new room, and raises SIGBUS on a full disk.
+void write_in_place(int file);
 // The file appears whole and durable, or not at all. It is written under the name `draft`, which a
 // failure may leave behind, and which two callers must not use at once. The draft is always a new
 // file, so the directory may be another user's; `prepare` gets it first, to set its owner.

@@ -22,7 +22,7 @@ target_sources(holdfast PRIVATE
   snapshot.cpp
   socket_audit.cpp
   socket_options.cpp
-  splice.cpp
+  splice.cpp store_marks.cpp
   stream.cpp
   suspect.cpp
   tcp_socket.cpp

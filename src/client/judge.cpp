@@ -53,20 +53,27 @@ void abort_session(Shim& shim, const TicketContents& ticket, Reason reason) {
 struct Case {
   const ResumeRequest* request = nullptr;
   std::optional<HeldRecord> held;
+  Reason ended_before = Reason::none;  // What the record said when it was read.
   Reason refusal = Reason::none;
   Judged result;
 
   [[nodiscard]] bool is_open() const { return !result.error && !result.record; }
   [[nodiscard]] bool may_pass() const { return is_open() && refusal == Reason::none; }
 
+  // Nothing unless the record has a version to judge by.
+  [[nodiscard]] std::optional<bool> is_current() const {
+    if (!held || !held->state().versioned) return std::nullopt;
+    return control::continues(held->state(), control::as_recorded(request->position.version));
+  }
+
   // What a stale store holds must not be acted on, even if the session ended for another reason.
+  // But another copy's refusal, which the table repeats too, says nothing against this one.
   [[nodiscard]] std::error_code final_error() const {
     const std::error_code error =
         is_open() && !may_pass() ? control::errc_of(refusal) : result.error;
-    const bool stale =
-        held && held->state().versioned &&
-        !control::continues(held->state(), control::as_recorded(request->position.version));
-    return session_ended(error) && stale ? Errc::stale_store : error;
+    if (session_ended(error) && is_current() == false) return Errc::stale_store;
+    const bool by_another = ended_before != Reason::none && is_current() == true;
+    return error == Errc::stale_store && by_another ? Errc::aborted : error;
   }
 };
 
@@ -83,7 +90,7 @@ class Judge {
       std::error_code& error = cases_.emplace_back(Case{&request}).result.error;
       if (!ticket.is_protected) {
         error = Errc::gone;
-      } else if (!service->issued(ticket)) {
+      } else if (ticket.records_id != map_->id() && !service->issued(ticket)) {
         error = Errc::foreign_ticket;
       } else if (!is_consistent(request.position)) {
         error = Errc::bad_position;
@@ -125,6 +132,7 @@ class Judge {
         each.held.reset();
       }
       if (each.held) {
+        each.ended_before = each.held->state().ended;
         each.refusal = control::after_load(each.held->state(), request.position.version).ended;
       } else if (const TicketContents ticket = decode(request.ticket);
                  ticket.records_id == map_->id()) {
@@ -258,6 +266,40 @@ class Judge {
   std::vector<Case> cases_;
 };
 
+// Resets the sessions, unless they have ended or are live. Gives each one's verdict.
+std::vector<std::error_code> refuse(Shim& shim, std::span<const ResumeRequest> requests,
+                                    Reason reason) {
+  Judge judge(shim, requests);
+  while (std::ranges::any_of(judge.cases(), &Case::is_open)) {
+    judge.read_records();
+    judge.ask_table(false);
+    for (Case& each : judge.cases()) {
+      if (each.ended_before == Reason::none) each.refusal = reason;
+    }
+    judge.swap_records();
+    judge.reset_refused();
+  }
+  std::vector<std::error_code> results;
+  results.reserve(requests.size());
+  for (const Case& each : judge.cases()) results.push_back(each.result.error);
+  return results;
+}
+
+// The ticket of a session of this owner's store, made again from its record.
+std::optional<Ticket> ticket_of(Shim& shim, const control::RecordMap& map, std::uint64_t id) {
+  const auto held = map.find(id);
+  if (!held || held->origin().store_id != shim.link().store_id()) return std::nullopt;
+  const control::Origin& origin = held->origin();
+  const std::uint64_t age_ms = (control::monotonic_ns() - origin.made_at_ns) / 1'000'000;
+  return encode({.flow = origin.flow,
+                 .facts = origin.facts,
+                 .records_id = map.id(),
+                 .made_at_ms = wall_clock_ms() - age_ms,
+                 .timestamp = origin.timestamp,
+                 .scope = origin.scope,
+                 .is_protected = true});
+}
+
 }  // namespace
 
 DetailedCall presentation(const ResumeRequest& request) {
@@ -297,6 +339,9 @@ std::vector<Judged> judge(Shim& shim, std::span<const ResumeRequest> requests) {
   judge.end_records_of_closed();
   for (Case& each : judge.cases()) {
     each.result.error = each.final_error();
+    each.result.lost_by_another_copy = session_ended(each.result.error) &&
+                                       each.ended_before == Reason::stale_store &&
+                                       each.is_current() == true;
     results.push_back(std::move(each.result));
   }
   return results;
@@ -315,16 +360,33 @@ std::vector<std::error_code> dry_run(Shim& shim, std::span<const ResumeRequest> 
 
 std::error_code abandon(Shim& shim, const Ticket& ticket) {
   const ResumeRequest request{ticket};
-  Judge judge(shim, std::span(&request, 1));
-  Case& only = judge.cases()[0];
-  while (only.is_open()) {
-    judge.read_records();
-    judge.ask_table(false);
-    if (!only.held || only.held->state().ended == Reason::none) only.refusal = Reason::aborted;
-    judge.swap_records();
-    judge.reset_refused();
+  const std::error_code error = refuse(shim, std::span(&request, 1), Reason::aborted)[0];
+  return session_ended(error) ? std::error_code() : error;
+}
+
+std::error_code abandon(Shim& shim, std::uint64_t id) {
+  const auto ticket = ticket_of(shim, *shim.link().records(), id);
+  return ticket ? abandon(shim, *ticket) : std::error_code();
+}
+
+std::size_t reset_missing(Shim& shim, const std::function<bool(std::uint64_t)>& is_stored) {
+  const auto map = shim.link().records();
+  std::vector<ResumeRequest> requests;
+  for (const std::uint64_t id : map->open_sessions()) {
+    if (is_stored(id)) continue;
+    if (const auto ticket = ticket_of(shim, *map, id)) requests.push_back({*ticket});
   }
-  return session_ended(only.result.error) ? std::error_code() : only.result.error;
+  return std::ranges::count(refuse(shim, requests, Reason::stale_store),
+                            make_error_code(Errc::stale_store));
+}
+
+void claim_lost_session(Shim& shim, std::uint64_t id) {
+  const auto map = shim.link().records();
+  auto held = map->find(id);
+  if (!held || held->state().ended != Reason::stale_store) return;
+  VersionState next = held->state();
+  next.ended = Reason::aborted;
+  std::ignore = held->swap(next);  // It fails only if the daemon has just freed the record.
 }
 
 Judged make_record(Shim& shim, const TicketContents& ticket, std::uint32_t mark,

@@ -2,6 +2,7 @@
 // predecessor's if the store is current (control/version_rule.hpp).
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,10 @@ std::vector<Judged> judge(Shim& shim, std::span<const ResumeRequest> requests);
 std::vector<std::error_code> dry_run(Shim& shim, std::span<const ResumeRequest> requests);
 // Resets a held session. No error if it had already ended.
 std::error_code abandon(Shim& shim, const Ticket& ticket);
+std::error_code abandon(Shim& shim, std::uint64_t id);
+// As StoreMarks describes these two.
+std::size_t reset_missing(Shim& shim, const std::function<bool(std::uint64_t)>& is_stored);
+void claim_lost_session(Shim& shim, std::uint64_t id);
 
 // Owner::judge(), by whichever active owner of this process serves the ticket. It is for a Stream
 // that is used before it has been shown to an Owner. Errc::standing_by if there is none.

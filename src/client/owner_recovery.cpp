@@ -55,6 +55,14 @@ void Owner::abandon(const Ticket& ticket) {
   impl_->retries->set_ticket_outstanding(ticket.id(), false);
 }
 
+void Owner::abandon(std::uint64_t id) {
+  impl_->require_active("abandon a session");
+  if (!impl_->shim) return;
+  impl_->shim->catch_up();
+  client::throw_if(client::abandon(*impl_->shim, id), "abandon a session");
+  impl_->retries->set_ticket_outstanding(id, false);
+}
+
 void Owner::finish_recovery() {
   impl_->require_active("finish recovery");
   if (impl_->shim) impl_->shim->link().declare_recovered();
@@ -63,12 +71,12 @@ void Owner::finish_recovery() {
 std::uint64_t Owner::store_mark() const {
   impl_->require_active("read the store's mark");
   if (!impl_->shim) return 0;
-  return impl_->shim->link().records()->store_mark(impl_->shim->link().store_id());
+  return impl_->shim->mark(Mark::application);
 }
 
 void Owner::set_store_mark(std::uint64_t mark) {
   if (!impl_->shim || !active()) return;
-  impl_->shim->link().records()->set_store_mark(impl_->shim->link().store_id(), mark);
+  impl_->shim->set_mark(Mark::application, mark);
 }
 
 }  // namespace holdfast

@@ -121,6 +121,15 @@ void Shim::name_hang_ups() {
   }
 }
 
+std::uint64_t Shim::mark(Mark kind) { return link_.records()->mark(link_.store_id(), kind); }
+
+void Shim::set_mark(Mark kind, std::uint64_t value) {
+  const std::scoped_lock lock(mutex_);
+  if (refusal()) return;
+  marks_[kind] = value;
+  link_.records()->set_mark(link_.store_id(), kind, value);
+}
+
 bool Shim::is_held(Call call) { return calls_.call_one(Op::inspect, call) == Status::held; }
 
 // A daemon that is running puts back a filter that someone else has removed.
@@ -261,6 +270,7 @@ bool Shim::adopt(std::span<SessionState* const> sessions, std::span<Call> result
 bool Shim::send_all_states() {
   ++rounds_;
   const auto records = link_.records();
+  for (const auto& [kind, value] : marks_) records->set_mark(link_.store_id(), kind, value);
   std::array<SessionState*, protocol::kMaxEntries> batch{};
   std::array<Call, protocol::kMaxEntries> results{};
   for (auto next = sessions_.begin(); next != sessions_.end();) {

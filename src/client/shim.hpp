@@ -5,6 +5,7 @@
 // same goes for their version records, if the daemon has had to make a new file.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -52,6 +53,10 @@ class Shim {
 
   // Asks for the sockets that let listen() and connect() do without the daemon.
   void order_spares();
+
+  // The store's marks, or zero. Those that this owner has set are written to a new file too.
+  [[nodiscard]] std::uint64_t mark(Mark kind);
+  void set_mark(Mark kind, std::uint64_t value);
 
   bool is_held(protocol::Call call);
   // Whether Holdfast has been taken off the host, so that new connections are plain TCP.
@@ -107,6 +112,7 @@ class Shim {
   std::mutex mutex_;
   std::unordered_set<SessionState*> sessions_;
   std::vector<Ending> endings_;
+  std::map<Mark, std::uint64_t> marks_;
   std::uint64_t joined_ = 1;  // As last seen. The daemon hangs up when it replaces the table.
 };
 

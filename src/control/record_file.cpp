@@ -1,8 +1,6 @@
 #include "control/record_file.hpp"
 
 #include <fcntl.h>
-#include <linux/fs.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -42,14 +40,6 @@ void allocate(int file, const RecordHeader& header) {
   check(errno == 0 ? 0 : -1, "allocate {} bytes of version records", header.file_bytes());
   put(file, header, 0);
   load_pages(file, header.file_bytes());
-}
-
-// Where a file is copied on write, allocated room does not last. Other file systems refuse this.
-void write_in_place(int file) {
-  int flags = 0;
-  if (ioctl(file, FS_IOC_GETFLAGS, &flags) < 0) return;
-  flags |= FS_NOCOW_FL;
-  ioctl(file, FS_IOC_SETFLAGS, &flags);
 }
 
 decltype(RecordHeader::boot_id) padded(std::string_view boot_id) {

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstring>
@@ -136,23 +137,52 @@ std::span<Cell> RecordMap::marks() const {
           (RecordHeader::kBytes - RecordHeader::kMarksAt) / sizeof(Cell)};
 }
 
-std::uint64_t RecordMap::store_mark(std::uint64_t store_id) const {
-  for (Cell& cell : marks()) {
-    if (const Cell seen = load(cell); seen.low == store_id) return seen.high;
+Cell* RecordMap::find_mark(std::uint64_t key, std::uint64_t near) const {
+  const std::span<Cell> cells = marks();
+  for (std::size_t probe = 0; probe < cells.size(); ++probe) {
+    Cell& cell = cells[(near % cells.size() + probe) % cells.size()];
+    if (load(cell).low == key) return &cell;
   }
-  return 0;
+  return nullptr;
 }
 
-// Once every place is taken, a new store takes that of another, which then has no mark.
-void RecordMap::set_store_mark(std::uint64_t store_id, std::uint64_t mark) const {
-  const Cell next{store_id, mark};
-  for (std::size_t probe = 0; probe < marks().size(); ++probe) {
-    Cell& cell = marks()[(store_id % marks().size() + probe) % marks().size()];
-    const Cell seen = compare_and_swap(cell, {}, next);
-    if (seen == Cell{}) return;
-    if (seen.low == store_id && compare_and_swap(cell, seen, next) == seen) return;
+std::uint64_t RecordMap::mark(std::uint64_t store_id, Mark kind) const {
+  const std::uint64_t key = store_id ^ static_cast<std::uint64_t>(kind);
+  Cell* const cell = find_mark(key, key);
+  const Cell seen = cell != nullptr ? load(*cell) : Cell{};
+  return seen.low == key ? seen.high : 0;
+}
+
+void RecordMap::set_mark(std::uint64_t store_id, Mark kind, std::uint64_t value) const {
+  const std::uint64_t key = store_id ^ static_cast<std::uint64_t>(kind);
+  for (;;) {
+    Cell* cell = find_mark(key, key);
+    if (cell == nullptr) cell = find_mark(0, key);
+    if (cell == nullptr) {
+      evict_mark();
+    } else if (const Cell seen = load(*cell); seen.low == key || seen.low == 0) {
+      if (compare_and_swap(*cell, seen, {key, value}) == seen) return;
+    }
   }
-  exchange(marks()[store_id % marks().size()], next);
+}
+
+// The lowest Mark::change is that of the store that was opened longest ago. Its backlog goes too.
+void RecordMap::evict_mark() const {
+  Cell& lowest = *std::ranges::min_element(marks(), {}, [](Cell& cell) { return load(cell).high; });
+  const std::uint64_t backlog = exchange(lowest, {}).low ^
+                                static_cast<std::uint64_t>(Mark::change) ^
+                                static_cast<std::uint64_t>(Mark::backlog);
+  if (Cell* const cell = find_mark(backlog, backlog)) exchange(*cell, {});
+}
+
+std::vector<std::uint64_t> RecordMap::open_sessions() const {
+  std::vector<std::uint64_t> ids;
+  for (std::uint64_t index = 0; index < header_.slots(); ++index) {
+    const std::uint64_t id = id_in(slot_at(index));
+    const auto state = id != 0 ? state_in(id, load(slot_at(index).state)) : std::nullopt;
+    if (state && state->ended == protocol::Reason::none) ids.push_back(id);
+  }
+  return ids;
 }
 
 std::optional<HeldRecord> RecordMap::make(const Record& record) const {

@@ -5,8 +5,10 @@
 #include <atomic>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "control/record_layout.hpp"
+#include "holdfast/store_marks.hpp"
 
 namespace holdfast::control {
 
@@ -80,13 +82,19 @@ class RecordMap {
   [[nodiscard]] std::optional<HeldRecord> move_in(const HeldRecord& old,
                                                   std::uint32_t incarnation) const;
 
-  // Owner::store_mark() and its setter, for that store.
-  [[nodiscard]] std::uint64_t store_mark(std::uint64_t store_id) const;
-  void set_store_mark(std::uint64_t store_id, std::uint64_t number) const;
+  // The ids of all sessions whose records have not ended.
+  [[nodiscard]] std::vector<std::uint64_t> open_sessions() const;
+
+  // Zero if the store has none.
+  [[nodiscard]] std::uint64_t mark(std::uint64_t store_id, Mark kind) const;
+  void set_mark(std::uint64_t store_id, Mark kind, std::uint64_t value) const;
 
  private:
   [[nodiscard]] RecordSlot& slot_at(std::uint64_t index) const;
   [[nodiscard]] std::span<Cell> marks() const;
+  // The first cell with that key, from the place of `near` on. Null if there is none.
+  [[nodiscard]] Cell* find_mark(std::uint64_t key, std::uint64_t near) const;
+  void evict_mark() const;
 
   RecordHeader header_;
   std::byte* start_;

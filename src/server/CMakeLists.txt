@@ -1,5 +1,6 @@
 add_library(holdfast_server OBJECT
   crash_guard.cpp dry_run.cpp dying.cpp link.cpp link_connection.cpp link_input.cpp link_timer.cpp
+  lineage.cpp
   link_tls.cpp tls_rehearsal.cpp
   listener.cpp loop.cpp memory_budget.cpp poller.cpp probation.cpp resumer.cpp retirement.cpp
   due_rows.cpp row_table.cpp steps/connection_notes.cpp steps/delivery_notes.cpp steps/step.cpp

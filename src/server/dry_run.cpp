@@ -35,6 +35,8 @@ std::size_t count_store(const ServerOptions& options, const std::filesystem::pat
   const auto store_id = store::read_store_id(directory.get(), keys);
   if (!store_id) return 0;
   const store::Recovered found = read_store(directory.get(), *store_id, keys);
+  // An operator may now destroy a key that this has not needed.
+  store::sync_directory(directory.get());
   ++counts.stores;
   counts.sessions += found.sessions.size() + found.doubted.size();
 

@@ -38,6 +38,7 @@ Loop::Loop(Server& server, const ServerOptions& options, const Handler& handler,
       store_(std::in_place, *tenure_.lease, found_, keys_of(options),
              store::Limits{.most_log_bytes = memory_.bytes() / 2}, tenure_.follower.get()),
       table_(*store_, found_),
+      lineage_(tenure_.owner, *store_, table_, log),
       context_{.server = server,
                .options = options,
                .handler = handler,
@@ -71,7 +72,7 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
   } else if (!table_.list(stored_key(KeySpace::message)).empty()) {
     throw store::Unusable("the store has messages that wait for steps, which a handler would skip");
   }
-  resumer_.emplace(context_, std::move(found_), started_, tenure_.handed_over,
+  resumer_.emplace(context_, lineage_, std::move(found_), started_, tenure_.handed_over,
                    Server::Impl::of(context_.server).siblings);
   upstreams_.emplace(context_);
   resumer_->announce();  // Now that find() and upstream() know every session.
@@ -314,7 +315,8 @@ void Loop::read_records() {
     std::size_t released = 0;
     context_.undo.run(nullptr, [&] { released = context_.handler.on_records(records); });
     if (released > records.size()) throw std::logic_error("on_records released more than it got");
-    queue.release(released);
+    queue.release(released, context_.undo.had_effects());
+    lineage_.note_backlog();
     if (released < records.size()) {
       records_at_ = context_.now + kRecordsRetry;
     } else if (!queue.peek().empty()) {
@@ -394,9 +396,7 @@ void Loop::commit(Clock::time_point now, bool last) {
 }
 
 void Loop::release_batch() {
-  if (const std::uint64_t mark = store_->last_deletion(); mark != std::exchange(mark_, mark)) {
-    context_.owner.set_store_mark(mark);
-  }
+  lineage_.batch_is_durable();
   released_.clear();
   for (const store::Durable& durable : durable_) {
     Link* const link = find(durable.id);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "server/context.hpp"
+#include "server/lineage.hpp"
 #include "server/link.hpp"
 #include "server/listener.hpp"
 #include "server/mailbox.hpp"
@@ -75,6 +76,7 @@ class Loop {
   store::Recovered found_;
   std::optional<store::Store> store_;
   RowTable table_;
+  Lineage lineage_;
   Context context_;
   std::optional<Resumer> resumer_;
   std::optional<Upstreams> upstreams_;
@@ -83,7 +85,6 @@ class Loop {
   bool had_outage_ = false;
   bool accepting_ = false;
   bool serving_ = false;
-  std::optional<std::uint64_t> mark_;  // The last that was given to Owner::set_store_mark().
   std::map<Address, Listener> listeners_;
   Clock::time_point accept_at_ = kNever;
   Clock::time_point next_complaint_ = kAtOnce;

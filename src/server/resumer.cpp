@@ -41,15 +41,14 @@ auto urgency(const store::SavedSession* session) {
 
 }  // namespace
 
-Resumer::Resumer(Context& context, store::Recovered found, Clock::time_point started,
-                 bool handed_over, Siblings siblings)
+Resumer::Resumer(Context& context, Lineage& lineage, store::Recovered found,
+                 Clock::time_point started, bool handed_over, Siblings siblings)
     : context_(context),
+      lineage_(lineage),
       started_(started),
       handed_over_(handed_over),
       siblings_(std::move(siblings)),
-      store_is_stale_(context.store.last_deletion() < context.owner.store_mark()) {
-  reset_doubted(found);
-  if (store_is_stale_) context.table.mark_stale();
+      store_is_stale_(lineage.is_stale()) {
   std::vector<store::SavedSession*> order;
   order.reserve(found.sessions.size());
   for (store::SavedSession& session : found.sessions) order.push_back(&session);
@@ -67,6 +66,8 @@ Resumer::Resumer(Context& context, store::Recovered found, Clock::time_point sta
   if (context.options.plain) leave_protected_alone();
   context.probation.start(round_.size());
   Findings findings = judge(round_);
+  if (store_is_stale_) distrust_store();
+  reset_lost(found);
   // The last holder may have been frozen, or the daemon away, for as long as an outage.
   if (findings.unanswered.size() > std::max(kStep, round_.size() / 4)) handed_over_ = false;
   first_ = std::move(handed_over_ ? findings.unanswered : findings.waiting);
@@ -85,7 +86,8 @@ void Resumer::leave_protected_alone() {
 
 // The handler never hears of a session from a stale store, since whatever it did with the old state
 // might already have been done. A session that has ended cannot show whether its state is current,
-// so it is taken to be as good as the others, and as the store's mark.
+// so it is taken to be as good as the others, and as the store's mark. But one that another copy
+// has just lost is known to have had no callback there.
 Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
   Findings findings;
   std::vector<Link*> links;
@@ -101,28 +103,40 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
   std::vector<Judged> verdicts = context_.owner.judge(requests);
   store_is_stale_ |= std::ranges::any_of(verdicts, shows_stale_store, &Judged::error);
   for (std::size_t i = 0; i < links.size(); ++i) {
+    if (verdicts[i].error == Errc::foreign_ticket && has_outwaited_hold()) {
+      verdicts[i].error = Errc::gone;
+    }
     const std::error_code error = verdicts[i].error;
+    const bool inherited = verdicts[i].lost_by_another_copy;
+    if (inherited) lineage_.claim(links[i]->id());
     if (error == Errc::fenced) throw std::system_error(error);
     if (verdicts[i].unanswered) findings.unanswered.push_back(links[i]->id());
     if (verdicts[i].waiting) findings.waiting.push_back(links[i]->id());
     links[i]->judged(std::move(verdicts[i]));
     if (session_ended(error)) ++setbacks_[error.message()];
-    if (session_ended(error) && store_is_stale_) {
+    if (session_ended(error) && store_is_stale_ && !inherited) {
       links[i]->discard();
     } else if (!links[i]->core().is(Link::Phase::loaded)) {
       unannounced_.push_back(links[i]->id());
     }
   }
-  if (store_is_stale_) {
-    doubt_records();
-    context_.table.mark_stale();
-  }
+  if (store_is_stale_) distrust_store();
   return findings;
 }
 
-void Resumer::doubt_records() {
-  const std::size_t count = context_.store.records().doubt_unconfirmed(
-      [this](std::uint64_t session) { return context_.find(session) == nullptr; });
+// A ticket of another address or service may only be early, as when an address comes some seconds
+// after a reboot. After a hold time nothing is left of its session anywhere.
+bool Resumer::has_outwaited_hold() const {
+  return context_.now - started_ > StoreMarks(context_.owner).hold_time();
+}
+
+void Resumer::distrust_store() {
+  context_.table.mark_stale();
+  const std::size_t count =
+      context_.store.records().doubt_unconfirmed([this](std::uint64_t session) {
+        const Link* const link = context_.find(session);
+        return link == nullptr || link->ending();
+      });
   if (count == 0) return;
   context_.log(
       "{} records of the stale store may never have been acknowledged, and count as damaged",
@@ -133,15 +147,26 @@ void Resumer::announce() {
   for (const std::uint64_t id : std::exchange(unannounced_, {})) context_.find(id)->announce();
 }
 
-void Resumer::reset_doubted(const store::Recovered& found) {
+// A session that the store lacks would otherwise wait out its hold time. Worse, one whose first
+// image is damaged would be offered as new, although its batch's records have survived.
+void Resumer::reset_lost(const store::Recovered& found) {
+  const bool damaged = found.lost_batches + found.damaged_entries + found.doubted.size() > 0;
+  if (!damaged && !store_is_stale_) return;
   const auto is_row = [](const store::SavedSession& each) { return each.origin.peer_port == 0; };
   const std::size_t rows = std::ranges::count_if(found.doubted, is_row);
-  if (found.lost_batches + found.damaged_entries + found.doubted.size() > 0) {
-    context_.log("the store is damaged ({} lost batches, {} bad entries): resetting {} sessions",
-                 found.lost_batches, found.damaged_entries, found.doubted.size() - rows);
-  }
-  if (rows > 0) context_.log("up to {} rows of the table are lost", rows);
   for (const store::SavedSession& session : found.doubted) abandon(context_.owner, session);
+  const std::size_t missing = StoreMarks(context_.owner).reset_missing([this](std::uint64_t id) {
+    return context_.find(id) != nullptr;
+  });
+  if (damaged) {
+    context_.log("the store is damaged ({} lost batches, {} bad entries): resetting {} sessions",
+                 found.lost_batches, found.damaged_entries, found.doubted.size() - rows + missing);
+  } else if (missing > 0) {
+    context_.log("resetting {} sessions that this copy of the store lacks", missing);
+  }
+  const std::size_t lost_rows =
+      rows + found.vanished.size() - std::min(missing, found.vanished.size());
+  if (lost_rows > 0) context_.log("up to {} rows of the table are lost", lost_rows);
 }
 
 Clock::time_point Resumer::due() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "server/context.hpp"
+#include "server/lineage.hpp"
 #include "server/siblings.hpp"
 #include "store/recovery.hpp"
 
@@ -16,10 +17,10 @@ namespace holdfast::server {
 // are served while the rest wait.
 class Resumer {
  public:
-  // Makes a link for each sound session and judges it as it was loaded. Resets the doubted.
+  // Makes a link for each sound session and judges it as it was loaded. Resets the lost.
   // If the store was `handed_over`, few peers are waiting yet, and none has a backlog.
-  Resumer(Context& context, store::Recovered found, Clock::time_point started, bool handed_over,
-          Siblings siblings);
+  Resumer(Context& context, Lineage& lineage, store::Recovered found, Clock::time_point started,
+          bool handed_over, Siblings siblings);
   // Tells the handler of the sessions that have been judged.
   void announce();
 
@@ -40,8 +41,9 @@ class Resumer {
   };
 
   [[nodiscard]] Clock::time_point step_due() const;
-  void doubt_records();
-  void reset_doubted(const store::Recovered& found);
+  [[nodiscard]] bool has_outwaited_hold() const;
+  void distrust_store();
+  void reset_lost(const store::Recovered& found);
   void leave_protected_alone();
   Findings judge(std::span<const std::uint64_t> ids);
   std::vector<std::uint64_t> waiting_among(std::span<const std::uint64_t> ids);
@@ -56,6 +58,7 @@ class Resumer {
   void end_round();
 
   Context& context_;
+  Lineage& lineage_;
   Clock::time_point started_;
   bool handed_over_;
   Siblings siblings_;

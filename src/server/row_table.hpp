@@ -16,7 +16,7 @@
 namespace holdfast::server {
 
 // The first byte of a stored key says whose row it is.
-enum class KeySpace : char { application = 'a', message = 'm', number = 'n' };
+enum class KeySpace : char { application = 'a', lineage = 'l', message = 'm', number = 'n' };
 
 inline std::string stored_key(KeySpace space, std::string_view key = {}) {
   return std::string(1, static_cast<char>(space)).append(key);
@@ -54,6 +54,7 @@ class RowTable final : public Table {
   [[nodiscard]] const StoredRow* find(std::string_view key) const;
   [[nodiscard]] std::vector<const StoredRow*> list(std::string_view prefix) const;
 
+  [[nodiscard]] bool has_changes() const { return !replaced_.empty(); }
   // One of these follows any changes, ahead of the next batch.
   void keep_changes();
   void undo_changes();

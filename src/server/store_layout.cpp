@@ -29,7 +29,9 @@ std::set<unsigned> stores_in(const std::filesystem::path& directory) {
 }  // namespace
 
 Keys keys_of(const ServerOptions& options) {
-  return Keys(options.store_key, options.old_store_keys);
+  Keys keys(options.store_key, options.old_store_keys);
+  if (!options.encrypt_clear_store) keys.refuse_clear_stores();
+  return keys;
 }
 
 std::filesystem::path store_path(const std::filesystem::path& directory, unsigned number) {

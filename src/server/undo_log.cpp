@@ -5,6 +5,8 @@
 namespace holdfast::server {
 
 void UndoLog::keep() {
+  had_effects_ = !links_.empty() || table_.has_changes() ||
+                 (records_before_ && records_before_->end != records_.end());
   records_before_.reset();
   table_.keep_changes();
   for (const Before& before : links_) before.link->keep_changes();

@@ -47,6 +47,8 @@ class UndoLog {
   }
 
   [[nodiscard]] bool running() const { return records_before_.has_value(); }
+  // Whether the last callback that returned changed a session or a row, or appended a record.
+  [[nodiscard]] bool had_effects() const { return had_effects_; }
   [[nodiscard]] const Link* own() const { return own_; }
 
   // The link's entry, or null if it has none. `hint` is where add() last put one for that link.
@@ -74,6 +76,7 @@ class UndoLog {
   store::RecordQueue& records_;
   RowTable& table_;
   const Link* own_ = nullptr;
+  bool had_effects_ = false;
   std::optional<decltype(records_.mark())> records_before_;
   std::vector<Before> links_;
   std::string states_;

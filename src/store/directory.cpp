@@ -8,14 +8,13 @@
 #include "base/check.hpp"
 #include "base/file.hpp"
 #include "base/random.hpp"
+#include "store/disk_reader.hpp"
 #include "store/lease.hpp"
 
 namespace holdfast::store {
 namespace {
 
 constexpr const char* kIdentityName = "identity";
-constexpr int kReadAttempts = 3;
-constexpr std::size_t kMostBadBlocks = 16;
 
 void require_format(std::uint32_t format) {
   if (format >= 1 && format <= kFormat) return;
@@ -32,7 +31,7 @@ Identity identity_for(std::uint64_t store_id, std::uint32_t format = kFormat) {
 std::string head_of(int directory, const std::string& name, std::uint64_t length = kBlock) {
   std::string bytes;
   if (const UniqueFd file = open_if_present(directory, name)) {
-    read_range(file.get(), {0, length}, bytes);
+    DiskReader(directory).read(file.get(), {0, length}, bytes);
   }
   return bytes;
 }
@@ -58,30 +57,22 @@ std::array<std::uint64_t, 3> numbers_in(std::string_view name) {
   return numbers;
 }
 
-// False if the disk fails. A file that has become shorter leaves the rest as it is.
-bool read_into(int file, std::uint64_t offset, std::span<char> bytes) {
-  while (!bytes.empty()) {
-    const ssize_t got = pread(file, bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    if (got < 0 && errno == EIO) return false;
-    if (check(got, "read the store") == 0) break;
-    bytes = bytes.subspan(got);
-    offset += got;
-  }
-  return true;
-}
-
 }  // namespace
 
 std::optional<std::uint64_t> read_store_id(int directory, const Keys& keys) {
   std::optional<std::uint64_t> id = id_in_identity(head_of(directory, kIdentityName));
+  std::optional<bool> has_key;
   for (const unsigned log : {0, 1}) {
     // Only a log's first block is sure not to hold bytes that a peer chose.
     const auto header = parse_header(head_of(directory, kFileNames[log]));
     if (!header) continue;
     require_format(header->format);
     id = id.value_or(header->store_id);
-    if (header->store_id == id) require_key(keys, header->key);
+    if (header->store_id != id) continue;
+    require_key(keys, header->key);
+    has_key = has_key.value_or(false) || header->key != kNoKey;
   }
+  if (has_key == false) admit_clear_store(keys);
   for (const std::string& name : list_directory(directory)) {
     if (const auto run = parse_records_name(name)) require_key(keys, run->key);
   }
@@ -114,24 +105,11 @@ UniqueFd open_if_present(int directory, const std::string& name) {
   return file;
 }
 
-void read_range(int file, Range range, std::string& out) {
-  range.end = std::min(range.end, file_size(file));
-  if (range.begin >= range.end) return;
-  out.resize(out.size() + range.size());
-  const std::span<char> bytes = std::span(out).last(range.size());
-  if (read_into(file, range.begin, bytes)) return;
-  std::size_t bad_blocks = 0;
-  for (std::uint64_t at = range.begin; at < range.end; at += kBlock - (at % kBlock)) {
-    const auto block =
-        bytes.subspan(at - range.begin, std::min(range.end - at, kBlock - (at % kBlock)));
-    int attempts = 0;
-    while (attempts < kReadAttempts && !read_into(file, at, block)) ++attempts;
-    if (attempts < kReadAttempts) continue;
-    if (++bad_blocks > kMostBadBlocks) {
-      throw std::system_error(EIO, std::generic_category(), "read the store");
-    }
-    std::ranges::fill(block, '\0');
+void sync_directory(int directory) {
+  for (const char* name : kFileNames) {
+    if (const UniqueFd file = open_if_present(directory, name)) sync_data(file.get(), name);
   }
+  check(fsync(directory), "sync the store's directory");
 }
 
 bool means_full(const std::system_error& error) {

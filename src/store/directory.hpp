@@ -1,4 +1,4 @@
-// The files of a store's directory: their names, and reading them from a disk that may be bad.
+// The files of a store's directory, and their names.
 #pragma once
 
 #include <cstdint>
@@ -25,9 +25,8 @@ std::uint64_t prepare_directory(const Lease& lease, const Keys& keys);
 // Opens it for reading. Gives no descriptor if there is no such file.
 UniqueFd open_if_present(int directory, const std::string& name);
 
-// Appends what the file has of `range` to `out`. A few blocks that the disk cannot read are given
-// as zeros, to be treated as damage. Many are an error, since the disk may yet come back.
-void read_range(int file, Range range, std::string& out);
+// Makes durable whatever a reader has seen of the store, erasures included.
+void sync_directory(int directory);
 
 bool means_full(const std::system_error& error);
 

@@ -10,7 +10,7 @@ void erase_dead_data(const std::filesystem::path& path, const Keys& keys) {
   Recovered found;
   Store store(*lease, found, keys, {.log_age{}, .checkpoint_time{}, .encryption_pause{}});
   // A server must reset these, and would not hear of them once they were forgotten.
-  if (!found.doubted.empty()) return;
+  if (!found.doubted.empty() || !found.vanished.empty()) return;
   for (SavedSession& session : found.sessions) store.add(session);
 
   for (bool last = false; !last && !lease->wanted();) {

@@ -18,13 +18,15 @@ constexpr Clock::duration kChunkInterval = 30ms;
 constexpr Clock::duration kLongestSpread = 1s;
 // One wake-up erases all that is due this soon after it.
 constexpr auto kLookAhead = 20ms;
+// Each spent file costs a sync, so the next batch waits for no more than so many.
+constexpr std::size_t kSpentAtOnce = 2;
 // An erased log keeps this much of its room, so that its next use allocates nothing.
 constexpr std::uint64_t kKeptLog = std::uint64_t{32} << 20;
 
 void shorten(int file, std::uint64_t length) {
   if (file_size(file) <= length) return;
   // Zeros that have not left the page cache would be dropped with the file's blocks.
-  check(fdatasync(file), "sync the store");
+  sync_data(file, "the store");
   check(ftruncate(file, static_cast<off_t>(length)), "shorten a store's file");
 }
 
@@ -33,8 +35,8 @@ void shorten(int file, std::uint64_t length) {
 Eraser::Eraser(const Lease& lease, std::array<int, kFileNames.size()> files)
     : lease_(lease), files_(files) {
   for (const std::string& name : list_directory(lease.directory())) {
-    if (const auto released = parse_spent_name(name)) take_up(name, *released);
-    if (name == "draft") discard(name, 0);  // Format 1 had one name for all.
+    if (const auto released = parse_spent_name(name)) spent_.push_back({name, *released});
+    if (name == "draft") discard(std::array{Discard{name, 0}});  // Format 1 had one name for all.
   }
 }
 
@@ -71,21 +73,26 @@ void Eraser::cut_out(Target& target, Range range) {
   }
 }
 
-void Eraser::discard(const std::string& file, std::uint64_t released) {
+void Eraser::discard(std::span<const Discard> files) {
   lease_.check_fence();
-  const std::string spent = spent_name(released);
-  rename_as_spent(lease_.directory(), file, spent);
+  for (const auto& [file, released] : files) {
+    const std::string spent = spent_name(released);
+    rename_as_spent(lease_.directory(), file, spent);
+    targets_.erase(file);
+    spent_.push_back({spent, released});
+  }
   // Under its old name, an erased file would pass for lost records.
   check(fsync(lease_.directory()), "sync the store's directory");
-  targets_.erase(file);
-  take_up(spent, released);
 }
 
-void Eraser::take_up(const std::string& spent, std::uint64_t released) {
-  struct stat status{};
-  if (fstatat(lease_.directory(), spent.c_str(), &status, 0) < 0) return;
-  targets_[spent].released = released;
-  schedule(spent, {0, static_cast<std::uint64_t>(status.st_size)}, Clock::now());
+void Eraser::take_up_spent(std::size_t most) {
+  for (; most > 0 && !spent_.empty(); --most, spent_.pop_front()) {
+    const auto& [name, released] = spent_.front();
+    struct stat status{};
+    if (fstatat(lease_.directory(), name.c_str(), &status, 0) < 0) continue;
+    targets_[name].released = released;
+    schedule(name, {0, static_cast<std::uint64_t>(status.st_size)}, Clock::now());
+  }
 }
 
 void Eraser::cursor_is_durable(std::uint64_t released) {
@@ -94,7 +101,8 @@ void Eraser::cursor_is_durable(std::uint64_t released) {
 }
 
 void Eraser::erase(Clock::time_point horizon) {
-  if (horizon < due_) return;
+  if (horizon < due()) return;
+  take_up_spent(horizon == Clock::time_point::max() ? SIZE_MAX : kSpentAtOnce);
   if (horizon != Clock::time_point::max()) horizon += kLookAhead;
   due_ = Clock::time_point::max();
   for (auto& [name, target] : targets_) erase(name, target, horizon);
@@ -102,6 +110,7 @@ void Eraser::erase(Clock::time_point horizon) {
 }
 
 void Eraser::erase_spent_files() {
+  take_up_spent(SIZE_MAX);
   for (auto& [name, target] : targets_) {
     if (target.released) erase(name, target, Clock::time_point::max());
   }
@@ -112,7 +121,7 @@ void Eraser::erase_everything() {
   yields_ = true;
   erase(Clock::time_point::max());
   for (const int file : files_) {
-    if (!lease_.wanted()) check(fdatasync(file), "sync the store");
+    if (!lease_.wanted()) sync_data(file, "the store");
   }
 }
 
@@ -134,7 +143,12 @@ void Eraser::erase(const std::string& name, Target& target, Clock::time_point ho
       due_ = std::min(due_, each.second.due);
       return false;
     }
-    change([&](int file) { write_zeros(file, range); });
+    change([&](int file) {
+      if (!target.released && reads_as_zeros(file, range)) return;
+      write_zeros(file, range);
+      // A log's first header names a key, which must not be needed again after a power failure.
+      if (index < kPiecesFile && range.begin == 0) sync_data(file, "the store");
+    });
     return true;
   });
   if (erased == 0 || !target.chunks.empty()) return;
@@ -146,16 +160,18 @@ void Eraser::erase(const std::string& name, Target& target, Clock::time_point ho
   }
 }
 
+// After a restart, most of what has to be erased has been already. A spent file is not asked, since
+// nothing would overwrite its blocks later if the page cache were wrong.
+bool Eraser::reads_as_zeros(int file, Range range) {
+  buffer_.resize(range.size());
+  const ssize_t got = pread(file, buffer_.data(), buffer_.size(), static_cast<off_t>(range.begin));
+  return got >= 0 && buffer_.find_first_not_of('\0') >= static_cast<std::size_t>(got);
+}
+
 void Eraser::write_zeros(int file, Range range) {
-  // After a restart, most of what has to be erased has been already.
-  buffer_.assign(std::min(range.end, std::max(file_size(file), range.begin)) - range.begin, '\1');
+  buffer_.assign(std::min(range.end, std::max(file_size(file), range.begin)) - range.begin, '\0');
   const auto offset = static_cast<off_t>(range.begin);
   const auto length = static_cast<off_t>(buffer_.size());
-  if (pread(file, buffer_.data(), buffer_.size(), offset) == length &&
-      buffer_.find_first_not_of('\0') == std::string::npos) {
-    return;
-  }
-  std::ranges::fill(buffer_, '\0');
   try {
     write_at(file, buffer_, range.begin);
   } catch (const std::system_error& error) {

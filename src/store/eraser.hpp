@@ -3,8 +3,10 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "store/lease.hpp"
@@ -13,6 +15,12 @@
 namespace holdfast::store {
 
 using Clock = std::chrono::steady_clock;
+
+// A file that is not needed any more. It is removed once a cursor of `released` is durable.
+struct Discard {
+  std::string file;
+  std::uint64_t released = 0;
+};
 
 // Overwrites bytes that are no longer needed with zeros, each by its own deadline, unless new data
 // has overwritten them by then. It belongs to the thread that writes the store.
@@ -28,11 +36,13 @@ class Eraser {
   // Once erased, kFileNames[file] may be cut to this length.
   void needs_only(unsigned file, std::uint64_t length) { needed_[file] = length; }
 
-  // Erases a whole file. It is removed once a cursor of `released` is durable.
-  void discard(const std::string& file, std::uint64_t released);
+  // Renames the files now, and erases them soon.
+  void discard(std::span<const Discard> files);
   void cursor_is_durable(std::uint64_t released);
 
-  [[nodiscard]] Clock::time_point due() const { return due_; }
+  [[nodiscard]] Clock::time_point due() const {
+    return spent_.empty() ? due_ : Clock::time_point();
+  }
   // Erases what is due by `horizon`.
   void erase(Clock::time_point horizon);
   // For a full disk: frees the room of every spent file now.
@@ -51,8 +61,9 @@ class Eraser {
   };
 
   static void cut_out(Target& target, Range range);
-  void take_up(const std::string& spent, std::uint64_t released);
+  void take_up_spent(std::size_t most);
   void erase(const std::string& name, Target& target, Clock::time_point horizon);
+  bool reads_as_zeros(int file, Range range);
   void write_zeros(int file, Range range);
   void remove_finished_files();
 
@@ -60,6 +71,7 @@ class Eraser {
   std::array<int, kFileNames.size()> files_;
   std::array<std::uint64_t, kFileNames.size()> needed_{UINT64_MAX, UINT64_MAX, UINT64_MAX};
   std::map<std::string, Target, std::less<>> targets_;
+  std::deque<Discard> spent_;  // Under their new names, and not yet among the targets.
   std::uint64_t durable_cursor_ = 0;
   Clock::time_point due_ = Clock::time_point::max();
   bool yields_ = false;

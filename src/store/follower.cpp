@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/directory.hpp"
+#include "store/disk_reader.hpp"
 #include "store/lease.hpp"
 
 namespace holdfast::store {
@@ -14,7 +15,7 @@ std::array<UniqueFd, 2> open_logs(int directory) {
 
 std::string header_at(const UniqueFd& log, std::uint64_t offset) {
   std::string bytes;
-  if (log) read_range(log.get(), {offset, offset + sizeof(BatchHeader)}, bytes);
+  if (log) try_to_read(log.get(), {offset, offset + sizeof(BatchHeader)}, bytes);
   return bytes;
 }
 
@@ -89,8 +90,8 @@ bool Follower::read_next(const Logs& logs) {
 }
 
 void Follower::read_batch(const Logs& logs, FoundBatch batch) {
-  read_range(logs[batch.log].get(), {batch.offset, batch.offset + batch.header.length()},
-             bytes_.emplace_back());
+  try_to_read(logs[batch.log].get(), {batch.offset, batch.offset + batch.header.length()},
+              bytes_.emplace_back());
   batch.bytes = bytes_.back();
   batches_.push_back(batch);
 }

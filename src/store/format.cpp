@@ -74,6 +74,13 @@ Cipher cipher_for(const Keys& keys, std::uint64_t store_id) {
   return {keys, fmt::format("store {:016x}", store_id)};
 }
 
+void admit_clear_store(const Keys& keys) {
+  if (!keys.refuses_clear_stores()) return;
+  throw WrongKey(
+      "the store is not encrypted, although a key was given. If this is its first key, start once "
+      "with encrypt_clear_store (--encrypt-clear-store); if not, the store has been replaced");
+}
+
 void require_key(const Keys& keys, KeyId key) {
   if (keys.can_read(key)) return;
   throw WrongKey(fmt::format(

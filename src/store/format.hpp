@@ -210,5 +210,7 @@ struct PieceContext {
 Cipher cipher_for(const Keys& keys, std::uint64_t store_id);
 // Throws WrongKey unless data under `key` can be read.
 void require_key(const Keys& keys, KeyId key);
+// For a store that has been used, and never with a key. Throws WrongKey if `keys` refuse that.
+void admit_clear_store(const Keys& keys);
 
 }  // namespace holdfast::store

@@ -152,7 +152,7 @@ bool FoundBatch::whole() const {
     summary = checksum(bytes_of(stored->entry.checksum), summary);
   }
   RunReader reader(run_of(header), header.store_id, records());
-  while (const auto record = reader.next()) {
+  while (const auto record = reader.next_in_place()) {
     summary = checksum(bytes_of(record->header.checksum), summary);
   }
   return summary == header.summary_checksum;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <algorithm>
 #include <chrono>
 #include <string>
 #include <thread>
@@ -11,6 +12,7 @@
 #include "base/check.hpp"
 #include "base/random.hpp"
 #include "store/directory.hpp"
+#include "store/disk_reader.hpp"
 
 namespace holdfast::store {
 namespace {
@@ -27,6 +29,13 @@ constexpr auto kWritePatience = 100ms;
 constexpr auto kSettlingPatience = 2s;
 
 bool has_bit(std::uint64_t bits, unsigned file) { return (bits >> file & 1) != 0; }
+
+// It has no name any more, and its blocks are freed when the frozen holder ends.
+void erase_replaced(int file, std::string bytes) {
+  std::ranges::fill(bytes, '\0');
+  write_at(file, bytes, 0);
+  sync_data(file, "a replaced file");
+}
 
 UniqueFd make_and_open(const std::filesystem::path& path) {
   make_directory(path);
@@ -59,6 +68,7 @@ bool Lease::take_number() {
 
 int Lease::with_page(int file) {
   // Allocated now, so that touching the page cannot fail on a full disk.
+  if (file_size(file) == 0) write_in_place(file);
   errno = posix_fallocate(file, 0, sizeof(Page));
   check(-errno, "make room for a store's lease");
   return file;
@@ -110,12 +120,12 @@ bool Lease::replace_holder(std::uint64_t word, const std::function<void()>& once
     rename_as_spent(directory(), name, spent_name(0));
   }
   for (unsigned file = 0; file < kFileNames.size(); ++file) {
-    const UniqueFd old =
-        has_bit(files, file) ? open_if_present(directory(), kFileNames[file]) : UniqueFd();
-    if (!old) continue;
+    if (!has_bit(files, file) || !open_if_present(directory(), kFileNames[file])) continue;
+    const UniqueFd old = open_file(directory(), kFileNames[file], O_RDWR);
     std::string bytes;
-    read_range(old.get(), {0, UINT64_MAX}, bytes);
+    DiskReader(directory()).read(old.get(), {0, UINT64_MAX}, bytes);
     publish(kFileNames[file], std::array{std::string_view(bytes)});
+    erase_replaced(old.get(), std::move(bytes));
   }
   if (!page().word.compare_exchange_strong(settling, holder_ << kHolderShift)) throw Fenced();
   return true;
@@ -172,7 +182,7 @@ SyncNote Lease::read_note(int directory) {
   if (faccessat(directory, kLeaseName, R_OK | W_OK, 0) < 0) return {};
   const LockFile file(directory, kLeaseName);  // Any other descriptor would drop our own lock.
   std::string bytes;
-  read_range(file.fd(), {offsetof(Page, note), offsetof(Page, note) + sizeof(SyncNote)}, bytes);
+  try_to_read(file.fd(), {offsetof(Page, note), offsetof(Page, note) + sizeof(SyncNote)}, bytes);
   if (bytes.size() != sizeof(SyncNote)) return {};
   const auto note = load<SyncNote>(bytes);
   return note.checksum == checksum_of(note) ? note : SyncNote{};

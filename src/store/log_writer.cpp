@@ -63,7 +63,7 @@ void LogWriter::start(const WriteJob& job) {
 void LogWriter::discard(std::string file, std::uint64_t released) {
   {
     const std::scoped_lock guard(mutex_);
-    discards_.emplace_back(std::move(file), released);
+    discards_.push_back({std::move(file), released});
   }
   wake_.notify_one();
 }
@@ -107,13 +107,13 @@ void LogWriter::run() try {
 }
 
 void LogWriter::take_discards() {
-  for (std::unique_lock lock(mutex_); !discards_.empty();) {
-    const auto [file, released] = discards_.front();
-    lock.unlock();
-    eraser_.discard(file, released);
-    lock.lock();
-    discards_.erase(discards_.begin());
-  }
+  std::unique_lock lock(mutex_);
+  const std::vector<Discard> taken = discards_;  // They stay listed in case the disk is full.
+  lock.unlock();
+  if (taken.empty()) return;
+  eraser_.discard(taken);
+  lock.lock();
+  discards_.erase(discards_.begin(), discards_.begin() + std::ssize(taken));
 }
 
 void LogWriter::write(const WriteJob& job) {
@@ -138,8 +138,13 @@ void LogWriter::write_spill(const Spill& spill) {
   if (disk_full_ && released_ >= spill.file.end) {
     // The reader has had them all while they waited for room, which their draft may be taking.
     open_file(lease_.directory(), lease_.draft(), O_WRONLY | O_CREAT);
-    eraser_.discard(lease_.draft(), spill.file.end);
+    eraser_.discard(std::array{Discard{lease_.draft(), spill.file.end}});
     return;
+  }
+  if (disk_full_ && open_if_present(lease_.directory(), lease_.draft())) {
+    // The last attempt's records may have reached the disk, and publish() would only unlink them.
+    eraser_.discard(std::array{Discard{lease_.draft(), 0}});
+    eraser_.erase_spent_files();
   }
   std::vector<std::string_view> parts;
   parts.reserve(spill.parts.size());
@@ -176,7 +181,7 @@ void LogWriter::write_batch(const WriteJob& job) {
 }
 
 void LogWriter::sync(unsigned file) {
-  check(fdatasync(fd(file)), "sync the store");
+  sync_data(fd(file), "the store");
   const bool named = identity_of(AT_FDCWD, files_[file].path.c_str()) == files_[file].identity;
   lease_.check_fence();  // A successor is sure to read this only if the fence came after it.
   if (named) return;

@@ -95,7 +95,7 @@ class LogWriter final : public RecordQueue::Listener {
   std::mutex mutex_;
   std::condition_variable wake_;
   const WriteJob* job_ = nullptr;
-  std::vector<std::pair<std::string, std::uint64_t>> discards_;
+  std::vector<Discard> discards_;
   bool done_ = false;
   bool stopping_ = false;
   std::exception_ptr failure_;

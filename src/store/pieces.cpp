@@ -2,13 +2,46 @@
 
 namespace holdfast::store {
 
-void PieceSpace::free(const RangeSet& places) {
-  for (const Range& range : places) free_.add(range);
-  if (!free_.empty() && std::prev(free_.end())->end == end_) {
-    const Range last = *std::prev(free_.end());
-    free_.remove(last);
-    end_ = last.begin;
+// Sorted first, since a RangeSet grows cheaply only at its end.
+RangeSet PieceSpace::take_dropped() {
+  std::ranges::sort(kept_, {}, &Range::begin);
+  std::uint64_t done = 0;
+  for (const Range& place : std::exchange(kept_, {})) {
+    dropped_.push_back({done, place.begin});
+    done = std::max(done, place.end);
   }
+  dropped_.push_back({done, std::exchange(found_end_, 0)});
+  std::ranges::sort(dropped_, {}, &Range::begin);
+  RangeSet places;
+  for (const Range& place : std::exchange(dropped_, {})) places.add(place);
+  return places;
+}
+
+void PieceSpace::free(const RangeSet& places) {
+  for (Range room : places) {
+    if (free_.contains(room.end)) room.end = take_room(room.end).end;
+    const auto after = free_.lower_bound(room.begin);
+    if (after != free_.begin() && std::prev(after)->second == room.begin) {
+      room.begin = take_room(std::prev(after)->first).begin;
+    }
+    if (room.end == end_) {
+      end_ = room.begin;
+    } else {
+      add_room(room);
+    }
+  }
+}
+
+void PieceSpace::add_room(Range room) {
+  if (room.size() == 0) return;
+  free_.emplace(room.begin, room.end);
+  free_by_size_.emplace(room.size(), room.begin);
+}
+
+Range PieceSpace::take_room(std::uint64_t begin) {
+  const Range room{begin, free_.extract(begin).mapped()};
+  free_by_size_.erase({room.size(), begin});
+  return room;
 }
 
 Place PieceSpace::add(std::string_view bytes, const PieceContext& context, Cipher& cipher) {
@@ -25,14 +58,16 @@ Place PieceSpace::add(std::string_view bytes, const PieceContext& context, Ciphe
   return {place.begin, static_cast<std::uint32_t>(stored.size()), checksum(stored)};
 }
 
-// The first room that fits, which keeps the file short.
+// The smallest room that fits, and of those the first.
 Range PieceSpace::allocate(std::uint64_t length) {
-  const auto room = std::ranges::find_if(free_, [&](Range free) { return free.size() >= length; });
-  const std::uint64_t begin = room == free_.end() ? end_ : room->begin;
-  const Range place{begin, begin + length};
-  free_.remove(place);
-  end_ = std::max(end_, place.end);
-  return place;
+  const auto best = free_by_size_.lower_bound({length, 0});
+  if (best == free_by_size_.end()) {
+    end_ += length;
+    return {end_ - length, end_};
+  }
+  const Range room = take_room(best->second);
+  add_room({room.begin + length, room.end});
+  return {room.begin, room.begin + length};
 }
 
 PieceWrites PieceSpace::take_writes() { return std::exchange(writes_, {}); }

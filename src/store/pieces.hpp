@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -22,14 +24,14 @@ struct PieceWrites {
 class PieceSpace {
  public:
   // All that the file holds counts as dropped until keep() says otherwise.
-  explicit PieceSpace(std::uint64_t file_size) : end_(file_size) { dropped_.add({0, end_}); }
+  explicit PieceSpace(std::uint64_t file_size) : end_(file_size), found_end_(file_size) {}
 
   // Nothing past this is in use.
   [[nodiscard]] std::uint64_t end() const { return end_; }
-  void keep(Range place) { dropped_.remove(place); }
+  void keep(Range place) { kept_.push_back(place); }
   // The next batch no longer refers to it.
-  void drop(Range place) { dropped_.add(place); }
-  RangeSet take_dropped() { return std::exchange(dropped_, {}); }
+  void drop(Range place) { dropped_.push_back(place); }
+  RangeSet take_dropped();
   // Lets add() use them again.
   void free(const RangeSet& places);
 
@@ -39,10 +41,15 @@ class PieceSpace {
 
  private:
   Range allocate(std::uint64_t length);
+  void add_room(Range room);
+  Range take_room(std::uint64_t begin);
 
   std::uint64_t end_;
-  RangeSet free_;
-  RangeSet dropped_;
+  std::uint64_t found_end_;  // The file's size on opening, until the first take_dropped().
+  std::vector<Range> kept_;
+  std::vector<Range> dropped_;
+  std::map<std::uint64_t, std::uint64_t> free_;                     // From begin to end.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> free_by_size_;  // Size and begin.
   PieceWrites writes_;
 };
 

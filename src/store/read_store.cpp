@@ -6,6 +6,7 @@
 
 #include "base/file.hpp"
 #include "store/directory.hpp"
+#include "store/disk_reader.hpp"
 #include "store/follower.hpp"
 #include "store/huge_pages.hpp"
 #include "store/lease.hpp"
@@ -20,7 +21,8 @@ constexpr std::uint64_t kAdviceStep = std::uint64_t{128} << 10;
 
 class Log {
  public:
-  Log(int directory, unsigned log) : file_(open_if_present(directory, kFileNames[log])) {
+  Log(DiskReader& disk, unsigned log)
+      : disk_(disk), file_(open_if_present(disk.directory(), kFileNames[log])) {
     reserve_huge_pages(bytes_, file_ ? file_size(file_.get()) : 0);
     read_to(kBlock);
     first_ = parse_header(bytes_);
@@ -30,7 +32,7 @@ class Log {
   [[nodiscard]] std::uint64_t first_sequence() const { return first_ ? first_->sequence : 0; }
 
   void read_to(std::uint64_t end) {
-    if (file_) read_range(file_.get(), {bytes_.size(), end}, bytes_);
+    if (file_) disk_.read(file_.get(), {bytes_.size(), end}, bytes_);
   }
 
   // Reads the batches that follow one another from its start, and a little more. True if they
@@ -49,6 +51,7 @@ class Log {
   }
 
  private:
+  DiskReader& disk_;
   UniqueFd file_;
   std::string bytes_;
   std::optional<BatchHeader> first_;
@@ -62,8 +65,8 @@ bool accounts_for_all(const Recovered& found, const SyncNote& note) {
          found.last->header.sequence <= note.sequence + 1;
 }
 
-Recovered read_logs(int directory, Evidence evidence, Cipher& cipher) {
-  std::array logs{Log(directory, 0), Log(directory, 1)};
+Recovered read_logs(DiskReader& disk, Evidence evidence, Cipher& cipher) {
+  std::array logs{Log(disk, 0), Log(disk, 1)};
   const unsigned newer = logs[1].first_sequence() > logs[0].first_sequence() ? 1 : 0;
   if (!logs[newer].read_batches()) logs[1 - newer].read_batches();
   evidence.logs = {logs[0].bytes(), logs[1].bytes()};
@@ -78,8 +81,9 @@ Recovered read_logs(int directory, Evidence evidence, Cipher& cipher) {
 void add_records_files(int directory, const Keys& keys, Recovered& found) {
   const bool clear_allowed = !found.last || found.last->header.key == kNoKey ||
                              (found.last->header.flags & kClearRecords) != 0;
+  std::uint64_t spent = 0;
   for (const std::string& name : list_directory(directory)) {
-    found.records.released = std::max(found.records.released, parse_spent_name(name).value_or(0));
+    spent = std::max(spent, parse_spent_name(name).value_or(0));
     auto run = parse_records_name(name);
     const UniqueFd file = run ? open_if_present(directory, name) : UniqueFd();
     if (!file) continue;
@@ -87,9 +91,16 @@ void add_records_files(int directory, const Keys& keys, Recovered& found) {
     if (run->key == kNoKey && !clear_allowed) {
       throw Unusable(fmt::format("the store is encrypted, and {} is not: move it away", name));
     }
+    if (run->key == kNoKey && !found.last) admit_clear_store(keys);
     run->size = file_size(file.get());
     found.records.runs.push_back(std::move(*run));
   }
+  // A spent file's name may be another copy's, so it only explains records that are missing.
+  spent = std::min(spent, found.records.end);
+  for (const RecordRun& run : found.records.runs) {
+    if (run.end > found.records.released) spent = std::min(spent, run.first);
+  }
+  found.records.released = std::max(found.records.released, spent);
 }
 
 }  // namespace
@@ -101,18 +112,20 @@ Recovered read_store(int directory, std::uint64_t store_id, Cipher& cipher, Foll
        at += kAdviceStep) {
     posix_fadvise(pieces.get(), static_cast<off_t>(at), kAdviceStep, POSIX_FADV_WILLNEED);
   }
+  DiskReader disk(directory);
   Evidence evidence{.store_id = store_id,
                     .read_pieces =
                         [&](Range range, std::string& out) {
-                          if (pieces) read_range(pieces.get(), range, out);
+                          if (pieces) disk.read(pieces.get(), range, out);
                         },
                     .note = Lease::read_note(directory)};
 
   auto followed = follower != nullptr ? follower->finish(directory, evidence) : std::nullopt;
   if (followed) followed->followed = accounts_for_all(*followed, evidence.note);
-  Recovered found = followed && followed->followed ? std::move(*followed)
-                                                   : read_logs(directory, evidence, cipher);
+  Recovered found =
+      followed && followed->followed ? std::move(*followed) : read_logs(disk, evidence, cipher);
   if (found.records.last_opening == 0) found.records.last_opening = store_id;
+  if (found.last && found.last->header.key == kNoKey) admit_clear_store(cipher.keys());
   add_records_files(directory, cipher.keys(), found);
   return found;
 }

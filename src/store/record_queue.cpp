@@ -1,6 +1,9 @@
 #include "store/record_queue.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include "store/directory.hpp"
@@ -10,12 +13,15 @@ namespace {
 
 constexpr std::size_t kMostOffered = 1024;
 constexpr std::size_t kMostOfferedBytes = std::size_t{1} << 20;
+// A change of key joins small files, since a trickle makes one every few seconds.
+constexpr std::size_t kMostJoinedFiles = 1024;
+constexpr std::uint64_t kJoinedBytes = std::uint64_t{8} << 20;
 
 }  // namespace
 
 RecordQueue::RecordQueue(int directory, std::uint64_t store_id, Cipher& cipher, FoundRecords found,
                          Listener& listener)
-    : directory_(directory),
+    : disk_(directory),
       store_id_(store_id),
       cipher_(cipher),
       listener_(listener),
@@ -27,14 +33,19 @@ RecordQueue::RecordQueue(int directory, std::uint64_t store_id, Cipher& cipher, 
   std::ranges::sort(found.runs, {}, [&](const RecordRun& run) {
     return std::tuple(run.first, ~run.end, run.file.empty(), run.key != cipher.keys().current());
   });
+  std::vector<std::string> needless;
   for (RecordRun& run : found.runs) {
+    if (!runs_.empty() && std::max(run.first, released_) < std::min(run.end, end_)) {
+      require_same_records(runs_.back(), run);
+    }
     if (run.end > end_) {
       end_ = run.end;
       insert(runs_.end(), std::move(run));
     } else if (!run.bytes) {
-      listener_.discard(run.file, 0);
+      needless.push_back(run.file);
     }
   }
+  for (std::string& file : needless) listener_.discard(std::move(file), 0);
   // Records that nothing holds any more must still reach the reader, as damaged.
   if (found.end > end_) {
     insert(runs_.end(), {.first = end_,
@@ -48,6 +59,30 @@ RecordQueue::RecordQueue(int directory, std::uint64_t store_id, Cipher& cipher, 
   unconfirmed_ = {found.unconfirmed_from, end_};
 }
 
+// Numbers alone do not show it, if one store has been copied over the files of another.
+void RecordQueue::require_same_records(const RecordRun& kept, const RecordRun& other) {
+  const auto names_in = [&](const RecordRun& run) {
+    std::map<std::uint64_t, std::uint64_t> openings;
+    RunReader reader(run, store_id_, disk_);
+    while (const auto record = reader.next()) {
+      const std::uint64_t number = record->header.number;
+      if (number >= std::min(kept.end, other.end)) break;
+      if (number >= std::max(other.first, released_)) openings[number] = record->header.opening;
+    }
+    return openings;
+  };
+  const auto ours = names_in(kept);
+  const auto theirs = names_in(other);
+  const auto differs = [&](const auto& each) {
+    return ours.empty() || (ours.contains(each.first) && ours.at(each.first) != each.second);
+  };
+  if (std::ranges::none_of(theirs, differs)) return;
+  throw Unusable(fmt::format(
+      "{} and {} have different records under the same numbers. If a store was copied over "
+      "another, copy it into an empty directory",
+      kept.bytes ? "a log" : kept.file, other.bytes ? "a log" : other.file));
+}
+
 void RecordQueue::append(std::uint64_t session, std::string_view bytes) {
   append_record(appended_, {.number = end_, .session = session, .opening = cipher_.salt()}, bytes,
                 store_id_, cipher_);
@@ -55,6 +90,7 @@ void RecordQueue::append(std::uint64_t session, std::string_view bytes) {
 }
 
 std::shared_ptr<const std::string> RecordQueue::seal() {
+  syncing_effects_from_ = std::exchange(next_effects_from_, std::nullopt);
   if (appended_.empty()) return nullptr;
   syncing_ = {.first = std::exchange(sealed_end_, end_),
               .end = end_,
@@ -67,6 +103,8 @@ std::shared_ptr<const std::string> RecordQueue::seal() {
 
 void RecordQueue::synced() {
   if (syncing_.bytes) insert(runs_.end(), std::exchange(syncing_, {}));
+  syncing_effects_from_.reset();
+  drop_released_runs();
 }
 
 void RecordQueue::insert(const std::deque<RecordRun>::iterator& place, RecordRun run) {
@@ -76,8 +114,13 @@ void RecordQueue::insert(const std::deque<RecordRun>::iterator& place, RecordRun
 
 std::deque<RecordRun>::iterator RecordQueue::remove(const std::deque<RecordRun>::iterator& run) {
   if (run == runs_.begin()) stop_reading();
-  if (!run->bytes) listener_.discard(run->file, std::min(run->end, released_));
   count(*run, -1);
+  if (!run->bytes && run->end <= released_) {
+    clear_runs_ += run->key == kNoKey ? 1 : 0;
+    released_files_.push_back(*run);
+  } else if (!run->bytes) {
+    listener_.discard(run->file, settled());
+  }
   return runs_.erase(run);
 }
 
@@ -108,7 +151,7 @@ std::span<const Record> RecordQueue::peek() {
 
 void RecordQueue::read_front_run() {
   if (!reader_) {
-    reader_.emplace(runs_.front(), store_id_, directory_);
+    reader_.emplace(runs_.front(), store_id_, disk_);
     upcoming_ = reader_->next();
   }
   const RecordRun& run = reader_->run();
@@ -140,19 +183,30 @@ void RecordQueue::read_front_run() {
   }
 }
 
-void RecordQueue::release(std::size_t count) {
+void RecordQueue::release(std::size_t count, bool with_effects) {
+  if (with_effects && !next_effects_from_) next_effects_from_ = released_;
   if (count == 0) return;
   offered_from_ += count;
   released_ += count;
   if (!runs_.front().bytes) {
     released_bytes_.end = std::max(released_bytes_.end, offered_ends_[offered_from_ - 1]);
   }
-  listener_.reader_has_reached(released_);
   drop_released_runs();
+}
+
+std::uint64_t RecordQueue::settled() const {
+  return syncing_effects_from_.value_or(next_effects_from_.value_or(released_));
 }
 
 void RecordQueue::drop_released_runs() {
   while (!runs_.empty() && runs_.front().end <= released_) remove(runs_.begin());
+  listener_.reader_has_reached(settled());
+  for (; !released_files_.empty() && released_files_.front().end <= settled();
+       released_files_.pop_front()) {
+    const RecordRun& run = released_files_.front();
+    clear_runs_ -= run.key == kNoKey ? 1 : 0;
+    listener_.discard(run.file, run.end);
+  }
 }
 
 std::pair<std::string, Range> RecordQueue::take_released_bytes() {
@@ -165,7 +219,7 @@ std::string RecordQueue::recode(const RecordRun& run,
                                 const std::function<void(RecordHeader&)>& change) {
   std::string bytes;
   std::string clear;
-  RunReader reader(run, store_id_, directory_);
+  RunReader reader(run, store_id_, disk_);
   while (auto record = reader.next()) {
     clear.clear();
     if (!decode_record(*record, run.key, cipher_, clear)) continue;
@@ -221,10 +275,16 @@ std::vector<Spill> RecordQueue::plan_spills(std::uint64_t end) {
 }
 
 Spill RecordQueue::plan_encryption() {
+  const auto is_due = [this](const RecordRun& run) {
+    return !run.bytes && run.key != cipher_.keys().current();
+  };
   Spill spill;
-  add_to(spill, *std::ranges::find_if(runs_, [this](const RecordRun& run) {
-           return !run.bytes && run.key != cipher_.keys().current();
-         }));
+  for (auto run = std::ranges::find_if(runs_, is_due);
+       run != runs_.end() && is_due(*run) && spill.parts.size() < kMostJoinedFiles &&
+       spill.file.size < kJoinedBytes;
+       ++run) {
+    add_to(spill, *run);
+  }
   return spill;
 }
 

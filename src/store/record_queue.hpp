@@ -49,6 +49,7 @@ class RecordQueue {
     virtual void reader_has_reached(std::uint64_t released) = 0;
   };
 
+  // Throws Unusable.
   RecordQueue(int directory, std::uint64_t store_id, Cipher& cipher, FoundRecords found,
               Listener& listener);
 
@@ -74,8 +75,14 @@ class RecordQueue {
   // None if all are released.
   std::span<const Record> peek();
   // REQUIRES: count is no more than peek() last gave.
-  void release(std::size_t count);
+  // If the reader did more than read, what it did goes into the next batch. Until that is durable a
+  // crash must offer these records again, and so no file may show that they were released.
+  void release(std::size_t count, bool with_effects = false);
   [[nodiscard]] std::uint64_t released() const { return released_; }
+  // The numbers of the durable records that the reader has not had for good.
+  [[nodiscard]] Range waiting() const {
+    return {settled(), runs_.empty() ? released_ : runs_.back().end};
+  }
   [[nodiscard]] std::uint64_t backlog_bytes() const { return backlog_bytes_; }
 
   // For a store that has turned out to be stale. Its last batches may never have been acknowledged,
@@ -91,16 +98,19 @@ class RecordQueue {
 
   // Files for the durable records below `end` that only a log holds.
   [[nodiscard]] std::vector<Spill> plan_spills(std::uint64_t end);
-  // Whether a file is under another key than the current one, and a file to replace the first.
+  // Whether a file is under another key than the current one, and a file to replace the first few.
   [[nodiscard]] bool has_file_to_encrypt() const { return files_to_encrypt_ > 0; }
   [[nodiscard]] Spill plan_encryption();
   [[nodiscard]] bool has_clear_runs() const { return clear_runs_ > 0; }
   void spilled(const Spill& spill);
 
  private:
+  void require_same_records(const RecordRun& kept, const RecordRun& other);
   void insert(const std::deque<RecordRun>::iterator& place, RecordRun run);
   std::deque<RecordRun>::iterator remove(const std::deque<RecordRun>::iterator& run);
   void count(const RecordRun& run, int sign);
+  // The release of all records below this may reach the disk ahead of any batch.
+  [[nodiscard]] std::uint64_t settled() const;
   void drop_released_runs();
   void stop_reading();
   void read_front_run();
@@ -108,7 +118,7 @@ class RecordQueue {
   std::string recode(const RecordRun& run, const std::function<void(RecordHeader&)>& change);
   void add_to(Spill& spill, const RecordRun& run);
 
-  int directory_;
+  DiskReader disk_;
   std::uint64_t store_id_;
   Cipher& cipher_;
   Listener& listener_;
@@ -116,6 +126,11 @@ class RecordQueue {
   std::uint64_t end_;
   Range unconfirmed_;
   std::uint64_t doubted_end_ = 0;
+
+  // The cursor ahead of the reader's first effect in the batch in flight, and in the next.
+  std::optional<std::uint64_t> syncing_effects_from_;
+  std::optional<std::uint64_t> next_effects_from_;
+  std::deque<RecordRun> released_files_;  // They are discarded once that is settled.
 
   std::string appended_;
   RecordRun syncing_;

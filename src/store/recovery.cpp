@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 #include <unordered_map>
 
 namespace holdfast::store {
@@ -57,6 +58,7 @@ class Replay {
   [[nodiscard]] std::size_t sessions() const { return sessions_.size(); }
 
   void finish(const PieceReader& read_pieces) {
+    result_.vanished.assign(vanished_.begin(), vanished_.end());
     result_.sessions.reserve(sessions_.size());
     for (const auto& [id, known] : sessions_) {
       SavedSession session{.id = id,
@@ -77,6 +79,8 @@ class Replay {
   void doubt(std::uint64_t id) {
     if (const auto found = sessions_.find(id); found != sessions_.end()) {
       found->second.doubted = true;
+    } else {
+      vanished_.insert(id);
     }
   }
 
@@ -86,6 +90,7 @@ class Replay {
 
   void add(const ParsedEntry& parsed) {
     const Entry& entry = parsed.entry;
+    if ((entry.flags & (kForgotten | kImage)) != 0) vanished_.erase(entry.session);
     if ((entry.flags & kForgotten) != 0) {
       sessions_.erase(entry.session);
     } else if ((entry.flags & kImage) != 0) {
@@ -103,6 +108,7 @@ class Replay {
   Cipher& cipher_;
   std::deque<std::string> made_;
   std::unordered_map<std::uint64_t, Known> sessions_;
+  std::set<std::uint64_t> vanished_;
   std::uint64_t expected_;
   std::optional<std::uint32_t> last_checksum_;
   std::vector<std::size_t> damaged_;  // Indexes in the batch last applied.

@@ -26,6 +26,8 @@ struct Recovered {
   std::vector<SavedSession> sessions;
   // Sessions that damage may have touched. Only id and origin mean anything; reset them.
   std::vector<SavedSession> doubted;
+  // The ids of sessions or rows of which damage has left no image.
+  std::vector<std::uint64_t> vanished;
   FoundRecords records;
 
   std::optional<PlacedBatch> last;

@@ -39,45 +39,60 @@ RunReader::RunReader(RecordRun run, std::uint64_t store_id, std::string_view byt
   run_.size = bytes.size();
 }
 
-RunReader::RunReader(RecordRun run, std::uint64_t store_id, int directory)
-    : run_(std::move(run)), store_id_(store_id) {
+RunReader::RunReader(RecordRun run, std::uint64_t store_id, DiskReader& disk)
+    : run_(std::move(run)), store_id_(store_id), disk_(&disk) {
   if (run_.bytes) {
     window_ = *run_.bytes;
   } else {
-    file_ = open_if_present(directory, run_.file);
+    file_ = open_if_present(disk.directory(), run_.file);
   }
 }
 
 std::string_view RunReader::ahead(std::size_t length) {
   if (file_ && offset_ + length > window_offset_ + window_.size()) {
     buffer_.clear();
-    read_range(file_.get(), {offset_, offset_ + std::max(length, kWindow)}, buffer_);
+    disk_->read(file_.get(), {offset_, offset_ + std::max(length, kWindow)}, buffer_);
     window_ = buffer_;
     window_offset_ = offset_;
   }
   return window_.substr(std::min(offset_ - window_offset_, window_.size()));
 }
 
+std::size_t RunReader::header_size() const {
+  return run_.format == 1 ? offsetof(RecordHeader, opening) : sizeof(RecordHeader);
+}
+
 std::optional<StoredRecord> RunReader::next() {
-  const std::size_t header_size =
-      run_.format == 1 ? offsetof(RecordHeader, opening) : sizeof(RecordHeader);
-  for (std::string_view bytes; (bytes = ahead(header_size)).size() >= header_size; ++offset_) {
+  for (std::string_view bytes; (bytes = ahead(header_size())).size() >= header_size(); ++offset_) {
     if (const std::size_t zeros = std::min(bytes.find_first_not_of('\0'), bytes.size());
-        zeros >= header_size) {
-      offset_ += zeros - header_size;
-      continue;
+        zeros >= header_size()) {
+      offset_ += zeros - header_size();
+    } else if (auto record = next_in_place()) {
+      return record;
     }
-    RecordHeader header{.opening = store_id_};
-    bytes.copy(reinterpret_cast<char*>(&header), header_size);
-    const std::size_t length = header_size + header.length;
-    if (header.number >= run_.end || offset_ + length > run_.size) continue;
-    bytes = ahead(length).substr(0, length);
-    if (bytes.size() != length) continue;
-    if (run_.verify && header.checksum != record_checksum(bytes, store_id_)) continue;
-    return StoredRecord{header, bytes.substr(header_size),
-                        std::exchange(offset_, offset_ + length)};
   }
   return std::nullopt;
+}
+
+// After damage this is tried on each byte that a peer chose, so the checksum comes last.
+std::optional<StoredRecord> RunReader::next_in_place() {
+  RecordHeader header{.opening = store_id_};
+  if (ahead(header_size()).copy(reinterpret_cast<char*>(&header), header_size()) < header_size()) {
+    return std::nullopt;
+  }
+  const std::size_t length = header_size() + header.length;
+  const bool plausible = header.number >= least_number_ && header.number < run_.end &&
+                         offset_ + length <= run_.size && header.opening != 0 &&
+                         (run_.opening == 0 || header.opening == run_.opening);
+  if (!plausible) return std::nullopt;
+  const std::string_view bytes = ahead(length).substr(0, length);
+  if (bytes.size() != length ||
+      (run_.verify && header.checksum != record_checksum(bytes, store_id_))) {
+    return std::nullopt;
+  }
+  least_number_ = header.number + 1;
+  return StoredRecord{header, bytes.substr(header_size()),
+                      std::exchange(offset_, offset_ + length)};
 }
 
 }  // namespace holdfast::store

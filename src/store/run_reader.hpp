@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "holdfast/unique_fd.hpp"
+#include "store/disk_reader.hpp"
 #include "store/format.hpp"
 
 namespace holdfast::store {
@@ -41,25 +42,30 @@ class RunReader {
  public:
   // Reads `bytes`, which must outlive it, in place of the run's own.
   RunReader(RecordRun run, std::uint64_t store_id, std::string_view bytes);
-  RunReader(RecordRun run, std::uint64_t store_id, int directory);
+  RunReader(RecordRun run, std::uint64_t store_id, DiskReader& disk);
 
   [[nodiscard]] const RecordRun& run() const { return run_; }
   // Valid until the next call. Gives nothing once the run is used up.
   std::optional<StoredRecord> next();
+  // The same, but gives nothing at the first damage.
+  std::optional<StoredRecord> next_in_place();
   // Where the record that next() gave ends.
   [[nodiscard]] std::uint64_t offset() const { return offset_; }
 
  private:
   // All that is at hand from `offset_` on: `length` bytes at least, unless the run ends first.
   std::string_view ahead(std::size_t length);
+  [[nodiscard]] std::size_t header_size() const;
 
   RecordRun run_;
   std::uint64_t store_id_;
+  DiskReader* disk_ = nullptr;
   UniqueFd file_;
   std::string buffer_;
   std::string_view window_;
   std::uint64_t window_offset_ = 0;
   std::uint64_t offset_ = 0;
+  std::uint64_t least_number_ = run_.first;
 };
 
 }  // namespace holdfast::store

@@ -50,10 +50,11 @@ Store::Store(const Lease& lease, Recovered& found, const Keys& keys, Limits limi
   }
   space_ = PieceSpace(file_size(writer_.fd(kPiecesFile)));
   continue_from(found);
-  last_deletion_ = header_.sequence;
+  last_change_ = header_.sequence;
   encoder_.emplace(cipher_, space_, std::move(found.last_ids));
   records_.emplace(lease.directory(), id(), cipher_, std::move(found.records), writer_);
   old_records_end_ = records_->end();
+  forgotten_ = found.vanished;
   for (const SavedSession& session : found.doubted) forgotten_.push_back(session.id);
 }
 
@@ -67,7 +68,7 @@ const Lease& Store::read(Recovered& found, Follower* follower) {
     lease_.change(found.torn->log, [&] {
       write_at(log.get(), std::string(sizeof(BatchHeader), '\0'), found.torn->offset);
     });
-    check(fdatasync(log.get()), "sync the store");
+    sync_data(log.get(), "the store");
   }
   return lease_;
 }
@@ -92,12 +93,12 @@ void Store::continue_from(Recovered& found) {
   // A store shows that it has a key from its first batch on.
   unsealed_ = has_garbage_ || cipher_.keys().current() != kNoKey;
   if (!found.last) return;
-  if (found.followed && Lease::read_note(lease_.directory()).header_checksum == header_.checksum) {
-    return;  // Its writer was seen to sync it.
-  }
+  const bool noted = Lease::read_note(lease_.directory()).header_checksum == header_.checksum;
+  if (found.followed && noted) return;  // Its writer was seen to sync it.
 
   // The page cache may show a batch that never reached the disk: its writer was killed ahead of
   // the sync, or the sync failed and left the pages clean. Only writing it again settles both.
+  if (!noted) drop_cached_pages(writer_.fd(job_.log));
   job_.needed_lengths.fill(UINT64_MAX);
   writer_.start(job_);
   while (!writer_.poll()) {
@@ -169,7 +170,8 @@ void Store::commit(Clock::time_point now, bool last) {
   if (starts_checkpoint(now)) start_checkpoint(now);
   // One batch after the checkpoint's last, since cutting that as a torn tail needs the old log.
   if (std::exchange(retiring_, false)) retire_other_log(now);
-  has_garbage_ |= has_changes() || records_->released() != header_.records_released;
+  batch_changes_ = has_changes();
+  has_garbage_ |= batch_changes_ || records_->released() != header_.records_released;
 
   const std::size_t bytes = encode_changes() + records_->appended_bytes();
   if (header_.checkpointing()) advance_checkpoint(std::max(kImageSlice, bytes / 2), now);
@@ -218,7 +220,7 @@ bool Store::finish(std::vector<Durable>& durable) {
   if (!writer_.poll()) return false;
   syncing_ = false;
   lease_.note_sync(header_);
-  if (std::exchange(batch_forgets_, false)) last_deletion_ = header_.sequence;
+  if (batch_changes_) last_change_ = header_.sequence;
   for (const Spill& spill : job_.spills) records_->spilled(spill);
   records_->synced();
   job_.spills.clear();
@@ -233,14 +235,12 @@ bool Store::finish(std::vector<Durable>& durable) {
 
 std::size_t Store::encode_changes() {
   std::size_t bytes = 0;
-  batch_forgets_ = !forgotten_.empty();
   for (const std::uint64_t id : forgotten_) encoder_->add_forgotten(id);
   forgotten_.clear();
   for (const Range& place : forgotten_pieces_) space_.drop(place);
   forgotten_pieces_.clear();
   for (SavedSession* session : changed_) {
     session->changed_index = SavedSession::kNowhere;
-    batch_forgets_ |= session->has(kRow);
     // Large images wait for their slice, or all would land in the checkpoint's first batch.
     const bool small =
         session->input.size() + session->output.size() + session->state.size() <= kSmallSession;

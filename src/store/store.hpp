@@ -51,7 +51,7 @@ struct Durable {
 class Store {
  public:
   // Recovers the store into `found`. Ahead of the first commit(), the caller then add()s each of
-  // found.sessions. Every one of found.doubted is forgotten with the first batch.
+  // found.sessions. All that are doubted or vanished are forgotten with the first batch.
   // Throws Unusable, Fenced and std::system_error.
   Store(const Lease& lease, Recovered& found, const Keys& keys = {}, Limits limits = {},
         Follower* follower = nullptr);
@@ -83,9 +83,8 @@ class Store {
   // False if the batch is still in flight; else `durable` lists the sessions that it changed.
   // Throws Fenced, or std::system_error for a failed write or sync, now and ever after.
   bool finish(std::vector<Durable>& durable);
-  // The last synced batch that deleted a session or changed a row, neither of which has a version
-  // record. Or else the last that was found on opening.
-  [[nodiscard]] std::uint64_t last_deletion() const { return last_deletion_; }
+  // The last synced batch that had entries or records. Or else the last that was found on opening.
+  [[nodiscard]] std::uint64_t last_change() const { return last_change_; }
   [[nodiscard]] bool disk_full() const { return writer_.disk_full(); }
 
  private:
@@ -119,8 +118,8 @@ class Store {
   std::vector<SavedSession*> sessions_;
   std::vector<SavedSession*> changed_;
   std::vector<std::uint64_t> forgotten_;
-  bool batch_forgets_ = false;
-  std::uint64_t last_deletion_ = 0;
+  bool batch_changes_ = false;
+  std::uint64_t last_change_ = 0;
   std::vector<Range> forgotten_pieces_;
   RangeSet freeing_;
   std::vector<Durable> in_flight_;

@@ -31,6 +31,9 @@ target_link_libraries(holdfast-testbed PRIVATE server_testbed)
 add_executable(holdfast-testbed-faulty faults.cpp)
 target_link_libraries(holdfast-testbed-faulty PRIVATE server_testbed ${CMAKE_DL_LIBS})
 
+add_executable(holdfast-record-echo record_echo.cpp)
+target_link_libraries(holdfast-record-echo PRIVATE holdfast)
+
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 holdfast_add_pytest(JOBS 6
   FILES test_bad_disks.py test_commit_page.py test_crashes.py test_features.py test_gateway.py
@@ -39,4 +42,5 @@ holdfast_add_pytest(JOBS 6 FILES test_limits_and_endings.py)
 holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_lap.py)
 # An ordinary interpreter cannot load a sanitized library.
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_supervision.py test_upstreams.py)
+holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_lineage.py)
 set_tests_properties(server.test_crashes PROPERTIES COST 100)

@@ -3,6 +3,7 @@ import shutil
 import socket
 import struct
 import time
+from pathlib import Path
 
 import pytest
 from harness import expect_reset, wait_until
@@ -11,6 +12,9 @@ from testbed import UPSTREAM, Bed, Client, listen_upstream
 
 
 def restore(bed, name):
+    # A record that on_records still had in hand would be reported as possibly lost.
+    stat = Path(f"/proc/{bed.process.children()[0]}/stat")
+    wait_until(lambda: stat.read_text().rsplit(") ")[1].startswith("S"), "the worker to be idle")
     bed.process.kill()
     shutil.rmtree(bed.rig.dir / "store")
     shutil.copytree(bed.rig.dir / name, bed.rig.dir / "store")

@@ -61,7 +61,8 @@ def test_sessions_live_through_getting_a_key_and_changing_it(rig):
     gateway.kill()
     assert on_disk(rig, secret)
 
-    gateway = start(rig, "--store-key", first)
+    assert "is not encrypted" in refused(rig, "--store-key", first)
+    gateway = start(rig, "--store-key", first, "--encrypt-clear-store")
     exchange_all(terminals[1:])
     assert gateway.terminate() == 0
     assert not on_disk(rig, secret) and not on_disk(rig, b"." * 100)

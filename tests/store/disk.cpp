@@ -1,5 +1,6 @@
 #include "disk.hpp"
 
+#include <fcntl.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -21,8 +22,20 @@ std::function<void()> change_hook;
 std::filesystem::path limited;
 std::uint64_t capacity = 0;
 
+std::vector<std::string> noted_calls;
+
+std::string name_of(int fd) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd)).filename();
+}
+
+void note(const std::string& call, const std::string& file) {
+  const std::scoped_lock guard(mutex);
+  noted_calls.push_back(call + " " + file);
+}
+
 // False if there is no hook.
 bool step() {
+  if (const std::latch* const stall = disk.stall) stall->wait();
   const std::scoped_lock guard(mutex);
   const std::function<void()> hook = change_hook;
   if (hook) hook();
@@ -49,10 +62,17 @@ int fail_with(int error) {
 Disk disk;
 
 void Disk::reset() {
-  write_error = sync_error = 0;
+  write_error = sync_error = failing_reads = 0;
   if (unreadable) unreadable.reset();
   limit({}, 0);
   before_each_change({});
+  const std::scoped_lock guard(mutex);
+  noted_calls.clear();
+}
+
+std::vector<std::string> Disk::calls() {
+  const std::scoped_lock guard(mutex);
+  return noted_calls;
 }
 
 void Disk::limit(const std::filesystem::path& directory, std::uint64_t bytes) {
@@ -69,9 +89,10 @@ void Disk::before_each_change(std::function<void()> hook) {
 WRAP(ssize_t, pread, int fd, void* bytes, size_t length, off_t offset) {
   const auto begin = static_cast<std::uint64_t>(offset);
   if (disk.unreadable && begin < disk.unreadable->end && disk.unreadable->begin < begin + length &&
-      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd)).filename() == "log-0") {
+      name_of(fd) == "log-0") {
     return fail_with(EIO);
   }
+  if (disk.failing_reads > 0 && disk.failing_reads-- > 0) return fail_with(EIO);
   const ssize_t got = real_pread(fd, bytes, length, offset);
   disk.read += std::max<ssize_t>(got, 0);
   return got;
@@ -97,16 +118,28 @@ WRAP(ssize_t, pwritev, int fd, const iovec* parts, int count, off_t offset) {
 }
 
 // No test loses the page cache, so a real sync would only take time.
-WRAP(int, fdatasync, int /*fd*/) {
+WRAP(int, fdatasync, int fd) {
   step();
+  note("sync", name_of(fd));
   ++disk.syncs;
   const int error = disk.sync_error;
   return error == 0 ? 0 : fail_with(error);
 }
 
-WRAP(int, fsync, int /*fd*/) {
+WRAP(int, fsync, int fd) {
   step();
+  note("sync", name_of(fd));
   return 0;
+}
+
+WRAP(int, posix_fadvise, int fd, off_t offset, off_t length, int advice) {
+  if (advice == POSIX_FADV_DONTNEED) note("drop", name_of(fd));
+  return real_posix_fadvise(fd, offset, length, advice);
+}
+
+WRAP(unsigned, crc32_iscsi, unsigned char* bytes, int length, unsigned so_far) {
+  disk.checksummed += length;
+  return real_crc32_iscsi(bytes, length, so_far);
 }
 
 WRAP(int, ftruncate, int fd, off_t length) {

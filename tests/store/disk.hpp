@@ -5,7 +5,10 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <latch>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "store/ranges.hpp"
 
@@ -23,12 +26,19 @@ struct Disk {
 
   std::atomic<int> write_error = 0;  // For batches.
   std::atomic<int> sync_error = 0;
-  std::optional<Range> unreadable;  // Of log-0. Set it while no store is open.
+  std::optional<Range> unreadable;     // Of log-0. Set it while no store is open.
+  std::atomic<int> failing_reads = 0;  // So many fail from now on, whatever their file.
+
+  std::atomic<std::latch*> stall = nullptr;  // Each change waits for it.
+
+  // Each sync and each dropping of cached pages so far, as "sync log-0".
+  static std::vector<std::string> calls();
 
   std::atomic<int> batch_writes = 0;
   std::atomic<int> syncs = 0;
   std::atomic<std::uint64_t> written = 0;
   std::atomic<std::uint64_t> read = 0;
+  std::atomic<std::uint64_t> checksummed = 0;
 };
 
 extern Disk disk;

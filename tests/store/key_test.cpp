@@ -48,6 +48,32 @@ TEST_F(Encryption, LeavesNothingReadable) {
   expect_whole();
 }
 
+TEST_F(Encryption, AClearStoreIsRefusedWithoutLeaveWhateverIsForgedAroundIt) {
+  fill();
+  const Files clear = all_files();
+  keys = Keys(kFirst);
+  keys.refuse_clear_stores();
+  const auto is_refused = ThrowsMessage<WrongKey>(HasSubstr("is not encrypted"));
+  EXPECT_THAT([&] { open(); }, is_refused);
+
+  auto header = load<BatchHeader>(file("log-0"));
+  header.key = keys.current();
+  header.checksum = checksum_of(header);
+  set_file("log-0", file("log-0").replace(0, sizeof header, bytes_of(header)));
+  EXPECT_THAT([&] { open(); }, is_refused);
+
+  set_file("log-0", "");
+  set_file("log-1", "");
+  EXPECT_THAT([&] { open(); }, is_refused);  // For its records file.
+
+  restore(clear);
+  keys = Keys(kFirst);
+  open();
+  settle();
+  keys.refuse_clear_stores();
+  expect_whole();
+}
+
 TEST_F(Encryption, AMissingOrWrongKeyIsNamedAndChangesNothing) {
   keys = Keys(kFirst);
   fill();

@@ -65,6 +65,15 @@ TEST_F(Leases, ThatHoldsEvenIfTheTakeoverDiesBeforeItHasCopied) {
   EXPECT_EQ(file("log-0"), log);
 }
 
+TEST_F(Leases, AFileThatATakeoverReplacesIsErased) {
+  const UniqueFd old_log = open_file(AT_FDCWD, path / "log-0", O_RDONLY);
+  const std::string log = file("log-0");
+  lease->change(0, [&] { EXPECT_NE(Lease::take_over(path, [] {}), nullptr); });
+  EXPECT_EQ(file("log-0"), log);
+  EXPECT_TRUE(read_file(AT_FDCWD, "/proc/self/fd/" + std::to_string(old_log.get())) ==
+              std::string(log.size(), '\0'));
+}
+
 TEST_F(Leases, APredecessorCannotFinishPublishingAFile) {
   std::unique_ptr<Lease> successor;
   bool taken = false;

@@ -14,6 +14,7 @@
 #include "control/convert.hpp"
 #include "control/version_rule.hpp"
 #include "holdfast/owner.hpp"
+#include "holdfast/store_marks.hpp"
 #include "keeper/sockets.hpp"
 
 namespace holdfast {
@@ -182,8 +183,15 @@ std::vector<Resumed> Owner::resume(std::span<const ResumeRequest> requests) {
   return results;
 }
 
-std::uint64_t Owner::store_mark() const { return 0; }
-void Owner::set_store_mark(std::uint64_t /*mark*/) {}
+std::uint64_t StoreMarks::get(Mark /*kind*/) const { return 0; }
+void StoreMarks::set(Mark /*kind*/, std::uint64_t /*value*/) const {}
+std::uint64_t StoreMarks::file_id() const { return 0; }
+std::chrono::seconds StoreMarks::hold_time() const { return {}; }
+void StoreMarks::claim_lost_session(std::uint64_t /*id*/) const {}
+std::size_t StoreMarks::reset_missing(
+    const std::function<bool(std::uint64_t)>& /*is_stored*/) const {
+  return 0;
+}
 
 // The server calls it once it has judged every stored session, and again once it has resumed them.
 void Owner::finish_recovery() {

@@ -35,6 +35,7 @@ public final class Options {
   private static final int LONGEST_RETRY_MS = 41;
   private static final int STEPS_PER_CONNECTION = 42;
   private static final int HALF_CLOSE = 43;
+  private static final int ENCRYPT_CLEAR_STORE = 56;
   private static final int TLS_HANDSHAKE_MS = 64;
 
   private interface Setting {
@@ -107,6 +108,9 @@ public final class Options {
 
   /** Adds a key that the store may still be under. */
   public Options oldStoreKey(Path file) { return text(OLD_STORE_KEY, file.toString()); }
+
+  /** For the one start that gives a used store its first key. Otherwise it is refused. */
+  public Options encryptClearStore(boolean on) { return number(ENCRYPT_CLEAR_STORE, on ? 1 : 0); }
 
   /** Serves terminals inside TLS, which needs a store key. Steps carry clear text. */
   public Options tls(Tls server) {

@@ -1,0 +1,43 @@
+// What the server layer uses to tell copies of a store apart. A program with a database of its own
+// needs at most Owner::store_mark().
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+
+namespace holdfast {
+
+class Owner;
+
+// The numbers that are kept for a store beside the version records. See docs/ticket-format.md.
+enum class Mark : std::uint64_t {
+  application = 0,                  // Owner::store_mark().
+  change = 0x4846'4348'414e'4745,   // The store's last change.
+  backlog = 0x4846'4241'434b'4c47,  // Its records for the back end. The top bit is always set.
+};
+
+// No call waits. For a plain owner, each does nothing and gives zero.
+class StoreMarks {
+ public:
+  explicit StoreMarks(Owner& owner) : owner_(owner) {}
+
+  [[nodiscard]] std::uint64_t get(Mark kind) const;
+  void set(Mark kind, std::uint64_t value) const;
+  // Of the file of version records, which a reboot replaces.
+  [[nodiscard]] std::uint64_t file_id() const;
+  [[nodiscard]] std::chrono::seconds hold_time() const;
+
+  // For a store that is stale or damaged: resets the sessions that it has claimed and now lacks.
+  // Gives how many.
+  [[nodiscard]] std::size_t reset_missing(
+      const std::function<bool(std::uint64_t)>& is_stored) const;
+  // After Judged::lost_by_another_copy: no further copy of the store gets that verdict.
+  void claim_lost_session(std::uint64_t id) const;
+
+ private:
+  Owner& owner_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,21 @@
+# K3. Answered records are lost when an older copy is put back
+
+Status: partly fixed
+
+**Found by** the project's own documents, which admitted it; an independent test of the operator's procedures then reproduced it.
+
+**How it showed.** Ten payments were answered while the back end was away, and a backup was restored. None reached the back end, and nothing was reported.
+
+**Cause.** Only the store knew how many records it had.
+
+**No full cure exists.** The records' bytes were in the files that the operator replaced. What can be kept outside the store is their number.
+
+**Fix.** [A mark](O2-restore-goes-undetected.md) has the end of the records and how many are unreleased. A stale store appends one `damaged` record for each that it lacks. They are
+named by the new opening, since a back end would ignore names that it has seen. The cursor never moves by the mark, because a fork's numbers name other records. For
+the same reason, once any stale copy has served, every record that was unreleased is reported, whether this copy has it or not.
+
+**Test.** `test_records_that_a_restore_loses_are_reported` in `tests/server/test_lineage.py`.
+
+**Cost.** A record that `on_records` had in hand at a crash, or that a second restore does hold, is reported needlessly.
+
+**A wrong guess.** I first marked the durable cursor, which lags by 0.1 s. Three existing tests then got reports for records that the back end had taken.

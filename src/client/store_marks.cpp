@@ -1,0 +1,38 @@
+#include "holdfast/store_marks.hpp"
+
+#include "client/owner_impl.hpp"
+
+namespace holdfast {
+
+std::uint64_t StoreMarks::get(Mark kind) const {
+  const auto& shim = owner_.impl().shim;
+  return shim ? shim->mark(kind) : 0;
+}
+
+void StoreMarks::set(Mark kind, std::uint64_t value) const {
+  if (const auto& shim = owner_.impl().shim) shim->set_mark(kind, value);
+}
+
+std::uint64_t StoreMarks::file_id() const {
+  const auto& shim = owner_.impl().shim;
+  return shim ? shim->link().records()->id() : 0;
+}
+
+std::chrono::seconds StoreMarks::hold_time() const {
+  constexpr std::uint32_t kDefault = 60;  // A daemon of release 0.3.0 does not say.
+  const auto& shim = owner_.impl().shim;
+  if (!shim) return {};
+  const std::uint32_t seconds = shim->link().service()->welcome.hold_seconds;
+  return std::chrono::seconds(seconds != 0 ? seconds : kDefault);
+}
+
+std::size_t StoreMarks::reset_missing(const std::function<bool(std::uint64_t)>& is_stored) const {
+  const auto& shim = owner_.impl().shim;
+  return shim ? client::reset_missing(*shim, is_stored) : 0;
+}
+
+void StoreMarks::claim_lost_session(std::uint64_t id) const {
+  if (const auto& shim = owner_.impl().shim) client::claim_lost_session(*shim, id);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,102 @@
+#include "server/lineage.hpp"
+
+#include <algorithm>
+#include <chrono>
+
+namespace holdfast::server {
+namespace {
+
+// If the clock has been set back, a base is this far above the last mark. That is more than the
+// batches and steps of an opening.
+constexpr std::uint64_t kLeap = std::uint64_t{1} << 32;
+
+struct LineageRow {
+  std::uint64_t base = 0;
+  std::uint64_t records_file = 0;  // The id of the file of version records, which a reboot changes.
+};
+
+// The records that the last copy to serve had yet to hand over, as one word.
+struct BacklogMark {
+  static constexpr std::uint64_t kMostWaiting = (std::uint64_t{1} << 30) - 1;
+
+  static BacklogMark of(std::uint64_t word) {
+    return {static_cast<std::uint32_t>(word), word >> 32 & kMostWaiting, (word >> 62 & 1) != 0};
+  }
+  [[nodiscard]] std::uint64_t word() const {
+    return std::uint64_t{forked ? 3U : 2U} << 62 | std::min(waiting, kMostWaiting) << 32 | end;
+  }
+
+  std::uint32_t end = 0;  // The low bits of the next record's number.
+  std::uint64_t waiting = 0;
+  bool forked = false;
+};
+
+template <typename Value>
+Value value_of(const RowTable& table, KeySpace space) {
+  const StoredRow* const row = table.find(stored_key(space));
+  const bool whole = row != nullptr && row->value().size() >= sizeof(Value);
+  return whole ? store::load<Value>(row->value()) : Value{};
+}
+
+std::uint64_t wall_clock_us() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+}
+
+}  // namespace
+
+Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, const Log& log)
+    : marks_(owner), store_(store) {
+  const auto last = value_of<LineageRow>(table, KeySpace::lineage);
+  const std::uint64_t sequence = store.last_change();
+  const std::uint64_t reached = last.base + sequence;
+  const std::uint64_t mark = marks_.get(Mark::change);
+  // Release 0.3.0 marked a bare sequence number, in the application's place.
+  stale_ = mark != 0 ? reached < mark : sequence < marks_.get(Mark::application);
+  forked_ = BacklogMark::of(marks_.get(Mark::backlog)).forked;
+  if (stale_) report_lost_records(log);
+
+  const std::uint64_t highest = std::max(reached, mark);
+  const std::uint64_t now = wall_clock_us();
+  const std::uint64_t start = now > highest ? now : highest + kLeap;
+  base_ = start - sequence;
+  const LineageRow next{base_, marks_.file_id()};
+  table.insert(stored_key(KeySpace::lineage), store::bytes_of(next));
+
+  // Another copy may have given out the step numbers that this one has reserved.
+  const bool vouched_for = !stale_ && mark != 0 && last.records_file == next.records_file;
+  if (sequence > 0 && !vouched_for) {
+    const std::uint64_t number = std::max(start, value_of<std::uint64_t>(table, KeySpace::number));
+    table.insert(stored_key(KeySpace::number), store::bytes_of(number));
+  }
+  table.keep_changes();
+}
+
+// They get new names, since the back end may know the lost ones' numbers from this copy. The cursor
+// is left alone, because a fork's numbers name other records.
+void Lineage::report_lost_records(const Log& log) {
+  store::RecordQueue& records = store_.records();
+  const auto backlog = BacklogMark::of(marks_.get(Mark::backlog));
+  const std::uint32_t missing = backlog.end - static_cast<std::uint32_t>(records.end());
+  const std::uint64_t lost =
+      forked_ ? backlog.waiting : std::min<std::uint64_t>(backlog.waiting, missing);
+  for (std::uint64_t i = 0; i < lost; ++i) records.append(store::kInDoubt, {});
+  forked_ = true;
+  log("the store is an old copy, and lacks up to {} records that the back end had not taken", lost);
+}
+
+void Lineage::batch_is_durable() {
+  for (const std::uint64_t id : std::exchange(claims_, {})) marks_.claim_lost_session(id);
+  opened_ = true;
+  note_backlog();
+  marks_.set(Mark::change, base_ + store_.last_change());
+}
+
+// Until the first batch is durable, the mark is all that remembers what a stale copy lacks.
+void Lineage::note_backlog() {
+  if (!opened_) return;
+  const store::Range waiting = store_.records().waiting();
+  marks_.set(Mark::backlog,
+             BacklogMark{static_cast<std::uint32_t>(waiting.end), waiting.size(), forked_}.word());
+}
+
+}  // namespace holdfast::server

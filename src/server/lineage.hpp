@@ -1,0 +1,46 @@
+// Tells an old copy of a store from the one that served last. Rows, records and ended sessions have
+// no version record, so the store as a whole has a mark beside those records.
+//
+// Each opening gets a base that is above every earlier mark, and keeps it in a row. The mark is the
+// base plus the sequence number of the last batch that changed anything. So it never falls, and
+// only the copy that served last can reach it. docs/ticket-format.md has the layout.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "holdfast/store_marks.hpp"
+#include "server/log.hpp"
+#include "server/row_table.hpp"
+#include "store/store.hpp"
+
+namespace holdfast::server {
+
+class Lineage {
+ public:
+  // Judges the store as it was loaded, and puts this opening's base in its first batch. If it is an
+  // old copy, that batch also reports the records that it lacks.
+  Lineage(Owner& owner, store::Store& store, RowTable& table, const Log& log);
+
+  [[nodiscard]] bool is_stale() const { return stale_; }
+  // This copy has taken on the end of a session that another copy lost. Once that is durable, no
+  // third one can.
+  void claim(std::uint64_t session) { claims_.push_back(session); }
+  // Ahead of anything that the batch releases.
+  void batch_is_durable();
+  // After records have been released.
+  void note_backlog();
+
+ private:
+  void report_lost_records(const Log& log);
+
+  StoreMarks marks_;
+  store::Store& store_;
+  std::uint64_t base_ = 0;
+  bool stale_ = false;
+  bool opened_ = false;  // The base is durable.
+  bool forked_ = false;  // Record numbers have gone back, so two copies' cannot be compared.
+  std::vector<std::uint64_t> claims_;
+};
+
+}  // namespace holdfast::server

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "store/ranges.hpp"
+
+namespace holdfast::store {
+
+// Appends what the file has of `range` to `out`, with zeros for the blocks that cannot be read just
+// now, and gives those. Alone, it is only for bytes whose loss costs nothing.
+std::vector<Range> try_to_read(int file, Range range, std::string& out);
+
+// Reads a store's files, and tells a bad block from a disk that is away. What is taken for damaged
+// is soon overwritten, so a block is given up only while the disk can be seen to read others.
+class DiskReader {
+ public:
+  explicit DiskReader(int directory) : directory_(directory) {}
+
+  [[nodiscard]] int directory() const { return directory_; }
+  // As try_to_read(), but the zeros are to be treated as damage. Throws std::system_error if the
+  // disk may yet come back, or once this reader has met many bad blocks.
+  void read(int file, Range range, std::string& out);
+
+ private:
+  [[nodiscard]] bool disk_answers() const;
+
+  int directory_;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> bad_blocks_;  // By inode and number.
+};
+
+}  // namespace holdfast::store

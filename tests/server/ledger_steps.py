@@ -1,0 +1,28 @@
+"""Steps that print all that they are given. Usage: ledger_steps.py ADDR:PORT DIR [stall].
+
+"put KEY" makes a row that is due at once. Every message is answered with its step's number. With
+`stall`, due steps and those of "slow" are never committed.
+"""
+import signal
+import sys
+
+from holdfast import Framing, ServerOptions, StepKind, Steps
+
+steps = Steps(ServerOptions(listen=sys.argv[1], directory=sys.argv[2],
+                            framing=Framing.delimiter(b"\n")))
+signal.signal(signal.SIGTERM, lambda *_: steps.stop())
+stalled = []
+for step in steps:
+    slow = step.kind == StepKind.DUE or (step.kind == StepKind.MESSAGE and step.body == b"slow")
+    if slow and "stall" in sys.argv:
+        stalled.append(step)
+        continue
+    with step:
+        if step.kind == StepKind.MESSAGE:
+            command, _, key = step.body.partition(b" ")
+            if command == b"put":
+                step.put(key, b"", 0)
+            step.send_body(step.connection, b"%d" % step.number)
+            print("MESSAGE", step.body.decode(), flush=True)
+        else:
+            print(step.kind.name, "stale" if step.stale else "current", flush=True)

@@ -1,0 +1,228 @@
+"""Copies of a store, a damaged store and a moved service: who is served, reset and reported."""
+import shutil
+import sys
+
+import pytest
+from harness import HOST, expect_reset, wait_until
+from harness.network import PORT, endpoint
+from harness.rig import program
+from python_programs import HERE, PYTHON
+from terminals import copy_store, wait_acknowledged
+from testbed import Bed, Client
+
+
+def wait_listening(rig, port=PORT):
+    wait_until(lambda: rig.net.host.run("ss", "-Hltn", f"sport = {port}"), "the listener")
+
+
+def start(rig, store="store", *flags, address=HOST, port=PORT):
+    process = rig.spawn(sys.executable, HERE / "ledger_steps.py", endpoint(address, port),
+                        rig.dir / store, *flags, env=PYTHON)
+    wait_listening(rig, port)
+    return process
+
+
+def served(rig, **where):
+    """Returns a step's number once the store has had a durable batch."""
+    return int(Client(rig.connect(**where)).ask("ping"))
+
+
+def records_file(rig):
+    return next(rig.socket_path.parent.glob("*.records"))
+
+
+def lose_records_file(rig, daemon):
+    daemon.kill()
+    records_file(rig).unlink()
+    return rig.start_daemon()
+
+
+def leave_a_message(rig):
+    client = Client(rig.connect())
+    client.ask("hello")
+    client.say("slow")
+    wait_acknowledged(client)
+    return client
+
+
+def test_a_start_on_an_old_copy_costs_the_real_store_no_message(rig):
+    rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    idle, early = Client(rig.connect()), Client(rig.connect())
+    assert idle.ask("hello") and early.ask("hello")
+    copy_store(rig, steps, "old")
+    early.say("slow")
+    wait_acknowledged(early)
+    late = leave_a_message(rig)
+    steps.kill()
+    shutil.copytree(rig.dir / "store", rig.dir / "twin")
+
+    wrong = start(rig, "old")
+    expect_reset(early.socket)
+    expect_reset(late.socket)  # Long before its hold time, although this copy has never had it.
+    keeps_open = Client(rig.connect())
+    keeps_open.ask("hello")
+    wrong.kill()
+    assert "CLOSED" not in wrong.output() and "slow" not in wrong.output()
+
+    real = start(rig)
+    wait_until(lambda: real.output().count("CLOSED") == 2, "the closed steps")
+    assert real.output().count("MESSAGE slow") == 2
+    assert idle.ask("hello")
+    expect_reset(keeps_open.socket)
+    real.kill()
+
+    twin = start(rig, "twin")
+    served(rig)
+    assert "MESSAGE slow" not in twin.output()
+
+
+@pytest.mark.parametrize("first", ["an older copy", "a new records file"])
+def test_a_restore_is_detected_whatever_came_before(rig, first):
+    daemon = rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    copy_store(rig, steps, "older")
+    client = Client(rig.connect())
+    for _ in range(20):
+        client.ask("hello")
+    client.ask("put row")
+    client.lines.close()
+    client.socket.close()
+    wait_until(lambda: "CLOSED" in steps.output(), "the closed step")
+    idle = Client(rig.connect())
+    idle.ask("hello")
+    copy_store(rig, steps, "backup")  # Its one session stays idle, and cannot show it to be old.
+    Client(rig.connect()).ask("put another")
+    if first == "a new records file":
+        lose_records_file(rig, daemon)
+        wait_until(lambda: any(records_file(rig).read_bytes()[128:4096]), "the marks")
+    steps.kill()
+    if first == "an older copy":
+        steps = start(rig, "older")
+        served(rig)
+        steps.kill()
+    steps = start(rig, "backup")
+    wait_until(lambda: "DUE" in steps.output(), "the due row")
+    assert "DUE stale" in steps.output()
+
+
+def test_a_fork_with_more_batches_is_still_an_old_copy(rig):
+    rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    copy_store(rig, steps, "fork")
+    client = Client(rig.connect())
+    for _ in range(100):
+        client.ask("hello")
+    client.ask("put row")
+    steps.kill()
+    steps = start(rig, "fork")
+    served(rig)
+    steps.kill()
+    steps = start(rig)
+    wait_until(lambda: "DUE" in steps.output(), "the due row")
+    assert "DUE stale" in steps.output()
+
+
+@pytest.mark.parametrize("marks", ["kept", "lost"])
+def test_step_numbers_do_not_repeat_after_a_restore(rig, marks):
+    daemon = rig.start_daemon()
+    steps = start(rig)
+    served(rig)
+    copy_store(rig, steps, "backup")
+    steps.kill()
+    steps = start(rig)
+    before = served(rig)
+    assert before < 1_000_000  # A plain restart leaves only a small gap.
+    steps.kill()
+    if marks == "lost":
+        lose_records_file(rig, daemon)
+    start(rig, "backup")
+    assert served(rig) > before + 1_000_000
+
+
+def test_records_that_a_restore_loses_are_reported(rig):
+    bed = Bed(rig)
+    client = bed.client()
+    client.say("record taken")
+    wait_until(bed.records, "the first record")
+    (rig.dir / "store.hold").touch()
+    client.ask("record kept", "echo ok")
+    for _ in range(3):
+        client.ask("count")
+    copy_store(rig, bed.process, "old")
+    for number in range(10):
+        client.ask(f"record lost {number}", "echo ok")
+    bed.process.kill()
+    shutil.rmtree(rig.dir / "store")
+    (rig.dir / "old").rename(rig.dir / "store")
+    (rig.dir / "store.hold").unlink()
+    bed.start()
+    bed.client().say("record new")
+    wait_until(lambda: "new" in bed.records(), "the new record")
+    assert bed.records() == ["taken", "kept", *[""] * 10, "new"]
+
+
+def test_a_session_whose_only_image_is_damaged_is_reset_at_once(rig):
+    bed = Bed(rig)
+    victim, other = bed.client(), bed.client()
+    victim.ask("pair no-other-has-this", "echo ok")
+    other.ask("count")
+
+    def only_in_its_image():
+        logs = [log.read_bytes() for log in rig.dir.glob("store/store-0/log-*")]
+        return [log.count(b"no-other-has-this") for log in logs] == [1, 1]
+
+    wait_until(only_in_its_image, "a checkpoint")
+    other.ask("count")
+    bed.process.kill()
+    for log in rig.dir.glob("store/store-0/log-*"):
+        log.write_bytes(log.read_bytes().replace(b"no-other-has-this", b"no-other-has-that"))
+    bed.start()
+    assert expect_reset(victim.socket) == b""
+    assert other.ask("count") == "3"
+    assert "resetting 1 sessions" in bed.process.output()
+
+
+def test_sessions_end_after_the_service_has_moved_to_another_port(rig):
+    rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    client = leave_a_message(rig)
+    steps.kill()
+    rig.cli("reset", "--service", "gateway")
+    expect_reset(client.socket)
+    rig.config_path.write_text(rig.config_path.read_text().replace(str(PORT), str(PORT + 1)))
+    wait_until(lambda: rig.cli("reload", check=False).returncode == 0, "the reload")
+    steps = start(rig, port=PORT + 1)
+    wait_until(lambda: "CLOSED" in steps.output(), "the closed step")
+    assert "MESSAGE slow" in steps.output()
+
+
+def test_sessions_of_an_address_that_is_gone_end_after_a_hold_time(rig):
+    daemon = rig.start_daemon(hold_seconds=2)
+    steps = start(rig, "store", "stall")
+    client = leave_a_message(rig)
+    steps.kill()
+    expect_reset(client.socket)
+    lose_records_file(rig, daemon)
+    rig.net.host.run("ip", "address", "flush", "to", f"{HOST}/32")
+    steps = start(rig, address="0.0.0.0")
+    wait_until(lambda: "CLOSED" in steps.output(), "the closed step")
+    assert "MESSAGE slow" in steps.output()
+
+
+def test_a_record_is_offered_again_if_what_on_records_did_was_lost(rig):
+    def echo(mode):
+        return rig.spawn(program("holdfast-record-echo"), endpoint(HOST), rig.dir / "store", mode)
+
+    rig.start_daemon()
+    server = echo("hold")
+    wait_listening(rig)
+    client = Client(rig.connect())
+    client.say("payment")
+    wait_until(lambda: list(rig.dir.glob("store/records-*")), "a records file")
+    client.say("second")
+    wait_acknowledged(client)
+    server.kill()
+    assert echo("fail").wait() == 3
+    echo("take")
+    assert [client.hear(), client.hear()] == ["payment", "second"]

@@ -1,0 +1,62 @@
+// A store that has been copied over the files of another.
+#include "fixture.hpp"
+
+namespace holdfast::store {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Mixture : public StoreTest {
+ protected:
+  void file_records(int count, std::string_view text) {
+    for (int i = 0; i < count; ++i) store->records().append(1, text);
+    commit();
+    checkpoint();
+  }
+
+  void copy_over(const Files& copy) {
+    close();
+    for (const auto& [name, bytes] : copy) set_file(name, bytes);
+  }
+
+  void expect_refusal_that_erases_nothing(const Files& real) {
+    copy_over(real);
+    EXPECT_THAT([&] { open(); }, testing::ThrowsMessage<Unusable>(HasSubstr("different records")));
+    EXPECT_TRUE(on_disk("real"));
+    EXPECT_THAT(files(), testing::Not(testing::Contains(testing::StartsWith("spent-"))));
+  }
+};
+
+TEST_F(Mixture, WithAForkIsRefused) {
+  open();
+  commit();
+  const Files backup = all_files();
+  file_records(2, "real");
+  const Files real = all_files();
+  restore(backup);
+  open();
+  file_records(3, "fork");
+  expect_refusal_that_erases_nothing(real);
+}
+
+TEST_F(Mixture, WithAnotherStoreIsRefused) {
+  open();
+  file_records(2, "real");
+  const Files real = all_files();
+  restore({});
+  open();
+  file_records(3, "other");
+  expect_refusal_that_erases_nothing(real);
+}
+
+TEST_F(Mixture, AStrayNameReleasesNoRecord) {
+  open();
+  file_records(2, "real");
+  copy_over({{spent_name(1000), ""}});
+  open();
+  EXPECT_THAT(read_records(), ElementsAre("0:real", "1:real"));
+}
+
+}  // namespace
+}  // namespace holdfast::store
