@@ -87,6 +87,7 @@ For the second, an upstream's unsent output can wait for `finish_recovery()`, wh
 resumes all its rows and never makes that call, and the omission had done it no harm before. That would trade a repeat which takes two crashes and a
 restored database for a silent hang which takes one crash, so it was left out. An accepted session that is resumed before the other rows are judged
 has the same risk as an upstream. Its output does not wait, because that would hold back the first replies of every recovery.
+All of these cases were closed later, at those costs: see [K4](bugs/K4-confirmed-separately.md) and [K5](bugs/K5-resumed-before-judged.md).
 
 ## A stale store's callbacks
 

@@ -97,8 +97,10 @@ class Player {
   }
 
   void open_owner() {
-    owner_.emplace(
-        OwnerOptions{.service = "gateway", .store_id = index_ + 1, .plain = plan_.plain});
+    owner_.emplace(OwnerOptions{.service = "gateway",
+                                .store_id = index_ + 1,
+                                .plain = plan_.plain,
+                                .without_versions = true});
   }
 
   void listen() {

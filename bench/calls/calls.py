@@ -52,7 +52,7 @@ class Worker:
     def __init__(self, index: int, meet: Callable[[], object],
                  lockstep: Callable[[], object]) -> None:
         self.index, self.meet, self.lockstep = index, meet, lockstep
-        self.owner = Owner("gateway", index + 1)
+        self.owner = Owner("gateway", index + 1, without_versions=True)
 
     def timed(self, name: str, work: Callable[[], Sized]) -> Any:
         """`work` gives an item for each call or session."""
@@ -81,7 +81,7 @@ class Worker:
         self.owner.free()
         for handle in handles:
             handle.free()
-        self.owner = Owner("gateway", self.index + 1)
+        self.owner = Owner("gateway", self.index + 1, without_versions=True)
 
     def use_sessions(self, sessions: list[Session]) -> None:
         def read(session: Session) -> None:

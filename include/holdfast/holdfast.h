@@ -125,7 +125,8 @@ enum holdfast_number_option {
   HOLDFAST_OPTION_STEPS_PER_CONNECTION, /* Out at one time. The default is 1, which keeps order. */
   HOLDFAST_OPTION_HALF_CLOSE,
   HOLDFAST_OPTION_ENCRYPT_CLEAR_STORE = 56, /* For a server, in the start with its first key. */
-  HOLDFAST_OPTION_TLS_HANDSHAKE_MS = 64     /* For a server. */
+  HOLDFAST_OPTION_TLS_HANDSHAKE_MS = 64,    /* For a server. */
+  HOLDFAST_OPTION_WITHOUT_VERSIONS = 96     /* For an owner. */
 };
 
 enum holdfast_if_taken { HOLDFAST_REFUSE, HOLDFAST_STAND_BY, HOLDFAST_TAKE_OVER };
@@ -312,11 +313,14 @@ int holdfast_batch_add_stream(holdfast_batch* batch, const holdfast_stream* stre
 
 /* Returns a status: zero while all is well. */
 int holdfast_stream_status(const holdfast_stream* stream);
-/* -ENOTCONN until it is resumed, and once it has a status. */
-int holdfast_stream_fd(const holdfast_stream* stream);
-/* A second descriptor, made by the first call, for a loop that polls only for reading. It is
- * readable when holdfast_stream_pump() is due, also for input that the socket does not show. */
+/* A descriptor to poll for reading, made by the first call. It is readable when
+ * holdfast_stream_pump() is due for any reason. It is not the socket, and is never writable. */
 int holdfast_stream_event_fd(holdfast_stream* stream);
+/* The same, but it is closed with the socket, and is new after each resume. -ENOTCONN until the
+ * stream is resumed, and once it has a status. */
+int holdfast_stream_fd(const holdfast_stream* stream);
+/* The same events without a descriptor: that epoll set reports `key`, edge-triggered. */
+int holdfast_stream_watch(holdfast_stream* stream, int epoll, uint64_t key);
 /* As holdfast_session_set_option(). */
 int holdfast_stream_set_option(holdfast_stream* stream, int level, int name, int value);
 int holdfast_stream_ticket(const holdfast_stream* stream, void* out);

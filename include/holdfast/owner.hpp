@@ -43,6 +43,9 @@ struct OwnerOptions {
   bool passive = false;
   // Where the owner will listen. Without `service`, it tells apart services that share `port`.
   std::optional<Address> address;
+  // Lets bare Sessions commit, write and resume with no confirmed version. An old copy of the store
+  // that covers the same offsets is then resumed with the wrong contents, and nothing can tell.
+  bool without_versions = false;
 };
 
 struct ResumeRequest {
@@ -153,7 +156,8 @@ class Owner {
   void abandon(std::uint64_t id);
   // Declares that every ticket in the store has been presented. Sessions that the predecessor
   // accepted but never stored then arrive in Events::accepted. With threads, call it once all
-  // have returned from resume(). Repeating it is harmless.
+  // have returned from resume(). Repeating it is harmless. Output that a Stream's predecessor had
+  // stored and not sent waits for it.
   void finish_recovery();
 
   // One number that is kept for the store beside the version records, or zero. A session that has

@@ -42,11 +42,11 @@ class Session {
   // yourself: calls then fail with Errc::socket_closed or EBADF, and no FIN reaches the peer.
   // From this call on, each read and write first checks that the number is still the session's.
   [[nodiscard]] int fd() const;
-  // The same number without that check's system call, for code that only ever polls it.
+  // The same number without that check's system calls, for code that only ever polls it.
   [[nodiscard]] int fd_for_polling() const;
   [[nodiscard]] const Ticket& ticket() const;
-  // Confirm a version before each commit and write, or the session cannot survive the loss of the
-  // table and the process together, and nothing can tell whether its store has forked.
+  // Confirm a version before each commit and write. Otherwise they fail, with Errc::unconfirmed and
+  // -EPERM, unless the Owner was opened `without_versions`.
   [[nodiscard]] VersionRecord record() const;
 
   // As setsockopt(2), and a resumed socket has the option too, as it has those that the listener
@@ -60,8 +60,8 @@ class Session {
   void drop_carried_input();
 
   // As read(2) and send(2) without SIGPIPE, but a failure is returned as -errno.
-  // Write only what is durable or reproducible, and only once the ticket is durable. Once a
-  // version is confirmed, a write beyond the confirmed position gives -EPERM.
+  // Write only what is durable or reproducible, and only once the ticket is durable. A write
+  // beyond the confirmed position gives -EPERM.
   ssize_t read(std::span<std::byte> buffer);
   ssize_t write(std::span<const std::byte> bytes);
   // Does nothing. Release 0.2.0 asked for this call before a write to fd().

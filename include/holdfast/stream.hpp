@@ -52,8 +52,8 @@ struct StreamLimits {
   // snapshot holds that output and what is in flight.
   std::size_t output = std::size_t{256} << 10;
   // A Stream that stays at its limit on input for this long, with room(), not paused and with
-  // nothing consumed, is reset with Errc::message_too_long. Owner::process_events() gives its
-  // socket an event at that time. If you always pause while you leave whole messages waiting, use
+  // nothing consumed, is reset with Errc::message_too_long. It has an event at that time.
+  // If you always pause while you leave whole messages waiting, use
   // zero: the error then comes in the turn that saw the input.
   std::chrono::seconds patience{30};
 };
@@ -61,7 +61,7 @@ struct StreamLimits {
 // A Session with its buffers, for an application that has its own database. It keeps the rules:
 // the peer is acknowledged, and is sent output, only as far as a confirmed Snapshot reaches.
 //
-//   stream.pump();                          // on every event, edge-triggered, in or out
+//   stream.pump();                          // on every event of event_fd()
 //   while (const Frame frame = stream.message(framing)) {
 //     const auto reply = handle(transaction, frame.body);
 //     if (!stream.output_ended()) stream.send(reply);
@@ -73,8 +73,10 @@ struct StreamLimits {
 //   }
 //   if (stream.changed()) {
 //     const Snapshot snapshot = stream.snapshot();
-//     transaction.put(snapshot.ticket.id(), snapshot.encode());
+//     // It must fail if the row has another version, from a predecessor's late commit.
+//     transaction.replace(snapshot.ticket.id(), row_version, snapshot.version, snapshot.encode());
 //     transaction.commit();
+//     row_version = snapshot.version;
 //     stream.confirm(snapshot.version);
 //   }
 //   if (stream.error()) drop(stream);       // and its row, if session_ended(stream.error())
@@ -87,6 +89,19 @@ struct StreamLimits {
 class Stream {
  public:
   class Impl;
+  // What a Stream shows of its socket. It never gives out the socket itself, since a read, a write
+  // or a close behind its back could give a peer wrong bytes.
+  class Socket {
+   public:
+    explicit Socket(Impl& stream) : stream_(stream) {}
+    // As event_fd(), but it is closed with the socket, and is new after each resume().
+    [[nodiscard]] int fd() const;
+    [[nodiscard]] int fd_for_polling() const { return fd(); }
+
+   private:
+    Impl& stream_;
+  };
+
   // For a session that was just accepted or connected. It starts out changed().
   explicit Stream(Session session, StreamLimits limits = {});
   // The same inside TLS. The calls below deal in clear text, and what is sent before the handshake
@@ -109,16 +124,17 @@ class Stream {
   // Owner::resume() for those that have no session(). Poll and pump() each one that gets one, and
   // look at its input() too. The others have an error(); unless session_ended(), try them again.
   static void resume(Owner& owner, std::span<Stream* const> streams);
-  // Judges those rows now. What a predecessor had yet to send to an upstream waits until every
-  // loaded row has been judged, so a program that resumes a few at a time calls this for all first.
+  // Judges those rows now. What a predecessor had yet to send waits until every loaded row has been
+  // judged, and until Owner::finish_recovery() is called or the store's every session is resumed.
+  // If neither has happened a hold time after its resume, the session is reset with
+  // Errc::hold_expired.
   static void judge(Owner& owner, std::span<Stream* const> streams);
   // What resume() would present, for Owner::dry_run().
   [[nodiscard]] ResumeRequest resume_request() const;
 
   [[nodiscard]] const Ticket& ticket() const;
-  // For polling fd(). Null until resumed, and once there is an error().
-  // Reading or writing that descriptor ends the session with Errc::socket_misused.
-  [[nodiscard]] const Session* session() const;
+  // Null until resumed, and once there is an error().
+  [[nodiscard]] const Socket* session() const;
   // Session::set_option(). Throws ENOTCONN while the Stream waits to be resumed.
   void set_option(int level, int name, int value);
   // Errc::finished once both directions have ended, all input is consumed, that is confirmed, and
@@ -138,13 +154,15 @@ class Stream {
   // Input waits although the socket may not show it, because it was in the row or came during the
   // outage. Treat it as an event: pump(), and look at input().
   [[nodiscard]] bool readable() const;
-  // For a level-triggered loop, which should poll for writing exactly while this is true. That is
-  // while output waits for the socket, and also while readable(), so that an event comes at once.
+  // Whether confirmed output waits for the socket, or the Stream is readable().
   [[nodiscard]] bool wants_write() const;
-  // For a loop that polls only for reading: poll this in place of the socket. It is readable when
-  // pump() is due for any reason, those two included, and is the same before and after resume().
-  // It is one more open file from the first call on, which throws if there is none to be had.
+  // Poll this for reading, always, by level or by edge. It is readable when pump() is due for any
+  // reason, is never writable, and is the same before and after resume(). It is one more open file
+  // from the first call on, which throws if there is none to be had.
   [[nodiscard]] int event_fd();
+  // The same without the open file, for a loop that has an epoll set. From now on, and after each
+  // resume(), that set reports `key` in epoll_event::data::u64, edge-triggered, when pump() is due.
+  void watch(int epoll, std::uint64_t key);
 
   // The unconsumed input. Valid until the next call that is not const, other than send().
   [[nodiscard]] std::string_view input() const;
@@ -172,12 +190,12 @@ class Stream {
   // That snapshot is durable: acknowledges its input and sends its output. Repeating is harmless.
   // Throws std::invalid_argument for a version that was rolled back or never taken.
   //
-  // Output that is no reply to this Stream's own input may follow from another's. It waits until
-  // the other snapshots that this thread has taken are confirmed or rolled back, and an event
+  // Its output may follow from another Stream's input in the same transaction. So it waits until
+  // the other snapshots that this process has taken are confirmed or rolled back, and an event
   // follows.
   void confirm(std::uint64_t version);
-  // The same for many, with one call to Owner::commit(). It records every version before
-  // anything leaves, so no output has to wait.
+  // The same for many, with one call to Owner::commit(). Their output does not wait for
+  // each other's snapshots.
   struct Confirmation {
     Stream* stream;
     std::uint64_t version;

@@ -191,6 +191,7 @@ SIGNATURES = {
     "stream_snapshot": "Zppp",
     "stream_status": "ip",
     "stream_ticket": "ipp",
+    "stream_watch": "ipiq",
     "ticket_describe": "ipzppp",
     "tls_client": "isssssp",
     "tls_free": "vp",
@@ -322,6 +323,7 @@ class Option(enum.IntEnum):
     HALF_CLOSE = 43
     ENCRYPT_CLEAR_STORE = 56
     TLS_HANDSHAKE_MS = 64
+    WITHOUT_VERSIONS = 96
 
 
 class StepKind(enum.IntEnum):

@@ -178,21 +178,27 @@ class Stream(Handle):
 
     @property
     def wants_write(self) -> bool:
-        """A level-triggered loop should poll for writing exactly while this is true."""
+        """Whether confirmed output waits for the socket, or the stream is `readable`."""
         return bool(call("stream_flags", self.handle) & declared.STREAM_WANTS_WRITE)
 
     def event_fd(self) -> int:
-        """A second descriptor, for a loop that polls only for reading. It is readable when pump()
-        is due for any reason, and stays open as long as the stream does."""
+        """Poll this for reading. It is readable when pump() is due for any reason, is never
+        writable, and stays open as long as the stream does."""
         return call("stream_event_fd", self.handle)
+
+    def watch(self, epoll: int, key: int) -> None:
+        """The same events without a descriptor: that epoll set reports `key`, edge-triggered.
+        select.epoll gives back only keys below 2**31."""
+        call("stream_watch", self.handle, epoll, unsigned(key))
 
     @property
     def room(self) -> int:
         return call("stream_room", self.handle)
 
     def fileno(self) -> int:
-        """After an error it is the last number, for unregistering, while that stays closed. Once
-        another file has the number it is -1, as for a closed socket."""
+        """As event_fd(), but it is closed with the socket, and is new after each resume(). After an
+        error it is the last number, for unregistering, while that stays closed. Once another file
+        has the number it is -1, as for a closed socket."""
         fd = native.function("stream_fd")(self.handle)
         if fd >= 0 or self._fd is None:
             self._fd = native.check(fd)

@@ -19,6 +19,7 @@ struct holdfast_options {
   holdfast::StepOptions steps;
   std::uint64_t store_id = 0;
   bool observer = false;
+  bool without_versions = false;
 };
 
 struct holdfast_framing {

@@ -77,6 +77,9 @@ int holdfast_options_set_number(holdfast_options* options, int option, uint64_t 
       case HOLDFAST_OPTION_STORE_ID:
         options->store_id = number;
         break;
+      case HOLDFAST_OPTION_WITHOUT_VERSIONS:
+        options->without_versions = number != 0;
+        break;
       case HOLDFAST_OPTION_OBSERVER:
         options->observer = number != 0;
         break;

@@ -47,7 +47,8 @@ int holdfast_owner_open(const holdfast_options* options, holdfast_owner** out) {
                        .if_taken = given.if_taken,
                        .socket_path = given.socket_path,
                        .plain = given.plain,
-                       .observer = options->observer}));
+                       .observer = options->observer,
+                       .without_versions = options->without_versions}));
   });
 }
 

@@ -79,9 +79,13 @@ int holdfast_stream_event_fd(holdfast_stream* stream) {
   return guarded([&] { return need(stream).stream.event_fd(); });
 }
 
+int holdfast_stream_watch(holdfast_stream* stream, int epoll, uint64_t key) {
+  return guarded([&] { need(stream).stream.watch(epoll, key); });
+}
+
 int holdfast_stream_fd(const holdfast_stream* stream) {
   return guarded([&] {
-    if (const Session* const session = need(stream).stream.session()) return session->fd();
+    if (const Stream::Socket* const socket = need(stream).stream.session()) return socket->fd();
     return fail(make_error_code(std::errc::not_connected), "the stream has no socket");
   });
 }

@@ -1,5 +1,4 @@
 target_sources(holdfast PRIVATE
-  alarms.cpp
   claim.cpp
   commit_page.cpp
   daemon_link.cpp
@@ -24,6 +23,8 @@ target_sources(holdfast PRIVATE
   socket_options.cpp
   splice.cpp store_marks.cpp
   stream.cpp
+  stream_events.cpp
+  stream_impl.cpp
   suspect.cpp
   tcp_socket.cpp
   tender.cpp

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "client/alarms.hpp"
 #include "client/judge.hpp"
 #include "client/owner_impl.hpp"
 #include "client/session_impl.hpp"
@@ -69,13 +68,8 @@ int Owner::event_fd() const { return impl_->event_fd(); }
 
 Events Owner::process_events() {
   impl_->require_parent("process events");
-  if (!impl_->shim) {
-    impl_->set_plain_timer({});
-    client::ring_alarms();
-    return {};
-  }
+  if (!impl_->shim) return {};
   const client::Notices notices = impl_->shim->link().take_notices();
-  client::ring_alarms();
   impl_->shim->catch_up();
   Events events{.activated = notices.activated, .fenced = notices.fenced};
   if (active()) impl_->shim->tender().advance();
@@ -84,18 +78,6 @@ Events Owner::process_events() {
         .push_back(std::move(session));
   }
   return events;
-}
-
-void client::wake_owners_after(std::chrono::nanoseconds delay) {
-  for (const auto& each : Owners::copy()) {
-    const auto owner = each.lock();
-    if (!owner || owner->fork_guard.forked()) continue;
-    if (owner->shim) {
-      owner->shim->link().wake_after(delay);
-    } else {
-      owner->set_plain_timer(std::max(delay, std::chrono::nanoseconds(1)));
-    }
-  }
 }
 
 Judged client::judge_by_any_owner(const ResumeRequest& request) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <sys/timerfd.h>
+#include <sys/eventfd.h>
 
 #include "base/check.hpp"
 #include "base/descriptors.hpp"
@@ -16,7 +16,7 @@ class Owner::Impl {
  public:
   explicit Impl(const OwnerOptions& options) {
     if (options.plain) {
-      plain_timer.reset(check(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "open an owner"));
+      no_events.reset(check(eventfd(0, EFD_CLOEXEC), "open an owner"));
     } else if (options.store_id == 0 && !options.observer) {
       throw std::system_error(make_error_code(std::errc::invalid_argument), "store_id is zero");
     } else {
@@ -29,14 +29,7 @@ class Owner::Impl {
   Impl& operator=(const Impl&) = delete;
   ~Impl() { release(); }
 
-  [[nodiscard]] int event_fd() const { return shim ? shim->link().event_fd() : plain_timer.get(); }
-
-  // Zero stops it.
-  void set_plain_timer(std::chrono::nanoseconds delay) const {
-    constexpr std::chrono::seconds kSecond{1};
-    const itimerspec once{.it_value = {delay / kSecond, (delay % kSecond).count()}};
-    timerfd_settime(plain_timer.get(), 0, &once, nullptr);
-  }
+  [[nodiscard]] int event_fd() const { return shim ? shim->link().event_fd() : no_events.get(); }
 
   void release() const noexcept {
     if (shim && !fork_guard.forked()) shim->link().release();
@@ -65,7 +58,7 @@ class Owner::Impl {
   const client::ForkGuard fork_guard;
   std::shared_ptr<client::Shim> shim;  // Null for a plain owner.
   std::unique_ptr<client::RetryQueue> retries;
-  UniqueFd plain_timer;
+  UniqueFd no_events;  // What a plain owner's user polls.
 };
 
 }  // namespace holdfast

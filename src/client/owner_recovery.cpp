@@ -65,7 +65,9 @@ void Owner::abandon(std::uint64_t id) {
 
 void Owner::finish_recovery() {
   impl_->require_active("finish recovery");
-  if (impl_->shim) impl_->shim->link().declare_recovered();
+  if (!impl_->shim) return;
+  impl_->shim->link().declare_recovered();
+  impl_->shim->recovery().settle();
 }
 
 std::uint64_t Owner::store_mark() const {

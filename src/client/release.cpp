@@ -38,8 +38,9 @@ void Release::commit(Owner& owner) {
 void Release::commit_with_reply(StreamCore& core) {
   const Cut& cut = core.durable_.cut;
   const std::uint64_t input = std::min(core.read_, cut.input);
-  if (core.observer_ == nullptr || !core.wants_write() || core.writable() > kSmallReply ||
-      cut.input_ended || cut.output_ended || input <= core.committed_.first) {
+  if (core.observer_ == nullptr || !core.observer_->writes_replies() || !core.wants_write() ||
+      core.writable() > kSmallReply || cut.input_ended || cut.output_ended ||
+      input <= core.committed_.first) {
     return;
   }
   if (core.session_->commit_with_reply(input, [&] { core.observer_->on_reply_due(); })) {

@@ -34,6 +34,14 @@ void drive(Shim& shim, Splicer& splicer, std::span<Attempt> attempts) {
   }
 }
 
+// Offsets alone cannot tell an old store from the current one. Release 0.2.0 had no versions, and
+// its tickets name no file of records.
+bool lacks_version(Shim& shim, const ResumeRequest& request, const VersionRecord& record) {
+  return record && !shim.without_versions() && !record.impl().held()->state().versioned &&
+         progress_of(request.position) != control::Progress{} &&
+         decode(request.ticket).records_id == shim.link().records()->id();
+}
+
 }  // namespace
 
 std::vector<Resumed> resume(const std::shared_ptr<Shim>& shim,
@@ -43,6 +51,8 @@ std::vector<Resumed> resume(const std::shared_ptr<Shim>& shim,
   attempts.reserve(requests.size());
   for (std::size_t i = 0; i < requests.size(); ++i) {
     ResumeRequest request = requests[i];
+    if (lacks_version(*shim, request, verdicts[i].record))
+      verdicts[i] = {.error = Errc::unconfirmed};
     if (const VersionRecord& record = verdicts[i].record) {
       request.position = record.impl().to_present(request.position);
     }

@@ -83,8 +83,12 @@ std::error_code Session::Impl::explain(std::error_code error) const {
 }
 
 std::optional<client::TcpCounts> Session::Impl::own_counts() const {
-  const auto counts = may_use_fd() ? client::tcp_counts(state_.fd) : std::nullopt;
+  const auto counts = on_socket(client::tcp_counts);
   return counts && state_.has_stray_fin(*counts) ? std::nullopt : counts;
+}
+
+bool Session::Impl::allows(const control::Progress& reach) const {
+  return record().allows(reach, shim_ && shim_->without_versions());
 }
 
 std::error_code Session::Impl::why_unconfirmed() const {
@@ -176,24 +180,26 @@ ssize_t Session::read(std::span<std::byte> buffer) {
   }
   // With no filter to hold the window, only a full socket does.
   if (!self.state_.is_protected && self.has_flag(kPaused)) return -EAGAIN;
-  if (!self.may_use_fd()) return -EBADF;
-  const ssize_t count = recv(self.state_.fd, buffer.data(), buffer.size(), MSG_DONTWAIT);
+  const ssize_t count = self.on_socket([&](int fd) {
+    const ssize_t result = recv(fd, buffer.data(), buffer.size(), MSG_DONTWAIT);
+    return result < 0 ? self.failed(errno) : result;
+  });
   if (count > 0) self.read_ += static_cast<std::uint64_t>(count);
-  if (count < 0) return self.failed(errno);
-  return count > 0 ? count : self.at_end();
+  return count != 0 ? count : self.at_end();
 }
 
 ssize_t Session::write(std::span<const std::byte> bytes) {
   Impl& self = *impl_;
   if (self.fork_guard_.forked()) return -EPERM;
   if (self.shut_down_) return -EPIPE;
-  if (!self.record().allows({.output_end = self.written_ + bytes.size()})) {
+  if (!self.allows({.output_end = self.written_ + bytes.size()})) {
     return self.why_unconfirmed() == Errc::unconfirmed ? -EPERM : -ECONNRESET;
   }
-  if (!self.may_use_fd()) return -EBADF;
-  const ssize_t sent =
-      send(self.state_.fd, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (sent < 0) return self.failed(errno);
+  const ssize_t sent = self.on_socket([&](int fd) {
+    const ssize_t result = send(fd, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    return result < 0 ? self.failed(errno) : result;
+  });
+  if (sent < 0) return sent;
   self.written_ += static_cast<std::uint64_t>(sent);
   self.record().follow({.output_end = self.written_});
   return sent;
@@ -229,7 +235,7 @@ void Session::end_output() {
   if (!output) throw std::system_error(Errc::socket_closed, "end the output");
   if (self.state_.broke(output->counts)) throw_if(end_reason(), "end the output");
   const control::Progress reach{.output_end = output->written, .output_ended = true};
-  if (!self.record().allows(reach)) throw_if(self.why_unconfirmed(), "end the output");
+  if (!self.allows(reach)) throw_if(self.why_unconfirmed(), "end the output");
   self.record().follow(reach);
   self.state_.output_end = output->written;
   self.state_.flags |= kShutDown;

@@ -55,7 +55,7 @@ std::error_code Session::Impl::prepare_commit(std::uint64_t offset, CommitOption
   if (!state_.is_protected) return {};
   if (const auto refused = shim_->refusal()) return refused;
   const control::Progress reach{.input = offset, .input_ended = options.input_ended};
-  if (!record().allows(reach)) return why_unconfirmed();
+  if (!allows(reach)) return why_unconfirmed();
   record().follow(reach);
   // The call after a commit_with_reply() that failed has to go back to where that began.
   if (offset != state_.committed || options.input_ended) before_commit_ = state_.update();

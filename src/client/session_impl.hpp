@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -39,7 +41,7 @@ class Session::Impl {
   std::error_code prepare_commit(std::uint64_t offset, CommitOptions options,
                                  std::optional<protocol::Call>& call);
   std::error_code conclude_commit(const protocol::Call& call);
-  [[nodiscard]] const client::Shim* shim() const { return shim_.get(); }
+  [[nodiscard]] client::Shim* shim() const { return shim_.get(); }
   [[nodiscard]] const client::SessionState& state() const { return state_; }
   [[nodiscard]] static Impl& of(const Session& session) { return *session.impl_; }
 
@@ -52,6 +54,18 @@ class Session::Impl {
   // Once the application has seen the descriptor, it may have closed it, and the number may now be
   // another session's. That costs a system call for each use, so the server layer never shows it.
   [[nodiscard]] bool may_use_fd() const { return !fd_shown_ || state_.owns_fd(); }
+  // Runs `use` on the socket, or on -1 if the number is no longer its. Another thread may close the
+  // number between that check and the use, so both are made on a duplicate.
+  template <typename Use>
+  auto on_socket(Use use) const {
+    if (!fd_shown_) return use(state_.fd);
+    if (!state_.owns_fd()) return use(-1);  // Closing a duplicate of a file would drop its locks.
+    const UniqueFd pinned(fcntl(state_.fd, F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
+    const int fd = pinned ? pinned.get() : state_.fd;  // A full table must not stop every session.
+    return use(client::has_cookie(fd, state_.splice.cookie) ? fd : -1);
+  }
+  // Whether a commit or a write may reach that far.
+  [[nodiscard]] bool allows(const control::Progress& reach) const;
   // Nothing if the application has closed the socket, or shut it down, by itself.
   [[nodiscard]] std::optional<client::TcpCounts> own_counts() const;
   // Explains a failed call better, given the state of the socket.

@@ -56,7 +56,9 @@ bool was_missed(const Call& call) {
 }
 
 Shim::Shim(const OwnerOptions& options)
-    : calls_(kPatienceWhileServing, [this] { doubt(); }), link_(options, calls_.fd()) {}
+    : calls_(kPatienceWhileServing, [this] { doubt(); }),
+      link_(options, calls_.fd()),
+      without_versions_(options.without_versions) {}
 
 std::error_code Shim::refusal() const {
   const Role role = link_.role();
@@ -72,6 +74,18 @@ std::error_code Shim::explain(const Call& call) {
 bool Shim::is_serving() {
   const std::scoped_lock lock(mutex_);
   return !sessions_.empty();
+}
+
+bool Shim::serves_whole_store() {
+  std::unordered_set<std::uint64_t> served;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const SessionState* const session : sessions_) served.insert(session->facts.id);
+  }
+  return !link_.records()->any_of([&](const control::HeldRecord& each) {
+    return each.origin().store_id == link_.store_id() &&
+           each.state().ended == protocol::Reason::none && !served.contains(each.id());
+  });
 }
 
 Clock::duration Shim::patience() {

@@ -18,6 +18,7 @@
 #include "client/marked_sockets.hpp"
 #include "client/session_state.hpp"
 #include "client/tender.hpp"
+#include "client/transaction_order.hpp"
 #include "control/call_socket.hpp"
 
 namespace holdfast::client {
@@ -38,6 +39,12 @@ class Shim {
   Listeners& listeners() { return listeners_; }
   BindMeter& binds() { return binds_; }
   Tender& tender() { return tender_; }
+  // Settled once every ticket in the store has been presented.
+  Place& recovery() { return recovery_; }
+  // Whether this owner has a socket for every session of its store that has not ended.
+  [[nodiscard]] bool serves_whole_store();
+  // OwnerOptions::without_versions.
+  [[nodiscard]] bool without_versions() const { return without_versions_; }
 
   // Why this owner may not act on sessions, as far as it has heard.
   [[nodiscard]] std::error_code refusal() const;
@@ -102,6 +109,8 @@ class Shim {
   Listeners listeners_;
   BindMeter binds_;
   Tender tender_{calls_, link_};
+  const bool without_versions_;
+  Place recovery_{Sequence::make(), this};
   std::atomic<bool> in_doubt_ = false;
   std::atomic<std::uint64_t> rounds_ = 0;
 

@@ -4,9 +4,11 @@
 #include <utility>
 #include <vector>
 
-#include "base/check.hpp"
 #include "client/release.hpp"
+#include "client/session_impl.hpp"
 #include "client/stream_impl.hpp"
+#include "client/suspect.hpp"
+#include "holdfast/store_marks.hpp"
 
 namespace holdfast {
 namespace {
@@ -21,9 +23,6 @@ std::uint64_t input_begin_of(const Snapshot& saved) {
   }
   return saved.input - saved.partial_input.size();
 }
-
-// The Stream whose input this thread saw last. Output to that Stream is taken for a reply.
-thread_local const Stream::Impl* last_shown = nullptr;
 
 }  // namespace
 
@@ -46,7 +45,7 @@ Stream::Stream(Snapshot saved, StreamLimits limits, std::span<const Key> tls_key
   }
   const std::uint64_t input_begin = input_begin_of(saved);
   impl_ = std::make_unique<Impl>(std::move(saved), input_begin, limits, tls_keys);
-  impl_->loaded.emplace(true);
+  impl_->loaded.emplace(client::Sequence::of_loaded_rows(), impl_.get());
 }
 
 Stream::Stream(Stream&&) noexcept = default;
@@ -79,29 +78,22 @@ void Stream::judge(Owner& owner, std::span<Stream* const> streams) {
 
 void Stream::resume(Owner& owner, std::span<Stream* const> streams) {
   judge(owner, streams);
-  for (const Stream* const stream : streams) {
-    const std::error_code error = stream->error();
-    if (error == Errc::crashes_application || error == Errc::tls_unfinished ||
-        error == Errc::tls_failed) {
-      owner.abandon(stream->ticket());
-    }
-  }
   const auto [chosen, requests] = Selection(streams, Phase::held);
+  const std::chrono::seconds hold_time = StoreMarks(owner).hold_time();
   std::vector<Resumed> results = owner.resume(requests);
   for (std::size_t i = 0; i < results.size(); ++i) {
-    if (!chosen[i]->core.is(Phase::held)) continue;
-    chosen[i]->core.resumed(requests[i], std::move(results[i]));
-    chosen[i]->tune_socket();
-    chosen[i]->watch_socket();
-    chosen[i]->stuck_since.reset();
-    chosen[i]->unseen = !chosen[i]->core.input().empty() || chosen[i]->core.input_ended();
-    // Until the socket is past what earlier ones sent, no offset could show a stray write.
-    chosen[i]->write();
+    if (chosen[i]->core.is(Phase::held))
+      chosen[i]->resumed(requests[i], std::move(results[i]), hold_time);
   }
+  // Once no session is left to resume, no row is left to judge, and output need wait no longer.
+  const auto open =
+      std::ranges::find_if(chosen, [](Impl* each) { return each->core.is(Phase::open); });
+  if (open == chosen.end()) return;
+  client::Shim& shim = *Session::Impl::of(*(*open)->core.session()).shim();
+  if (shim.recovery().is_awaited() && shim.serves_whole_store()) shim.recovery().settle();
 }
 
 const Ticket& Stream::ticket() const { return impl_->core.ticket(); }
-const Session* Stream::session() const { return impl_->core.session(); }
 std::error_code Stream::error() const { return impl_->core.error(); }
 bool Stream::handshaking() const { return impl_->core.handshaking(); }
 
@@ -121,8 +113,6 @@ void Stream::set_patience(std::chrono::seconds patience) {
 void Stream::pump() {
   Impl& self = *impl_;
   client::suspect_nobody();
-  self.unseen = false;
-  self.clear_events();
   self.receive();
   self.core.commit();
   self.advance();
@@ -131,7 +121,6 @@ void Stream::pump() {
 std::string_view Stream::input() const {
   impl_->admit();
   const StreamCore& core = impl_->core;
-  if (!core.input().empty()) last_shown = impl_.get();
   if (!core.input().empty() && !core.is(Phase::ended)) client::suspect(core.record());
   impl_->note_shown();
   return core.input();
@@ -157,20 +146,19 @@ Frame Stream::message(const Framing& framing) {
   return frame;
 }
 
-bool Stream::readable() const {
-  const Session* const socket = session();
-  return socket != nullptr && (impl_->unseen || !socket->carried_input().empty());
-}
-
+bool Stream::readable() const { return impl_->readable(); }
 bool Stream::wants_write() const { return impl_->core.has_due_output() || readable(); }
 
-int Stream::event_fd() {
-  if (!impl_->events) {
-    impl_->events = UniqueFd(check(epoll_create1(EPOLL_CLOEXEC), "create an epoll"));
-    impl_->watch_socket();
-  }
-  return impl_->events.get();
+const Stream::Socket* Stream::session() const {
+  return impl_->core.session() != nullptr ? &impl_->socket : nullptr;
 }
+
+int Stream::Socket::fd() const {
+  return stream_.core.session() != nullptr ? stream_.events.socket_set() : -1;
+}
+
+int Stream::event_fd() { return impl_->events.lasting_set(); }
+void Stream::watch(int epoll, std::uint64_t key) { impl_->events.use_set(epoll, key); }
 
 bool Stream::input_ended() const { return impl_->admit() && impl_->core.input_ended(); }
 
@@ -182,11 +170,7 @@ void Stream::consume(std::size_t size) {
 
 void Stream::send(std::string_view bytes) {
   if (output_ended()) throw std::logic_error("sending after the end of the output");
-  if (!impl_->may_change()) return;
-  impl_->core.send(bytes);
-  if (last_shown == impl_.get() && !ticket().outbound()) return;
-  impl_->forwarded_end = StreamCore::kNowhere;
-  impl_->bound_forwarded();
+  if (impl_->may_change()) impl_->core.send(bytes);
 }
 
 void Stream::end_output() {
@@ -207,7 +191,7 @@ void Stream::pause_input(bool paused) {
 
 bool Stream::changed() const {
   const Impl& self = *impl_;
-  const Saved& last = self.pending.empty() ? self.core.durable() : self.pending.back();
+  const Saved& last = self.last_saved();
   const bool changed = self.core.admitted() &&
                        (!StreamCore::is_version(last.version) || last.cut != self.core.now());
   if (!changed) client::suspect_nobody();  // Otherwise snapshot() follows.
@@ -221,14 +205,9 @@ Snapshot Stream::snapshot() {
   if (self.may_change()) {
     self.core.trim();
     self.core.seal();
-    self.bound_forwarded();
     self.note_shown();
     saved = {self.core.next_version(), self.core.now()};
-    const Saved& last = self.pending.empty() ? self.core.durable() : self.pending.back();
-    const bool consumes =
-        !self.core.is(Phase::ended) &&
-        (saved.cut.consumed > last.cut.consumed || saved.cut.input_ended != last.cut.input_ended);
-    self.pending.push_back({saved, client::SnapshotPlace(consumes)});
+    self.add_pending(saved);
   }
   return {.ticket = ticket(),
           .version = saved.version,
@@ -243,9 +222,9 @@ Snapshot Stream::snapshot() {
 
 void Stream::confirm(std::uint64_t version) {
   Impl& self = *impl_;
-  if (const Impl::Pending* const saved = self.find_pending(version)) self.confirm_alone(*saved);
+  if (const Saved* const saved = self.find_pending(version)) self.core.confirm(*saved);
   self.forget_confirmed();
-  self.release_withheld();
+  self.withhold_confirmed();
   self.core.commit();
   self.advance();
 }
@@ -260,17 +239,15 @@ void Stream::confirm(Owner& owner, std::span<const Confirmation> confirmations) 
     Impl& each = *stream->impl_;
     if (const Saved* const saved = each.find_pending(version)) release.add(each.core, *saved);
   }
+  for (const Confirmation& each : confirmations) each.stream->impl_->forget_confirmed();
+  for (const Confirmation& each : confirmations) each.stream->impl_->withhold_confirmed();
   release.commit(owner);
-  for (const Confirmation& each : confirmations) {
-    each.stream->impl_->forget_confirmed();
-    each.stream->impl_->advance();
-  }
+  for (const Confirmation& each : confirmations) each.stream->impl_->advance();
 }
 
 void Stream::roll_back() {
   impl_->pending.clear();
   impl_->core.roll_back(impl_->core.durable().cut);
-  impl_->bound_forwarded();
 }
 
 void Stream::abort() noexcept {

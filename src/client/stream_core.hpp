@@ -61,6 +61,8 @@ class StreamCore {
     virtual void on_closed() = 0;         // The phase is now `held` or `ended`.
     // The peer has the output below `offset`. Returns how much of that is no longer wanted.
     virtual std::uint64_t may_drop(std::uint64_t offset) { return offset; }
+    // Whether a commit may be sent with its reply, by way of on_reply_due().
+    [[nodiscard]] virtual bool writes_replies() const { return true; }
     virtual void on_reply_due() = 0;  // It is to call write() now, and do nothing else.
 
    protected:
@@ -196,11 +198,11 @@ class StreamCore {
   // Lets the peer be acknowledged for the durable input.
   void commit();
 
-  // Output from that offset on is not written, although it is durable. REQUIRES: none of it was.
+  // Output from that offset on is not written, although it is durable, and neither is the FIN.
   void withhold_from(std::uint64_t offset) { withheld_from_ = offset; }
   static constexpr std::uint64_t kNowhere = UINT64_MAX;
   [[nodiscard]] std::uint64_t writable() const {
-    return std::min(durable_.cut.output, withheld_from_) - written_;
+    return std::max(std::min(durable_.cut.output, withheld_from_), written_) - written_;
   }
   // Whether write() would use the socket.
   [[nodiscard]] bool wants_write() const {
@@ -240,7 +242,8 @@ class StreamCore {
   using Reach = std::pair<std::uint64_t, bool>;
 
   [[nodiscard]] bool fin_is_due() const {
-    return durable_.cut.output_ended && written_ == durable_.cut.output;
+    return durable_.cut.output_ended && written_ == durable_.cut.output &&
+           withheld_from_ == kNowhere;
   }
   template <typename Step>
   void with_socket(Step step);

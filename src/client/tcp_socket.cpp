@@ -168,7 +168,14 @@ void grow_receive_buffer(int socket, std::uint64_t window) {
   set_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, 0);
 }
 
+bool has_room(int socket) {
+  pollfd asked{.fd = socket, .events = POLLOUT};
+  return poll(&asked, 1, 0) > 0;
+}
+
 void signal_output(int socket) {
+  // The kernel reports new room only if someone has found that there was none.
+  if (!has_room(socket)) return;
   int low_water = 0;
   if (!get_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, low_water)) return;
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, low_water);

@@ -74,7 +74,10 @@ void grow_receive_buffer(int socket, std::uint64_t window);
 
 // Makes an edge-triggered epoll report the socket again if it has input.
 void signal_input(int socket);
-// The same if it has room for output. It changes nothing, so the descriptor may be a stale one.
+// The same as soon as it has room for output. It changes nothing, so the descriptor may be a stale
+// one.
 void signal_output(int socket);
+// Whether a poll for writing would report it.
+bool has_room(int socket);
 
 }  // namespace holdfast::client

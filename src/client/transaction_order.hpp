@@ -1,42 +1,78 @@
 // Keeps one Stream's output from leaving before the input that it follows from is recorded as
-// consumed, when a transaction's snapshots are confirmed one at a time. The library cannot see
-// transactions, so it takes any snapshots that one thread has outstanding to share one. A row
-// that is loaded and not yet judged counts as such a snapshot.
+// consumed. Otherwise a crash would leave an older row able to forward that input again.
+//
+// The library sees neither transactions nor what follows from what. So output waits for every
+// snapshot that the process has outstanding, and a predecessor's output for every row's judging.
+// All of this is safe from any thread.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <mutex>
+#include <set>
+#include <utility>
+
+#include "client/fork_guard.hpp"
 
 namespace holdfast::client {
 
-class SnapshotQueue;
+class Sequence;
 
-// A moment in one thread's sequence of snapshots. Safe from any thread.
+// A moment in a Sequence.
 struct Horizon {
-  std::shared_ptr<SnapshotQueue> queue;
+  std::shared_ptr<Sequence> sequence;
   std::uint64_t number = 0;
 
-  // Whether every earlier snapshot that consumed input has been settled. If not, the socket gets an
-  // event when that is so.
+  // Whether every place up to it has been settled. If not, the socket gets an event when it can be
+  // written to and that is so.
   [[nodiscard]] bool reached_or_wake(int socket) const;
 };
 
-// One unconfirmed snapshot's place in the sequence of the thread that took it. Destroying it
-// settles the snapshot, so record its version first.
-class SnapshotPlace {
+// Things that output may have to wait for, in the order in which they began.
+class Sequence {
  public:
-  explicit SnapshotPlace(bool consumes_input);
-  SnapshotPlace(SnapshotPlace&&) noexcept = default;
-  SnapshotPlace& operator=(SnapshotPlace&& other) noexcept;
-  ~SnapshotPlace() { settle(); }
+  static std::shared_ptr<Sequence> make() { return std::make_shared<Sequence>(); }
+  // The process's own two. A forked child starts new ones.
+  static std::shared_ptr<Sequence> of_snapshots();
+  static std::shared_ptr<Sequence> of_loaded_rows();
 
-  void settle() noexcept;
-  // Follows every snapshot that the same thread has taken so far.
-  [[nodiscard]] Horizon horizon() const;
+  // Follows every place so far that has another holder.
+  static Horizon horizon(std::shared_ptr<Sequence> sequence, const void* except);
+
+  [[nodiscard]] bool is_inherited() const { return fork_guard_.forked(); }
 
  private:
-  std::shared_ptr<SnapshotQueue> queue_;
-  std::uint64_t number_ = 0;  // Zero if nothing waits for it.
+  friend struct Horizon;
+  friend class Place;
+
+  [[nodiscard]] bool reached(std::uint64_t horizon) const {
+    return unsettled_.empty() || unsettled_.begin()->first > horizon;
+  }
+
+  const ForkGuard fork_guard_;
+  std::mutex mutex_;
+  std::uint64_t last_ = 0;
+  std::map<std::uint64_t, const void*> unsettled_;   // With their holders.
+  std::set<std::pair<std::uint64_t, int>> waiting_;  // Horizons, with their sockets.
+};
+
+// Destroying a place settles it, so record a snapshot's version first.
+class Place {
+ public:
+  Place() = default;  // Nothing waits for this one.
+  Place(std::shared_ptr<Sequence> sequence, const void* holder);
+  Place(Place&&) noexcept = default;
+  Place& operator=(Place&& other) noexcept;
+  ~Place() { settle(); }
+
+  void settle() noexcept;
+  // Whether a socket waits for it, or for a later one.
+  [[nodiscard]] bool is_awaited() const;
+  [[nodiscard]] const Horizon& horizon() const { return at_; }
+
+ private:
+  Horizon at_;
 };
 
 }  // namespace holdfast::client

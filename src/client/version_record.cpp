@@ -57,8 +57,8 @@ bool VersionRecord::Impl::swap(const Value& next) {
   return true;
 }
 
-bool VersionRecord::Impl::allows(const Progress& reach) const {
-  return !held_ || !held_->state().versioned ||
+bool VersionRecord::Impl::allows(const Progress& reach, bool without_versions) const {
+  return !held_ || (without_versions && !held_->state().versioned) ||
          furthest(held_->progress(), reach) == held_->progress();
 }
 

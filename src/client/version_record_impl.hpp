@@ -19,8 +19,9 @@ class VersionRecord::Impl {
   Impl(std::shared_ptr<const control::RecordMap> map, const control::HeldRecord& held)
       : maps_{std::move(map)}, held_(held), incarnation_(held.state().incarnation) {}
 
-  // Whether a commit or a write may reach that far. With versions, it must have been confirmed.
-  [[nodiscard]] bool allows(const control::Progress& reach) const;
+  // Whether a commit or a write may reach that far. It must have been confirmed, unless the
+  // session has no versions and may do without.
+  [[nodiscard]] bool allows(const control::Progress& reach, bool without_versions) const;
   // Without versions the record's offsets follow the commits and writes, for a later RST's sake.
   void follow(const control::Progress& reach);
 

@@ -32,7 +32,7 @@ constexpr auto kMeanings = std::to_array<Meaning>({
     {Errc::too_few_files, "the process's descriptor limit has no room"},
     {Errc::table_full, "the session table is full"},
     {Errc::try_again, "not possible just now; try again"},
-    {Errc::unconfirmed, "that is beyond the position that was last confirmed"},
+    {Errc::unconfirmed, "no confirmed version reaches that far (see the option without_versions)"},
     {Errc::wrong_key, "the key is missing or wrong"},
     {Errc::finished, "the session was closed in order"},
     {Errc::gone, "the session ended long ago, or was never protected"},

@@ -185,6 +185,14 @@ std::vector<std::uint64_t> RecordMap::open_sessions() const {
   return ids;
 }
 
+bool RecordMap::any_of(const std::function<bool(const HeldRecord&)>& test) const {
+  for (std::uint64_t at = 0; RecordHeader::offset_of(at) < header_.file_bytes(); ++at) {
+    const std::uint64_t id = id_in(slot_at(at));
+    if (const auto held = id != 0 ? find(id) : std::nullopt; held && test(*held)) return true;
+  }
+  return false;
+}
+
 std::optional<HeldRecord> RecordMap::make(const Record& record) const {
   const protocol::u64 id = record.origin.facts.id;
   protocol::u64 taken_by = 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -77,6 +78,8 @@ class RecordMap {
   [[nodiscard]] std::optional<HeldRecord> make(const Record& record) const;
   // Nothing if it is missing or damaged.
   [[nodiscard]] std::optional<HeldRecord> find(std::uint64_t id) const;
+  // Whether any sound record passes the test. It may have to read the whole file.
+  [[nodiscard]] bool any_of(const std::function<bool(const HeldRecord&)>& test) const;
   // Moves a record here from another file, while its owner may be swapping it. Each of those swaps
   // is either moved too, or fails. Nothing if the record is no longer that incarnation's.
   [[nodiscard]] std::optional<HeldRecord> move_in(const HeldRecord& old,

@@ -55,7 +55,6 @@ static holdfast_stream* load(holdfast_owner* owner) {
 }
 
 static holdfast_stream* accept_one(holdfast_owner* owner, const char* address) {
-  must(holdfast_owner_finish_recovery(owner));
   const int listener = (int)must(holdfast_owner_listen(owner, address));
   holdfast_session* session = NULL;
   while (must(holdfast_owner_accept(owner, listener, &session, 1)) == 0) wait_for(listener);
@@ -82,6 +81,7 @@ static int echo_one(holdfast_options* options, const char* address) {
   must(holdfast_options_set_number(options, HOLDFAST_OPTION_IF_TAKEN, HOLDFAST_TAKE_OVER));
   must(holdfast_owner_open(options, &owner));
   holdfast_stream* stream = load(owner);
+  must(holdfast_owner_finish_recovery(owner));
   if (stream == NULL) stream = accept_one(owner, address);
   while (holdfast_stream_status(stream) == 0) {
     wait_for(holdfast_stream_fd(stream));

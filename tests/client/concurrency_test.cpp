@@ -67,7 +67,7 @@ TEST_F(Concurrency, AChildMayOpenAnOwnerOfItsOwn) {
   const Peer peer;
   const Ticket ticket = accept().ticket();
   EXPECT_EQ(in_child([&] {
-              owner_ = Owner({.service = "gateway", .store_id = 2});
+              owner_ = Owner({.service = "gateway", .store_id = 2, .without_versions = true});
               Session session = resume(ticket, {});
               write_to(session, "child");
               wait_until([&] { return session.acknowledged().offset == 5; });

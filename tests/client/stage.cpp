@@ -96,6 +96,18 @@ void Peer::reset() {
   socket_.reset();
 }
 
+int socket_of(const Ticket& ticket) {
+  for (int fd = 0; fd < 1024; ++fd) {
+    sockaddr_storage peer{};
+    socklen_t length = sizeof peer;
+    if (getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &length) == 0 &&
+        peer.ss_family == AF_INET && Address::from(peer) == ticket.peer()) {
+      return fd;
+    }
+  }
+  throw std::runtime_error("the session has no socket");
+}
+
 std::string read_from(Session& session, std::size_t count) {
   std::string bytes(count, 0);
   std::size_t got = 0;

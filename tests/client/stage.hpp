@@ -51,13 +51,17 @@ class Peer {
   UniqueFd socket_;
 };
 
+// The descriptor in this process that is that session's socket.
+int socket_of(const Ticket& ticket);
+
 std::string read_from(Session& session, std::size_t count);
 void write_to(Session& session, std::string_view bytes);
 
 class Stage : public testing::Test {
  protected:
+  // Most tests of a bare Session are about something else than its versions.
   static OwnerOptions options(IfTaken if_taken = IfTaken::refuse) {
-    return {.service = "gateway", .store_id = 1, .if_taken = if_taken};
+    return {.service = "gateway", .store_id = 1, .if_taken = if_taken, .without_versions = true};
   }
 
   explicit Stage(const OwnerOptions& first = options());

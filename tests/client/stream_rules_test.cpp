@@ -8,85 +8,10 @@
 #include <array>
 
 #include "holdfast/stream.hpp"
-#include "stage.hpp"
+#include "stream_stage.hpp"
 
 namespace holdfast {
 namespace {
-
-// What a loop that has no timer would see of a Stream.
-class Watcher {
- public:
-  explicit Watcher(const Stream& stream) {
-    epoll_event wanted{.events = EPOLLIN | EPOLLOUT | EPOLLET};
-    EXPECT_EQ(epoll_ctl(poller_.get(), EPOLL_CTL_ADD, stream.session()->fd(), &wanted), 0);
-    static_cast<void>(take_event());
-  }
-
-  [[nodiscard]] bool take_event() const {
-    epoll_event event{};
-    return epoll_wait(poller_.get(), &event, 1, 0) == 1;
-  }
-
-  // Pumps on events alone, until the Stream has an error.
-  void run(Owner& owner, Stream& stream) const {
-    std::array<pollfd, 2> sources{{{poller_.get(), POLLIN}, {owner.event_fd(), POLLIN}}};
-    while (!stream.error()) {
-      ASSERT_GT(poll(sources.data(), sources.size(), 20'000), 0) << "nothing wakes the loop";
-      if (sources[1].revents != 0) static_cast<void>(owner.process_events());
-      if (!take_event()) continue;
-      stream.pump();
-      static_cast<void>(stream.input());
-      if (stream.changed()) stream.confirm(stream.snapshot().version);
-    }
-  }
-
- private:
-  UniqueFd poller_{epoll_create1(EPOLL_CLOEXEC)};
-};
-
-bool has_input(const Peer& peer) {
-  pollfd source{peer.fd(), POLLIN};
-  return poll(&source, 1, 100) == 1;
-}
-
-class StreamRules : public Stage {
- protected:
-  static std::string save(Stream& stream) {
-    const Snapshot snapshot = stream.snapshot();
-    stream.confirm(snapshot.version);
-    return snapshot.encode();
-  }
-
-  void receive(std::string_view wanted) {
-    peer_.send(wanted);
-    wait_until([&] {
-      stream_.pump();
-      return stream_.input().ends_with(wanted);
-    });
-  }
-
-  void crash_and_load(const std::string& row) {
-    restart();
-    stream_ = Stream(Snapshot::decode(row), limits_);
-  }
-
-  std::error_code resume_stream() {
-    wait_until([&] {
-      Stream::resume(owner_, std::array{&stream_});
-      return stream_.error() != Errc::try_again;
-    });
-    stream_.pump();
-    return stream_.error();
-  }
-
-  void expect_reset() const {
-    EXPECT_ERROR(static_cast<void>(peer_.receive(1)), std::errc::connection_reset);
-  }
-
-  Peer peer_;
-  StreamLimits limits_;
-  Stream stream_{accept()};
-};
 
 TEST_F(StreamRules, AnOldRowThatIsChangedAndSavedBeforeItsResumeStaysRefused) {
   const std::string old = save(stream_);
@@ -169,13 +94,82 @@ TEST_F(StreamRules, AnOptionOutlastsACrash) {
   ASSERT_EQ(resume_stream(), std::error_code());
   int value = 0;
   socklen_t length = sizeof value;
-  ASSERT_EQ(getsockopt(stream_.session()->fd(), IPPROTO_IP, IP_TOS, &value, &length), 0);
+  ASSERT_EQ(getsockopt(socket(), IPPROTO_IP, IP_TOS, &value, &length), 0);
   EXPECT_EQ(value, 0xb8);
 }
 
+TEST_F(StreamRules, ItsDescriptorsCanOnlyBePolled) {
+  save(stream_);
+  peer_.send("ask");
+  for (const int fd : {stream_.session()->fd(), stream_.event_fd()}) {
+    pollfd source{fd, POLLIN};
+    ASSERT_EQ(poll(&source, 1, 20'000), 1);
+    std::array<char, 8> bytes{};
+    EXPECT_EQ(write(fd, "HB", 2), -1);
+    EXPECT_EQ(read(fd, bytes.data(), bytes.size()), -1);
+    EXPECT_EQ(shutdown(fd, SHUT_RDWR), -1);
+  }
+  receive("!");
+  EXPECT_EQ(stream_.input(), "ask!");
+  stream_.send("answer");
+  save(stream_);
+  EXPECT_EQ(peer_.receive(6), "answer");
+}
+
+TEST_F(StreamRules, APollingDescriptorThatWasClosedAndReusedIsLeftAlone) {
+  save(stream_);
+  const UniqueFd other(epoll_create1(EPOLL_CLOEXEC));
+  const UniqueFd reused(dup2(other.get(), stream_.session()->fd()));
+  stream_.pump();
+  EXPECT_EQ(stream_.error(), Errc::socket_closed);
+  epoll_event event{};
+  EXPECT_EQ(epoll_wait(reused.get(), &event, 1, 0), 0);
+  EXPECT_EQ(resume_stream(), std::error_code());
+}
+
+TEST_F(StreamRules, AnEpollSetOfTheUsersIsToldOfEachSocket) {
+  const UniqueFd set(epoll_create1(EPOLL_CLOEXEC));
+  crash_and_load(save(stream_));
+  stream_.watch(set.get(), 77);
+  ASSERT_EQ(resume_stream(), std::error_code());
+  peer_.send("ask");
+  while (stream_.input().empty()) {
+    epoll_event event{};
+    ASSERT_EQ(epoll_wait(set.get(), &event, 1, 20'000), 1);
+    ASSERT_EQ(std::uint64_t{event.data.u64}, 77);
+    stream_.pump();
+  }
+}
+
+TEST_F(StreamRules, StoredInputIsAnnouncedAlthoughTheSocketIsFull) {
+  receive("pay;");
+  stream_.send(std::string(8 << 20, 'x'));
+  crash_and_load(save(stream_));
+  const int events = stream_.event_fd();
+  owner_.finish_recovery();
+  wait_until([&] {
+    Stream::resume(owner_, std::array{&stream_});
+    return !stream_.error();
+  });
+  pollfd source{events, POLLIN};
+  EXPECT_EQ(poll(&source, 1, 5'000), 1);
+}
+
+TEST_F(StreamRules, AMessageOverTheLimitIsAnnouncedAlthoughTheSocketIsFull) {
+  limits_ = {.input = 4, .output = 16 << 20, .patience = std::chrono::seconds(1)};
+  stream_.send(std::string(8 << 20, 'x'));
+  crash_and_load(save(stream_));
+  ASSERT_EQ(resume_stream(), std::error_code());
+  const Watcher watcher(stream_);
+  peer_.send("too long");
+  watcher.run(owner_, stream_);
+  EXPECT_EQ(stream_.error(), Errc::message_too_long);
+}
+
+// A Stream never shows its socket, but its user may have had the number before, or may guess it.
 TEST_F(StreamRules, AWriteBehindAStreamResetsIt) {
   save(stream_);
-  ASSERT_EQ(write(stream_.session()->fd(), "HB", 2), 2);
+  ASSERT_EQ(write(socket(), "HB", 2), 2);
   stream_.send("reply-1;");
   crash_and_load(save(stream_));
   EXPECT_TRUE(session_ended(resume_stream()));
@@ -187,7 +181,7 @@ TEST_F(StreamRules, AWriteAfterTheLastSnapshotIsNotTakenForStoredOutput) {
   save(stream_);
   stream_.send("reply-1;");
   const std::string row = stream_.snapshot().encode();
-  ASSERT_EQ(write(stream_.session()->fd(), "HB", 2), 2);
+  ASSERT_EQ(write(socket(), "HB", 2), 2);
   ASSERT_EQ(peer_.receive(2), "HB");
   crash_and_load(row);
   ASSERT_FALSE(stream_.changed() || stream_.input_ended());  // Judged, and then lost again.
@@ -200,7 +194,7 @@ TEST_F(StreamRules, AWriteAfterTheLastSnapshotIsSeenAfterATableLoss) {
   save(stream_);
   stream_.send("reply-1;");
   const std::string row = stream_.snapshot().encode();
-  ASSERT_EQ(write(stream_.session()->fd(), "HB", 2), 2);
+  ASSERT_EQ(write(socket(), "HB", 2), 2);
   ASSERT_EQ(peer_.receive(2), "HB");
   stream_ = Stream(Snapshot::decode(row));
   listener_.reset();
@@ -221,7 +215,7 @@ TEST_F(StreamRules, NoOutputFollowsAWriteBetweenASnapshotAndItsConfirmation) {
   save(stream_);
   stream_.send("reply-1;");
   const std::uint64_t version = stream_.snapshot().version;
-  ASSERT_EQ(write(stream_.session()->fd(), "HB", 2), 2);
+  ASSERT_EQ(write(socket(), "HB", 2), 2);
   ASSERT_EQ(peer_.receive(2), "HB");
   stream_.confirm(version);
   EXPECT_EQ(stream_.error(), Errc::socket_misused);
@@ -231,7 +225,7 @@ TEST_F(StreamRules, NoOutputFollowsAWriteBetweenASnapshotAndItsConfirmation) {
 TEST_F(StreamRules, AReadBehindAStreamResetsItAndShowsNothingAfterTheGap) {
   peer_.send("1250.00");
   std::array<char, 2> stolen{};
-  wait_until([&] { return read(stream_.session()->fd(), stolen.data(), stolen.size()) == 2; });
+  wait_until([&] { return read(socket(), stolen.data(), stolen.size()) == 2; });
   stream_.pump();
   EXPECT_EQ(stream_.error(), Errc::socket_misused);
   EXPECT_EQ(stream_.input(), "");
@@ -239,6 +233,11 @@ TEST_F(StreamRules, AReadBehindAStreamResetsItAndShowsNothingAfterTheGap) {
 }
 
 TEST_F(StreamRules, ADescriptorThatWasClosedAndReusedIsLeftAlone) {
+  stream_.abort();
+  peer_ = Peer();
+  Session session = accept();
+  const int fd = session.fd();
+  stream_ = Stream(std::move(session));
   save(stream_);
   stream_.send("for the first");
   const std::uint64_t version = stream_.snapshot().version;
@@ -246,7 +245,7 @@ TEST_F(StreamRules, ADescriptorThatWasClosedAndReusedIsLeftAlone) {
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()), 0);
   const UniqueFd near(pair[0]);
   const UniqueFd far(pair[1]);
-  const UniqueFd reused(dup2(near.get(), stream_.session()->fd()));
+  const UniqueFd reused(dup2(near.get(), fd));
   ASSERT_EQ(write(far.get(), "theirs", 6), 6);
   stream_.confirm(version);
   stream_.pump();
@@ -306,91 +305,6 @@ TEST_F(StreamRules, WithNoPatienceAMessageOverTheLimitIsRefusedInItsOwnTurn) {
   expect_reset();
 }
 
-TEST_F(StreamRules, ASuccessorForwardsNothingUntilEveryLoadedRowIsJudged) {
-  UniqueFd socket;
-  const Peer far([&] { socket = owner_.connect(Address::parse(kUpstream)); });
-  Stream upstream(owner_.claim(std::move(socket)));
-  save(upstream);
-  receive("pay;");
-  save(stream_);
-  upstream.send("pay;");
-  stream_.consume(4);
-  upstream = Stream(upstream.snapshot());
-  crash_and_load(stream_.snapshot().encode());
-  wait_until([&] {
-    Stream::resume(owner_, std::array{&upstream});
-    return !upstream.error();
-  });
-  const Watcher watcher(upstream);
-  upstream.pump();
-  EXPECT_FALSE(has_input(far));
-  Stream::judge(owner_, std::array{&stream_});
-  ASSERT_TRUE(watcher.take_event());
-  upstream.pump();
-  EXPECT_EQ(far.receive(4), "pay;");
-  EXPECT_EQ(stream_.session(), nullptr);
-  EXPECT_EQ(resume_stream(), std::error_code());
-}
-
-// One transaction holds the consumed payment and its copy for the other peer.
-class Forwarding : public StreamRules {
- protected:
-  void SetUp() override {
-    save(onward_);
-    receive("pay;");
-    old_row_ = save(stream_);
-    onward_.send(stream_.input());
-    onward_.end_output();
-    stream_.consume(4);
-    const std::uint64_t version = onward_.snapshot().version;
-    consumed_ = stream_.snapshot().version;
-    onward_.confirm(version);
-  }
-
-  Peer far_;
-  Stream onward_{accept()};
-  std::string old_row_;
-  std::uint64_t consumed_ = 0;
-};
-
-TEST_F(Forwarding, NothingLeavesWhileAnOldRowCouldForwardItAgain) {
-  onward_.pump();
-  EXPECT_FALSE(has_input(far_));
-  crash_and_load(old_row_);
-  EXPECT_EQ(stream_.input(), "pay;");
-}
-
-TEST_F(Forwarding, TheLastConfirmationWakesTheStreamThatWaited) {
-  const Watcher watcher(onward_);
-  ASSERT_FALSE(watcher.take_event());
-  stream_.confirm(consumed_);
-  ASSERT_TRUE(watcher.take_event());
-  onward_.pump();
-  EXPECT_EQ(far_.receive(5), "pay;");
-  crash_and_load(old_row_);
-  EXPECT_EQ(stream_.input(), "");
-}
-
-TEST_F(Forwarding, NothingWaitsForAStreamThatHasEnded) {
-  stream_.abort();
-  onward_.pump();
-  EXPECT_EQ(far_.receive(5), "pay;");
-}
-
-TEST_F(Forwarding, AReplyWaitsForNoOtherStream) {
-  const Peer third;
-  Stream its(accept());
-  third.send("ask");
-  wait_until([&] {
-    its.pump();
-    return its.input() == "ask";
-  });
-  its.send("answer");
-  its.consume(3);
-  save(its);
-  EXPECT_EQ(third.receive(6), "answer");
-}
-
 // Destroying a Stream that is being worked on is what an uncaught exception does.
 TEST_F(StreamRules, AMessageThatKeepsEndingTheApplicationCostsItsSession) {
   receive("poison");
@@ -403,8 +317,8 @@ TEST_F(StreamRules, AMessageThatKeepsEndingTheApplicationCostsItsSession) {
   int deaths = 0;
   for (crash_and_load(row); deaths < 20 && !stream_.input().empty(); ++deaths) crash_and_load(row);
   EXPECT_EQ(deaths, 12);
-  EXPECT_EQ(resume_stream(), Errc::crashes_application);
-  expect_reset();
+  EXPECT_EQ(stream_.error(), Errc::crashes_application);
+  expect_reset();  // With no call of resume(), since the row may now be deleted.
 }
 
 }  // namespace

@@ -156,7 +156,7 @@ TEST_F(Streams, AStreamWhoseSocketBrokeIsResumedWithoutRepeatingInput) {
   peer_.send("credit;");
   receive("debit;credit;");
   const sockaddr nowhere{.sa_family = AF_UNSPEC};
-  ASSERT_EQ(connect(stream_.session()->fd(), &nowhere, sizeof nowhere), 0);
+  ASSERT_EQ(connect(socket_of(stream_.ticket()), &nowhere, sizeof nowhere), 0);
   stream_.pump();
   EXPECT_EQ(stream_.error(), Errc::try_again);
   save();

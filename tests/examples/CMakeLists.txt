@@ -15,7 +15,7 @@ holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_resp_counter.py test_old_prog
                                               test_old_snapshots.py)
 set_tests_properties(examples.test_old_programs examples.test_old_snapshots PROPERTIES
                      FIXTURES_REQUIRED release_0_2_0)
-holdfast_add_pytest(JOBS 4 FILES test_postgres_faults.py test_postgres_sessions.py)
+holdfast_add_pytest(JOBS 4 FILES test_late_commit.py test_postgres_faults.py test_postgres_sessions.py)
 # Programs built as the manual says cannot load one either.
 holdfast_add_pytest(JOBS 3 LABELS nosan FILES test_manual.py)
 holdfast_add_pytest(LABELS tsan FILES test_postgres_threads.py)

@@ -290,7 +290,8 @@ class Puppet {
     owner_.emplace(holdfast::OwnerOptions{.service = command.at("service"),
                                           .store_id = command.at("store_id"),
                                           .if_taken = choices.at(command.at("if_taken")),
-                                          .plain = command.at("plain")});
+                                          .plain = command.at("plain"),
+                                          .without_versions = true});
     return nullptr;
   }
 

@@ -1,5 +1,6 @@
 """The client library, from Python."""
 import array
+import contextlib
 import copy
 import errno
 import os
@@ -7,6 +8,7 @@ import select
 import signal
 import socket
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
@@ -21,6 +23,20 @@ ROOT = Path(__file__).parents[2]
 def test_the_declarations_are_those_of_the_headers():
     made = subprocess.check_output([ROOT / "tools/declare-for-python"], text=True)
     assert made == (ROOT / "python/holdfast/_declarations.py").read_text()
+
+
+def bare_owner(**options):
+    return Owner("gateway", 1, without_versions=True, **options)
+
+
+def socket_to(peer):
+    """A stream shows no socket, so this looks through the process's descriptors."""
+    for number in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if os.readlink(f"/proc/self/fd/{number}").startswith("socket:"):
+                with socket.socket(fileno=os.dup(number)) as each:
+                    if each.getpeername() == peer.getsockname():
+                        return each.dup()
 
 
 def accept(host, owner):
@@ -70,7 +86,7 @@ def test_a_level_triggered_loop_finds_input_that_the_socket_does_not_show(host, 
         assert not select.select(events, [], [], 0)[0]
         Stream.resume(owner, [stream])
         assert stream.readable and stream.wants_write and select.select(events, [], [], 0)[0]
-        assert select.select([], [stream], [], 20)[1]
+        assert select.select([stream], [], [], 20)[0]
         stream.pump()
         assert stream.message(lines) == (b"debit\n", b"debit")
         assert not stream.readable and not stream.wants_write
@@ -85,11 +101,11 @@ def test_a_stream_wants_to_write_exactly_while_confirmed_output_waits(host):
         stream.confirm(stream.snapshot().version)
         assert stream.wants_write
         while left:
-            readable, writable, _ = select.select([peer], [stream] * stream.wants_write, [], 20)
-            assert readable or writable
-            if readable:
+            readable = select.select([peer, stream], [], [], 20)[0]
+            assert readable
+            if peer in readable:
                 left -= len(peer.recv(1 << 20))
-            if writable:
+            if stream in readable:
                 stream.pump()
         assert not stream.wants_write
 
@@ -162,12 +178,56 @@ def test_one_framing_does_not_skip_what_another_has_searched(host):
         assert stream.message(line).body == b"pay 1"
 
 
-def test_a_reader_of_the_descriptor_takes_the_carried_input_first(host):
+def test_a_bare_session_needs_versions_unless_its_owner_does_without(host):
     with Owner("gateway", 1) as owner:
+        peer, session = accept(host, owner)
+        peer.sendall(b"ask")
+        wait_until(session.read)
+        for release in (lambda: session.commit(3)), (lambda: session.write(b"answer")):
+            with pytest.raises(Error) as refusal:
+                release()
+            assert refusal.value.errno == errno.EPERM and not refusal.value.session_ended
+        os.write(session.fileno(), b"NEW A")  # This cannot be refused.
+        assert receive(peer, 5) == b"NEW A"
+        request = session.ticket, Position(output_end=len("old answer"))
+    with Owner("gateway", 1) as owner:
+        [refusal] = owner.resume([request])
+        assert refusal.status is Status.UNCONFIRMED and not refusal.session_ended
+    with Owner("gateway", 1, without_versions=True) as owner:
+        [session] = owner.resume([request])
+        session.write(b"NSWER")
+        assert receive(peer, 5) == b"NSWER"
+
+
+def test_a_write_never_follows_a_number_that_another_thread_has_reused(host):
+    with bare_owner() as owner:
+        (_, session), (other_peer, other) = accept(host, owner), accept(host, owner)
+        number, theirs, own = session.fileno(), other.fileno(), os.dup(session.fileno())
+        done = threading.Event()
+
+        def reuse():
+            while not done.is_set():
+                os.dup2(theirs, number)
+                os.dup2(own, number)
+
+        reuser = threading.Thread(target=reuse)
+        reuser.start()
+        for _ in range(20_000):
+            with contextlib.suppress(Error):
+                session.write(b"x")
+        done.set()
+        reuser.join()
+        os.close(own)
+        other.write(b"yours")
+        assert receive(other_peer, 5) == b"yours"
+
+
+def test_a_reader_of_the_descriptor_takes_the_carried_input_first(host):
+    with bare_owner() as owner:
         peer, old = accept(host, owner)
         peer.sendall(b"debit;")
         wait_until(old.read)
-    with Owner("gateway", 1) as owner:
+    with bare_owner() as owner:
         [session] = owner.resume([(old.ticket, Position())])
         assert session.take_carried_input() == b"debit;"
         session.commit(6)
@@ -178,7 +238,7 @@ def test_a_reader_of_the_descriptor_takes_the_carried_input_first(host):
 
 
 def test_a_session_passes_to_a_standby(host):
-    with Owner("gateway", 1) as owner, Owner("gateway", 1, if_taken=IfTaken.STAND_BY) as standby:
+    with bare_owner() as owner, bare_owner(if_taken=IfTaken.STAND_BY) as standby:
         peer, old = accept(host, owner)
         assert old.ticket.protected and old.ticket.peer == "%s:%d" % peer.getsockname()
         assert old.read() is None
@@ -276,7 +336,7 @@ def test_one_transaction_spans_two_streams(host):
 
 def test_a_buffer_of_wide_items_is_written_whole(host):
     words = array.array("I", range(100))
-    with Owner("gateway", store_id=1) as owner:
+    with bare_owner() as owner:
         peer, session = accept(host, owner)
         assert session.write(words) == 400
         assert receive(peer, 400) == words.tobytes()
@@ -316,7 +376,7 @@ def test_a_bare_session_with_versions_outlives_table_and_process_and_a_stale_one
 
 def test_a_batch_commits_the_end_of_the_input(host):
     capture = host.capture()
-    with Owner("gateway", 1) as owner:
+    with bare_owner() as owner:
         peer, session = accept(host, owner)
         peer.sendall(b"debit;")
         peer.shutdown(socket.SHUT_WR)
@@ -343,7 +403,7 @@ def test_a_snapshot_goes_into_columns_and_back_with_its_socket_option(host):
         Stream.resume(owner, [stream])
         stream.pump()
         assert (stream.input, peer.recv(3, socket.MSG_WAITALL)) == (b"cre", b"ok")
-        with socket.socket(fileno=os.dup(stream.fileno())) as view:
+        with socket_to(peer) as view:
             assert view.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == 45
 
 

@@ -1,6 +1,7 @@
 """TLS through the C interface, from Python: Streams, and a server's options."""
 import ctypes
 import os
+import select
 import socket
 import struct
 import sys
@@ -86,6 +87,22 @@ def test_a_stream_survives_with_no_nonce_used_twice(rig, site, version):
         pump_until(stream, lambda: stream.error)
         assert stream.error.status == holdfast.Status.FINISHED and peer.recv(1) == b""
     assert check_nonces(tap.stream_to(*tap.ports())[0], site.key_log)[:-1] == [DATA, DATA]
+
+
+def test_forwarded_output_waits_for_the_snapshot_that_has_close_notify(site):
+    with holdfast.Owner("gateway", 1) as owner:
+        (peer, source), (far, onward) = pairs = [accept(site, owner) for _ in range(2)]
+        for pair in pairs:
+            shake_hands(*pair)
+        peer.close_notify()
+        wait_until(lambda: source.pump() or source.input_ended)
+        onward.send(b"batch complete\n")
+        ended = source.snapshot()
+        save(onward)
+        assert not select.select([far.tcp], [], [], 0.1)[0]
+        source.confirm(ended.version)
+        onward.pump()
+        assert far.hear() == "batch complete"
 
 
 def test_a_row_needs_its_key_and_its_own_tls_state(site):

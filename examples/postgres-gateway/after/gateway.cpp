@@ -126,11 +126,12 @@ class Worker {
 
   void add(holdfast::Session session) {
     const holdfast::Ticket ticket = session.ticket();
+    session.set_option(IPPROTO_TCP, TCP_NODELAY, 1);  // Output is written a whole batch at a time.
     watch(relay_.add(ticket.id(), Stream(std::move(session), kLimits), ticket.outbound()));
   }
 
-  void watch(const Stream& stream) {
-    if (stream.session()) poller_.watch_connection(stream.session()->fd(), stream.ticket().id());
+  void watch(Stream& stream) {
+    stream.watch(poller_.fd(), stream.ticket().id());
     relay_.wake(stream.ticket().id());
   }
 

@@ -26,6 +26,8 @@ class Poller {
   static constexpr std::uint64_t kTick = 0;
   static constexpr std::uint32_t kEdges = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
 
+  [[nodiscard]] int fd() const { return epoll_.get(); }
+
   // Watching a descriptor again changes its key.
   void watch(int fd, std::uint64_t key, std::uint32_t events = kEdges) {
     epoll_event event{.events = events, .data = {.u64 = key}};

@@ -1,0 +1,258 @@
+#include "client/stream_impl.hpp"
+
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <array>
+#include <stdexcept>
+#include <utility>
+
+#include "client/judge.hpp"
+#include "client/session_impl.hpp"
+#include "client/socket_audit.hpp"
+#include "client/suspect.hpp"
+#include "client/tcp_socket.hpp"
+#include "client/version_record_impl.hpp"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kReadSize = std::size_t{64} * 1024;
+// Output waits here instead of in the socket, where it would escape StreamLimits::output.
+constexpr int kMostUnsentInSocket = 128 * 1024;
+constexpr std::chrono::years kForEver{10};
+
+}  // namespace
+
+Stream::Impl::Impl(Snapshot saved, std::uint64_t input_begin, StreamLimits its_limits,
+                   std::span<const Key> keys)
+    : limits(its_limits),
+      vault(keys),
+      input(input_begin, std::move(saved.partial_input), Dropped::zeroed),
+      output(saved.output_begin, std::move(saved.output), Dropped::zeroed),
+      core(saved.ticket,
+           {input, output, saved.input_ended, saved.output_ended, saved.version,
+            vault.open(saved).bytes},
+           this),
+      released(core.now().consumed),
+      ordered(core.now()) {}
+
+Stream::Impl::~Impl() { client::convict_if_suspected(core.record()); }
+
+void Stream::Impl::open(Session session, const Tls* tls) {
+  core.open(std::move(session), tls);
+  core.record().impl().promise_bounds();
+  core.record().impl().bound_output(0);
+  if (client::is_poisonous(core.record())) core.abort(Errc::crashes_application);
+  take_socket();
+}
+
+void Stream::Impl::judged(Judged verdict) {
+  const VersionRecord record = verdict.record;
+  if (client::is_poisonous(record)) verdict = {.error = Errc::crashes_application};
+  if (verdict.record) verdict.record.impl().promise_bounds();
+  core.judged(std::move(verdict));
+  if (record && core.is(Phase::ended)) {
+    // The row may be deleted now, with no further call. Judging an ended record resets its peer.
+    record.impl().end(protocol::Reason::aborted);
+    static_cast<void>(client::judge_by_any_owner(core.request()));
+  }
+  // The predecessor may have died before it confirmed the transaction that holds this output.
+  const std::uint64_t from = std::max(output_bound(), output.begin());
+  if (core.admitted() && (from < output.end() || ordered.output_ended)) {
+    inherited_from = std::min(from, output.end());
+    withheld.push_back(
+        {*inherited_from, client::Sequence::horizon(client::Sequence::of_loaded_rows(), this)});
+  }
+  if (core.error() != Errc::standing_by && core.error() != Errc::try_again) loaded.reset();
+}
+
+void Stream::Impl::resumed(const ResumeRequest& request, Resumed result,
+                           std::chrono::seconds hold_time) {
+  core.resumed(request, std::move(result));
+  // The other rows of that transaction may not even be Streams yet.
+  if (const Session* const session = core.session(); session != nullptr && inherited_from) {
+    withheld.insert(withheld.begin(),
+                    {*inherited_from, Session::Impl::of(*session).shim()->recovery().horizon(),
+                     Clock::now() + hold_time});
+    inherited_from.reset();
+  }
+  take_socket();
+  stuck_since.reset();
+  unseen = !core.input().empty() || core.input_ended();
+  write();
+  set_timer();
+  settle_if_ended();
+}
+
+bool Stream::Impl::admit() {
+  if (core.is(Phase::loaded)) judged(client::judge_by_any_owner(core.request()));
+  return core.admitted();
+}
+
+bool Stream::Impl::may_change() {
+  if (admit() || core.is(Phase::ended)) return core.admitted();
+  throw std::system_error(core.error(), "change a Stream that no Owner has judged");
+}
+
+std::uint64_t Stream::Impl::output_bound() const {
+  const control::HeldRecord* const held = core.record() ? core.record().impl().held() : nullptr;
+  return held != nullptr ? held->output_bound() : 0;
+}
+
+void Stream::Impl::take_socket() {
+  if (core.session() == nullptr) return;
+  const int fd = core.session()->fd_for_polling();
+  setsockopt(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentInSocket, sizeof(int));
+  if (!events.attach(fd)) core.fail(Errc::try_again);
+}
+
+void Stream::Impl::receive() {
+  unseen = false;
+  if (!events.clear()) core.fail(Errc::socket_closed);
+  // A socket that has delivered its FIN is not read again, so its failure has to be asked for.
+  if (core.input_ended()) client::audit_descriptor(core);
+  const bool failed = core.input_ended() && core.session() != nullptr &&
+                      client::has_hard_error(core.session()->fd_for_polling());
+  core.note_events(EPOLLIN | EPOLLRDHUP | EPOLLOUT | (failed ? EPOLLERR : 0U));
+  std::array<char, kReadSize> chunk;  // NOLINT(*-member-init): filled by the kernel.
+  while (core.readable()) {
+    const std::uint64_t before = input.end();
+    if (!core.read(chunk)) continue;
+    core.keep_input();
+    if (client::audit_input(core)) core.note_drained();
+    // It may follow a gap, which TLS would have refused.
+    if (core.error() == Errc::socket_misused && !core.encrypts()) input.truncate(before);
+    if (core.input().size() >= limits.input) core.pause_input(true);
+  }
+}
+
+bool Stream::Impl::readable() {
+  const Session* const session = core.session();
+  return session != nullptr && (unseen || !session->carried_input().empty());
+}
+
+// The record always knows how far the Stream itself has written, so a write behind its back shows
+// either here or at the next resume.
+void Stream::Impl::write() {
+  release_withheld();
+  if (core.wants_write()) client::audit_output(core);
+  if (!core.wants_write()) return;
+  VersionRecord::Impl& record = core.record().impl();
+  const std::uint64_t earlier = output_bound();
+  if (!record.bound_output(std::max(earlier, core.written_end() + core.writable()))) {
+    const std::error_code loss = record.loss();
+    return core.fail(loss ? loss : Errc::no_record);
+  }
+  core.write();
+  record.bound_output(std::max(earlier, core.written_end()));
+}
+
+void Stream::Impl::add_pending(const Saved& saved) {
+  // Another Stream's output may follow from anything here but more output.
+  client::Cut before = last_saved().cut;
+  before.sent = saved.cut.sent;
+  before.output = saved.cut.output;
+  const bool awaited = !core.is(Phase::ended) && saved.cut != before;
+  pending.push_back(
+      {saved, awaited ? client::Place(client::Sequence::of_snapshots(), this) : client::Place()});
+}
+
+const Stream::Impl::Pending* Stream::Impl::find_pending(std::uint64_t version) const {
+  if (version != 0 && version <= core.durable().version) return nullptr;
+  const auto found = std::ranges::find(pending, version, &Saved::version);
+  if (found == pending.end()) throw std::invalid_argument("no such snapshot is unconfirmed");
+  return &*found;
+}
+
+void Stream::Impl::forget_confirmed() {
+  const Saved& durable = core.durable();
+  std::erase_if(pending, [&](const Saved& each) { return each.version <= durable.version; });
+  if (durable.cut.consumed > released) client::clear_strikes(core.record());
+  core.drop_input_before(released = durable.cut.consumed);
+}
+
+void Stream::Impl::withhold_confirmed() {
+  const client::Cut before = std::exchange(ordered, core.durable().cut);
+  if (ordered.output > before.output || ordered.output_ended != before.output_ended) {
+    withheld.push_back(
+        {before.output, client::Sequence::horizon(client::Sequence::of_snapshots(), this)});
+  }
+  release_withheld();
+}
+
+void Stream::Impl::release_withheld() {
+  const int fd = core.session() != nullptr ? core.session()->fd_for_polling() : -1;
+  const auto first = std::ranges::find_if(
+      withheld, [&](const Withheld& each) { return !each.until.reached_or_wake(fd); });
+  withheld.erase(withheld.begin(), first);
+  core.withhold_from(withheld.empty() ? StreamCore::kNowhere : withheld.front().from);
+  if (!withheld.empty() && core.is(Phase::open) &&
+      withheld.front().deadline.value_or(Clock::time_point::max()) <= Clock::now()) {
+    core.abort(Errc::hold_expired);
+  }
+}
+
+void Stream::Impl::advance() {
+  write();
+  // Asking is worth a system call only if something waits on it.
+  if (output.size() >= limits.output) core.trim();
+  if (core.input_ended() && core.input().empty() && core.durable().cut == core.now() &&
+      pending.empty()) {
+    core.close_if_finished();
+  }
+  core.pause_input(wants_pause());
+  end_if_stuck();
+  set_timer();
+  settle_if_ended();
+}
+
+void Stream::Impl::settle_if_ended() {
+  if (!core.is(Phase::ended)) return;
+  for (Pending& each : pending) each.place.settle();
+  loaded.reset();
+}
+
+// Only time tells a message that cannot fit from messages that the application is yet to take.
+void Stream::Impl::end_if_stuck() {
+  if (core.input().size() < limits.input || paused || core.unwritten() >= limits.output ||
+      !core.is(Phase::open)) {
+    stuck_since.reset();
+  } else if (!stuck_since) {
+    stuck_since = Clock::now();
+  } else if (shown_end >= core.now().consumed + limits.input &&
+             floor<std::chrono::seconds>(Clock::now() - *stuck_since) >= limits.patience) {
+    core.abort(Errc::message_too_long);
+  }
+}
+
+void Stream::Impl::restart_patience() {
+  stuck_since.reset();
+  end_if_stuck();
+  set_timer();
+}
+
+void Stream::Impl::set_timer() {
+  if (core.session() == nullptr) return;
+  std::optional<Clock::time_point> first;
+  if (!withheld.empty()) first = withheld.front().deadline;
+  if (stuck_since) {
+    const auto end = *stuck_since + std::min<std::chrono::seconds>(limits.patience, kForEver);
+    first = std::min(end, first.value_or(end));
+  }
+  // A socket that has room is reported anyway, when it joins a set.
+  if (readable() && !client::has_room(core.session()->fd_for_polling())) {
+    first = client::StreamEvents::kAtOnce;
+  }
+  if (!events.ring_at(first)) core.fail(Errc::try_again);
+}
+
+// Limits count unwritten and not unacknowledged output, because an event comes when it can shrink.
+// An upstream may not read again until its replies are taken, so it never waits for that.
+bool Stream::Impl::wants_pause() const {
+  return paused || core.input().size() >= limits.input ||
+         (core.unwritten() >= limits.output && !core.ticket().outbound());
+}
+
+}  // namespace holdfast
