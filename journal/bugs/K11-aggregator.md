@@ -35,4 +35,5 @@ step. Nothing tells such a handler from one that keeps nothing, and resetting on
 `test_a_compressed_stream_is_whole_under_load_and_is_reset_by_a_restart`.
 
 **Cost.** Pipelines have more handlers, and are inspected before each message, which is also copied once more. A decoder that only
-filters has its dropped messages saved and replayed, unless it is `@Sharable`. None of this has been measured.
+filters has its dropped messages saved and replayed, unless it is `@Sharable`. With this and the other changes to the channel, an echo of short lines
+fell from about 66,000 a second to 42,000, in two runs of each on a busy machine with only the JVM's first compiler.

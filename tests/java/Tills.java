@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
@@ -86,6 +88,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
         context.writeAndFlush("no\n").addListener(ChannelFutureListener.CLOSE);
       step.put(key, new byte[0], null);
     }
+    if (variants.contains("staggered")) stagger(context);
+    if (name().equals("paused")) context.channel().config().setAutoRead(false);
     everyone.add(context.channel());
     context.writeAndFlush("hello\n");
     context.channel().closeFuture().addListener(done -> tellUpstream("gone " + name()));
@@ -126,6 +130,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "tell" -> tellUpstream(text);
       case "end" -> context.write(LINE_END);
       case "unencodable" -> context.writeAndFlush(List.of());
+
       case "close" -> context.close();
       case "kick" -> BY_NAME.get(text).close();
       default -> change(context, verb, text);
@@ -142,13 +147,36 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "count" -> context.write("count " + count() + "\n");
       case "rows" -> context.write("rows " + step.rows("").size() + "\n");
       case "notes" -> context.write("notes " + step.rows("\0holdfast\0").size() + "\n");
+      case "unpause" ->
+        everyone.stream()
+            .filter(each -> each.remoteAddress().toString().endsWith(":" + text))
+            .forEach(each -> each.config().setAutoRead(true));
+      default -> defer(context, verb, text);
+    }
+  }
+
+  private static void defer(ChannelHandlerContext context, String verb, String text) {
+    switch (verb) {
+      case "pause" -> context.channel().config().setAutoRead(false);
       case "wait" -> waitAt(text);
       case "later" -> finishLater(context, text, CompletableFuture.completedFuture(0));
       case "failed" -> finishLater(context, text, CompletableFuture.failedFuture(new Exception()));
       case "timer" ->
         loop.begin(() -> context.executor().schedule(() -> obey(context, text), 1, MILLISECONDS));
+      case "full-pool" -> useFullPool(context, text.equals("carry"));
       case "finish-batch" -> Codecs.finishBatchLater(loop);
       default -> throw new IllegalArgumentException(verb);
+    }
+  }
+
+  private static void useFullPool(ChannelHandlerContext context, boolean carries) {
+    Executor full = task -> { throw new RejectedExecutionException(); };
+    Runnable work = () -> context.writeAndFlush("done\n");
+    if (carries) full.execute(CurrentStep.carry(work));
+    try {
+      CurrentStep.execute(full, work);
+    } catch (RejectedExecutionException refusal) {
+      context.writeAndFlush("busy\n");
     }
   }
 
@@ -160,6 +188,15 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
   private static void finishLater(
       ChannelHandlerContext context, String commands, CompletableFuture<Integer> answer) {
     answer.whenCompleteAsync((value, failure) -> obey(context, commands), CurrentStep.hold());
+  }
+
+  /** One session's timer broadcasts while another's channelActive is still at work. */
+  private static void stagger(ChannelHandlerContext context) {
+    if (name().equals("late")) {
+      waitAt("late");
+    } else {
+      context.executor().schedule(() -> everyone.writeAndFlush("news\n"), 1, MILLISECONDS);
+    }
   }
 
   /** Says the session's name once it has one. */
@@ -210,6 +247,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (variants.contains("inactive-throws")) count();
       List<byte[]> lost = ((Step) event).unacknowledged();
       System.out.println("closed, and lost ["
           + lost.stream()

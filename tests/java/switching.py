@@ -18,8 +18,8 @@ Payment = collections.namedtuple("Payment", "terminal trace amount code sent ans
 
 
 def spawn_switch(rig: Rig, main: str, store: int, timeout_ms: int, standby: bool = False,
-                 flags: Sequence[str] = CHECKED) -> Process:
-    return java(rig, main, HOST, PORT, f"{ISSUER}:{ISSUER_PORT}", rig.dir / f"store-{store}",
+                 flags: Sequence[str] = CHECKED, issuer_port: int = ISSUER_PORT) -> Process:
+    return java(rig, main, HOST, PORT, f"{ISSUER}:{issuer_port}", rig.dir / f"store-{store}",
                 timeout_ms, *["--standby"] * standby, flags=flags)
 
 

@@ -2,7 +2,7 @@
 import zlib
 
 import pytest
-from harness import expect_reset
+from harness import PORT, expect_reset
 
 from tills import Tills, expect, read_line, reset, send
 
@@ -79,6 +79,20 @@ def test_a_compressed_stream_is_whole_under_load_and_is_reset_by_a_restart(rig):
         assert [line for line in got.decode().splitlines() if line.startswith(f"pay {i}")] == own
     site.crash()
     expect_reset(upstream)
+
+
+def test_what_another_thread_flushes_together_is_listed_as_one_message(rig):
+    site = Tills(rig, "group")
+    peer = site.connect()
+    send(peer, "write head,say body,say next,wait gate")
+    site.wait("at gate")
+    with rig.net.dropping(f"tcp dport {peer.getsockname()[1]} tcp sport {PORT}"):
+        site.open("gate")
+        site.wait("past gate")
+        site.sync()
+        reset(peer)
+        site.wait("closed, and lost")
+    assert "head\nbody|next]" in site.server.output()
 
 
 def test_a_buffer_that_is_written_twice_is_sent_twice(rig):

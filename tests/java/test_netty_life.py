@@ -23,6 +23,34 @@ def test_the_first_broadcasts_after_a_restart_reach_every_session(rig, variant):
         assert {read_line(peer), read_line(peer)} == {"back", "block"}
 
 
+def test_a_timer_on_another_thread_waits_for_the_slowest_channel_active(rig):
+    site = Tills(rig, "group")
+    early, late = site.connect(), site.connect()
+    send(late, "name late,say ok")
+    expect(late, "ok")
+    site.crash("staggered")
+    site.wait("at late")
+    assert select.select([early], [], [], 0.5)[0] == []
+    site.open("late")
+    expect(early, "news")
+    expect(late, "news")
+
+
+def test_kills_do_not_count_against_the_message_of_a_paused_channel(rig):
+    site = Tills(rig)
+    peers = [site.connect() for _ in range(3)]
+    for peer in peers:
+        send(peer, "name paused,pause,say ok", "say paid")
+        expect(peer, "ok")
+    for _ in range(4):
+        site.sync()
+        site.crash()
+    operator = site.connect()
+    for peer in (peers[1], peers[2], peers[0]):
+        send(operator, f"unpause {peer.getsockname()[1]}")
+        expect(peer, "paid")
+
+
 @threads
 def test_a_close_is_told_once_through_a_crash_and_with_the_state_of_its_session(rig, variant):
     site = Tills(rig, variant, "upstream")
@@ -97,7 +125,7 @@ def test_a_timer_reaches_those_who_stay_although_a_receiver_hangs_up(rig):
     expect(stays, "tick")
     send(stays, "say next")
     expect(stays, "next")
-    site.wait("closed, and lost [tick]")
+    site.wait("tick]")
 
 
 def test_a_timer_that_loses_a_race_runs_again(rig):
@@ -114,10 +142,20 @@ def test_a_timer_that_loses_a_race_runs_again(rig):
 def test_a_channel_inactive_that_throws_does_not_hold_up_the_closed_step(rig):
     site = Tills(rig, "inactive-throws")
     site.connect().close()
-    site.wait("closed, and lost []", 2)  # The first is undone with the handler's work.
+    site.wait("closed, and lost", 2)  # The first is undone with the handler's work.
     peer = site.connect()
-    send(peer, "notes")
-    expect(peer, "notes 0")
+    send(peer, "count")
+    expect(peer, "count 2")
+
+
+def test_a_task_that_a_pool_refuses_does_not_keep_its_step_open(rig):
+    site = Tills(rig)
+    peer = site.connect()
+    send(peer, "full-pool", "say next")
+    expect(peer, "busy", "next")
+    send(peer, "full-pool carry")
+    expect_reset(peer)
+    site.wait("closed, and lost")
 
 
 @threads

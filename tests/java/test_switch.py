@@ -109,6 +109,16 @@ def test_a_reversal_is_repeated_through_a_crash_and_a_late_answer_is_dropped(rig
 
 
 @both
+def test_an_answer_on_the_old_link_is_relayed_after_the_issuer_has_moved(rig, main):
+    site = ByHand(rig, main, NEVER)
+    terminal, payment = site.pay(1)
+    site.switch.terminate()
+    wait_for(spawn_switch(rig, main, 0, NEVER, issuer_port=ISSUER_PORT + 1), "started")
+    site.issuer.sendall(frame("0210", **payment, code=0))
+    assert read(terminal) == ("0210", {**payment, "code": 0})
+
+
+@both
 def test_nonsense_just_after_a_restart_costs_only_its_senders(rig, main):
     site = ByHand(rig, main, NEVER)
     terminals = [site.pay(trace)[0] for trace in range(1, 6)]

@@ -14,7 +14,6 @@ import java.time.Duration;
 record Payments(Links links, Duration timeout) {
   private static final String AWAITED = "A";
   private static final String REVERSING = "R";
-  private static final String STALE = "S";
   private static final long REFERENCES = 1_000_000_000_000L;
 
   /** How messages leave. Each method returns false if there is no such connection any more. */
@@ -43,7 +42,6 @@ record Payments(Links links, Duration timeout) {
     Row row = Row.of(step.bytes());
     if (step.stale()) {  // A later copy of the store may have seen it approved.
       System.err.println("reconcile by hand: " + row.payment.describe());
-      step.put(STALE + new String(step.key(), US_ASCII), step.bytes(), null);
       return;
     }
     if (new String(step.key(), US_ASCII).startsWith(AWAITED)) {

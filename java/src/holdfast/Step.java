@@ -85,7 +85,7 @@ public final class Step implements AutoCloseable {
   /** The same across crashes. Zero for a DUE step, and for one that was begun with none. */
   public long connection() { return connection; }
 
-  /** The connection's index among the upstreams, or -1. */
+  /** Its index among the upstreams, or -1. One that is no longer listed has the list's size. */
   public int upstream() { return upstream; }
 
   /** With the kind and the connection, it names the event in every delivery. */

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The channels of a store, whose life cycle its steps alone drive: OPENED or a replay makes one,
- * and CLOSED closes it. For the event loop alone, but for {@link #published}.
+ * and CLOSED closes it. For the event loop alone, but where it says otherwise.
  *
  * <p>No step is taken while a pipeline is being built again, since a broadcast would miss it.
  */
@@ -30,7 +30,7 @@ final class Children {
   /** Those that are registered, and whose OPENED step is committed. */
   private final Map<Long, HoldfastChannel> published = new ConcurrentHashMap<>();
   private final Map<Long, Output> outputs = new HashMap<>();
-  private final Set<Scope> replays = new HashSet<>();
+  private final Set<Scope> replays = ConcurrentHashMap.newKeySet();
   private final Queue<Runnable> postponed = new ArrayDeque<>();
   /** The stored sessions that restore() has yet to come to. */
   private final Set<Long> lacking = new HashSet<>();
@@ -72,6 +72,7 @@ final class Children {
     return true;
   }
 
+  /** Safe from any thread. */
   boolean isReady() { return replays.isEmpty(); }
 
   void whenReady(Runnable task) {
@@ -238,28 +239,24 @@ final class Children {
     }
   }
 
-  /**
-   * The child may be null. A step that has written to it goes first, for its writes to be listed.
-   */
+  /** The child may be null. */
   private void close(Step step, HoldfastChannel child) {
     long connection = step.connection();
-    output(connection).whenSettled(() -> {
-      Scope scope = new Scope(server, Scope.Cause.CLOSED, step);
-      scope.run(() -> {
-        if (child != null) retire(child);
-        scope.whenOver(committed -> {
-          if (committed) {
-            outputs.remove(connection);
-            server.probation().forget(connection);
-          } else {
-            build(connection);
-          }
-        });
-        output(connection).listUnsent(step);
-        Notes.GATHERED.takeAll(step, connection);
-        Notes.FAILED.takeAll(step, connection);
-        server.pipeline().fireUserEventTriggered(step);
+    Scope scope = new Scope(server, Scope.Cause.CLOSED, step);
+    scope.run(() -> {
+      if (child != null) retire(child);
+      scope.whenOver(committed -> {
+        if (committed) {
+          outputs.remove(connection);
+          server.probation().forget(connection);
+        } else {
+          build(connection);
+        }
       });
+      output(connection).listUnsent(step);
+      Notes.GATHERED.takeAll(step, connection);
+      Notes.FAILED.takeAll(step, connection);
+      server.pipeline().fireUserEventTriggered(step);
     });
   }
 

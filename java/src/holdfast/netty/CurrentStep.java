@@ -2,12 +2,13 @@ package holdfast.netty;
 
 import holdfast.Step;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The step that this thread's handler is working on.
  *
  * <p>It follows the work onto a {@link HoldfastEventLoop} and a {@link StepExecutorGroup} by
- * itself, and commits once all of that has run. To take it anywhere else, use {@link #carry} or
+ * itself, and commits once all of that has run. To take it anywhere else, use {@link #execute} or
  * {@link #hold}. Each method throws IllegalStateException if this thread has no step.
  */
 public final class CurrentStep {
@@ -16,7 +17,24 @@ public final class CurrentStep {
   /** For its table, its state and its age. Leave the commit to the channel. */
   public static Step get() { return scope().step(); }
 
-  /** Wraps a task for a pool of your own. The step waits until it has run, so run it once. */
+  /** Runs the task in this step on a pool of your own. If the pool throws, the step goes on. */
+  public static void execute(Executor pool, Runnable task) {
+    Executor held = hold();
+    AtomicBoolean taken = new AtomicBoolean();
+    try {
+      pool.execute(() -> {
+        if (!taken.getAndSet(true)) held.execute(task);
+      });
+    } catch (RuntimeException | Error refusal) {
+      if (!taken.getAndSet(true)) held.execute(() -> {});
+      throw refusal;
+    }
+  }
+
+  /**
+   * Wraps a task to be run later. The step waits until it has run, unless the step fails first, so
+   * run it once. Prefer {@link #execute} for a pool, which may refuse it.
+   */
   public static Runnable carry(Runnable task) {
     Executor held = hold();
     return () -> held.execute(task);

@@ -60,7 +60,7 @@ public final class HoldfastChannel extends AbstractChannel {
   /** The same across crashes. Keep this, and not the channel, in a row. */
   public long connection() { return connection; }
 
-  /** Its index among the upstreams, or -1 for a terminal. */
+  /** As {@link holdfast.Step#upstream} gives it, so -1 for a terminal. */
   public int upstream() { return upstream; }
 
   @Override

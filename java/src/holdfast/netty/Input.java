@@ -40,7 +40,15 @@ final class Input {
 
   Probes probes() { return probes; }
 
+  /**
+   * A step that waits here is out, so a crash counts against it. One that has been out before is
+   * handed back until the channel reads, or it would pass for one that kills the process.
+   */
   void receive(Step step) {
+    if (step.deliveries() > 1 && !wantsInput()) {
+      step.rollBack();
+      return;
+    }
     unread.add(step);
     readWhatWaits();
   }
@@ -60,8 +68,10 @@ final class Input {
     if (note != null) server.children().replay(channel.connection(), this::gatherAgain);
   }
 
+  private boolean wantsInput() { return readAsked || channel.config().isAutoRead(); }
+
   private void readWhatWaits() {
-    while (!unread.isEmpty() && (readAsked || channel.config().isAutoRead())) {
+    while (!unread.isEmpty() && wantsInput()) {
       readAsked = false;
       read(unread.poll());
     }

@@ -43,7 +43,6 @@ final class Output {
   private Scope leader;
   private volatile boolean closed;
   private long nextNumber;
-  private Runnable whenSettled;
 
   Output(HoldfastServerChannel server, long connection) {
     this.server = server;
@@ -69,6 +68,7 @@ final class Output {
 
   /** Returns false if the connection can no longer send. */
   boolean write(Scope scope, byte[] bytes) {
+    // An empty message is never sent or listed, but the CLOSED step now waits for this one.
     if (isClosedFor(scope) || !scope.step().send(connection, NOTHING)) return false;
     if (bytes.length == 0) return true;
     Piece last = queue.peekLast();
@@ -94,15 +94,6 @@ final class Output {
     if (isClosedFor(scope)) return;
     closers.add(scope);
     add(scope);
-  }
-
-  /** Runs the action once no open step has written to the connection. */
-  void whenSettled(Runnable action) {
-    if (writers.isEmpty()) {
-      action.run();
-    } else {
-      whenSettled = action;
-    }
   }
 
   /** The connection has ended before the turn of these rows came. */
@@ -175,8 +166,5 @@ final class Output {
     }
     if (closed) server.children().discardInput(connection);
     sendRows();
-    if (whenSettled == null || !writers.isEmpty()) return;
-    server.loop().executeOutsideSteps(whenSettled);
-    whenSettled = null;
   }
 }

@@ -43,6 +43,14 @@ final class Probes {
     }
   };
 
+  private static final ClassValue<Boolean> IS_STREAM_CODEC = new ClassValue<>() {
+    @Override
+    protected Boolean computeValue(Class<?> type) {
+      return STREAM_CODECS.stream().anyMatch(type.getName()::startsWith)
+          || type.getSuperclass() != null && get(type.getSuperclass());
+    }
+  };
+
   private final HoldfastChannel channel;
   private final Runnable onLateOutput;
   private List<ChannelHandler> arrangement = List.of();
@@ -58,30 +66,9 @@ final class Probes {
   /** Puts them in place, again if handlers have come or gone. */
   void place() {
     ChannelPipeline pipeline = channel.pipeline();
-    if (handlers().equals(arrangement)) return;
-    handlers().stream().filter(Probe.class ::isInstance).forEach(pipeline::remove);
-    List<String> names = new ArrayList<>(pipeline.toMap().keySet());
-    List<Decoder> found = new ArrayList<>();
-    boolean hasTaker = false;
-    for (int i = names.size() - 1; i >= 0; i--) {
-      ChannelHandlerContext context = pipeline.context(names.get(i));
-      if (context == null) continue;
-      ChannelHandler handler = context.handler();
-      EventExecutor thread = context.executor() == channel.eventLoop() ? null : context.executor();
-      if (handler instanceof ChannelOutboundHandler) {
-        pipeline.addAfter(thread, context.name(), null, new Encoding());
-      }
-      if (decodesBytes(handler) || hasTaker && mayGather(handler)) {
-        Decoder decoder = watch(context, hasTaker, found.isEmpty());
-        pipeline.addBefore(thread, context.name(), null, decoder.new Entry());
-        pipeline.addAfter(thread, context.name(), null, decoder.new Exit());
-        found.add(decoder);
-      }
-      hasTaker |=
-          handler instanceof ChannelInboundHandler && TAKES_MESSAGES.get(handler.getClass());
+    synchronized (pipeline) {  // As Netty does while another thread adds or removes a handler.
+      if (!handlers().equals(arrangement)) placeIn(pipeline);
     }
-    decoders = found;
-    arrangement = handlers();
   }
 
   /** Whether a decoder has passed nothing on since its last input. */
@@ -100,11 +87,35 @@ final class Probes {
   /** Null, or a handler that cannot go on once it has missed or repeated any part of its stream. */
   ChannelHandler streamCodec() {
     for (ChannelHandler handler : handlers()) {
-      for (Class<?> type = handler.getClass(); type != null; type = type.getSuperclass()) {
-        if (STREAM_CODECS.stream().anyMatch(type.getName()::startsWith)) return handler;
-      }
+      if (IS_STREAM_CODEC.get(handler.getClass())) return handler;
     }
     return null;
+  }
+
+  private void placeIn(ChannelPipeline pipeline) {
+    handlers().stream().filter(Probe.class ::isInstance).forEach(pipeline::remove);
+    List<String> names = new ArrayList<>(pipeline.toMap().keySet());
+    List<Decoder> found = new ArrayList<>();
+    boolean hasTaker = false;
+    for (int i = names.size() - 1; i >= 0; i--) {
+      ChannelHandlerContext context = pipeline.context(names.get(i));
+
+      ChannelHandler handler = context.handler();
+      EventExecutor thread = context.executor() == channel.eventLoop() ? null : context.executor();
+      if (handler instanceof ChannelOutboundHandler) {
+        pipeline.addAfter(thread, context.name(), null, new Encoding());
+      }
+      if (decodesBytes(handler) || hasTaker && mayGather(handler)) {
+        Decoder decoder = watch(context, hasTaker, found.isEmpty());
+        pipeline.addBefore(thread, context.name(), null, decoder.new Entry());
+        pipeline.addAfter(thread, context.name(), null, decoder.new Exit());
+        found.add(decoder);
+      }
+      hasTaker |=
+          handler instanceof ChannelInboundHandler && TAKES_MESSAGES.get(handler.getClass());
+    }
+    decoders = found;
+    arrangement = handlers();
   }
 
   private List<ChannelHandler> handlers() {

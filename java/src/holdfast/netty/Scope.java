@@ -43,6 +43,9 @@ final class Scope {
   private final List<Consumer<Boolean>> whenOver = new ArrayList<>(2);
   private Step step;
   private int holds = 1;
+  /** The holds whose tasks have yet to come from the application. */
+  private int promised;
+  private boolean gaveUp;
   private boolean flushIsDue;
   private boolean failed;
   private Throwable fault;
@@ -74,11 +77,11 @@ final class Scope {
       return;
     }
     scope.lookForExceptionCaught();
-    Executor held = scope.hold();
+    synchronized (scope) { scope.holds++; }
     try {
-      executor.execute(() -> held.execute(task));
+      executor.execute(() -> scope.run(task));
     } catch (RuntimeException refusal) {
-      held.execute(scope::fail);
+      scope.run(scope::fail);
       throw refusal;
     }
   }
@@ -94,13 +97,17 @@ final class Scope {
     return step;
   }
 
-  /** Holds the scope until the executor has been given its one task. */
+  /**
+   * Holds the scope until the executor has been given its one task. The application may never do
+   * that, so a scope that has failed ends without it, and then does not run it.
+   */
   synchronized Executor hold() {
     holds++;
+    promised++;
     AtomicBoolean used = new AtomicBoolean();
     return task -> {
       if (used.getAndSet(true)) throw new IllegalStateException("a hold runs only one task");
-      run(task);
+      if (keepPromise()) run(task);
     };
   }
 
@@ -168,10 +175,17 @@ final class Scope {
     }
   }
 
+  private synchronized boolean keepPromise() {
+    if (!gaveUp) promised--;
+    return !gaveUp;
+  }
+
   private void release(boolean done) {
     synchronized (this) {
       failed |= !done;
-      if (--holds > 0) return;
+      if (--holds > (failed ? promised : 0)) return;
+      gaveUp |= promised > 0;
+      promised = 0;
     }
     if (server.loop().inEventLoop()) {
       flushOrFinish();

@@ -65,7 +65,14 @@ final class Timers {
     HoldfastServerChannel server = scope.server();
     long connection = scope.connection();
     Runnable timer = () -> runInStep(server, connection, executor, task);
-    return executor == server.loop() ? () -> server.children().whenReady(timer) : timer;
+    return () -> {
+      if (server.children().isReady()) {
+        timer.run();
+      } else {
+        server.loop().executeOutsideSteps(
+            () -> server.children().whenReady(() -> executor.execute(timer)));
+      }
+    };
   }
 
   /** A step that runs again sets its timers again. */

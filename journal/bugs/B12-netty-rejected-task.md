@@ -1,0 +1,23 @@
+# B12. A task that a full pool refused kept its step open for ever
+
+Status: partly fixed
+
+**Found by** an independent test of the clients, by a model that had not written the code.
+
+**How it showed.** The manual's `pool.execute(CurrentStep.carry(task))` met a full pool. If the exception reset the session, no
+closed step followed. If the handler caught it and wrote "busy", the terminal got nothing.
+
+**Cause.** `carry()` held the step at once, and only running the task let it go.
+
+**Fix.** A step that has failed no longer waits for tasks that have not begun, and does not run them if they come later. The
+manual now teaches `CurrentStep.execute(pool, task)`, which sees the refusal and lets the step go on.
+
+**Wrong turns.** Running a late task in a new step would give it another `sequence()`, which programs use as a key in their
+database. Letting the collector find a task that was dropped would answer at an arbitrary time.
+
+**What remains.** A program that still wraps with `carry()`, catches the refusal and never runs the task hangs that session until
+a restart, with its message kept. The channel cannot tell that task from one that waits in a queue.
+
+**Tests.** `tests/java/test_netty_life.py`: `test_a_task_that_a_pool_refuses_does_not_keep_its_step_open`.
+
+**Cost.** One new call. A callback that would have cleaned up after a step that has failed meanwhile is not run.
