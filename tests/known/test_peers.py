@@ -1,0 +1,155 @@
+"""Peers that give up or abort, although a stopped plain server would have kept them."""
+import os
+import socket
+import time
+
+import pytest
+
+from harness import LEGACY, PORT, Stage, wait_until
+from harness.link import open_tun, route_peers_to
+from harness.model import ModelPeer
+from harness.rig import program
+from known import PROMPTLY, known_issue, say
+
+
+@known_issue("K38", "the window reopens ahead of the ACK for a request of one byte")
+def test_the_reopening_acknowledges_a_request_of_one_byte(rig, link, stage):
+    """If an open window arrives alone, Linux gives up at its next timeout once past its limit."""
+    peer, session = stage.script(link)
+    say(peer, session, b"?")
+    stage.crash()
+    rig.wait_status(held=1)
+    for _ in range(3):
+        peer.listen(1)
+        peer.send(b"?", seq=0)
+        peer.expect(window=0)
+    stage.replace(session, input=1)
+    assert peer.expect(window=bool).ack == 1
+
+
+@known_issue("K36", "nothing answers between a table loss and the rebuild", timing=True)
+def test_every_retry_is_answered_while_the_table_is_rebuilt(rig, link, stage):
+    peer, session = stage.script(link)
+    say(peer, session, b"pay")
+    session.save()
+    stage.crash()
+    rig.wait_status(held=1)
+    for _ in range(10):
+        drop = rig.spawn(program("holdfast"), "drop-state", "--yes")
+        while drop.running():
+            peer.listen(0)
+            peer.send(b"pay", seq=0)
+            peer.expect(window=0, timeout=PROMPTLY)
+        assert drop.wait() == 0
+
+
+@known_issue("K45", "a strict peer whose own window is shut ignores our zero window", timing=True)
+def test_a_strict_peer_with_a_full_buffer_outlasts_an_outage(rig, link, stage):
+    peer = ModelPeer(link, offer=LEGACY, retries=3)
+    peer.room_until = 65_535
+    talk = stage.accept(peer.connect(), peer.trace)
+    talk.app_writes(peer.room_until)
+    wait_until(lambda: peer.rcv_nxt == peer.room_until, "its window to close")
+    talk.peer_sends(100)
+    talk.app_reads(100)
+    talk.app_commits()
+    peer.expect(ack=100, window=bool)
+    with stage.outage("crash"):
+        talk.peer_sends(100)
+        time.sleep(6)
+        assert not peer.gave_up
+
+
+@known_issue("K32", "a held session is sent nothing that would make up for lost keep-alives",
+             timing=True)
+def test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outage(rig, stage):
+    """On a shared link with a short queue, it is the others' retransmissions that push them out."""
+    talk = stage.open(options=[(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+                               (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1),
+                               (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
+                               (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)])
+    talk.exchange()
+    with stage.outage("crash"), rig.net.dropping("iifname to-terminal"):
+        time.sleep(5)
+    assert talk.peer.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
+    talk.verify()
+
+
+@known_issue("K25", "without the count of tables, a new table starts below the peer's SND.WL1",
+             timing=True)
+def test_a_window_reopens_after_table_losses_that_were_not_counted(rig, link):
+    (rig.dir / "control.sock.tables").mkdir()
+    stage = Stage(rig)
+    peer, session = stage.script(link, LEGACY)
+    say(peer, session, b"pay")
+    session.save()
+    stage.crash()
+
+    def lose_table_and_daemon():
+        stage.daemon.kill()
+        rig.net.replace_host()
+        stage.daemon = rig.start_daemon()
+        rig.net.host_up()
+        peer.listen()
+
+    lose_table_and_daemon()
+    peer.send(b"pay", seq=0)
+    session = stage.replace(session, input=3)
+    peer.expect(ack=3, window=bool)
+    say(peer, session, b"pay")
+    stage.crash()
+    rig.wait_status(held=1)
+    peer.send(b"pay", seq=3)
+    wl1 = peer.expect(window=0).seq
+    lose_table_and_daemon()
+    stage.replace(session, input=6)
+    for _ in range(PROMPTLY):
+        peer.send(seq=5)  # An empty window probe.
+        time.sleep(1)
+    assert max(each.seq for each in peer.listen() if each.window) >= wl1
+
+
+@pytest.fixture
+def lwip(rig, stage):
+    """lwIP's process and its conversation. It probes a zero window, with 100 bytes outstanding."""
+    tun = open_tun(rig.net.router, "peers")
+    route_peers_to(rig.net.router, "peers")
+    stack = rig.spawn(program("holdfast-peer-lwip"), str(tun), namespace=rig.net.terminal,
+                      pass_fds=[tun])
+    os.close(tun)
+    wait_until(lambda: rig.net.terminal.run("ss", "-Hltn"), "the stack's listener")
+    talk = stage.accept(rig.connect("127.0.0.1"),
+                        lambda: stage.capture.trace(stage.capture.segments()[0].source[1]))
+    talk.exchange(100, 100)
+    talk.peer_sends(100)
+    talk.app_reads(100)
+    stage.crash()
+    wait_until(lambda: talk.trace().from_peer[-1].length == 1, "a window probe")
+    return stack, talk
+
+
+def assert_lwip_carries_on(stack, talk):
+    time.sleep(2)  # Its persist timer ticks twice a second.
+    assert stack.running(), stack.output()
+    talk.verify()
+
+
+@known_issue("K21", "after a table loss, lwIP gets its ACK with a zero window, and aborts",
+             timing=True)
+def test_lwip_outlasts_a_reply_that_was_stored_before_a_table_loss(rig, stage, lwip):
+    stack, talk = lwip
+    rig.drop_state()
+    talk.committed, talk.written = talk.read, talk.written + 100
+    stage.restart()
+    assert_lwip_carries_on(stack, talk)
+
+
+@known_issue("K22", "lwIP aborts if the reopening is lost and the ACK behind it arrives",
+             timing=True)
+def test_lwip_outlasts_the_loss_of_one_window_update(rig, stage, lwip):
+    stack, talk = lwip
+    whole = (stage.capture.segments()[0].seq + 1 + talk.sent) % 2**32
+    with rig.net.dropping(f"tcp sport {PORT} tcp window != 0 tcp ackseq != {whole}"):
+        stage.restart()
+        talk.exchange(0, 0)
+    assert_lwip_carries_on(stack, talk)

@@ -1,0 +1,168 @@
+"""Documented procedures that lose sessions, or that report what is not so."""
+import contextlib
+import mmap
+import os
+import select
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import HOST, TERMINAL, expect_reset, receive, wait_until
+from harness.network import endpoint
+from harness.rig import program
+from known import PROMPTLY, ROOT, exchange_all, known_issue, served, start_python, wait_for_line
+
+
+FORWARDS = """
+import holdfast, sys
+class Switch(holdfast.Handler):
+    def on_input(self, connection, data):
+        if connection.outbound:
+            print("answer\\n" * len(data), end="")
+        else:
+            connection.server.upstream().send(data)
+            connection.send(data)
+        return len(data)
+options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1],
+                                 upstreams=["198.18.0.2:9000"])
+sys.exit(holdfast.serve(options, Switch(), int(sys.argv[2])))
+"""
+
+
+@known_issue("F6", "a left-over store closes its upstream with requests unanswered", timing=True)
+def test_late_answers_reach_a_gateway_that_now_has_fewer_workers(rig):
+    """The upstream answers after 8 s, unless it has read a FIN by then."""
+    listener = rig.net.terminal.open_socket()
+    listener.bind((TERMINAL, 9000))
+    listener.listen()
+    listener.settimeout(20)
+    rig.start_daemon(service=f'upstreams = ["{TERMINAL}:9000"]')
+
+    def pay(peers):
+        for each in peers:
+            each.sendall(b"p")
+            assert receive(each, 1) == b"p"
+
+    old = start_python(rig, FORWARDS, "2")
+    links = [rig.cleanup.enter_context(listener.accept()[0]) for _ in range(2)]
+    wait_for_line(old, "serving with")
+    peers = [rig.connect() for _ in range(20)]
+    pay(peers)
+    old.terminate()
+    new = start_python(rig, FORWARDS, "1")
+    pay(peers)
+    for each in peers:
+        each.close()
+    time.sleep(8)
+    for link in links:
+        requests = link.recv(100)
+        if not select.select([link], [], [], 0)[0]:
+            link.sendall(requests)
+    wait_until(lambda: new.output().count("answer\n") == 40, "every answer", PROMPTLY)
+
+
+@known_issue("O9", "with more workers, the default memory budget resets existing sessions",
+             timing=True)
+def test_sessions_outlast_a_change_to_more_workers(rig):
+    def start(workers):
+        """It alone sees a control group of 32 MiB."""
+        gateway = rig.spawn(
+            "unshare", "--mount", "sh", "-ec", "mount -t tmpfs none /sys/fs/cgroup;"
+            f' echo {32 << 20} >/sys/fs/cgroup/memory.max; exec "$@"', "sh",
+            program("holdfast-gateway"), "--listen", endpoint(HOST), "--dir", rig.dir / "store",
+            "--state-bytes", "200000", "--workers", str(workers))
+        wait_for_line(gateway, "serving with")
+        return gateway
+
+    rig.start_daemon()
+    gateway = start(workers=1)
+    terminals = served(rig, 20)
+    gateway.terminate()
+    start(workers=4)
+    time.sleep(2)
+    exchange_all(terminals)
+
+
+@known_issue("O8", "a terminal that redials at once after `holdfast reset` is held", timing=True)
+def test_a_terminal_that_redials_at_its_reset_reaches_the_plain_gateway(rig):
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    old, = served(rig, 1)
+    gateway.terminate()
+    time.sleep(1.5)
+
+    def redial():
+        expect_reset(old.socket)
+        with contextlib.suppress(ConnectionRefusedError):
+            return rig.terminal(timeout=PROMPTLY)
+
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(redial)
+        rig.cli("reset", "--service", "gateway")
+    rig.start_gateway("--plain", workers=1, store="plain")
+    (job.result() or rig.terminal()).exchange()
+
+
+@known_issue("F5", "`holdfast check` passes a file with which the daemon will not start")
+def test_a_file_that_passes_the_check_starts_the_daemon(rig, stage):
+    stage.open().exchange()
+    rig.config_path.write_text(rig.config_path.read_text().replace('"gateway"', '"payments"'))
+    if rig.cli("check", "--config", rig.config_path, check=False).returncode == 0:
+        stage.daemon.terminate()
+        rig.start_daemon()
+
+
+@known_issue("O16", "one package accepts the upgrade from 0.2.0, and the next refuses it")
+def test_all_packages_judge_the_upgrade_from_0_2_0_alike(rig):
+    """No gateway runs, but some process has the old library loaded."""
+    script, command = rig.dir / "preinst", rig.dir / "holdfast"
+    script.write_text((ROOT / "packaging/debian/preinst").read_text()
+                      .replace("/usr/lib", str(rig.dir)))
+    library = rig.dir / "libholdfast.so.0.2.0"
+    library.write_bytes(bytes(4096))
+
+    def verdict(status_command):
+        command.write_text(f"#!/bin/sh\n{status_command}\n")
+        command.chmod(0o755)
+        return rig.spawn("sh", script, "upgrade", "0.2.0",
+                         env={"PATH": f"{rig.dir}:{os.environ['PATH']}"}).wait()
+
+    with library.open("r+b") as file, mmap.mmap(file.fileno(), 0):
+        first = verdict("""echo '{"version":"0.2.0","services":[{"owners":[]}]}'""")
+        later = verdict("exit 1")  # The new command cannot talk to the old daemon.
+    assert first == later
+
+
+@contextlib.contextmanager
+def release_0_2_0():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("HOLDFAST_BUILD_DIR",
+                     str(Path(os.environ["HOLDFAST_BUILD_DIR"], "release-0.2.0/build").resolve()))
+        yield
+
+
+@known_issue("K57", "going back to 0.2.0 resets every session")
+def test_sessions_outlast_a_rollback_to_0_2_0(rig):
+    daemon, gateway = rig.start_daemon(), rig.start_gateway()
+    terminals = served(rig, 3)
+    gateway.terminate()
+    daemon.terminate()
+    with release_0_2_0():
+        rig.start_daemon()
+        rig.start_gateway()
+    exchange_all(terminals)
+
+
+@known_issue("K57", "a table loss between the upgrade from 0.2.0 and the first resume resets all")
+def test_sessions_of_0_2_0_outlast_a_table_loss_before_their_first_resume(rig):
+    with release_0_2_0():
+        daemon, gateway = rig.start_daemon(), rig.start_gateway()
+    terminals = served(rig, 3)
+    gateway.terminate()
+    daemon.terminate()
+    rig.start_daemon()
+    rig.drop_state()
+    rig.start_gateway()
+    exchange_all(terminals)

@@ -1,0 +1,95 @@
+"""Sessions that survive a fault, and then wait longer than they should."""
+import os
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import Stage, packet, pattern, wait_until
+from known import PROMPTLY, known_issue, served
+
+
+@known_issue("W6", "fragments that arrive in an outage are dropped, and wait for the peer's timer")
+def test_a_request_that_came_in_fragments_reaches_the_replacement(rig, stage):
+    """The peer's timer has backed off, so it does not send the request again."""
+    peer, session = stage.script(rig.link(rig.net.router))
+    stage.crash()
+    rig.wait_status(held=1)
+    request = peer.segment(pattern(0, 1400))
+    peer.transmit(request, *packet.fragments(request, 1000))
+    assert stage.replace(session).read(1400, timeout=PROMPTLY) == request.data
+
+
+@known_issue("R4", "in a paced recovery, the end of a long reply waits for every other session",
+             timing=True)
+def test_a_long_reply_does_not_wait_for_the_reopenings(rig):
+    """They come last in the queue, and this session's is the last of them."""
+    daemon, gateway = rig.start_daemon(), rig.start_gateway(workers=1)
+    rig.detour().delay = 0.02
+    report, *cards = connect_at_once(rig, 400)
+    gateway.kill()
+    rig.wait_status(held=400)
+    report.send(reply=20_000)
+    for each in cards:
+        each.send()
+    wait_until(lambda: "will be paced" in daemon.output(), "the meter")
+    time.sleep(3)
+    capture = rig.capture()
+    rig.start_gateway(workers=1)
+    for each in [report, *cards]:
+        each.receive_all()
+    reply = [each for each in capture.segments()
+             if each.destination == report.socket.getsockname() and each.length]
+    end = next(each for each in reply if (each.end - reply[0].seq) % 2**32 == 20_000)
+    assert end.window == 0, "the end of the reply waited for the window to reopen"
+
+
+def connect_at_once(rig, count):
+    with ThreadPoolExecutor(50) as pool:
+        return [each for each, in pool.map(lambda _: served(rig, 1), range(count))]
+
+
+def backed_off(rig, **options):
+    """A Linux peer without timestamps, whose request has just waited through an outage."""
+    rig.net.terminal.sysctl("ipv4.tcp_timestamps", 0)
+    stage = Stage(rig)
+    talk = stage.open(**options)
+    talk.exchange(100, 100)
+    with stage.outage("crash", 8):
+        talk.peer_sends(100)
+    talk.exchange(0, 100)
+    return talk
+
+
+@known_issue("K33", "a Linux peer without timestamps keeps its backed-off timer", timing=True)
+def test_a_request_that_is_lost_after_an_outage_comes_again_promptly(rig):
+    talk = backed_off(rig)
+    with rig.net.dropping("iifname to-terminal"):
+        talk.peer_sends(100)
+        time.sleep(0.5)  # Its tail loss probe is lost too.
+    talk.session.read(100, timeout=PROMPTLY)
+
+
+@known_issue("K34", "a corked Linux peer sends on its backed-off timer", timing=True)
+def test_a_corked_request_comes_promptly_after_an_outage(rig):
+    talk = backed_off(rig, options=[(socket.IPPROTO_TCP, socket.TCP_CORK, 1)])
+    talk.peer_sends(100)
+    talk.session.read(100, timeout=PROMPTLY)
+
+
+@known_issue("A7", "a new socket takes its own repeats for loss, and slows down", timing=True)
+def test_a_download_without_timestamps_keeps_its_pace_through_a_crash(rig):
+    rig.net.terminal.sysctl("ipv4.tcp_timestamps", 0)
+    rig.detour().delay = 0.15
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    undisturbed, disturbed = served(rig, 2)
+    started = time.monotonic()
+    undisturbed.exchange(reply=3_000_000)
+    usual = time.monotonic() - started
+    disturbed.send(reply=3_000_000)
+    time.sleep(1.08)  # The fourth flight is on its way.
+    os.kill(gateway.children()[0], signal.SIGKILL)
+    started = time.monotonic()
+    disturbed.receive_all()
+    assert time.monotonic() - started < usual + PROMPTLY
