@@ -154,6 +154,19 @@ def test_a_release_that_cannot_start_changes_nothing(terminal):
     terminal.exchange()
 
 
+def test_a_release_that_stands_by_and_then_serves_nobody_is_taken_back(terminal):
+    idle = Path("/etc/gateway-idle")
+    idle.write_text("#!/usr/bin/python3\nimport os, signal, socket\n"
+                    "socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)"
+                    ".sendto(b'READY=1', os.environ['NOTIFY_SOCKET'])\nsignal.pause()\n")
+    idle.chmod(0o755)
+    refusal = run(SWITCH, idle, check=False)
+    assert refusal.returncode == 1 and "did not resume" in refusal.stderr
+    terminal.exchange()
+    assert running_programs() == ["/etc/gateway-1"] * 2
+    assert os.readlink("/etc/gateway/previous") == "/etc/gateway-2"
+
+
 def test_each_instance_takes_over_from_the_other(terminal):
     for unit in ("gateway@blue-1", "gateway@blue-2"):
         run("systemctl", "kill", "--signal=KILL", unit)
