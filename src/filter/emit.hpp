@@ -126,6 +126,7 @@ HOLDFAST_STEP int hf_hand_to_host(Packet* packet) {
   Scratch& x = scratch();
   const u32 stage = packet->tc_index;
   packet->tc_index = 0;
+  packet->tstamp = 0;  // The fq discipline would take the time of its arrival for a departure time.
   if (stage == kProbe) return send_probe(packet, x);
   if (is_for_link_local(packet)) return send_directly(packet, x);
   const Millis now = kernel::now();

@@ -84,14 +84,8 @@ HOLDFAST_INLINE Verdict splice(Session& s, Segment& segment, const World& world)
 
 // Ends a simultaneous open, by turning the socket's SYN-ACK into the peer's ACK. The socket repeats
 // its SYN-ACK if the host drops that.
-HOLDFAST_INLINE Verdict finish_open(Session& s, Segment& segment, const World& world) {
+HOLDFAST_INLINE Verdict finish_open(const Session& s, Segment& segment) {
   const Splice& splice = s.splice;
-  if (s.phase == Phase::connecting) {
-    // It may have taken an earlier SYN, from offer_syn(), and would shift the stream.
-    if (!(segment.ack == input_seq(s, splice.input_start))) return Verdict::stale_socket;
-    s.in.edge = splice.input_start + segment.window;
-    on(s, PhaseEvent::established, world);
-  }
   speak_as_peer(s, segment, splice.input_start, splice.output_start);
   // The peer's FIN came before this socket did, and the peer may never send it again.
   if (s.in.fin == splice.input_start) segment.flags = kFin | kAck;
@@ -106,15 +100,20 @@ HOLDFAST_INLINE void offer_syn(const Session& s, Made& made, const World& world)
   make_peers_syn(s, made.prompt, next_input_start(s), true, world.now);
 }
 
-// That SYN-ACK says where the socket starts. The copy may have grown since.
-HOLDFAST_INLINE Verdict splice_late(Session& s, Segment& segment, const World& world) {
+// Only its SYN-ACK says where the socket's input starts. It may have taken a SYN that was made
+// before the copy grew, even one for an earlier socket that waited in a queue of the host's.
+HOLDFAST_INLINE Verdict take_syn_ack(Session& s, Segment& segment, const World& world) {
   const Offset start = input_offset(s, segment.ack);
   if (!offers_agreed_options(s, segment) || start < min(s.in.committed, s.in.fin) ||
       start > next_input_start(s)) {
+    on(s, PhaseEvent::socket_lost, world);
     return Verdict::stale_socket;
   }
-  join(s, segment, start, world);
-  return finish_open(s, segment, world);
+  if (s.phase == Phase::armed) join(s, segment, start, world);
+  s.in.socket_rcv_nxt = s.splice.input_start = start;
+  s.in.edge = start + segment.window;
+  on(s, PhaseEvent::established, world);
+  return finish_open(s, segment);
 }
 
 }  // namespace holdfast::protocol::local

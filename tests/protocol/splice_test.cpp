@@ -134,7 +134,33 @@ TEST(Splice, ASynAckFromOutsideTheCopyIsRefused) {
   for (const Offset start : {5, 14}) {
     Trace t = armed_without_syn();
     EXPECT_EQ(t.new_socket_sends_syn_ack(start), "");
-    EXPECT_EQ(t.session().phase, Phase::armed);
+    EXPECT_EQ(t.session().phase, Phase::held);
+  }
+}
+
+// The copy has grown from 13 to 18 since the SYN for an earlier socket was made.
+Trace connecting_after_a_late_syn() {
+  Trace t = armed_without_syn();
+  t.peer_sends({.seq = 13, .length = 5, .ack = 11});
+  EXPECT_EQ(t.new_socket_sends_syn(), "socket: SYN 17");
+  return t;
+}
+
+TEST(Splice, ASocketThatTookAnEarlierSocketsSynStartsWhereItsSynAckSays) {
+  Trace t = connecting_after_a_late_syn();
+  EXPECT_TRUE(t.new_socket_sends_syn_ack(13).starts_with("socket: seq 13 "));
+  t.call(Op::settle);
+  EXPECT_EQ(t.status(), Status::ok);
+  EXPECT_EQ(t.detail().splice.input_start, 13);
+}
+
+// Even an ACK for all of the copy may come from a socket that has taken some of it as input.
+TEST(Splice, NothingButItsSynAckEndsASimultaneousOpen) {
+  for (const Offset ack : {13, 18}) {
+    Trace t = connecting_after_a_late_syn();
+    EXPECT_EQ(t.socket_sends({.seq = t.session().splice.output_start, .ack = ack}), "socket: RST");
+    t.call(Op::settle);
+    EXPECT_EQ(t.status(), Status::held);
   }
 }
 

@@ -87,6 +87,12 @@ class Trace {
     return leave(cookie_);
   }
 
+  std::string new_socket_sends_syn() {
+    last_ = syn(Seq{0x7fff'fffe});
+    socket_isn_ = last_.seq - session_.splice.output_start;
+    return leave(cookie_);
+  }
+
   // A new socket whose SYN the host has dropped answers the one that it was given.
   std::string new_socket_sends_syn_ack(Offset ack) {
     socket_isn_ = Seq{0x7fff'fffe} - session_.splice.output_start;

@@ -28,8 +28,8 @@ foreach(series 6.1 6.12)
 endforeach()
 
 add_guest(clsact 6.1 -n2 --first-cases tests/qemu/test_clsact.py tests/daemon/test_hooks.py)
-# The build machine's kernel need not have IPsec, WireGuard or IP tunnels.
-add_guest(tunnels 6.12 tests/hosts/test_tunnels.py)
+# The build machine's kernel need not have IPsec, WireGuard, IP tunnels or fq.
+add_guest(tunnels 6.12 tests/hosts/test_tunnels.py tests/qemu/test_queueing.py)
 
 # 0.2.0 does not start on 6.1. The upgrade from it begins where the removal of the packages ends.
 set(systemd tests/qemu/test_systemd.py)
