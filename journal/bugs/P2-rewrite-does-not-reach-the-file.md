@@ -15,6 +15,6 @@ drops that log's pages before it writes the batch again. Dropping all pages at e
 
 **What is left.** A kill between a failed sync of `pieces` and the next system call leaves those pages.
 
-**Tests.** `DiskError.AFailedSyncDropsThatFilesCachedPages` and `DiskError.ABatchOfUnknownFateIsNotRewrittenThroughItsOldPages`. They check the calls, since only a guest can show the kernel's part.
+**Tests.** `DiskError.AFailedSyncDropsThatFilesCachedPages` and `DiskError.ABatchOfUnknownFateIsNotRewrittenThroughItsOldPages`. They check the calls, since only a guest can show the kernel's part. The finder's cases, in a guest, now lose nothing.
 
 **Cost.** After a crash in the middle of a batch, the eraser reads that log from the disk.

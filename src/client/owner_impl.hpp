@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/descriptors.hpp"
+#include "client/crash_watch.hpp"
 #include "client/failure.hpp"
 #include "client/fork_guard.hpp"
 #include "client/judge.hpp"
@@ -20,6 +21,7 @@ class Owner::Impl {
     } else if (options.store_id == 0 && !options.observer) {
       throw std::system_error(make_error_code(std::errc::invalid_argument), "store_id is zero");
     } else {
+      client::watch_bus_errors();
       shim = std::make_shared<client::Shim>(options);
       retries = std::make_unique<client::RetryQueue>(shim);
     }

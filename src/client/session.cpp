@@ -151,9 +151,7 @@ void Session::set_option(int level, int name, int value) {
   }
   if (!self.may_use_fd()) throw_if(Errc::socket_closed, "set a socket option");
   check(setsockopt(self.state_.fd, level, name, &value, sizeof value), "set a socket option");
-  if (control::HeldRecord* const held = self.record().held()) {
-    held->set_options(client::read_options(self.state_.fd, family));
-  }
+  self.record().set_options(client::read_options(self.state_.fd, family));
 }
 
 std::uint64_t Session::output_start() const {

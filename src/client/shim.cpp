@@ -156,7 +156,8 @@ bool Shim::is_detached() {
 void Shim::remember(SessionState& session, std::uint64_t rounds_before) {
   const std::scoped_lock lock(mutex_);
   sessions_.insert(&session);
-  if (rounds_ != 0) session.record.impl().move_to(link_.records());  // For one judged long ago.
+  // For one that was judged long ago.
+  if (rounds_ != 0) session.record.impl().move_to(link_.records(), false);
   if (rounds_ != rounds_before) doubt();  // Another thread has sent the others' states meanwhile.
   if (sessions_.size() == 1) link_.wake_after({});  // For catch_up() to ask for spare sockets.
 }
@@ -292,8 +293,8 @@ bool Shim::send_all_states() {
     while (count < batch.size() && next != sessions_.end()) batch[count++] = *next++;
     if (!send_states(std::span(batch).first(count), std::span(results).first(count))) return false;
     // The daemon frees a record that has no entry, so this comes second.
-    for (SessionState* const session : std::span(batch).first(count)) {
-      session->record.impl().move_to(records);
+    for (std::size_t i = 0; i < count; ++i) {
+      batch[i]->record.impl().move_to(records, results[i].status == Status::ok);
     }
   }
   return true;

@@ -22,39 +22,53 @@ Progress client::progress_of(const Position& position) {
   return {position.input, position.output_end, position.input_ended, position.output_ended};
 }
 
-void VersionRecord::Impl::move_to(const std::shared_ptr<const control::RecordMap>& map) {
+void VersionRecord::Impl::move_to(const std::shared_ptr<const control::RecordMap>& map,
+                                  bool still_owned) {
   const std::scoped_lock lock(mutex_);
   if (!held_ || maps_.back()->id() == map->id()) return;
-  if (const auto moved = map->move_in(moved_ ? *moved_ : *held_, incarnation_)) {
-    maps_.push_back(map);
-    moved_ = moved;
-    has_moved_ = true;
-  }
+  const control::HeldRecord& old = moved_ ? *moved_ : *held_;
+  auto moved =
+      still_owned && old.is_orphaned() ? map->remake(old) : map->move_in(old, incarnation_);
+  if (!moved) return;
+  maps_.push_back(map);
+  moved_ = moved;
+  has_moved_ = true;
 }
 
-bool VersionRecord::Impl::follow_move() {
+template <typename Change>
+bool VersionRecord::Impl::change(const Change& change) {
+  if (!held_) return true;
   if (fork_guard_.forked()) return false;
   const std::scoped_lock lock(mutex_);
-  if (!held_ || !moved_) return false;
-  const Progress progress = held_->progress();  // The file has only its low bits.
-  const std::uint64_t bound = held_->output_bound();
-  *held_ = *moved_;
-  moved_.reset();
-  has_moved_ = false;
-  return held_->bound_output(bound) && held_->swap(progress);
+  if (moved_) {
+    const Progress progress = held_->progress();  // The file has only its low bits.
+    const std::uint64_t bound = held_->output_bound();
+    *held_ = *moved_;
+    moved_.reset();
+    has_moved_ = false;
+    if (!held_->bound_output(bound) || !held_->swap(progress) ||
+        held_->state().ended != Reason::none) {
+      return false;
+    }
+  }
+  return change(*held_);
 }
 
 control::HeldRecord* VersionRecord::Impl::held() {
-  if (has_moved_) follow_move();
+  if (has_moved_) change([](control::HeldRecord& /*held*/) { return true; });
   return held_ ? &*held_ : nullptr;
 }
 
 template <typename Value>
 bool VersionRecord::Impl::swap(const Value& next) {
-  while (held_ && !held_->swap(next)) {
-    if (!follow_move()) return false;
-  }
-  return true;
+  return change([&](control::HeldRecord& held) { return held.swap(next); });
+}
+
+void VersionRecord::Impl::set_options(const control::PackedOptions& options) {
+  change([&](control::HeldRecord& held) {
+    held.set_options(options);
+    return true;
+  });
 }
 
 bool VersionRecord::Impl::allows(const Progress& reach, bool without_versions) const {
@@ -70,8 +84,7 @@ void VersionRecord::Impl::follow(const Progress& reach) {
 }
 
 bool VersionRecord::Impl::bound_output(std::uint64_t end) {
-  if (!held_) return true;
-  return !fork_guard_.forked() && (held_->bound_output(end) || follow_move());
+  return change([&](control::HeldRecord& held) { return held.bound_output(end); });
 }
 
 Position VersionRecord::Impl::to_present(Position stored) {
@@ -104,6 +117,9 @@ std::uint64_t VersionRecord::next_version() {
   Impl& self = *impl_;
   if (self.held_) self.held_->prefetch();  // For confirm(), once the save is durable.
   const VersionState state = self.held_ ? self.held_->state() : VersionState{};
+  if (control::incarnation_of(self.last_version_) != state.incarnation) {
+    self.last_version_ = control::version_before_first(state, control::monotonic_ns() / 1'000'000);
+  }
   return self.last_version_ = control::version_after(state, self.last_version_);
 }
 
@@ -113,7 +129,9 @@ std::error_code VersionRecord::confirm(const Position& position) noexcept {
   if (!self.held_) return {};
   const control::HeldRecord& held = *self.held_;
   if (held.state().ended != Reason::none) return control::errc_of(held.state().ended);
-  if (position.version != 0 && position.version <= held.state().version) return self.loss();
+  if (position.version != 0 && position.version <= held.state().version) {
+    return held.is_orphaned() ? std::error_code() : self.loss();
+  }
   const auto next = control::after_confirm(held.state(), position.version);
   const Progress progress = client::progress_of(position);
   if (!next || position.version > self.last_version_ ||

@@ -38,9 +38,10 @@ class VersionRecord::Impl {
   // Why this hold is no longer good. No error while it is. Safe from any thread.
   [[nodiscard]] std::error_code loss() const;
 
-  // The file was lost, and the daemon has made that one. Safe from any thread: the session's own
-  // finds out when its next swap fails, so it takes no lock until then.
-  void move_to(const std::shared_ptr<const control::RecordMap>& map);
+  // The file was lost, and the daemon has made that one. Safe from any thread. If the old file is
+  // ruined, the record is written again only if the table has just shown it to be `still_owned`.
+  void move_to(const std::shared_ptr<const control::RecordMap>& map, bool still_owned);
+  void set_options(const control::PackedOptions& options);
 
   // Null for a session that is plain TCP.
   [[nodiscard]] control::HeldRecord* held();
@@ -50,10 +51,12 @@ class VersionRecord::Impl {
 
   template <typename Value>
   bool swap(const Value& next);
-  bool follow_move();
+  // Runs it on the record, under the lock and after any move.
+  template <typename Change>
+  bool change(const Change& change);
 
   const client::ForkGuard fork_guard_;
-  mutable std::mutex mutex_;  // Guards the next two, and which slot held_ names.
+  mutable std::mutex mutex_;  // Guards the next two, and changes to held_.
   // The last one has the record.
   std::vector<std::shared_ptr<const control::RecordMap>> maps_;
   std::optional<control::HeldRecord> moved_;

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/check.hpp"
@@ -75,6 +76,22 @@ void RecordFile::grow(std::uint64_t sessions) {
   header_ = grown;
 }
 
+// A read that overlaps a swap can see half of each value.
+std::string RecordFile::marks() const {
+  std::string last;
+  for (int reads = 0; reads < kReadsOfADamagedSlot; ++reads) {
+    std::string marks(RecordHeader::kBytes - RecordHeader::kMarksAt, '\0');
+    check(pread(fd(), marks.data(), marks.size(), RecordHeader::kMarksAt), "read the marks");
+    if (std::exchange(last, marks) == marks) break;
+  }
+  return last;
+}
+
+void RecordFile::set_marks(std::string_view marks) const {
+  write_at(fd(), marks.substr(0, RecordHeader::kBytes - RecordHeader::kMarksAt),
+           RecordHeader::kMarksAt);
+}
+
 // What lies past the end of a file that was cut short reads as free.
 RecordSlot RecordFile::slot_at(std::uint64_t index) const {
   RecordSlot slot;
@@ -120,13 +137,22 @@ std::optional<Record> RecordFile::find(std::uint64_t id) const {
   return index ? record_at(*index) : std::nullopt;
 }
 
-bool RecordFile::make(const Record& record) const {
-  const std::uint64_t id = record.origin.facts.id;
+void RecordFile::copy_from(const RecordFile& other,
+                           const std::function<bool(const Record&)>& wanted) const {
+  other.for_each([&](std::uint64_t index, std::uint64_t, const std::optional<Record>& record) {
+    if (record && wanted(*record)) place(other.slot_at(index));
+  });
+}
+
+bool RecordFile::make(const Record& record) const { return place(slot_of(record)); }
+
+bool RecordFile::place(const RecordSlot& slot) const {
+  const std::uint64_t id = slot.origin.facts.id;
   const auto index = header_.search(id, [&](std::uint64_t at) {
     const std::uint64_t taken_by = slot_at(at).origin.facts.id;
     return taken_by == 0 || taken_by == id;
   });
-  if (index) put(fd(), slot_of(record), RecordHeader::offset_of(*index));
+  if (index) put(fd(), slot, RecordHeader::offset_of(*index));
   return index.has_value();
 }
 

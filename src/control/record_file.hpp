@@ -26,6 +26,11 @@ class RecordFile {
   // Makes room for that many sessions. Owners notice by themselves.
   void grow(std::uint64_t sessions);
 
+  // The stores' marks, as the file holds them.
+  [[nodiscard]] std::string marks() const;
+  // Only while no owner has the file.
+  void set_marks(std::string_view marks) const;
+
   // Visits each slot that is taken. A record that is damaged, or still being made, is nothing.
   using Visitor = std::function<void(std::uint64_t slot, std::uint64_t id,
                                      const std::optional<Record>& record)>;
@@ -37,6 +42,8 @@ class RecordFile {
   // Nothing if it is missing or damaged.
   [[nodiscard]] std::optional<Record> find(std::uint64_t id) const;
 
+  // Only while no owner has the file. Copies what is sound and wanted, socket options and all.
+  void copy_from(const RecordFile& other, const std::function<bool(const Record&)>& wanted) const;
   // Only while no owner has the file. False if there is no room.
   [[nodiscard]] bool make(const Record& record) const;
   // From now on no owner can load or confirm the session. An earlier reason stands.
@@ -49,6 +56,7 @@ class RecordFile {
  private:
   RecordFile(UniqueFd file, const RecordHeader& header) : file_(std::move(file)), header_(header) {}
 
+  bool place(const RecordSlot& slot) const;
   [[nodiscard]] RecordSlot slot_at(std::uint64_t index) const;
   [[nodiscard]] std::optional<std::uint64_t> index_of(std::uint64_t id) const;
   [[nodiscard]] std::optional<Record> record_at(std::uint64_t index) const;

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <utility>
 
 #include "base/check.hpp"
@@ -42,6 +43,15 @@ Progress bounded(Progress progress, std::uint64_t output_bound) {
   return progress;
 }
 
+// For a signal handler, which can take no lock. A service has at most 512 owners.
+std::array<std::atomic<const RecordMap*>, 1024> listed_maps;
+
+void replace_listed(const RecordMap* old, const RecordMap* next) {
+  for (auto& place : listed_maps) {
+    if (const RecordMap* expected = old; place.compare_exchange_strong(expected, next)) return;
+  }
+}
+
 RecordHeader header_of(int file) {
   const auto header = RecordHeader::of(file);
   if (!header) throw std::system_error(Errc::no_record, "map the version records");
@@ -56,17 +66,22 @@ std::byte* map(int file, std::size_t bytes) {
 
 }  // namespace
 
-HeldRecord::HeldRecord(RecordSlot& slot, const Record& record)
-    : slot_(&slot),
+HeldRecord::HeldRecord(const RecordMap& map, RecordSlot& slot, const Record& record)
+    : map_(&map),
+      slot_(&slot),
       id_(record.origin.facts.id),
+      origin_(record.origin),
       state_(record.state),
       progress_(record.progress),
       state_cell_(cell_of(id_, state_)),
       progress_cell_(cell_of(id_, progress_)) {}
 
+bool HeldRecord::is_orphaned() const { return map_->is_ruined() && !present_state(); }
+
 bool HeldRecord::swap(const VersionState& next) {
   const Cell cell = cell_of(id_, next);
-  if (compare_and_swap(slot_->state, state_cell_, cell) != state_cell_) return false;
+  if (compare_and_swap(slot_->state, state_cell_, cell) != state_cell_ && !is_orphaned())
+    return false;
   state_ = next;
   state_cell_ = cell;
   return true;
@@ -78,7 +93,7 @@ bool HeldRecord::swap(const Progress& next) {
   const Cell cell = cell_of(id_, bounded(next, output_bound_));
   for (Cell expected = progress_cell_;;) {
     const Cell found = compare_and_swap(slot_->progress, expected, cell);
-    if (found == expected) break;
+    if (found == expected || is_orphaned()) break;
     if (load(slot_->state) != state_cell_) return false;
     expected = found;
   }
@@ -97,6 +112,7 @@ std::optional<VersionState> HeldRecord::present_state() const {
 }
 
 void HeldRecord::set_options(const PackedOptions& options) {
+  options_ = options;
   if (load(slot_->state) != state_cell_) return;
   slot_->options = options;
   slot_->options_checksum = checksum_of(id_, options);
@@ -108,13 +124,35 @@ std::optional<PackedOptions> HeldRecord::options() const {
   return options;
 }
 
-RecordMap::RecordMap(int file)
-    : header_(header_of(file)), start_(map(file, header_.file_bytes())) {}
+RecordMap::RecordMap(int file) : header_(header_of(file)), start_(map(file, header_.file_bytes())) {
+  replace_listed(nullptr, this);
+}
 
-RecordMap::~RecordMap() { munmap(start_, header_.file_bytes()); }
+RecordMap::~RecordMap() {
+  replace_listed(this, nullptr);
+  munmap(start_, header_.file_bytes());
+}
+
+bool RecordMap::is_ruined() const {
+  return std::atomic_ref(reinterpret_cast<RecordHeader*>(start_)->id) != header_.id;
+}
+
+bool RecordMap::absorb_fault(const void* address) {
+  for (const RecordMap* const map : listed_maps) {
+    if (map == nullptr || std::less<>()(address, static_cast<const void*>(map->start_)) ||
+        !std::less<>()(address,
+                       static_cast<const void*>(map->start_ + map->header_.file_bytes()))) {
+      continue;
+    }
+    return mmap(map->start_, map->header_.file_bytes(), PROT_READ | PROT_WRITE,
+                MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0) != MAP_FAILED;
+  }
+  return false;
+}
 
 bool RecordMap::outgrown() const {
-  return std::atomic_ref(reinterpret_cast<RecordHeader*>(start_)->doublings) != header_.doublings;
+  return std::atomic_ref(reinterpret_cast<RecordHeader*>(start_)->doublings) != header_.doublings &&
+         !is_ruined();
 }
 
 void RecordMap::map_pages() const { madvise(start_, header_.file_bytes(), MADV_POPULATE_READ); }
@@ -210,7 +248,7 @@ std::optional<HeldRecord> RecordMap::make(const Record& record) const {
               reinterpret_cast<const std::byte*>(&made) + kAfterId, sizeof made - kAfterId);
   exchange(slot.progress, made.progress);
   exchange(slot.state, made.state);
-  return HeldRecord(slot, record);
+  return HeldRecord(*this, slot, record);
 }
 
 std::optional<HeldRecord> RecordMap::find(std::uint64_t id) const {
@@ -222,7 +260,9 @@ std::optional<HeldRecord> RecordMap::find(std::uint64_t id) const {
                                  .origin = slot.origin,
                                  .origin_checksum = slot.origin_checksum});
   if (!record || record->origin.facts.id != id) return std::nullopt;
-  return HeldRecord(slot, *record);
+  HeldRecord held(*this, slot, *record);
+  held.options_ = held.options();
+  return held;
 }
 
 std::optional<HeldRecord> RecordMap::move_in(const HeldRecord& old,
@@ -242,6 +282,12 @@ std::optional<HeldRecord> RecordMap::move_in(const HeldRecord& old,
   auto moved = record ? make(*record) : std::nullopt;
   if (const auto options = old.options(); moved && options) moved->set_options(*options);
   return moved;
+}
+
+std::optional<HeldRecord> RecordMap::remake(const HeldRecord& old) const {
+  auto made = make({old.origin_, old.state_, bounded(old.progress_, old.output_bound_)});
+  if (made && old.options_) made->set_options(*old.options_);
+  return made;
 }
 
 }  // namespace holdfast::control

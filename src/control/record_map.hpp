@@ -13,6 +13,8 @@
 
 namespace holdfast::control {
 
+class RecordMap;
+
 // One owner's hold on one record. It remembers the cells as it last saw them, and changes them only
 // from those values. It needs its RecordMap to live.
 class HeldRecord {
@@ -20,10 +22,13 @@ class HeldRecord {
   [[nodiscard]] const VersionState& state() const { return state_; }
   [[nodiscard]] const Progress& progress() const { return progress_; }
   [[nodiscard]] std::uint64_t id() const { return id_; }
-  [[nodiscard]] const Origin& origin() const { return slot_->origin; }
+  [[nodiscard]] const Origin& origin() const { return origin_; }
 
   // Starts to load what swap() changes. Its atomic operations would each wait for memory in turn.
   void prefetch() const { __builtin_prefetch(slot_, 1); }
+  // The whole file has been ruined, and this record with it. No store can be admitted by it any
+  // more, so swaps change only this copy, from which it will be written to the next file.
+  [[nodiscard]] bool is_orphaned() const;
   // Both return false, and change nothing, if another has changed the record's state meanwhile.
   [[nodiscard]] bool swap(const VersionState& next);
   [[nodiscard]] bool swap(const Progress& next);
@@ -46,10 +51,13 @@ class HeldRecord {
 
  private:
   friend class RecordMap;
-  HeldRecord(RecordSlot& slot, const Record& record);
+  HeldRecord(const RecordMap& map, RecordSlot& slot, const Record& record);
 
+  const RecordMap* map_;
   RecordSlot* slot_;
   std::uint64_t id_;
+  Origin origin_;
+  std::optional<PackedOptions> options_;
   VersionState state_;
   Progress progress_;
   std::uint64_t output_bound_ = kUnbounded;
@@ -67,6 +75,11 @@ class RecordMap {
   ~RecordMap();
 
   [[nodiscard]] std::uint64_t id() const { return header_.id; }
+  // It has been overwritten or cut short, so the daemon will make another.
+  [[nodiscard]] bool is_ruined() const;
+  // For a handler of SIGBUS. If the address is in a map, whose file must have been cut short, makes
+  // that map all zeros and gives true.
+  static bool absorb_fault(const void* address);
   // The daemon has made the file larger, so map it again. Records that are held stay good.
   [[nodiscard]] bool outgrown() const;
   // Takes now the page faults that finding many records would take.
@@ -84,6 +97,9 @@ class RecordMap {
   // is either moved too, or fails. Nothing if the record is no longer that incarnation's.
   [[nodiscard]] std::optional<HeldRecord> move_in(const HeldRecord& old,
                                                   std::uint32_t incarnation) const;
+  // Makes an orphaned record again. REQUIRES: nobody is swapping it, and the table has just shown
+  // that the session is still its owner's. A fenced owner's copy has an old version.
+  [[nodiscard]] std::optional<HeldRecord> remake(const HeldRecord& old) const;
 
   // The ids of all sessions whose records have not ended.
   [[nodiscard]] std::vector<std::uint64_t> open_sessions() const;

@@ -74,6 +74,15 @@ constexpr VersionState after_load(VersionState record, std::uint64_t loaded) {
   return record;
 }
 
+// Where an owner's versions start. The incarnations of offered sessions come round again, so theirs
+// start at the clock, above all that an earlier owner of that incarnation saved.
+constexpr std::uint64_t version_before_first(const VersionState& record,
+                                             std::uint64_t monotonic_ms) {
+  const bool may_repeat = record.incarnation >= state_of_offered(0).incarnation;
+  return std::uint64_t{record.incarnation} << kCountBits |
+         (may_repeat ? monotonic_ms % (std::uint64_t{1} << (kCountBits - 1)) : 0);
+}
+
 // The version for the owner's next save, after it has given out `last`.
 constexpr std::uint64_t version_after(const VersionState& record, std::uint64_t last) {
   return std::max(last, std::uint64_t{record.incarnation} << kCountBits) + 1;

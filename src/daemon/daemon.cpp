@@ -99,6 +99,7 @@ class Daemon {
     }
     sd_notify(0, "STOPPING=1");
     const std::lock_guard lock(changing_);
+    if (!detached_) datapath_.records().save_marks(*datapath_.setup());
     return detached_ ? std::optional(datapath_.setup()->config) : std::nullopt;
   }
 
@@ -145,6 +146,7 @@ class Daemon {
     if (!lock || detached_) return;
     checked_files_at_ = now();
     owners_.mend_records();
+    datapath_.records().save_marks(*datapath_.setup());
   }
 
   // If it throws, nothing has changed. Otherwise call datapath_.finish().

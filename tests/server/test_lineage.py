@@ -34,6 +34,8 @@ def records_file(rig):
 def lose_records_file(rig, daemon):
     daemon.kill()
     records_file(rig).unlink()
+    for saved in rig.dir.glob("*/*.marks"):
+        saved.unlink()
     return rig.start_daemon()
 
 
@@ -104,6 +106,26 @@ def test_a_restore_is_detected_whatever_came_before(rig, first):
     steps = start(rig, "backup")
     wait_until(lambda: "DUE" in steps.output(), "the due row")
     assert "DUE stale" in steps.output()
+
+
+@pytest.mark.parametrize("store", ["store", "backup"])
+def test_a_restore_is_detected_after_a_reboot(rig, store):
+    daemon = rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    client = leave_a_message(rig)
+    copy_store(rig, steps, "backup")
+    Client(rig.connect()).ask("put row")
+    steps.kill()
+    rig.cli("reset", "--service", "gateway")
+    expect_reset(client.socket)
+    assert daemon.terminate() == 0
+    records_file(rig).unlink()
+    rig.start_daemon()
+    steps = start(rig, store)
+    served(rig)
+    if store == "store":
+        wait_until(lambda: steps.output().count("CLOSED") >= 2, "the closed steps")
+    assert ("MESSAGE slow" in steps.output()) == (store == "store")
 
 
 def test_a_fork_with_more_batches_is_still_an_old_copy(rig):

@@ -80,6 +80,7 @@ void remove_files(const Config& config) {
   for (const char* name : {"resets", "resets.old", kLockFile}) {
     fs::remove_all(config.state_dir / name);
   }
+  for (const ServiceConfig& service : config.services) fs::remove(marks_path(config, service));
   rmdir(config.state_dir.c_str());
   for (const ServiceConfig& service : config.services) {
     fs::remove(records_path(config, service));

@@ -6,6 +6,8 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "base/check.hpp"
 #include "base/file.hpp"
 #include "daemon/sys/files.hpp"
@@ -32,13 +34,15 @@ UniqueFd open_existing(const fs::path& path) {
 }
 
 // Owners may have the old file mapped, so it loses its name and is never emptied.
-RecordFile create(const fs::path& path, u32 sessions) {
+RecordFile create(const fs::path& path, u32 sessions,
+                  const std::function<void(const RecordFile&)>& fill) {
   const std::string draft = path.native() + ".new";
   unlink(path.c_str());
   unlink(draft.c_str());
   try {
     RecordFile file = RecordFile::create(open_file(AT_FDCWD, draft, O_RDWR | O_CREAT | O_EXCL),
                                          boot_id(), sessions);
+    fill(file);
     fs::rename(draft, path);
     return file;
   } catch (const std::system_error& error) {
@@ -86,6 +90,10 @@ fs::path records_path(const Config& config, const ServiceConfig& service) {
   return config.beside_socket(service.name + ".records");
 }
 
+fs::path marks_path(const Config& config, const ServiceConfig& service) {
+  return config.state_dir / (service.name + ".marks");
+}
+
 RecordFile Records::open_or_create(const Config& config, const ServiceConfig& service) {
   const fs::path path = records_path(config, service);
   const auto known = files_.find(service.name);
@@ -100,7 +108,53 @@ RecordFile Records::open_or_create(const Config& config, const ServiceConfig& se
         path.native());
     files_.erase(service.name);  // The new one may need its room.
   }
-  return file ? std::move(*file) : create(path, config.sizes.sessions);
+  if (file) return std::move(*file);
+  return create(path, config.sizes.sessions, [&](const RecordFile& made) {
+    std::string marks(control::RecordHeader::kBytes, '\0');
+    std::ifstream(marks_path(config, service)).read(marks.data(), std::ssize(marks));
+    made.set_marks(marks);
+  });
+}
+
+// A live owner still writes to the old file, so a copy of its records would soon be out of date. It
+// moves them itself once it has the new one.
+void Records::replace_if_deleted(const Config& config, const ServiceConfig& service,
+                                 const std::set<u64>& served_stores) {
+  const std::scoped_lock lock(changing_, mutex_);
+  const auto known = files_.find(service.name);
+  if (known == files_.end()) return;
+  const RecordFile& old = *known->second;
+  const fs::path path = records_path(config, service);
+  struct stat open{};
+  struct stat named{};
+  check(fstat(old.fd(), &open), "examining {}", path.native());
+  if (lstat(path.c_str(), &named) == 0 && named.st_ino == open.st_ino) return;
+  known->second =
+      std::make_shared<RecordFile>(create(path, config.sizes.sessions, [&](const RecordFile& made) {
+        made.set_marks(old.marks());
+        made.copy_from(old, [&](const control::Record& record) {
+          return !served_stores.contains(record.origin.store_id);
+        });
+      }));
+  log("{} was deleted or replaced, and has been made again", path.native());
+}
+
+// It is not synced. A mark that is behind misses a restore, but never condemns the true store.
+void Records::save_marks(const Setup& setup) {
+  for (const auto& [index, service] : setup.services) {
+    const auto file = of(service.name);
+    if (!file) continue;
+    try {
+      std::string marks = file->marks();
+      const auto header = control::RecordHeader::of(file->fd());
+      if (!header || header->id != file->id() || marks == saved_marks_[service.name]) continue;
+      const fs::path path = marks_path(setup.config, service);
+      write_at(open_file(AT_FDCWD, path, O_WRONLY | O_CREAT | O_NOFOLLOW).get(), marks, 0);
+      saved_marks_[service.name] = std::move(marks);
+    } catch (const std::system_error&) {
+      continue;  // A full disk must not stop the patrol, which tries again.
+    }
+  }
 }
 
 std::shared_ptr<const RecordFile> Records::provide(const Config& config,
@@ -150,6 +204,7 @@ void Records::remove(const Config& config, const ServiceConfig& service) {
   problems_.erase(service.name);
   unlink(records_path(config, service).c_str());
   unlink(user_path(config, service).c_str());
+  unlink(marks_path(config, service).c_str());
 }
 
 void Records::end(const Setup& setup, std::span<const protocol::Call> resets) const {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "control/record_file.hpp"
 #include "daemon/datapath/setup.hpp"
@@ -15,6 +16,8 @@ namespace holdfast::daemon {
 using control::RecordFile;
 
 std::filesystem::path records_path(const Config& config, const ServiceConfig& service);
+// A copy of the stores' marks, with which the next boot's file begins.
+std::filesystem::path marks_path(const Config& config, const ServiceConfig& service);
 // A symbolic link, which needs no room, to the number of the user who has been given that file.
 std::filesystem::path user_path(const Config& config, const ServiceConfig& service);
 std::optional<uid_t> last_user(const Config& config, const ServiceConfig& service);
@@ -25,6 +28,13 @@ class Records {
   // The service's file, with room for max_sessions. It makes a new one in place of a file that is
   // missing, is from another boot, or has been cut short or overwritten by its application.
   std::shared_ptr<const RecordFile> provide(const Config& config, const ServiceConfig& service);
+  // If the file has lost its name, makes a new one with the records of the stores that nobody
+  // serves. REQUIRES: no owner joins meanwhile, and the active ones have presented all their
+  // sessions.
+  void replace_if_deleted(const Config& config, const ServiceConfig& service,
+                          const std::set<u64>& served_stores);
+  // For one thread. Call it often.
+  void save_marks(const Setup& setup);
   // Why the last provide() for that service failed. Empty if it did not.
   [[nodiscard]] std::string problem_of(const std::string& service) const;
   // If another user has had the service's file, moves the records to a new one.
@@ -52,6 +62,7 @@ class Records {
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const RecordFile>> files_;  // By service.
   std::map<std::string, std::string> problems_;
+  std::map<std::string, std::string> saved_marks_;
 };
 
 }  // namespace holdfast::daemon

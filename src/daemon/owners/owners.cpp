@@ -357,9 +357,18 @@ void Owners::mend_records() {
   const std::lock_guard lock(mutex_);
   const auto setup = datapath_.setup();
   for (const auto& [index, service] : setup->services) {
+    std::set<u64> served;
+    bool recovering = false;
+    for (const Owner& owner : owners_) {
+      if (owner.service != service.name || owner.standing != Standing::active) continue;
+      served.insert(owner.store_id);
+      recovering |= !owner.recovered;
+    }
     try {
-      const u64 id = datapath_.records().provide(setup->config, service)->id();
+      datapath_.records().provide(setup->config, service);
+      if (!recovering) datapath_.records().replace_if_deleted(setup->config, service, served);
       datapath_.records().hand_over(setup->config, service);
+      const u64 id = datapath_.records().of(service.name)->id();
       for (Owner& owner : owners_) {
         if (owner.service == service.name && owner.records_id != id) hang_up(owner.client);
       }

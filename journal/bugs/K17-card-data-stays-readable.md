@@ -1,0 +1,15 @@
+# K17. Card data stays readable
+
+Status: partly fixed
+
+**Found by** the project's own documents, which admitted it.
+
+**How it showed.** A released record was readable 12 s after a crash. By reading, so was all of a file that a takeover had replaced.
+
+**Fixed.** A takeover overwrites the file that it has replaced. Only the frozen holder's one write, which was never acknowledged, can reach it afterwards. I first thought of linking the old file under a spent name for the eraser, but a crash
+just then would have left that name on the live log. The test is `Leases.AFileThatATakeoverReplacesIsErased`. Such a takeover writes the file twice.
+
+**Open.**
+- After a crash nothing is erased until the next start. No process of the store is left to do it, and the daemon runs as root and must not write where a service's user chooses. A key makes those bytes useless.
+- Syncs of over a second delay erasure, which must wait for the batch that makes the bytes obsolete.
+- Stores and snapshots are clear unless they are given a key, since the library has no place of its own to keep one.
