@@ -1,17 +1,18 @@
 # P4. On a full btrfs disk the worker dies of SIGBUS over and over
 
-Status: partly fixed
+Status: open
 
 **Found by** an independent test of power cuts and disk errors, in a guest, by a model that had not written the store.
 
-**How it showed.** About 250 workers died in 30 s, and no record was delivered.
+**How it showed.** Another program filled the disk to its last block. About 250 workers died in 30 s, and no record was delivered. Nothing was lost.
 
-**Cause.** `lease` is mapped, and btrfs needs new room each time that a page is dirtied.
+**Cause.** `lease` is mapped, and btrfs reserves new room each time that a clean page is dirtied.
 
-**Fix.** A new `lease` is marked as not copied on write, as the file of version records already was.
+**The attempt that failed.** A new `lease` is now marked as not copied on write, as the file of version records already was. On Linux 6.12.100 the mark is set, and 243 workers still died: it
+does not help a write through a mapping there. The mark stays, since it costs nothing.
 
-**What is left.** The mark can be set only on an empty file, so a store from 0.3.0 gets it only if `lease` is deleted while the gateway is stopped. A snapshot of the volume makes the next write need room again.
+**Options that I did not build.**
+- Faulting the page in with `MADV_POPULATE_WRITE` turns the signal into an error, but a worker that cannot take the lease still delivers nothing.
+- Moving the page to `/dev/shm` would cure it. But two containers that share a store and not that folder would then fail to fence each other, in silence.
 
 **Test.** None in the suite, which has no btrfs.
-
-**Cost.** None.

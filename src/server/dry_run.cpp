@@ -100,6 +100,8 @@ DryRun dry_run_serve(const ServerOptions& options) {
   for (const unsigned number : server::check_stores(options, true)) {
     count_store(options, server::store_path(options.directory, number), counts);
   }
+  // Success is taken as leave to drop an old key, so a mistyped path must not have it.
+  if (counts.stores == 0) throw store::Unusable(options.directory.string() + " has no store");
   return counts;
 }
 

@@ -107,6 +107,11 @@ def test_clean_stop_leaves_no_request_and_no_reply_on_the_disk(rig):
     assert not on_disk(rig, secret) and not on_disk(rig, reply)
 
 
+def test_dry_run_of_a_directory_without_a_store_fails(rig):
+    rig.start_daemon()
+    assert "has no store" in refused(rig, "--dry-run")
+
+
 def test_copy_of_a_store_among_the_stores_is_named(rig):
     rig.start_daemon()
     gateway = start(rig)

@@ -92,7 +92,10 @@ WRAP(ssize_t, pread, int fd, void* bytes, size_t length, off_t offset) {
       name_of(fd) == "log-0") {
     return fail_with(EIO);
   }
-  if (disk.failing_reads > 0 && disk.failing_reads-- > 0) return fail_with(EIO);
+  if (disk.failing_reads > 0) {
+    --disk.failing_reads;
+    return fail_with(EIO);
+  }
   const ssize_t got = real_pread(fd, bytes, length, offset);
   disk.read += std::max<ssize_t>(got, 0);
   return got;

@@ -183,7 +183,8 @@ std::vector<Resumed> Owner::resume(std::span<const ResumeRequest> requests) {
   return results;
 }
 
-std::uint64_t StoreMarks::get(Mark /*kind*/) const { return 0; }
+std::uint64_t Owner::store_mark() const { return 0; }
+std::uint64_t StoreMarks::get(Mark /*kind*/) const { return owner_.store_mark(); }
 void StoreMarks::set(Mark /*kind*/, std::uint64_t /*value*/) const {}
 std::uint64_t StoreMarks::file_id() const { return 0; }
 std::chrono::seconds StoreMarks::hold_time() const { return {}; }
