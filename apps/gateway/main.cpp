@@ -59,6 +59,7 @@ int main(int argc, char** argv) try {
   tls_key->type_name("FILE")->needs(tls_cert);
   app.add_option("--tls-client-ca", tls.authorities, "Require client certificates from these")
       ->type_name("FILE")
+      ->check(CLI::ExistingPath)  // An empty name would turn the check of clients off.
       ->needs(tls_cert);
   app.add_option("--tls-policy", tls.policy, "One of s2n-tls's security policies")
       ->type_name("NAME")

@@ -142,6 +142,14 @@ def test_client_certificates_are_required_and_verified(rig, site, version):
     terminal.exchange()
 
 
+def test_an_empty_name_for_the_clients_authorities_is_refused(rig, site):
+    certificate, key = site.authority.issue("gateway.example")
+    (rig.dir / "any.key").write_bytes(bytes(32))
+    gateway = rig.start_gateway("--store-key", rig.dir / "any.key", "--tls-cert", certificate,
+                                "--tls-key", key, "--tls-client-ca", "", wait=False)
+    assert gateway.wait() != 0 and "--tls-client-ca" in gateway.output()
+
+
 def test_bad_input_resets_its_session_alone(rig, site, version):
     site.start_gateway()
     terminal, spoiled = site.terminal(version), site.terminal(version)
