@@ -30,8 +30,8 @@ namespace holdfast {
 //
 // An exception from a session's callback undoes all that the callback did, and resets that session.
 // So does a callback that crashes the process three times running. If a callback throws for most of
-// the stored sessions, Server::run() ends instead and they stay held. An exception from any other
-// callback but on_due ends Server::run().
+// the stored sessions, Server::run() ends instead and they stay held. An exception from on_start or
+// from a posted task ends Server::run().
 struct Handler {
   // Gets the unconsumed input and returns how much of it is consumed. It is called again while it
   // consumes something, so one message a call will do. The rest is kept, durably.
@@ -58,8 +58,8 @@ struct Handler {
   std::function<void(Server&, const DueRow&)> on_due;
 
   // Gets durable records, oldest first, and returns how many of them are released. The rest are
-  // offered again shortly. The cursor is durable with the next batch, so a crash can repeat the
-  // last few: let the back end ignore numbers that it has seen.
+  // offered again shortly, or in a second if it throws. The cursor is durable with the next batch,
+  // so a crash can repeat the last few: let the back end ignore numbers that it has seen.
   std::function<std::size_t(std::span<const Record>)> on_records;
   // The store has been read, and on_resume has been called for its sessions.
   std::function<void(Server&)> on_start;

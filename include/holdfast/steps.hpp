@@ -148,7 +148,8 @@ class Steps {
   void stop() noexcept;
   [[nodiscard]] bool stopped() const;
 
-  // The connection to that upstream, or zero while there is none that can send.
+  // The connection to that upstream, or zero while there is none that can send. A new one is given
+  // only once its opened step is committed, so that step can sign on by its own connection().
   [[nodiscard]] std::uint64_t upstream(std::size_t index = 0) const;
   // Known until the connection's closed step is committed.
   [[nodiscard]] std::optional<Address> peer(std::uint64_t connection) const;

@@ -29,6 +29,7 @@ _LONGEST_WAIT = 0.1
 
 _next, _next_at_once = function("steps_next"), function("steps_next", waits=False)
 _commit, _reply = function("step_commit"), function("step_reply")
+_roll_back = function("step_roll_back")
 
 
 def _field(name: str) -> Any:
@@ -51,8 +52,10 @@ class Step(Table):
     number: int = _field("number")  # No two committed steps of a store have the same.
     deliveries: int = _field("deliveries")
 
-    def __init__(self, handle: int) -> None:
-        self.handle = handle
+    def __init__(self, out: Any) -> None:
+        handle = out[0]
+        # No signal handler can run inside this line, so the step always has exactly one owner.
+        self.handle, out[0] = handle, None
         self._fields: tuple[int, ...] = _LAYOUT.unpack(_MEMORY.from_address(handle))
         self.kind = _KINDS[self._fields[_KIND]]
 
@@ -143,11 +146,11 @@ class Step(Table):
     def roll_back(self) -> None:
         handle, self.handle = self.handle, None
         if handle:
-            function("step_roll_back")(handle)
+            _roll_back(handle)
 
     def __del__(self) -> None:
-        if self.handle:
-            self.roll_back()
+        if getattr(self, "handle", None):
+            _roll_back(self.handle)
 
     def __enter__(self) -> Self:
         return self
@@ -200,9 +203,13 @@ class Steps(Handle):
     def next(self, timeout: float | None = None) -> Step | None:
         """None after stop() or wake(), or if the time ran out."""
         out = _ONE_POINTER()
-        count = _next_at_once(self.handle, 0, out, 1) or self._wait(timeout, out)
-        if count > 0:
-            return Step(out[0])
+        try:
+            count = _next_at_once(self.handle, 0, out, 1) or self._wait(timeout, out)
+            if count > 0:
+                return Step(out)
+        except BaseException:  # A signal handler's, perhaps just after the library gave a step.
+            _roll_back(out[0])
+            raise
         if count == -errno.ESHUTDOWN or (count < 0 and self.handle is None):
             self.stopped = True
         else:
@@ -232,7 +239,7 @@ class Steps(Handle):
         """A step that nothing prompted. Given a connection, it has and may set that one's state."""
         out = _ONE_POINTER()
         check(function("steps_begin", waits=False)(self.handle, unsigned(connection), out))
-        return Step(out[0])
+        return Step(out)
 
     def wake(self) -> None:
         """Makes one call of next() return None: one that waits, or else the next that would."""
@@ -244,7 +251,8 @@ class Steps(Handle):
         function("steps_stop", waits=False)(self.handle)
 
     def upstream(self, index: int = 0) -> int:
-        """The connection to that upstream, or zero while there is none that can send."""
+        """The connection to that upstream, or zero while there is none that can send, or its
+        OPENED step is not committed."""
         return int(function("steps_upstream", waits=False)(self.handle, unsigned(index)))
 
     def peer(self, connection: int) -> str | None:

@@ -6,6 +6,7 @@
 
 namespace holdfast::server {
 
+class Link;
 struct Context;
 struct StoredRow;
 
@@ -25,6 +26,8 @@ class Companion {
 
   // The loop holds this while it changes the table, which other threads read.
   [[nodiscard]] virtual std::unique_lock<std::mutex> lock_table() = 0;
+  // The link has read input, and some of it is not consumed.
+  virtual void input_waits(Link& link) = 0;
   // In place of Handler::on_due. The row stays in the table.
   virtual void on_due(const StoredRow& row) = 0;
   // Whether input from an outage has been consumed, and still waits to be handled.

@@ -13,6 +13,7 @@
 #include "base/descriptors.hpp"
 #include "holdfast/owner.hpp"
 #include "holdfast/server.hpp"
+#include "server/catch_up.hpp"
 #include "server/companion.hpp"
 #include "server/crash_guard.hpp"
 #include "server/log.hpp"
@@ -89,11 +90,13 @@ struct Context {
   std::vector<char> read_buffer;
   Clock::time_point now;
   Clock::time_point upstream_backlog_at;  // When a large read from an upstream was last handled.
-  Clock::time_point catch_up_until;  // Until then, postponed timers wait for the upstreams' input.
+  Clock::time_point started = now;
+  CatchUp catch_up;
   Clock::time_point next_tls_complaint;
   std::uint64_t next_batch = 1;  // Counts the batches that this process has started.
-  std::size_t batch_bytes = 0;   // Roughly what the next batch holds so far.
-  std::size_t bulk_budget = 0;   // Bulk sessions wait once batch_bytes has reached this.
+  std::uint64_t synced_batch = 0;
+  std::size_t batch_bytes = 0;  // Roughly what the next batch holds so far.
+  std::size_t bulk_budget = 0;  // Bulk sessions wait once batch_bytes has reached this.
   std::size_t most_sockets = 0;
   std::size_t sockets = 0;
   Backlog backlog = Backlog::low;

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <span>
 
+#include "base/process_failure.hpp"
+#include "server/event.hpp"
 #include "store/lease.hpp"
 #include "store/saved_session.hpp"
 
@@ -17,19 +19,7 @@ class CrashGuard {
   enum Verdict : std::uint8_t {
     kInnocent,
     kPoisonous,
-    kEvenOnClose,  // It took the process down once more after it was reset.
-  };
-
-  // Names the session whose callback runs while it lives.
-  class Watch {
-   public:
-    Watch(CrashGuard& guard, std::uint64_t session) : guard_(guard) { guard_.mark(session); }
-    Watch(const Watch&) = delete;
-    Watch& operator=(const Watch&) = delete;
-    ~Watch() { guard_.mark(0); }
-
-   private:
-    CrashGuard& guard_;
+    kEvenOnClose,  // It took the process down once more after it was reset, and gets no callback.
   };
 
   // Blames the last death, if it was inside a callback. Make it on the thread that runs them.
@@ -38,9 +28,29 @@ class CrashGuard {
   CrashGuard& operator=(const CrashGuard&) = delete;
   ~CrashGuard();
 
-  [[nodiscard]] Verdict verdict(const store::SavedSession& session) const;
+  // Runs a callback of that session or row. A ProcessFailure counts as a death inside it.
+  template <typename Body>
+  void watch(std::uint64_t session, Event event, Body body) {
+    notes_.event = static_cast<std::uint32_t>(event);
+    mark(session);
+    try {
+      body();
+    } catch (const ProcessFailure&) {
+      throw;
+    } catch (...) {
+      mark(0);
+      throw;
+    }
+    mark(0);
+  }
+  // That callback has returned.
+  void passed(std::uint64_t session, Event event);
+  [[nodiscard]] Verdict verdict(const store::SavedSession& session) const {
+    return verdict(session.id, session.input.begin());
+  }
 
  private:
+  [[nodiscard]] Verdict verdict(std::uint64_t session, std::uint64_t input_begin) const;
   void mark(std::uint64_t session) {
     // The fences keep the compiler from moving the callback's work across the mark.
     std::atomic_signal_fence(std::memory_order_seq_cst);

@@ -22,6 +22,8 @@ constexpr std::uint64_t kTrimBytes = std::uint64_t{128} << 10;
 // Every byte that the kernel holds is also held here and in the store.
 constexpr int kUnsentInKernel = 256 << 10;
 
+std::uint32_t threw_flag(Event event) { return store::kThrewFirst << static_cast<unsigned>(event); }
+
 }  // namespace
 
 ResumeRequest resume_request(const store::SavedSession& saved) {
@@ -71,7 +73,8 @@ Link& Link::open(Context& context, Session session, std::uint16_t upstream_place
   link.watch_socket();
   link.reset_if_poisonous();
   if (link.core_.handshaking()) {
-    link.run_timer_until(Timer::running, context.now + context.options.tls_handshake_timeout);
+    link.run_timer(
+        {.due = context.now + context.options.tls_handshake_timeout, .set_at = context.now});
   } else {
     link.greet();
   }
@@ -89,6 +92,7 @@ Link& Link::load(Context& context, store::SavedSession& saved) {
   const Ticket ticket = Ticket::parse(saved.origin.ticket);
   Link& link = add(context, std::move(saved), ticket);
   link.standing_ = Standing::inherited;
+  context.probation.note_loaded(link.outbound_);
   return link;
 }
 
@@ -105,7 +109,7 @@ void Link::judged(Judged verdict) {
 void Link::announce() {
   announced_ = true;
   if (context_.handler.on_resume && !core_.handshaking() &&
-      context_.guard.verdict(saved_) == CrashGuard::kInnocent) {
+      context_.guard.verdict(saved_) != CrashGuard::kEvenOnClose) {
     call(Event::resume, [&] { context_.handler.on_resume(*this); });
   }
   if (ending()) wake();
@@ -134,6 +138,7 @@ void Link::resumed(const ResumeRequest& request, Resumed result) {
 void Link::watch_socket() {
   const Session* const session = core_.session();
   if (session == nullptr) return;
+  attached_at_ = std::min(attached_at_, Clock::now());
   const auto set = [&](const SocketOption& option) {
     setsockopt(session->fd_for_polling(), option.level, option.name, &option.value,
                sizeof option.value);
@@ -166,6 +171,15 @@ void Link::kept_section_changed() {
   changed();
 }
 
+void Link::set_section(std::uint32_t tag, std::string_view bytes) {
+  if (bytes.empty()) {
+    saved_.extras.erase(tag);
+  } else {
+    saved_.extras[tag] = bytes;
+  }
+  kept_section_changed();
+}
+
 std::uint64_t Link::may_drop(std::uint64_t offset) {
   return keeper_ == nullptr ? offset : keeper_->acknowledged(offset);
 }
@@ -182,15 +196,27 @@ void Link::end(std::error_code reason) {
   wake();
 }
 
-void Link::handler_threw(Event event, const char* what) {
-  if (standing_ == Standing::inherited && !ending() &&
-      context_.probation.excuses(event, id(), context_.now)) {
+void Link::passed(Event event) {
+  context_.guard.passed(id(), event);
+  const auto bit = static_cast<std::uint8_t>(1U << static_cast<unsigned>(event));
+  if ((std::exchange(passed_, passed_ | bit) & bit) != 0) return;
+  context_.probation.passed(event, outbound_);
+  if (!saved_.has(threw_flag(event))) return;
+  saved_.flags &= ~threw_flag(event);
+  changed();
+}
+
+void Link::handler_threw(Event event, std::string_view what) {
+  const bool witness = standing_ == Standing::inherited && !saved_.has(threw_flag(event)) &&
+                       context_.now < context_.started + kUsualHoldTime;
+  standing_ = Standing::set_aside;
+  if (!ending() && context_.probation.excuses(event, outbound_, id(), witness, context_.now)) {
     context_.log("setting {} aside: the handler threw: {}", peer().to_string(), what);
+    set_flags(threw_flag(event));
   } else {
     context_.log("resetting {}: the handler threw: {}", peer().to_string(), what);
-    end(Errc::aborted);
+    end_for_exception();
   }
-  standing_ = Standing::set_aside;
 }
 
 void Link::keep_input_as_row() {
@@ -270,10 +296,12 @@ void Link::deliver_close() {
       delivered = true;
     });
   }
-  // A handler that has asked for the end wants no more of the input.
-  if (!delivered && unoffered_ && is_current() && core_.error() != Errc::aborted) {
-    keep_input_as_row();
-  }
+  if (!delivered && is_current() && has_stranded_input()) keep_input_as_row();
+}
+
+// A handler that has asked for the end, or has thrown, wants no more of the input.
+bool Link::has_stranded_input() const {
+  return unoffered_ && core_.error() != Errc::aborted && core_.error() != Errc::bad_message;
 }
 
 // Waiting for half keeps a slow reader from costing a callback for each few bytes.
@@ -293,6 +321,7 @@ void Link::drain() {
 void Link::synced(const store::Durable& durable, client::Release& release) {
   if (!core_.admitted() || ending()) return;
   durable_flags_ = durable.flags;
+  if (timer_batch_ == context_.synced_batch) timer_is_durable();
   release.add(core_, {durable.version,
                       {.input = durable.input_end,
                        .output = durable.output_end,

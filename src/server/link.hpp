@@ -1,13 +1,10 @@
 #pragma once
 
-#include <cxxabi.h>
-
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
 #include <system_error>
 
-#include "base/process_failure.hpp"
 #include "client/release.hpp"
 #include "client/stream_core.hpp"
 #include "holdfast/connection.hpp"
@@ -55,6 +52,8 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void resumed(const ResumeRequest& request, Resumed result);
   // Resets the session now. The handler hears of it on the link's next turn.
   void end(std::error_code reason);
+  // The same, for the exception that had it set aside.
+  void end_for_exception() { end(in_framing_ ? Errc::bad_message : Errc::aborted); }
   // Destroys the link without a word to the handler. Input that the handler was never shown is kept
   // as a row.
   void discard();
@@ -79,6 +78,15 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   // the last input, and the keeper must discard() the link.
   std::string& keep(Keeper& keeper);
   [[nodiscard]] bool can_offer() const { return unoffered_ && !blocked(); }
+  // Of an ended link that can offer no more: input that the handler is owed, and never got.
+  [[nodiscard]] bool has_stranded_input() const;
+  // Another section of the keeper's, which is removed if it is empty.
+  void set_section(std::uint32_t tag, std::string_view bytes);
+  // Its peer has input from an outage, which comes as soon as there is a socket.
+  void note_backlog() { had_backlog_ = true; }
+  [[nodiscard]] bool reads_backlog() const {
+    return had_backlog_ && context_.now - attached_at_ < kCatchUp;
+  }
   // Even a session that has ended is saved again.
   void kept_section_changed();
 
@@ -124,7 +132,6 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   enum class Timer : std::uint8_t {
     off,  // Or stored, and waiting for a socket.
     running,
-    postponed,  // Running since we were away, so input from that time may still be waiting.
     due,
   };
   // The agenda's lists that have the link, as bits.
@@ -141,7 +148,8 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void greet();
   void deliver_close();
   void keep_input_as_row();
-  void handler_threw(Event event, const char* what);
+  void passed(Event event);
+  void handler_threw(Event event, std::string_view what);
   void reset_if_poisonous();
   void watch_socket();
   void on_closing(int fd) override;
@@ -173,6 +181,8 @@ class Link final : public Connection, public Watcher, private client::StreamCore
 
   // link_timer.cpp
   void start_timer();
+  void run_timer(const Deadline& deadline);
+  void timer_is_durable();
   void run_timer_until(Timer state, Clock::time_point deadline);
   void fire_timer();
 
@@ -193,12 +203,18 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   std::uint32_t searched_ = 0;  // How much of the input the framing has found no message in.
   // How far the handler may run ahead of the socket. It grows while the socket keeps up.
   std::uint32_t allowance_ = kLeastAllowance;
-  Clock::time_point timer_deadline_ = kNever;
+  Deadline deadline_;
+  Clock::time_point timer_deadline_ = kNever;  // In the agenda. It is later if it was postponed.
+  std::uint64_t timer_batch_ = 0;              // The batch that has the timer's setting.
+  Clock::time_point attached_at_ = kNever;     // When it first had a socket.
 
   Standing standing_ = Standing::opened;
   Timer timer_ = Timer::off;
   std::uint8_t listed_ = 0;
+  std::uint8_t passed_ = 0;  // The callbacks that have returned for it, as bits.
   const bool outbound_;
+  bool had_backlog_ = false;
+  bool in_framing_ = false;     // The framing's function is running, or has thrown.
   bool announced_ = false;      // Also if it had ended before it was judged, and so has no record.
   bool aborting_ = false;       // The running callback has called abort().
   bool answered_ = false;       // Output has been made since the socket was attached.
@@ -209,21 +225,12 @@ class Link final : public Connection, public Watcher, private client::StreamCore
 
 template <typename Body>
 void Link::call(Event event, Body body) {
-  try {
-    context_.undo.run(this, [&] {
-      const CrashGuard::Watch watch(context_.guard, id());
-      body();
-    });
-    // Returning zero from on_input shows nothing.
-    if (event != Event::input) context_.probation.succeeded(event);
-  } catch (const ProcessFailure&) {
-    throw;
-  } catch (const abi::__forced_unwind&) {  // The thread is being ended, as by pthread_exit().
-    throw;
-  } catch (const std::exception& error) {
-    handler_threw(event, error.what());
-  } catch (...) {
-    handler_threw(event, "not a std::exception");
+  const auto failure =
+      context_.undo.attempt(this, [&] { context_.guard.watch(id(), event, body); });
+  if (failure) {
+    handler_threw(event, *failure);
+  } else if (event != Event::input) {  // Returning zero from on_input shows nothing.
+    passed(event);
   }
 }
 

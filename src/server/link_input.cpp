@@ -70,6 +70,7 @@ void Link::read(std::size_t quantum) {
   // What is left in the read buffer has to be copied, so all of that is offered.
   offer(before > 0 ? 2 * quantum : std::numeric_limits<std::size_t>::max());
   core_.keep_input();
+  if (keeper_ != nullptr && count > 0 && !input().empty()) context_.companion->input_waits(*this);
   if (outbound_ && count >= kBacklog) context_.upstream_backlog_at = Clock::now();
   core_.commit();
 }
@@ -83,12 +84,10 @@ void Link::offer(std::size_t quantum) {
     } else if (!bytes.empty()) {
       offering_late_ = ending();
       call(Event::input, [&] {
-        const std::size_t claimed =
-            context_.handler.on_message ? offer_message(bytes) : offer_bytes(bytes);
-        if (claimed > 0) context_.probation.succeeded(Event::input);
-        consumed = claimed;
+        consumed = context_.handler.on_message ? offer_message(bytes) : offer_bytes(bytes);
       });
       offering_late_ = false;
+      if (consumed > 0) passed(Event::input);
     }
     if (consumed > 0) {
       core_.consume(consumed);
@@ -112,7 +111,9 @@ std::size_t Link::offer_bytes(std::string_view bytes) {
 }
 
 std::size_t Link::offer_message(std::string_view bytes) {
+  in_framing_ = true;
   const Frame frame = framing_for(context_.options, outbound_)->find(bytes, searched_);
+  in_framing_ = false;
   searched_ = frame.message.empty() ? static_cast<std::uint32_t>(bytes.size()) : 0;
   if (frame.error && !ending()) {
     context_.log("resetting {}: {}", peer().to_string(), frame.error.message());

@@ -25,9 +25,11 @@ milliseconds time_until(std::uint64_t stored) {
 
 void Link::set_timer(milliseconds delay) {
   will_change();
-  const Clock::time_point deadline = Clock::now() + std::clamp(delay, {}, kLongestTimer);
+  const Clock::time_point now = Clock::now();
+  const Clock::time_point deadline = now + std::clamp(delay, {}, kLongestTimer);
   saved_.timer_ms = kMonotonic | ceil<milliseconds>(deadline.time_since_epoch()).count();
-  run_timer_until(Timer::running, deadline);
+  run_timer({.due = deadline, .set_at = now});
+  timer_batch_ = context_.next_batch;
   changed();
 }
 
@@ -43,8 +45,21 @@ void Link::cancel_timer() {
 void Link::start_timer() {
   if (saved_.timer_ms == 0) return run_timer_until(Timer::off, kNever);
   const milliseconds delay = std::clamp(time_until(saved_.timer_ms), {}, kLongestTimer);
-  context_.catch_up_until = context_.now + kLongestCatchUp;
-  run_timer_until(Timer::postponed, Clock::now() + std::max<milliseconds>(delay, kCatchUp));
+  const Clock::time_point now = Clock::now();
+  run_timer({.due = now + delay, .back_at = now});
+}
+
+void Link::run_timer(const Deadline& deadline) {
+  deadline_ = deadline;
+  timer_batch_ = 0;
+  run_timer_until(Timer::running, deadline.due);
+}
+
+// What was sent when it was set leaves only now. After a stall, the peer gets its whole time.
+void Link::timer_is_durable() {
+  const Clock::duration waited = context_.now - deadline_.set_at;
+  if (timer_ != Timer::running || waited <= kAway) return;
+  run_timer({.due = deadline_.due + waited, .set_at = context_.now});
 }
 
 void Link::run_timer_until(Timer state, Clock::time_point deadline) {
@@ -55,15 +70,11 @@ void Link::run_timer_until(Timer state, Clock::time_point deadline) {
   if (deadline != kNever) timers.emplace(deadline, id());
 }
 
-// Lateness postpones it only once, so that a loop that is always late still runs its timers.
 void Link::timer_expired(bool upstream_is_behind) {
-  if (timer_ == Timer::postponed && upstream_is_behind && context_.now < context_.catch_up_until) {
-    return run_timer_until(Timer::postponed, context_.now + kCatchUpStep);
-  }
-  if (timer_ == Timer::running && context_.now - timer_deadline_ > kAway) {
-    context_.catch_up_until = context_.now + kLongestCatchUp;
-    return run_timer_until(Timer::postponed, context_.now + kCatchUp);
-  }
+  const Clock::time_point now = context_.now;
+  if (unoffered_ && waits_for_records()) deadline_.back_at = now;
+  const Clock::time_point later = context_.catch_up.postpone(deadline_, now, upstream_is_behind);
+  if (later > now) return run_timer_until(Timer::running, later);
   run_timer_until(Timer::due, kNever);
   wake();
 }

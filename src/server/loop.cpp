@@ -86,8 +86,7 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
   }
 
   while (!mailbox.stopped() && !tenure_.lease->asked_to_leave()) {
-    context_.poller.wait_until(next_due());
-    context_.now = Clock::now();
+    wait();
     if (tenure_.lease->fenced()) throw store::Fenced();
     if (mail_ready_.take()) {
       for (const auto& task : mailbox.take()) context_.undo.run(nullptr, std::ref(task));
@@ -106,26 +105,49 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
   if (tenure_.lease->asked_to_leave()) throw store::Fenced();
 }
 
+void Loop::wait() {
+  const Clock::time_point due = next_due();
+  context_.poller.wait_until(due);
+  const Clock::time_point last_turn = std::exchange(context_.now, Clock::now());
+  if (context_.now - kAway > std::max(due, last_turn)) {
+    context_.catch_up.note_absence(last_turn, context_.now);
+  }
+}
+
 Clock::time_point Loop::next_due() const {
   const Agenda& agenda = context_.agenda;
   if (!agenda.quick.empty() && !batch_is_full()) return kAtOnce;
   if (!agenda.bulk.empty() && context_.batch_bytes < context_.bulk_budget) return kAtOnce;
-  return std::min({store_->due(), resumer_->due(), accept_at_, records_at_, table_.due(),
+  return std::min({store_->due(), resumer_->due(), accept_at_, records_at_, next_deadline(),
                    context_.companion != nullptr ? context_.companion->due() : kNever,
-                   context_.probation.due(), retirement_ ? retirement_->due() : kNever,
-                   agenda.timers.empty() ? kNever : agenda.timers.begin()->first,
+                   retirement_ ? retirement_->due() : kNever,
                    agenda.trims.empty() ? kNever : agenda.trims.front().first,
                    serving_ ? upstreams_->due() : kNever});
+}
+
+// A loop that slept until a distant deadline could not tell that it was stopped just before it.
+Clock::time_point Loop::next_deadline() const {
+  const auto& timers = context_.agenda.timers;
+  const Clock::time_point first = std::min(
+      {table_.due(), context_.probation.due(), timers.empty() ? kNever : timers.begin()->first});
+  return first == kNever || disk_is_stalled() ? kNever : std::min(first, context_.now + kAway);
+}
+
+// Nothing is acknowledged or sent meanwhile, so to the peers the server is away.
+bool Loop::disk_is_stalled() const {
+  return store_->syncing() && context_.now - batch_started_ > kAway;
 }
 
 void Loop::turn() {
   if (owner_ready_.take()) process_owner_events();
   if (listener_ready_.take() || context_.now >= accept_at_) accept();
   if (serving_) upstreams_->step();
-  run_clocks();
-  if (context_.now >= context_.probation.due()) end_probation();
+  if (!disk_is_stalled()) run_timers();
+  run_trims();
   run_quick();
-  if (context_.now >= table_.due()) run_due_rows(context_, upstreams_->any_behind());
+  if (context_.now >= context_.probation.due() && !disk_is_stalled()) end_probation();
+  if (context_.now >= table_.due() && !disk_is_stalled())
+    run_due_rows(context_, upstreams_->any_behind());
   if (store_ready_.take()) finish_batch();
   run_bulk();
   if (context_.companion != nullptr) context_.companion->step();
@@ -158,7 +180,7 @@ void Loop::sync_last_changes() {
     pollfd event{.fd = store_->event_fd(), .events = POLLIN};
     poll(&event, 1, -1);
   }
-  table_.batch_is_durable();
+  table_.batch_is_durable(context_.now);
   release_batch();
 }
 
@@ -194,6 +216,7 @@ void Loop::start_serving() {
   accept();
   process_owner_events();
   table_.start_clock(context_.now, had_outage_);
+  outage_offers_until_ = context_.now + kLongestCatchUp;
   serving_ = true;
   tenure_.predecessor.reset();
   tenure_.follower.reset();  // Only now, since freeing its memory takes milliseconds.
@@ -214,7 +237,9 @@ void Loop::process_owner_events() {
   for (Session& session : events.accepted) {
     // The shim takes a stored session for a new one if its resume is still being retried. Dropping
     // it leaves it held for the next try; opening it would handle its first input twice.
-    if (find(session.ticket().id()) == nullptr) open(std::move(session));
+    if (find(session.ticket().id()) != nullptr) continue;
+    Link* const link = open(std::move(session));
+    if (link != nullptr && context_.now < outage_offers_until_) link->note_backlog();
   }
   for (Session& session : events.connected) {
     if (find(session.ticket().id()) == nullptr) upstreams_->adopt(std::move(session));
@@ -246,13 +271,12 @@ void Loop::accept_on(const Address& address) {
   for (Session& session : sessions) open(std::move(session));
 }
 
-void Loop::open(Session session) {
-  if (context_.links.size() < context_.most_sockets) {
-    Link::open(context_, std::move(session));
-  } else {
-    complain_of_accept("the descriptor limit is reached");
-    session.abort();
-  }
+Link* Loop::open(Session session) {
+  if (context_.links.size() < context_.most_sockets)
+    return &Link::open(context_, std::move(session));
+  complain_of_accept("the descriptor limit is reached");
+  session.abort();
+  return nullptr;
 }
 
 void Loop::complain_of_accept(std::string_view cause) {
@@ -261,11 +285,14 @@ void Loop::complain_of_accept(std::string_view cause) {
   next_complaint_ = context_.now + 10s;
 }
 
-void Loop::run_clocks() {
+void Loop::run_timers() {
   auto& timers = context_.agenda.timers;
   while (!timers.empty() && timers.begin()->first <= context_.now) {
     find(timers.begin()->second)->timer_expired(upstreams_->any_behind());
   }
+}
+
+void Loop::run_trims() {
   auto& trims = context_.agenda.trims;
   if (trims.empty() || trims.front().first > context_.now) return;
   // Looking a little ahead makes one wake-up do for many.
@@ -278,8 +305,8 @@ void Loop::run_clocks() {
 }
 
 void Loop::end_probation() {
-  for (const std::uint64_t id : context_.probation.conclude()) {
-    if (Link* const link = find(id)) link->end(Errc::aborted);
+  for (const std::uint64_t id : context_.probation.conclude(context_.now)) {
+    if (Link* const link = find(id)) link->end_for_exception();
   }
 }
 
@@ -313,12 +340,16 @@ void Loop::read_records() {
   const std::span<const Record> records = queue.peek();
   if (!records.empty() && context_.handler.on_records) {
     std::size_t released = 0;
-    context_.undo.run(nullptr, [&] { released = context_.handler.on_records(records); });
-    if (released > records.size()) throw std::logic_error("on_records released more than it got");
-    queue.release(released, context_.undo.had_effects());
+    const auto failure = context_.undo.attempt(nullptr, [&] {
+      const std::size_t claimed = context_.handler.on_records(records);
+      if (claimed > records.size()) throw std::logic_error("on_records released more than it got");
+      released = claimed;
+    });
+    if (failure) context_.log("records will be offered again: the handler threw: {}", *failure);
+    queue.release(released, !failure && context_.undo.had_effects());
     lineage_.note_backlog();
     if (released < records.size()) {
-      records_at_ = context_.now + kRecordsRetry;
+      records_at_ = context_.now + (failure ? kAfterFailure : kRecordsRetry);
     } else if (!queue.peek().empty()) {
       records_at_ = kAtOnce;
     }
@@ -349,7 +380,11 @@ void Loop::finish_batch() {
     context_.log("{}", full ? "the disk is full: sessions wait" : "the disk has room again");
   }
   if (!finished) return;
-  table_.batch_is_durable();
+  if (context_.now - batch_started_ > kAway) {
+    context_.catch_up.note_absence(batch_started_, context_.now);
+  }
+  context_.synced_batch = context_.next_batch - 1;
+  table_.batch_is_durable(context_.now);
   usual_sync_ += (context_.now - batch_started_ - usual_sync_) / 8;
   context_.bulk_budget =
       std::clamp(usual_sync_ / 1us * kBulkBytesPerMicrosecond, kLeastBulkBudget, kMostBulkBudget);

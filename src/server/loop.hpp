@@ -40,7 +40,10 @@ class Loop {
   [[nodiscard]] int directory() const { return tenure_.lease->directory(); }
 
  private:
+  void wait();
   [[nodiscard]] Clock::time_point next_due() const;
+  [[nodiscard]] Clock::time_point next_deadline() const;
+  [[nodiscard]] bool disk_is_stalled() const;
   void turn();
   void wind_down();
   void sync_last_changes();
@@ -52,10 +55,12 @@ class Loop {
   void process_owner_events();
   void accept();
   void accept_on(const Address& address);
-  void open(Session session);
+  // Null if there is no room for it.
+  Link* open(Session session);
   void complain_of_accept(std::string_view cause);
 
-  void run_clocks();
+  void run_timers();
+  void run_trims();
   // Asks now, and not when it is due, how much is acknowledged of each output of this size or more.
   void trim_early(std::size_t least_output);
   void end_probation();
@@ -86,6 +91,8 @@ class Loop {
   bool accepting_ = false;
   bool serving_ = false;
   std::map<Address, Listener> listeners_;
+  // Until then, a session that the daemon offers has connected during the outage.
+  Clock::time_point outage_offers_until_ = kNever;
   Clock::time_point accept_at_ = kNever;
   Clock::time_point next_complaint_ = kAtOnce;
   Clock::time_point records_at_ = kAtOnce;

@@ -2,36 +2,58 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <stdexcept>
-#include <utility>
+
+#include "server/catch_up.hpp"
 
 namespace holdfast::server {
 namespace {
 
+using namespace std::chrono_literals;
+
 // Long enough for the other waiting sessions to have had the same callback.
-constexpr std::chrono::seconds kWait{2};
-constexpr std::uint64_t kThrowsAllowed = 3;
+constexpr auto kWait = 2s;
+constexpr std::size_t kFew = 3;
+// With no other session to show whose fault it is, a few wait as long as a session is held by
+// default. More look like a bad release, and wait until an operator has had time.
+constexpr Clock::duration kPatienceForFew = kUsualHoldTime;
+constexpr Clock::duration kPatienceForMany = 1h;
 
 }  // namespace
 
-bool Probation::excuses(Event event, std::uint64_t session, Clock::time_point now) {
-  if (event == Event::close || tally(event).successes >= loaded_) return false;
-  ++tally(event).throws;
-  if (set_aside_.empty()) due_ = now + kWait;
-  set_aside_.push_back(session);
+bool Probation::excuses(Event event, bool outbound, std::uint64_t session, bool witness,
+                        Clock::time_point now) {
+  Tally& count = tally(event, outbound);
+  if (event == Event::open || event == Event::close) return false;
+  if (count.passes >= loaded_.at(outbound ? 1 : 0)) return false;
+  if (count.set_aside.empty()) count.since = now;
+  count.set_aside.push_back(session);
+  count.witnesses += witness ? 1 : 0;
+  due_ = std::min(due_, now + kWait);
   return true;
 }
 
-std::vector<std::uint64_t> Probation::conclude() {
-  for (const auto& [successes, throws] : tallies_) {
-    if (throws <= kThrowsAllowed || throws <= successes) continue;
-    throw std::runtime_error(fmt::format(
-        "a callback threw for {} stored sessions and succeeded {} times, so this release seems "
-        "unfit; the sessions are held for a rollback",
-        throws, successes));
-  }
+std::vector<std::uint64_t> Probation::conclude(Clock::time_point now) {
+  std::vector<std::uint64_t> guilty;
   due_ = kNever;
-  return std::exchange(set_aside_, {});
+  for (Tally& count : tallies_) {
+    if (count.witnesses > std::max(kFew, count.passes)) {
+      throw std::runtime_error(fmt::format(
+          "a callback threw for {} stored sessions and succeeded for {}, so this release seems "
+          "unfit; the sessions are held for a rollback",
+          count.witnesses, count.passes));
+    }
+    const std::size_t throws = count.set_aside.size();
+    if (throws > count.passes &&
+        now < count.since + (throws > kFew ? kPatienceForMany : kPatienceForFew)) {
+      due_ = now + kWait;
+      continue;
+    }
+    guilty.insert(guilty.end(), count.set_aside.begin(), count.set_aside.end());
+    count = {.passes = count.passes};
+  }
+  return guilty;
 }
 
 }  // namespace holdfast::server

@@ -5,40 +5,46 @@
 #include <cstdint>
 #include <vector>
 
+#include "server/event.hpp"
 #include "server/poller.hpp"
 
 namespace holdfast::server {
 
-enum class Event : std::uint8_t { open, resume, input, drain, timer, end, close };
-
 // Tells a session that makes the handler throw from a release whose handler throws for everyone.
 //
-// A callback is on probation until it has succeeded once for each session that the process loaded.
-// Until then, a loaded session for which it throws is set aside and not reset, so that a rollback
-// still finds it.
+// A callback is on probation until as many sessions have passed it as the process loaded. Until
+// then, a session for which it throws is set aside, so that a rollback still finds it, and is reset
+// only once as many have passed as have thrown. Terminals and upstreams are counted apart.
 class Probation {
  public:
-  void start(std::size_t loaded) { loaded_ = loaded; }
-  void succeeded(Event event) { ++tally(event).successes; }
-  // True if the session is to be set aside, and false if it is to be reset now.
-  bool excuses(Event event, std::uint64_t session, Clock::time_point now);
+  void note_loaded(bool outbound) { ++loaded_.at(outbound ? 1 : 0); }
+  // Once for each session.
+  void passed(Event event, bool outbound) { ++tally(event, outbound).passes; }
+  // True if the session is to be set aside, and false if it is to be reset now. It is a `witness`
+  // against the release if it was stored, the process is young, and no earlier one has set it
+  // aside for the same.
+  bool excuses(Event event, bool outbound, std::uint64_t session, bool witness,
+               Clock::time_point now);
 
   [[nodiscard]] Clock::time_point due() const { return due_; }
-  // The sessions that were set aside, which are to be reset after all. Throws std::runtime_error
-  // instead if a callback has thrown for more than a few, and more often than it has succeeded.
-  std::vector<std::uint64_t> conclude();
+  // The sessions that are to be reset after all. Throws std::runtime_error instead if a callback
+  // has thrown for more than a few witnesses, and for more than have passed it.
+  std::vector<std::uint64_t> conclude(Clock::time_point now);
 
  private:
   struct Tally {
-    std::uint64_t successes = 0;
-    std::uint64_t throws = 0;
+    std::size_t passes = 0;
+    std::size_t witnesses = 0;
+    std::vector<std::uint64_t> set_aside;
+    Clock::time_point since;  // When the first of those was.
   };
 
-  Tally& tally(Event event) { return tallies_[static_cast<std::size_t>(event)]; }
+  Tally& tally(Event event, bool outbound) {
+    return tallies_.at((2 * static_cast<std::size_t>(event)) + (outbound ? 1 : 0));
+  }
 
-  std::array<Tally, static_cast<std::size_t>(Event::close) + 1> tallies_;
-  std::size_t loaded_ = 0;
-  std::vector<std::uint64_t> set_aside_;
+  std::array<Tally, 2 * kEvents> tallies_;
+  std::array<std::size_t, 2> loaded_{};
   Clock::time_point due_ = kNever;
 };
 

@@ -64,7 +64,6 @@ Resumer::Resumer(Context& context, Lineage& lineage, store::Recovered found,
     }
   }
   if (context.options.plain) leave_protected_alone();
-  context.probation.start(round_.size());
   Findings findings = judge(round_);
   if (store_is_stale_) distrust_store();
   reset_lost(found);

@@ -1,36 +1,23 @@
 #include "server/row_table.hpp"
 
 #include <algorithm>
-#include <fstream>
 #include <ranges>
 #include <stdexcept>
 
 #include "base/random.hpp"
-#include "server/catch_up.hpp"
+#include "server/moment.hpp"
 
 namespace holdfast::server {
 namespace {
 
-using std::chrono::milliseconds;
-using WallClock = std::chrono::system_clock;
-
 constexpr std::size_t kDueAtOnce = 256;
 
-// A row's section is this, and then its stored key. The time of day can be set, so it is used only
-// after a reboot. It is in the entry's timer field, where zero means that the row is never due.
+// A row's section is this, and then its stored key. The rest of that Moment is in the entry's timer
+// field, where zero means that the row is never due.
 struct DueTime {
   std::uint64_t boot = 0;
   std::int64_t monotonic_ms = 0;
 };
-
-std::uint64_t this_boot() {
-  static const std::uint64_t boot = [] {
-    std::string id;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-    return id.empty() ? random_id() : store::checksum(id);
-  }();
-  return boot;
-}
 
 std::string_view section_of(const store::SavedSession& saved) {
   const auto found = saved.extras.find(store::kRowSection);
@@ -40,9 +27,7 @@ std::string_view section_of(const store::SavedSession& saved) {
 Clock::time_point due_time_of(const store::SavedSession& saved) {
   if (saved.timer_ms == 0) return kNever;
   const auto time = store::load<DueTime>(section_of(saved));
-  if (time.boot == this_boot()) return Clock::time_point(milliseconds(time.monotonic_ms));
-  const auto now = floor<milliseconds>(WallClock::now().time_since_epoch());
-  return Clock::now() + std::min(milliseconds(saved.timer_ms) - now, kLongestTimer);
+  return Moment{time.boot, time.monotonic_ms, static_cast<std::int64_t>(saved.timer_ms)}.time();
 }
 
 bool is_in_store(const StoredRow& row) { return row.saved.index != store::SavedSession::kNowhere; }
@@ -101,7 +86,7 @@ std::vector<Row> RowTable::rows(std::string_view prefix) {
   return copies;
 }
 
-void RowTable::insert(std::string key, std::string_view value, Delay due) {
+StoredRow& RowTable::insert(std::string key, std::string_view value, Delay due) {
   auto row = std::make_unique<StoredRow>();
   store::SavedSession& saved = row->saved;
   saved.id = next_id_++;
@@ -109,14 +94,17 @@ void RowTable::insert(std::string key, std::string_view value, Delay due) {
   saved.state.assign(value);
   DueTime time;
   if (due) {
-    const milliseconds delay = std::clamp(*due, {}, kLongestTimer);
-    row->due = Clock::now() + delay;
-    time = {this_boot(), ceil<milliseconds>(row->due.time_since_epoch()).count()};
-    saved.timer_ms = (ceil<milliseconds>(WallClock::now().time_since_epoch()) + delay).count();
+    row->put_at = Clock::now();
+    row->due = row->put_at + std::clamp(*due, {}, kLongestTimer);
+    const Moment moment = Moment::of(row->due);
+    time = {moment.boot, moment.monotonic_ms};
+    saved.timer_ms = moment.wall_ms;
   }
   saved.extras[store::kRowSection].append(store::bytes_of(time)).append(key);
+  StoredRow& made = *row;
   auto old = exchange(key, std::move(row));
   replaced_.emplace_back(std::move(key), std::move(old));
+  return made;
 }
 
 void RowTable::erase(std::string key) {
@@ -141,10 +129,12 @@ std::unique_ptr<StoredRow> RowTable::exchange(const std::string& key,
   return row;
 }
 
-void RowTable::batch_is_durable() {
+void RowTable::batch_is_durable(Clock::time_point now) {
   unsynced_from_ = unbatched_from_;
   while (!unsynced_.empty() && unsynced_.begin()->first < unsynced_from_) {
     StoredRow* const row = unsynced_.extract(unsynced_.begin()).mapped();
+    // What was sent when it was put leaves only now. After a stall, the peer gets its whole time.
+    if (now - row->put_at > kAway) row->due += now - row->put_at;
     schedule_.emplace(std::pair(row->due, row->id()), row);
   }
 }
@@ -186,21 +176,20 @@ void RowTable::mark_stale() {
 }
 
 void RowTable::start_clock(Clock::time_point now, bool after_outage) {
-  not_before_ = after_outage ? now + kCatchUp : now;
-  catch_up_until_ = after_outage ? now + kLongestCatchUp : now;
+  not_before_ = now;
+  if (after_outage) back_at_ = now;
 }
 
 Clock::time_point RowTable::due() const {
   return schedule_.empty() ? kNever : std::max(schedule_.begin()->first.first, not_before_);
 }
 
-void RowTable::run_due(Clock::time_point now, bool input_is_behind,
+void RowTable::run_due(Clock::time_point now, const CatchUp& catch_up, bool input_is_behind,
                        const std::function<void(const StoredRow&)>& on_due) {
-  // Lateness postpones rows once in a catch-up, so that a loop that is always late still runs them.
-  const bool catching_up = now < catch_up_until_;
-  if (!catching_up && now - due() > kAway) return start_clock(now, true);
-  not_before_ = catching_up && input_is_behind ? now + kCatchUpStep : now;
   for (std::size_t left = kDueAtOnce; left > 0 && due() <= now; --left) {
+    not_before_ = catch_up.postpone({.due = schedule_.begin()->first.first, .back_at = back_at_},
+                                    now, input_is_behind);
+    if (not_before_ > now) return;
     on_due(*schedule_.extract(schedule_.begin()).mapped());
   }
 }
@@ -208,6 +197,7 @@ void RowTable::run_due(Clock::time_point now, bool input_is_behind,
 void RowTable::retry_at(const StoredRow& row, Clock::time_point time) {
   const std::string key = stored_key(KeySpace::application, row.key());
   std::unique_ptr<StoredRow> moved = exchange(key, nullptr);
+  moved->put_off += time - moved->due;
   moved->due = time;
   exchange(key, std::move(moved));
 }

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "holdfast/table.hpp"
-#include "server/poller.hpp"
+#include "server/catch_up.hpp"
 #include "store/store.hpp"
 
 namespace holdfast::server {
@@ -32,9 +32,13 @@ struct StoredRow {
   [[nodiscard]] std::string_view key() const;  // Without its space.
   [[nodiscard]] std::string_view value() const { return saved.state.view(); }
   [[nodiscard]] bool stale() const { return saved.has(store::kStaleRow); }
+  [[nodiscard]] bool was_loaded() const { return put_at == kAtOnce; }
+  [[nodiscard]] Clock::time_point first_due() const { return due - put_off; }
 
   store::SavedSession saved;
   Clock::time_point due = kNever;
+  Clock::time_point put_at = kAtOnce;
+  Clock::duration put_off{};  // By retries.
 };
 
 // One store's table, on its event loop's thread.
@@ -49,7 +53,7 @@ class RowTable final : public Table {
   [[nodiscard]] std::vector<Row> rows(std::string_view prefix) override;
 
   // These take stored keys.
-  void insert(std::string key, std::string_view value, Delay due = {});
+  StoredRow& insert(std::string key, std::string_view value, Delay due = {});
   void erase(std::string key);
   [[nodiscard]] const StoredRow* find(std::string_view key) const;
   [[nodiscard]] std::vector<const StoredRow*> list(std::string_view prefix) const;
@@ -61,7 +65,7 @@ class RowTable final : public Table {
 
   // A row cannot be due before it is durable, since a crash would give it another id.
   void batch_has_started() { unbatched_from_ = next_id_; }
-  void batch_is_durable();
+  void batch_is_durable(Clock::time_point now);
 
   // The rows that were loaded are from an old copy of the store.
   void mark_stale();
@@ -71,7 +75,7 @@ class RowTable final : public Table {
   [[nodiscard]] Clock::time_point due() const;
   [[nodiscard]] bool has_due_times() const { return !schedule_.empty() || !unsynced_.empty(); }
   // Calls `on_due` once for each of some rows whose time has come. The rows stay.
-  void run_due(Clock::time_point now, bool input_is_behind,
+  void run_due(Clock::time_point now, const CatchUp& catch_up, bool input_is_behind,
                const std::function<void(const StoredRow&)>& on_due);
   // Makes a row that run_due() has given due again at that time.
   void retry_at(const StoredRow& row, Clock::time_point time);
@@ -91,7 +95,7 @@ class RowTable final : public Table {
   std::map<std::pair<Clock::time_point, std::uint64_t>, const StoredRow*> schedule_;
   std::map<std::uint64_t, StoredRow*> unsynced_;  // Those that have due times, by id.
   Clock::time_point not_before_ = kNever;
-  Clock::time_point catch_up_until_;
+  Clock::time_point back_at_ = kAtOnce;  // From the outage before this process.
   bool stale_ = false;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cxxabi.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -8,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/process_failure.hpp"
 #include "client/stream_core.hpp"
 #include "store/record_queue.hpp"
 
@@ -44,6 +47,23 @@ class UndoLog {
       throw;
     }
     keep();
+  }
+
+  // The same, but gives the exception's text, unless it is the process that has failed.
+  template <typename Body>
+  std::optional<std::string> attempt(const Link* own, Body body) {
+    try {
+      run(own, std::move(body));
+      return std::nullopt;
+    } catch (const ProcessFailure&) {
+      throw;
+    } catch (const abi::__forced_unwind&) {  // The thread is being ended, as by pthread_exit().
+      throw;
+    } catch (const std::exception& error) {
+      return error.what();
+    } catch (...) {
+      return "not a std::exception";
+    }
   }
 
   [[nodiscard]] bool running() const { return records_before_.has_value(); }

@@ -92,6 +92,8 @@ constexpr std::uint32_t kOutputEnded = 16;
 constexpr std::uint32_t kEndDelivered = 32;
 constexpr std::uint32_t kWantsRoom = 64;
 constexpr std::uint32_t kDiscardsInput = 128;
+// One of eight bits from this one on says which callback has thrown for it, and had it set aside.
+constexpr std::uint32_t kThrewFirst = 256;
 // It is no session but a row of the table, whose value is in the place of the state.
 constexpr std::uint32_t kRow = 1U << 16;
 constexpr std::uint32_t kStaleRow = 1U << 17;
@@ -132,6 +134,7 @@ constexpr std::uint32_t kInPiece = 16;
 constexpr std::uint32_t kFirstExtra = 256;
 constexpr std::uint32_t kRowSection = 256;
 constexpr std::uint32_t kStepsSection = 257;
+constexpr std::uint32_t kArrivalSection = 258;
 constexpr std::uint32_t kTlsSection = 300;
 
 // The rest of a payload is sections, each of which is this and then its bytes.

@@ -31,6 +31,7 @@ struct CrashNotes {
   std::atomic<std::uint64_t> running;
   std::array<Suspect, 128> suspects;
   std::uint32_t faulted;  // The strikes that a crash has added.
+  std::uint32_t event;    // Which callback is running.
 };
 
 // Thrown in place of a change to a store that a successor has taken over.

@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <fstream>
 #include <map>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <thread>
@@ -24,6 +25,8 @@ using Command = void (*)(Connection&, const std::string& argument);
 
 constexpr std::string_view kTickOwed = "tick owed";
 constexpr std::string_view kTickOnResume = "tick on resume";
+
+std::set<std::uint64_t> resumed;
 
 std::pair<std::string, std::string> split(std::string_view line) {
   const std::size_t space = std::min(line.find(' '), line.size());
@@ -126,6 +129,12 @@ const std::map<std::string, Command> kCommands{
        c.server().stop();
        say(c, "stopping");
      }},
+    {"row",
+     [](Connection& c, const std::string& argument) {
+       const auto [ms, action] = split(argument);
+       c.server().table().put(std::to_string(c.id()), action,
+                              std::chrono::milliseconds(std::stoi(ms)));
+     }},
     {"pause", [](Connection& c, const std::string&) { c.pause_input(true); }},
     {"unpause",
      [](Connection& c, const std::string& id) {
@@ -148,6 +157,7 @@ const std::map<std::string, Command> kCommands{
 
 std::size_t on_input(Connection& connection, std::string_view input) {
   throw_if_flawed("on_input");
+  if (!connection.outbound()) throw_if_flawed("terminals");
   const std::size_t end = input.find('\n');
   if (end == std::string_view::npos) return 0;
   const auto [name, argument] = split(input.substr(0, end));
@@ -178,7 +188,8 @@ void tick(Connection& connection) {
 
 void on_resume(Connection& connection) {
   throw_if_flawed("on_resume");
-  if (connection.state() == kTickOnResume) return tick(connection);
+  resumed.insert(connection.id());
+  if (connection.state() == kTickOnResume && connection.can_send()) return tick(connection);
   const auto [word, id] = split(connection.state());
   if (word != "partner") return;
   const bool found = connection.server().find(std::stoull(id)) != nullptr;
@@ -186,6 +197,7 @@ void on_resume(Connection& connection) {
 }
 
 void on_timer(Connection& connection) {
+  if (has_flaw("crashes on timers")) crash(connection, "");
   if (connection.input().starts_with("forward")) {
     connection.pause_input(false);
   } else {
@@ -204,9 +216,21 @@ void on_end(Connection& connection) {
   connection.close();
 }
 
+// The row's key is a session's id.
+void on_due(holdfast::Server& server, const holdfast::DueRow& row) {
+  Connection* const connection = server.find(std::stoull(row.key));
+  if (connection == nullptr) return;
+  if (row.value == "crash") crash(*connection, "");
+  if (row.value == "throw") throw 1;  // NOLINT(hicpp-exception-baseclass): that is the test.
+  say(*connection, "due");
+}
+
 void on_close(Connection& connection, std::error_code reason) {
   if (connection.input().starts_with("forward")) {
     connection.append_record(fmt::format("unsent: {}", connection.input().size()));
+  }
+  if (connection.state() == kTickOnResume && resumed.contains(connection.id())) {
+    connection.append_record("it was resumed");
   }
   connection.append_record("closed: " + reason.message());
 }
@@ -230,7 +254,9 @@ int main(int argc, char** argv) {
       .on_timer = on_timer,
       .on_end = on_end,
       .on_close = on_close,
+      .on_due = on_due,
       .on_records = [&](std::span<const holdfast::Record> records) -> std::size_t {
+        throw_if_flawed("on_records");
         if (std::filesystem::exists(directory + ".hold")) return 0;
         std::ofstream out(directory + ".records", std::ios::app);
         for (const auto& record : records)

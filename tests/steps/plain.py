@@ -1,6 +1,7 @@
 """Usage: plain.py ADDRESS DIRECTORY. Steps with no daemon and no connection."""
 import dataclasses
 import errno
+import signal
 import sys
 import threading
 import time
@@ -56,3 +57,33 @@ with Steps(options) as steps, steps.next() as step:
     assert (step.kind, step.key, step.data) == (StepKind.DUE, b"due", b"")
     assert step.deliveries >= 2
     assert step.rows() == {b"": b"no key", b"large": bytes(range(256)) * 4096}
+
+
+class Alarm(Exception):
+    pass
+
+
+def ring(*_):
+    raise Alarm
+
+
+def put_and_ring(steps):
+    """The signal's handler runs when the library returns, which is with the step."""
+    while not steps._users:
+        time.sleep(0.001)
+    with steps.begin() as step:
+        step.put(b"soon", b"", due=0)
+    signal.pthread_kill(threading.main_thread().ident, signal.SIGALRM)
+
+
+signal.signal(signal.SIGALRM, ring)
+with Steps(options) as steps:
+    for _ in range(5):
+        ringer = threading.Thread(target=put_and_ring, args=[steps])
+        with pytest.raises(Alarm):
+            ringer.start()
+            steps.next()
+            time.sleep(20)
+        ringer.join()
+        with steps.next(timeout=10) as step:
+            assert step.key == b"soon"

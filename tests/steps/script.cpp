@@ -17,6 +17,7 @@
 //   await FILE         prints "awaiting FILE", and waits until it exists
 //   die N              raises SIGKILL in the first N deliveries
 //   next N             the state must be N, or empty for 0, and becomes N + 1; or else "wrong"
+//   throw FILE         unless it exists, ends the process in order, by an exception
 //   add KEY            adds one to a row                 fill N             sends N bytes more
 //
 // An opened step sends "hello" and the upstream's index. An ended step sends "ended". A due step
@@ -51,6 +52,7 @@ std::string run_own(Step& step, const std::string& name, const std::string& firs
     while (!std::filesystem::exists(first)) std::this_thread::sleep_for(milliseconds(2));
   }
   if (name == "die" && step.deliveries() <= std::stoul(first)) static_cast<void>(raise(SIGKILL));
+  if (name == "throw" && !std::filesystem::exists(first)) throw std::domain_error("as asked");
   if (name == "add") step.put(first, std::to_string(std::stoi(step.get(first).value_or("0")) + 1));
   if (name == "next") {
     const bool in_turn = step.state() == (first == "0" ? "" : first);
@@ -170,7 +172,11 @@ int main(int count, char** arguments) try {
       try {
         while (Step step = steps.next()) handle(steps, step);
       } catch (const std::system_error& error) {
-        if (error.code().value() != ESHUTDOWN) throw;
+        if (error.code().value() == ESHUTDOWN) return;
+        std::cerr << std::string(error.what()) + '\n';
+        std::_Exit(1);
+      } catch (const std::domain_error&) {
+        steps.stop();
       }
     });
   }

@@ -10,7 +10,8 @@ import pytest
 from harness import HOST, expect_reset, wait_until
 from harness.rig import program
 from script_bed import (ABORTED, INPUT_BEHIND, RESET_BY_PEER, Gate, Lines, ScriptBed,
-                        closed_step_of, faulty_bed, undelivered, wait_acknowledged)
+                        accept_lines, closed_step_of, faulty_bed, listen_upstream, undelivered,
+                        wait_acknowledged)
 
 sys.path.append(str(Path(__file__).parents[1] / "tls"))
 from certificates import Authority  # noqa: E402
@@ -137,3 +138,16 @@ def test_a_stop_that_cannot_save_its_commits_fails(rig):
     wait_until(lambda: "the disk is full" in bed.process.output())
     bed.process.popen.send_signal(signal.SIGTERM)
     assert bed.process.wait(20) != 0 and "save the last changes" in bed.process.output()
+
+
+def test_nothing_is_sent_to_a_new_upstream_ahead_of_its_opened_step(rig):
+    bed = ScriptBed(rig, "threads=1", "per_connection=2", "first_retry=20")
+    client, gate = bed.client(), Gate(bed)
+    client.say(f"{gate};send up payment")
+    gate.wait_reached()
+    issuer = accept_lines(listen_upstream(rig))
+    rig.wait_status(live=2)
+    client.say("echo the-loop-has-turned")
+    wait_acknowledged(client)
+    gate.open()
+    assert (client.hear(), issuer.hear()) == ("ok;0", "hello 0")

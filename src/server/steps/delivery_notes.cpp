@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "base/file.hpp"
+#include "server/moment.hpp"
 
 namespace holdfast::server {
 namespace {
@@ -19,23 +20,48 @@ UniqueFd open_notes(int directory) {
   return file;
 }
 
+// An exception may come from a failure that hits every step, such as a database's. So the last
+// such death counts only if another step has just succeeded.
+void count_death(DeliveryNote& note) {
+  const std::uint8_t marks = note.marks;
+  if ((marks & DeliveryNote::kOut) != 0) {
+    ++note.deaths;
+    note.marks = 0;
+  } else if ((marks & DeliveryNote::kLeft) != 0) {
+    const bool proven = (marks & DeliveryNote::kLastTry) != 0;
+    if (proven || note.deaths + 1U < DeliveryNote::kDeathsToGiveUp) ++note.deaths;
+    note.marks = DeliveryNote::kThrows;
+  } else {
+    note.marks &= DeliveryNote::kThrows;
+  }
+}
+
 }  // namespace
 
 DeliveryNotes::DeliveryNotes(int directory)
     : mapping_(open_notes(directory).get()), outage_began_(past_time(head().arrived_ms)) {
+  // Release 0.3.0 named no boot.
+  if (head().connection != 0 && head().connection != this_boot()) {
+    for (DeliveryNote& note : notes()) {
+      if (note.kind != 0) note.kind = 0;
+    }
+    head().arrived_ms = 1;
+    outage_began_ = past_time(head().arrived_ms);
+  }
+  head().connection = this_boot();
   // The lowest are used first, so that few pages become dirty.
   for (std::size_t index = kCapacity; index-- > 0;) {
     DeliveryNote& note = notes()[index];
     if (note.kind == 0 || inherited_.size() >= kCapacity / 2 ||
         !inherited_.try_emplace({note.kind, note.connection, note.sequence}, &note).second) {
       free_.push_back(&note);
-    } else if (std::exchange(note.out, 0) != 0) {
-      ++note.deaths;
+    } else {
+      count_death(note);
     }
   }
 }
 
-// The first place in the file is no note, and has only the time.
+// The first place in the file is no note, and has only the time and the boot.
 DeliveryNote& DeliveryNotes::head() const {
   return *reinterpret_cast<DeliveryNote*>(mapping_.data());
 }
@@ -68,9 +94,11 @@ void DeliveryNotes::remove(DeliveryNote& note) {
   free_.push_back(&note);
 }
 
-void DeliveryNotes::excuse_all() {
+void DeliveryNotes::note_stop(bool failed) {
   for (DeliveryNote& note : notes()) {
-    if (note.out != 0) note.out = 0;
+    if (note.kind == 0 || (note.marks & DeliveryNote::kOut) == 0) continue;
+    note.marks &= ~DeliveryNote::kOut;
+    if (!failed) note.marks |= DeliveryNote::kLeft;
   }
 }
 

@@ -13,12 +13,26 @@ namespace holdfast::server {
 
 // What is known of a step that has been given out, until its commit is durable.
 struct DeliveryNote {
+  enum Mark : std::uint8_t {
+    kOut = 1,
+    // The process has stopped with the step out, or its thread has rolled it back and has not come
+    // for another. That is how an exception looks that ends the process.
+    kLeft = 2,
+    kThrows = 4,   // The last death was such an end.
+    kLastTry = 8,  // Another connection's step has just succeeded.
+  };
+  // After so many deaths a step is given out with no other suspect, with no other step, and not
+  // at all.
+  static constexpr unsigned kDeathsToSuspect = 3;
+  static constexpr unsigned kDeathsToIsolate = 9;
+  static constexpr unsigned kDeathsToGiveUp = 12;
+
   std::uint64_t connection;
   std::uint64_t sequence;
   std::int64_t arrived_ms;  // On the monotonic clock.
   std::uint32_t deliveries;
   std::uint16_t deaths;  // Of processes, while it was out.
-  std::uint8_t out;
+  std::uint8_t marks;
   std::uint8_t kind;  // Zero in a note that is free.
 };
 
@@ -31,7 +45,8 @@ class DeliveryNotes {
 
   explicit DeliveryNotes(int directory);
 
-  // When the predecessor was last known to serve. Now, if there was none.
+  // When the predecessor was last known to serve, or the boot if that is later. Now, if there was
+  // none.
   [[nodiscard]] Clock::time_point outage_began() const { return outage_began_; }
   void note_serving(Clock::time_point now);
 
@@ -44,8 +59,8 @@ class DeliveryNotes {
   // REQUIRES: !full().
   DeliveryNote& add(const DeliveryNote& note);
   void remove(DeliveryNote& note);
-  // The process is stopping of its own accord, which is no step's fault.
-  void excuse_all();
+  // The process is stopping, which the steps that are out may have caused unless it has `failed`.
+  void note_stop(bool failed);
 
  private:
   [[nodiscard]] DeliveryNote& head() const;

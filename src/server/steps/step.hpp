@@ -98,7 +98,14 @@ class Step::Impl : public holdfast_step {
   unsigned roll_backs = 0;
   bool awaited = false;  // The next batch would like to have its commit.
   bool finished = false;
-  bool undelivered = false;  // It was finished without a commit, and its bytes are to be kept.
+  bool undelivered = false;  // Its bytes were never handled as a message, and are to be kept.
 };
 
+namespace server {
+
+inline void move(StepList& from, Step::Impl& step, StepList& to) {
+  to.splice(to.end(), from, step.place);
+}
+
+}  // namespace server
 }  // namespace holdfast

@@ -4,6 +4,7 @@
 
 #include "server/catch_up.hpp"
 #include "server/loop.hpp"
+#include "server/moment.hpp"
 #include "server/server_impl.hpp"
 #include "server/undelivered.hpp"
 
@@ -80,12 +81,12 @@ void StepHandler::attach(Context& context) {
 
 void StepHandler::detach() noexcept {
   const Lock lock(queue_.mutex_);
-  stop_serving();
+  stop_serving(true);
 }
 
 // REQUIRES: the lock.
-void StepHandler::stop_serving() {
-  if (queue_.serving()) queue_.notes_->excuse_all();
+void StepHandler::stop_serving(bool failed) {
+  if (queue_.serving()) queue_.notes_->note_stop(failed);
   queue_.table_ = nullptr;
   queue_.loop_sleeps_ = false;
 }
@@ -119,7 +120,8 @@ void StepHandler::on_start() {
   }
   const std::vector<bool> waiting = context_->owner.waiting(requests);
   for (std::size_t i = 0; i < held.size(); ++i) {
-    if (waiting[i] || !held[i]->notes.link().input().empty()) held[i]->backlog_until = kNever;
+    Link& link = held[i]->notes.link();
+    if (waiting[i] || !link.input().empty()) link.note_backlog();
   }
 }
 
@@ -176,10 +178,13 @@ void StepHandler::restore_steps(StepPeer& peer) {
     Step::Impl& step = make_message(peer, key_of(*row).sequence,
                                     {message, message.substr(head.body_offset, head.body_size)});
     step.row = message_key(step.connection, step.sequence);
-    step.arrived = past_time(head.arrived_ms);
+    const auto arrival = row->saved.extras.find(store::kArrivalSection);
+    step.arrived = arrival != row->saved.extras.end() ? store::load<Moment>(arrival->second).time()
+                                                      : past_time(head.arrived_ms);
     step.from_outage = true;
     ++from_outage_;
   }
+  peer.arrivals.restore(queue_.notes_->outage_began());
   if (link.saved().has(store::kEndDelivered) && !peer.notes.has(ConnectionNotes::kEnded)) {
     make_step(Kind::ended, &peer);
   }
@@ -209,13 +214,19 @@ Step::Impl& StepHandler::make_message(StepPeer& peer, std::uint64_t sequence, co
   return step;
 }
 
+// Input that was kept waiting by an outage may have been sent at any time in it.
+Clock::time_point StepHandler::arrival_of_read(const Link& link) const {
+  if (link.reads_backlog()) return queue_.notes_->outage_began();
+  return context_->now - last_turn_ > kHeartbeat + kAway ? last_turn_ : context_->now;
+}
+
+void StepHandler::input_waits(Link& link) { peer_of(link).arrivals.note(arrival_of_read(link)); }
+
 void StepHandler::on_message(StepPeer& peer, const Frame& frame) {
   Step::Impl& step = make_message(peer, peer.notes.next_sequence(), frame);
-  if (peer.backlog_until == kNever) peer.backlog_until = context_->now + kCatchUp;
-  const bool was_stalled = context_->now - last_turn_ > kHeartbeat + kAway;
-  if (was_stalled) step.arrived = last_turn_;
-  if (context_->now < peer.backlog_until) step.arrived = queue_.notes_->outage_began();
-  step.from_outage = step.arrived != context_->now;
+  step.arrived =
+      peer.arrivals.take(frame.message.size()).value_or(arrival_of_read(peer.notes.link()));
+  step.from_outage = step.arrived < std::max(context_->started, context_->catch_up.last_return());
   from_outage_ += step.from_outage ? 1 : 0;
   step.awaited = true;
   unsaved_.push_back(&step);
@@ -227,7 +238,10 @@ void StepHandler::save_message(Step::Impl& step) {
       static_cast<std::uint32_t>(static_cast<const char*>(step.body) - step.content.data()),
       static_cast<std::uint32_t>(step.body_size)};
   step.row = message_key(step.connection, step.sequence);
-  context_->table.insert(step.row, std::string(store::bytes_of(head)).append(step.content));
+  StoredRow& row =
+      context_->table.insert(step.row, std::string(store::bytes_of(head)).append(step.content));
+  const Moment arrival = Moment::of(step.arrived);
+  row.saved.extras[store::kArrivalSection] = store::bytes_of(arrival);
 }
 
 // It goes on at half of what stopped it.
@@ -265,6 +279,11 @@ void StepHandler::make_closed_steps() {
     peer.phase = StepPeer::Phase::sealed;
     Step::Impl& step = make_step(Kind::closed, &peer);
     if (!link.saved().has(store::kDiscardsInput)) set_content(step, link.input());
+    step.undelivered = !step.content.empty() && link.has_stranded_input();
+    if (step.undelivered) {
+      context_->log("input from {} could not be framed, and is kept under {}",
+                    peer.address.to_string(), undelivered_prefix(id));
+    }
     step.reason = link.core().error();
     step.lost = peer.notes.unacknowledged();
     step.unacknowledged = step.lost.size();
@@ -278,7 +297,7 @@ void StepHandler::on_due(const StoredRow& row) {
   step.key = &step.row[1];
   step.key_size = row.key().size();
   step.stale = row.stale() ? 1 : 0;
-  step.arrived = row.due;
+  step.arrived = row.first_due();
   step.since = context_->now;
   due_rows_.splice(due_rows_.end(), made_, step.place);
 }

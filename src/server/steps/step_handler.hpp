@@ -23,6 +23,7 @@ class StepHandler final : public Companion {
   void attach(Context& context) override;
   void detach() noexcept override;
   std::unique_lock<std::mutex> lock_table() override { return Lock(queue_.mutex_); }
+  void input_waits(Link& link) override;
   void on_due(const StoredRow& row) override;
 
   // step_handler_commits.cpp: from commits to the store.
@@ -43,6 +44,7 @@ class StepHandler final : public Companion {
   void keep_orphans();
   void restore_steps(StepPeer& peer);
   void on_start();
+  [[nodiscard]] Clock::time_point arrival_of_read(const Link& link) const;
   void on_message(StepPeer& peer, const Frame& frame);
   void on_close(StepPeer& peer);
   Step::Impl& make_step(Step::Kind kind, StepPeer* peer, std::uint64_t sequence = 0);
@@ -53,7 +55,7 @@ class StepHandler final : public Companion {
 
   // step_handler_commits.cpp
   [[nodiscard]] bool waits_for_upstream(const Step::Impl& due) const;
-  void stop_serving();
+  void stop_serving(bool failed);
   void exchange(bool batch_follows);
   void publish();
   void give_up_on(Step::Impl& step);

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "server/catch_up.hpp"
+#include "server/due_rows.hpp"
 #include "server/server_impl.hpp"
 #include "server/steps/step_handler.hpp"
 #include "server/undelivered.hpp"
@@ -20,7 +21,6 @@ constexpr int kMostWaits = 4;
 constexpr auto kTooSlowToAwait = 400us;
 // How soon the loop wakes another thread for steps that nobody has taken.
 constexpr auto kLookAgain = 1ms;
-constexpr auto kPauseForDeadlyRow = 1min;
 constexpr unsigned kRollBacksToTell = 8;
 constexpr std::uint64_t kNumbersReserved = 1024;
 constexpr std::size_t kSpareSteps = 4096;
@@ -51,6 +51,7 @@ void StepHandler::step() {
     }
     queue_.offer(delayed, delayed.front());
   }
+  queue_.retry_parked(context_->now);
   publish();
   while (!due_rows_.empty() && !waits_for_upstream(due_rows_.front())) {
     made_.splice(made_.end(), due_rows_, due_rows_.begin());
@@ -79,7 +80,10 @@ void StepHandler::before_batch(bool last) {
   publish();
   if (!last) await_commits(lock);
   exchange(true);
-  if (last) return stop_serving();
+  if (last) {
+    for (DeliveryNote* note : syncing_) note->marks = 0;
+    return stop_serving(false);
+  }
   woke_at_ = context_->now;
   queue_.unlock_and_notify(lock, true);
 }
@@ -145,11 +149,16 @@ void StepHandler::publish() {
     Step::Impl& step = made_.front();
     step.note = queue_.notes_->inherit(step.kind, step.connection, step.sequence);
     if (step.note != nullptr && step.is(Kind::message)) {
-      step.arrived = past_time(step.note->arrived_ms);
+      step.arrived = std::min(step.arrived, past_time(step.note->arrived_ms));
     }
-    if (step.note != nullptr && step.note->deaths >= StepQueue::kDeathsToGiveUp) {
+    if (step.note != nullptr && step.note->deaths >= DeliveryNote::kDeathsToGiveUp) {
       give_up_on(step);
     } else {
+      if (StepQueue::awaits_evidence(step)) {
+        context_->log("a step{} keeps ending the process, and waits until another succeeds",
+                      step.peer == nullptr ? "" : " of " + step.peer->address.to_string());
+        step.awaited = false;
+      }
       queue_.add(made_, step);
     }
   }

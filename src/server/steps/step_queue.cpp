@@ -18,12 +18,6 @@ constexpr Clock::duration kWorthAThread = 25us;
 constexpr Clock::duration kLongestCounted = 1ms;
 constexpr unsigned kUpstreamTurns = 8;
 
-void move(StepList& from, Step::Impl& step, StepList& to) { to.splice(to.end(), from, step.place); }
-
-bool is_suspect(const Step::Impl& step) {
-  return step.note != nullptr && step.note->deaths >= StepQueue::kDeathsToSuspect;
-}
-
 void release_receivers(Step::Impl& step) {
   for (StepPeer* peer : step.effects.receivers) --peer->senders;
   step.effects.receivers.clear();
@@ -79,22 +73,6 @@ void StepQueue::admit(StepPeer& peer) {
   }
 }
 
-// Whatever else is out dies with the step that kills the process, and becomes a suspect too. So
-// suspects go one at a time, and only the guilty one goes on being counted.
-void StepQueue::offer(StepList& from, Step::Impl& step) {
-  if (is_suspect(step)) {
-    if (suspect_ != nullptr) return move(from, step, suspects_);
-    suspect_ = step.note;
-  }
-  move(from, step, step.upstream >= 0 ? ready_from_upstreams_ : ready_);
-}
-
-void StepQueue::end_suspicion(const DeliveryNote* note) {
-  if (note != suspect_) return;
-  suspect_ = nullptr;
-  if (!suspects_.empty()) offer(suspects_, suspects_.front());
-}
-
 void StepQueue::finish(StepList& from, Step::Impl& step) {
   step.finished = true;
   if (std::exchange(step.awaited, false)) --awaited_;
@@ -105,6 +83,7 @@ std::optional<std::size_t> StepQueue::next(Clock::time_point deadline,
                                            std::span<holdfast_step*> steps) {
   Lock lock(mutex_);
   std::size_t count = 0;
+  note_return();
   while (!stopped_) {
     const Clock::time_point now = Clock::now();
     while (count < steps.size() && (steps[count] = take_ready(now)) != nullptr) ++count;
@@ -129,6 +108,7 @@ std::optional<std::size_t> StepQueue::next(Clock::time_point deadline,
 
 // One upstream answers for all the terminals, so it cannot wait its turn among them.
 StepList& StepQueue::next_ready_list() {
+  if (!isolated_.empty()) return isolated_;
   if (!unnoted_.empty() && can_note()) return unnoted_;
   if (ready_from_upstreams_.empty() || (!ready_.empty() && upstream_turns_ >= kUpstreamTurns)) {
     upstream_turns_ = 0;
@@ -139,9 +119,11 @@ StepList& StepQueue::next_ready_list() {
 }
 
 Step::Impl* StepQueue::take_ready(Clock::time_point now) {
-  while (serving() && ready_count() > 0) {
+  while (serving() && ready_count() > 0 && !keeps_others_back(now)) {
     StepList& ready = next_ready_list();
     Step::Impl& step = ready.front();
+    if (step.note != nullptr)
+      std::erase_if(left_, [&](auto& each) { return each.second == step.note; });
     if (step.is(Kind::due) && !row_is_still_due(step)) {
       end_suspicion(step.note);
       finish(ready, step);
@@ -157,7 +139,7 @@ Step::Impl* StepQueue::take_ready(Clock::time_point now) {
                                 .arrived_ms = to_ms(step.arrived),
                                 .kind = static_cast<std::uint8_t>(step.kind)});
     }
-    step.note->out = 1;
+    step.note->marks = (step.note->marks & DeliveryNote::kLastTry) | DeliveryNote::kOut;
     step.deliveries = ++step.note->deliveries;
     move(ready, step, out_);
     give_out(step, now);
@@ -216,6 +198,7 @@ Outcome StepQueue::commit(Step::Impl& step) {
   for (const auto& [key, change] : step.effects.changes) changes_[key] = &change;
   release_receivers(step);
   finish(out_, step);
+  note_success(step);
   for (const Action& action : step.effects.actions) {
     const auto found = action.what == Action::kSend ? peers_.end() : peers_.find(action.connection);
     if (found == peers_.end()) continue;
@@ -242,7 +225,7 @@ void StepQueue::take_back(Step::Impl& step) {
   release_receivers(step);
   step.effects.clear();
   if (step.is(Kind::begun)) return finish(out_, step);
-  step.note->out = 0;
+  step.note->marks &= ~DeliveryNote::kOut;
   end_suspicion(step.note);
 }
 
@@ -251,6 +234,7 @@ void StepQueue::roll_back(Step::Impl& step) noexcept {
   if (!serving()) return;
   take_back(step);
   if (!step.finished) {
+    note_left(*step.note);
     const Clock::duration pause = kFirstPause * (1U << std::min(step.roll_backs++, 16U));
     step.since = Clock::now() + std::min(pause, kLongestPause);
     auto later = delayed_.end();

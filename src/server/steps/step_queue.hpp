@@ -9,12 +9,14 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <thread>
 #include <unordered_map>
 #include <vector>
 
 #include "base/random.hpp"
 #include "server/mailbox.hpp"
 #include "server/row_table.hpp"
+#include "server/steps/arrivals.hpp"
 #include "server/steps/connection_notes.hpp"
 #include "server/steps/delivery_notes.hpp"
 #include "server/steps/step.hpp"
@@ -29,7 +31,7 @@ struct StepPeer {
     sealed,  // Its closed step has been made, so it is too late to list another message.
   };
 
-  explicit StepPeer(Link& link) : address(link.peer()), notes(link) {}
+  explicit StepPeer(Link& link) : address(link.peer()), notes(link), arrivals(link) {}
 
   const Address address;
   int upstream = -1;
@@ -49,23 +51,17 @@ struct StepPeer {
 
   // For the loop's thread alone.
   ConnectionNotes notes;
+  Arrivals arrivals;
   std::size_t pending = 0;  // Steps that have been made and not applied.
   std::size_t pending_bytes = 0;
   bool paused = false;
   bool over = false;
-  // Until that time, its messages count as having been sent in the outage.
-  Clock::time_point backlog_until = kAtOnce;
 };
 
 // Where the event loop and the application's threads meet. A commit is checked and decided here,
 // under one lock, and the loop applies the commits in the same order.
 class StepQueue : public std::enable_shared_from_this<StepQueue> {
  public:
-  // A step is given out alone once this many processes have died with it out, and no more after
-  // this many.
-  static constexpr unsigned kDeathsToSuspect = 3;
-  static constexpr unsigned kDeathsToGiveUp = 12;
-
   StepQueue(ServerOptions options, StepOptions step_options)
       : options_(std::move(options)), step_options_(std::move(step_options)) {}
 
@@ -113,18 +109,28 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   void add(StepList& from, Step::Impl& step);
   void admit(StepPeer& peer);
   [[nodiscard]] std::size_t ready_count() const {
-    return ready_.size() + ready_from_upstreams_.size() + (can_note() ? unnoted_.size() : 0);
+    return isolated_.size() + ready_.size() + ready_from_upstreams_.size() +
+           (can_note() ? unnoted_.size() : 0);
   }
   [[nodiscard]] bool can_note() const { return notes_ && !notes_->full(); }
   [[nodiscard]] bool steps_are_quick() const;
   StepList& next_ready_list();
-  void offer(StepList& from, Step::Impl& step);
-  void end_suspicion(const DeliveryNote* note);
   Step::Impl* take_ready(Clock::time_point now);
   void give_out(Step::Impl& step, Clock::time_point now);
   void take_back(Step::Impl& step);
   void finish(StepList& from, Step::Impl& step);
   void unlock_and_notify(Lock& lock, bool wake_a_thread);
+
+  // step_queue_suspects.cpp
+  [[nodiscard]] static bool awaits_evidence(const Step::Impl& step);
+  void offer(StepList& from, Step::Impl& step);
+  void offer_now(StepList& from, Step::Impl& step);
+  void end_suspicion(const DeliveryNote* note);
+  [[nodiscard]] bool keeps_others_back(Clock::time_point now) const;
+  void note_success(const Step::Impl& step);
+  void retry_parked(Clock::time_point now);
+  void note_left(DeliveryNote& note);
+  void note_return();
 
   const ServerOptions options_;
   const StepOptions step_options_;
@@ -154,10 +160,15 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   StepList ready_from_upstreams_;
   StepList unnoted_;  // Their turn came while there was no room for another note.
   StepList suspects_;
+  StepList isolated_;  // The suspect whose turn it is, if no other step may be out with it.
+  StepList parked_;    // Until a step of another connection succeeds.
   StepList delayed_;
   StepList out_;
   StepList finished_;
   const DeliveryNote* suspect_ = nullptr;  // Of the one that is out, until its commit is durable.
+  Clock::time_point isolated_until_ = kAtOnce;
+  // What each thread has rolled back since it last asked for a step.
+  std::map<std::thread::id, DeliveryNote*> left_;
   // The changes to rows in finished_, which the table does not have yet.
   std::map<std::string_view, const RowChange*> changes_;
 

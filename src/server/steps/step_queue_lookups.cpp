@@ -37,7 +37,9 @@ std::uint64_t StepQueue::upstream(std::size_t index) const {
   const Lock lock(mutex_);
   if (index >= upstreams_.size()) return 0;
   const StepPeer* const peer = find_peer(upstreams_[index]);
-  return peer != nullptr && peer->phase == StepPeer::Phase::open ? upstreams_[index] : 0;
+  // Nothing may overtake what the opened step sends, such as a sign-on.
+  const bool ready = peer != nullptr && peer->known && peer->phase == StepPeer::Phase::open;
+  return ready ? upstreams_[index] : 0;
 }
 
 std::optional<Address> StepQueue::peer(std::uint64_t connection) const {

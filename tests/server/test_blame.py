@@ -1,0 +1,103 @@
+"""A session that fails the handler costs only itself, and a bad release costs none."""
+import time
+
+import pytest
+from harness import expect_reset, wait_until
+from terminals import wait_acknowledged
+from testbed import UPSTREAM, Bed, Client, listen_upstream
+
+
+def stored_clients(bed, count):
+    clients = [bed.client() for _ in range(count)]
+    assert [each.ask("count") for each in clients] == ["1"] * count
+    return clients
+
+
+@pytest.mark.parametrize("poison", ["crash", "timer 300"])
+def test_a_session_that_crashes_the_worker_is_found_although_each_life_greets_it(rig, poison):
+    bed = Bed(rig)
+    guilty, other = stored_clients(bed, 2)
+    assert guilty.ask("tick-on-resume", "echo stored") == "stored"
+    bed.process.kill()
+    bed.start(env={"FLAW": "crashes on timers"})
+    assert guilty.hear() == "tick"
+    guilty.say(poison)
+    wait_until(lambda: "keeps taking the process down" in bed.process.output(), "the verdict")
+    expect_reset(guilty.socket)
+    assert other.ask("count") == "2"
+
+
+def test_an_upstreams_messages_do_not_vouch_for_a_release_that_fails_every_terminal(rig):
+    listener = listen_upstream(rig)
+    bed = Bed(rig, UPSTREAM)
+    far, clients = Client(listener.accept()[0]), stored_clients(bed, 10)
+    assert far.ask("echo stored") == "stored"
+    bed.process.kill()
+    far.say(*["cancel"] * 200)
+    for each in clients:
+        each.say("count")
+    bed.spawn(env={"FLAW": "terminals"})
+    wait_until(lambda: "held for a rollback" in bed.process.output(), "the worker to give up")
+    # Its successor keeps them too, and serves whoever it can.
+    assert far.ask("echo alive") == "alive"
+    bed.crash()
+    assert [each.hear() for each in clients] == ["2"] * 10
+
+
+def test_a_bad_release_with_few_requests_loses_neither_stored_nor_new_sessions(rig):
+    bed = Bed(rig)
+    stored, _ = stored_clients(bed, 2)
+    bed.process.kill()
+    bed.start(env={"FLAW": "on_input"})
+    new = bed.client()
+    for each in (stored, new):
+        each.say("count")
+        wait_acknowledged(each)
+    time.sleep(2.5)  # Longer than a probation's first round.
+    bed.crash()
+    assert (stored.hear(), new.hear()) == ("2", "1")
+
+
+@pytest.mark.parametrize("how,line", [("throw", "tried again"), ("crash", "waits a minute")])
+def test_a_due_row_that_always_fails_stops_no_session(rig, how, line):
+    bed = Bed(rig)
+    client, = stored_clients(bed, 1)
+    client.say(f"row 0 {how}")
+    wait_until(lambda: line in bed.process.output(), "the verdict")
+    assert client.ask("count") == "2"
+
+
+def test_a_reader_of_records_that_always_throws_stops_no_session(rig):
+    bed = Bed(rig)
+    client, = stored_clients(bed, 1)
+    bed.process.kill()
+    bed.start(env={"FLAW": "on_records"})
+    workers = bed.process.children()
+    client.say("record kept")
+    wait_until(lambda: "a flaw of this release" in bed.process.output(), "the exception")
+    assert client.ask("count") == "2"
+    assert bed.process.children() == workers
+    bed.crash()
+    assert wait_until(bed.records) == ["kept"]
+
+
+def test_a_session_that_is_reset_for_crashing_gets_on_resume_before_on_close(rig):
+    bed = Bed(rig)
+    guilty = bed.client()
+    assert guilty.ask("tick-on-resume", "echo stored") == "stored"
+    guilty.say("crash")
+    expect_reset(guilty.socket)
+    wait_until(lambda: "closed" in "".join(bed.records()), "on_close")
+    assert bed.records()[0] == "it was resumed"
+
+
+def test_a_row_waits_for_sessions_that_a_mistaken_start_cannot_resume(rig):
+    bed = Bed(rig)
+    client = bed.client()
+    assert client.ask("row 2000 say", "echo set") == "set"
+    bed.process.kill()
+    bed.start(env={"FLAW": "plain"})
+    time.sleep(2.5)
+    assert bed.process.terminate() == 0
+    bed.start()
+    assert client.hear() == "due"
