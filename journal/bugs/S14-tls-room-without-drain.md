@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** `Link::seal()` notes it. It clears its bit in the list of unsealed links last, because noting is a change, which would
 otherwise append to the list while the loop walks it.
 
-**Tests.** `tests/tls/test_room.py`.
+**Tests.** `tests/tls/test_callbacks.py`.
 
 **Cost.** None.

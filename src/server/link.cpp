@@ -83,9 +83,9 @@ Link& Link::open(Context& context, Session session, std::uint16_t upstream_place
 
 void Link::greet() {
   run_timer_until(Timer::off, kNever);
-  if (context_.handler.on_open && !ending()) {
-    call(Event::open, [&] { context_.handler.on_open(*this); });
-  }
+  if (ending()) return;
+  announced_ = true;
+  if (context_.handler.on_open) call(Event::open, [&] { context_.handler.on_open(*this); });
 }
 
 Link& Link::load(Context& context, store::SavedSession& saved) {
@@ -288,15 +288,15 @@ void Link::take_turn(std::size_t quantum) {
 
 void Link::deliver_close() {
   log_tls_failure();
+  if (!announced_ || core_.handshaking()) return;
   bool delivered = false;
-  if (context_.handler.on_close && !core_.handshaking() &&
-      context_.guard.verdict(saved_) != CrashGuard::kEvenOnClose) {
+  if (context_.handler.on_close && context_.guard.verdict(saved_) != CrashGuard::kEvenOnClose) {
     call(Event::close, [&] {
       context_.handler.on_close(*this, core_.error());
       delivered = true;
     });
   }
-  if (!delivered && is_current() && has_stranded_input()) keep_input_as_row();
+  if (!delivered && has_stranded_input()) keep_input_as_row();
 }
 
 // A handler that has asked for the end, or has thrown, wants no more of the input.

@@ -214,11 +214,11 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   std::uint8_t passed_ = 0;  // The callbacks that have returned for it, as bits.
   const bool outbound_;
   bool had_backlog_ = false;
-  bool in_framing_ = false;     // The framing's function is running, or has thrown.
-  bool announced_ = false;      // Also if it had ended before it was judged, and so has no record.
-  bool aborting_ = false;       // The running callback has called abort().
-  bool answered_ = false;       // Output has been made since the socket was attached.
-  bool unoffered_ = false;      // The handler may want some of the input.
+  bool in_framing_ = false;  // The framing's function is running, or has thrown.
+  bool announced_ = false;   // By on_open or on_resume, even if it had ended and so has no record.
+  bool aborting_ = false;    // The running callback has called abort().
+  bool answered_ = false;    // Output has been made since the socket was attached.
+  bool unoffered_ = false;   // The handler may want some of the input.
   bool offering_late_ = false;  // The running callback has input of a session that has ended.
   bool paused_ = false;
 };

@@ -22,7 +22,7 @@ constexpr std::size_t kBacklog = std::size_t{8} << 10;
 bool Link::blocked() const {
   // The peer may have been acknowledged for input that had to wait.
   if (core_.is(Phase::ended)) {
-    return paused_ || standing_ == Standing::set_aside || !is_current() || core_.handshaking() ||
+    return paused_ || standing_ == Standing::set_aside || !announced_ || core_.handshaking() ||
            context_.guard.verdict(saved_) != CrashGuard::kInnocent;
   }
   if (!gets_callbacks()) return true;

@@ -56,6 +56,21 @@ TEST_F(Queue, BegunStepsOfDifferentProcessesHaveDifferentSequences) {
   }
 }
 
+TEST_F(Queue, TheLogMayCallSteps) {
+  std::atomic<Steps*> running = nullptr;
+  std::atomic<bool> logged = false;
+  const auto on_log = [&](std::string_view) {
+    if (const Steps* const steps = running) logged = steps->upstream() == 0;
+  };
+  Steps steps(options_, {.on_log = on_log});
+  running = &steps;
+  Step putting = steps.begin();
+  putting.put("row", "", 0ms);
+  ASSERT_TRUE(putting.commit());
+  while (!logged) ASSERT_TRUE(steps.next(20s));  // Each is rolled back, which is logged in the end.
+  running = nullptr;
+}
+
 TEST_F(Queue, StepsGoOnAfterMoreWereRolledBackThanCanBeOut) {
   constexpr std::size_t kMostOut = 65536;
   constexpr std::size_t kRows = kMostOut + 100;

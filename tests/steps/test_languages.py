@@ -46,7 +46,8 @@ def test_each_language_has_the_same_calls_and_fields(rig):
                               "holdfast.Steps"], check=True, capture_output=True)
     in_java = {re.sub("([A-Z])", r"_\1", each).lower()
                for each in re.findall(r"(\w+)\(", listing.stdout.decode())}
-    assert in_java - {"open", "stopped"} == in_c
+    # The Netty channel is in another package, and adds the writes that it still holds.
+    assert in_java - {"open", "stopped", "add_unacknowledged"} == in_c
 
 
 def take_counter_through_crashes(rig, *command, **options):

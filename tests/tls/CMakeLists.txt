@@ -15,7 +15,7 @@ gtest_discover_tests(tls_channel_test TEST_PREFIX tls. DISCOVERY_MODE PRE_TEST)
 
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 holdfast_add_pytest(JOBS 4 FILES test_clients.py test_gateway.py test_nonces.py test_upstreams.py)
-holdfast_add_pytest(FILES test_room.py)
+holdfast_add_pytest(FILES test_callbacks.py)
 # An ordinary interpreter cannot load a sanitized library.
 holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_python.py)
 if(HOLDFAST_JAVA)

@@ -104,8 +104,8 @@ void StepHandler::keep_orphans() {
     ++counts[connection];
   }
   for (const auto& [connection, count] : counts) {
-    context_->log("{} messages of a stale or damaged session are kept under {}", count,
-                  undelivered_prefix(connection));
+    log("{} messages of a stale or damaged session are kept under {}", count,
+        undelivered_prefix(connection));
   }
 }
 
@@ -155,8 +155,8 @@ void StepHandler::describe(StepPeer& peer) {
 
 // What follows a message that cannot be handled would have a gap. REQUIRES: the lock.
 void StepHandler::break_off(StepPeer& peer, Errc reason, std::string_view why) {
-  context_->log("resetting {}: {}; its messages are kept under {}", peer.address.to_string(), why,
-                undelivered_prefix(peer.notes.link().id()));
+  log("resetting {}: {}; its messages are kept under {}", peer.address.to_string(), why,
+      undelivered_prefix(peer.notes.link().id()));
   peer.notes.link().end(reason);
   peer.notes.reach(ConnectionNotes::kBroken);
   peer.phase = std::max(peer.phase, StepPeer::Phase::silent);
@@ -281,8 +281,8 @@ void StepHandler::make_closed_steps() {
     if (!link.saved().has(store::kDiscardsInput)) set_content(step, link.input());
     step.undelivered = !step.content.empty() && link.has_stranded_input();
     if (step.undelivered) {
-      context_->log("input from {} could not be framed, and is kept under {}",
-                    peer.address.to_string(), undelivered_prefix(id));
+      log("input from {} could not be framed, and is kept under {}", peer.address.to_string(),
+          undelivered_prefix(id));
     }
     step.reason = link.core().error();
     step.lost = peer.notes.unacknowledged();

@@ -37,6 +37,15 @@ class StepHandler final : public Companion {
   // The loop turns at least this often, so that it and a successor know when an outage began.
   static constexpr std::chrono::milliseconds kHeartbeat{250};
 
+  // The application's on_log may call Steps, so lines wait until the lock is free.
+  template <typename... Args>
+  void log(fmt::format_string<Args...> format, Args&&... args) {
+    lines_.push_back(fmt::format(format, std::forward<Args>(args)...));
+  }
+  void flush_log() {
+    for (const std::string& line : std::exchange(lines_, {})) context_->log("{}", line);
+  }
+
   // step_handler.cpp
   StepPeer& peer_of(Connection& connection);
   void describe(StepPeer& peer);
@@ -69,6 +78,7 @@ class StepHandler final : public Companion {
   StepList made_;  // Since the queue was last locked.
   StepList due_rows_;
   StepList spare_;
+  std::vector<std::string> lines_;
   std::vector<Step::Impl*> unsaved_;
   std::vector<std::uint64_t> closing_;
   // The notes of steps whose commits are in the next batch, and in the one that is being synced.

@@ -46,8 +46,8 @@ void StepHandler::step() {
   for (StepList& delayed = queue_.delayed_;
        !delayed.empty() && delayed.front().since <= context_->now;) {
     if (const Step::Impl& step = delayed.front(); step.roll_backs == kRollBacksToTell) {
-      context_->log("a step{} keeps being rolled back, and what follows it may have to wait",
-                    step.peer == nullptr ? "" : " of " + step.peer->address.to_string());
+      log("a step{} keeps being rolled back, and what follows it may have to wait",
+          step.peer == nullptr ? "" : " of " + step.peer->address.to_string());
     }
     queue_.offer(delayed, delayed.front());
   }
@@ -62,6 +62,7 @@ void StepHandler::step() {
                        context_->now < woke_at_ + kLookAgain;
   if (!gathers) woke_at_ = context_->now;
   queue_.unlock_and_notify(lock, !gathers);
+  flush_log();
 }
 
 // A time-out must not overtake an answer that came in time, and waits for its turn.
@@ -82,10 +83,11 @@ void StepHandler::before_batch(bool last) {
   exchange(true);
   if (last) {
     for (DeliveryNote* note : syncing_) note->marks = 0;
-    return stop_serving(false);
+    stop_serving(false);
   }
   woke_at_ = context_->now;
   queue_.unlock_and_notify(lock, true);
+  flush_log();
 }
 
 void StepHandler::await_commits(Lock& lock) {
@@ -155,8 +157,8 @@ void StepHandler::publish() {
       give_up_on(step);
     } else {
       if (StepQueue::awaits_evidence(step)) {
-        context_->log("a step{} keeps ending the process, and waits until another succeeds",
-                      step.peer == nullptr ? "" : " of " + step.peer->address.to_string());
+        log("a step{} keeps ending the process, and waits until another succeeds",
+            step.peer == nullptr ? "" : " of " + step.peer->address.to_string());
         step.awaited = false;
       }
       queue_.add(made_, step);
@@ -168,7 +170,7 @@ void StepHandler::publish() {
 void StepHandler::give_up_on(Step::Impl& step) {
   step.awaited = false;
   if (step.peer == nullptr) {
-    context_->log("a due row keeps taking the process down, and waits a minute");
+    log("a due row keeps taking the process down, and waits a minute");
     step.since = context_->now + kPauseForDeadlyRow;
     queue_.delayed_.splice(queue_.delayed_.end(), made_, step.place);
     return;
