@@ -15,6 +15,7 @@
 #include "daemon/datapath/firewall.hpp"
 #include "daemon/datapath/hooks.hpp"
 #include "daemon/datapath/obstacles.hpp"
+#include "daemon/datapath/setup.hpp"
 #include "daemon/datapath/tcp_options.hpp"
 #include "daemon/sys/files.hpp"
 
@@ -203,12 +204,23 @@ void check_kernel(Checkup& checkup, const Config& config) {
   checkup.run("firewall", Level::warning,
               "accept the service's ports in and out, whatever conntrack makes of a splice",
               [&] { return check_firewall(config); });
-  for (const Obstacle& each : find_obstacles(config)) {
+  std::vector<Obstacle> obstacles;
+  try {
+    obstacles = find_obstacles(config);
+  } catch (const std::exception& error) {
+    checkup.add({Level::warning, "obstacles", error.what(), "look for NAT and IPsec by hand"});
+  }
+  for (const Obstacle& each : obstacles) {
     checkup.add({each.served ? Level::ok : Level::warning, each.kind,
                  fmt::format("service {}: {}", each.service, each.cause),
                  each.served ? "" : each.fix});
   }
   check_links(checkup, config);
+  if (find_running().empty()) return;
+  checkup.run("sessions", Level::error, "correct the file before the daemon is restarted", [&] {
+    refuse_unfit(config, Tables::of(find_running().at(0)));
+    return "those in the table can go on under this file";
+  });
 }
 
 }  // namespace

@@ -143,7 +143,7 @@ void reset(const Options& options) {
   if (!options.all &&
       std::ranges::none_of(std::array{"service", "peer", "state", "id"},
                            [&](auto key) { return options.request.contains(key); })) {
-    fail("choose sessions with --service, --peer, --state or --id, or say --all");
+    throw UsageError("choose sessions with --service, --peer, --state or --id, or say --all");
   }
   fmt::print("sessions {}reset: {}\n", options.request.contains("dry_run") ? "that would be " : "",
              ask(options.request)["reset"].dump());
@@ -157,7 +157,8 @@ void hold(const Options& options) {
 void reload(const Options& options) { ask(options.request); }
 
 void drop_state(const Options& options) {
-  if (!options.yes) fail("this throws the session table away, as a rehearsal; add --yes to do it");
+  if (!options.yes)
+    throw UsageError("this throws the session table away, as a rehearsal; add --yes to do it");
   ask(options.request);
 }
 

@@ -7,6 +7,11 @@
 
 namespace holdfast::cli {
 
+// A command line that is wrong whatever the daemon's state.
+struct UsageError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 struct Options {
   Json request = Json::object();  // For the daemon: the command, and the options that were given.
   std::string config;

@@ -41,8 +41,9 @@ std::function<void()> helper(bpf_func_id id) {
 std::function<void()> rule(const char* family, const char* text) {
   return [=] {
     Nft dry_run(0, true);
-    if (!dry_run.run(fmt::format("table {} holdfast_trial {{ chain trial {{ type route hook output"
-                                 " priority 0; {}; }}; }}",
+    // The listing keeps the library from reading others' sets, on which it may crash.
+    if (!dry_run.run(fmt::format("table {0} holdfast_trial {{ chain trial {{ type route hook output"
+                                 " priority 0; {1}; }}; }}\nlist table {0} holdfast_trial",
                                  family, text))) {
       fail("{}", dry_run.error());
     }
@@ -69,7 +70,7 @@ std::vector<KernelFeature> kernel_features() {
       {"lists of UDP sockets", "the module udp_diag", [] { Sockets().udp_cookies(); }},
       {"lists of TCP sockets", "the module tcp_diag", [] { Sockets().ordinary_connections(1); }},
       // No socket has port zero, so this destroys nothing, but a kernel without the call says so.
-      {"a way to destroy sockets", "CONFIG_INET_DIAG_DESTROY", [] { Sockets().destroy({}, 1); }},
+      {"a way to destroy sockets", "CONFIG_INET_DIAG_DESTROY", [] { Sockets().destroy({}, 0, 1); }},
   };
 }
 

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.hpp"
+#include "daemon/admin/selection.hpp"
 #include "daemon/daemon.hpp"
 #include "daemon/datapath/census.hpp"
 #include "daemon/sys/log.hpp"
@@ -10,6 +11,18 @@ namespace holdfast::cli {
 namespace {
 
 constexpr int kUsageError = 2;
+
+template <typename Parse>
+std::function<std::string(const std::string&)> readable_by(Parse parse) {
+  return [parse](const std::string& text) -> std::string {
+    try {
+      parse(text);
+      return "";
+    } catch (const std::exception& error) {
+      return error.what();
+    }
+  };
+}
 
 // One subcommand, and the options that several share.
 class Command {
@@ -47,8 +60,12 @@ class Command {
 
   Command& selectors() {
     pass<std::string>("service", "Only this service")->type_name("NAME");
-    pass<std::string>("peer", "Only this address, address:port or subnet")->type_name("ADDRESS");
-    pass<std::string>("id", "Only the session with this id")->type_name("HEX");
+    pass<std::string>("peer", "Only this address, address:port or subnet")
+        ->type_name("ADDRESS")
+        ->check(readable_by(daemon::Selection::parse_peer));
+    pass<std::string>("id", "Only the session with this id")
+        ->type_name("HEX")
+        ->check(readable_by(daemon::Selection::parse_id));
     return *this;
   }
 
@@ -139,6 +156,6 @@ int main(int argc, char** argv) {
     return holdfast::cli::run(argc, argv);
   } catch (const std::exception& error) {
     holdfast::daemon::log_line(std::string("holdfast: ") + error.what());
-    return 1;
+    return dynamic_cast<const holdfast::cli::UsageError*>(&error) ? holdfast::cli::kUsageError : 1;
   }
 }

@@ -239,12 +239,18 @@ void DaemonLink::handle_welcome(control::Message& message) {
   }
   if (active) become(Role::active);
   if (recovered_) recovered_ = post_locked({.kind = Kind::recovered}, false);
-  if (!listeners_.empty()) post_listener();
+  std::vector<int> sockets;
+  for (const auto& [cookie, fd] : listener_fds_) {
+    if (has_cookie(fd, cookie) && sockets.size() < control::kMaxDescriptors) sockets.push_back(fd);
+  }
+  if (!listeners_.empty()) post_listener(sockets);
   wake_after_locked(0ns);  // The sessions may have to be adopted.
 }
 
-std::shared_ptr<Reply> DaemonLink::post_listener() {
-  return post_locked({.kind = Kind::listens, .body = std::as_bytes(std::span(listeners_))}, false);
+std::shared_ptr<Reply> DaemonLink::post_listener(std::span<const int> sockets) {
+  return post_locked(
+      {.kind = Kind::listens, .body = std::as_bytes(std::span(listeners_)), .descriptors = sockets},
+      false);
 }
 
 void DaemonLink::become(Role role) {
@@ -331,14 +337,18 @@ bool DaemonLink::wait(Clock::duration patience, const std::function<bool()>& don
   return false;
 }
 
-std::shared_ptr<Reply> DaemonLink::declare_listener(std::uint64_t cookie, const Address& address) {
+std::shared_ptr<Reply> DaemonLink::declare_listener(int socket, const Address& address) {
   const std::scoped_lock lock(mutex_);
+  const std::uint64_t cookie = socket < 0 ? 0 : control::cookie_of(socket);
+  std::erase_if(listener_fds_,
+                [](const auto& each) { return !has_cookie(each.second, each.first); });
+  if (socket >= 0) listener_fds_[cookie] = socket;
   std::erase_if(listeners_, [&](const control::Ref& each) {
     return each.id == 0 && control::local_of(each.flow) == address;
   });
   if (listeners_.size() == control::kMaxRefs) listeners_.erase(listeners_.begin());
   listeners_.push_back({.flow = control::flow_of(address, {}), .id = cookie});
-  return post_listener();
+  return post_listener({});
 }
 
 void DaemonLink::declare_recovered() {

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -82,8 +83,8 @@ class DaemonLink {
   // runs out first. Later waits then end at once, until the daemon is heard from again.
   bool wait(Clock::duration patience, const std::function<bool()>& done);
 
-  // A new daemon is told these again. The cookie is zero for an address that another program has.
-  std::shared_ptr<Reply> declare_listener(std::uint64_t cookie, const Address& address);
+  // A new daemon is told these again. The socket is -1 for an address that another program has.
+  std::shared_ptr<Reply> declare_listener(int socket, const Address& address);
   void declare_recovered();
   // The daemon sends its offers of outbound sessions before it answers that.
   [[nodiscard]] std::shared_ptr<const Reply> recovered_reply() const;
@@ -101,7 +102,7 @@ class DaemonLink {
   void handle(control::Message& message);
   void handle_welcome(control::Message& message);
   std::error_code take_welcome(control::Message& message);
-  std::shared_ptr<Reply> post_listener();
+  std::shared_ptr<Reply> post_listener(std::span<const int> sockets);
   void become(Role role);
   void finish(Reply& reply);
   std::shared_ptr<Reply> post_locked(const Request& request, bool wakes);
@@ -130,9 +131,10 @@ class DaemonLink {
   Notices notices_;
   std::vector<control::Ref> offers_;
   std::vector<control::Ref> held_;
-  Reply refusal_;                        // Of the last hello.
-  std::vector<control::Ref> listeners_;  // The latest, which may have been closed since.
-  std::shared_ptr<Reply> recovered_;     // Null until that is declared.
+  Reply refusal_;                              // Of the last hello.
+  std::vector<control::Ref> listeners_;        // The latest, which may have been closed since.
+  std::map<std::uint64_t, int> listener_fds_;  // By cookie.
+  std::shared_ptr<Reply> recovered_;           // Null until that is declared.
   Clock::time_point next_dial_;
   Clock::time_point next_heartbeat_;
   Clock::time_point waiting_since_;

@@ -103,13 +103,12 @@ UniqueFd Owner::listen(const Address& address) {
   // The kernel cuts the backlog to net.core.somaxconn.
   if (cause == 0 && ::listen(listener.get(), std::numeric_limits<int>::max()) < 0) cause = errno;
   // The connections that the filter has accepted there are this owner's all the same.
-  if (cause == EADDRINUSE && impl_->shim) impl_->shim->link().declare_listener(0, address);
+  if (cause == EADDRINUSE && impl_->shim) impl_->shim->link().declare_listener(-1, address);
   check_cause(cause, "listen on", address);
   if (!impl_->shim) return listener;
   impl_->shim->listeners().add(listener.get(), address);
   // The daemon then closes any listener that a predecessor's child has kept open.
-  const auto reply =
-      impl_->shim->link().declare_listener(control::cookie_of(listener.get()), address);
+  const auto reply = impl_->shim->link().declare_listener(listener.get(), address);
   if (!impl_->shim->is_serving()) allow_time_for(*impl_->shim, reply);
   return listener;
 }

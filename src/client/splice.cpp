@@ -21,13 +21,6 @@ int family_of(const Attempt& attempt) {
   return control::local_of(attempt.entry.call.flow).family();
 }
 
-bool is_link_local(const protocol::Flow& flow) {
-  return std::ranges::any_of(std::array{flow.local, flow.peer}, [](const protocol::Ip& ip) {
-    const auto bytes = control::address_of(ip, 0).ip;
-    return bytes[0] == 0xfe && (bytes[1] & 0xc0) == 0x80;
-  });
-}
-
 }  // namespace
 
 void Attempt::fail(std::error_code why) {
@@ -98,7 +91,7 @@ void Splicer::call_each(Op op, std::span<Attempt> attempts, Step step, Handler h
 void Splicer::arm(std::span<Attempt> attempts) {
   call_each(Op::arm, attempts, Step::opened, [&](Attempt& attempt, const auto& entry) {
     if (entry.call.status != Status::ok) return fail_as(attempt, entry.call);
-    if (attempt.scope == 0 && is_link_local(entry.call.flow))
+    if (attempt.scope == 0 && control::is_link_local(entry.call.flow))
       attempt.scope = entry.detail.splice.ifindex;
     if (!attempt.ticket) {
       TicketContents contents = contents_of(entry, *shim_);

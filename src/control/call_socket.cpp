@@ -66,6 +66,9 @@ CallSocket::CallSocket(std::chrono::milliseconds patience, std::function<void()>
       reply_(sizeof(CallHeader) + datagram_bytes(Op::fetch)) {
   enable(fd(), SOL_SOCKET, SO_NO_CHECK);
   enable(fd(), IPPROTO_IP, IP_RECVERR);
+  const int whole = IP_PMTUDISC_DO;  // The filter takes no fragments.
+  check(setsockopt(fd(), IPPROTO_IP, IP_MTU_DISCOVER, &whole, sizeof whole),
+        "set up the call socket");
   sockaddr_in self{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* const address = reinterpret_cast<sockaddr*>(&self);
   socklen_t length = sizeof self;
@@ -121,9 +124,17 @@ Status CallSocket::call_patiently(Op op, std::span<std::byte> entries) {
 }
 
 // One datagram and its reply. Every call can be repeated, so a lost one counts as `busy`.
+// NOLINTNEXTLINE(misc-no-recursion): it halves what the loopback device's MTU has no room for.
 Status CallSocket::exchange(Op op, std::span<std::byte> entries) {
-  const std::scoped_lock lock(mutex_);
-  if (!send({.op = op, .serial = ++serial_}, entries)) return Status::busy;
+  std::unique_lock lock(mutex_);
+  if (!send({.op = op, .serial = ++serial_}, entries)) {
+    const std::size_t half = entries.size() / protocol::stride(op) / 2 * protocol::stride(op);
+    if (errno != EMSGSIZE) return Status::busy;
+    if (half == 0) check(-1, "call the filter (is the loopback device's MTU below 1,280?)");
+    lock.unlock();
+    const Status first = exchange(op, entries.first(half));
+    return first == Status::ok ? exchange(op, entries.subspan(half)) : first;
+  }
   for (;;) {
     CallHeader header{};
     const ssize_t size = receive(header);
@@ -166,6 +177,12 @@ bool CallSocket::send(CallHeader header, std::span<std::byte> entries) {
   const msghdr datagram{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   const ssize_t sent = sendmsg(fd(), &datagram, 0);
   if (sent < 0 && (errno == ENOBUFS || errno == EAGAIN || errno == ENOMEM)) return false;
+  if (sent < 0 && errno == EMSGSIZE) {
+    msghdr report{};  // IP_RECVERR has queued one, which would keep the socket readable.
+    recvmsg(fd(), &report, MSG_ERRQUEUE);
+    errno = EMSGSIZE;
+    return false;
+  }
   check(sent, "call the filter (does a firewall block UDP on the loopback device?)");
   return true;
 }

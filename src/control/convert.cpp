@@ -17,6 +17,13 @@ protocol::Flow flow_of(const Address& local, const Address& peer) {
 Address local_of(const protocol::Flow& flow) { return address_of(flow.local, flow.local_port); }
 Address peer_of(const protocol::Flow& flow) { return address_of(flow.peer, flow.peer_port); }
 
+bool is_link_local(const protocol::Flow& flow) {
+  const auto has_prefix = [](const Address& end) {
+    return end.ip[0] == 0xfe && end.ip[1] >> 6 == 2;
+  };
+  return has_prefix(local_of(flow)) || has_prefix(peer_of(flow));
+}
+
 bool accepts(const Address& bound, const Address& local) {
   static const Address any_ipv4 = Address::parse("0.0.0.0:1");
   return bound.port == local.port && (bound.ip == local.ip || bound.ip == Address{}.ip ||

@@ -15,6 +15,7 @@ Address address_of(const protocol::Ip& ip, std::uint16_t port);
 protocol::Flow flow_of(const Address& local, const Address& peer);
 Address local_of(const protocol::Flow& flow);
 Address peer_of(const protocol::Flow& flow);
+bool is_link_local(const protocol::Flow& flow);
 // Whether a listener that is bound there takes connections to `local`. [::] takes both families.
 bool accepts(const Address& bound, const Address& local);
 

@@ -30,7 +30,7 @@ enum class Kind : std::uint16_t {
   release,    // Gives up the store. Closing the connection, or dying, does the same.
   admin,      // From the command-line tool, as a connection's first message. Defined by the daemon.
   listens,    // Refs with the local address and, as the id, the cookie of each of its listeners.
-              // The id is zero for one that it could not bind.
+              // The id is zero for one that it could not bind. After a rejoin the sockets come too.
 
   // From the daemon.
   reply = 64,  // `value` is zero or an Errc. If not zero, the body is a sentence for the user.

@@ -25,6 +25,7 @@ add_library(holdfast_daemon STATIC
   datapath/datapath.cpp
   datapath/datapath_cover.cpp
   datapath/firewall.cpp
+  datapath/holds.cpp
   datapath/hooks.cpp
   datapath/layout.cpp
   datapath/move.cpp

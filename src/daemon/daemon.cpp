@@ -9,6 +9,7 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
+#include <latch>
 
 #include "base/check.hpp"
 #include "base/descriptors.hpp"
@@ -62,6 +63,9 @@ void make_socket_folder(const Config& config) {
   open_folder(std::filesystem::absolute(config.socket).parent_path(), 0755);
 }
 
+// Keeps systemd from ending a daemon that is working through many interfaces.
+void show_progress() { sd_notify(0, "WATCHDOG=1\nEXTEND_TIMEOUT_USEC=30000000"); }
+
 // Returns the self-test's verdict.
 std::string start_datapath(Datapath& datapath, const Config& config) {
   make_socket_folder(config);
@@ -71,6 +75,22 @@ std::string start_datapath(Datapath& datapath, const Config& config) {
   return problem;
 }
 
+// One service's missing user must not keep the others from resuming. That service keeps the user
+// that it last had in this boot, or else has none.
+Config load_config_to_start(const std::string& file) {
+  Config config = load_config(file, UnknownUsers::allow);
+  const auto is_unknown = [](const ServiceConfig& each) { return each.uid == kUnknownUser; };
+  for (ServiceConfig& service : config.services) {
+    if (!is_unknown(service)) continue;
+    service.uid = last_user(config, service).value_or(kUnknownUser);
+    service.lacks_user = true;
+    log("this host has no user \"{}\", whom service {} names", service.user, service.name);
+  }
+  if (!config.services.empty() && std::ranges::all_of(config.services, is_unknown))
+    return load_config(file);
+  return config;
+}
+
 class Daemon {
  public:
   Daemon(std::string config_file, const Config& config)
@@ -78,15 +98,23 @@ class Daemon {
         state_dir_(claim_state_dir(config.state_dir)),
         self_test_problem_(start_datapath(datapath_, config)),
         history_(config.state_dir),
-        control_(
-            config.socket, datapath_, owners_, nudges_,
-            [this](const Client& client, const std::string& text) { admin_.serve(client, text); }) {
+        control_(config.socket, datapath_, owners_, nudges_,
+                 [this](const Client& client, const std::string& text) {
+                   started_.wait();
+                   admin_.serve(client, text);
+                 }) {
     const std::lock_guard lock(changing_);
     serve_metrics(config.metrics);
   }
 
   // If it ended with a detach, returns the configuration that was in force.
   std::optional<Config> serve() {
+    try {
+      datapath_.finish();
+    } catch (const std::exception& error) {
+      log("{}", error.what());
+    }
+    started_.count_down();
     log("holdfast {} is serving on {}", HOLDFAST_VERSION, datapath_.setup()->config.socket);
     sd_notify(0, "READY=1");
     while (true) {
@@ -145,6 +173,11 @@ class Daemon {
     const std::unique_lock lock(changing_, std::try_to_lock);
     if (!lock || detached_) return;
     checked_files_at_ = now();
+    if (control_.has_lost_its_name()) {
+      make_socket_folder(datapath_.setup()->config);
+      control_.listen_again();
+      log("made the control socket again, which something had deleted");
+    }
     owners_.mend_records();
     datapath_.records().save_marks(*datapath_.setup());
   }
@@ -222,7 +255,7 @@ class Daemon {
   Netlink link_changes_{NETLINK_ROUTE,
                         RTMGRP_LINK | RTMGRP_TC | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE};
   Netlink rule_changes_{NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1)};
-  Datapath datapath_;
+  Datapath datapath_{show_progress};
   UniqueFd state_dir_;
   std::string self_test_problem_;
   History history_;
@@ -249,6 +282,7 @@ class Daemon {
                sources_,
                {[this] { reload(); }, [this] { drop_state(); },
                 [this](bool reset) { return detach(reset); }, [] { kill(getpid(), SIGTERM); }}};
+  std::latch started_{1};  // Owners are admitted sooner than commands.
   ControlServer control_;
   Millis patrolled_at_ = 0;
   Millis checked_files_at_ = now();
@@ -258,7 +292,7 @@ class Daemon {
 }  // namespace
 
 void run(const std::string& config_file) {
-  const Config config = load_config(config_file);
+  const Config config = load_config_to_start(config_file);
   require_root();
   refuse_unsafe_upgrade();
   use_hard_descriptor_limit();  // Owners pass their sockets by the hundred.
@@ -267,7 +301,7 @@ void run(const std::string& config_file) {
 }
 
 std::uint64_t detach_alone(const std::string& config_file, bool reset) {
-  const Config config = load_config(config_file);
+  const Config config = load_config_to_start(config_file);
   require_root();
   Datapath datapath;
   u64 count = 0;

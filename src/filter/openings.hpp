@@ -66,6 +66,8 @@ HOLDFAST_INLINE bool note_syn_ack(Packet* packet, Scratch& x) {
   opening->ours = x.segment;
   opening->ifindex = packet->ifindex;
   opening->ours_at = x.world.now;
+  u32& least = least_mss_of(opening->service);
+  if (x.segment.mss != 0 && (least == 0 || x.segment.mss < least)) least = x.segment.mss;
   return true;
 }
 

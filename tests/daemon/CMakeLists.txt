@@ -39,7 +39,8 @@ holdfast_add_pytest(JOBS 6 FILES
   test_rollout.py
   test_security.py
   test_unclaimed.py
-  test_upgrade.py)
+  test_upgrade.py
+  test_upkeep.py)
 holdfast_add_pytest(FILES test_under_load.py LABELS heavy ENVIRONMENT
                     PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/harness:${PROJECT_SOURCE_DIR}/tests/drill)
 

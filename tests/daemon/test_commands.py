@@ -26,7 +26,8 @@ def test_sessions_shows_offsets_and_filters(rig, address):
     [waiting] = ask(rig, "sessions", "--state", "held")
     assert waiting["peer"] == peer_of(held.peer) and 0 < waiting["deadline_seconds"] <= 60
     host = talk.peer.getsockname()[0]
-    for selector, count in [(("--peer", host), 2), (("--peer", "::/0"), 2),
+    for selector, count in [(("--peer", host), 2), (("--peer", "::/0"), 2 * (":" in host)),
+                            (("--peer", "0.0.0.0/0"), 2 * (":" not in host)),
                             (("--peer", "198.19.0.0/16"), 0), (("--id", shown["id"]), 1),
                             (("--service", "gateway", "--state", "live"), 1)]:
         assert len(ask(rig, "sessions", *selector)) == count, selector

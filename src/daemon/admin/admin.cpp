@@ -8,6 +8,7 @@
 
 #include "control/convert.hpp"
 #include "daemon/admin/listing.hpp"
+#include "daemon/datapath/holds.hpp"
 #include "daemon/sys/log.hpp"
 #include "daemon/sys/sockets.hpp"
 
@@ -155,10 +156,10 @@ u64 Admin::reset_unprotected(const std::vector<Selected>& chosen) {
   Sockets sockets;
   std::vector<Reset> done;
   for (const auto& [flow, state, session] : chosen) {
-    const auto socket = sockets.find(flow);
+    const auto socket = sockets.find(flow, session.splice.ifindex);
     if (!socket || (session.splice.cookie != 0 && socket->cookie != session.splice.cookie))
       continue;
-    sockets.destroy(flow, socket->cookie);
+    sockets.destroy(flow, socket->ifindex, socket->cookie);
     done.push_back({wall_clock(), setup->name_at(session.service), control::peer_of(flow),
                     control::local_of(flow), session.facts.id, name_of(Reason::reset_by_operator)});
   }
@@ -209,7 +210,12 @@ u64 Admin::hold(const Json& request) {
                      .id = each.session.facts.id,
                      .delay_ms = static_cast<u32>(length * 1000)});
   });
-  const u64 count = call_each(datapath_, protocol::Op::extend, std::move(calls));
+  const u64 count = call_each(datapath_, protocol::Op::extend, calls);
+  try {
+    remember_holds(setup->config, calls);
+  } catch (const std::system_error& error) {
+    fail("{} sessions are held, but only while the table lasts: {}", count, error.what());
+  }
   log("an operator is holding {} sessions for {} s from now", count, length);
   return count;
 }

@@ -104,11 +104,24 @@ ControlServer::ControlServer(fs::path path, Datapath& datapath, Owners& owners, 
       room_for_descriptors_(reserve_descriptors()),
       acceptor_([this](const std::stop_token& stop) { accept_all(stop); }) {}
 
-ControlServer::~ControlServer() {
-  unlink(path_.c_str());
+void ControlServer::stop_accepting() {
   acceptor_.request_stop();
   shutdown(listener_.get(), SHUT_RDWR);
   acceptor_.join();
+}
+
+bool ControlServer::has_lost_its_name() const { return !fs::exists(path_); }
+
+void ControlServer::listen_again() {
+  UniqueFd next = listen_on(path_);
+  stop_accepting();
+  listener_ = std::move(next);
+  acceptor_ = std::jthread([this](const std::stop_token& stop) { accept_all(stop); });
+}
+
+ControlServer::~ControlServer() {
+  unlink(path_.c_str());
+  stop_accepting();
   listener_.reset();
   owners_.hang_up_all();
   for (const Connection& connection : connections_) {

@@ -23,6 +23,10 @@ class ControlServer {
   ControlServer(const ControlServer&) = delete;
   ControlServer& operator=(const ControlServer&) = delete;
 
+  [[nodiscard]] bool has_lost_its_name() const;
+  // The connections that it has go on.
+  void listen_again();
+
  private:
   struct Connection {
     std::weak_ptr<Client> client;
@@ -32,6 +36,7 @@ class ControlServer {
     std::jthread thread;
   };
 
+  void stop_accepting();
   void accept_all(const std::stop_token& stop);
   void admit(UniqueFd socket);
   void serve(const std::shared_ptr<Client>& client);

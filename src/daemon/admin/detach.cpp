@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "daemon/datapath/holds.hpp"
 #include "daemon/datapath/table_ids.hpp"
 #include "daemon/sessions/ticker.hpp"
 #include "daemon/sys/sockets.hpp"
@@ -18,6 +19,7 @@ constexpr std::chrono::milliseconds kRepeatGap{100};
 struct Dependant {
   Call call;
   u64 cookie;
+  u32 ifindex;
 };
 
 std::vector<Dependant> find_dependants(const Tables& tables) {
@@ -26,7 +28,8 @@ std::vector<Dependant> find_dependants(const Tables& tables) {
     const protocol::Session& s = entry.session;
     if (s.phase == Phase::ended || s.phase == Phase::unprotected) return;
     found.push_back({{.flow = entry.flow, .reason = Reason::reset_by_operator, .id = s.facts.id},
-                     s.splice.cookie});
+                     s.splice.cookie,
+                     s.splice.ifindex});
   });
   return found;
 }
@@ -45,7 +48,7 @@ void reset_all(Datapath& datapath, const std::vector<Dependant>& dependants) {
   // Now, while the filter can still swallow what they send, with their shifted numbers.
   Sockets sockets;
   for (const Dependant& each : dependants) {
-    if (each.cookie != 0) sockets.destroy(each.call.flow, each.cookie);
+    if (each.cookie != 0) sockets.destroy(each.call.flow, each.ifindex, each.cookie);
   }
   Ticker ticker(datapath);
   for (int i = 0; i < kResetRepeats && !calls.empty(); ++i) {
@@ -87,6 +90,7 @@ void remove_files(const Config& config) {
     fs::remove(user_path(config, service));
   }
   fs::remove(table_count_path(config));
+  fs::remove(holds_path(config));
   fs::remove_all(config.beside_socket("owners"));
   if (fs::is_socket(config.socket)) fs::remove(config.socket);
   if (config.socket == control::kDefaultSocket)

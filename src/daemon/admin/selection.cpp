@@ -18,30 +18,32 @@ Selection::Selection(const Json& request, const Setup& setup, uid_t uid) : setup
     throw Refusal(Errc::unknown_service, "there is no service \"{}\" that you may see", name);
   }
   any_service_ = uid == 0 && !named;
-  if (request.contains("peer")) read_peer(request["peer"]);
+  if (request.contains("peer")) std::tie(peers_, peer_port_) = parse_peer(request["peer"]);
   if (request.contains("state")) {
     const auto* const found = std::ranges::find(kStateNames, request["state"].get<std::string>());
     if (found == kStateNames.end()) fail("a state is one of {}", fmt::join(kStateNames, ", "));
     state_ = static_cast<State>(found - kStateNames.begin());
   }
-  if (request.contains("id") &&
-      !absl::SimpleHexAtoi(request["id"].get<std::string>(), &id_.emplace())) {
-    fail("an id is up to 16 hexadecimal digits");
-  }
+  if (request.contains("id")) id_ = parse_id(request["id"]);
 }
 
-void Selection::read_peer(const std::string& text) {
-  if (text.starts_with('[') || std::ranges::count(text, ':') == 1) {
-    Address address = Address::parse(text);
-    peer_port_ = std::exchange(address.port, 0);
-    if (peer_port_ == 0) fail("a peer's port cannot be 0");
-    peers_ = Subnet{address, 128};
-  } else {
-    peers_ = Subnet::parse(text);
-  }
+std::pair<Subnet, u16> Selection::parse_peer(const std::string& text) {
+  if (!text.starts_with('[') && std::ranges::count(text, ':') != 1) return {Subnet::parse(text), 0};
+  Address address = Address::parse(text);
+  const u16 port = std::exchange(address.port, 0);
+  if (port == 0) fail("a peer's port cannot be 0");
+  return {{address, 128}, port};
+}
+
+u64 Selection::parse_id(const std::string& text) {
+  u64 id = 0;
+  if (!absl::SimpleHexAtoi(text, &id)) fail("an id is up to 16 hexadecimal digits");
+  return id;
 }
 
 bool Selection::matches(const Address& peer, u64 id) const {
+  // An IPv4 address is kept as a mapped one, which ::/0 would contain.
+  if (peers_ && peers_->base.family() != peer.family()) return false;
   return (!id_ || id == *id_) && (!peers_ || peers_->contains(peer)) &&
          (peer_port_ == 0 || peer.port == peer_port_);
 }
@@ -64,7 +66,7 @@ void Selection::for_each(const std::function<void(const Selected&)>& visit) cons
   if (state_.value_or(State::unprotected) != State::unprotected) return;
   for (const SocketInfo& socket : Sockets().ordinary_connections(setup_.settings.mark)) {
     offer(socket.flow, State::unprotected,
-          {.splice = {.cookie = socket.cookie},
+          {.splice = {.cookie = socket.cookie, .ifindex = socket.ifindex},
            .service = setup_.listener_of(control::local_of(socket.flow))});
   }
 }

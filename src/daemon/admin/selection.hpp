@@ -19,13 +19,16 @@ class Selection {
   // Reads "service", "peer", "state" and "id" from the request. Throws for a bad one.
   Selection(const Json& request, const Setup& setup, uid_t uid);
 
+  // Both throw for a bad one. A port of zero is any.
+  static std::pair<Subnet, u16> parse_peer(const std::string& text);
+  static u64 parse_id(const std::string& text);
+
   [[nodiscard]] bool matches(const Reset& reset) const;
   [[nodiscard]] std::optional<State> state() const { return state_; }
   // Tombstones are left out unless they are asked for.
   void for_each(const std::function<void(const Selected&)>& visit) const;
 
  private:
-  void read_peer(const std::string& text);
   [[nodiscard]] bool matches(const Address& peer, u64 id) const;
 
   const Setup& setup_;

@@ -170,7 +170,7 @@ Address parse_upstream(const std::string& text) {
   return address;
 }
 
-void read_user(const Section& section, ServiceConfig& service) {
+void read_user(const Section& section, ServiceConfig& service, UnknownUsers users) {
   if (section.has_integer("user")) {  // As for a container's user, whom the host need not know.
     section.integer("user", service.uid, 0, std::numeric_limits<uid_t>::max() - 1);
     service.user = std::to_string(service.uid);
@@ -181,9 +181,9 @@ void read_user(const Section& section, ServiceConfig& service) {
     passwd* found = nullptr;
     std::vector<char> room(16'384);
     getpwnam_r(name.c_str(), &entry, room.data(), room.size(), &found);
-    require(found != nullptr,
+    require(found != nullptr || users == UnknownUsers::allow,
             fmt::format("this host has no user \"{}\" (a number goes without quotes)", name));
-    service.uid = entry.pw_uid;
+    service.uid = found != nullptr ? entry.pw_uid : kUnknownUser;
     return name;
   });
 }
@@ -202,7 +202,8 @@ void refuse_overlap(const Section& section, const ServiceConfig& a, const Servic
   }
 }
 
-ServiceConfig read_service(const toml::table& table, const std::vector<ServiceConfig>& earlier) {
+ServiceConfig read_service(const toml::table& table, const std::vector<ServiceConfig>& earlier,
+                           UnknownUsers users) {
   const Section section(table, {"name", "port", "address", "user", "hold_seconds", "sack", "drain",
                                 "canary", "unprotectable", "upstreams"});
   ServiceConfig service;
@@ -210,7 +211,7 @@ ServiceConfig read_service(const toml::table& table, const std::vector<ServiceCo
   section.text("name", service.name, parse_name);
   section.text("address", service.address, parse_listen_address);
   section.ports("port", service.ports);
-  read_user(section, service);
+  read_user(section, service, users);
   section.integer("hold_seconds", service.hold_seconds, 1, kMaxHoldSeconds);
   section.flag("sack", service.sack);
   section.flag("drain", service.drain);
@@ -244,7 +245,7 @@ ServiceConfig read_service(const toml::table& table, const std::vector<ServiceCo
   return service;
 }
 
-Config read_config(const toml::table& table) {
+Config read_config(const toml::table& table, UnknownUsers users) {
   const Section section(table, {"socket", "state_dir", "interfaces", "metrics", "max_sessions",
                                 "max_handshakes", "input_copy_mib", "mark", "service"});
   Config config;
@@ -267,7 +268,7 @@ Config read_config(const toml::table& table) {
     section.refuse("service", fmt::format("at most {} services", kMaxConfiguredServices));
   }
   for (const toml::node& node : *services) {
-    config.services.push_back(read_service(*node.as_table(), config.services));
+    config.services.push_back(read_service(*node.as_table(), config.services, users));
   }
   return config;
 }
@@ -284,7 +285,7 @@ bool Config::knows_user(uid_t uid) const {
   return uid == 0 || std::ranges::count(services, uid, &ServiceConfig::uid) > 0;
 }
 
-Config parse_config(std::string_view text, const std::string& file) {
+Config parse_config(std::string_view text, const std::string& file, UnknownUsers users) {
   if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
     fail("{}:1: the file is UTF-16; save it as UTF-8", file);
   }
@@ -294,14 +295,14 @@ Config parse_config(std::string_view text, const std::string& file) {
     fail("{}:1: the file has more than {} dots, which no configuration needs", file, kMaxDots);
   }
   try {
-    return read_config(toml::parse(text, file));
+    return read_config(toml::parse(text, file), users);
   } catch (const toml::parse_error& error) {
     fail("{}:{}: {}", file, error.source().begin.line, error.description());
   }
 }
 
-Config load_config(const std::string& file) {
-  return parse_config(read_to_end(file, kMaxFileBytes), file);
+Config load_config(const std::string& file, UnknownUsers users) {
+  return parse_config(read_to_end(file, kMaxFileBytes), file, users);
 }
 
 }  // namespace holdfast::daemon

@@ -20,12 +20,16 @@ constexpr u32 kMaxHoldSeconds = 86'400;
 // The filter's first service index is unused, and the last is the self-test's.
 constexpr u32 kMaxConfiguredServices = filter::kMaxServices - 2;
 
+constexpr auto kUnknownUser = static_cast<uid_t>(-1);  // No process has it.
+enum class UnknownUsers : u8 { refuse, allow };
+
 struct ServiceConfig {
   std::string name;
   Address address;         // An IP of all zeros is any address. Its port is unused.
   std::vector<u16> ports;  // None if it only connects out.
   std::string user = "root";
   uid_t uid = 0;
+  bool lacks_user = false;  // The host did not know that name when the daemon started.
   u32 hold_seconds = 60;
   bool sack = true;
   bool drain = false;
@@ -64,7 +68,8 @@ struct Config {
 };
 
 // Both throw std::runtime_error with "file:line: cause".
-Config parse_config(std::string_view text, const std::string& file);
-Config load_config(const std::string& file);
+Config parse_config(std::string_view text, const std::string& file,
+                    UnknownUsers users = UnknownUsers::refuse);
+Config load_config(const std::string& file, UnknownUsers users = UnknownUsers::refuse);
 
 }  // namespace holdfast::daemon

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "daemon/datapath/holds.hpp"
 #include "daemon/datapath/move.hpp"
 #include "daemon/datapath/refill.hpp"
 #include "daemon/datapath/table_ids.hpp"
@@ -22,10 +23,7 @@ filter::Settings fresh_settings(const Config& config, const Tables* old) {
 }
 
 filter::Settings settings_for(const Config& config, filter::Settings settings) {
-  if (settings.mark != config.mark) {
-    fail("mark cannot change from {:#x} while the filter is attached: run `holdfast detach` first",
-         settings.mark);
-  }
+  refuse_new_mark(config, settings.mark);
   settings.layout_version = filter::kLayoutVersion;
   settings.refilling = 0;
   return settings;
@@ -37,21 +35,36 @@ std::vector<Link> links_to_cover(const Config& config) {
   return links;
 }
 
-void refuse_uncovering(const Config& running, const Config& next, const Tables& tables) {
+// The interfaces that sessions use, in either direction, and that only `interfaces` leaves out.
+std::set<std::string> find_uncovered(const Config& next, const Tables& tables) {
   std::map<u32, std::string> leaving;
-  for (const Link& link : links_to_cover(running)) {
-    if (why_not_covered(link, next)) leaving[link.index] = link.name;
+  for (const Link& link : links_to_cover({})) {
+    if (why_not_covered(link, next) && is_guarded(link, Hook::ingress))
+      leaving[link.index] = link.name;
   }
-  if (leaving.empty()) return;
-  tables.for_each_session([&](const filter::Entry& entry) {
-    const auto link = leaving.find(entry.session.splice.ifindex);
-    if (link == leaving.end() || entry.session.phase == Phase::ended) return;
-    fail("sessions are using {}: keep it in `interfaces` until they have ended", link->second);
+  std::set<std::string> used;
+  if (leaving.empty()) return used;
+  tables.for_each_converted([&](const filter::Entry& entry) {
+    const protocol::Session& s = entry.session;
+    for (const u32 index : {s.splice.ifindex, s.path.arrives_by}) {
+      if (leaving.contains(index) && s.phase != Phase::ended) used.insert(leaving[index]);
+    }
   });
+  return used;
 }
 
-// A reload can be refused, but no service resumes unless a daemon starts. So one does while any
-// service has its file.
+// A reload can be refused, but no session resumes unless a daemon starts.
+void keep_covering(Config& next, const Tables& tables, bool is_reload) {
+  if (!next.interfaces) return;
+  for (const std::string& name : find_uncovered(next, tables)) {
+    if (is_reload)
+      fail("sessions are using {}: keep it in `interfaces` until they have ended", name);
+    log("sessions are using {}, so it stays covered although `interfaces` leaves it out", name);
+    next.interfaces->push_back(name);
+  }
+}
+
+// Likewise, a daemon starts while any service has its file.
 void provide_records(Records& records, const Config& config, bool is_reload) {
   std::size_t failures = 0;
   for (const ServiceConfig& service : config.services) {
@@ -96,7 +109,8 @@ control::CallSocket open_call_socket() {
 
 }  // namespace
 
-Datapath::Datapath() : calls_(open_call_socket()) {}
+Datapath::Datapath(std::function<void()> on_progress)
+    : on_progress_(std::move(on_progress)), calls_(open_call_socket()) {}
 
 Datapath::Change Datapath::prepare(const Config& config, State state) {
   const std::shared_ptr<const Setup> current = setup();
@@ -110,8 +124,7 @@ Datapath::Change Datapath::prepare(const Config& config, State state) {
       Setup{config, nullptr, settings_for(config, settings), number_services(config, old.get())});
   if (state == State::keep) refuse_lower_interfaces(config);
   if (kept) refuse_stranding(*next, *kept);
-  if (kept && current && config.interfaces != current->config.interfaces)
-    refuse_uncovering(current->config, config, *kept);
+  if (kept) keep_covering(next->config, *kept, current != nullptr);
   provide_records(records_, config, current != nullptr);
   // A daemon may have died in the middle of a refill.
   Change change{.setup = next, .starts_empty = !kept, .refills = settings.refilling != 0};
@@ -157,7 +170,7 @@ void Datapath::commit(const Change& change) {
   const std::shared_ptr<const Setup> before = std::exchange(setup_, change.setup);
   setup_lock.unlock();
   if (change.programs) programs_ = change.programs;
-  if (first) cover(found);
+  if (first) cover(found, change.replaced ? Tidying::later : Tidying::now);
   if (change.refills) refill(change.starts_empty ? change.replaced.get() : nullptr);
   write_settings(change, false);  // A new table's waits run from when it began to hear the peers.
   if (!before) return;
@@ -178,6 +191,8 @@ void Datapath::refill(const Tables* lost) {
       if (const u64 held = refill_table(*setup_, records_, copy ? &*copy : nullptr, bulk_calls_)) {
         log("refilled the table with {} sessions in {} ms", held, now() - began_at);
       }
+      std::vector<protocol::Call> holds = recall_holds(setup_->config);
+      call(protocol::Op::extend, holds);
       return;
     } catch (const std::exception& error) {
       log("refilling the table from the version records: {}", error.what());
@@ -203,6 +218,7 @@ void Datapath::hand_over(const Change& change, const Survey& found) {
   for (const Link& link : found.wanted) {
     for_each_hook(link, [&](const Hook& hook) {
       line_up(hook, plan_for(link, hook.direction, *change.programs));
+      on_progress_();
     });
   }
   if (change.starts_empty) {

@@ -38,12 +38,13 @@ class Datapath {
   };
 
   // Claims the network namespace. There is no setup until the first commit().
-  Datapath();
+  // A change of a hook can take a tenth of a second, so `on_progress` is called after each.
+  explicit Datapath(std::function<void()> on_progress = [] {});
 
   [[nodiscard]] Change prepare(const Config& config, State state);
   // If it throws, as when the sessions cannot be carried over, the old setup goes on.
   void commit(const Change& change);
-  // Brings the hooks in line with any commit but the first. That can be slow, and after a drop
+  // Brings the hooks wholly in line with the last commit. That can be slow, and after a drop
   // nothing is answered until the owners have restored the table, so tell them first. If it throws,
   // verify_hooks() tries again.
   void finish();
@@ -79,6 +80,7 @@ class Datapath {
     std::vector<Link> ignored;
     std::set<Subnet> addresses;
     std::set<u32> breached;  // Found without the filter, by a daemon that found no rules either.
+    std::set<u32> open;      // Those where it found nothing to stop output, wanted or not.
   };
 
   protocol::Status call_on(control::CallSocket& socket, protocol::Op op,
@@ -91,9 +93,12 @@ class Datapath {
   Survey survey(const Config& config, bool first);
   void settle_breaches(const Survey& found);
   void let_calls_through(const Survey& found);
-  void cover(Survey& found);
-  void attach(Survey& found);
+  // Whether to take the programs of replaced tables off the hooks, which no session waits for.
+  enum class Tidying : u8 { now, later };
+  void cover(Survey& found, Tidying tidying);
+  void attach(Survey& found, Tidying tidying);
 
+  std::function<void()> on_progress_;
   Firewall firewall_;
   control::CallSocket calls_;
   std::array<control::CallSocket, 8> bulk_calls_;

@@ -23,8 +23,9 @@ Datapath::Survey Datapath::survey(const Config& config, bool first) {
     const char* problem = why_not_covered(link, config);
     interfaces_[link.index] = {link.name, problem ? problem : ""};
     (problem ? found.ignored : found.wanted).push_back(link);
-    if (problem || !first || !firewall_.was_absent()) continue;
-    if (!is_guarded(link, Hook::ingress) || !is_guarded(link, Hook::egress)) {
+    if (!first || !firewall_.was_absent()) continue;
+    if (problem || !is_guarded(link, Hook::egress)) found.open.insert(link.index);
+    if (!problem && (!is_guarded(link, Hook::ingress) || !is_guarded(link, Hook::egress))) {
       found.breached.insert(link.index);
     }
   }
@@ -34,10 +35,12 @@ Datapath::Survey Datapath::survey(const Config& config, bool first) {
 // Nothing stood in the way there. A new interface may have carried the sessions of any that has
 // gone.
 void Datapath::settle_breaches(const Survey& found) {
-  if (found.breached.empty()) return;
-  std::vector<protocol::Call> resets = resets_after_breach(*setup_->tables, [&](u32 used) {
-    return found.breached.contains(used) || !interfaces_.contains(used);
-  });
+  if (found.breached.empty() && found.open.empty()) return;
+  std::vector<protocol::Call> resets =
+      resets_after_breach(*setup_->tables, found.open, [&](u32 used) {
+        return found.breached.contains(used) ||
+               (!found.breached.empty() && !interfaces_.contains(used));
+      });
   if (resets.empty()) return;
   let_calls_through(found);
   if (call(protocol::Op::reset, resets) != protocol::Status::ok) {
@@ -58,12 +61,14 @@ void Datapath::let_calls_through(const Survey& found) {
 }
 
 // Leaves out of those wanted the links that it could not cover.
-void Datapath::attach(Survey& found) {
+void Datapath::attach(Survey& found, Tidying tidying) {
   for (const auto direction : kDirections) {
     std::erase_if(found.wanted, [&](const Link& link) {
       try {
+        if (tidying == Tidying::later && is_guarded(link, direction)) return false;
         const bool was_guarded =
             install({link.index, direction}, plan_for(link, direction, *programs_));
+        if (covered_.contains(link.index)) on_progress_();
         if (!was_guarded && covered_.contains(link.index)) {
           log("the filter on {} was detached or overtaken, and is restored: sessions only stalled",
               link.name);
@@ -79,7 +84,7 @@ void Datapath::attach(Survey& found) {
   }
 }
 
-void Datapath::cover(Survey& found) {
+void Datapath::cover(Survey& found, Tidying tidying) {
   const Tables& tables = *setup_->tables;
   write_addresses(tables, found.addresses);
   // Missing rules are all that tells the next daemon of a breach, so they are mended after it.
@@ -88,11 +93,11 @@ void Datapath::cover(Survey& found) {
   for (const Link& link : found.ignored) ignored.insert(link.index);
   firewall_.apply(setup_->config, ignored);
   tables["hf_guard"].put(filter::GuardSlot::detached, u64{0});  // A detach may have been cut short.
-  attach(found);
+  attach(found, tidying);
   for (const Link& link : found.ignored) uncover(link);
   covered_.clear();
   for (const Link& link : found.wanted) covered_[link.index] = link;
-  unsettled_ = false;
+  unsettled_ = tidying == Tidying::later;
   const std::lock_guard lock(setup_mutex_);
   published_.clear();
   for (const auto& [index, state] : interfaces_) published_.push_back(state);
@@ -100,7 +105,7 @@ void Datapath::cover(Survey& found) {
 
 void Datapath::reconcile() {
   Survey found = survey(setup_->config, false);
-  cover(found);
+  cover(found, Tidying::now);
 }
 
 void Datapath::cover_interfaces() {

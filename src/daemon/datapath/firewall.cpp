@@ -12,8 +12,10 @@ constexpr std::array kTables{"inet holdfast", "ip holdfast", "ip6 holdfast"};
 // Long enough for a daemon that has just been killed to finish dying.
 constexpr Millis kClaimPatienceMs = 1500;
 
-std::string output_of(const char* command) {
-  return Nft(NFT_CTX_OUTPUT_TERSE).run(command).value_or("");  // Named sets can be huge.
+// Unless a script ends by listing one table, the library reads every set on the host, and it
+// crashes on those that later versions write.
+std::string confined(const std::string& script, const char* table = "inet holdfast_daemon") {
+  return fmt::format("{}\nlist table {}\n", script, table);
 }
 
 std::string deletions() {
@@ -47,14 +49,16 @@ HostTraits with_settings(HostTraits host) {
 
 void try_rules(const Config& config) {
   Nft trial(0, true);
-  if (!trial.run(deletions() + lasting_tables(config, with_settings({}), {})))
+  if (!trial.run(confined(deletions() + lasting_tables(config, with_settings({}), {}), kTables[0])))
     fail("{}", trial.error());
 }
 
-std::string list_ruleset() { return output_of("list ruleset"); }
+std::string list_ruleset() {
+  return Nft(NFT_CTX_OUTPUT_TERSE).run_apart("list ruleset").value_or("");  // Sets can be huge.
+}
 
 GuardDrops read_guard_drops() {
-  const std::string listing = output_of("list counters table inet holdfast");
+  const std::string listing = Nft().run("list table inet holdfast").value_or("");
   const auto packets = [&](std::string_view name) -> u64 {
     constexpr std::string_view kLabel = "packets ";
     const std::size_t at = listing.find(kLabel, listing.find(name));
@@ -68,7 +72,7 @@ Firewall::Firewall() : nft_(NFT_CTX_OUTPUT_STATELESS | NFT_CTX_OUTPUT_HANDLE) {
   // The kernel deletes an owned table with its owner. Unlike a lock file it belongs to the network
   // namespace, and unlike an abstract socket no ordinary user can take it first.
   const Millis give_up_at = now() + kClaimPatienceMs;
-  while (!nft_.run("create table inet holdfast_daemon { flags owner; }")) {
+  while (!nft_.run(confined("create table inet holdfast_daemon { flags owner; }"))) {
     const std::string cause = nft_.error();
     const bool taken = nft_.run("list table inet holdfast_daemon").has_value();
     if (now() < give_up_at) {
@@ -79,11 +83,13 @@ Firewall::Firewall() : nft_(NFT_CTX_OUTPUT_STATELESS | NFT_CTX_OUTPUT_HANDLE) {
       fail("nftables refused a table: {}", cause);
     }
   }
-  was_absent_ = !has_guard(nft_.run("list table inet holdfast").value_or(""));
+  const std::string found = nft_.run("list table inet holdfast").value_or("");
+  was_absent_ = !has_guard(found);
+  host_.has_served_plain = has_plain_chains(found);
 }
 
 void Firewall::run(const std::string& commands) {
-  if (!nft_.run(commands)) fail("nftables refused Holdfast's rules: {}", nft_.error());
+  if (!nft_.run(confined(commands))) fail("nftables refused Holdfast's rules: {}", nft_.error());
 }
 
 std::optional<std::string> Firewall::list() {
@@ -105,6 +111,7 @@ void Firewall::refresh() {
       host_.tracks_connections ||
       nft_.run("list chains").value_or("").find("type nat") != std::string::npos;
   std::string wanted = lasting_tables(*config_, host_, {});
+  host_.has_served_plain = has_plain_chains(wanted);
   if (wanted == installed_) return;
   run(deletions() + lasting_tables(*config_, host_, read_guard_drops()) +
       owned_table(spare_guard(*config_, host_)));

@@ -97,6 +97,23 @@ void add_ipsec_obstacles(std::vector<Obstacle>& found, const ServiceConfig& serv
   }
 }
 
+// The proxy answers the SYN that a splice replays, so the new socket never gets it.
+void add_synproxy_obstacles(std::vector<Obstacle>& found, const Config& config,
+                            const ChainName& chain, const std::string& rule) {
+  static const std::regex kStatement(R"((?:^|\s)(?:synproxy|"?SYNPROXY"?)(?:\s|$))");
+  const bool may_be = rule.find("synproxy") != rule.npos || rule.find("SYNPROXY") != rule.npos;
+  if (!may_be || !std::regex_search(rule, kStatement)) return;
+  const auto is_proxied = [&](u16 port) { return names_port(rule, "dport", port).value_or(true); };
+  for (const ServiceConfig& service : config.services) {
+    if (std::ranges::none_of(service.ports, is_proxied)) continue;
+    found.push_back(
+        {service.name, "synproxy",
+         fmt::format("the rule `{}` in chain {} of table {} applies, so no session can resume",
+                     rule, chain.second, chain.first),
+         false, "exempt the service's ports from that rule and from its `notrack`"});
+  }
+}
+
 }  // namespace
 
 std::vector<Obstacle> find_nat_obstacles(std::string_view ruleset, const Config& config,
@@ -104,6 +121,7 @@ std::vector<Obstacle> find_nat_obstacles(std::string_view ruleset, const Config&
   std::vector<Obstacle> found;
   for (const auto& [name, rules] : parse_chains(ruleset)) {
     for (const std::string& rule : rules) {
+      add_synproxy_obstacles(found, config, name, rule);
       const bool may_translate = std::ranges::any_of(
           std::array{"nat", "redirect", "masquerade"},
           [&](const char* word) { return rule.find(word) != std::string::npos; });
@@ -130,6 +148,12 @@ std::vector<Obstacle> find_obstacles(const Config& config) {
   const std::set<Subnet> own = local_addresses();
   std::vector<Obstacle> found = find_nat_obstacles(list_ruleset(), config, own);
   for (const ServiceConfig& service : config.services) {
+    if (service.lacks_user) {
+      found.push_back(
+          {service.name, "user",
+           fmt::format("this host had no user \"{}\" when the daemon started", service.user), false,
+           "add that user or correct `user`, and reload"});
+    }
     const auto has_it = [&](const Subnet& subnet) { return subnet.contains(service.address); };
     if (service.address.ip == Address().ip || std::ranges::any_of(own, has_it)) continue;
     found.push_back(

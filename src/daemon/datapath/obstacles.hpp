@@ -11,7 +11,7 @@ namespace holdfast::daemon {
 
 struct Obstacle {
   std::string service;
-  const char* kind;   // "nat", "ipsec" or "address".
+  const char* kind;   // "nat", "synproxy", "ipsec", "address", "user" or "records".
   std::string cause;  // Names the rule or the policy.
   bool served;        // The operator has chosen to serve those connections unprotected.
   std::string fix;

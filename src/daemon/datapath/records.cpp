@@ -182,7 +182,7 @@ void Records::hand_over(const Config& config, const ServiceConfig& service) {
   const std::scoped_lock lock(changing_, mutex_);
   const std::optional<uid_t> last = last_user(config, service);
   const auto file = files_.find(service.name);
-  if (last == service.uid || file == files_.end()) return;
+  if (last == service.uid || service.uid == kUnknownUser || file == files_.end()) return;
   if (last) {
     file->second = std::make_shared<RecordFile>(copy(*file->second, records_path(config, service)));
   }

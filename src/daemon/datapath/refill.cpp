@@ -69,7 +69,7 @@ bool needs_tombstone(const Record& record, Sockets& sockets) {
       (record.state.ended == Reason::finished && !has_both_fins)) {
     return false;
   }
-  const auto socket = sockets.find(record.origin.flow);
+  const auto socket = sockets.find(record.origin.flow, record.origin.scope);
   return !socket || socket->state == TCP_TIME_WAIT;
 }
 

@@ -1,5 +1,6 @@
 #include "daemon/datapath/ruleset.hpp"
 
+#include <arpa/inet.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <map>
 
 #include "filter/stamps.hpp"
+#include "protocol/calls.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -40,8 +42,11 @@ std::string listener_of(const ServiceConfig& service, char end) {
 // Another program may use the same bit of the mark, so the endpoints count too. Conntrack follows
 // each socket as an ordinary connection, and must miss only the SYN that starts an inbound splice.
 std::string tagging_rules(const Config& config) {
-  std::string rules =
-      fmt::format("ip daddr {} notrack\nmeta mark & {} == 0 accept\n", kSelfTestIp, config.mark);
+  // Neither NAT nor a full table of connections may stop the calls to the filter.
+  std::string rules = fmt::format(
+      "ip daddr {} notrack\nip daddr 127.0.0.1 meta l4proto udp @th,64,32 {} notrack\n"
+      "meta mark & {} == 0 accept\n",
+      kSelfTestIp, htonl(protocol::kCallMagic), config.mark);
   std::map<std::string, std::set<std::string>> upstreams;
   for (const ServiceConfig& service : config.services) {
     if (!service.ports.empty()) rules += listener_of(service, 's') + " goto inbound\n";
@@ -225,14 +230,14 @@ tcp urgptr {3} ct label {0} meta mark set ct mark
 
 std::string lasting_tables(const Config& config, const HostTraits& host, const GuardDrops& drops) {
   const std::string choosing = choosing_rules(config, host);
+  const bool serves_plain = !choosing.empty() || host.has_served_plain;
   const GuardVariant variant{
       .output_type = "route",
       .shift = 0,
       .for_tagged =
           fmt::format("@th,144,16 {} @th,104,8 & 0x20 == 0 accept\n", filter::kOwnSegment),
       .for_made = "meta priority set none meta mark set meta mark ^ 1",
-      .for_plain =
-          choosing.empty() ? "" : fmt::format("ct label {} goto plain_output\n", kPlainLabel),
+      .for_plain = !serves_plain ? "" : fmt::format("ct label {} goto plain_output\n", kPlainLabel),
       .count_ipsec = "counter name over_ipsec",
       .count_uncovered = "counter name uncovered"};
   return fmt::format(
@@ -241,13 +246,17 @@ counter over_ipsec {{ packets {} bytes 0; }}
 counter uncovered {{ packets {} bytes 0; }}
 {}{}{}}}
 {}{})",
-      drops.ipsec, drops.uncovered, choosing.empty() ? "" : plain_chains(choosing, host),
+      drops.ipsec, drops.uncovered, !serves_plain ? "" : plain_chains(choosing, host),
       guard(config, host, variant), host.inherits_marks ? inheriting_chains(config) : "",
       sending_table("ip", "127.0.0.1", "ttl"), sending_table("ip6", "::1", "hoplimit"));
 }
 
 std::string spare_guard(const Config& config, const HostTraits& host) {
   return guard(config, host, {"filter", 1, "", "", "", "", ""});
+}
+
+bool has_plain_chains(std::string_view rules) {
+  return rules.find("chain plain_input") != std::string_view::npos;
 }
 
 bool has_guard(std::string_view listing) {

@@ -16,6 +16,7 @@ struct HostTraits {
   std::set<u32> ignored;            // The interfaces that are left without the filter on purpose.
   bool inherits_marks = false;      // net.ipv4.tcp_fwmark_accept is on.
   bool tracks_connections = false;  // Some rule has turned conntrack on.
+  bool has_served_plain = false;    // Connections that were served unprotected may still be open.
 
   bool operator==(const HostTraits&) const = default;
 };
@@ -31,6 +32,9 @@ std::string lasting_tables(const Config& config, const HostTraits& host, const G
 
 // The output guard again, for the table that outlives a flush.
 std::string spare_guard(const Config& config, const HostTraits& host);
+
+// Whether these rules have the chains for connections that cannot be protected.
+bool has_plain_chains(std::string_view rules);
 
 // Whether this listing of the table `inet holdfast` has both halves of the output guard.
 bool has_guard(std::string_view listing);

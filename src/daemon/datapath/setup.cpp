@@ -120,20 +120,14 @@ std::map<u8, ServiceConfig> number_services(const Config& config, const Tables* 
 
 void refuse_stranding(const Setup& setup, const Tables& tables) {
   if (tables.has_own_layout() && !loses_an_endpoint(setup, tables)) return;
-  const Converter convert(tables.layout().at("hf_sessions"), own_layout().at("hf_sessions"));
-  const std::size_t stride = tables["hf_sessions"].info().value_size;
   std::map<u8, u64> stranded;
-  tables["hf_sessions"].scan([&](const std::byte*, const std::byte* values, u32 count) {
-    for (u32 i = 0; i < count; ++i) {
-      filter::Entry entry{};
-      convert(values + i * stride, &entry);
-      const protocol::Session& session = entry.session;
-      if (session.phase == Phase::ended || session.service == kSelfTestService) continue;
-      const auto service = setup.services.find(session.service);
-      if (service == setup.services.end() ||
-          !serves(service->second, entry.flow, session.facts.agreed.outbound)) {
-        ++stranded[session.service];
-      }
+  tables.for_each_converted([&](const filter::Entry& entry) {
+    const protocol::Session& session = entry.session;
+    if (session.phase == Phase::ended || session.service == kSelfTestService) return;
+    const auto service = setup.services.find(session.service);
+    if (service == setup.services.end() ||
+        !serves(service->second, entry.flow, session.facts.agreed.outbound)) {
+      ++stranded[session.service];
     }
   });
   if (stranded.empty()) return;
@@ -142,6 +136,21 @@ void refuse_stranding(const Setup& setup, const Tables& tables) {
       "this configuration would strand {} sessions of service \"{}\": keep its name, port, address "
       "and upstreams until they have ended, or end them with `holdfast reset`",
       count, text_of(tables.service(index).name));
+}
+
+void refuse_new_mark(const Config& config, u32 running) {
+  if (running == config.mark) return;
+  fail("mark cannot change from {:#x} while the filter is attached: run `holdfast detach` first",
+       running);
+}
+
+void refuse_unfit(const Config& config, const Tables& tables) {
+  refuse_new_mark(config, tables.settings().mark);
+  refuse_stranding({.config = config, .services = number_services(config, &tables)}, tables);
+  u64 entries = 0;
+  tables.for_each_converted([&](const filter::Entry& /*entry*/) { ++entries; });
+  if (entries > config.sizes.sessions)
+    fail("max_sessions is too small for the {} entries that the filter holds now", entries);
 }
 
 void write_addresses(const Tables& tables, const std::set<Subnet>& addresses) {

@@ -36,6 +36,10 @@ std::map<u8, ServiceConfig> number_services(const Config& config, const Tables* 
 // Throws if a session in `tables` would be left without its service, port or upstream.
 void refuse_stranding(const Setup& setup, const Tables& tables);
 
+void refuse_new_mark(const Config& config, u32 running);
+// Throws if a daemon with this configuration could not take these tables over.
+void refuse_unfit(const Config& config, const Tables& tables);
+
 // Tells the filter which addresses are the host's, and that it only routes for the rest.
 void write_addresses(const Tables& tables, const std::set<Subnet>& addresses);
 

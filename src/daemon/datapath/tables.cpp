@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "daemon/sys/object.hpp"
+#include "daemon/sys/sockets.hpp"
 #include "filter/object.hpp"
 #include "filter/stamps.hpp"
 
@@ -17,10 +18,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Field, offset, size, is_signed)
 
 namespace {
 
-// Two maps that no program reads. They are bound to the programs as labels, so that the next
+// Maps that no program reads. They are bound to the programs as labels, so that the next
 // daemon finds them there. Their names and forms are the same in every version.
 constexpr const char* kLayoutMap = "hf_layout";  // One value: the Layout, as JSON.
 constexpr const char* kBuildMap = "hf_build";    // One u64: a hash of the filter's ELF file.
+// One u64: the cookie of the daemon's network namespace. Releases up to 0.3.0 have none.
+constexpr const char* kHomeMap = "hf_home";
 
 constexpr const char* kTurnMap = "hf_turn";
 constexpr const char* kGuardMap = "hf_guard";
@@ -109,13 +112,15 @@ u32 generation_of(const Program& program) {
 }
 
 bool is_dormant(const Program& program) {
+  const auto home = is_ours(program) ? map_named(program, kHomeMap) : std::nullopt;
+  if (home && home->find<u64>(u32{0}) != own_namespace()) return true;
   const auto turn = is_ours(program) ? map_named(program, kTurnMap) : std::nullopt;
   return turn && filter::generation_in(Turn(*turn).read()) != generation_of(program);
 }
 
 Tables Tables::create(const Sizes& sizes, const Tables* predecessor) {
   const Object object = open_sized(sizes);
-  for (const char* name : {kTurnMap, kGuardMap, "hf_pages", "hf_listeners"}) {
+  for (const char* name : {kTurnMap, kGuardMap, "hf_pages", "hf_listeners", "hf_least_mss"}) {
     if (!predecessor || !predecessor->maps_.contains(name)) continue;
     check(bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), name),
                             (*predecessor)[name].fd()),
@@ -138,7 +143,8 @@ Tables Tables::of(const Program& program) {
   Tables tables;
   for (Map& map : program.maps()) {
     const std::string name = map.name();
-    if (name != kBuildMap && name.starts_with("hf_")) tables.maps_.emplace(name, std::move(map));
+    if (name != kBuildMap && name != kHomeMap && name.starts_with("hf_"))
+      tables.maps_.emplace(name, std::move(map));
   }
   const Map& label = tables[kLayoutMap];
   std::string text(label.info().value_size, '\0');
@@ -187,6 +193,8 @@ Program Tables::load(const std::string& name) const {
   for (const auto& [map_name, map] : maps_) bind(map);
   const u64 build = own_build();
   bind(make_label(kBuildMap, &build, sizeof build));
+  const u64 home = own_namespace();
+  bind(make_label(kHomeMap, &home, sizeof home));
   return Program(std::move(fd));
 }
 
@@ -228,6 +236,18 @@ std::optional<protocol::Session> Tables::find(const Flow& flow, u64 id) const {
 void Tables::for_each_session(const std::function<void(const filter::Entry&)>& visit) const {
   (*this)["hf_sessions"].for_each<Flow, filter::Entry>(
       [&](const Flow&, const filter::Entry& entry) { visit(entry); }, BPF_F_LOCK);
+}
+
+void Tables::for_each_converted(const std::function<void(const filter::Entry&)>& visit) const {
+  const Converter convert(layout_.at("hf_sessions"), own_layout().at("hf_sessions"));
+  const std::size_t stride = (*this)["hf_sessions"].info().value_size;
+  (*this)["hf_sessions"].scan([&](const std::byte* /*keys*/, const std::byte* values, u32 count) {
+    for (u32 i = 0; i < count; ++i) {
+      filter::Entry entry{};
+      convert(values + i * stride, &entry);
+      visit(entry);
+    }
+  });
 }
 
 bool Tables::is_active_owner(u64 cookie) const {

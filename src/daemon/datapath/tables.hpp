@@ -37,6 +37,7 @@ class Tables {
   [[nodiscard]] filter::Service service(u32 index) const;
   [[nodiscard]] u32 generation() const;
   [[nodiscard]] Turn turn() const;
+  void for_each_converted(const std::function<void(const filter::Entry&)>& visit) const;
 
   // These need this version's.
   [[nodiscard]] std::optional<protocol::Session> find(const Flow& flow, u64 id) const;
@@ -58,7 +59,8 @@ inline constexpr std::array kPrograms{"hf_call",    "hf_emit",   "hf_in_eth",
                                       "hf_out_eth", "hf_in_raw", "hf_out_raw"};
 
 bool is_ours(const Program& program);
-// Whether it is ours and does nothing, because another generation has the turn.
+// Whether it is ours and does nothing, because another generation has the turn. One that came
+// with its interface from another network namespace counts too, since its tables are not ours.
 bool is_dormant(const Program& program);
 // Whether it was loaded from the very filter that this daemon carries.
 bool is_this_build(const Program& program);

@@ -41,6 +41,7 @@ std::vector<OwnerRecord> OwnerFiles::load() const {
 
 void OwnerFiles::save(const OwnerRecord& record) const {
   try {
+    if (!std::filesystem::exists(folder_)) make_directory(folder_);
     // Not synced: a record has to outlive the daemon, and no owner outlives a power cut.
     const std::string draft = path_of(record.cookie).native() + ".new";
     write_at(open_file(AT_FDCWD, draft, O_WRONLY | O_CREAT | O_TRUNC).get(),

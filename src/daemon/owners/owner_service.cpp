@@ -21,22 +21,12 @@ std::optional<Value> option(int socket, int level, int name) {
   return getsockopt(socket, level, name, &value, &size) == 0 ? std::optional(value) : std::nullopt;
 }
 
-bool is_in_our_namespace(int socket) {
-  static const auto ours = [] {
-    const UniqueFd probe(
-        check(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "opening a socket"));
-    return option<u64>(probe.get(), SOL_SOCKET, SO_NETNS_COOKIE);
-  }();
-  return option<u64>(socket, SOL_SOCKET, SO_NETNS_COOKIE) == ours;
-}
+bool is_in_our_namespace(int socket) { return namespace_of(socket) == own_namespace(); }
 
 // The state is tcp_info's first byte, and only a TCP socket has one.
 bool is_unused(int socket) { return option<u8>(socket, IPPROTO_TCP, TCP_INFO) == TCP_CLOSE; }
 
 void mark_socket(int socket, u32 bit) {
-  if (!is_unused(socket)) {
-    throw Refusal(Errc::not_permitted, "only a TCP socket that is not yet in use can be protected");
-  }
   const u32 mark = option<u32>(socket, SOL_SOCKET, SO_MARK).value_or(0) | bit;
   check(setsockopt(socket, SOL_SOCKET, SO_MARK, &mark, sizeof mark), "marking a socket");
 }
@@ -132,9 +122,15 @@ void OwnerService::protect(const control::Message& message) {
     if (purpose != Purpose::splice && !is_in_our_namespace(socket.get())) {
       throw Refusal(Errc::not_permitted, "that is no socket of the daemon's network namespace");
     }
+    if (!is_unused(socket.get())) {
+      throw Refusal(Errc::not_permitted,
+                    "only a TCP socket that is not yet in use can be protected");
+    }
     mark_socket(socket.get(), setup->settings.mark);
     datapath_.guard_input(socket.get());
     if (purpose == Purpose::splice) avoid_bbr(socket.get());
+    if (purpose == Purpose::connect)
+      owners_.note_dialler(*client_, control::cookie_of(socket.get()));
   }
 }
 
@@ -143,6 +139,15 @@ void OwnerService::listens(const control::Message& message) {
   for (const auto& ref :
        control::read_array<control::Ref>(message.body).value_or(std::vector<control::Ref>())) {
     listeners.push_back({ref.id, client_->uid, control::local_of(ref.flow)});
+  }
+  // They may be from before a detach, and so have another filter's mark and guard.
+  (void)owners_.record_of(*client_);
+  for (const UniqueFd& socket : message.descriptors) {
+    if (option<u8>(socket.get(), IPPROTO_TCP, TCP_INFO) != TCP_LISTEN ||
+        !is_in_our_namespace(socket.get()))
+      continue;
+    mark_socket(socket.get(), datapath_.setup()->settings.mark);
+    datapath_.guard_input(socket.get());
   }
   if (!sockets_) sockets_.emplace();
   sockets_->destroy_listeners(owners_.note_listeners(*client_, std::move(listeners)));
@@ -184,9 +189,9 @@ void OwnerService::evict(const control::Message& message) {
     if (const auto socket = unbound.find(session->splice.cookie); socket != unbound.end()) {
       bind_by_force(socket->second, control::local_of(ref.flow), session->splice.ifindex);
     }
-    const auto old = sockets_->find(ref.flow);
+    const auto old = sockets_->find(ref.flow, session->splice.ifindex);
     if (old && (old->mark & setup->settings.mark) != 0 && old->cookie != session->splice.cookie) {
-      sockets_->destroy(ref.flow, old->cookie);
+      sockets_->destroy(ref.flow, old->ifindex, old->cookie);
     }
   }
 }

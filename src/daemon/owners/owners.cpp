@@ -12,6 +12,7 @@ namespace {
 using control::Kind;
 
 constexpr std::size_t kMaxOwnersOfService = 512;
+constexpr std::size_t kMaxDiallers = 1024;
 constexpr Millis kSocketCheckMs = 1000;
 
 bool same_store(const OwnerRecord& a, const OwnerRecord& b) {
@@ -122,6 +123,28 @@ void Owners::fence(Owner& owner) {
   abandon_listeners(owner);
   retire(owner, Standing::fenced);
   if (owner.client) notify(*owner.client, Kind::fenced);
+  end_dials(owner);
+}
+
+// A frozen process would keep a connection that it has yet to claim, and an upstream may serve only
+// one. Without its socket, the session is held and offered to the successor.
+void Owners::end_dials(const Owner& owner) {
+  const auto setup = datapath_.setup();
+  const auto service = setup->services.find(setup->index_of(owner.service));
+  if (service == setup->services.end() || owner.diallers.empty()) return;
+  std::set<u16> ports;
+  for (const Address& upstream : service->second.upstreams) ports.insert(upstream.port);
+  Sockets sockets;
+  for (const u16 port : ports) {
+    for (const SocketInfo& each : sockets.connections_to(port)) {
+      const auto entry = (*setup->tables)["hf_sessions"].find<filter::Entry>(each.flow);
+      const bool is_unclaimed =
+          !entry || (entry->session.phase == Phase::live && entry->session.owner == 0);
+      if (is_unclaimed && std::ranges::count(owner.diallers, each.cookie) > 0) {
+        sockets.destroy(each.flow, each.ifindex, each.cookie);
+      }
+    }
+  }
 }
 
 void Owners::activate(Owner& owner) {
@@ -302,6 +325,13 @@ std::vector<ListenerId> Owners::note_listeners(const Client& client,
   owner.listeners = std::move(listeners);
   listeners_.taker_ready();
   return std::exchange(abandoned_listeners_, {});
+}
+
+void Owners::note_dialler(const Client& client, u64 cookie) {
+  const std::lock_guard lock(mutex_);
+  std::list<u64>& diallers = owner_of(client).diallers;
+  if (diallers.size() == kMaxDiallers) diallers.pop_front();
+  diallers.push_back(cookie);
 }
 
 void Owners::note_recovered(const Client& client) {

@@ -33,6 +33,8 @@ class Owners {
   // Gives the listeners of owners that have died or been fenced, which would share the port's new
   // connections with it for as long as their descriptors last.
   std::vector<ListenerId> note_listeners(const Client& client, std::vector<ListenerId> listeners);
+  // The cookie of a socket with which it may dial an upstream.
+  void note_dialler(const Client& client, u64 cookie);
   void note_recovered(const Client& client);
   // The client's record. Refuses a fenced owner.
   [[nodiscard]] OwnerRecord record_of(const Client& client);
@@ -65,6 +67,7 @@ class Owners {
     control::Hello hello{};          // Its latest.
     u64 records_id = 0;              // Of the file that it was given then.
     std::vector<ListenerId> listeners;
+    std::list<u64> diallers;  // The latest.
   };
 
   void adopt();
@@ -79,6 +82,7 @@ class Owners {
   void activate(Owner& owner);
   void retire(Owner& owner, Standing standing);
   void fence(Owner& owner);
+  void end_dials(const Owner& owner);
   void promote_standby(const OwnerRecord& store);
   void forget_if(const std::function<bool(const Owner&)>& is_gone);
   void forget_closed();

@@ -33,6 +33,11 @@ constexpr Pace kCalm{10'000, 500};
 
 bool is_reset(Reason reason) { return reason != Reason::none && reason != Reason::finished; }
 
+// To look for a record that is not there takes 128 reads. The collector frees any that this misses.
+bool may_have_record(u64 store_id, Reason reason) {
+  return store_id != 0 && reason != Reason::rebooted;
+}
+
 }  // namespace
 
 Sweeper::Sweeper(Datapath& datapath, Owners& owners, History& history, Recoveries& recoveries,
@@ -103,17 +108,23 @@ void Sweeper::on_notice(const filter::Notice& notice, Millis timer_lag) {
   }
   ticker_.follow(notice.flow, notice.id, timer_lag);
   if (notice.kind == filter::NoticeKind::ended) {
-    on_reset(notice.flow, notice.id, notice.service, notice.reason, notice.at, notice.cookie);
+    on_reset(notice);
   }
 }
 
-void Sweeper::on_reset(const Flow& flow, u64 id, u8 service, Reason reason, Millis at, u64 cookie) {
-  if (service == kSelfTestService) return;
-  datapath_.records().change(setup_->name_at(service),
-                             [&](const RecordFile& file) { file.end(id, reason); });
-  resets_.push_back({wall_clock() - (now() - at), setup_->name_at(service), control::peer_of(flow),
-                     control::local_of(flow), id, name_of(reason)});
-  if (cookie != 0) sockets_.destroy(flow, cookie);  // So that its owner finds out.
+void Sweeper::on_reset(const filter::Notice& ended) {
+  if (ended.service == kSelfTestService) return;
+  const std::string service = setup_->name_at(ended.service);
+  if (may_have_record(ended.store_id, ended.reason)) {
+    datapath_.records().change(service,
+                               [&](const RecordFile& file) { file.end(ended.id, ended.reason); });
+  }
+  resets_.push_back({wall_clock() - (now() - ended.at), service, control::peer_of(ended.flow),
+                     control::local_of(ended.flow), ended.id, name_of(ended.reason)});
+  if (ended.cookie == 0) return;
+  const auto session = setup_->tables->find(ended.flow, ended.id);
+  // So that its owner finds out.
+  sockets_.destroy(ended.flow, session ? session->splice.ifindex : 0, ended.cookie);
 }
 
 // A sweep of a large table takes a tenth of a second, so one is made only as often as it can
@@ -185,9 +196,17 @@ void Sweeper::sweep() {
     }
     if (s.phase == Phase::ended && s.deadline > time)
       first_expiry_ = std::min(first_expiry_, s.deadline);
-    if (s.phase == Phase::ended && s.deadline <= time) spent.emplace_back(s.service, s.facts.id);
+    if (s.phase == Phase::ended && s.deadline <= time && may_have_record(s.store_id, s.reason)) {
+      spent.emplace_back(s.service, s.facts.id);
+    }
     if (s.phase == Phase::ended && is_reset(s.reason) && !history_.has(s.facts.id)) {
-      on_reset(entry.flow, s.facts.id, s.service, s.reason, s.changed_at, s.splice.cookie);
+      on_reset({.flow = entry.flow,
+                .reason = s.reason,
+                .service = s.service,
+                .id = s.facts.id,
+                .store_id = s.store_id,
+                .cookie = s.splice.cookie,
+                .at = s.changed_at});
     }
     unsettled_ |= state_of(s, alive) == State::held || protocol::is_waking(s) ||
                   s.queue != protocol::Queue::none || (s.phase == Phase::live && s.owner == 0);

@@ -31,7 +31,7 @@ class Sweeper {
   void wait();
   void follow_tables();
   void on_notice(const filter::Notice& notice, Millis timer_lag);
-  void on_reset(const Flow& flow, u64 id, u8 service, Reason reason, Millis at, u64 cookie);
+  void on_reset(const filter::Notice& ended);
   [[nodiscard]] bool sweep_is_due();
   [[nodiscard]] std::map<u8, ListenAddresses::Found> find_listeners() const;
   void sweep();

@@ -1,12 +1,15 @@
 #include "daemon/sys/links.hpp"
 
 #include <net/if.h>
+#include <netinet/in.h>
 // The kernel's headers must follow libc's.
 #include <linux/if_arp.h>
 #include <linux/rtnetlink.h>
 
 #include <optional>
 #include <set>
+
+#include "control/convert.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -92,6 +95,25 @@ std::set<u32> links_with_addresses() {
     if (address.ifa_scope < RT_SCOPE_LINK) indexes.insert(address.ifa_index);
   }
   return indexes;
+}
+
+u32 route_of(Netlink& routes, const Flow& flow, u32 mark) {
+  const bool is_v4 = control::peer_of(flow).family() == AF_INET;
+  const auto bits = static_cast<u8>(is_v4 ? 32 : 128);
+  nlmsghdr* request = routes.request(
+      RTM_GETROUTE, 0, rtmsg{static_cast<u8>(is_v4 ? AF_INET : AF_INET6), bits, bits});
+  mnl_attr_put(request, RTA_DST, bits / 8, &flow.peer.words[is_v4 ? 3 : 0]);
+  mnl_attr_put(request, RTA_SRC, bits / 8, &flow.local.words[is_v4 ? 3 : 0]);
+  mnl_attr_put_u32(request, RTA_MARK, mark);
+  mnl_attr_put_u8(request, RTA_IP_PROTO, IPPROTO_TCP);
+  mnl_attr_put_u16(request, RTA_SPORT, htons(flow.local_port));
+  mnl_attr_put_u16(request, RTA_DPORT, htons(flow.peer_port));
+  u32 index = 0;
+  routes.exchange([&](const nlmsghdr& reply) {
+    if (const nlattr* out = find_attribute(reply, sizeof(rtmsg), RTA_OIF))
+      index = mnl_attr_get_u32(out);
+  });
+  return index;
 }
 
 bool concerns_coverage(const nlmsghdr& message) {

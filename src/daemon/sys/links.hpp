@@ -28,6 +28,8 @@ std::vector<Link> list_links();
 std::set<Subnet> local_addresses();
 // The indexes of those with an address of more than link scope.
 std::set<u32> links_with_addresses();
+// The interface by which the host would now send that connection's segments. Zero if there is none.
+u32 route_of(Netlink& routes, const Flow& flow, u32 mark);
 // Whether a notification is about links or local routes, or of room that tc has made for a hook.
 bool concerns_coverage(const nlmsghdr& message);
 // A deleted interface has no hooks, but no packet can have gone round them either.

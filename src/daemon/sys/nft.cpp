@@ -1,8 +1,15 @@
 #include "daemon/sys/nft.hpp"
 
 #include <nftables/libnftables.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <mutex>
+
+#include "base/check.hpp"
+#include "base/file.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -32,6 +39,39 @@ std::optional<std::string> Nft::run(const std::string& commands) {
   std::string output = nft_ctx_get_output_buffer(context_.get());
   if (worked) return output;
   error_ = error.substr(0, error.find('\n'));
+  return std::nullopt;
+}
+
+std::optional<std::string> Nft::run_apart(const std::string& commands) {
+  const UniqueFd answer(check(memfd_create("nft", MFD_CLOEXEC), "making room for the ruleset"));
+  std::unique_lock lock(library_mutex);
+  const pid_t child = check(fork(), "starting a process to read the ruleset");
+  if (child == 0) {
+    prctl(PR_SET_DUMPABLE, 0);
+    static_cast<void>(std::signal(SIGSEGV, SIG_DFL));
+    dup2(answer.get(), STDOUT_FILENO);
+    close_range(STDERR_FILENO, ~0U, 0);  // Or the daemon's sockets and locks could outlive it.
+    const auto flags = nft_ctx_output_get_flags(context_.get());
+    const bool dry_run = nft_ctx_get_dry_run(context_.get());
+    lock.unlock();
+    Nft own(flags, dry_run);
+    const auto output = own.run(commands);
+    const std::string& text = output ? *output : own.error();
+    const bool is_whole = write(STDOUT_FILENO, text.data(), text.size()) == std::ssize(text);
+    _exit(output && is_whole ? 0 : 1);
+  }
+  lock.unlock();
+  int status = 0;
+  while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
+  }
+  if (!WIFEXITED(status)) {
+    throw std::runtime_error(
+        "libnftables crashed on the host's ruleset, which a later nft may have written");
+  }
+  std::string text(file_size(answer.get()), '\0');
+  check(pread(answer.get(), text.data(), text.size(), 0), "reading the ruleset");
+  if (WEXITSTATUS(status) == 0) return text;
+  error_ = text;
   return std::nullopt;
 }
 

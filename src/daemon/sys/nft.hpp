@@ -19,6 +19,9 @@ class Nft {
   // The commands' output, or nothing if they were refused. error() then says why.
   std::optional<std::string> run(const std::string& commands);
   [[nodiscard]] const std::string& error() const { return error_; }
+  // As run(), but in a child process, for commands that read others' tables. The library crashes on
+  // some of what later versions write there. It then throws.
+  std::optional<std::string> run_apart(const std::string& commands);
 
  private:
   std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context_;

@@ -15,10 +15,11 @@ namespace {
 constexpr u64 kAnyCookie = ~u64{0};
 constexpr std::size_t kTriesForEachListener = 24;  // All of them miss once in e^24 times.
 
-inet_diag_req_v2 request_for(const Flow& flow, u64 cookie) {
+inet_diag_req_v2 request_for(const Flow& flow, u32 ifindex, u64 cookie) {
   const int family = control::peer_of(flow).family();
   inet_diag_req_v2 request{
       .sdiag_family = static_cast<u8>(family), .sdiag_protocol = IPPROTO_TCP, .idiag_states = ~0U};
+  request.id.idiag_if = ifindex;
   request.id.idiag_sport = htons(flow.local_port);
   request.id.idiag_dport = htons(flow.peer_port);
   const std::size_t first = family == AF_INET ? 3 : 0;
@@ -39,6 +40,7 @@ SocketInfo parse_socket(const nlmsghdr& message) {
                            ip_of(socket.idiag_family, socket.id.idiag_dst),
                            ntohs(socket.id.idiag_sport), ntohs(socket.id.idiag_dport)},
                   .uid = socket.idiag_uid,
+                  .ifindex = socket.id.idiag_if,
                   .state = socket.idiag_state};
   std::memcpy(&info.cookie, socket.id.idiag_cookie, sizeof info.cookie);
   if (const nlattr* mark = find_attribute(message, sizeof socket, INET_DIAG_MARK)) {
@@ -49,16 +51,28 @@ SocketInfo parse_socket(const nlmsghdr& message) {
 
 }  // namespace
 
-std::optional<SocketInfo> Sockets::find(const Flow& flow) {
+u64 namespace_of(int socket) {
+  u64 cookie = 0;
+  socklen_t size = sizeof cookie;
+  getsockopt(socket, SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size);
+  return cookie;
+}
+
+u64 own_namespace() {
+  static const u64 cookie = namespace_of(Netlink(NETLINK_SOCK_DIAG).fd());
+  return cookie;
+}
+
+std::optional<SocketInfo> Sockets::find(const Flow& flow, u32 ifindex) {
   std::optional<SocketInfo> found;
-  netlink_.request(SOCK_DIAG_BY_FAMILY, 0, request_for(flow, kAnyCookie));
+  netlink_.request(SOCK_DIAG_BY_FAMILY, 0, request_for(flow, ifindex, kAnyCookie));
   netlink_.exchange([&](const nlmsghdr& message) { found = parse_socket(message); });
   // With no connection, the kernel answers with the port's listener.
   return found && found->state != TCP_LISTEN ? found : std::nullopt;
 }
 
-void Sockets::destroy(const Flow& flow, u64 cookie) {
-  netlink_.request(SOCK_DESTROY, NLM_F_ACK, request_for(flow, cookie));
+void Sockets::destroy(const Flow& flow, u32 ifindex, u64 cookie) {
+  netlink_.request(SOCK_DESTROY, NLM_F_ACK, request_for(flow, ifindex, cookie));
   const int error = netlink_.exchange([](const nlmsghdr&) {});
   if (error != 0 && error != ENOENT && error != ESTALE) {
     throw std::system_error(error, std::generic_category(), "destroying a socket");
@@ -110,14 +124,20 @@ std::vector<SocketInfo> Sockets::ordinary_connections(u32 mark) {
   return found;
 }
 
-std::vector<SocketInfo> Sockets::listeners() {
+std::vector<SocketInfo> Sockets::list(u32 states, u16 peer_port) {
   std::vector<SocketInfo> found;
   for (const u8 family : {AF_INET, AF_INET6}) {
     netlink_.request(SOCK_DIAG_BY_FAMILY, NLM_F_DUMP,
-                     inet_diag_req_v2{family, IPPROTO_TCP, 0, 0, 1U << TCP_LISTEN});
-    std::ranges::copy(netlink_.list("listeners", parse_socket), std::back_inserter(found));
+                     inet_diag_req_v2{family, IPPROTO_TCP, 0, 0, states, {0, htons(peer_port)}});
+    std::ranges::copy(netlink_.list("sockets", parse_socket), std::back_inserter(found));
   }
   return found;
+}
+
+std::vector<SocketInfo> Sockets::listeners() { return list(1U << TCP_LISTEN, 0); }
+
+std::vector<SocketInfo> Sockets::connections_to(u16 port) {
+  return list(1U << TCP_SYN_SENT | 1U << TCP_ESTABLISHED, port);
 }
 
 std::unordered_set<u64> Sockets::udp_cookies() {

@@ -1,0 +1,10 @@
+# G9. Under SYNPROXY, sessions showed as protected and none resumed
+
+Status: partly fixed
+
+An independent test of permissions and limits, by a model that had not written them, found it.
+
+`check` and `status` now name a SYNPROXY rule that may apply to a service's port, and say that no
+session can resume under it. `test_a_syn_proxy_is_named` in `tests/hosts/test_host_changes.py` shows
+that. The sessions still do not resume: the proxy answers the SYN that a splice replays, and shifts the
+sequence numbers between the filter and the socket.

@@ -1,0 +1,174 @@
+"""What an operator or the host does to a daemon that is serving, or is about to restart."""
+import socket
+import struct
+import time
+
+import pytest
+
+from harness import HOST6, PORT, TERMINAL, Stage, expect_reset, receive, wait_until
+from harness.rig import program
+from harness.stage import Conversation
+from operating import SMALL, ask, is_stopped, refusal, with_faults
+
+
+def test_a_deleted_control_socket_is_made_again(rig, stage):
+    talk = stage.open()
+    rig.socket_path.unlink()
+    wait_until(rig.socket_path.exists, "the socket")
+    wait_until(lambda: "made the control socket again" in stage.daemon.output(), "the log")
+    stage.suffer()
+    talk.verify()
+
+
+@pytest.mark.parametrize("known", [True, False], ids=["once-known", "never-known"])
+def test_a_missing_user_keeps_no_service_from_resuming(rig, known):
+    other = '[[service]]\nname = "other"\nport = 7001\nuser = "%s"\n'
+    stage = Stage(rig, top=SMALL, service=other % "root" if known else "")
+    talk = stage.open()
+    rig.write_config(top=SMALL, service=other % "nobody-at-all")
+    assert "no user" in refusal(rig, "reload")
+    stage.suffer("crash-without-daemon")
+    talk.verify()
+    assert [(each["service"], each["kind"]) for each in ask(rig, "status")["obstacles"]] == [
+        ("other", "user")]
+
+
+@pytest.mark.parametrize("old, new, cause", [
+    ('"gateway"', '"payments"', "would strand 9 sessions"),
+    ("port = 7000", "port = 7001", "would strand"),
+    ("max_sessions", "mark = 0x2000\nmax_sessions", "mark cannot change"),
+    ("max_sessions = 4096", "max_sessions = 8", "too small")])
+def test_check_fails_a_file_with_which_no_daemon_would_start(rig, stage, old, new, cause):
+    for _ in range(9):
+        stage.open()
+    rig.cli("check", "--config", rig.config_path)
+    rig.config_path.write_text(rig.config_path.read_text().replace(old, new))
+    done = rig.cli("check", "--config", rig.config_path, check=False)
+    assert done.returncode == 1 and cause in done.stdout
+
+
+@pytest.mark.parametrize("daemon", ["runs", "restarts"])
+def test_an_operators_hold_outlasts_the_table(rig, daemon):
+    stage = Stage(rig, top=SMALL, hold_seconds=5)
+    talk, other = stage.open(), stage.open()
+    stage.conversations = [talk]
+    stage.crash()
+    rig.wait_status(held=2)
+    rig.cli("hold", "--seconds", "600", "--id", f"{talk.session.id:x}")
+    if daemon == "restarts":
+        stage.daemon.kill()
+        rig.start_daemon()
+    rig.drop_state()
+    expect_reset(other.peer)
+    time.sleep(0.5)
+    stage.restart()
+    talk.verify()
+
+
+def test_a_running_gateways_listener_follows_a_new_filter(rig, stage):
+    rig.cli("detach")
+    stage.daemon.wait()
+    rig.start_daemon(top=SMALL + "mark = 0x2000")
+    wait_until(lambda: "fwmark:0x3000" in rig.net.host.run("ss", "-Hltne", f"sport = {PORT}"),
+               "the new mark")
+    talk = stage.open()
+    stage.suffer()
+    talk.verify()
+    rig.cli("detach", "--reset")
+    stage.open().exchange()
+
+
+def test_a_mistaken_command_line_exits_with_2(rig, stage):
+    for command in ("reset", "reset --peer junk", "reset --id zz", "drop-state"):
+        assert rig.cli(*command.split(), check=False).returncode == 2
+
+
+def test_an_ipv6_subnet_chooses_no_ipv4_peer(rig):
+    stage = Stage(rig, "::", top=SMALL)
+    old, new = rig.connect(), rig.connect(HOST6)
+    rig.wait_status(live=2)
+    assert "reset: 1" in rig.cli("reset", "--peer", "::/0").stdout
+    expect_reset(new)
+    old.sendall(b"x")
+    assert stage.app.accept().read(1) == b"x"
+
+
+def dial_link_local(rig):
+    rig.net.host.ip("addr add fe80::2/64 dev eth0 nodad")
+    rig.net.router.ip("addr add fe80::1/64 dev to-host nodad")
+    with rig.net.router.entered():
+        scope = socket.if_nametoindex("to-host")
+    peer = rig.net.router.open_socket(socket.AF_INET6)
+    peer.settimeout(20)
+    peer.connect(("fe80::2", PORT, 0, scope))
+    return peer
+
+
+def test_an_unprotected_link_local_connection_can_be_reset(rig):
+    stage = Stage(rig, "::", top=SMALL, service="drain = true")
+    peer = dial_link_local(rig)
+    stage.app.accept()
+    assert "reset: 1" in rig.cli("reset", "--state", "unprotected").stdout
+    expect_reset(peer)
+
+
+def test_a_link_local_session_is_taken_from_a_frozen_owner(rig):
+    stage = Stage(rig, "::", top=SMALL)
+    talk = Conversation(dial_link_local(rig), stage.app.accept(), None)
+    talk.exchange()
+    stage.app.process.freeze()
+    talk.resume(rig.start_puppet(listen=None, if_taken="take_over"))
+    talk.exchange()
+
+
+def test_a_frozen_owners_unclaimed_upstream_goes_to_its_successor(rig):
+    stage = Stage(rig, top=SMALL, service=f'upstreams = ["{TERMINAL}:8000"]')
+    upstream = rig.net.terminal.open_socket()
+    upstream.bind((TERMINAL, 8000))
+    upstream.listen()
+    with rig.net.dropping("tcp dport 8000"):
+        commands = stage.app.process.popen.stdin
+        commands.write(b'{"op": "connect", "address": "%s:8000"}\n' % TERMINAL.encode())
+        commands.flush()
+        wait_until(lambda: rig.net.host.run("ss", "-Htn", "state", "syn-sent"), "the dial")
+        stage.app.process.freeze()
+    with upstream.accept()[0] as peer:
+        peer.settimeout(20)
+        heir = rig.start_puppet(listen=None, if_taken="take_over")
+        heir.finish_recovery()
+        heir.accept().write(b"ok")
+        assert receive(peer, 2) == b"ok"
+
+
+def test_a_slow_move_feeds_the_watchdog_and_admits_owners_before_it_tidies_up(rig, stage):
+    stage.daemon.kill()
+    rig.write_config(top=SMALL.replace("4096", "5000", 1))
+    manager = rig.net.host.open_socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    manager.bind(str(rig.dir / "notify"))
+    manager.settimeout(20)
+    (rig.dir / "step").touch()
+    daemon = rig.spawn(program("holdfast"), "daemon", "--config", rig.config_path,
+                       env={**with_faults(rig), "NOTIFY_SOCKET": str(rig.dir / "notify")})
+    wait_until(lambda: is_stopped(daemon), "the first step", 60)
+    while "moved the sessions" not in daemon.output():
+        daemon.thaw()
+        wait_until(lambda: is_stopped(daemon), "the next step")
+    assert b"WATCHDOG=1" in manager.recv(100)
+    client = rig.net.host.open_socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    assert client.connect_ex(str(rig.socket_path)) == 0
+
+
+def test_resets_of_connections_that_nobody_took_read_no_records(rig, stage):
+    def reads():
+        with open(f"/proc/{stage.daemon.pid}/io") as counts:
+            return int(dict(line.split(": ") for line in counts)["syscr"])
+
+    stage.open()
+    stage.crash()
+    rig.wait_status(held=1)
+    before = reads()
+    abortive = (socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    for _ in range(300):
+        rig.connect(options=[abortive]).close()
+    wait_until(lambda: rig.status()["resets"].get("reset_by_peer") == 300, "the resets")
+    assert reads() - before < 300 * 40
