@@ -2,6 +2,7 @@
 import contextlib
 import fcntl
 import os
+import select
 import shutil
 import socket
 import termios
@@ -31,6 +32,15 @@ def start(rig, *extra, **options):
     return gateway
 
 
+def kill(gateway):
+    """Waits for the workers too, since the kernel notes a worker's death in its store's lease."""
+    workers = [os.pidfd_open(pid) for pid in gateway.children()]
+    gateway.kill()
+    for worker in workers:
+        assert select.select([worker], [], [], 20)[0]
+        os.close(worker)
+
+
 def refused(rig, *extra, **options):
     before = files(rig)
     gateway = rig.start_gateway(*extra, wait=False, **options)
@@ -58,7 +68,7 @@ def test_sessions_live_through_getting_a_key_and_changing_it(rig):
     gateway = start(rig, "--state-bytes", "4096")
     terminals = connect_all(rig, 6)
     secret, rest = send_most_of_a_frame(terminals[0])
-    gateway.kill()
+    kill(gateway)
     assert on_disk(rig, secret)
 
     assert "is not encrypted" in refused(rig, "--store-key", first)
@@ -116,7 +126,7 @@ def test_copy_of_a_store_among_the_stores_is_named(rig):
     rig.start_daemon()
     gateway = start(rig)
     terminals = connect_all(rig, 6)
-    gateway.kill()
+    kill(gateway)
     copy = shutil.copytree(rig.dir / "store/store-0", rig.dir / "store/store-20270106")
     for flags in ([], ["--dry-run"]):
         assert "store-20270106 are copies of one store" in refused(rig, *flags)
@@ -129,7 +139,7 @@ def test_store_of_a_single_server_is_named_and_can_be_moved_into_place(rig):
     rig.start_daemon()
     gateway = start(rig, workers=1)
     terminals = connect_all(rig, 3)
-    gateway.kill()
+    kill(gateway)
     (rig.dir / "store").rename(rig.dir / "parent")
     (rig.dir / "parent/store-0").rename(rig.dir / "store")
     assert "is the store of a single Server" in refused(rig)
