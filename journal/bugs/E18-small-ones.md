@@ -13,6 +13,6 @@ flag.
 **Fix.** The numbers are raised with the store's lineage (O2). `begin()` checks its id. Wakes are counted, up to one more than the
 threads that wait, so that a caller who wakes for every task leaves no pile of empty returns.
 
-**Tests.** `tests/steps/plain.py` for the two calls.
+**Tests.** `tests/steps/plain.py` for the two calls, and `test_step_numbers_do_not_repeat_after_a_restore` in `tests/server/test_lineage.py`.
 
 **Cost.** None.
