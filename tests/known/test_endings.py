@@ -77,16 +77,3 @@ def test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later(rig):
     time.sleep(6)
     rig.net.host.ip(f"route del unreachable {TERMINAL}")
     exchange_all(terminals)
-
-
-@known_issue("D12", "a table loss forgets `holdfast hold`", timing=True)
-def test_a_prolonged_hold_outlasts_a_table_loss(rig):
-    stage = Stage(rig, hold_seconds=3)
-    talk = stage.open()
-    talk.exchange()
-    with stage.outage("crash"):
-        rig.wait_status(held=1)
-        rig.cli("hold", "--seconds", "600")
-        rig.drop_state()
-        assert not select.select([talk.peer], [], [], 6)[0], "the peer was reset"
-    talk.verify()

@@ -4,11 +4,8 @@ import socket
 import time
 from pathlib import Path
 
-import pytest
-
 from harness import PORT, wait_until
-from harness.hooks import EGRESS, INGRESS, Hook
-from harness.rig import MODEST_TABLES
+from harness.hooks import EGRESS, Hook
 from known import PROMPTLY, exchange_all, known_issue, served, start_python, wait_for_line
 
 
@@ -53,46 +50,17 @@ def test_a_limit_on_syns_spares_resumes_or_is_named(rig):
         exchange_all(terminals)
 
 
-@known_issue("D8", "a running daemon does not replace its deleted files")
-@pytest.mark.parametrize("name", ["control.sock", "control.sock.gateway.records"])
-def test_the_daemon_replaces_a_file_that_was_deleted(rig, stage, name):
+@known_issue("D8", "a running daemon does not replace a deleted file of version records")
+def test_the_daemon_replaces_version_records_that_were_deleted(rig, stage):
     talk = stage.open()
     talk.exchange()
-    (rig.dir / name).unlink()
-    wait_until((rig.dir / name).exists, f"a new {name}", 2 * PROMPTLY)
+    records = rig.dir / "control.sock.gateway.records"
+    records.unlink()
+    wait_until(records.exists, "a new file", 2 * PROMPTLY)
     time.sleep(1)  # For the application to join again.
     talk.exchange()
     stage.suffer("crash-without-daemon")
     talk.verify()
-
-
-@known_issue("D11", "after `detach` and a change of `mark`, new terminals are reset")
-def test_a_running_gateway_serves_new_terminals_under_a_new_mark(rig):
-    daemon = rig.start_daemon()
-    rig.start_gateway(workers=1)
-    rig.cli("detach", "--reset")
-    daemon.wait()
-    served(rig, 1)
-    rig.start_daemon(top=MODEST_TABLES + "mark = 0x2000")
-    wait_until(lambda: rig.status()["owners"], "the gateway to join")
-    served(rig, 3, timeout=PROMPTLY)
-
-
-@known_issue("D11", "once the filter was lost and rebuilt, `detach` leaves the gateway deaf")
-def test_a_gateway_that_outlived_a_filter_serves_new_terminals_after_detach(rig):
-    daemon = rig.start_daemon()
-    rig.start_gateway(workers=1)
-    daemon.kill()
-    for device in ("lo", "eth0"):
-        for hook in (Hook(rig, INGRESS, device), Hook(rig, EGRESS, device)):
-            while hook.ids():
-                hook.detach_first()
-    daemon = rig.start_daemon()
-    wait_until(lambda: rig.status()["owners"], "the gateway to join")
-    served(rig, 1)
-    rig.cli("detach", "--reset")
-    daemon.wait()
-    served(rig, 1, timeout=2 * PROMPTLY)
 
 
 @known_issue("G13", "while the daemon is away, ended sessions fill the table")

@@ -11,7 +11,7 @@ import pytest
 
 from harness import HOST, TERMINAL, expect_reset, receive, wait_until
 from harness.network import endpoint
-from harness.rig import program
+from harness.rig import MODEST_TABLES, program
 from known import PROMPTLY, ROOT, exchange_all, known_issue, served, start_python, wait_for_line
 
 
@@ -105,10 +105,14 @@ def test_a_terminal_that_redials_at_its_reset_reaches_the_plain_gateway(rig):
     (job.result() or rig.terminal()).exchange()
 
 
-@known_issue("F5", "`holdfast check` passes a file with which the daemon will not start")
+@known_issue("F5", "`holdfast check` passes an input copy too small for the daemon to start",
+             timing=True)
 def test_a_file_that_passes_the_check_starts_the_daemon(rig, stage):
-    stage.open().exchange()
-    rig.config_path.write_text(rig.config_path.read_text().replace('"gateway"', '"payments"'))
+    for _ in range(150):
+        talk = stage.open()
+        talk.peer_sends(10_000)
+        talk.app_reads(10_000)
+    rig.write_config(top=MODEST_TABLES.replace("input_copy_mib = 32", "input_copy_mib = 1"))
     if rig.cli("check", "--config", rig.config_path, check=False).returncode == 0:
         stage.daemon.terminate()
         rig.start_daemon()
