@@ -122,7 +122,27 @@ void StreamCore::fail(std::error_code why) {
 }
 
 void StreamCore::abort(std::error_code reason) {
-  if (!is(Phase::ended)) stop(Phase::ended, reason);
+  if (!is(Phase::ended)) stop(Phase::ended, tls_ ? tls_verdict(reason) : reason);
+}
+
+// Neither the filter nor the record knows of TLS, so this follows from the saved state alone, and a
+// successor comes to the same verdict.
+std::error_code StreamCore::tls_verdict(std::error_code reason) {
+  // A peer that has closed its socket answers our close_notify with a RST.
+  if (reason == Errc::reset_by_peer && (input_ended_ || tls_->has_close_notify()) &&
+      stored_input().empty() && tls_->only_close_notify_from(last_acknowledged())) {
+    reason = Errc::finished;
+  }
+  const bool truncated = reason == Errc::finished && input_ended_ && !tls_->has_close_notify();
+  return truncated ? Errc::tls_truncated : reason;
+}
+
+std::uint64_t StreamCore::last_acknowledged() {
+  try {
+    if (session_) drop_output_before(std::min(session_->acknowledged().offset, written_));
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the last answer stands.
+  }
+  return output_.begin();
 }
 
 void StreamCore::stop(Phase phase, std::error_code why) {
@@ -285,8 +305,7 @@ void StreamCore::close_if_finished() {
   with_socket([&] {
     if (observer_ != nullptr) observer_->on_closing(session_->fd_for_polling());
     session_->close();
-    const bool truncated = tls_ && input_ended_ && !tls_->has_close_notify();
-    stop(Phase::ended, truncated ? Errc::tls_truncated : Errc::finished);
+    abort(Errc::finished);
   });
 }
 

@@ -149,6 +149,9 @@ class StreamCore {
   [[nodiscard]] std::string_view tls_failure() const {
     return tls_ ? tls_->failure() : std::string_view();
   }
+  // As those of tls::Channel.
+  [[nodiscard]] bool is_bloated() const { return tls_ && tls_->is_bloated(); }
+  [[nodiscard]] bool may_be_refused() const { return tls_ && tls_->may_be_refused(); }
   // Sent, and not in the output yet.
   [[nodiscard]] std::uint64_t unsealed() const { return tls_ ? tls_->unsealed() : 0; }
   // Puts that in the output, and returns the output's end. Every save must follow one.
@@ -250,6 +253,8 @@ class StreamCore {
   void attach(Session session, const ResumeRequest& request);
   void drop_output_before(std::uint64_t offset);
   void receive_records();
+  std::error_code tls_verdict(std::error_code reason);
+  std::uint64_t last_acknowledged();
   void stop(Phase phase, std::error_code why);
   std::optional<Commit> take_due_commit();
 

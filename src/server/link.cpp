@@ -156,7 +156,7 @@ void Link::on_closing(int fd) {
   context_.poller.remove(fd);
   if (keeper_ == nullptr) return;
   try {
-    keeper_->acknowledged(core_.session()->acknowledged().offset);
+    may_drop(core_.session()->acknowledged().offset);
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the last answer stands.
   }
 }
@@ -181,7 +181,9 @@ void Link::set_section(std::uint32_t tag, std::string_view bytes) {
 }
 
 std::uint64_t Link::may_drop(std::uint64_t offset) {
-  return keeper_ == nullptr ? offset : keeper_->acknowledged(offset);
+  if (keeper_ == nullptr) return offset;
+  // A server that refuses our certificate acknowledges output, and never reads it.
+  return core_.may_be_refused() ? saved_.output.begin() : keeper_->acknowledged(offset);
 }
 
 void Link::on_closed() {

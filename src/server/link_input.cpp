@@ -100,6 +100,9 @@ void Link::offer(std::size_t quantum) {
     unoffered_ = consumed < bytes.size() && !stuck;
     if (stuck && bytes.size() >= context_.options.max_input) {
       end(std::make_error_code(std::errc::message_size));
+    } else if (stuck && core_.is_bloated()) {
+      context_.log("resetting {}: its TLS records carry almost no data", peer().to_string());
+      end(Errc::message_too_long);
     }
   }
 }

@@ -2,7 +2,7 @@
 set(module holdfast-tls-${PROJECT_VERSION})
 
 target_sources(holdfast PRIVATE tls.cpp)
-target_sources(holdfast_stream_core PRIVATE channel.cpp module.cpp)
+target_sources(holdfast_stream_core PRIVATE channel.cpp exit_gate.cpp module.cpp)
 target_compile_definitions(holdfast_stream_core PRIVATE HOLDFAST_TLS_MODULE="lib${module}.so")
 
 set(HOLDFAST_S2N ${PROJECT_SOURCE_DIR}/build/s2n CACHE PATH "Where s2n-tls is installed, if anywhere")
@@ -13,7 +13,7 @@ ${HOLDFAST_S2N}/lib/libs2n.so. See docs/tls.md.\")" COMPONENT tls EXCLUDE_FROM_A
   return()
 endif()
 
-add_library(holdfast_tls MODULE s2n/connection.cpp s2n/engine.cpp s2n/handshake.cpp)
+add_library(holdfast_tls MODULE s2n/certificates.cpp s2n/connection.cpp s2n/engine.cpp s2n/handshake.cpp)
 target_include_directories(holdfast_tls SYSTEM PRIVATE ${HOLDFAST_S2N}/include)
 target_link_libraries(holdfast_tls PRIVATE holdfast_base ${s2n} PkgConfig::crypto)
 target_compile_definitions(holdfast_tls PRIVATE OPENSSL_SUPPRESS_DEPRECATED)

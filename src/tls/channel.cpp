@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "base/process_failure.hpp"
+#include "tls/exit_gate.hpp"
 #include "tls/records.hpp"
 
 namespace holdfast::tls {
@@ -19,6 +21,10 @@ constexpr std::uint64_t kLongestStrideWithoutData = std::uint64_t{128} << 10;
 // One byte in a record of its own grows less than this, with any cipher suite and no padding.
 constexpr std::uint64_t kMostExpansion = 128;
 constexpr std::uint64_t kSpareInput = std::uint64_t{1} << 20;
+// The default limit on a handshake.
+constexpr std::chrono::seconds kLongestRefusal{30};
+// A record with an alert, in any cipher suite.
+constexpr std::size_t kLongestAlert = 128;
 
 // An alert, a handshake record, or a ClientHello in the form of SSL 2, which old terminals send.
 bool may_begin_tls(std::uint8_t first) { return first == 21 || first == 22 || first >= 0x80; }
@@ -53,6 +59,7 @@ T take(std::string_view& saved) {
 
 template <typename Step>
 bool Channel::attempt(Step step) {
+  const ExitGate gate;
   try {
     if (failure_.empty()) step();
   } catch (const std::runtime_error& error) {
@@ -115,10 +122,32 @@ bool Channel::receive() {
   return attempt([&] {
     if (!established()) shake_hands();
     if (established()) decrypt();
-    if (input_.size() > kSpareInput + (kMostExpansion * received_.clear.size())) {
-      throw std::runtime_error("the peer's records carry almost no data");
-    }
+    if (!established() && is_bloated()) throw std::runtime_error("the handshake is too long");
   });
+}
+
+bool Channel::is_bloated() const {
+  return input_.size() > kSpareInput + (kMostExpansion * received_.clear.size());
+}
+
+bool Channel::may_be_refused() const {
+  if (role_ != Role::client || !established() || received_.clear.end() > 0 ||
+      !received_.points.back().state.is_tls13()) {
+    return false;
+  }
+  const bool silent = taken_ == received_.points.front().wire;
+  return !failure_.empty() || (silent && Clock::now() < began_ + kLongestRefusal);
+}
+
+bool Channel::only_close_notify_from(std::uint64_t offset) const {
+  const std::string_view rest = output_.from(offset);
+  if (!sent_.closed() || rest.size() > kLongestAlert) return false;
+  // It is the last record, so no other may begin after the start of these bytes.
+  for (std::size_t at = 1; at + 3 < rest.size(); ++at) {
+    const std::string_view tail = rest.substr(at);
+    if (tail.substr(1).starts_with("\3\3") && whole_records(tail) == tail.size()) return false;
+  }
+  return true;
 }
 
 void Channel::shake_hands() {
@@ -147,7 +176,7 @@ void Channel::decrypt() {
     clear.truncate(next.clear);
     const Decrypted found = engine().decrypt(
         role_, next.state, input_.from(next.wire).substr(0, taken_ - next.wire), clear);
-    key_updates_ = next.key_updates += found.key_updates;
+    key_updates_ = next.key_updates += found.requested_updates;
     // A state leaves out the first part of a message that spans records, as a server's
     // NewSessionTicket may. Only application data shows that there is no such part.
     if (role_ == Role::client && !found.ends_with_data && !next.state.closed() &&
@@ -182,14 +211,17 @@ void Channel::drop_input_before(std::uint64_t consumed) {
 
 bool Channel::seal() {
   if (!established() || (unsealed() == 0 && ending_ == sent_.closed())) return failure_.empty();
+  if (!failure_.empty()) return false;
   Point next = sent_.points.back();
-  // s2n-tls does not say whether a KeyUpdate asked for one in return, so each is answered.
   const Plaintext clear{.bytes = sent_.clear.from(next.clear),
                         .after_key_update = next.key_updates != key_updates_,
                         .before_close_notify = ending_};
-  if (!attempt([&] { engine().encrypt(role_, next.state, clear, output_); })) {
+  try {
+    const ExitGate gate;
+    engine().encrypt(role_, next.state, clear, output_);
+  } catch (const std::runtime_error& error) {  // No peer can cause that.
     output_.truncate(next.wire);
-    return false;
+    throw ProcessFailure(std::string("encrypt a TLS record: ") + error.what());
   }
   next.wire = output_.end();
   next.clear = sent_.clear.end();

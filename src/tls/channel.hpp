@@ -5,6 +5,7 @@
 // the unconsumed bytes at which the state is known, and a successor decrypts it again.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -28,6 +29,10 @@ class Channel {
   // Why receive() or seal() returned false. After that they always do.
   [[nodiscard]] const std::string& failure() const { return failure_; }
 
+  // A TLS 1.3 client finishes its handshake first, and is refused by the server's first record.
+  // This is true until another record comes, or a time has passed. A refusal leaves it true.
+  [[nodiscard]] bool may_be_refused() const;
+
   // Offsets count the application's bytes, unless they are said to be TCP's.
 
   // Goes on with what has been added to the input.
@@ -36,6 +41,9 @@ class Channel {
     return received_.clear.from(std::min(from, received_.clear.end()));
   }
   [[nodiscard]] bool has_close_notify() const { return received_.closed(); }
+  // The records that are kept are far larger than their data, as with padding. The peer must wait
+  // until more is consumed, and be reset if no more can be.
+  [[nodiscard]] bool is_bloated() const;
   // How much had been consumed when the state was saved.
   [[nodiscard]] std::uint64_t loaded_offset() const { return loaded_offset_; }
   // The TCP offset from which input is needed, once this much is consumed.
@@ -54,6 +62,8 @@ class Channel {
   // Appends them to the output as records, if the handshake is complete.
   bool seal();
   [[nodiscard]] bool sealed_close_notify() const { return sent_.closed(); }
+  // Whether the output from this TCP offset on has no more than close_notify.
+  [[nodiscard]] bool only_close_notify_from(std::uint64_t offset) const;
   // Back to an earlier sent(). REQUIRES: no record of anything later is, or will become, durable.
   void roll_back(std::uint64_t offset);
   // The output is durable as far as this TCP offset.
@@ -64,11 +74,13 @@ class Channel {
   void save(std::uint64_t consumed, std::string& saved) const;
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   // A boundary between two records.
   struct Point {
     std::uint64_t wire = 0;  // Its TCP offset.
     std::uint64_t clear = 0;
-    std::uint32_t key_updates = 0;  // How many of the peer's were received, or answered, before it.
+    std::uint32_t key_updates = 0;  // How many that the peer requested, or were sent, before it.
     State state;
   };
   struct Direction {
@@ -91,7 +103,8 @@ class Channel {
   std::unique_ptr<Handshake> handshake_;
   std::uint64_t taken_ = 0;  // The TCP offset up to which the engine has seen the input.
   std::uint64_t loaded_offset_ = 0;
-  std::uint32_t key_updates_ = 0;  // Received.
+  std::uint32_t key_updates_ = 0;  // Requested by the peer.
+  Clock::time_point began_ = Clock::now();
   Role role_ = Role::server;
   bool ending_ = false;
   std::string failure_;

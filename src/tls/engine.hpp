@@ -23,6 +23,8 @@ struct State {
 
   // After close_notify, nothing is left to keep.
   [[nodiscard]] bool closed() const { return size == 0; }
+  // The minor version follows eight bytes of format and the major version.
+  [[nodiscard]] bool is_tls13() const { return !closed() && bytes[9] == 4; }
 
   std::array<std::uint8_t, 175> bytes{};
   std::uint8_t size = 0;
@@ -43,8 +45,8 @@ class Config : public std::enable_shared_from_this<Config> {
 };
 
 struct Decrypted {
-  std::uint32_t key_updates = 0;
-  bool ends_with_data = false;  // The last record had application data.
+  std::uint32_t requested_updates = 0;  // One if any KeyUpdate asked for one in return.
+  bool ends_with_data = false;          // The last record had application data.
 };
 
 struct Plaintext {

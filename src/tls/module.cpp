@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "tls/engine.hpp"
+#include "tls/exit_gate.hpp"
 
 namespace holdfast {
 namespace {
@@ -22,7 +23,9 @@ const tls::Engine& load_engine() {
     throw std::runtime_error(std::string("TLS needs Holdfast's optional s2n-tls module: ") +
                              dlerror());
   }
-  return *reinterpret_cast<decltype(&holdfast_tls_engine)>(entry)();
+  const tls::Engine& engine = *reinterpret_cast<decltype(&holdfast_tls_engine)>(entry)();
+  tls::ExitGate::close_at_exit();
+  return engine;
 }
 
 }  // namespace

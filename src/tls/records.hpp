@@ -19,4 +19,12 @@ inline std::size_t whole_records(std::string_view bytes, std::string_view prefix
   return whole;
 }
 
+// REQUIRES: the records are whole.
+inline bool has_record_of_type(std::string_view records, char type) {
+  while (!records.empty() && records.front() != type) {
+    records.remove_prefix(whole_records(records, records.substr(0, 1)));
+  }
+  return !records.empty();
+}
+
 }  // namespace holdfast::tls

@@ -13,11 +13,14 @@ target_link_libraries(tls_channel_test PRIVATE holdfast holdfast_stream_core dri
                       GTest::gtest_main)
 gtest_discover_tests(tls_channel_test TEST_PREFIX tls. DISCOVERY_MODE PRE_TEST)
 
+add_library(holdfast-test-slow-exit MODULE slow_exit.cpp)
+
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
-holdfast_add_pytest(JOBS 4 FILES test_clients.py test_gateway.py test_nonces.py test_upstreams.py)
 holdfast_add_pytest(FILES test_callbacks.py)
+holdfast_add_pytest(JOBS 4 FILES test_clients.py test_gateway.py test_nonces.py test_trust.py
+                               test_upstreams.py)
 # An ordinary interpreter cannot load a sanitized library.
-holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_python.py)
+holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_endings.py test_python.py)
 if(HOLDFAST_JAVA)
   holdfast_add_pytest(FILES test_java.py)
 endif()

@@ -15,6 +15,8 @@ def _name(text):
 
 
 def _alternative(text):
+    if isinstance(text, x509.GeneralName):
+        return text
     try:
         return x509.IPAddress(ipaddress.ip_address(text))
     except ValueError:
@@ -29,22 +31,24 @@ class Authority:
         self.file = folder / f"{name}.pem"
         self.file.write_bytes(self._sign(name, self._key, x509.BasicConstraints(True, None), DAY))
 
-    def _sign(self, subject, key, extension, lifetime):
+    def _sign(self, subject, key, extension, lifetime, purpose=None):
         now = datetime.datetime.now(datetime.timezone.utc)
         builder = x509.CertificateBuilder(_name(self._name), _name(subject), key.public_key(),
                                           x509.random_serial_number())
+        if purpose:
+            builder = builder.add_extension(x509.ExtendedKeyUsage([purpose]), critical=False)
         return (builder.not_valid_before(now - 2 * DAY).not_valid_after(now + lifetime)
                 .add_extension(extension, critical=False).sign(self._key, hashes.SHA256())
                 .public_bytes(PEM))
 
-    def issue(self, *names, kind="ec", lifetime=DAY):
+    def issue(self, *names, kind="ec", lifetime=DAY, purpose=None):
         """The files of a certificate for those DNS names or IP addresses, and of its key."""
         key = (ec.generate_private_key(ec.SECP256R1()) if kind == "ec"
                else rsa.generate_private_key(65537, 2048))
         self._issued += 1
         files = [self._folder / f"{self._name}-{self._issued}.{end}" for end in ("pem", "key")]
         alternatives = x509.SubjectAlternativeName(list(map(_alternative, names)))
-        files[0].write_bytes(self._sign("subject", key, alternatives, lifetime))
+        files[0].write_bytes(self._sign("subject", key, alternatives, lifetime, purpose))
         files[1].write_bytes(key.private_bytes(PEM, serialization.PrivateFormat.PKCS8,
                                                serialization.NoEncryption()))
         return tuple(map(str, files))

@@ -185,13 +185,51 @@ TEST_P(Channels, RefuseARecordWhoseTypeWasChanged) {
 
 using PaddedChannels = Channels;
 
-TEST_P(PaddedChannels, KeepNoEndlessRecordsForOneByte) {
+TEST_P(PaddedChannels, AskThePeerToWaitUntilTheirDataIsConsumed) {
   SSL_set_block_padding(peer(), 512);
-  do {
+  while (!channel_->is_bloated()) {
     ASSERT_EQ(SSL_write(peer(), "x", 1), 1);
     ASSERT_LT(input_.size(), 3U << 20);
-  } while (deliver(SIZE_MAX));
-  EXPECT_EQ(channel_->failure(), "the peer's records carry almost no data");
+    ASSERT_TRUE(deliver(SIZE_MAX)) << channel_->failure();
+  }
+  consumed_ = channel_->input(0).size();
+  release();
+  EXPECT_FALSE(channel_->is_bloated());
+}
+
+using Tls13Channels = Channels;
+
+TEST_P(Tls13Channels, AnswerOnlyAKeyUpdateThatAsksForIt) {
+  for (const int kind : {SSL_KEY_UPDATE_NOT_REQUESTED, SSL_KEY_UPDATE_REQUESTED}) {
+    constexpr std::size_t kRecordOfOneByte = 23;
+    SSL_key_update(peer(), kind);
+    SSL_write(peer(), "?", 1);
+    ASSERT_TRUE(deliver(SIZE_MAX)) << channel_->failure();
+    channel_->send("!");
+    ASSERT_TRUE(channel_->seal());
+    EXPECT_EQ(output_.size() > kRecordOfOneByte, kind == SSL_KEY_UPDATE_REQUESTED);
+    crash();
+    EXPECT_EQ(heard_by_peer(), "!");
+  }
+}
+
+TEST_P(Channels, TellWhetherAnyDataPrecedesCloseNotify) {
+  channel_->send("x");
+  ASSERT_TRUE(channel_->seal());
+  const std::uint64_t end_of_data = output_.end();
+  EXPECT_FALSE(channel_->only_close_notify_from(end_of_data));
+  channel_->end_output();
+  ASSERT_TRUE(channel_->seal());
+  for (std::uint64_t at = output_.begin(); at <= output_.end(); ++at) {
+    EXPECT_EQ(channel_->only_close_notify_from(at), at >= end_of_data);
+  }
+}
+
+TEST_P(Channels, MayBeRefusedOnlyAsATls13ClientThatHasHeardNothing) {
+  EXPECT_EQ(channel_->may_be_refused(), GetParam() == std::tuple(Role::client, TLS1_3_VERSION));
+  SSL_write(peer(), "x", 1);
+  ASSERT_TRUE(deliver(SIZE_MAX));
+  EXPECT_FALSE(channel_->may_be_refused());
 }
 
 TEST_P(Channels, RefuseAStateThatIsCutOrFromALaterRelease) {
@@ -205,6 +243,9 @@ TEST_P(Channels, RefuseAStateThatIsCutOrFromALaterRelease) {
 INSTANTIATE_TEST_SUITE_P(All, Channels,
                          testing::Combine(testing::Values(Role::server, Role::client),
                                           testing::Values(TLS1_2_VERSION, TLS1_3_VERSION)));
+INSTANTIATE_TEST_SUITE_P(All, Tls13Channels,
+                         testing::Combine(testing::Values(Role::server, Role::client),
+                                          testing::Values(TLS1_3_VERSION)));
 INSTANTIATE_TEST_SUITE_P(All, PaddedChannels,
                          testing::Values(std::tuple(Role::server, TLS1_3_VERSION)));
 

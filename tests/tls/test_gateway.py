@@ -1,4 +1,5 @@
 """The reference gateway inside TLS."""
+import hmac
 import shutil
 import socket
 import ssl
@@ -7,10 +8,37 @@ from pathlib import Path
 
 import pytest
 from certificates import DAY, Authority
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from harness import HOST, expect_reset, wait_until
 from harness.network import endpoint
 from harness.rig import program
 from harness.terminal import Terminal
+
+
+def test_half_an_alert_is_refused(site):
+    site.start_testbed()
+    peer = site.peer("1.2", ciphers="ECDHE-ECDSA-AES128-GCM-SHA256")
+    peer.hello()
+    server_random = peer.tcp.recv(43, socket.MSG_PEEK | socket.MSG_WAITALL)[11:]
+    assert peer.shake_hands().ask("count") == "1"
+    client_random, master = map(bytes.fromhex, site.key_log.read_text().split()[-2:])
+    # RFC 5246, sections 5 and 6.3, and RFC 5288.
+    block, seed = b"", b"key expansion" + server_random + client_random
+    chain = seed
+    for _ in range(2):
+        chain = hmac.digest(master, chain, "sha256")
+        block += hmac.digest(master, chain + seed, "sha256")
+
+    def record(number, kind, clear):
+        number, start = number.to_bytes(8, "big"), bytes([kind, 3, 3, 0])
+        body = number + AESGCM(block[:16]).encrypt(block[32:36] + number, clear,
+                                                   number + start + bytes([len(clear)]))
+        return start + bytes([len(body)]) + body
+
+    peer.tcp.sendall(record(2, 23, b"count\n"))
+    assert peer.hear() == "2"
+    peer.tcp.sendall(record(3, 21, b"\2"))
+    expect_reset(peer.tcp)
 
 
 def test_sessions_in_every_state_survive_kills(rig, site, version):

@@ -4,6 +4,7 @@ import ssl
 
 import pytest
 from certificates import DAY, Authority
+from cryptography import x509
 from harness import TERMINAL, expect_reset, wait_until
 from peers import Peer, context_for
 
@@ -60,11 +61,14 @@ def test_a_crash_in_the_handshake_leads_to_a_new_connection(site, listener):
 
 
 @pytest.mark.parametrize("name,right,wrong", [
-    ("", TERMINAL, ["198.18.0.3", "issuer.example"]),
-    ("a.issuer.example", "*.issuer.example", [TERMINAL, "b.issuer.example"])])
+    ("", TERMINAL, ["198.18.0.3", "issuer.example", x509.DNSName(TERMINAL),
+                    x509.UniformResourceIdentifier(TERMINAL)]),
+    ("a.issuer.example", "*.issuer.example", [TERMINAL, "b.issuer.example",
+                                              x509.UniformResourceIdentifier("a.issuer.example")])])
 def test_the_certificate_is_verified(rig, site, listener, name, right, wrong):
     refused = [*map(site.authority.issue, wrong), site.authority.issue(right, lifetime=-DAY),
-               Authority(rig.dir, "stranger").issue(right)]
+               Authority(rig.dir, "stranger").issue(right),
+               site.authority.issue(right, purpose=x509.ExtendedKeyUsageOID.CLIENT_AUTH)]
     site.start_testbed(site.UPSTREAM, client_authorities=site.authority.file,
                        client_server_name=name)
     for identity in refused:

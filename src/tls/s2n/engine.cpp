@@ -26,6 +26,8 @@ constexpr std::size_t kLongestPlaintext = std::size_t{16} << 10;
 // had been changed on the way.
 constexpr std::string_view kProtectedRecord = "\x17\x03\x03";
 
+constexpr char kAlert = 21;
+
 // s2n-tls's own allocator locks the pages of each buffer, which makes a call five times as slow.
 void use_malloc() {
   const auto nothing = [] { return 0; };
@@ -83,6 +85,7 @@ class Borrowed {
     if (s2n_connection_wipe(slot_->get()) < 0) slot_.reset();
   }
 
+  const S2nConnection& operator*() const { return *slot_; }
   const S2nConnection* operator->() const { return &*slot_; }
 
  private:
@@ -93,6 +96,22 @@ class Borrowed {
 
   std::optional<S2nConnection>& slot_;
 };
+
+// s2n-tls does not say whether a KeyUpdate asked for one in return, but answers it before its next
+// record. That record's nonce may have been used, so it must go nowhere.
+bool owes_key_update(const S2nConnection& connection) {
+  std::uint8_t sent = 0;
+  std::uint8_t received = 0;
+  require(s2n_connection_get_key_update_counts(connection.get(), &sent, &received));
+  if (received == 0) return false;
+  StreamWindow discarded{0, {}, Dropped::zeroed};
+  require(s2n_connection_set_send_ctx(connection.get(), &discarded));
+  s2n_blocked_status blocked{};
+  require(s2n_send(connection.get(), "", 1, &blocked));
+  require(s2n_connection_set_send_ctx(connection.get(), nullptr));
+  require(s2n_connection_get_key_update_counts(connection.get(), &sent, &received));
+  return sent > 0;
+}
 
 class S2nEngine final : public Engine {
  public:
@@ -117,6 +136,7 @@ class S2nEngine final : public Engine {
       records = records.substr(0, whole_records(records, kProtectedRecord));
     }
     const bool all_protected = records.size() == given;
+    const bool has_alert = has_record_of_type(records, kAlert);
     std::array<char, kLongestPlaintext> buffer;  // NOLINT(*-member-init): filled by s2n-tls.
     ssize_t count = -1;
     while (count != 0 && (!records.empty() || s2n_peek(connection->get()) > 0)) {
@@ -127,15 +147,15 @@ class S2nEngine final : public Engine {
       explicit_bzero(buffer.data(), count);
     }
     if (count != 0 && !all_protected) throw std::runtime_error("a record is not protected");
-    std::uint8_t sent = 0;
-    std::uint8_t received = 0;
-    require(s2n_connection_get_key_update_counts(connection->get(), &sent, &received));
+    // Every whole alert ends the input or fails. A state would leave out the first half of one.
+    if (count != 0 && has_alert) throw std::runtime_error("an alert is split over two records");
+    const bool requested = count != 0 && owes_key_update(*connection);
     if (count == 0) {
       state = {};
     } else {
       connection->serialize(state);
     }
-    return {.key_updates = received, .ends_with_data = count > 0};
+    return {.requested_updates = requested ? 1U : 0U, .ends_with_data = count > 0};
   }
 
   void encrypt(Role role, State& state, const Plaintext& clear,

@@ -6,6 +6,7 @@
 #include <optional>
 #include <stdexcept>
 
+#include "tls/s2n/certificates.hpp"
 #include "tls/s2n/connection.hpp"
 
 namespace holdfast::tls {
@@ -14,22 +15,24 @@ namespace {
 // Of the policies with both versions, the only one with no CBC suite and with the usual curves.
 constexpr const char* kDefaultPolicy = "CloudFront-TLS-1-2-2021";
 
-using Ip = decltype(Address::ip);
+// Nothing if the name is no address.
+std::optional<Address> address_in(const std::string& name) {
+  Address address;
+  const std::string as_ipv6 = name.find(':') == std::string::npos ? "::ffff:" + name : name;
+  if (inet_pton(AF_INET6, as_ipv6.c_str(), address.ip.data()) != 1) return std::nullopt;
+  return address;
+}
 
-std::optional<Ip> parse_ip(const std::string& text) {
-  Ip ip{};
-  const std::string as_ipv6 = text.find(':') == std::string::npos ? "::ffff:" + text : text;
-  return inet_pton(AF_INET6, as_ipv6.c_str(), ip.data()) == 1 ? std::optional(ip) : std::nullopt;
+std::string ip_of(const Address& address) {
+  constexpr std::size_t kIpv4At = 12;
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  const std::size_t at = address.family() == AF_INET ? kIpv4At : 0;
+  return inet_ntop(address.family(), &address.ip[at], text.data(), text.size());
 }
 
 // s2n-tls offers these each name of a certificate, and verifies its chain itself.
 std::uint8_t is_any_name(const char* /*name*/, std::size_t /*size*/, void* /*context*/) {
   return 1;
-}
-
-std::uint8_t is_address(const char* name, std::size_t size, void* expected) {
-  const std::string text(name, size);
-  return text.find('\0') == std::string::npos && parse_ip(text) == *static_cast<Ip*>(expected);
 }
 
 void require_option(bool holds, const std::string& otherwise) {
@@ -46,6 +49,15 @@ std::string read_pem(const std::filesystem::path& path) {
   return {std::istreambuf_iterator<char>(file), {}};
 }
 
+std::string read_certificates(const std::filesystem::path& path) {
+  const std::optional<std::string> found = certificates_in(read_pem(path));
+  require_option(found.has_value(),
+                 "cannot use " + path.string() + ": it has a damaged certificate");
+  std::string pem = found.value_or("");
+  require_option(!pem.empty(), "cannot use " + path.string() + ": it has no certificate");
+  return pem;
+}
+
 class S2nHandshake final : public Handshake {
  public:
   S2nHandshake(std::shared_ptr<const Config> owner, s2n_config* config)
@@ -54,11 +66,11 @@ class S2nHandshake final : public Handshake {
   }
 
   void expect_server(const std::string& name, const Address& peer) {
-    const std::optional<Ip> ip = name.empty() ? peer.ip : parse_ip(name);
+    const std::optional<Address> address = name.empty() ? peer : address_in(name);
+    server_ = address ? ip_of(*address) : name;
     // s2n-tls checks the name that it sends, and RFC 6066 lets it send no address.
-    if (!ip) return require(s2n_set_server_name(connection_.get(), name.c_str()));
-    server_ = *ip;
-    require(s2n_connection_set_verify_host_callback(connection_.get(), is_address, &server_));
+    if (!address) return require(s2n_set_server_name(connection_.get(), name.c_str()));
+    require(s2n_connection_set_verify_host_callback(connection_.get(), is_any_name, nullptr));
   }
 
   bool advance(std::string_view& input, StreamWindow& output, State& established) override {
@@ -69,13 +81,15 @@ class S2nHandshake final : public Handshake {
     if (s2n_connection_get_actual_protocol_version(connection_.get()) < S2N_TLS12) {
       throw std::runtime_error("the peer has no version from TLS 1.2 on");
     }
+    check_purpose(connection_.get(), owner_->role());
+    if (owner_->role() == Role::client) check_identity(connection_.get(), server_);
     connection_.serialize(established);
     return true;
   }
 
  private:
   std::shared_ptr<const Config> owner_;
-  Ip server_{};
+  std::string server_;
   S2nConnection connection_;
 };
 
@@ -107,7 +121,7 @@ class S2nSettings final : public Config {
  private:
   void present(const std::filesystem::path& certificate, const std::filesystem::path& key) {
     const std::string what = certificate.string() + " with " + key.string();
-    const std::string chain = read_pem(certificate);
+    const std::string chain = read_certificates(certificate);
     std::string secret = read_pem(key);
     chain_.reset(s2n_cert_chain_and_key_new());
     const int result = s2n_cert_chain_and_key_load_pem(chain_.get(), chain.c_str(), secret.c_str());
@@ -119,9 +133,7 @@ class S2nSettings final : public Config {
   void trust(const std::filesystem::path& authorities) {
     s2n_config* const config = config_.get();
     if (!authorities.empty()) {
-      const std::string pem = read_pem(authorities);
-      require_option(pem.find("BEGIN CERTIFICATE") != std::string::npos,
-                     authorities.string() + " has no certificate");
+      const std::string pem = read_certificates(authorities);
       require_usable(s2n_config_add_pem_to_trust_store(config, pem.c_str()), authorities.string());
     }
     if (role_ == Role::client) {

@@ -1,0 +1,11 @@
+# K13. TLS runs on s2n-tls 1.5.7, which lacks later security fixes
+
+Status: open
+
+The documents of 0.3.0 admit it. conda-forge's newest build, 1.7.7, was tried. It needs one symbol that Debian 12's libcrypto lacks,
+`EVP_MD_CTX_get_size_ex` of OpenSSL 3.4, and it is linked to bind at once, so it does not load.
+
+Its own libcrypto cannot be loaded beside the system's, since both are `libcrypto.so.3` and the library and its host already use the latter.
+Editing the binary to run on a libcrypto that it was not built for would be no gain in safety. What remains is to build s2n-tls from source, as
+`docs/tls.md` advises for production. The checks of [K14](K14-any-certificate-passes.md), [B7](B7-address-from-a-name.md) and
+[F1](F1-authority-commented-out.md) do not depend on the version.

@@ -1,0 +1,77 @@
+#include "tls/s2n/certificates.hpp"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <memory>
+#include <stdexcept>
+#include <vector>
+
+#include "tls/s2n/connection.hpp"
+
+namespace holdfast::tls {
+namespace {
+
+using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
+using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
+
+// The peer's own comes first.
+std::vector<Certificate> chain_of_peer(s2n_connection* connection) {
+  const std::unique_ptr<s2n_cert_chain_and_key, decltype(&s2n_cert_chain_and_key_free)> chain(
+      s2n_cert_chain_and_key_new(), s2n_cert_chain_and_key_free);
+  std::uint32_t length = 0;
+  require(s2n_connection_get_peer_cert_chain(connection, chain.get()));
+  require(s2n_cert_chain_get_length(chain.get(), &length));
+  std::vector<Certificate> certificates;
+  for (std::uint32_t i = 0; i < length; ++i) {
+    s2n_cert* each = nullptr;
+    const std::uint8_t* der = nullptr;
+    std::uint32_t size = 0;
+    require(s2n_cert_chain_get_cert(chain.get(), &each, i));
+    require(s2n_cert_get_der(each, &der, &size));
+    if (!certificates.emplace_back(d2i_X509(nullptr, &der, size), X509_free)) {
+      throw std::runtime_error("the peer's certificate cannot be read");
+    }
+  }
+  return certificates;
+}
+
+}  // namespace
+
+std::optional<std::string> certificates_in(const std::string& pem) {
+  const Bio source(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  const Bio copy(BIO_new(BIO_s_mem()), BIO_free);
+  while (const Certificate each{PEM_read_bio_X509(source.get(), nullptr, nullptr, nullptr),
+                                X509_free}) {
+    PEM_write_bio_X509(copy.get(), each.get());
+  }
+  const bool whole = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  ERR_clear_error();
+  if (!whole) return std::nullopt;
+  std::string text(BIO_ctrl_pending(copy.get()), 0);
+  BIO_read(copy.get(), text.data(), static_cast<int>(text.size()));
+  return text;
+}
+
+void check_purpose(s2n_connection* connection, Role own_role) {
+  if (own_role == Role::server && s2n_connection_client_cert_used(connection) != 1) return;
+  const int purpose = own_role == Role::server ? X509_PURPOSE_SSL_CLIENT : X509_PURPOSE_SSL_SERVER;
+  const std::vector<Certificate> chain = chain_of_peer(connection);
+  for (const Certificate& each : chain) {
+    if (X509_check_purpose(each.get(), purpose, &each == chain.data() ? 0 : 1) <= 0) {
+      throw std::runtime_error("the peer's certificate is for another purpose");
+    }
+  }
+}
+
+void check_identity(s2n_connection* connection, const std::string& name_or_address) {
+  constexpr int kNoAddress = -2;
+  const std::vector<Certificate> chain = chain_of_peer(connection);
+  X509* const own = chain.at(0).get();
+  int found = X509_check_ip_asc(own, name_or_address.c_str(), 0);
+  if (found == kNoAddress) found = X509_check_host(own, name_or_address.c_str(), 0, 0, nullptr);
+  if (found != 1) throw std::runtime_error("the peer's certificate is not for " + name_or_address);
+}
+
+}  // namespace holdfast::tls

@@ -1,0 +1,23 @@
+// The checks on certificates that s2n-tls leaves out, made by libcrypto.
+#pragma once
+
+#include <s2n.h>
+
+#include <optional>
+#include <string>
+
+#include "tls/engine.hpp"
+
+namespace holdfast::tls {
+
+// The certificates of a PEM text, and nothing else of it. s2n-tls itself would take one that is
+// commented out, and stop without a word at one that is damaged. Nothing if any is damaged.
+std::optional<std::string> certificates_in(const std::string& pem);
+
+// For a chain that s2n-tls has verified, if the peer has presented one. Both throw
+// std::runtime_error. The first wants the key usages of the peer's role (RFC 5280, section
+// 4.2.1.12). The second wants an address as an iPAddress, and a name as a dNSName (RFC 9525).
+void check_purpose(s2n_connection* connection, Role own_role);
+void check_identity(s2n_connection* connection, const std::string& name_or_address);
+
+}  // namespace holdfast::tls
