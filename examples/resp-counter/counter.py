@@ -4,6 +4,7 @@ A session's snapshot is in the same transaction as the increments that it asked 
 kill -9 the client stays connected, and each increment counts once.
 """
 import contextlib
+import itertools
 import select
 import socket
 import sqlite3
@@ -19,7 +20,7 @@ SCHEMA = """
     CREATE TABLE IF NOT EXISTS sessions (ticket BLOB PRIMARY KEY, snapshot BLOB);
     CREATE TABLE IF NOT EXISTS store AS SELECT abs(random() / 2) + 1 AS id;
 """
-EDGES = select.EPOLLIN | select.EPOLLOUT | select.EPOLLRDHUP | select.EPOLLET
+FIRST_KEY = 1 << 30  # Above any descriptor, which is the key of the listener and of the owner.
 RETRY_SECONDS = 0.1
 
 
@@ -60,7 +61,9 @@ class Counter:
         store_id, = self.database.execute("SELECT id FROM store").fetchone()
         self.owner = Owner(store_id=store_id, port=int(address.rpartition(":")[2]))
         self.poller = select.epoll()
-        self.by_fd: dict[int, Stream] = {}
+        self.by_key: dict[int, Stream] = {}
+        self.keys: dict[Stream, int] = {}
+        self.next_keys = itertools.count(FIRST_KEY)
         self.held = self.load()  # To be resumed.
         self.serve(self.resume())
         self.owner.finish_recovery()
@@ -86,9 +89,9 @@ class Counter:
         """Someone else may have the port, which must not cost the stored sessions."""
         try:
             self.listener = self.owner.listen(self.address)
-            self.poller.register(self.listener, select.EPOLLIN)
+            self.poller.register(self.listener, select.EPOLLIN | select.EPOLLET)
         except Error:
-            if not self.by_fd and not self.held:
+            if not self.by_key and not self.held:
                 raise
 
     def run(self) -> None:
@@ -96,15 +99,20 @@ class Counter:
             if not self.listener:
                 self.listen()
             events = self.poller.poll(RETRY_SECONDS)
-            ready = self.resume()
-            for fd, _ in events:
-                if self.listener and fd == self.listener.fileno():
-                    ready |= self.watch(list(map(Stream, self.owner.accept(self.listener))))
-                elif fd == self.owner.fileno():
+            ready = self.resume() | self.accept()
+            for key, _ in events:
+                if key == self.owner.fileno():
                     ready |= self.watch(list(map(Stream, self.owner.process_events().accepted)))
-                else:
-                    ready.add(self.by_fd[fd])
+                elif key in self.by_key:
+                    ready.add(self.by_key[key])
             self.serve(ready)
+
+    def accept(self) -> set[Stream]:
+        sessions = []
+        with contextlib.suppress(Error):  # Out of files, for one. The next turn tries again.
+            while self.listener and (more := self.owner.accept(self.listener)):
+                sessions += more
+        return self.watch(list(map(Stream, sessions)))
 
     def resume(self) -> set[Stream]:
         streams, self.held = list(self.held), set()
@@ -114,9 +122,10 @@ class Counter:
 
     def watch(self, streams: list[Stream]) -> set[Stream]:
         for stream in streams:
-            if not stream.error:
-                self.by_fd[stream.fileno()] = stream
-                self.poller.register(stream, EDGES)
+            if stream not in self.keys:
+                key = self.keys[stream] = next(self.next_keys)
+                self.by_key[key] = stream
+                stream.watch(self.poller.fileno(), key)
         return set(streams)
 
     def serve(self, streams: set[Stream]) -> None:
@@ -134,6 +143,7 @@ class Counter:
             for stream in streams:
                 if (error := stream.error) and error.session_ended:
                     self.database.execute("DELETE FROM sessions WHERE ticket = ?", [stream.ticket])
+                    del self.by_key[self.keys.pop(stream)]
                 elif error:
                     self.held.add(stream)
 

@@ -3,6 +3,10 @@ include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 add_executable(example-terminals terminals.cpp)
 target_link_libraries(example-terminals PRIVATE holdfast_base)
 
+add_executable(relay_test relay_test.cpp)
+target_link_libraries(relay_test PRIVATE example_payments GTest::gtest_main)
+gtest_discover_tests(relay_test TEST_PREFIX examples.)
+
 # QuickFIX's headers have exception specifications, which C++17 removed.
 pkg_check_modules(quickfix REQUIRED IMPORTED_TARGET quickfix)
 add_executable(example-fix-initiator fix_initiator.cpp)

@@ -2,6 +2,7 @@
 import socket
 import threading
 import time
+import zlib
 
 import pytest
 
@@ -9,6 +10,10 @@ from harness import HOST, PORT, expect_reset, wait_until
 from payments import reply_of, request
 
 BEFORE = "example-postgres-gateway-before"
+
+
+def sealed(data):
+    return data[:-4] + zlib.crc32(data[:-4]).to_bytes(4, "big")
 
 
 @pytest.fixture(params=[BEFORE, "example-postgres-gateway"], ids=["before", "after"])
@@ -159,6 +164,67 @@ def test_a_damaged_row_costs_only_its_session(site):
                       " 1 - get_bit(snapshot, 100)) WHERE id IN (SELECT link FROM postings)")
     site.start_gateway(threads=1)
     assert reply_of(sound) == (1, "68")
+
+
+def test_a_damaged_first_row_does_not_bring_its_payment_back(site):
+    gateway, old = site.start_gateway(threads=1), site.rig.connect()
+    old.sendall(request(0))
+    assert reply_of(old) == (0, "00")
+    with site.postgres.stalled():
+        old.sendall(b"\0")
+        site.postgres.wait_for_stalled_batch()
+        peer = site.rig.connect()  # It sends at once, so its first row has the payment.
+        peer.sendall(request(1, amount=500))
+        wait_until(lambda: " 120 " in site.rig.net.host.run(
+            "ss", "-Htn", f"dport = {peer.getsockname()[1]}"), "the payment")
+        site.postgres.sql(
+            "CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN WHILE NOT EXISTS"
+            " (SELECT FROM go) LOOP PERFORM pg_sleep(0.02); END LOOP; RETURN NULL; END';"
+            "CREATE TABLE go (); CREATE CONSTRAINT TRIGGER slow AFTER INSERT ON postings"
+            " DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slow()")
+    wait_until(lambda: site.postgres.count("pg_stat_activity WHERE wait_event = 'PgSleep'"))
+    gateway.kill()
+    site.postgres.sql("INSERT INTO go DEFAULT VALUES")
+    wait_until(lambda: site.postgres.count("postings") == 2, "the COMMIT")
+    site.postgres.sql("UPDATE sessions SET snapshot = set_byte(snapshot, 20, 1)"
+                      " WHERE id IN (SELECT session FROM postings WHERE amount = 500)")
+    site.start_gateway("--standby", threads=1)
+    assert expect_reset(peer) == b""
+    old.sendall(request(2)[1:])
+    assert reply_of(old) == (2, "00")
+    assert len(site.ledger()) == site.postgres.count("postings") == 3
+
+
+def test_a_fenced_gateway_that_wakes_leaves_its_successor_alone(site):
+    first, peer = site.start_gateway(threads=1), site.rig.connect()
+    peer.sendall(request(0))
+    assert reply_of(peer) == (0, "00")
+    second = site.wait_for(site.spawn_gateway("--standby", threads=1), "standing by")
+    site.postgres.crash()
+    first.kill()
+    site.wait_for(second, "waiting for the database")
+    second.freeze()
+    site.postgres.start()
+    third = site.start_gateway("--take-over", threads=1)
+    second.thaw()
+    assert second.wait() == 1
+    peer.sendall(request(1))
+    assert reply_of(peer) == (1, "00") and third.running()
+
+
+def test_a_link_that_cannot_be_resumed_here_does_not_keep_its_place(site):
+    gateway = site.start_gateway(threads=1)
+    wait_until(lambda: site.postgres.count("sessions") == 1, "the link")
+    gateway.kill()
+    row = bytearray.fromhex(site.postgres.sql("SELECT encode(snapshot, 'hex') FROM sessions")[0])
+    ticket = slice(40, 168)
+    row[ticket.start + 78:ticket.start + 80] = (PORT + 1).to_bytes(2, "big")  # Another service's.
+    row[ticket] = sealed(row[ticket])
+    site.postgres.sql(f"UPDATE sessions SET snapshot = decode('{sealed(row).hex()}', 'hex')")
+    site.start_gateway("--standby", threads=1)
+    peer = site.rig.connect()
+    peer.sendall(request(0))
+    assert reply_of(peer) == (0, "00")
 
 
 def test_sessions_are_served_while_someone_else_has_the_port(site):

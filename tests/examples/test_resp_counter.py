@@ -15,6 +15,17 @@ from victim import Victim
 ROOT = Path(__file__).resolve().parents[2]
 SERVER = ["-h", HOST, "-p", str(PORT)]
 PING = b"*1\r\n$4\r\nPING\r\n"
+# Runs the counter with all but 60 of its descriptors in use.
+CROWDED = """
+import contextlib, os, sys
+used = []
+with contextlib.suppress(OSError):
+    while len(used) < 100_000:
+        used.append(os.dup(0))
+for each in used[:-60]:
+    os.set_inheritable(each, True)
+os.execv(sys.executable, [sys.executable, *sys.argv[1:]])
+"""
 # Runs the counter with a bug: any command makes it follow a null pointer.
 FLAWED = """
 import ctypes, os, resource, sys
@@ -100,6 +111,19 @@ def test_a_damaged_row_costs_only_its_session(rig, counter):
     assert expect_reset(peers[0]) == b""
     peers[1].sendall(PING)
     assert peers[1].recv(100) == b"+PONG\r\n"
+
+
+def test_clients_past_the_limit_on_files_only_wait(rig, counter):
+    counter.process.kill()
+    crowded = rig.spawn(*counter.argv[:1], "-c", CROWDED, *counter.argv[1:], **counter.options)
+    wait_until(lambda: rig.net.host.run("ss", "-Hltn", f"sport = {PORT}"), "the listener")
+    peers = [rig.connect() for _ in range(100)]
+    for peer in peers:
+        peer.sendall(PING)
+    for peer in peers:  # Each one that leaves makes room for another.
+        assert peer.recv(100) == b"+PONG\r\n"
+        peer.close()
+    assert crowded.running()
 
 
 def test_a_client_that_leaves_in_mid_command_is_finished(rig, counter):

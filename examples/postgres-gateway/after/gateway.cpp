@@ -39,13 +39,17 @@ class Worker {
  private:
   void recover(std::latch& recovering) {
     const auto [snapshots, damaged] = table_.load();
+    // Or a session whose first row is damaged would come back as new, with the same payment.
+    for (const Id id : damaged) owner_.abandon(id);
+    std::deque<Stream> streams;
+    for (const auto& saved : snapshots) unresumed_.push_back(&streams.emplace_back(saved, kLimits));
+    Stream::judge(owner_, unresumed_);
     std::vector<Id> links = damaged;  // Any of those may have been one.
-    for (const holdfast::Snapshot& saved : snapshots) {
-      const holdfast::Ticket ticket = saved.ticket;
-      unresumed_.push_back(&relay_.add(ticket.id(), Stream(saved, kLimits), ticket.outbound()));
+    for (Stream*& stream : unresumed_) {
+      const holdfast::Ticket ticket = stream->ticket();
+      stream = &relay_.add(ticket.id(), std::move(*stream), ticket.outbound());
       if (ticket.outbound()) links.push_back(ticket.id());
     }
-    Stream::judge(owner_, unresumed_);  // Or the link's stored output would wait for the last one.
     for (const Posting& posting : table_.load_unanswered(links)) relay_.await(posting);
     for (const Id id : damaged) relay_.give_up_on_link(id);
     poller_.watch(owner_.event_fd(), kOwner, EPOLLIN);
@@ -162,7 +166,7 @@ class Worker {
 void serve(const Options& options, IfTaken if_taken) {
   Database database(options.database, options.name);
   Owner owner = become_owner(database, options, if_taken);
-  const std::vector<Id> writers = replace_writers(database, options);
+  const std::vector<Id> writers = replace_writers(database, options, owner);
   std::deque<Worker> workers;
   for (const Id writer : writers) workers.emplace_back(options, writer, owner, workers.size());
   std::latch recovering(std::ssize(workers));

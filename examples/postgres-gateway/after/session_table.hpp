@@ -16,7 +16,7 @@ class SessionTable {
 
   struct Loaded {
     std::vector<holdfast::Snapshot> snapshots;
-    std::vector<Id> damaged;  // Their rows go with the next batch. The hold time ends the sessions.
+    std::vector<Id> damaged;  // Abandon these. Their rows go with the next batch.
   };
   Loaded load();
   // The postings that went out on those links and are still to be answered.

@@ -42,9 +42,16 @@ holdfast::Owner become_owner(Database& database, const Options& options,
   return owner;
 }
 
-std::vector<Id> replace_writers(Database& database, const Options& options) {
+std::vector<Id> replace_writers(Database& database, const Options& options,
+                                holdfast::Owner& owner) {
+  // This process may have been replaced while it waited, and must not fence its own successor.
+  const auto require_active = [&] {
+    owner.process_events();
+    if (!owner.active()) throw std::runtime_error("fenced: a successor took over");
+  };
   std::vector<Id> writers;
   database.transact([&] {
+    require_active();
     // A frozen predecessor may be in mid-transaction, and would keep its locks for ever.
     database.run(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid()"
@@ -52,6 +59,7 @@ std::vector<Id> replace_writers(Database& database, const Options& options) {
         " AND state <> 'idle'",
         {options.name});
     database.run("SELECT FROM gateways WHERE name = $1::text FOR UPDATE", {options.name});
+    require_active();
     // Every batch starts by updating its writer's row. So this waits for those under way, and no
     // later one can commit.
     database.run("DELETE FROM writers WHERE gateway = $1::text", {options.name});

@@ -18,7 +18,7 @@ holdfast::Owner become_owner(Database& database, const Options& options,
 // Ends the predecessor's right to write, and returns a writer for each worker: --threads of them,
 // or as many as have sessions. Call it before reading any session, even after a plain crash, since
 // the database may still be working on the dead process's last COMMIT.
-std::vector<Id> replace_writers(Database& database, const Options& options);
+std::vector<Id> replace_writers(Database& database, const Options& options, holdfast::Owner& owner);
 
 // The order to resume in: upstream links, which everyone needs, then terminals that are waiting.
 // Returns how many those are.

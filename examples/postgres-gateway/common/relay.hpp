@@ -21,8 +21,9 @@ class Relay {
 
   Stream& add(Id id, Stream stream, bool is_link) {
     Peer& peer = peers_.try_emplace(id, Peer{std::move(stream), is_link}).first->second;
-    if (is_link && has_link()) peer.stream.end_output();  // One is enough.
-    if (is_link && !peer.stream.output_ended()) link_ = id;
+    if (!is_link || peer.stream.error()) return peer.stream;  // Requests cannot wait for that one.
+    if (has_link()) peer.stream.end_output();                 // One is enough.
+    if (!peer.stream.output_ended()) link_ = id;
     return peer.stream;
   }
 
@@ -56,7 +57,16 @@ class Relay {
 
   // Has the next serve() look at that connection.
   void wake(Id id) { awake_.insert(id); }
-  [[nodiscard]] bool busy() { return !awake_.empty() || (!queued_.empty() && link_has_room()); }
+  [[nodiscard]] bool busy() {
+    // Output that leaves at once makes room without an event.
+    std::erase_if(crowded_, [this](Id id) {
+      const Peer* const terminal = find(id);
+      if (terminal != nullptr && terminal->stream.room() == 0) return false;
+      wake(id);
+      return true;
+    });
+    return !awake_.empty() || (!queued_.empty() && link_has_room());
+  }
 
   // Handles all that can be handled, and returns the connections that have an error().
   std::vector<Id> serve() {
@@ -97,7 +107,8 @@ class Relay {
     if (from.error()) return;
     for (std::string_view frame; !(frame = message::first_frame(from.input())).empty();) {
       if (!message::is_valid(frame, message::kRequest)) return from.abort();
-      if (terminal.unanswered == kMostUnanswered || from.room() == 0) return;
+      if (terminal.unanswered == kMostUnanswered) return;
+      if (from.room() == 0) return static_cast<void>(crowded_.insert(id));
       if (!link_has_room()) return static_cast<void>(queued_.insert(id));
       forward(id, frame);
       from.consume(frame.size());
@@ -149,7 +160,8 @@ class Relay {
   std::unordered_map<Id, Posting> unanswered_;
   Id link_ = 0;  // Where requests go.
   std::unordered_set<Id> awake_;
-  std::unordered_set<Id> queued_;  // Terminals with a request that waits for the link.
+  std::unordered_set<Id> queued_;   // Terminals with a request that waits for the link.
+  std::unordered_set<Id> crowded_;  // Those whose request waits for room for its reply.
   std::unordered_set<Id> touched_;
 };
 
