@@ -155,6 +155,13 @@ typedef ssize_t (*holdfast_framing_fn)(void* context, const void* bytes, size_t 
 #define HOLDFAST_FRAMING_RAISED (-0x7ffffffe)
 #define HOLDFAST_FRAMING_FAILED (-0x7fffffff)
 
+/* For a runtime such as Python's ctypes, which returns an unset value from a callback that it could
+ * not run. Make the handler or framing with this context. What its callbacks return is then
+ * ignored, and each gives its result by holdfast_set_result(). One that gives none, like any
+ * callback whose result is HOLDFAST_FRAMING_FAILED, stops the server with every session held. */
+void* holdfast_context_for_set_result(void);
+void holdfast_set_result(ssize_t result);
+
 /* `limit` is the longest message, or zero for 1 MiB. A header has a length of 2 or 4 bytes
  * (`width`) at `offset`. The header ends there, unless `header_size` is more. */
 int holdfast_framing_length(size_t width, size_t offset, size_t header_size, unsigned flags,
@@ -252,6 +259,8 @@ ssize_t holdfast_owner_commit(holdfast_owner* owner, size_t count,
                               const unsigned* flags, int* statuses);
 
 int holdfast_owner_abandon(holdfast_owner* owner, const void* ticket, size_t size);
+/* The same for a session whose ticket cannot be read. Call it before you delete a damaged row. */
+int holdfast_owner_abandon_id(holdfast_owner* owner, uint64_t id);
 int holdfast_owner_finish_recovery(holdfast_owner* owner);
 
 /* ---- Sessions: use each from one thread at a time ---- */
@@ -331,6 +340,9 @@ enum {
 };
 /* Returns those, HOLDFAST_INPUT_ENDED and HOLDFAST_OUTPUT_ENDED. */
 int holdfast_stream_flags(const holdfast_stream* stream);
+/* The same, of those that are wanted. Use it while you handle input: to ask for
+ * HOLDFAST_STREAM_CHANGED says that you are done, so that a crash is no longer blamed on it. */
+int holdfast_stream_flags_of(const holdfast_stream* stream, unsigned wanted);
 
 /* How long it may stay full with nothing consumed, before HOLDFAST_MESSAGE_TOO_LONG. */
 int holdfast_stream_set_patience(holdfast_stream* stream, unsigned seconds);

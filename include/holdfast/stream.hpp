@@ -139,8 +139,10 @@ class Stream {
   void set_option(int level, int name, int value);
   // Errc::finished once both directions have ended, all input is consumed, that is confirmed, and
   // the peer has all output. Errc::crashes_application if the process kept dying between this
-  // Stream's input() and the next snapshot() or pump(), with nothing consumed durably.
-  // If the session broke but did not end (Errc::try_again), resume() takes this Stream again.
+  // Stream's input() and the next snapshot() or pump(), with nothing consumed durably. The same
+  // goes for deaths during a save that had no other Stream's snapshot, except that input() is first
+  // empty until another Stream has consumed something, or for a minute. If the session broke but
+  // did not end (Errc::try_again), resume() takes this Stream again.
   [[nodiscard]] std::error_code error() const;
 
   // True until a TLS handshake is complete. Nothing limits how long that takes, but your abort().

@@ -50,6 +50,23 @@ def callback_type(name: str) -> Any:
     return ctypes.CFUNCTYPE(*(TYPES[letter] for letter in CALLBACKS[name]))
 
 
+def result_context() -> int:
+    """The context for callbacks that were made by with_result()."""
+    return int(function("context_for_set_result")())
+
+
+def with_result(kind: str, body: Callable[..., int]) -> Any:
+    """A C callback. If an exception leaves one, as a signal handler's can before its first line,
+    ctypes returns an unset value. So the result goes by a call, and counts only if that is made."""
+    set_result = function("set_result", waits=False)
+
+    def callback(*arguments: object) -> int:
+        set_result(body(*arguments))
+        return 0
+
+    return callback_type(kind)(callback)
+
+
 @functools.cache
 def struct_type(name: str) -> Any:
     fields = [(field, TYPES[letter]) for field, letter in STRUCTS[name]]

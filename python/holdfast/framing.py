@@ -57,7 +57,8 @@ class Framing(Handle):
                 return (declared.FRAMING_FAILED if native.is_process_failure(error)
                         else declared.FRAMING_RAISED)
 
-        made = Framing("function", native.callback_type("framing")(callback), None, unsigned(limit))
+        made = Framing("function", native.with_result("framing", callback),
+                       native.result_context(), unsigned(limit))
         made._function = size_of, limit
         return made
 

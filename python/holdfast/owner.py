@@ -239,8 +239,12 @@ class Owner(Handle):
             statuses = native.ask_each("owner_dry_run", self, batch, len(requests))
         return [native.error_of(status) for status in statuses]
 
-    def abandon(self, ticket: bytes) -> None:
-        call("owner_abandon", self.handle, *native.sized(ticket))
+    def abandon(self, ticket: bytes | int) -> None:
+        """For a ticket that cannot be read, give its session's id."""
+        if isinstance(ticket, int):
+            call("owner_abandon_id", self.handle, unsigned(ticket))
+        else:
+            call("owner_abandon", self.handle, *native.sized(ticket))
 
     def finish_recovery(self) -> None:
         call("owner_finish_recovery", self.handle)

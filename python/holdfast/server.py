@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import dataclasses
 import errno
+import inspect
 import itertools
 import operator
 import os
@@ -12,15 +13,14 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from . import _native as native
-from ._declarations import Event, IfTaken, Option
+from ._declarations import FRAMING_FAILED, Event, IfTaken, Option
 from ._native import Error, Handle, call, function
 from .connection import Connection, Record, Turn, read_records
 from .framing import Frame, Framing
 from .table import ROW, DueRow, row_of
 from .tls import Tls
 
-_INPUT, _MESSAGE, _CONNECTION, _DUE, _RECORDS, _SERVER, _LOG = map(
-    native.callback_type, ("input", "message", "conn", "due", "records", "server", "log"))
+_SERVER, _LOG = map(native.callback_type, ("server", "log"))
 
 
 class Handler:
@@ -133,9 +133,9 @@ def _guarded(body: Callable[[Turn], int], server: int) -> int:
     turn = Turn(server)
     try:
         return body(turn)
-    except BaseException:
+    except BaseException as error:
         native.print_exception()
-        return -errno.ECANCELED
+        return FRAMING_FAILED if native.is_process_failure(error) else -errno.ECANCELED
     finally:
         turn.end()
 
@@ -154,6 +154,13 @@ def _run_task(task: Callable[[Turn], None], server: int) -> int:
     return _guarded(body, server)
 
 
+def _require_plain(callback: Callable[..., object]) -> None:
+    """Calling one of these runs none of it, and would count as a success."""
+    if (inspect.iscoroutinefunction(callback) or inspect.isasyncgenfunction(callback)
+            or inspect.isgeneratorfunction(callback)):
+        raise TypeError(f"{callback!r} must be a plain function, with no async or yield")
+
+
 class _Callbacks:
     """A Handler as C functions, which live as long as this does."""
 
@@ -166,22 +173,28 @@ class _Callbacks:
         handler = self._handler
         if self._overrides("on_message") == self._overrides("on_input"):
             raise TypeError("a handler overrides on_message or on_input, and not both")
-        maker, first = (("new", _INPUT(self._on_input)) if self._overrides("on_input") else
-                        ("new_for_messages", _MESSAGE(self._on_message)))
-        with native.temporary("handler", None, self._keep(first), maker=maker) as made:
+        for name in dir(Handler):
+            if name.startswith("on_"):
+                _require_plain(getattr(handler, name))
+        maker, first = (("new", self._make("input", self._on_input)) if self._overrides("on_input")
+                        else ("new_for_messages", self._make("message", self._on_message)))
+        with native.temporary("handler", native.result_context(), first, maker=maker) as made:
             for event in Event:
                 if self._overrides(name := f"on_{event.name.lower()}"):
-                    call("handler_on", made, event, self._keep(_CONNECTION(self._on_event(name))))
+                    call("handler_on", made, event, self._make("conn", self._on_event(name)))
             if self._overrides("on_due"):
-                call("handler_on_due", made, self._keep(_DUE(self._on_due)))
+                call("handler_on_due", made, self._make("due", self._on_due))
             if self._overrides("on_records"):
-                call("handler_on_records", made, self._keep(_RECORDS(self._on_records)))
+                call("handler_on_records", made, self._make("records", self._on_records))
             call("handler_on_start", made,
-                 self._keep(_SERVER(lambda _, server: _run_task(handler.on_start, server))))
+                 self._make("server", lambda _, server: _run_task(handler.on_start, server)))
             if self._overrides("on_log"):
                 call("handler_on_log", made, self._keep(
                     _LOG(lambda _, line: handler.on_log(line.decode(errors="replace")))))
             yield made
+
+    def _make(self, kind: str, body: Callable[..., int]) -> object:
+        return self._keep(native.with_result(kind, body))
 
     def _keep(self, callback: object) -> object:
         self._kept.append(callback)
@@ -250,6 +263,7 @@ class Server(Handle):
 
     def post(self, task: Callable[[Turn], None]) -> None:
         """Runs `task` as a callback. Safe from any thread."""
+        _require_plain(task)
         number = next(self._task_numbers)
         self._tasks[number] = task
         call("server_post", self.handle, self._run_task, number)

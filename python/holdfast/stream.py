@@ -157,29 +157,29 @@ class Stream(Handle):
 
     @property
     def input_ended(self) -> bool:
-        return bool(call("stream_flags", self.handle) & declared.INPUT_ENDED)
+        return bool(call("stream_flags_of", self.handle, declared.INPUT_ENDED))
 
     @property
     def output_ended(self) -> bool:
-        return bool(call("stream_flags", self.handle) & declared.OUTPUT_ENDED)
+        return bool(call("stream_flags_of", self.handle, declared.OUTPUT_ENDED))
 
     @property
     def handshaking(self) -> bool:
-        return bool(call("stream_flags", self.handle) & declared.STREAM_HANDSHAKING)
+        return bool(call("stream_flags_of", self.handle, declared.STREAM_HANDSHAKING))
 
     @property
     def changed(self) -> bool:
-        return bool(call("stream_flags", self.handle) & declared.STREAM_CHANGED)
+        return bool(call("stream_flags_of", self.handle, declared.STREAM_CHANGED))
 
     @property
     def readable(self) -> bool:
         """Input waits although the socket may not show it. Treat that as an event."""
-        return bool(call("stream_flags", self.handle) & declared.STREAM_READABLE)
+        return bool(call("stream_flags_of", self.handle, declared.STREAM_READABLE))
 
     @property
     def wants_write(self) -> bool:
         """Whether confirmed output waits for the socket, or the stream is `readable`."""
-        return bool(call("stream_flags", self.handle) & declared.STREAM_WANTS_WRITE)
+        return bool(call("stream_flags_of", self.handle, declared.STREAM_WANTS_WRITE))
 
     def event_fd(self) -> int:
         """Poll this for reading. It is readable when pump() is due for any reason, is never

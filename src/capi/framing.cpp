@@ -1,4 +1,4 @@
-#include "base/process_failure.hpp"
+#include "capi/callback.hpp"
 #include "capi/handles.hpp"
 
 using namespace holdfast;
@@ -37,9 +37,8 @@ int holdfast_framing_function(holdfast_framing_fn function, void* context, size_
   return guarded([&] {
     need(function);
     const auto measure = [=](std::string_view input) {
-      const ssize_t size = function(context, input.data(), input.size());
+      const ssize_t size = call_back(function, context, input.data(), input.size());
       if (size == HOLDFAST_FRAMING_RAISED) throw std::runtime_error("the framing function failed");
-      if (size == HOLDFAST_FRAMING_FAILED) throw ProcessFailure("the process failed in a framing");
       return size;
     };
     create(out, Framing::function(measure, or_default(limit)));

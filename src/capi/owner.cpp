@@ -219,6 +219,10 @@ int holdfast_owner_abandon(holdfast_owner* owner, const void* ticket, size_t siz
   return guarded([&] { need(owner).owner.abandon(Ticket::parse(bytes_of(ticket, size))); });
 }
 
+int holdfast_owner_abandon_id(holdfast_owner* owner, uint64_t id) {
+  return guarded([&] { need(owner).owner.abandon(id); });
+}
+
 int holdfast_owner_finish_recovery(holdfast_owner* owner) {
   return guarded([&] { need(owner).owner.finish_recovery(); });
 }

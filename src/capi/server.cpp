@@ -1,5 +1,6 @@
 #include "holdfast/server.hpp"
 
+#include "capi/callback.hpp"
 #include "capi/handles.hpp"
 
 using namespace holdfast;
@@ -50,7 +51,8 @@ int holdfast_handler_new(void* context, holdfast_input_fn on_input, holdfast_han
   return guarded([&] {
     need(on_input);
     create(out, context, Handler{.on_input = [=](Connection& connection, std::string_view input) {
-             return checked(on_input(context, handle_of(&connection), input.data(), input.size()));
+             return checked(
+                 call_back(on_input, context, handle_of(&connection), input.data(), input.size()));
            }});
   });
 }
@@ -61,7 +63,7 @@ int holdfast_handler_new_for_messages(void* context, holdfast_message_fn on_mess
     need(on_message);
     create(out, context, Handler{.on_message = [=](Connection& connection, const Frame& frame) {
              const holdfast_frame given = frame_of(frame);
-             checked(on_message(context, handle_of(&connection), &given));
+             checked(call_back(on_message, context, handle_of(&connection), &given));
            }});
   });
 }
@@ -73,7 +75,7 @@ int holdfast_handler_on(holdfast_handler* handler, int event, holdfast_conn_fn c
     need(callback);
     const auto call = [callback, context = need(handler).context](Connection& connection,
                                                                   std::error_code reason = {}) {
-      checked(callback(context, handle_of(&connection), status_of(reason)));
+      checked(call_back(callback, context, handle_of(&connection), status_of(reason)));
     };
     if (event == HOLDFAST_ON_CLOSE) {
       handler->handler.on_close = call;
@@ -89,7 +91,7 @@ int holdfast_handler_on_records(holdfast_handler* handler, holdfast_records_fn c
     void* const context = need(handler).context;
     handler->handler.on_records = [=](std::span<const Record> records) {
       const holdfast_records handle{records};
-      return checked(callback(context, &handle, records.size()));
+      return checked(call_back(callback, context, &handle, records.size()));
     };
   });
 }
@@ -100,7 +102,8 @@ int holdfast_handler_on_due(holdfast_handler* handler, holdfast_due_fn callback)
     void* const context = need(handler).context;
     handler->handler.on_due = [=](Server& server, const DueRow& row) {
       const holdfast_row given{row.key.data(), row.key.size(), row.value.data(), row.value.size()};
-      checked(callback(context, handle_of(&server), &given, row.age.count(), row.stale ? 1 : 0));
+      checked(call_back(callback, context, handle_of(&server), &given, row.age.count(),
+                        row.stale ? 1 : 0));
     };
   });
 }
@@ -110,7 +113,7 @@ int holdfast_handler_on_start(holdfast_handler* handler, holdfast_server_fn call
     need(callback);
     void* const context = need(handler).context;
     handler->handler.on_start = [=](Server& server) {
-      checked(callback(context, handle_of(&server)));
+      checked(call_back(callback, context, handle_of(&server)));
     };
   });
 }
@@ -169,7 +172,7 @@ void holdfast_server_stop(holdfast_server* server) {
 int holdfast_server_post(holdfast_server* server, holdfast_server_fn task, void* context) {
   return guarded([&] {
     need(task);
-    need(server_of(server)).post([=] { checked(task(context, server)); });
+    need(server_of(server)).post([=] { checked(call_back(task, context, server)); });
   });
 }
 

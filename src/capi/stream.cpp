@@ -1,5 +1,6 @@
 #include "holdfast/stream.hpp"
 
+#include <array>
 #include <climits>
 #include <memory>
 
@@ -98,16 +99,27 @@ int holdfast_stream_ticket(const holdfast_stream* stream, void* out) {
   return guarded([&] { give_ticket(need(stream).stream.ticket(), out); });
 }
 
-int holdfast_stream_flags(const holdfast_stream* stream) {
+int holdfast_stream_flags_of(const holdfast_stream* stream, unsigned wanted) {
+  constexpr std::array<std::pair<int, bool (Stream::*)() const>, 6> kQuestions{{
+      {HOLDFAST_STREAM_CHANGED, &Stream::changed},
+      {HOLDFAST_STREAM_READABLE, &Stream::readable},
+      {HOLDFAST_STREAM_WANTS_WRITE, &Stream::wants_write},
+      {HOLDFAST_STREAM_HANDSHAKING, &Stream::handshaking},
+      {HOLDFAST_INPUT_ENDED, &Stream::input_ended},
+      {HOLDFAST_OUTPUT_ENDED, &Stream::output_ended},
+  }};
   return guarded([&] {
     const Stream& it = need(stream).stream;
-    return (it.changed() ? HOLDFAST_STREAM_CHANGED : 0) |
-           (it.readable() ? HOLDFAST_STREAM_READABLE : 0) |
-           (it.wants_write() ? HOLDFAST_STREAM_WANTS_WRITE : 0) |
-           (it.handshaking() ? HOLDFAST_STREAM_HANDSHAKING : 0) |
-           (it.input_ended() ? HOLDFAST_INPUT_ENDED : 0) |
-           (it.output_ended() ? HOLDFAST_OUTPUT_ENDED : 0);
+    int flags = 0;
+    for (const auto& [flag, holds] : kQuestions) {
+      if ((wanted & flag) != 0 && (it.*holds)()) flags |= flag;
+    }
+    return flags;
   });
+}
+
+int holdfast_stream_flags(const holdfast_stream* stream) {
+  return holdfast_stream_flags_of(stream, UINT_MAX);
 }
 
 int holdfast_stream_set_patience(holdfast_stream* stream, unsigned seconds) {

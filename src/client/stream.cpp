@@ -7,7 +7,6 @@
 #include "client/release.hpp"
 #include "client/session_impl.hpp"
 #include "client/stream_impl.hpp"
-#include "client/suspect.hpp"
 #include "holdfast/store_marks.hpp"
 
 namespace holdfast {
@@ -112,16 +111,17 @@ void Stream::set_patience(std::chrono::seconds patience) {
 
 void Stream::pump() {
   Impl& self = *impl_;
-  client::suspect_nobody();
+  self.turn_away();
   self.receive();
   self.core.commit();
   self.advance();
 }
 
 std::string_view Stream::input() const {
-  impl_->admit();
+  if (!impl_->shows_input()) return {};
   const StreamCore& core = impl_->core;
-  if (!core.input().empty() && !core.is(Phase::ended)) client::suspect(core.record());
+  if (!core.input().empty() && !core.is(Phase::ended))
+    impl_->suspect.begin(client::Suspect::Work::handling);
   impl_->note_shown();
   return core.input();
 }
@@ -160,7 +160,7 @@ int Stream::Socket::fd() const {
 int Stream::event_fd() { return impl_->events.lasting_set(); }
 void Stream::watch(int epoll, std::uint64_t key) { impl_->events.use_set(epoll, key); }
 
-bool Stream::input_ended() const { return impl_->admit() && impl_->core.input_ended(); }
+bool Stream::input_ended() const { return impl_->shows_input() && impl_->core.input_ended(); }
 
 void Stream::consume(std::size_t size) {
   if (size > input().size()) throw std::out_of_range("consuming more than the input has");
@@ -190,17 +190,18 @@ void Stream::pause_input(bool paused) {
 }
 
 bool Stream::changed() const {
-  const Impl& self = *impl_;
+  Impl& self = *impl_;
   const Saved& last = self.last_saved();
   const bool changed = self.core.admitted() &&
                        (!StreamCore::is_version(last.version) || last.cut != self.core.now());
-  if (!changed) client::suspect_nobody();  // Otherwise snapshot() follows.
+  if (!changed && self.pending.empty()) self.turn_away();  // Otherwise a save follows, or goes on.
+  if (!changed) self.suspect.end_of(client::Suspect::Work::handling);
   return changed;
 }
 
 Snapshot Stream::snapshot() {
   Impl& self = *impl_;
-  client::suspect_nobody();
+  self.turn_away();
   Saved saved = self.core.durable();
   if (self.may_change()) {
     self.core.trim();
@@ -246,6 +247,7 @@ void Stream::confirm(Owner& owner, std::span<const Confirmation> confirmations) 
 }
 
 void Stream::roll_back() {
+  impl_->suspect.end_of(client::Suspect::Work::saving);
   impl_->pending.clear();
   impl_->core.roll_back(impl_->core.durable().cut);
 }

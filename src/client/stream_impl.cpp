@@ -11,7 +11,6 @@
 #include "client/judge.hpp"
 #include "client/session_impl.hpp"
 #include "client/socket_audit.hpp"
-#include "client/suspect.hpp"
 #include "client/tcp_socket.hpp"
 #include "client/version_record_impl.hpp"
 
@@ -21,6 +20,8 @@ namespace {
 constexpr std::size_t kReadSize = std::size_t{64} * 1024;
 // Output waits here instead of in the socket, where it would escape StreamLimits::output.
 constexpr int kMostUnsentInSocket = 128 * 1024;
+// How often a Stream that is set aside asks whether its turn has come.
+constexpr std::chrono::milliseconds kLookAgain{100};
 constexpr std::chrono::years kForEver{10};
 
 }  // namespace
@@ -38,19 +39,18 @@ Stream::Impl::Impl(Snapshot saved, std::uint64_t input_begin, StreamLimits its_l
       released(core.now().consumed),
       ordered(core.now()) {}
 
-Stream::Impl::~Impl() { client::convict_if_suspected(core.record()); }
-
 void Stream::Impl::open(Session session, const Tls* tls) {
   core.open(std::move(session), tls);
   core.record().impl().promise_bounds();
   core.record().impl().bound_output(0);
-  if (client::is_poisonous(core.record())) core.abort(Errc::crashes_application);
+  if (!suspect.admit(core.record(), 0)) core.abort(Errc::crashes_application);
   take_socket();
 }
 
 void Stream::Impl::judged(Judged verdict) {
   const VersionRecord record = verdict.record;
-  if (client::is_poisonous(record)) verdict = {.error = Errc::crashes_application};
+  if (!suspect.admit(record, core.durable().version))
+    verdict = {.error = Errc::crashes_application};
   if (verdict.record) verdict.record.impl().promise_bounds();
   core.judged(std::move(verdict));
   if (record && core.is(Phase::ended)) {
@@ -124,7 +124,7 @@ void Stream::Impl::receive() {
     if (client::audit_input(core)) core.note_drained();
     // It may follow a gap, which TLS would have refused.
     if (core.error() == Errc::socket_misused && !core.encrypts()) input.truncate(before);
-    if (core.input().size() >= limits.input) core.pause_input(true);
+    if (is_full()) core.pause_input(true);
   }
 }
 
@@ -154,6 +154,10 @@ void Stream::Impl::add_pending(const Saved& saved) {
   client::Cut before = last_saved().cut;
   before.sent = saved.cut.sent;
   before.output = saved.cut.output;
+  const auto others = client::Sequence::horizon(client::Sequence::of_snapshots(), this);
+  if (others.number == 0 && saved.cut.consumed > before.consumed && !core.is(Phase::ended)) {
+    suspect.begin(client::Suspect::Work::saving);
+  }
   const bool awaited = !core.is(Phase::ended) && saved.cut != before;
   pending.push_back(
       {saved, awaited ? client::Place(client::Sequence::of_snapshots(), this) : client::Place()});
@@ -167,9 +171,10 @@ const Stream::Impl::Pending* Stream::Impl::find_pending(std::uint64_t version) c
 }
 
 void Stream::Impl::forget_confirmed() {
+  suspect.end_of(client::Suspect::Work::saving);
   const Saved& durable = core.durable();
   std::erase_if(pending, [&](const Saved& each) { return each.version <= durable.version; });
-  if (durable.cut.consumed > released) client::clear_strikes(core.record());
+  if (durable.cut.consumed > released) suspect.note_progress();
   core.drop_input_before(released = durable.cut.consumed);
 }
 
@@ -216,12 +221,12 @@ void Stream::Impl::settle_if_ended() {
 
 // Only time tells a message that cannot fit from messages that the application is yet to take.
 void Stream::Impl::end_if_stuck() {
-  if (core.input().size() < limits.input || paused || core.unwritten() >= limits.output ||
+  if (!is_full() || paused || suspect.is_set_aside() || core.unwritten() >= limits.output ||
       !core.is(Phase::open)) {
     stuck_since.reset();
   } else if (!stuck_since) {
     stuck_since = Clock::now();
-  } else if (shown_end >= core.now().consumed + limits.input &&
+  } else if (shown_end >= core.now().consumed + std::min(limits.input, core.input().size()) &&
              floor<std::chrono::seconds>(Clock::now() - *stuck_since) >= limits.patience) {
     core.abort(Errc::message_too_long);
   }
@@ -241,6 +246,7 @@ void Stream::Impl::set_timer() {
     const auto end = *stuck_since + std::min<std::chrono::seconds>(limits.patience, kForEver);
     first = std::min(end, first.value_or(end));
   }
+  if (suspect.is_set_aside()) first = Clock::now() + kLookAgain;
   // A socket that has room is reported anyway, when it joins a set.
   if (readable() && !client::has_room(core.session()->fd_for_polling())) {
     first = client::StreamEvents::kAtOnce;
@@ -250,8 +256,8 @@ void Stream::Impl::set_timer() {
 
 // Limits count unwritten and not unacknowledged output, because an event comes when it can shrink.
 // An upstream may not read again until its replies are taken, so it never waits for that.
-bool Stream::Impl::wants_pause() const {
-  return paused || core.input().size() >= limits.input ||
+bool Stream::Impl::wants_pause() {
+  return paused || suspect.is_set_aside() || is_full() ||
          (core.unwritten() >= limits.output && !core.ticket().outbound());
 }
 

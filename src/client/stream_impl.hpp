@@ -7,6 +7,7 @@
 
 #include "client/stream_core.hpp"
 #include "client/stream_events.hpp"
+#include "client/suspect.hpp"
 #include "client/tls_vault.hpp"
 #include "client/transaction_order.hpp"
 #include "holdfast/stream.hpp"
@@ -40,7 +41,7 @@ class Stream::Impl final : client::StreamCore::Observer {
        std::span<const Key> keys = {});
   Impl(const Impl&) = delete;
   Impl& operator=(const Impl&) = delete;
-  ~Impl();
+  ~Impl() = default;
 
   void open(Session session, const Tls* tls);
   void judged(Judged verdict);
@@ -50,10 +51,17 @@ class Stream::Impl final : client::StreamCore::Observer {
   // False for a row that was refused, which stays as it was loaded.
   bool may_change();
 
+  // The application has finished with this Stream's input, and with any other on this thread.
+  void turn_away() {
+    client::Suspect::end_for_this_thread();
+    suspect.end();
+  }
   void receive();
   void note_shown() { shown_end = core.now().consumed + core.input().size(); }
   [[nodiscard]] bool readable();
-  [[nodiscard]] bool wants_pause() const;
+  // Whether the application may see the input.
+  bool shows_input() { return admit() && !suspect.is_set_aside(); }
+  [[nodiscard]] bool wants_pause();
   void restart_patience();
 
   // The last state that was, or is being, saved.
@@ -78,6 +86,7 @@ class Stream::Impl final : client::StreamCore::Observer {
   StreamCore core;
   client::StreamEvents events;  // It goes before the core's socket does.
   Socket socket{*this};
+  client::Suspect suspect;
   std::uint64_t released;        // The input that is durably consumed.
   client::Cut ordered;           // Output below this has its place in `withheld`, or is free.
   std::vector<Pending> pending;  // Snapshots that are not confirmed, oldest first.
@@ -98,6 +107,9 @@ class Stream::Impl final : client::StreamCore::Observer {
   void on_reply_due() override {}
 
   void take_socket();
+  [[nodiscard]] bool is_full() const {
+    return core.input().size() >= limits.input || core.is_bloated();
+  }
   // The most that the library can have written.
   [[nodiscard]] std::uint64_t output_bound() const;
   void write();
