@@ -71,6 +71,8 @@ ResumeRequest StreamCore::request(bool input_paused) const {
 }
 
 void StreamCore::judged(Judged verdict) {
+  // The peer then has all of the output, although the last acknowledgment may not have been saved.
+  if (verdict.error == Errc::finished) drop_output_before(written_ = output_.end());
   if (verdict.error) return fail(verdict.error);
   record_ = std::move(verdict.record);
   phase_ = Phase::held;

@@ -20,8 +20,8 @@ class Echo(holdfast.Handler):
             os.unlink(once)
             raise getattr(__builtins__, frame.body.decode().strip())
         connection.send(frame.message)
-framing = (holdfast.Framing.function(lambda data: data.find(b"\\n") + 1) if sys.argv[2] == "function"
-           else holdfast.Framing.delimiter(b"\\n"))
+framing = (holdfast.Framing.function(lambda data: data.find(b"\\n") + 1)
+           if sys.argv[2] == "function" else holdfast.Framing.delimiter(b"\\n"))
 sys.exit(holdfast.serve(holdfast.ServerOptions(
     listen="198.18.1.2:7000", directory=sys.argv[1], framing=framing), Echo()))
 """

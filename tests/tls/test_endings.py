@@ -26,7 +26,7 @@ for step in steps:
         print("closed", step.reason.status.name, step.unacknowledged, flush=True)
         if os.path.exists(folder + "/stall"):
             time.sleep(600)
-    elif step.kind == StepKind.OPENED and step.connection == steps.upstream():
+    elif step.kind == StepKind.OPENED and steps.peer(step.connection) in upstreams:
         step.send(step.connection, b"reversal\\n")
     elif step.kind == StepKind.MESSAGE:
         if step.data == b"exit\\n" and "LD_PRELOAD" in os.environ:
@@ -64,6 +64,8 @@ def test_the_verdict_tells_a_cut_input_from_a_whole_one_after_a_restart_too(
         peer.close_notify()
     peer.tcp.shutdown(socket.SHUT_WR) if reads_on else peer.tcp.close()
     assert verdict_of(server) == f"{verdict} []"
+    if not reads_on:  # A RST does not say what was acknowledged, so wait for a later save.
+        site.peer().shake_hands()
     server.kill()
     stall.unlink()
     assert verdict_of(start(site)) == f"{verdict} []"
