@@ -16,7 +16,13 @@
 namespace holdfast::server {
 
 // The first byte of a stored key says whose row it is.
-enum class KeySpace : char { application = 'a', lineage = 'l', message = 'm', number = 'n' };
+enum class KeySpace : char {
+  application = 'a',
+  lineage = 'l',
+  message = 'm',
+  number = 'n',
+  sent = 's'
+};
 
 inline std::string stored_key(KeySpace space, std::string_view key = {}) {
   return std::string(1, static_cast<char>(space)).append(key);

@@ -3,19 +3,23 @@ import os
 import re
 import signal
 import ssl
+import statistics
 import sys
 from pathlib import Path
 
 import pytest
 from harness import HOST, expect_reset, wait_until
 from harness.rig import program
-from script_bed import (ABORTED, INPUT_BEHIND, RESET_BY_PEER, Gate, Lines, ScriptBed,
+from script_bed import (ABORTED, INPUT_BEHIND, RESET_BY_PEER, SMALL_WINDOW, Gate, Lines, ScriptBed,
                         accept_lines, closed_step_of, faulty_bed, listen_upstream, undelivered,
                         wait_acknowledged)
 
 sys.path.append(str(Path(__file__).parents[1] / "tls"))
 from certificates import Authority  # noqa: E402
 from peers import Peer, context_for  # noqa: E402
+
+TLS = pytest.param(True, marks=pytest.mark.skipif(
+    not os.path.exists(program("holdfast-testbed-tls")), reason="built without TLS"))
 
 
 def tls_bed(rig):
@@ -27,8 +31,8 @@ def tls_bed(rig):
     context = context_for(ssl.PROTOCOL_TLS_CLIENT, "1.3")
     context.load_verify_locations(authority.file)
 
-    def connect():
-        client = Lines(Peer(rig.connect(), context).shake_hands())
+    def connect(**options):
+        client = Lines(Peer(rig.connect(**options), context).shake_hands())
         assert client.hear() == "hello -1"
         client.id = client.ask("id")
         client.tcp = Lines(client.socket.tcp)
@@ -38,8 +42,7 @@ def tls_bed(rig):
 
 
 @pytest.mark.parametrize("outage", [False, True])
-@pytest.mark.parametrize("tls", [False, pytest.param(True, marks=pytest.mark.skipif(
-    not os.path.exists(program("holdfast-testbed-tls")), reason="built without TLS"))])
+@pytest.mark.parametrize("tls", [False, TLS])
 def test_each_acknowledged_message_is_one_step_although_its_peer_resets(rig, tls, outage):
     bed, connect = tls_bed(rig) if tls else (bed := ScriptBed(rig), bed.client)
     client, witness, first, second = connect(), connect(), Gate(bed, "one"), Gate(bed, "two")
@@ -151,3 +154,32 @@ def test_nothing_is_sent_to_a_new_upstream_ahead_of_its_opened_step(rig):
     wait_acknowledged(client)
     gate.open()
     assert (client.hear(), issuer.hear()) == ("ok;0", "hello 0")
+
+
+@pytest.mark.parametrize("tls", [False, TLS])
+def test_a_long_list_of_unacknowledged_messages_is_not_rewritten_and_stays_whole(rig, tls):
+    bed, connect = tls_bed(rig) if tls else (bed := ScriptBed(rig), bed.client)
+    deaf, witness = connect(options=SMALL_WINDOW), connect()
+    sizes = [10 + number % 7 for number in range(8000)]
+    sends = [f"send {deaf.id} {'m' * (size - 1)}" for size in sizes]
+    for start in range(0, len(sends), 20):
+        assert witness.ask(";".join(sends[start:start + 20])) == ";".join("1" * 20)
+
+    def written():
+        counters = Path(f"/proc/{bed.process.popen.pid}/io").read_text()
+        return int(re.search(r"wchar: (\d+)", counters)[1])
+
+    def cost_of_a_send():
+        before = written()
+        assert witness.ask(f"send {deaf.id} z") == "1"
+        return written() - before
+
+    # The list has 128 kB. The median leaves out the checkpoints.
+    assert statistics.median(cost_of_a_send() for _ in range(21)) < 64_000
+    heard = [len(deaf.hear()) + 1 for _ in range(1000)]
+    assert heard == sizes[:1000]
+    bed.crash()
+    (deaf.tcp if tls else deaf).reset()
+    lost = closed_step_of(deaf, witness).split("|")[2:]
+    expected = [f"{size}:m" for size in sizes] + ["2:z"] * 21
+    assert len(expected) - 3000 < len(lost) and lost == expected[-len(lost):]

@@ -13,7 +13,7 @@ from holdfast import Framing, ServerOptions, StepKind, Steps
 def measure(data):
     if data.startswith(b"slow"):
         print("measuring", flush=True)
-        time.sleep(0.3)
+        time.sleep(0.001)
     if sys.argv[3] == "typo" or data.startswith(b"junk"):
         raise ValueError("no message")
     return data.find(b"\\n") + 1
@@ -54,9 +54,9 @@ def test_a_release_whose_framing_function_raises_leaves_the_sessions_for_a_rollb
 
 def test_an_interrupt_while_the_framing_function_runs_costs_no_session(rig):
     server, [client] = serve(rig, 1)
-    client.say("slow", "slow")
+    client.say(*["slow"] * 500)
     wait_until(lambda: "measuring" in server.output(), "the framing function")
     server.popen.send_signal(signal.SIGINT)
     assert server.wait(20) == -signal.SIGINT
     start(rig)
-    assert [client.hear(), client.hear()] == ["slow"] * 2
+    assert [client.hear() for _ in range(500)] == ["slow"] * 500

@@ -111,6 +111,7 @@ void StepHandler::keep_orphans() {
 
 void StepHandler::on_start() {
   keep_orphans();
+  ConnectionNotes::erase_orphans(*context_);
   std::vector<StepPeer*> held;
   std::vector<ResumeRequest> requests;
   for (auto& [id, peer] : queue_.peers_) {
@@ -130,8 +131,9 @@ StepPeer& StepHandler::peer_of(Connection& connection) {
   if (found != queue_.peers_.end()) return found->second;
   Link& link = *context_->find(connection.id());
   Lock lock(queue_.mutex_);
-  StepPeer& peer = queue_.peers_.try_emplace(link.id(), link).first->second;
+  StepPeer& peer = queue_.peers_.try_emplace(link.id(), link, context_->table).first->second;
   describe(peer);
+  if (peer.notes.needs_rows()) with_rows_.insert(&peer);
   lock.unlock();
   restore_steps(peer);
   return peer;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <unordered_set>
 #include <vector>
 
 #include "server/companion.hpp"
@@ -81,6 +82,7 @@ class StepHandler final : public Companion {
   std::vector<std::string> lines_;
   std::vector<Step::Impl*> unsaved_;
   std::vector<std::uint64_t> closing_;
+  std::unordered_set<StepPeer*> with_rows_;  // Whose notes need rows.
   // The notes of steps whose commits are in the next batch, and in the one that is being synced.
   std::vector<DeliveryNote*> applied_;
   std::vector<DeliveryNote*> syncing_;

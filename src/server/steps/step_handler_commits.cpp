@@ -132,6 +132,8 @@ void StepHandler::exchange(bool batch_follows) {
       if (std::exchange(step->awaited, false)) --queue_.awaited_;
     }
     unsaved_.clear();
+    for (StepPeer* peer : with_rows_) peer->notes.save_rows(context_->table);
+    std::erase_if(with_rows_, [](const StepPeer* peer) { return !peer->notes.needs_rows(); });
     syncing_.swap(applied_);
   }
   context_->table.keep_changes();
@@ -223,6 +225,7 @@ void StepHandler::apply_actions(const Step::Impl& step) {
     Link& link = peer->notes.link();
     if (action.what == Action::kSend) {
       peer->notes.send(message);
+      if (peer->notes.needs_rows()) with_rows_.insert(peer);
       continue;
     }
     peer->phase = std::max(peer->phase, StepPeer::Phase::silent);
@@ -240,6 +243,8 @@ void StepHandler::apply_actions(const Step::Impl& step) {
 void StepHandler::apply_to_peer(const Step::Impl& step, StepPeer& peer) {
   Link& link = peer.notes.link();
   if (step.is(Kind::closed)) {
+    peer.notes.erase_rows(context_->table);
+    with_rows_.erase(&peer);
     link.discard();
     queue_.peers_.erase(step.connection);
     return;

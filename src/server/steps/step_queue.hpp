@@ -31,7 +31,8 @@ struct StepPeer {
     sealed,  // Its closed step has been made, so it is too late to list another message.
   };
 
-  explicit StepPeer(Link& link) : address(link.peer()), notes(link), arrivals(link) {}
+  StepPeer(Link& link, const RowTable& table)
+      : address(link.peer()), notes(link, table), arrivals(link) {}
 
   const Address address;
   int upstream = -1;
