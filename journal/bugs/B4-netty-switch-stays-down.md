@@ -12,7 +12,7 @@ each successor.
 
 **Fix.** The example resets the sender of nonsense itself, as the switch on steps does, and exits with 1 when serving ends by
 itself. For any program, the same messages stop only one process: see [K40](K40-bad-release-loses-sessions.md). The FIX
-acceptor's worker exited every 2 s for the same reason. In the server layer only a process's first minute now counts, and a session
+acceptor's worker exited every 2 s for the same reason. In the server layer only a process's first 5 s now count, and a session
 counts against a release only once: see [S9](S9-bad-release-with-upstream.md).
 
 **Tests.** `tests/java/test_switch.py`: `test_nonsense_just_after_a_restart_costs_only_its_senders`.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** It counts sessions, and terminals apart from upstreams. A session that throws, stored or new, is set aside until as many
 have passed that callback as have thrown. With no such evidence it waits a minute, or an hour if more than three have thrown. The
-worker still exits for a rollback, but only in its first minute, and only once for the same sessions, which have a flag in the
+worker still exits for a rollback, but only in its first 5 s, and only once for the same sessions, which have a flag in the
 store.
 
 **Tests.** `tests/server/test_blame.py`: `test_an_upstreams_messages_do_not_vouch_for_a_release_that_fails_every_terminal`.

@@ -210,7 +210,7 @@ void Link::passed(Event event) {
 
 void Link::handler_threw(Event event, std::string_view what) {
   const bool witness = standing_ == Standing::inherited && !saved_.has(threw_flag(event)) &&
-                       context_.now < context_.started + kUsualHoldTime;
+                       context_.now < context_.started + kLongestCatchUp;
   standing_ = Standing::set_aside;
   if (!ending() && context_.probation.excuses(event, outbound_, id(), witness, context_.now)) {
     context_.log("setting {} aside: the handler threw: {}", peer().to_string(), what);
