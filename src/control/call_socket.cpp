@@ -9,6 +9,7 @@
 #include <cstring>
 #include <stdexcept>
 #include <thread>
+#include <tuple>
 
 #include "base/check.hpp"
 
@@ -179,7 +180,7 @@ bool CallSocket::send(CallHeader header, std::span<std::byte> entries) {
   if (sent < 0 && (errno == ENOBUFS || errno == EAGAIN || errno == ENOMEM)) return false;
   if (sent < 0 && errno == EMSGSIZE) {
     msghdr report{};  // IP_RECVERR has queued one, which would keep the socket readable.
-    recvmsg(fd(), &report, MSG_ERRQUEUE);
+    std::ignore = recvmsg(fd(), &report, MSG_ERRQUEUE);
     errno = EMSGSIZE;
     return false;
   }

@@ -1,5 +1,6 @@
 #include "daemon/datapath/firewall.hpp"
 
+#include <absl/strings/str_split.h>
 #include <nftables/libnftables.h>
 
 #include <fstream>
@@ -54,7 +55,15 @@ void try_rules(const Config& config) {
 }
 
 std::string list_ruleset() {
-  return Nft(NFT_CTX_OUTPUT_TERSE).run_apart("list ruleset").value_or("");  // Sets can be huge.
+  Nft nft(NFT_CTX_OUTPUT_TERSE);  // Named sets can be huge.
+  // Unlike `list tables`, this reads no set.
+  const std::vector<std::string> lines = absl::StrSplit(nft.run("list chains").value_or(""), '\n');
+  const auto is_others = [](const std::string& line) {
+    return line.starts_with("table ") && !line.ends_with(" holdfast {") &&
+           !line.ends_with(" holdfast_daemon {");
+  };
+  if (std::ranges::none_of(lines, is_others)) return "";
+  return nft.run_apart("list ruleset").value_or("");
 }
 
 GuardDrops read_guard_drops() {

@@ -11,7 +11,8 @@ namespace holdfast::daemon {
 // Throws if the kernel would refuse the rules for this configuration. It changes nothing.
 void try_rules(const Config& config);
 
-// Everyone's rules in this network namespace.
+// Everyone's rules in this network namespace, or nothing if all are ours. Throws if they cannot be
+// read.
 std::string list_ruleset();
 
 GuardDrops read_guard_drops();

@@ -14,6 +14,8 @@
 namespace holdfast::daemon {
 namespace {
 
+constexpr unsigned kPatienceSeconds = 20;
+
 std::mutex library_mutex;
 
 void close_context(nft_ctx* context) {
@@ -48,6 +50,7 @@ std::optional<std::string> Nft::run_apart(const std::string& commands) {
   const pid_t child = check(fork(), "starting a process to read the ruleset");
   if (child == 0) {
     prctl(PR_SET_DUMPABLE, 0);
+    alarm(kPatienceSeconds);
     static_cast<void>(std::signal(SIGSEGV, SIG_DFL));
     dup2(answer.get(), STDOUT_FILENO);
     close_range(STDERR_FILENO, ~0U, 0);  // Or the daemon's sockets and locks could outlive it.
