@@ -91,6 +91,7 @@ TEST_P(Forwarding, AStreamWithNoRoomIsWokenOnceItHasSome) {
     return ioctl(socket, SIOCOUTQNSD, &unsent) == 0 && unsent > (80 << 10);
   };
   onward_.set_option(SOL_SOCKET, SO_SNDBUF, 1 << 20);
+  onward_.pump();
   wait_until([&] {
     onward_.send(std::string(4096, 'x'));
     sent += 4096;

@@ -144,7 +144,10 @@ TEST_F(StreamRules, AnEpollSetOfTheUsersIsToldOfEachSocket) {
 TEST_F(StreamRules, StoredInputIsAnnouncedAlthoughTheSocketIsFull) {
   receive("pay;");
   stream_.send(std::string(8 << 20, 'x'));
-  crash_and_load(save(stream_));
+  const std::string row = save(stream_);
+  // Until the peer's window is shut.
+  for (pollfd room{socket(), POLLOUT}; poll(&room, 1, 300) == 1;) stream_.pump();
+  crash_and_load(row);
   const int events = stream_.event_fd();
   owner_.finish_recovery();
   wait_until([&] {

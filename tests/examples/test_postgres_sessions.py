@@ -218,7 +218,9 @@ def test_a_link_that_cannot_be_resumed_here_does_not_keep_its_place(site):
     gateway.kill()
     row = bytearray.fromhex(site.postgres.sql("SELECT encode(snapshot, 'hex') FROM sessions")[0])
     ticket = slice(40, 168)
-    row[ticket.start + 78:ticket.start + 80] = (PORT + 1).to_bytes(2, "big")  # Another service's.
+    # As after a reboot with another address: it names another file of records, and another IP.
+    row[ticket.start + 24] ^= 1
+    row[ticket.start + 55] ^= 64
     row[ticket] = sealed(row[ticket])
     site.postgres.sql(f"UPDATE sessions SET snapshot = decode('{sealed(row).hex()}', 'hex')")
     site.start_gateway("--standby", threads=1)
