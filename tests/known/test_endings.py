@@ -1,8 +1,11 @@
 """Sessions that are reset and should not be, or the other way round."""
 import select
+import socket
+import struct
 import time
 
 from harness import TERMINAL, Stage, expect_reset, wait_until
+from harness.rig import MODEST_TABLES, program
 from known import PROMPTLY, exchange_all, known_issue, say, served
 
 
@@ -77,3 +80,20 @@ def test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later(rig):
     time.sleep(6)
     rig.net.host.ip(f"route del unreachable {TERMINAL}")
     exchange_all(terminals)
+
+
+@known_issue("A10", "a RST that arrives while the table is resized is dropped", timing=True)
+def test_sessions_that_their_peers_abort_during_a_resize_end(rig):
+    rig.start_daemon()
+    rig.start_gateway(workers=1)
+    for size in ("40000", "32768", "40000"):
+        terminals = served(rig, 600)
+        rig.write_config(top=MODEST_TABLES.replace("32768", size))
+        reload = rig.spawn(program("holdfast"), "reload")
+        for each in terminals:
+            each.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            each.socket.close()
+            if reload.running():
+                time.sleep(0.002)
+        assert reload.wait() == 0
+        wait_until(lambda: rig.status()["live"] == 0, "every session's end", 2 * PROMPTLY)

@@ -1,10 +1,14 @@
 """Set-ups of the host, and faults of its daemon, that cost sessions."""
+import contextlib
 import os
 import socket
+import threading
 import time
 from pathlib import Path
 
-from harness import PORT, wait_until
+import pytest
+
+from harness import HOST, PORT, TERMINAL, Stage, wait_until
 from harness.hooks import EGRESS, Hook
 from known import PROMPTLY, exchange_all, known_issue, served, start_python, wait_for_line
 
@@ -48,6 +52,88 @@ def test_a_limit_on_syns_spares_resumes_or_is_named(rig):
         gateway.kill()
         rig.start_gateway(workers=1)
         exchange_all(terminals)
+
+
+@known_issue("A9", "behind an inbound shaper, an upstream's resume times out for good", timing=True)
+def test_an_upstream_resumes_behind_a_busy_inbound_queue(rig):
+    host = rig.net.host
+    host.run("sh", "-ec", "ip link add ifb0 up type ifb; tc qdisc add dev eth0 clsact;"
+             "tc qdisc add dev ifb0 root tbf rate 2mbit burst 10k latency 2s;"
+             "tc filter add dev eth0 ingress prio 2 u32 match u32 0 0"
+             " action mirred egress redirect dev ifb0")
+    stage = Stage(rig, hold_seconds=4, service=f'upstreams = ["{TERMINAL}:9000"]')
+    upstream = rig.net.terminal.open_socket()
+    upstream.bind((TERMINAL, 9000))
+    upstream.listen()
+    session = stage.app.connect(f"{TERMINAL}:9000")
+    session.save()
+
+    # A datagram is sent for each that arrives, so 25 kB wait in the queue, and none is dropped.
+    source, sink = (each.open_socket(kind=socket.SOCK_DGRAM) for each in (rig.net.terminal, host))
+    sink.bind((HOST, 8000))
+    sink.settimeout(PROMPTLY)
+    done = threading.Event()
+
+    def keep_the_queue_busy():
+        for _ in range(25):
+            source.sendto(bytes(1000), (HOST, 8000))
+        while not done.is_set():
+            source.sendto(sink.recv(1000), (HOST, 8000))
+
+    traffic = threading.Thread(target=keep_the_queue_busy)
+    traffic.start()
+    try:
+        stage.replace(session)
+    finally:
+        done.set()
+        traffic.join()
+
+
+@known_issue("G9", "no session resumes under SYNPROXY")
+def test_sessions_resume_behind_a_syn_proxy(rig):
+    rig.net.host.nft(f"""table inet site {{
+        chain raw {{ type filter hook prerouting priority raw
+                     tcp dport {PORT} tcp flags syn notrack; }}
+        chain input {{ type filter hook input priority 0
+                       tcp dport {PORT} ct state invalid,untracked \\
+                           synproxy mss 1460 wscale 7 timestamp sack-perm
+                       ct state invalid drop; }}; }}""")
+    rig.net.host.sysctl("netfilter.nf_conntrack_tcp_loose", 0)
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    terminals = served(rig, 1, timeout=2 * PROMPTLY)
+    gateway.kill()
+    rig.start_gateway(workers=1)
+    exchange_all(terminals)
+
+
+@known_issue("K18", "in an outage, a peer that the firewall rejects completes its handshake",
+             timing=True)
+def test_a_peer_that_the_firewall_rejects_is_refused_in_an_outage(rig, stage):
+    rig.net.host.nft("table inet site { chain input { type filter hook input priority 0;"
+                     " tcp sport 5555 reject with tcp reset; }; }")
+    stage.open().exchange()
+    stage.crash()
+    rig.wait_status(held=1)
+    with pytest.raises(ConnectionRefusedError):
+        rig.connect(source_port=5555)
+
+
+@known_issue("D4", "with no daemon and no rules, ACKs escape by a new uplink", timing=True)
+def test_nothing_uncommitted_is_acknowledged_by_a_new_uplink(rig, stage):
+    talk = stage.open()
+    talk.exchange()
+    stage.daemon.kill()
+    rig.net.host.nft("flush ruleset")
+    rig.net.router.ip(f"link add second up type veth peer eth1 netns {rig.net.host.path}",
+                      "addr add 198.18.3.1/24 dev second")
+    rig.net.host.ip("link set eth1 up", "addr add 198.18.3.2/24 dev eth1",
+                    "route replace default via 198.18.3.1")
+    talk.peer_sends(100)
+    talk.app_reads(100)
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: talk.trace().acknowledged() > talk.committed, timeout=PROMPTLY)
+    talk.assert_only_commits_acknowledged()
 
 
 @known_issue("D8", "a running daemon does not replace a deleted file of version records")

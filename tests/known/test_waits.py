@@ -93,3 +93,20 @@ def test_a_download_without_timestamps_keeps_its_pace_through_a_crash(rig):
     started = time.monotonic()
     disturbed.receive_all()
     assert time.monotonic() - started < usual + PROMPTLY
+
+
+@known_issue("A3", "without SACK, what lay behind a hole at a crash comes one segment a round trip",
+             timing=True)
+def test_an_upload_without_sack_recovers_from_a_hole_at_a_crash(rig):
+    rig.net.terminal.sysctl("ipv4.tcp_sack", 0)
+    rig.detour().delay = 0.05
+    stage = Stage(rig)
+    talk = stage.open(options=[(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")])
+    talk.exchange(1_000_000, 0)
+    first = (stage.capture.segments()[0].seq + 1 + talk.sent) % 2**32
+    with rig.net.dropping(f"tcp sequence {first}"):
+        talk.peer_sends(300_000)
+        time.sleep(0.07)
+        stage.crash()
+    stage.restart()
+    talk.exchange(0, 0, timeout=PROMPTLY)
