@@ -1,0 +1,19 @@
+# A12. More peers on the host's own link than its neighbour table holds cannot all resume
+
+Status: open
+
+**Found by** an independent test of the core on unusual networks, by a model that had not written it.
+
+**How it shows.** With 4,000 idle terminals on that link and the stock `gc_thresh3` of 1,024, one restart
+reset 932 as `hold_expired`, and the others took up to 66 s. Behind a router all resumed in 1.5 s. That is one
+run, on Linux 6.12.
+
+**Cause.** Each splice needs a resolved neighbour, even for an idle peer, as for [an unreachable
+one](A2-unreachable-at-resume.md).
+
+**To try.** The same as for that peer. Raising `gc_thresh3` above the number of such terminals should avoid
+it.
+
+**Test.** None shows it at this size, since the neighbour table's limit is the whole machine's, and it takes a
+guest and four minutes. `test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later` in
+`tests/known/test_endings.py` shows the cause.

@@ -1,0 +1,18 @@
+# K33. A Linux peer without timestamps keeps its backed-off timer after an outage
+
+Status: open
+
+**Found by** the drill, on [lossy links](../backed-off-peers.md).
+
+**How it shows.** If its next request is lost, it sends that again only after about the length of the outage.
+After a series of outages and table losses, that has been 280 s.
+
+**Cause.** Linux doubles its timer behind a zero window too, and resets it only by a sample of the round trip.
+Without timestamps, the ACK for a retransmission gives none. A stopped plain server escapes by acknowledging
+what it has not read.
+
+**To try.** None is known for input that is in flight. For idle peers, shutting the window early works, but it
+slowed first replies sixfold. It could be used while few peers lack timestamps.
+
+**Test.** `test_a_request_that_is_lost_after_an_outage_comes_again_promptly` in `tests/known/test_waits.py`,
+which is expected to fail.

@@ -1,0 +1,18 @@
+# K57. Going back to 0.2.0 resets every session
+
+Status: open
+
+**Found by** the developers, when they [designed that upgrade](../upgrade-from-0.2.0.md).
+
+**How it shows.** The daemon of 0.2.0 does not start on a later filter, so the operator must detach, and give
+the old gateway an empty store. On the way up, a table loss before the first resume resets every session too.
+
+**Cause.** 0.2.0 can read neither the later table nor the later store, and its sessions have no version
+records.
+
+**To try.** The way back needs a command that converts table and store. For the way up, the upgrade could
+write a record for each entry that it takes over.
+
+**Test.** `test_sessions_outlast_a_rollback_to_0_2_0` and
+`test_sessions_of_0_2_0_outlast_a_table_loss_before_their_first_resume` in `tests/known/test_procedures.py`,
+which are expected to fail.
