@@ -136,19 +136,6 @@ def test_nothing_uncommitted_is_acknowledged_by_a_new_uplink(rig, stage):
     talk.assert_only_commits_acknowledged()
 
 
-@known_issue("D8", "a running daemon does not replace a deleted file of version records")
-def test_the_daemon_replaces_version_records_that_were_deleted(rig, stage):
-    talk = stage.open()
-    talk.exchange()
-    records = rig.dir / "control.sock.gateway.records"
-    records.unlink()
-    wait_until(records.exists, "a new file", 2 * PROMPTLY)
-    time.sleep(1)  # For the application to join again.
-    talk.exchange()
-    stage.suffer("crash-without-daemon")
-    talk.verify()
-
-
 @known_issue("G13", "while the daemon is away, ended sessions fill the table")
 def test_ended_sessions_make_room_while_the_daemon_is_away(rig):
     daemon = rig.start_daemon(top="max_sessions = 32\ninput_copy_mib = 1", hold_seconds=1)
