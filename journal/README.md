@@ -16,7 +16,7 @@ designs that lost, and the scripts that measured them.
 | [ACKs without a reply](acks-without-a-reply.md) | The filter, and not the daemon, sends the ACK for a commit that has no reply. |
 | [The input copy](input-copy.md) | The filter keeps uncommitted input, so a replacement need not wait for a retransmission. |
 | [Closing the window](closing-the-window.md) | A zero window is sent with a new sequence number where strict peers would ignore it otherwise. |
-| [SACK](sack.md) | SACK is not offered by default. |
+| [SACK](sack.md) | SACK was not offered by default, until [R1](bugs/R1-stale-retry-clock.md) needed it. |
 | [Telling sessions apart](telling-sessions-apart.md) | One bit of the socket's mark tells a lost session from an ordinary connection. |
 | [Unclaimed connections](unclaimed-connections.md) | A connection in the handshake or the accept queue survives a loss of the table. |
 | [Rebuilding a session](rebuild.md) | A lost entry is rebuilt from its version record and the peer's segments. |

@@ -34,4 +34,18 @@ one of its tries got through.
 [the measurements of that choice](../sack.md), at 1% loss a BBR upload falls from about 18 to 3 Mbit/s, and a cubic one stays near 3.3. BBR downloads double. A commit that takes over
 200 ms now costs a zero window and a few more packets.
 
+Measured in turn with 0.3.0 on an idle machine of 32 cores, three runs each, with the other fixes up to eb4b11e in the candidate too:
+
+| | 0.3.0 | With the fix |
+|---|---|---|
+| 20 cubic uploads at 1% loss (`experiments/sack/uploads.toml`), Mbit/s in all | 78, 79, 79 | 65, 62, 69 |
+| Their requests' p99, s | 1.9, 2.0, 1.9 | 4.7, 6.1, 3.8 |
+| `scenarios/wan.toml`, p99 latency before any fault, ms | 68, 69, 68 | 328, 270, 238 |
+| Its resume, p99.9 after 4 s | 1.08, 1.04, 1.12 | 1.13, 1.27, 1.44 |
+| The same after 20 s | 1.08, 0.93, 1.15 | 1.02, 1.26, 1.30 |
+| Sessions lost | 0, 0, 0 | 1, 0, 0 |
+
+The lost session was a peer with neither timestamps nor SACK, whose last request was still unacknowledged 30 s after the run. That fits K33, but there is no capture. I did not measure SACK apart
+from the other fixes. The default also stalled uploads from peers without timestamps, which [M4](M4-sack-without-timestamps.md) cured.
+
 **What is left.** A Linux peer that has a user time-out and offers no SACK still gives up by its own rule, although its retransmission was answered with a zero window.

@@ -22,7 +22,9 @@ HOLDFAST_STEP int hf_note_syn(Packet* packet, u32 service, int outbound) {
   opening.service = static_cast<u8>(service);
   opening.outbound = outbound != 0;
   opening.protect = is_chosen(x, service, opening.outbound);
-  restrict_syn(x.segment, service_at(service).sack || !opening.protect);
+  // We send no blocks, so each hole costs a timeout, and only an echo undoes that back-off.
+  const bool sack = service_at(service).sack && x.segment.has_timestamps;
+  restrict_syn(x.segment, sack || !opening.protect);
   if (opening.outbound) {
     opening.ours = x.segment;
     opening.ours_at = x.world.now;

@@ -69,7 +69,7 @@ class Supervisor {
       if (!lock_) try_succession();
       read_reports();
       reap();
-      review_retired();
+      if (lock_) review_retired();
       review_start();
       report_readiness();
       poller_.wait_until(start_due_workers());

@@ -61,6 +61,13 @@ bool Upstreams::can_serve(const Link* link) const {
 
 bool Upstreams::is_free(const Slot& slot) const { return !can_serve(context_.find(slot.session)); }
 
+// A handler hears of the old session's end before the new one. A closed step may wait for the new.
+bool Upstreams::needs_dial(const Slot& slot) const {
+  const Link* const link = context_.find(slot.session);
+  const bool owes_on_close = link != nullptr && link->ending() && context_.companion == nullptr;
+  return wanted_ && is_free(slot) && !owes_on_close;
+}
+
 Link* Upstreams::link(std::size_t index) const {
   return index < slots_.size() ? context_.find(slots_[index].session) : nullptr;
 }
@@ -79,7 +86,7 @@ Clock::time_point Upstreams::due() const {
   for (const Slot& slot : slots_) {
     if (slot.connecting) {
       due = std::min(due, slot.give_up_at);
-    } else if (wanted_ && is_free(slot)) {
+    } else if (needs_dial(slot)) {
       due = std::min(due, slot.next_attempt);
     }
   }
@@ -116,7 +123,7 @@ void Upstreams::step(Slot& slot) {
     if (context_.now < slot.give_up_at) return;
     stop_connecting(slot);
     throw std::system_error(std::make_error_code(std::errc::timed_out), "connect");
-  } else if (wanted_ && context_.now >= slot.next_attempt && is_free(slot)) {
+  } else if (context_.now >= slot.next_attempt && needs_dial(slot)) {
     dial(slot);
   }
 }

@@ -47,6 +47,7 @@ class Upstreams {
   [[nodiscard]] std::size_t own_slot(const Link& link) const;
   [[nodiscard]] bool can_serve(const Link* link) const;
   [[nodiscard]] bool is_free(const Slot& slot) const;
+  [[nodiscard]] bool needs_dial(const Slot& slot) const;
   void step(Slot& slot);
   void dial(Slot& slot);
   void stop_connecting(Slot& slot);

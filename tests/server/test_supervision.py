@@ -2,6 +2,7 @@
 import os
 import signal
 import socket
+import time
 
 import pytest
 from harness import HOST, PORT, wait_until
@@ -40,6 +41,20 @@ def test_a_retired_store_gets_a_worker_again_once_a_standby_has_served_it(rig, d
     terminals = connect_all(rig, 30)
     standby.kill()
     exchange_all(terminals)
+
+
+def test_a_gateway_and_its_standby_let_an_empty_store_rest(rig, daemon):
+    gateway = start(rig, line="serving", workers=2)
+    terminals = connect_all(rig, 30)
+    gateway.terminate()
+    gateway = start(rig, line="serving", workers=1)
+    standby = start_standby(rig, workers=1)
+    for terminal in terminals:
+        terminal.socket.close()
+    wait_until(lambda: gateway.output().count("needs no worker") == 2, "the second retirement")
+    time.sleep(3)
+    assert (len(gateway.children()), len(standby.children())) == (1, 1)
+    assert standby.output().count("needs no worker") == 1
 
 
 def test_a_standby_takes_back_a_store_that_its_successor_cannot_serve(rig, daemon):

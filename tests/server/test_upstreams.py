@@ -1,12 +1,15 @@
 """Each upstream has one connection that can serve, and keeps its own across a restart."""
+import contextlib
 import re
 import socket
 import struct
+import sys
+import time
 
 import pytest
-from harness import TERMINAL, wait_until
+from harness import HOST, TERMINAL, wait_until
 from harness.network import endpoint
-from python_programs import start_relay, start_steps
+from python_programs import HERE, PYTHON, start_relay, start_steps
 from testbed import UPSTREAM, Client, listen_upstream
 
 OTHER = endpoint(TERMINAL, 9001)
@@ -56,6 +59,21 @@ def test_an_upstream_is_dialled_while_its_closed_step_waits(rig, daemon):
     reset(second)
     second = accept(listener)
     assert {second.hear(), second.hear()} == {"you are 1", "again 1"}
+
+
+def test_a_handler_hears_of_an_upstreams_end_before_its_next_connection(rig, daemon):
+    listener = listen_upstream(rig)
+    server = rig.spawn(sys.executable, HERE / "slow_upstream.py", endpoint(HOST), rig.dir / "store",
+                       UPSTREAM, env=PYTHON)
+    upstream = accept(listener)
+    upstream.socket.setblocking(False)
+    for _ in range(40):  # Most of it has to wait, since the records are at their limit.
+        with contextlib.suppress(BlockingIOError):
+            upstream.socket.send((b"x" * 99 + b"\n") * 200)
+        time.sleep(0.07)
+    reset(upstream)
+    wait_until(lambda: server.output().count("opened") == 2, "the second connection")
+    assert re.findall("opened|closed", server.output()) == ["opened", "closed", "opened"]
 
 
 def test_an_upstream_that_is_no_longer_listed_does_not_pass_for_a_terminal(rig, daemon):

@@ -122,6 +122,12 @@ def test_sack_is_agreed_unless_the_service_turns_it_off(rig, tun, asked):
     carries_on(peer, stage.replace(session))
 
 
+def test_sack_is_not_agreed_without_timestamps(tun, stage):
+    peer, session = stage.script(tun, Offer(timestamps=False))
+    assert not peer.agreed(SACK_PERMITTED)
+    carries_on(peer, stage.replace(session))
+
+
 @pytest.mark.parametrize("fast_open", [1, 0x603], ids=["default", "without-cookies"])
 def test_data_on_a_syn_is_not_acknowledged(rig, tun, fast_open):
     rig.net.host.sysctl("ipv4.tcp_fastopen", fast_open)

@@ -107,14 +107,14 @@ def test_an_old_duplicate_from_an_earlier_lap_is_not_kept(tun, stage, held):
 def test_the_peers_sack_blocks_are_translated(rig, tun, address, count):
     rig.net.host.sysctl("ipv4.tcp_early_retrans", 0)
     stage = Stage(rig, address)
-    peer, session = spliced(stage, tun, offer=Offer(mss=501, timestamps=count < 4))
+    peer, session = spliced(stage, tun, offer=Offer(mss=501))
     assert peer.agreed(4), "SACK is not offered"
     peer.attentive = False
-    size = 501 - 12 * (count < 4)
+    size = 501 - 12
     session.write(pattern(100, 100 + 9 * size))
     peer.expect(end=100 + 9 * size)
     blocks = tuple((100 + size * (2 * i + 1), 100 + size * (2 * i + 2)) for i in range(count))
-    peer.send(sack=blocks)
+    peer.send(sack=blocks, timestamps=count < 4)  # Four blocks leave no room for them.
     peer.expect(seq=100, length=size)
     counters = rig.net.host.counters()
     assert counters["TcpExtTCPSACKDiscard"] == 0
