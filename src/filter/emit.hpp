@@ -55,6 +55,12 @@ HOLDFAST_STEP int hf_answer_peer(Packet* packet) {
   return queue_for_host(packet, x.link_bytes);
 }
 
+// Lets a packet on past any other programs on the hook. The kernel then sets Packet::tc_index anew.
+HOLDFAST_INLINE int pass_with_index(Packet* packet, u32 index) {
+  packet->tc_classid = index;
+  return kPass;
+}
+
 HOLDFAST_STEP int hf_address_to_socket(Packet* packet) {
   if (hf_replace(packet, 0) == 0 || !address_to_loopback(packet, scratch().link_bytes)) return 0;
   packet->mark = packet->tc_index = kForSocket;
@@ -67,7 +73,7 @@ HOLDFAST_STEP int hf_answer_socket(Packet* packet) {
   if (hf_address_to_socket(packet) == 0) return kDrop;
   keep_on_this_cpu(packet);  // So that a splice ends within its connect(2).
   // A redirect would lose the route, and without one a loopback address is refused.
-  if (packet->ifindex == kLoopback) return kNext;
+  if (packet->ifindex == kLoopback) return pass_with_index(packet, kForSocket);
   const u32 arrives_by = x.path.arrives_by;
   // Unlike a redirect, a copy reports an interface that has gone.
   const bool copied =

@@ -6,6 +6,7 @@ import struct
 import pytest
 
 from harness import Stage, expect_reset, wait_until
+from harness.hooks import EGRESS, Hook
 from harness.network import HOST, PORT, TERMINAL, Namespace
 from harness.rig import MODEST_TABLES, program
 from hosting import add_chain, host_status, warnings
@@ -162,3 +163,33 @@ def test_a_connection_that_opens_in_an_outage_keeps_to_the_hosts_clamp(rig, stag
     stage.crash()
     rig.drop_state()
     assert rig.connect(HOST).getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) in (988, 1000)
+
+
+def test_a_local_peer_resumes_beside_another_program_on_loopback(rig, stage):
+    Hook(rig, EGRESS, "lo").add_rival()
+    talk = stage.open(namespace=rig.net.host)
+    talk.exchange()
+    stage.crash()
+    talk.resume(rig.start_puppet(listen=None))
+    talk.exchange()
+
+
+def test_an_upstream_resumes_while_the_hosts_input_waits_in_a_shaper(rig):
+    stage = Stage(rig, service=f'upstreams = ["{TERMINAL}:8000"]')
+    upstream = rig.net.terminal.open_socket()
+    upstream.bind((TERMINAL, 8000))
+    upstream.listen()
+    session = stage.app.connect(f"{TERMINAL}:8000")
+    rig.net.host.ip("link add shaper up type ifb")
+    rig.net.host.run("tc", "-batch", "-", stdin=(
+        "qdisc add dev shaper root tbf rate 8kbit burst 1600 limit 100000\n"
+        "qdisc add dev eth0 clsact\n"
+        "filter add dev eth0 ingress prio 2 protocol ip u32 match u32 0 0"
+        " action mirred egress redirect dev shaper\n"))
+    other = rig.net.terminal.open_socket(kind=socket.SOCK_DGRAM)
+    for _ in range(60):  # A minute's worth.
+        other.sendto(bytes(1000), (HOST, 9))
+    stage.replace(session).write(b"ok")
+    with upstream.accept()[0] as peer:
+        peer.settimeout(20)
+        assert peer.recv(2) == b"ok"

@@ -2,26 +2,13 @@
 import contextlib
 import os
 import socket
-import threading
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import HOST, PORT, TERMINAL, Stage, wait_until
-from harness.hooks import EGRESS, Hook
+from harness import PORT, wait_until
 from known import PROMPTLY, exchange_all, known_issue, served, start_python, wait_for_line
-
-
-@known_issue("K30", "a program on loopback's egress hook stops the resume of a local peer")
-def test_a_local_peer_resumes_beside_another_program_on_loopback(rig):
-    rig.start_daemon()
-    gateway = rig.start_gateway(workers=1)
-    Hook(rig, EGRESS, "lo").add_rival()
-    terminals = served(rig, 1, namespace=rig.net.host, timeout=2 * PROMPTLY)
-    gateway.kill()
-    rig.start_gateway(workers=1)
-    exchange_all(terminals)
 
 
 @known_issue("K43", "after a table loss, the filter's segments have a TTL of 64")
@@ -52,41 +39,6 @@ def test_a_limit_on_syns_spares_resumes_or_is_named(rig):
         gateway.kill()
         rig.start_gateway(workers=1)
         exchange_all(terminals)
-
-
-@known_issue("A9", "behind an inbound shaper, an upstream's resume times out for good", timing=True)
-def test_an_upstream_resumes_behind_a_busy_inbound_queue(rig):
-    host = rig.net.host
-    host.run("sh", "-ec", "ip link add ifb0 up type ifb; tc qdisc add dev eth0 clsact;"
-             "tc qdisc add dev ifb0 root tbf rate 2mbit burst 10k latency 2s;"
-             "tc filter add dev eth0 ingress prio 2 u32 match u32 0 0"
-             " action mirred egress redirect dev ifb0")
-    stage = Stage(rig, hold_seconds=4, service=f'upstreams = ["{TERMINAL}:9000"]')
-    upstream = rig.net.terminal.open_socket()
-    upstream.bind((TERMINAL, 9000))
-    upstream.listen()
-    session = stage.app.connect(f"{TERMINAL}:9000")
-    session.save()
-
-    # A datagram is sent for each that arrives, so 25 kB wait in the queue, and none is dropped.
-    source, sink = (each.open_socket(kind=socket.SOCK_DGRAM) for each in (rig.net.terminal, host))
-    sink.bind((HOST, 8000))
-    sink.settimeout(PROMPTLY)
-    done = threading.Event()
-
-    def keep_the_queue_busy():
-        for _ in range(25):
-            source.sendto(bytes(1000), (HOST, 8000))
-        while not done.is_set():
-            source.sendto(sink.recv(1000), (HOST, 8000))
-
-    traffic = threading.Thread(target=keep_the_queue_busy)
-    traffic.start()
-    try:
-        stage.replace(session)
-    finally:
-        done.set()
-        traffic.join()
 
 
 @known_issue("G9", "no session resumes under SYNPROXY")
