@@ -326,7 +326,8 @@ int holdfast_stream_status(const holdfast_stream* stream);
  * holdfast_stream_pump() is due for any reason. It is not the socket, and is never writable. */
 int holdfast_stream_event_fd(holdfast_stream* stream);
 /* The same, but it is closed with the socket, and is new after each resume. -ENOTCONN until the
- * stream is resumed, and once it has a status. */
+ * stream is resumed, and once it has a status. It becomes the socket itself once you have been told
+ * HOLDFAST_STREAM_WANTS_WRITE after the input's end, so that it can be polled for writing. */
 int holdfast_stream_fd(const holdfast_stream* stream);
 /* The same events without a descriptor: that epoll set reports `key`, edge-triggered. */
 int holdfast_stream_watch(holdfast_stream* stream, int epoll, uint64_t key);

@@ -89,8 +89,8 @@ struct StreamLimits {
 class Stream {
  public:
   class Impl;
-  // What a Stream shows of its socket. It never gives out the socket itself, since a read, a write
-  // or a close behind its back could give a peer wrong bytes.
+  // What a Stream shows of its socket. It does not give out the socket itself, since a read, a
+  // write or a close behind its back could give a peer wrong bytes.
   class Socket {
    public:
     explicit Socket(Impl& stream) : stream_(stream) {}
@@ -156,7 +156,10 @@ class Stream {
   // Input waits although the socket may not show it, because it was in the row or came during the
   // outage. Treat it as an event: pump(), and look at input().
   [[nodiscard]] bool readable() const;
-  // Whether confirmed output waits for the socket, or the Stream is readable().
+  // Whether confirmed output waits for the socket, or the Stream is readable(). Only a loop that
+  // polls session()->fd() for writing needs it. Such a loop stops polling for reading once the
+  // input has ended, so if this is true then, that number becomes the socket itself. Never write to
+  // it.
   [[nodiscard]] bool wants_write() const;
   // Poll this for reading, always, by level or by edge. It is readable when pump() is due for any
   // reason, is never writable, and is the same before and after resume(). It is one more open file

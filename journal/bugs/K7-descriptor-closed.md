@@ -13,3 +13,4 @@ program had closed it, and that mistake would no longer be noticed and logged.
 `test_a_write_never_follows_a_number_that_another_thread_has_reused` in `tests/python/test_client.py` shows it. It costs three more system
 calls for each read and write of such a session. If the process has no free descriptor for the duplicate, the call uses the checked number
 as before, since failing would let anyone who fills the table stop every session. The race remains in that one case.
+`tests/python/test_open_bugs.py` shows that case.

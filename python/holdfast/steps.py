@@ -2,6 +2,7 @@
 import atexit
 import ctypes
 import errno
+import os
 import struct
 import threading
 import time
@@ -287,3 +288,14 @@ def _free_all() -> None:
     """The library's thread must not call a framing function once the interpreter is ending."""
     for steps in list(_open):
         steps.free()
+
+
+def _forget_all() -> None:
+    """A forked child has none of the threads that freeing its parent's would wait for."""
+    for steps in list(_open):
+        steps.handle = None
+        steps._users.clear()
+    _open.clear()
+
+
+os.register_at_fork(after_in_child=_forget_all)

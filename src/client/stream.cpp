@@ -147,7 +147,15 @@ Frame Stream::message(const Framing& framing) {
 }
 
 bool Stream::readable() const { return impl_->readable(); }
-bool Stream::wants_write() const { return impl_->core.has_due_output() || readable(); }
+
+bool Stream::wants_write() const {
+  Impl& self = *impl_;
+  if (session() == nullptr) return false;
+  const bool wants = self.core.has_due_output() || readable();
+  if (!self.core.input_ended() || (!wants && self.withheld.empty())) return wants;
+  self.events.show_socket();  // A level-triggered loop now polls for writing alone.
+  return true;
+}
 
 const Stream::Socket* Stream::session() const {
   return impl_->core.session() != nullptr ? &impl_->socket : nullptr;

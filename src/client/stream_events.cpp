@@ -1,11 +1,14 @@
 #include "client/stream_events.hpp"
 
+#include <fcntl.h>
 #include <sys/epoll.h>
+#include <sys/stat.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <utility>
 
 #include "base/check.hpp"
 
@@ -16,6 +19,13 @@ bool add(int set, int member, std::uint64_t key) {
   epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.u64 = key}};
   return epoll_ctl(set, EPOLL_CTL_ADD, member, &event) == 0 ||
          (errno == EEXIST && epoll_ctl(set, EPOLL_CTL_MOD, member, &event) == 0);
+}
+
+bool is_same_socket(int one, int other) {
+  struct stat first{};
+  struct stat second{};
+  return fstat(one, &first) == 0 && fstat(other, &second) == 0 && first.st_dev == second.st_dev &&
+         first.st_ino == second.st_ino;
 }
 
 void take_events(const UniqueFd& set) {
@@ -49,14 +59,37 @@ int StreamEvents::make_set(UniqueFd& set) {
 }
 
 int StreamEvents::lasting_set() { return make_set(lasting_set_); }
-int StreamEvents::socket_set() { return make_set(socket_set_); }
+
+int StreamEvents::socket_set() {
+  make_set(socket_set_);
+  if (shows_socket_) show_socket();
+  return shown_socket_ ? shown_socket_.get() : socket_set_.get();
+}
+
+void StreamEvents::show_socket() {
+  shows_socket_ = true;
+  if (shown_socket_ || !socket_set_ || !owns_socket_set()) return;
+  UniqueFd moved(check(fcntl(socket_set_.get(), F_DUPFD_CLOEXEC, 0), "watch a stream"));
+  check(dup3(socket_, socket_set_.get(), O_CLOEXEC), "watch a stream");
+  shown_socket_ = std::exchange(socket_set_, std::move(moved));
+}
+
+// Closing is not enough while a forked child has it open too. That child shares the set.
+void StreamEvents::leave_users_set(int member) const {
+  if (users_set_.fd < 0 || member < 0 || fork_guard_.forked()) return;
+  epoll_ctl(users_set_.fd, EPOLL_CTL_DEL, member, nullptr);
+}
+
+void StreamEvents::drop_timer() {
+  leave_users_set(timer_.get());
+  timer_.reset();
+}
 
 void StreamEvents::use_set(int epoll, std::uint64_t key) {
   join({epoll, key});
-  if (users_set_.fd >= 0 && users_set_.fd != epoll) {
-    for (const int member : {socket_, timer_.get()}) {
-      epoll_ctl(users_set_.fd, EPOLL_CTL_DEL, member, nullptr);
-    }
+  if (users_set_.fd != epoll) {
+    leave_users_set(socket_);
+    leave_users_set(timer_.get());
   }
   users_set_ = {epoll, key};
 }
@@ -69,7 +102,11 @@ bool StreamEvents::attach(int socket) {
 void StreamEvents::detach() {
   if (socket_set_ && !owns_socket_set()) socket_set_.release();
   socket_set_.reset();
-  timer_.reset();
+  if (shown_socket_ && !is_same_socket(shown_socket_.get(), socket_)) shown_socket_.release();
+  shown_socket_.reset();
+  shows_socket_ = false;
+  leave_users_set(socket_);
+  drop_timer();
   time_.reset();
   socket_ = -1;
 }
@@ -93,7 +130,7 @@ bool StreamEvents::start_timer() {
 bool StreamEvents::ring_at(std::optional<Time> time) {
   if (time == time_) return true;
   time_ = time;
-  timer_.reset();
+  drop_timer();
   if (!time) return true;
   return std::ranges::all_of(sets(), [&](const Set& set) {
     return (timer_ || start_timer()) && add(set.fd, timer_.get(), set.key);

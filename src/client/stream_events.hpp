@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/fork_guard.hpp"
 #include "holdfast/unique_fd.hpp"
 
 namespace holdfast::client {
@@ -27,6 +28,9 @@ class StreamEvents {
   int lasting_set();
   // A set that, like a socket, is new after each attach(). REQUIRES: there is a socket.
   int socket_set();
+  // Until detach(), the number from socket_set() names the socket itself, which unlike a set can be
+  // polled for writing. An epoll set that has the old one goes on hearing from that.
+  void show_socket();
   // A set of the user's, which reports `key`. It replaces any earlier one.
   void use_set(int epoll, std::uint64_t key);
 
@@ -49,10 +53,15 @@ class StreamEvents {
   [[nodiscard]] bool start_timer();
   [[nodiscard]] bool owns_socket_set() const;
   int make_set(UniqueFd& set);
+  void drop_timer();
+  void leave_users_set(int member) const;
 
+  const ForkGuard fork_guard_;
   int socket_ = -1;
   UniqueFd lasting_set_;
   UniqueFd socket_set_;
+  bool shows_socket_ = false;
+  UniqueFd shown_socket_;  // A duplicate, under the number that socket_set_ had.
   Set users_set_;
   std::optional<Time> time_;
   UniqueFd timer_;  // Only while there is a time, and a set to tell.

@@ -140,7 +140,9 @@ FrozenDaemon::FrozenDaemon() : pid_(std::stoi(setting("DAEMON_PID"))) {
 FrozenDaemon::~FrozenDaemon() { kill(pid_, SIGCONT); }
 
 Stage::Stage(const OwnerOptions& first)
-    : owner_(first), listener_(owner_.listen(Address::parse(kGateway))) {}
+    : without_versions_(first.without_versions),
+      owner_(first),
+      listener_(owner_.listen(Address::parse(kGateway))) {}
 
 Session Stage::accept() {
   std::vector<Session> sessions;
@@ -151,7 +153,9 @@ Session Stage::accept() {
 void Stage::restart() {
   listener_.reset();
   owner_.release();
-  owner_ = Owner(options());
+  OwnerOptions next = options();
+  next.without_versions = without_versions_;
+  owner_ = Owner(next);
   listener_ = owner_.listen(Address::parse(kGateway));
 }
 

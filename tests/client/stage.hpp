@@ -72,6 +72,7 @@ class Stage : public testing::Test {
   Resumed try_resume(const Ticket& ticket, Position position);
   Session resume(const Ticket& ticket, Position position);
 
+  const bool without_versions_;  // For every Owner, as for the first.
   Owner owner_;
   UniqueFd listener_;
 };

@@ -49,6 +49,8 @@ inline bool has_input(const Peer& peer) {
 
 class StreamRules : public Stage {
  protected:
+  StreamRules() : Stage({.service = "gateway", .store_id = 1}) {}
+
   static std::string save(Stream& stream) {
     const Snapshot snapshot = stream.snapshot();
     stream.confirm(snapshot.version);

@@ -13,6 +13,8 @@ namespace {
 
 class Streams : public Stage {
  protected:
+  Streams() : Stage({.service = "gateway", .store_id = 1}) {}
+
   void save() {
     const Snapshot snapshot = stream_.snapshot();
     row_ = snapshot.encode();

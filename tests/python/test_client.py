@@ -110,6 +110,39 @@ def test_a_stream_wants_to_write_exactly_while_confirmed_output_waits(host):
         assert not stream.wants_write
 
 
+def test_a_loop_that_polls_only_for_writing_after_the_end_of_the_input_is_served(host):
+    with Owner("gateway", 1) as owner:
+        peer, session = accept(host, owner)
+        stream, left = Stream(session), 4_000_000
+        number = stream.fileno()
+        peer.shutdown(socket.SHUT_WR)
+        wait_until(lambda: stream.pump() or stream.input_ended)
+        stream.send(bytes(left))
+        stream.end_output()
+        stream.confirm(stream.snapshot().version)
+        while left:
+            readable, writable, _ = select.select([peer], [number] * stream.wants_write, [], 20)
+            assert readable or writable
+            if readable:
+                left -= len(peer.recv(1 << 20))
+            if writable:
+                stream.pump()
+        assert wait_until(lambda: stream.pump() or stream.error).status is Status.FINISHED
+        with pytest.raises(OSError):
+            os.fstat(number)
+
+
+def test_a_freed_stream_leaves_the_users_epoll_set_although_its_socket_lives(host):
+    with Owner("gateway", 1) as owner, select.epoll() as poller:
+        peer, session = accept(host, owner)
+        with Stream(session) as stream, socket_to(peer):  # As a forked child would have it.
+            stream.watch(poller.fileno(), 77)
+            assert [key for key, _ in poller.poll(20)] == [77]
+            stream.abort()
+            stream.free()
+            assert poller.poll(0) == []
+
+
 def test_a_loop_that_polls_only_for_reading_is_served_by_the_event_descriptor(host):
     with Owner("gateway", 1) as owner:
         peer, session = accept(host, owner)

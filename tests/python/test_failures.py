@@ -55,6 +55,24 @@ def test_a_failure_of_the_process_costs_no_session(host, raised):
     echo(peer, raised.encode() + b"\n")
 
 
+FORKS = """
+import holdfast, os, sys, threading, time
+steps = holdfast.Steps(holdfast.ServerOptions(
+    listen="198.18.1.2:7000", directory=sys.argv[1], framing=holdfast.Framing.delimiter(b"x")))
+threading.Thread(target=steps.next, daemon=True).start()
+while not steps._users:
+    time.sleep(0.01)
+if (child := os.fork()) == 0:
+    sys.exit(5)
+print("the child gave", os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]), flush=True)
+"""
+
+
+def test_a_forked_child_can_exit_while_its_parent_waits_for_a_step(host):
+    parent = host.spawn(sys.executable, "-c", FORKS, host.dir / "store")
+    assert parent.wait(20) == 0 and "the child gave 5" in parent.output()
+
+
 def test_a_handler_whose_call_would_run_nothing_is_refused(host):
     class Awaited(holdfast.Handler):
         async def on_message(self, connection, frame):

@@ -41,6 +41,15 @@ class Authority:
                 .add_extension(extension, critical=False).sign(self._key, hashes.SHA256())
                 .public_bytes(PEM))
 
+    def revoke(self, file):
+        """A list that revokes that certificate."""
+        now = datetime.datetime.now(datetime.timezone.utc)
+        with open(file, "rb") as pem:
+            serial = x509.load_pem_x509_certificate(pem.read()).serial_number
+        entry = x509.RevokedCertificateBuilder(serial, now - DAY).build()
+        return (x509.CertificateRevocationListBuilder(_name(self._name), now - DAY, now + DAY)
+                .add_revoked_certificate(entry).sign(self._key, hashes.SHA256()).public_bytes(PEM))
+
     def issue(self, *names, kind="ec", lifetime=DAY, purpose=None):
         """The files of a certificate for those DNS names or IP addresses, and of its key."""
         key = (ec.generate_private_key(ec.SECP256R1()) if kind == "ec"

@@ -1,4 +1,8 @@
 """Which certificates a server takes, from its files and from its clients."""
+import re
+import select
+from pathlib import Path
+
 import pytest
 from certificates import Authority
 from cryptography.x509 import ExtendedKeyUsageOID
@@ -36,3 +40,25 @@ def test_a_file_that_is_cut_short_stops_the_start(rig, site, option):
     testbed = site.start_testbed(until="", **{option: cut})
     wait_until(lambda: not testbed.running(), "the refusal")
     assert "cut.pem: it has a damaged certificate" in testbed.output()
+
+
+@pytest.mark.xfail(strict=True, reason="K14: revocation is not checked")
+def test_a_revoked_certificate_is_refused(rig, site):
+    identity, trusted = site.authority.issue("till.example"), rig.dir / "trusted.pem"
+    trusted.write_bytes(site.authority.file.read_bytes() + site.authority.revoke(identity[0]))
+    site.start_testbed(server_authorities=trusted)
+    assert not is_served(site, identity)
+
+
+@pytest.mark.xfail(strict=True, reason="K13: s2n-tls 1.5.7 lacks later security fixes")
+def test_the_s2n_tls_that_is_installed_is_later_than_1_5_7():
+    script = (Path(__file__).parents[2] / "tools/install-s2n").read_text()
+    assert tuple(map(int, re.search(r"^version=(.*)", script, re.M)[1].split("."))) > (1, 5, 7)
+
+
+@pytest.mark.xfail(strict=True, reason="K20: a bad record in a CBC suite is answered at once")
+def test_the_reset_for_a_bad_cbc_record_is_delayed(site):
+    site.start_gateway("--tls-policy", "default_tls13")
+    peer = site.peer("1.2", ciphers="ECDHE-ECDSA-AES128-SHA256").shake_hands()
+    peer.tcp.sendall(peer.records(b"payment")[:-16] + bytes(16))
+    assert not select.select([peer.tcp], [], [], 9)[0]

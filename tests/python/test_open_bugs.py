@@ -1,0 +1,107 @@
+"""Open bugs of Streams and of the Python package. Each test asserts what is promised."""
+import os
+import select
+import socket
+import sys
+
+import pytest
+from harness import receive, wait_until
+from holdfast import Framing, Owner, ServerOptions, Steps, Stream
+from test_blame import die, in_a_process, save, stored
+from test_client import accept
+
+
+@pytest.mark.xfail(strict=True, reason="L5: a Stream's descriptor is a second open file")
+def test_polling_a_stream_takes_no_more_files_than_in_0_3_0(host):
+    with Owner("gateway", 1) as owner:
+        peer, session = accept(host, owner)
+        stream, before = Stream(session), len(os.listdir("/proc/self/fd"))
+        stream.fileno()
+        assert len(os.listdir("/proc/self/fd")) == before
+
+
+@pytest.mark.xfail(strict=True, reason="K6: a loop that polls for writing gets the socket")
+def test_a_stray_write_is_refused_after_the_end_of_the_input_too(host):
+    with Owner("gateway", 1) as owner:
+        peer, session = accept(host, owner)
+        stream = Stream(session)
+        peer.shutdown(socket.SHUT_WR)
+        wait_until(lambda: stream.pump() or stream.input_ended)
+        stream.send(bytes(20_000_000))
+        save(stream)
+        assert stream.wants_write
+        with pytest.raises(OSError, match="Invalid argument"):
+            os.write(stream.fileno(), b"STRAY")
+
+
+@pytest.mark.xfail(strict=True, reason="L7: one store's open transaction holds up another's reply")
+def test_a_reply_waits_for_no_other_store(host):
+    with Owner("gateway", 1) as first, Owner("gateway", 2) as second:
+        (peer, stalled), (other_peer, other) = (
+            (each, Stream(session)) for each, session in (accept(host, first),
+                                                          accept(host, second)))
+        peer.sendall(b"pay")
+        wait_until(lambda: stalled.pump() or stalled.input)
+        stalled.snapshot()
+        other.send(b"ok")
+        save(other)
+        assert select.select([other_peer], [], [], 1)[0]
+
+
+@pytest.mark.xfail(strict=True, reason="C6: a message that fails a whole batch is never blamed")
+def test_a_message_that_fails_a_batch_costs_only_its_session(host):
+    peers, rows = zip(*stored(host, b"pay", b"poison"))
+
+    def life(_):
+        streams = [Stream(row) for row in rows]
+        batch = [each.input for each in streams]
+        for each, message in zip(streams, batch):
+            each.consume(len(message))
+            each.snapshot()
+        return die() if b"poison" in batch else 0
+
+    assert any(in_a_process(life) == 0 for _ in range(30))
+
+
+@pytest.mark.xfail(strict=True, reason="B17: a begun step that loses a race ends in silence")
+def test_a_block_whose_step_was_refused_raises(host):
+    options = ServerOptions(listen="198.18.1.2:7000", directory=host.dir / "store",
+                            framing=Framing.delimiter(b"\n"))
+    with Steps(options) as steps, pytest.raises(OSError), steps.begin() as loser:
+        loser.put(b"n", (loser.get(b"n") or b"") + b"1")
+        with steps.begin() as winner:
+            winner.put(b"n", b"1")
+
+
+CROWDED = """
+import contextlib, holdfast, os, threading, time
+owner = holdfast.Owner("gateway", 1, without_versions=True)
+listener, sessions = owner.listen("198.18.1.2:7000"), []
+print("listening", flush=True)
+while len(sessions) < 2:
+    sessions += owner.accept(listener)
+    time.sleep(0.01)
+number, theirs = (each.fileno() for each in sessions)
+own = os.dup(number)
+with contextlib.suppress(OSError):
+    for _ in range(100_000):
+        os.dup(0)
+def reuse():
+    while True:
+        os.dup2(theirs, number)
+        os.dup2(own, number)
+threading.Thread(target=reuse, daemon=True).start()
+for _ in range(20_000):
+    with contextlib.suppress(OSError):
+        sessions[0].write(b"x")
+sessions[1].write(b"yours")
+time.sleep(600)
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="K7: with no free descriptor, the race remains")
+def test_a_write_follows_no_reused_number_in_a_process_that_is_out_of_files(host):
+    program = host.spawn(sys.executable, "-c", CROWDED)
+    wait_until(lambda: "listening" in program.output(), "the listener")
+    peers = [host.connect() for _ in range(2)]
+    assert receive(peers[1], 5) == b"yours"
