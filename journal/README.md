@@ -5,6 +5,11 @@ guesses, and the reason for the choice. Entries describe the code and the machin
 names. [The manual](../README.md#documentation) describes the present. [`experiments/`](experiments) has the
 designs that lost, and the scripts that measured them.
 
+## Bugs
+
+[The index of bugs](bugs/README.md) has an account of each one that has been found since 0.3.0: who found it, its cause, the fix and its test. [`reports/`](reports) has the reports of
+independent tests by models that had not written the code. The scripts that they name are not kept.
+
 ## The filter and the protocol
 
 | Entry | Decision |

@@ -154,6 +154,15 @@ TEST(Splice, ASocketThatTookAnEarlierSocketsSynStartsWhereItsSynAckSays) {
   EXPECT_EQ(t.detail().splice.input_start, 13);
 }
 
+TEST(Splice, ASocketThatRefusesAnEarlierSocketsSegmentKeepsTheSession) {
+  Trace t = connecting_after_a_late_syn();
+  t.new_socket_sends_syn_ack(13);
+  EXPECT_EQ(t.socket_sends({.flags = kRst}), "");
+  EXPECT_EQ(t.session().phase, Phase::live);
+  t.socket_sends({.flags = kRst | kAck});
+  EXPECT_EQ(t.session().phase, Phase::held);
+}
+
 // Even an ACK for all of the copy may come from a socket that has taken some of it as input.
 TEST(Splice, NothingButItsSynAckEndsASimultaneousOpen) {
   for (const Offset ack : {13, 18}) {

@@ -29,7 +29,9 @@ foreach(scenario IN LISTS scenarios)
   set(run NAME simulation.${name} COMMAND simulation --scenario ${scenario} --threads 1)
   if(scenario MATCHES "/open/[^/]*$")
     add_test(${run} --schedules 100000)
-    set_tests_properties(simulation.${name} PROPERTIES WILL_FAIL TRUE LABELS nosan)
+    set_tests_properties(simulation.${name} PROPERTIES LABELS nosan
+                         PASS_REGULAR_EXPRESSION "--seed [0-9]+: (liveness|pace)"
+                         FAIL_REGULAR_EXPRESSION "--seed [0-9]+: (promise|invariant|calls)")
   else()
     add_test(${run} --schedules 2000)
   endif()
