@@ -1,16 +1,18 @@
-# O9. A change to more workers resets sessions, after a dry run that counted them all
+# O9. More workers reset sessions, after a dry run that counted them all
 
-Status: open
+Status: fixed
 
-**Found by** an independent test of the operator's procedures, by a model that had not written them.
+**Found by** an independent test of the operator's procedures, by a model that had not written the code.
 
-**How it shows.** Going from 1 to 8 workers on 2 GiB reset 36 of 100 sessions, which had used a fifth of the
-budget.
+**How it showed.** Going from 1 to 8 workers reset 36 of 100 sessions that had used a fifth of the budget.
 
-**Cause.** The default `max_memory` is divided by the new number of workers, but existing sessions stay in
-their store.
+**Cause.** The default `max_memory` is divided among the workers, but sessions stay in their store.
 
-**To try.** Never let a store's budget fall below what it has loaded, and apply the budget in a dry run.
+**Fix.** A store that is loaded with more than its share may hold twice what it has, up to the undivided budget. That allowance
+only falls, until it is the share. An explicit `max_memory` is applied as it stands.
 
-**Test.** `test_sessions_outlast_a_change_to_more_workers` in `tests/known/test_procedures.py`, which is
-expected to fail.
+**Wrong turns.** A budget equal to what was loaded would reset a session at the next byte.
+
+**Tests.** `tests/known/test_procedures.py`: `test_sessions_outlast_a_change_to_more_workers`.
+
+**Cost.** Until the old sessions have gone, the workers together can hold more than a quarter of the memory.

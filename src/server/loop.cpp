@@ -34,7 +34,7 @@ constexpr std::size_t kFullBatch = std::size_t{64} << 20;
 Loop::Loop(Server& server, const ServerOptions& options, const Handler& handler, const Log& log,
            Tenure tenure)
     : tenure_(std::move(tenure)),
-      memory_(memory_budget(options)),
+      memory_(memory_budget(options), Server::Impl::of(server).undivided_memory),
       store_(std::in_place, *tenure_.lease, found_, keys_of(options),
              store::Limits{.most_log_bytes = memory_.bytes() / 2}, tenure_.follower.get()),
       table_(*store_, found_),

@@ -45,6 +45,7 @@ std::uint64_t memory_budget(const ServerOptions& options, unsigned workers) {
 void MemoryBudget::count(Context& context) {
   std::vector<std::pair<std::uint64_t, Link*>> sizes;
   std::uint64_t held = 0;
+  std::uint64_t stored = 0;
   for (const auto& [id, link] : context.links) {
     // What waits for an upstream has been acknowledged to others, who would never hear of its loss.
     if (link->outbound() || link->ending()) continue;
@@ -53,18 +54,21 @@ void MemoryBudget::count(Context& context) {
     const std::uint64_t output = link->core().is(Link::Phase::open) ? saved.output.size() : 0;
     sizes.emplace_back(saved.state.size() + saved.input.size() + output, link.get());
     held += sizes.back().first;
+    stored += saved.state.size() + saved.input.size() + saved.output.size();
   }
-  if (held > bytes_) {
+  const bool was_loaded_within_share = count_at_ == 0 && stored <= bytes_;
+  allowed_ = was_loaded_within_share ? bytes_ : std::clamp(2 * stored, bytes_, allowed_);
+  if (held > allowed_) {
     std::ranges::sort(sizes, std::greater{});
     for (const auto& [size, link] : sizes) {
-      if (held <= bytes_) break;
+      if (held <= allowed_) break;
       context.log("resetting {}, which holds {} bytes: all sessions together may hold {}",
-                  link->peer().to_string(), size, bytes_);
+                  link->peer().to_string(), size, allowed_);
       link->end(std::make_error_code(std::errc::not_enough_memory));
       held -= size;
     }
   }
-  count_at_ = batched_ + context.batch_bytes + std::max(bytes_ - held, bytes_ / 16);
+  count_at_ = batched_ + context.batch_bytes + std::max(allowed_ - held, bytes_ / 16);
 }
 
 }  // namespace holdfast::server

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "holdfast/server.hpp"
@@ -16,7 +17,10 @@ std::uint64_t memory_budget(const ServerOptions& options, unsigned workers = 1);
 // there to have used up the room that the last count left.
 class MemoryBudget {
  public:
-  explicit MemoryBudget(std::uint64_t bytes) : bytes_(bytes) {}
+  // A store that is loaded with more than `bytes` had a larger share. It may hold twice what it
+  // has, but at most `undivided`, until it has shrunk.
+  MemoryBudget(std::uint64_t bytes, std::uint64_t undivided)
+      : bytes_(bytes), allowed_(std::max(bytes, undivided)) {}
 
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   // Takes context.batch_bytes, as that is cleared.
@@ -30,6 +34,7 @@ class MemoryBudget {
   void count(Context& context);
 
   std::uint64_t bytes_;
+  std::uint64_t allowed_;
   std::uint64_t batched_ = 0;
   std::uint64_t count_at_ = 0;
 };

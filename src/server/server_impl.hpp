@@ -25,7 +25,8 @@ class Server::Impl {
   Handler handler;
   std::function<void()> on_standing_by;  // Set only in a worker of serve().
   std::function<void()> on_serving;
-  bool spare = false;  // run() also returns once the store is empty.
+  bool spare = false;                  // run() also returns once the store is empty.
+  std::uint64_t undivided_memory = 0;  // What options.max_memory is a share of, if anything.
   server::Siblings siblings;
   server::Companion* companion = nullptr;
   server::Mailbox mailbox;

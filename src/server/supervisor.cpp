@@ -264,8 +264,9 @@ class Supervisor {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       if (getppid() != parent) _exit(status);
       const bool retired = run_worker(
-          options, handler_, slot.store >= workers_, siblings_.seen_by(slot.store),
-          [&] { tell(News::standing_by); }, [&] { tell(News::serving); });
+          options, handler_, slot.store >= workers_, memory_budget(options_),
+          siblings_.seen_by(slot.store), [&] { tell(News::standing_by); },
+          [&] { tell(News::serving); });
       if (retired) tell(News::retired);
       status = 0;
     } catch (const std::exception& error) {

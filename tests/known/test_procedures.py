@@ -63,8 +63,6 @@ def test_late_answers_reach_a_gateway_that_now_has_fewer_workers(rig):
     wait_until(lambda: new.output().count("answer\n") == 40, "every answer", PROMPTLY)
 
 
-@known_issue("O9", "with more workers, the default memory budget resets existing sessions",
-             timing=True)
 def test_sessions_outlast_a_change_to_more_workers(rig):
     def start(workers):
         """It alone sees a control group of 32 MiB."""
