@@ -13,6 +13,8 @@ have passed that callback as have thrown. With no such evidence it waits a minut
 worker still exits for a rollback, but only in its first 5 s, and only once for the same sessions, which have a flag in the
 store.
 
+Upstreams have a shorter wait: see [H9](H9-upstream-set-aside.md).
+
 **Tests.** `tests/server/test_blame.py`: `test_an_upstreams_messages_do_not_vouch_for_a_release_that_fails_every_terminal`.
 
 **Cost.** After a restart, a session that throws can hang for a minute before its reset if no other session speaks, and for an

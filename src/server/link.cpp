@@ -68,6 +68,7 @@ Link& Link::open(Context& context, Session session, std::uint16_t upstream_place
   std::ranges::copy(ticket.bytes(), saved.origin.ticket.begin());
   Link& link = add(context, std::move(saved), ticket);
   ++context.sockets;
+  link.unread_ = context.backlog == Backlog::full && !link.outbound_;
   link.core_.open(std::move(session), link.tls_to_begin());
   link.changed();
   link.watch_socket();
@@ -233,7 +234,9 @@ void Link::keep_input_as_row() {
 }
 
 void Link::discard() {
-  if (!is_current() && keeper_ == nullptr) keep_input_as_row();
+  if (!is_current() && keeper_ == nullptr && saved_.has(store::kInputWaits | store::kWantsRoom)) {
+    keep_input_as_row();
+  }
   run_timer_until(Timer::off, kNever);
   context_.store.forget(saved_);
   context_.links.erase(id());
@@ -279,9 +282,12 @@ void Link::take_turn(std::size_t quantum) {
   if (quantum > 0 && can_read()) read(quantum);
   deliver_end();
   if (quantum > 0 && timer_ == Timer::due) fire_timer();
+  // It is saved with the input, which has just changed if this has.
+  saved_.flags =
+      unoffered_ ? saved_.flags | store::kInputWaits : saved_.flags & ~store::kInputWaits;
   core_.pause_input(wants_window_closed());
   flush();
-  if (core_.is(Phase::ended) && (keeper_ != nullptr || !can_offer())) {
+  if (core_.is(Phase::ended) && (keeper_ != nullptr || !owes_last_input())) {
     deliver_close();
     if (keeper_ == nullptr) return discard();
   }

@@ -54,10 +54,11 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void end(std::error_code reason);
   // The same, for the exception that had it set aside.
   void end_for_exception() { end(in_framing_ ? Errc::bad_message : Errc::aborted); }
-  // Destroys the link without a word to the handler. Input that the handler was never shown is kept
+  // Destroys the link without a word to the handler. Input that was waiting for it is kept
   // as a row.
   void discard();
   [[nodiscard]] bool ending() const { return aborting_ || core_.is(Phase::ended); }
+  [[nodiscard]] bool is_set_aside() const { return standing_ == Standing::set_aside; }
   [[nodiscard]] bool usable() const {
     return core_.admitted() && !ending() && !core_.handshaking();
   }
@@ -165,8 +166,12 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void write();
 
   // link_input.cpp
+  [[nodiscard]] bool owes_last_input() const;
   [[nodiscard]] bool blocked() const;
   [[nodiscard]] bool waits_for_records() const;
+  [[nodiscard]] bool is_left_unread() const {
+    return unread_ && !core_.handshaking() && !saved_.has(store::kDiscardsInput);
+  }
   [[nodiscard]] bool wants_window_closed() const;
   [[nodiscard]] bool can_read() const;
   void read(std::size_t quantum);
@@ -213,6 +218,9 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   std::uint8_t listed_ = 0;
   std::uint8_t passed_ = 0;  // The callbacks that have returned for it, as bits.
   const bool outbound_;
+  // It came while the backlog of records was full. What is acknowledged is owed, and terminals that
+  // give up and dial again would add to that without end.
+  bool unread_ = false;
   bool had_backlog_ = false;
   bool in_framing_ = false;  // The framing's function is running, or has thrown.
   bool announced_ = false;   // By on_open or on_resume, even if it had ended and so has no record.

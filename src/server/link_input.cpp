@@ -19,11 +19,17 @@ constexpr std::size_t kBacklog = std::size_t{8} << 10;
 
 }  // namespace
 
+// The peer may have been acknowledged for input that had to wait.
+bool Link::owes_last_input() const {
+  return unoffered_ && !paused_ && !is_set_aside() && announced_ && !core_.handshaking() &&
+         context_.guard.verdict(saved_) == CrashGuard::kInnocent;
+}
+
 bool Link::blocked() const {
-  // The peer may have been acknowledged for input that had to wait.
   if (core_.is(Phase::ended)) {
-    return paused_ || standing_ == Standing::set_aside || !announced_ || core_.handshaking() ||
-           context_.guard.verdict(saved_) != CrashGuard::kInnocent;
+    // An upstream is not dialled again while its last link waits.
+    const bool waits = !outbound_ && !saved_.has(store::kDiscardsInput) && waits_for_records();
+    return waits || !owes_last_input();
   }
   if (!gets_callbacks()) return true;
   if (saved_.has(store::kDiscardsInput)) return false;
@@ -40,16 +46,17 @@ bool Link::waits_for_records() const {
 
 void Link::backlog_changed() {
   if (context_.backlog == Backlog::low) late_record_bytes_ = 0;
+  if (context_.backlog != Backlog::full) unread_ = false;
   wake();
 }
 
 bool Link::wants_window_closed() const {
   if (saved_.has(store::kDiscardsInput)) return false;
-  return paused_ || (unoffered_ && saved_.input.size() >= kWaitingInput);
+  return paused_ || is_left_unread() || (unoffered_ && saved_.input.size() >= kWaitingInput);
 }
 
 bool Link::can_read() const {
-  if (!core_.readable()) return false;
+  if (!core_.readable() || is_left_unread()) return false;
   if (!wants_window_closed()) return true;
   // What the window has let in is read and committed, or an impatient peer would give up on it.
   // Without the shim the kernel has acknowledged it, and not reading is what closes the window.

@@ -8,6 +8,7 @@
 #include "server/due_rows.hpp"
 #include "server/server_impl.hpp"
 #include "server/store_layout.hpp"
+#include "server/undelivered.hpp"
 
 namespace holdfast::server {
 namespace {
@@ -217,6 +218,7 @@ void Loop::start_serving() {
   process_owner_events();
   table_.start_clock(context_.now, had_outage_);
   outage_offers_until_ = context_.now + kLongestCatchUp;
+  if (has_undelivered(table_)) context_.log("rows under {} wait to be settled", kUndelivered);
   serving_ = true;
   tenure_.predecessor.reset();
   tenure_.follower.reset();  // Only now, since freeing its memory takes milliseconds.

@@ -33,7 +33,8 @@ class Loop {
 
   [[nodiscard]] Link* find(std::uint64_t id) const { return context_.find(id); }
   [[nodiscard]] Link* upstream(std::size_t index) const {
-    return upstreams_ ? upstreams_->link(index) : nullptr;
+    Link* const link = upstreams_ ? upstreams_->link(index) : nullptr;
+    return link != nullptr && !link->is_set_aside() ? link : nullptr;  // It would hear no answer.
   }
   [[nodiscard]] const Upstreams& upstreams() const { return *upstreams_; }
   [[nodiscard]] Table& table() { return table_; }

@@ -37,7 +37,14 @@ bool Probation::excuses(Event event, bool outbound, std::uint64_t session, bool 
 std::vector<std::uint64_t> Probation::conclude(Clock::time_point now) {
   std::vector<std::uint64_t> guilty;
   due_ = kNever;
-  for (Tally& count : tallies_) {
+  // An upstream has no like to be compared with, and every terminal may be waiting for it. So it
+  // waits only while the callback serves no terminal either.
+  const auto fails_all = [](const Tally& terminals) {
+    return terminals.passes == 0 && !terminals.set_aside.empty();
+  };
+  for (std::size_t index = 0; index < tallies_.size(); ++index) {
+    Tally& count = tallies_.at(index);
+    const bool outbound = index % 2 == 1;
     if (count.witnesses > std::max(kFew, count.passes)) {
       throw std::runtime_error(fmt::format(
           "a callback threw for {} stored sessions and succeeded for {}, so this release seems "
@@ -45,7 +52,8 @@ std::vector<std::uint64_t> Probation::conclude(Clock::time_point now) {
           count.witnesses, count.passes));
     }
     const std::size_t throws = count.set_aside.size();
-    if (throws > count.passes &&
+    const bool may_be_unfit = outbound ? fails_all(tallies_.at(index - 1)) : throws > count.passes;
+    if (throws > 0 && may_be_unfit &&
         now < count.since + (throws > kFew ? kPatienceForMany : kPatienceForFew)) {
       due_ = now + kWait;
       continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/link.hpp"
+#include "server/undelivered.hpp"
 
 namespace holdfast::server {
 namespace {
@@ -17,7 +18,8 @@ bool Retirement::step(Context& context, Upstreams& upstreams) {
   if (context.now < due_) return false;
   due_ = context.now + kBetweenChecks;
   if (std::ranges::any_of(context.links, [](auto& each) { return !each.second->outbound(); }) ||
-      context.table.has_due_times() || !context.store.records().peek().empty()) {
+      context.table.has_due_times() || has_undelivered(context.table) ||
+      !context.store.records().peek().empty()) {
     upstreams.reopen();
     unused_since_ = kNever;
     return false;

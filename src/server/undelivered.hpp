@@ -11,8 +11,14 @@
 
 namespace holdfast::server {
 
+constexpr std::string_view kUndelivered = "holdfast/undelivered/";
+
+inline bool has_undelivered(const RowTable& table) {
+  return !table.list(stored_key(KeySpace::application, kUndelivered)).empty();
+}
+
 inline std::string undelivered_prefix(std::uint64_t connection) {
-  return fmt::format("holdfast/undelivered/{}/", connection);
+  return fmt::format("{}{}/", kUndelivered, connection);
 }
 
 // These are stored keys. A connection's messages are in order, and its other input is last.

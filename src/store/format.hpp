@@ -97,6 +97,8 @@ constexpr std::uint32_t kThrewFirst = 256;
 // It is no session but a row of the table, whose value is in the place of the state.
 constexpr std::uint32_t kRow = 1U << 16;
 constexpr std::uint32_t kStaleRow = 1U << 17;
+// Its input has not been offered, and so is more than a part of a message.
+constexpr std::uint32_t kInputWaits = 1U << 18;
 
 struct Entry {
   std::uint32_t checksum = 0;

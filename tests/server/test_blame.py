@@ -101,3 +101,16 @@ def test_a_row_waits_for_sessions_that_a_mistaken_start_cannot_resume(rig):
     assert bed.process.terminate() == 0
     bed.start()
     assert client.hear() == "due"
+
+
+def test_an_upstream_that_throws_after_a_restart_gets_nothing_more_and_is_dialled_again(rig):
+    listener = listen_upstream(rig)
+    bed = Bed(rig, UPSTREAM)
+    far, (client,) = Client(listener.accept()[0]), stored_clients(bed, 1)
+    assert far.ask("echo stored") == "stored"
+    bed.crash()
+    far.say("throw")
+    wait_until(lambda: "aside" in bed.process.output(), "the exception")
+    client.say("forward payment")
+    assert Client(listener.accept()[0]).hear().endswith(" payment")
+    assert expect_reset(far.socket) == b""

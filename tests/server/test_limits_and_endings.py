@@ -1,6 +1,10 @@
 """What has been acknowledged is handled, and limits cost only those who pass them."""
+import fcntl
+import shutil
 import signal
 import socket
+import termios
+import time
 from pathlib import Path
 
 import pytest
@@ -102,3 +106,61 @@ def test_connections_from_an_outage_do_not_pass_the_limit_on_sessions(rig):
     gateway.kill()
     start()
     exchange_all(stored + served)
+
+
+def test_terminals_that_give_up_and_dial_again_do_not_pass_a_full_backlog(rig):
+    bed, hold = Bed(rig), rig.dir / "store.hold"
+    early, filler = bed.client(), bed.client()
+    assert early.ask("count") == "1"
+    hold.touch()
+    for _ in range(2):
+        filler.say("record " + "x" * 800_000)
+        wait_acknowledged(filler)
+    wait_until(lambda: "input waits" in bed.process.output(), "a full backlog")
+    early.say("record acknowledged")
+    wait_acknowledged(early)
+    early.reset()
+    impatient, patient = bed.client(), bed.client()
+    for each in (impatient, patient):
+        each.say("record " + ("patient" if each is patient else "given up"))
+    time.sleep(0.5)
+    assert fcntl.ioctl(impatient.socket, termios.TIOCOUTQ, bytes(4)) != bytes(4)
+    impatient.reset()
+    rig.wait_status(live=2)
+    hold.unlink()
+    wait_until(lambda: {"acknowledged", "patient"} <= set(bed.records()), "the records")
+    assert "given up" not in bed.records()
+
+
+def test_a_stale_sessions_waiting_input_is_kept_and_a_part_of_a_message_is_not(rig):
+    bed = Bed(rig)
+    partial, paused = bed.client(), bed.client()
+    partial.socket.sendall(b"echo hal")
+    paused.say("pause", "echo waiting")
+    wait_acknowledged(partial)
+    wait_acknowledged(paused)
+    bed.process.kill()
+    shutil.copytree(rig.dir / "store", rig.dir / "copy")
+    bed.start()
+    assert (partial.ask("f"), paused.hear()) == ("half", "waiting")
+    bed.process.kill()
+    shutil.rmtree(rig.dir / "store")
+    (rig.dir / "copy").rename(rig.dir / "store")
+    bed.start()
+    assert bed.client().ask("undelivered") == "1"
+    assert "13 bytes from" in bed.process.output()
+
+
+def test_a_left_over_store_keeps_its_worker_while_it_has_undelivered_input(rig):
+    bed = Bed(rig)
+    bed.process.kill()
+    bed.start(env={"TWO_WORKERS": "1"})
+    clients = [bed.client() for _ in range(30)]
+    assert [each.ask("keep one", "count") for each in clients] == ["1"] * 30
+    bed.process.kill()
+    for each in clients:
+        each.reset()
+    bed.start()
+    time.sleep(3)  # An empty store is let go at its second check, after a second.
+    assert len(bed.process.children()) == 2
+    assert "store-1: rows under holdfast/undelivered/ wait" in bed.process.output()

@@ -135,6 +135,14 @@ const std::map<std::string, Command> kCommands{
        c.server().table().put(std::to_string(c.id()), action,
                               std::chrono::milliseconds(std::stoi(ms)));
      }},
+    {"undelivered",
+     [](Connection& c, const std::string&) {
+       say(c, std::to_string(c.server().table().rows("holdfast/undelivered/").size()));
+     }},
+    {"keep",
+     [](Connection& c, const std::string& id) {
+       c.server().table().put("holdfast/undelivered/" + id, "");
+     }},
     {"pause", [](Connection& c, const std::string&) { c.pause_input(true); }},
     {"unpause",
      [](Connection& c, const std::string& id) {
