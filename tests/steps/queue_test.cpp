@@ -39,6 +39,8 @@ TEST_F(Queue, EveryCommitThatSucceedsDuringAStopTakesEffect) {
             step.put(std::to_string(keys++), "");
             serving = step.commit();
             if (serving && ++committed == goal) steps.stop();
+            // Threads that never pause can keep the loop from its lock, and outrun it for good.
+            if (committed > goal + 500) std::this_thread::sleep_for(1ms);
           }
         } catch (const std::system_error& error) {
           EXPECT_EQ(error.code().value(), ESHUTDOWN);

@@ -120,8 +120,11 @@ def closed_step_of(client, witness):
 
 def undelivered(client, witness):
     """The lines that have been kept for that connection."""
-    witness.say(f"rows holdfast/undelivered/{client.id}/", "echo end")
-    return [line.partition("=")[2] for line in iter(witness.hear, "end") if "=" in line]
+    witness.say(f"rows holdfast/undelivered/{client.id}/;echo end")
+    lines = [witness.hear()]
+    while not lines[-1].endswith(";end"):
+        lines.append(witness.hear())
+    return [line.partition("=")[2] for line in lines[:-1]]
 
 
 def converse(rig, spawn):
