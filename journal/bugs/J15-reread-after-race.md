@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** The step was undone, and the decoder's fields were not.
 
-**Fix.** The decoder is given the batch's earlier messages again, as after a restart. See [K11](K11-aggregator.md).
+**Fix.** The session is reset if the decoder had earlier messages of the batch only in its fields. If it has saved them, the pipeline
+is built again, and the batch is read whole. See [K11](K11-aggregator.md), also for the replay that was tried first.
 
-**Tests.** `tests/java/test_netty_bytes.py`: `test_a_batch_that_loses_a_race_is_read_again_whole`.
+**Tests.** `tests/java/test_netty_bytes.py`: `test_an_unsaved_batch_that_loses_a_race_is_reset_and_not_booked` and
+`test_a_saved_batch_that_loses_a_race_is_read_again_whole`.
 
-**Cost.** That of K11.
+**Cost.** With an aggregator that saves nothing, a lost race costs the session.

@@ -10,30 +10,32 @@ their first.
 
 **Cause.** Each message's step committed although the message was only in the decoder's fields.
 
-**Fix.** Fields cannot be saved, but the input that made them can. `Probes` puts a handler on each side of every decoder that
-channels do not share. While one has passed nothing on since its last input, `Input` appends each message to a note in the table,
-in that message's own step. The step in which the decoder gives something removes the note, also if that is a timer's. After a
-restart or an undone step, the noted messages go through the pipeline again in a replay, whose effects are dropped. A decoder that
-no longer gathers them fails that replay.
+**Fix.** Fields cannot be saved, so the session is reset where they are lost. `Probes` puts a handler on each side of every decoder
+that channels do not share. A decoder holds input from when it is given a message and neither passes anything on, sets the state,
+puts a row nor writes, until it next passes something on. While a decoder holds input,
+`Input` keeps an empty note in the table, which is put and taken in the steps of the messages, or of a timer that ends the batch.
+A restart or an undone step resets a session that has the note. Netty's compression and TLS handlers always have state, so their
+sessions are reset too.
 
-A note has at most 256 KiB, in rows of 4 KiB, so that it grows in linear time. Each message in it follows its sequence (8 bytes)
-and size (4 bytes). Past the limit, or if several steps of the connection may be out, an empty note takes its place, and the
-session is reset where it would have been replayed. So it is if the sequences show that another program has served the session
-meanwhile. Netty's compression and TLS handlers are known to have state that no replay restores, so their sessions are reset too.
+If an undone step was the only one whose input a decoder held, or if a decoder saves its input, the pipeline is built again instead.
 
-**Wrong turns.** The first plan was only to note that a decoder holds something, and to reset the session. That loses a session at
-each restart for every decoder that drops a heartbeat. One probe behind the last decoder would replay messages that a handler
-between two decoders had dealt with. Replaying every message whose step changed nothing would cover plain handlers, but would
-repeat their calls to a database. For the same reason a decoder with no reader behind it counts as the application, and is not
-replayed.
+**Wrong turns.** The first fix saved the messages and gave them to the pipeline again, to spare the reset. It charged bills twice
+([L1](L1-decoder-counts-twice.md)), stopped a gateway ([L2](L2-sign-on-replayed.md)), repeated payments
+([L3](L3-payments-handled-again.md)) and reset idle terminals ([L9](L9-heartbeats-reset-idle.md)). A replay is right only for a
+pipeline that does nothing else with its input, which the channel cannot know. That design is kept as
+[a patch](../experiments/java/replay-gathered.patch). Excusing a decoder whose class has no fields worked, and spared
+the sessions of filters, but needs reflection, which the project does not allow.
 
-**What remains.** The channel cannot see the fields of a handler that is no decoder, of a decoder that keeps something while it
-passes something else on, or of an encoder of the application's own. They are still lost in a crash, and not set back by an undone
-step. Nothing tells such a handler from one that keeps nothing, and resetting on doubt would reset every session.
+**What remains.** The channel cannot see the fields of a handler that is no decoder, or of an encoder of the application's own. Nor
+can it see that a decoder keeps a message if it also passes on, saves or answers something for it, as one that acknowledges each
+item of a batch does. These are still lost in a crash, and not set back by an undone step. Nothing tells such a handler from one that
+keeps nothing, and resetting on doubt would reset every session.
 
-**Tests.** `tests/java/test_netty_bytes.py`: `test_what_a_decoder_has_gathered_survives_crashes`, the three tests after it, and
+**Tests.** `tests/java/test_netty_bytes.py`: `test_a_crash_resets_only_the_session_whose_decoder_holds_input`,
+`test_a_batch_that_a_timer_has_finished_is_not_gathered_again` and
 `test_a_compressed_stream_is_whole_under_load_and_is_reset_by_a_restart`.
 
-**Cost.** Pipelines have more handlers, and are inspected before each message, which is also copied once more. A decoder that only
-filters has its dropped messages saved and replayed, unless it is `@Sharable`. With this and the other changes to the channel, an echo of short lines
-fell from about 66,000 a second to 42,000, in two runs of each on a busy machine with only the JVM's first compiler.
+**Cost.** A restart resets a session that is halfway through an unsaved batch. So it does, needlessly, if an unshared decoder has
+dropped a message in silence and passed nothing on since. Pipelines have more handlers, and are inspected before each message. With
+the first fix and the other changes to the channel, an echo of short lines fell from about 66,000 a second to 42,000, in two runs of
+each on a busy machine with only the JVM's first compiler. That has not been measured again.

@@ -1,11 +1,14 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import holdfast.netty.CurrentStep;
 import holdfast.netty.HoldfastEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.CombinedChannelDuplexHandler;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.ByteToMessageCodec;
 import io.netty.handler.codec.DelimiterBasedFrameDecoder;
 import io.netty.handler.codec.LineBasedFrameDecoder;
@@ -37,6 +40,9 @@ final class Codecs {
     pipeline.addLast(new StringDecoder(), new StringEncoder(), new FirstOfList());
     if (isUpstream && variants.contains("numbers")) pipeline.addLast(new Numbers());
     if (variants.contains("batches")) pipeline.addLast(new Batches());
+    if (variants.contains("saves")) pipeline.addLast(new SavedBatches());
+    if (variants.contains("filter")) pipeline.addLast(new Payments(), new Filter());
+    if (variants.contains("shared-filter")) pipeline.addLast(new Payments(), new SharedFilter());
   }
 
   static void finishBatchLater(HoldfastEventLoop loop) {
@@ -78,6 +84,57 @@ final class Codecs {
     }
   }
 
+  private static final class Payments extends SimpleChannelInboundHandler<String> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, String line) {
+      if (line.equals("pay")) {
+        System.out.println("booked");
+        context.writeAndFlush("paid\n");
+      } else {
+        context.fireChannelRead(line);
+      }
+    }
+  }
+
+  /** It takes the first line as a sign-on, drops heartbeats, and has no fields. */
+  private static class Filter extends MessageToMessageDecoder<String> {
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      if (CurrentStep.get().state().length == 0) {
+        CurrentStep.get().setState(line.getBytes(UTF_8));
+        context.writeAndFlush("welcome\n");
+      } else if (!line.equals("ping")) {
+        out.add(line);
+      }
+    }
+  }
+
+  @ChannelHandler.Sharable
+  private static final class SharedFilter extends Filter {}
+
+  /** As {@link Batches}, with a copy of its field in the state. */
+  private static final class SavedBatches extends MessageToMessageDecoder<String> {
+    private String batch;
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      batch = new String(CurrentStep.get().state(), UTF_8);
+      context.fireChannelActive();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      batch += line;
+      if (line.endsWith(",")) {
+        System.out.println("saved " + batch);
+      } else {
+        out.add(batch);
+        batch = "";
+      }
+      CurrentStep.get().setState(batch.getBytes(UTF_8));
+    }
+  }
+
   /** A line that ends with a comma goes on in the next. */
   private static final class Batches extends MessageToMessageDecoder<String> {
     private static ChannelHandlerContext lastToGather;
@@ -85,7 +142,12 @@ final class Codecs {
 
     @Override
     protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
-      lines.add(line);
+      if (line.equals("ping")) {
+        context.writeAndFlush("pong\n");
+        return;
+      }
+      if (line.endsWith("ack,")) context.writeAndFlush("ack\n");
+      lines.add(line.replace("ack,", ""));
       if (line.endsWith(",")) {
         lastToGather = context;
         System.out.println("gathered " + lines.size());

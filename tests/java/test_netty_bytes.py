@@ -137,18 +137,67 @@ def test_any_decoder_that_keeps_part_of_a_message_resets_its_session(rig, decode
         expect_reset(peer)
 
 
-@threads
-def test_what_a_decoder_has_gathered_survives_crashes(rig, variant):
+@pytest.mark.parametrize("variant", ["inline", "group", "concurrent"])
+def test_a_crash_resets_only_the_session_whose_decoder_holds_input(rig, variant):
     site = Tills(rig, variant, "batches")
+    whole, halfway = site.connect(), site.connect()
+    send(whole, "say one,", "say two")
+    expect(whole, "one", "two")
+    send(whole, "say three")
+    expect(whole, "three")
+    send(halfway, "say one,", "ping")  # The answer to this does not cover the line before.
+    expect(halfway, "pong")
+    site.crash()
+    expect_reset(halfway)
+    send(whole, "say four")
+    expect(whole, "four")
+
+
+def test_a_decoder_that_saves_its_input_has_it_once_after_a_crash(rig):
+    site = Tills(rig, "saves")
     peer = site.connect()
-    words = [letter * 3000 for letter in "abc"]
-    for count, word in enumerate(words, 1):
-        send(peer, f"say {word},")
-        site.wait(f"gathered {count}")
-        site.sync()
-        site.crash()
-    send(peer, "say last", "rows,notes")
-    expect(peer, *words, "last", "rows 0", "notes 0")
+    send(peer, "say one,", "say two,")
+    site.wait("saved say one,say two,")
+    site.sync()
+    site.crash()
+    send(peer, "say three")
+    expect(peer, "one", "two", "three")
+
+
+def test_a_decoder_that_took_the_sign_on_keeps_its_session(rig):
+    site = Tills(rig, "filter")
+    peer = site.connect()
+    send(peer, "till 7")
+    expect(peer, "welcome")
+    site.crash()
+    send(peer, "say next")
+    expect(peer, "next")
+
+
+@pytest.mark.parametrize("variant", ["filter", "shared-filter"])
+def test_a_payment_that_follows_a_dropped_heartbeat_is_not_handled_again(rig, variant):
+    site = Tills(rig, variant)
+    peer = site.connect()
+    send(peer, "till 7", "say first", "ping", "pay")
+    expect(peer, "welcome", "first", "paid")
+    site.crash()
+    if variant == "filter":
+        expect_reset(peer)
+    else:
+        send(peer, "say next")
+        expect(peer, "next")
+    site.sync()
+    assert "booked" not in site.server.output()
+
+
+def test_heartbeats_that_a_decoder_has_answered_cost_no_session(rig):
+    site = Tills(rig, "batches", "concurrent")
+    peer = site.connect()
+    send(peer, "ping")
+    expect(peer, "pong")
+    site.crash()
+    send(peer, "say next")
+    expect(peer, "next")
 
 
 def test_a_batch_that_a_timer_has_finished_is_not_gathered_again(rig):
@@ -163,26 +212,23 @@ def test_a_batch_that_a_timer_has_finished_is_not_gathered_again(rig):
     expect(peer, "next")
 
 
-@pytest.mark.parametrize("variant, size", [("inline", 300_000), ("concurrent", 1)])
-def test_a_batch_that_cannot_be_kept_is_whole_without_a_crash_and_reset_by_one(rig, variant, size):
-    site = Tills(rig, variant, "batches")
-    peer, word = site.connect(), "x" * size
-    send(peer, f"say {word},", "say last")
-    expect(peer, word, "last")
-    site.crash()
-    send(peer, f"say {word},")
-    site.wait("gathered 1")
-    site.sync()
-    site.crash()
-    expect_reset(peer)
-
-
-def test_a_batch_that_loses_a_race_is_read_again_whole(rig):
-    site = Tills(rig, "group", "batches")
+def lose_a_race(site):
     loser, winner = site.connect(), site.connect()
     send(loser, "say one,", "count,", "wait gate,say three")
     site.wait("at gate")
     send(winner, "count")
     expect(winner, "count 1")
     site.open("gate")
+    return loser, winner
+
+
+def test_a_saved_batch_that_loses_a_race_is_read_again_whole(rig):
+    loser, _ = lose_a_race(Tills(rig, "group", "saves"))
     expect(loser, "one", "count 2", "three")
+
+
+def test_an_unsaved_batch_that_loses_a_race_is_reset_and_not_booked(rig):
+    loser, winner = lose_a_race(Tills(rig, "group", "batches"))
+    expect_reset(loser)
+    send(winner, "count")
+    expect(winner, "count 2")

@@ -44,14 +44,12 @@ public final class Options {
 
   private final List<Setting> settings;
   private final int upstreams;
-  private final int stepsPerConnection;
 
-  public Options() { this(List.of(), 0, 1); }
+  public Options() { this(List.of(), 0); }
 
-  private Options(List<Setting> settings, int upstreams, int stepsPerConnection) {
+  private Options(List<Setting> settings, int upstreams) {
     this.settings = settings;
     this.upstreams = upstreams;
-    this.stepsPerConnection = stepsPerConnection;
   }
 
   /** Without it, the server takes no new sessions, and needs a service or a port. */
@@ -76,7 +74,7 @@ public final class Options {
 
   /** Adds one. The server keeps a session to each, and connects again when one ends. */
   public Options upstream(String address) {
-    return new Options(text(UPSTREAM, address).settings, upstreams + 1, stepsPerConnection);
+    return new Options(text(UPSTREAM, address).settings, upstreams + 1);
   }
 
   /** How many have been added. */
@@ -94,11 +92,7 @@ public final class Options {
   }
 
   /** How many steps of one connection may be out at once. The default, 1, keeps them in order. */
-  public Options stepsPerConnection(int count) {
-    return new Options(number(STEPS_PER_CONNECTION, count).settings, upstreams, count);
-  }
-
-  public int stepsPerConnection() { return stepsPerConnection; }
+  public Options stepsPerConnection(int count) { return number(STEPS_PER_CONNECTION, count); }
 
   /** Whether a peer's FIN gives an ENDED step. By default it closes the connection. */
   public Options halfClose(boolean allowed) { return number(HALF_CLOSE, allowed ? 1 : 0); }
@@ -175,6 +169,6 @@ public final class Options {
   private Options with(Setting setting) {
     List<Setting> more = new ArrayList<>(settings);
     more.add(setting);
-    return new Options(more, upstreams, stepsPerConnection);
+    return new Options(more, upstreams);
   }
 }

@@ -254,7 +254,7 @@ final class Children {
         }
       });
       output(connection).listUnsent(step);
-      Notes.GATHERED.takeAll(step, connection);
+      Notes.HOLDING.takeAll(step, connection);
       Notes.FAILED.takeAll(step, connection);
       server.pipeline().fireUserEventTriggered(step);
     });

@@ -32,7 +32,6 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
   private volatile Steps steps;
   private volatile boolean open = true;
   private InetSocketAddress address;
-  private boolean readsInOrder;
 
   /**
    * The channel of that connection. Null until its OPENED step is committed, and once it has ended.
@@ -82,7 +81,6 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
   @Override
   protected void doBind(SocketAddress local) {
     Options options = loop().optionsFor(this);
-    readsInOrder = options.stepsPerConnection() == 1;
     steps = Steps.open(options.listen((InetSocketAddress) local));
     address = (InetSocketAddress) local;
   }
@@ -120,8 +118,6 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
   Steps steps() { return steps; }
 
   Children children() { return children; }
-
-  boolean readsInOrder() { return readsInOrder; }
 
   Probation probation() { return probation; }
 

@@ -18,8 +18,8 @@ import java.util.TreeMap;
  * row's index in the note, all big-endian. An empty note has one row.
  */
 enum Notes {
-  /** It grows by a message at a time, and only its last row is written again. */
-  GATHERED('g', 4096),
+  /** It is empty, and says that a decoder has committed input only in its fields. */
+  HOLDING('g', 1),
   QUEUED('q', 1 << 20),
   /** It is empty, and says that the connection's input has made a process give up. */
   FAILED('f', 1);
@@ -57,9 +57,8 @@ enum Notes {
     return notes;
   }
 
-  /** The table has the first {@code known} bytes already. */
-  void put(Step step, long connection, long number, byte[] note, int known) {
-    for (int index = known / rowSize; index < rowsFor(note); index++) {
+  void put(Step step, long connection, long number, byte[] note) {
+    for (int index = 0; index < rowsFor(note); index++) {
       int from = index * rowSize;
       byte[] part = Arrays.copyOfRange(note, from, from + Math.min(rowSize, note.length - from));
       step.put(key(connection, number, index), part, null);

@@ -149,7 +149,7 @@ final class Output {
   private void sendOrStore(Scope scope) {
     flush(scope);
     for (Piece piece : writers.get(scope)) {
-      Notes.QUEUED.put(scope.step(), connection, piece.number, piece.bytes, 0);
+      Notes.QUEUED.put(scope.step(), connection, piece.number, piece.bytes);
     }
   }
 

@@ -193,7 +193,7 @@ final class Probation {
   private void giveUp(Tally tally) {
     try (Step step = server.steps().begin()) {
       setAside.forEach((connection, suspect) -> {
-        if (suspect.cause == Scope.Cause.INPUT) Notes.FAILED.put(step, connection, 0, NOTHING, 0);
+        if (suspect.cause == Scope.Cause.INPUT) Notes.FAILED.put(step, connection, 0, NOTHING);
       });
       step.commit();
     }

@@ -1,6 +1,8 @@
 package holdfast.netty;
 
+import holdfast.internal.Saves;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,7 +17,6 @@ import io.netty.handler.codec.ByteToMessageCodec;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.MessageToMessageCodec;
 import io.netty.handler.codec.MessageToMessageDecoder;
-import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class Probes {
   private List<ChannelHandler> arrangement = List.of();
   private volatile List<Decoder> decoders = List.of();
   private volatile boolean hasHeld;
+  private volatile boolean hasSaved;
 
   /** {@code onLateOutput} runs when a decoder gives up what it held, and no message prompted it. */
   Probes(HoldfastChannel channel, Runnable onLateOutput) {
@@ -71,7 +73,7 @@ final class Probes {
     }
   }
 
-  /** Whether a decoder has passed nothing on since its last input. */
+  /** Whether a decoder has input that it has not passed on, saved or answered. */
   boolean holding() {
     for (Decoder decoder : decoders) {
       if (decoder.holding && !decoder.context.isRemoved()) return true;
@@ -83,6 +85,9 @@ final class Probes {
   boolean hasHeld() { return hasHeld; }
 
   void forgetHolding() { hasHeld = false; }
+
+  /** Whether a decoder has saved input, so that its fields may be ahead of an undone step. */
+  boolean hasSaved() { return hasSaved; }
 
   /** Null, or a handler that cannot go on once it has missed or repeated any part of its stream. */
   ChannelHandler streamCodec() {
@@ -106,7 +111,7 @@ final class Probes {
         pipeline.addAfter(thread, context.name(), null, new Encoding());
       }
       if (decodesBytes(handler) || hasTaker && mayGather(handler)) {
-        Decoder decoder = watch(context, hasTaker, found.isEmpty());
+        Decoder decoder = watch(context, hasTaker);
         pipeline.addBefore(thread, context.name(), null, decoder.new Entry());
         pipeline.addAfter(thread, context.name(), null, decoder.new Exit());
         found.add(decoder);
@@ -122,8 +127,8 @@ final class Probes {
     return new ArrayList<>(channel.pipeline().toMap().values());
   }
 
-  private Decoder watch(ChannelHandlerContext context, boolean hasTaker, boolean isLast) {
-    Decoder decoder = new Decoder(context, hasTaker, isLast);
+  private Decoder watch(ChannelHandlerContext context, boolean hasTaker) {
+    Decoder decoder = new Decoder(context, hasTaker);
     decoder.holding = decoders.stream().anyMatch(old -> old.context == context && old.holding);
     return decoder;
   }
@@ -146,16 +151,22 @@ final class Probes {
     private final ChannelHandlerContext context;
     /** With no handler behind it that takes messages, it is the application, and holds nothing. */
     private final boolean hasTaker;
-    private final boolean isLast;
     private volatile boolean holding;
     private Object input;
     private boolean gave;
     private boolean gaveInput;
+    private boolean answered;
 
-    Decoder(ChannelHandlerContext context, boolean hasTaker, boolean isLast) {
+    Decoder(ChannelHandlerContext context, boolean hasTaker) {
       this.context = context;
       this.hasTaker = hasTaker;
-      this.isLast = isLast;
+    }
+
+    /** To save or answer this input says nothing of what it held before. */
+    private void noteNoOutput(boolean saved) {
+      if (saved) hasSaved = true;
+      if (!saved && !answered) holding = true;
+      if (holding) hasHeld = true;
     }
 
     private void checkAllWasRead(ByteBuf bytes) {
@@ -165,7 +176,13 @@ final class Probes {
           + " would lose: give the options the framing that the decoder expects"));
     }
 
-    private final class Entry extends ChannelInboundHandlerAdapter implements Probe {
+    private final class Entry extends ChannelDuplexHandler implements Probe {
+      @Override
+      public void write(ChannelHandlerContext here, Object message, ChannelPromise promise) {
+        answered = true;
+        here.write(message, promise);
+      }
+
       @Override
       public void channelRead(ChannelHandlerContext here, Object message) {
         ByteBuf bytes = decodesBytes(context.handler()) && message instanceof ByteBuf buffer
@@ -174,10 +191,11 @@ final class Probes {
         input = message;
         gave = false;
         gaveInput = false;
+        answered = false;
+        long saves = Saves.count();
         here.fireChannelRead(message);
         input = null;
-        holding = hasTaker && !gave;
-        if (holding) hasHeld = true;
+        if (hasTaker && !gave) noteNoOutput(Saves.count() != saves);
         if (bytes == null) return;
         checkAllWasRead(bytes);
         bytes.release();
@@ -191,11 +209,7 @@ final class Probes {
         gaveInput |= message == input;
         if (holding && input == null) onLateOutput.run();
         holding = false;
-        if (isLast && Scope.isReplaying()) {
-          ReferenceCountUtil.release(message);  // The application has had what it is made of.
-        } else {
-          here.fireChannelRead(message);
-        }
+        here.fireChannelRead(message);
       }
     }
   }
