@@ -14,7 +14,9 @@ Replacing that SYN-ACK with the filter's own was rejected, because the stranger'
 then answer the peer's segments. Destroying the listener was rejected too: its owner can listen again,
 and keeps the port meanwhile.
 
+[M2](M2-failed-bind-blocks-a-running-server.md) and [M3](M3-fallback-loses-syn-cookies.md) narrowed that:
+the rule holds only while the service has sessions, and spares a trusted listener's cookies.
+
 `test_a_stranger_who_binds_the_port_in_an_outage_gets_no_new_connection` in
 `tests/daemon/test_security.py` shows it. New terminals wait for as long as the stranger has the port.
-From 5 s after a service has neither a held session nor an owner that wants the address, the port is
-anyone's, as without Holdfast.
+While a service has no session, its port is anyone's, as without Holdfast.

@@ -19,4 +19,4 @@ This file is also the account of the part of D8 that concerns this file.
 
 **Tests.** `tests/server/test_lost_records.py`. It has requests before the new file exists, and shows that the new records still refuse an old copy.
 
-**Cost.** About 250 bytes for each session, and an uncontended lock for each change of a record. A gateway that dies before it has written its records loses those sessions.
+**Cost.** About 250 bytes for each session, and an uncontended lock for each change of a record. A gateway that dies between fetching the new file and writing its records loses those sessions. [M6](M6-deleted-records-with-a-hung-gateway.md) saves those of one that never fetches it.

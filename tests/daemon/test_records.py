@@ -255,3 +255,16 @@ def test_a_service_that_cannot_have_its_records_keeps_no_other_from_resuming(rig
     folder.rmdir()
     wait_until(lambda: not ask(rig, "status")["obstacles"], "the file to be made")
     assert rig.start_puppet(listen=None, service="other").state()["active"]
+
+
+@pytest.mark.parametrize("end", ["killed", "taken-over"])
+def test_a_file_that_is_deleted_while_the_gateway_hangs_costs_no_session(rig, end):
+    daemon, gateway, terminals = serving(rig, 8)
+    gateway.freeze()
+    file_of(rig).unlink()
+    wait_until(lambda: "has been made again" in daemon.output(), "the new file")
+    if end == "killed":
+        gateway.kill()
+    rig.start_gateway(*["--take-over"] * (end == "taken-over"))
+    for each in terminals:
+        each.exchange()

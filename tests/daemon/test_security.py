@@ -111,7 +111,9 @@ def test_a_stranger_who_binds_the_port_in_an_outage_gets_nothing(rig, shared):
     assert not any(set(each.flags) & set("RFS") for each in capture.segments())
 
 
-def test_a_stranger_who_binds_the_port_in_an_outage_gets_no_new_connection(rig, shared):
+@pytest.mark.parametrize("cookies", [1, 2], ids=["usual", "syn-cookies"])
+def test_a_stranger_who_binds_the_port_in_an_outage_gets_no_new_connection(rig, shared, cookies):
+    rig.net.host.sysctl("ipv4.tcp_syncookies", cookies)
     _, app, _, session = shared
     app.kill()
     early = rig.connect()
@@ -129,7 +131,22 @@ def test_a_stranger_who_binds_the_port_in_an_outage_gets_no_new_connection(rig, 
     assert not squatter.try_accept()
 
 
-def test_the_services_own_user_may_serve_plain_tcp_while_sessions_are_held(rig, shared):
+def test_a_gateway_that_cannot_bind_leaves_a_running_server_alone(rig, monkeypatch):
+    copy_programs(rig, monkeypatch)
+    rig.start_daemon(top=SMALL, service=OWNED)
+    running = rig.start_puppet(plain=True, **STRANGER)
+    early = rig.start_puppet(listen=None, **OWNER)
+    with pytest.raises(PuppetError, match="EADDRINUSE"):
+        early.listen(f"{HOST}:{PORT}")
+    early.finish_recovery()
+    rig.status()
+    rig.connect()
+    assert running.accept()
+
+
+@pytest.mark.parametrize("cookies", [1, 2], ids=["usual", "syn-cookies"])
+def test_the_services_own_user_may_serve_plain_tcp_while_sessions_are_held(rig, shared, cookies):
+    rig.net.host.sysctl("ipv4.tcp_syncookies", cookies)
     shared[1].kill()
     plain = rig.start_puppet(plain=True, **OWNER)
     rig.connect()

@@ -193,3 +193,14 @@ def test_an_upstream_resumes_while_the_hosts_input_waits_in_a_shaper(rig):
     with upstream.accept()[0] as peer:
         peer.settimeout(20)
         assert peer.recv(2) == b"ok"
+
+
+@pytest.mark.parametrize("hook", ["input", "output"])
+def test_calls_pass_a_firewall_that_takes_only_tracked_packets_on_loopback(rig, hook):
+    add_chain(rig.net.host, hook, f"tcp dport {PORT} accept\ntcp sport {PORT} accept\n"
+              "ct state new,established,related accept\ndrop", "filter")
+    stage = Stage(rig)
+    talk = stage.open()
+    talk.exchange()
+    stage.suffer("crash-without-daemon")
+    talk.exchange()

@@ -3,10 +3,11 @@ import errno
 import socket
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import expect_reset, wait_until
+from harness import wait_until
 from harness.network import HOST, PORT, TERMINAL, family_of
 from harness.terminal import Terminal
 from hosting import add_chain
@@ -80,14 +81,16 @@ def test_a_firewall_still_keeps_a_peer_out(rig):
     rig.wait_status(held=1)
 
 
-def test_a_peer_that_the_firewall_rejects_is_reset_and_never_served(rig, address):
-    _, old = hold_one(rig, address)
-    add_chain(rig.net.host, "input", "tcp sport 5555 reject with tcp reset")
-    barred = rig.terminal(address, source_port=5555)
-    barred.send()
-    rig.start_gateway(address=address)
-    old.exchange()
-    expect_reset(barred.socket)
+def test_a_rule_that_rejects_syns_for_a_moment_costs_no_new_session(rig, stage):
+    talk = stage.open()
+    stage.crash()
+    add_chain(rig.net.host, "input", "tcp flags == syn counter reject with tcp reset")
+    with ThreadPoolExecutor() as pool:
+        restart = pool.submit(stage.restart)
+        wait_until(lambda: "packets 0" not in rig.net.host.nft("list table inet site"), "a refusal")
+        rig.net.host.nft("delete table inet site")
+        restart.result()
+    talk.verify()
 
 
 def test_a_lost_final_ack_is_asked_for_again_at_any_time_in_an_outage(rig):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "daemon/sys/sockets.hpp"
 #include "protocol/phase.hpp"
 
 namespace holdfast::daemon {
@@ -29,6 +30,17 @@ void add(Tally& tally, const Session& session, State state, Millis since, Millis
     ++tally.resumed;
     raise(tally.last_resumed_at, session.changed_at);
   }
+}
+
+bool has_fallback(const ServiceConfig& service, const std::vector<SocketInfo>& listeners,
+                  u32 mark) {
+  bool found = false;
+  for (const SocketInfo& each : listeners) {
+    if ((each.mark & mark) != 0 || !service.has_port(each.flow.local_port)) continue;
+    if (each.uid != 0 && each.uid != service.uid) return false;
+    found = true;
+  }
+  return found;
 }
 
 }  // namespace
@@ -74,9 +86,11 @@ Census take_census(const Tables& tables, const ByService& since, const SessionVi
 }
 
 void write_prospects(const Setup& setup, const Census& census, bool few_options) {
+  const std::vector<SocketInfo> listeners = Sockets().listeners();
   for (const auto& [index, service] : setup.services) {
     (*setup.tables)["hf_prospects"].put(
-        u32{index}, filter::Prospect{census.services.at(index).awaited == 0, few_options, true});
+        u32{index}, filter::Prospect{census.services.at(index).awaited == 0, few_options, true,
+                                     has_fallback(service, listeners, setup.settings.mark)});
   }
 }
 

@@ -58,6 +58,9 @@ class Datapath {
   void repair_firewall();
   void verify_hooks();
 
+  // Exempts the calls from conntrack, which is safe only if the firewall passes such packets.
+  void untrack_calls(bool untracked);
+
   // Makes one of Holdfast's sockets refuse any input that has gone round the filter.
   void guard_input(int socket);
 

@@ -113,6 +113,11 @@ void Datapath::cover_interfaces() {
   if (programs_) reconcile();
 }
 
+void Datapath::untrack_calls(bool untracked) {
+  const std::lock_guard lock(mutex_);
+  firewall_.untrack_calls(untracked);
+}
+
 void Datapath::repair_firewall() {
   const std::lock_guard lock(mutex_);
   if (firewall_.repair()) log("restored the nftables table, which something else had changed");

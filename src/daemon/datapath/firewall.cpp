@@ -95,6 +95,7 @@ Firewall::Firewall() : nft_(NFT_CTX_OUTPUT_STATELESS | NFT_CTX_OUTPUT_HANDLE) {
   const std::string found = nft_.run("list table inet holdfast").value_or("");
   was_absent_ = !has_guard(found);
   host_.has_served_plain = has_plain_chains(found);
+  host_.passes_untracked = has_untracked_calls(found);
 }
 
 void Firewall::run(const std::string& commands) {
@@ -131,6 +132,11 @@ void Firewall::refresh() {
 void Firewall::apply(const Config& config, const std::set<u32>& ignored) {
   config_ = config;
   host_.ignored = ignored;
+  refresh();
+}
+
+void Firewall::untrack_calls(bool untracked) {
+  host_.passes_untracked = untracked;
   refresh();
 }
 

@@ -28,6 +28,7 @@ class Firewall {
   [[nodiscard]] bool was_absent() const { return was_absent_; }
 
   void apply(const Config& config, const std::set<u32>& ignored);
+  void untrack_calls(bool untracked);
   // Changes the rules if the host's settings have changed.
   void follow_settings();
   // Puts the rules back if someone else has changed them, and says whether it had to.

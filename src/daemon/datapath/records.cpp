@@ -129,6 +129,7 @@ void Records::replace_if_deleted(const Config& config, const ServiceConfig& serv
   struct stat named{};
   check(fstat(old.fd(), &open), "examining {}", path.native());
   if (lstat(path.c_str(), &named) == 0 && named.st_ino == open.st_ino) return;
+  const std::shared_ptr<const RecordFile> deleted = known->second;
   known->second =
       std::make_shared<RecordFile>(create(path, config.sizes.sessions, [&](const RecordFile& made) {
         made.set_marks(old.marks());
@@ -137,6 +138,28 @@ void Records::replace_if_deleted(const Config& config, const ServiceConfig& serv
         });
       }));
   log("{} was deleted or replaced, and has been made again", path.native());
+  for (const u64 store_id : served_stores) deleted_.try_emplace({service.name, store_id}, deleted);
+}
+
+void Records::leave_to_owner(const std::string& service, u64 store_id) {
+  const std::lock_guard lock(mutex_);
+  deleted_.erase({service, store_id});
+}
+
+void Records::rescue(const std::string& service, u64 store_id) {
+  std::unique_lock lock(mutex_);
+  const auto old = deleted_.extract({service, store_id});
+  lock.unlock();
+  if (!old) return;
+  try {
+    change(service, [&](const RecordFile& file) {
+      file.copy_from(*old.mapped(), [&](const control::Record& record) {
+        return record.origin.store_id == store_id;
+      });
+    });
+  } catch (const std::system_error& error) {
+    log("copying version records from a deleted file: {}", error.what());
+  }
 }
 
 // It is not synced. A mark that is behind misses a restore, but never condemns the true store.

@@ -33,6 +33,10 @@ class Records {
   // sessions.
   void replace_if_deleted(const Config& config, const ServiceConfig& service,
                           const std::set<u64>& served_stores);
+  // After that, one of these is due for each store that was served: its owner has fetched the new
+  // file, or is dead or fenced and so never will. The second copies its records from the old one.
+  void leave_to_owner(const std::string& service, u64 store_id);
+  void rescue(const std::string& service, u64 store_id);
   // For one thread. Call it often.
   void save_marks(const Setup& setup);
   // Why the last provide() for that service failed. Empty if it did not.
@@ -61,6 +65,8 @@ class Records {
   mutable std::mutex changing_;
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const RecordFile>> files_;  // By service.
+  // By service and store: the deleted file in which its owner still keeps its records.
+  std::map<std::pair<std::string, u64>, std::shared_ptr<const RecordFile>> deleted_;
   std::map<std::string, std::string> problems_;
   std::map<std::string, std::string> saved_marks_;
 };

@@ -41,12 +41,14 @@ std::string listener_of(const ServiceConfig& service, char end) {
 
 // Another program may use the same bit of the mark, so the endpoints count too. Conntrack follows
 // each socket as an ordinary connection, and must miss only the SYN that starts an inbound splice.
-std::string tagging_rules(const Config& config) {
+std::string tagging_rules(const Config& config, const HostTraits& host) {
+  std::string rules = fmt::format("ip daddr {} notrack\n", kSelfTestIp);
   // Neither NAT nor a full table of connections may stop the calls to the filter.
-  std::string rules = fmt::format(
-      "ip daddr {} notrack\nip daddr 127.0.0.1 meta l4proto udp @th,64,32 {} notrack\n"
-      "meta mark & {} == 0 accept\n",
-      kSelfTestIp, htonl(protocol::kCallMagic), config.mark);
+  if (host.passes_untracked) {
+    rules += fmt::format("ip daddr 127.0.0.1 meta l4proto udp @th,64,32 {} notrack\n",
+                         htonl(protocol::kCallMagic));
+  }
+  rules += fmt::format("meta mark & {} == 0 accept\n", config.mark);
   std::map<std::string, std::set<std::string>> upstreams;
   for (const ServiceConfig& service : config.services) {
     if (!service.ports.empty()) rules += listener_of(service, 's') + " goto inbound\n";
@@ -129,7 +131,7 @@ tcp urgptr {own} goto tagged
       fmt::arg("own", filter::kOwnSegment), fmt::arg("type", variant.output_type),
       fmt::arg("first", kFirst - variant.shift), fmt::arg("last", kLast + variant.shift),
       fmt::arg("made", priority(filter::kMadePriority)), fmt::arg("for_made", variant.for_made),
-      fmt::arg("tagging", tagging_rules(config)), fmt::arg("for_plain", variant.for_plain),
+      fmt::arg("tagging", tagging_rules(config, host)), fmt::arg("for_plain", variant.for_plain),
       fmt::arg("count_ipsec", variant.count_ipsec),
       fmt::arg("drop_ignored",
                rule_for("oif", host.ignored, fmt::format("{} drop", variant.count_uncovered))),
@@ -257,6 +259,10 @@ std::string spare_guard(const Config& config, const HostTraits& host) {
 
 bool has_plain_chains(std::string_view rules) {
   return rules.find("chain plain_input") != std::string_view::npos;
+}
+
+bool has_untracked_calls(std::string_view rules) {
+  return rules.find("@th,64,32") != std::string_view::npos;
 }
 
 bool has_guard(std::string_view listing) {

@@ -17,6 +17,7 @@ struct HostTraits {
   bool inherits_marks = false;      // net.ipv4.tcp_fwmark_accept is on.
   bool tracks_connections = false;  // Some rule has turned conntrack on.
   bool has_served_plain = false;    // Connections that were served unprotected may still be open.
+  bool passes_untracked = false;    // On the loopback device, as the self-test has found.
 
   bool operator==(const HostTraits&) const = default;
 };
@@ -35,6 +36,8 @@ std::string spare_guard(const Config& config, const HostTraits& host);
 
 // Whether these rules have the chains for connections that cannot be protected.
 bool has_plain_chains(std::string_view rules);
+
+bool has_untracked_calls(std::string_view rules);
 
 // Whether this listing of the table `inet holdfast` has both halves of the output guard.
 bool has_guard(std::string_view listing);

@@ -106,7 +106,14 @@ class Rehearsal {
     (*setup_->tables)["hf_callers"].put(
         calls_.cookie(), filter::Caller{kStoreId, kSelfTestService, filter::Role::owner});
 
-    connect_to(peer_, local, "connecting");
+    // This connection is untracked, so it shows whether the calls may be.
+    try {
+      connect_to(peer_, local, "connecting");
+    } catch (const std::exception&) {
+      datapath_.untrack_calls(false);
+      throw;
+    }
+    datapath_.untrack_calls(true);
     await(listener, POLLIN, "accepting");
     UniqueFd server(check(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC),
                           "accepting"));

@@ -121,7 +121,9 @@ void Owners::abandon_listeners(Owner& owner) {
 
 void Owners::fence(Owner& owner) {
   abandon_listeners(owner);
+  const bool had_store = owner.standing != Standing::standby;
   retire(owner, Standing::fenced);
+  if (had_store) datapath_.records().rescue(owner.service, owner.store_id);
   if (owner.client) notify(*owner.client, Kind::fenced);
   end_dials(owner);
 }
@@ -184,6 +186,7 @@ void Owners::forget_if(const std::function<bool(const Owner&)>& is_gone) {
     files_.erase(owner.cookie);
     hang_up(owner.client);
     if (owner.standing != Standing::active) continue;
+    datapath_.records().rescue(owner.service, owner.store_id);
     abandon_listeners(owner);
     listeners_.owner_lost(setup->index_of(owner.service));
     promote_standby(owner);
@@ -256,6 +259,8 @@ void Owners::join(const std::shared_ptr<Client>& client, const control::Hello& h
   const Standing standing = standing_for(joiner, hello);
 
   Owner* owner = find(is_joiner);
+  if (owner && owner->standing == Standing::active)
+    datapath_.records().leave_to_owner(service.name, hello.store_id);
   if (!owner) owner = &owners_.emplace_back(Owner{joiner});
   hang_up(owner->client);
   owner->client = client;

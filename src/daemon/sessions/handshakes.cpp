@@ -10,11 +10,19 @@ namespace {
 
 // The kernel's own schedule, by the age of the SYN-ACK.
 constexpr std::array<Millis, 5> kRepeatsMs{1000, 3000, 7000, 15'000, 31'000};
+constexpr Millis kHalfOpenMs = 63'000;
 // A listener may outlive its owner's connection to us by a moment.
 constexpr Millis kLingerMs = 1000;
 constexpr Millis kRestFactor = 20;  // A multiple of the time that a look has taken.
 
 }  // namespace
+
+bool is_repeat_due(Millis sent_at, Millis looked_at, Millis time) {
+  const auto has_come = [&](Millis age) {
+    return sent_at + age > looked_at && sent_at + age <= time;
+  };
+  return time - sent_at < kHalfOpenMs && std::ranges::any_of(kRepeatsMs, has_come);
+}
 
 // Outside an outage, a handshake with no request socket has a SYN cookie. Repeating those would
 // multiply a flood. The filter passes over one that the kernel repeats itself.
@@ -29,11 +37,8 @@ void Handshakes::repeat_due(Millis outage_ended_at) {
   const auto setup = datapath_.setup();
   (*setup->tables)["hf_openings"].for_each<Flow, protocol::Opening>(
       [&](const Flow& flow, const protocol::Opening& opening) {
-        const auto is_due = [&](Millis age) {
-          return opening.ours_at + age > looked_at_ && opening.ours_at + age <= time;
-        };
         if (opening.ours_at != 0 && opening.ours_at <= last_answer_at &&
-            std::ranges::any_of(kRepeatsMs, is_due)) {
+            is_repeat_due(opening.ours_at, looked_at_, time)) {
           calls.push_back({.flow = flow});
         }
       });

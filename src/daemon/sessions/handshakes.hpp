@@ -8,6 +8,9 @@
 
 namespace holdfast::daemon {
 
+// Whether a SYN-ACK is to be repeated at `time`, by a daemon that last looked at `looked_at`.
+bool is_repeat_due(Millis sent_at, Millis looked_at, Millis time);
+
 class Handshakes {
  public:
   explicit Handshakes(Datapath& datapath) : datapath_(datapath) {}
