@@ -4,6 +4,7 @@ endif()
 
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES
+  test_daemon.py
   test_endings.py
   test_handlers.py
   test_hosts.py

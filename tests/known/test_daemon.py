@@ -1,0 +1,49 @@
+"""What the daemon leaves behind, or makes others wait for."""
+import json
+import socket
+
+from harness import wait_until
+from harness.hooks import EGRESS, Hook
+from harness.network import Namespace
+from harness.rig import MODEST_TABLES, program
+from known import PROMPTLY, known_issue
+
+
+@known_issue("D2", "an interface that leaves for a container keeps the host's tables in memory",
+             timing=True)
+def test_an_interface_that_leaves_the_host_loses_the_filter(rig):
+    rig.net.host.ip("link add outer type veth peer inner")
+    rig.start_daemon()
+    container = Namespace()
+    rig.cleanup.callback(container.close)
+    rig.net.host.ip(f"link set inner netns {container.path}")
+
+    def is_bare():
+        with container.entered():
+            return not Hook(None, EGRESS, "inner").ids()
+
+    wait_until(is_bare, "the filter to go", PROMPTLY)
+
+
+@known_issue("G11", "a start that moves the table admits no gateway until every hook is changed",
+             timing=True)
+def test_a_daemon_that_moves_the_table_admits_gateways_meanwhile(rig):
+    rig.start_daemon().kill()
+    rig.write_config(top=MODEST_TABLES.replace("32768", "30000"))
+    daemon = rig.spawn(program("holdfast"), "daemon", "--config", rig.config_path)
+    client = rig.net.host.open_socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    wait_until(lambda: client.connect_ex(str(rig.socket_path)) == 0, "the control socket", 60)
+    assert "moved the sessions" not in daemon.output()
+
+
+@known_issue("G14", "a service in a freed index is shown the removed one's ended sessions")
+def test_a_new_service_has_no_ended_sessions(rig, stage):
+    stage.open()
+    rig.cli("reset", "--all")
+    stage.crash()
+    head = rig.config_path.read_text().partition("[[service]]")[0]
+    for services in ("", '[[service]]\nname = "new"\nport = 7001\n'):
+        rig.config_path.write_text(head + services)
+        rig.cli("reload")
+    shown = rig.cli("sessions", "--service", "new", "--state", "ended", "--json").stdout
+    assert json.loads(shown) == []
