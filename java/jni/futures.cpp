@@ -3,14 +3,17 @@
 
 #include "holdfast_netty_Futures.h"
 
-jobject Java_holdfast_netty_Futures_futureOf(JNIEnv* env, jclass /*unused*/, jobject task,
-                                             jstring name) {
-  const char* const text = env->GetStringUTFChars(name, nullptr);
-  if (text == nullptr) return nullptr;
-  jfieldID field =
-      env->GetFieldID(env->GetObjectClass(task), text, "Ljava/util/concurrent/CompletableFuture;");
-  env->ReleaseStringUTFChars(name, text);
-  if (field != nullptr) return env->GetObjectField(task, field);
-  env->ExceptionClear();  // The task of runAsync() waits for no future.
-  return nullptr;
+jobject Java_holdfast_netty_Futures_field(JNIEnv* env, jclass /*unused*/, jobject owner,
+                                          jstring name, jstring signature) {
+  const char* const name_text = env->GetStringUTFChars(name, nullptr);
+  if (name_text == nullptr) return nullptr;
+  const char* const signature_text = env->GetStringUTFChars(signature, nullptr);
+  jfieldID field = nullptr;
+  if (signature_text != nullptr) {
+    field = env->GetFieldID(env->GetObjectClass(owner), name_text, signature_text);
+    env->ExceptionClear();  // The task of runAsync(), for one, waits for no future.
+    env->ReleaseStringUTFChars(signature, signature_text);
+  }
+  env->ReleaseStringUTFChars(name, name_text);
+  return field == nullptr ? nullptr : env->GetObjectField(owner, field);
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import holdfast.Framing;
 import holdfast.Options;
 import holdfast.Step;
+import holdfast.Steps;
 import holdfast.netty.CurrentStep;
 import holdfast.netty.HoldfastChannel;
 import holdfast.netty.HoldfastEventLoop;
@@ -48,6 +49,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
   private static HoldfastEventLoop loop;
   private static ChannelGroup everyone;
 
+  private int seen;
+
   private Tills() {}
 
   public static void main(String[] arguments) throws InterruptedException {
@@ -56,6 +59,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     Options options = new Options().directory(folder.resolve("store")).framing(Framing.lines());
     if (variants.contains("upstream")) options = options.upstream("198.18.0.2:7100");
     if (variants.contains("concurrent")) options = options.stepsPerConnection(4);
+    if (variants.contains("plain-steps"))
+      forward(options.listen(arguments[0] + ":" + arguments[1]));
     loop = new HoldfastEventLoop(options);
     everyone = new DefaultChannelGroup(loop);
     EventExecutorGroup group = variants.contains("group") ? new StepExecutorGroup(8) : null;
@@ -77,6 +82,18 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     System.out.println("started");
     SERVER.closeFuture().sync();
     System.out.println("server closed");
+  }
+
+  /** With no Netty, it sends each "c" to the upstream, and drops all else. */
+  private static void forward(Options options) throws InterruptedException {
+    Steps steps = Steps.open(options);
+    System.out.println("started");
+    while (true) {
+      try (Step step = steps.next()) {
+        if (new String(step.body(), UTF_8).equals("c")) step.send(steps.upstream(0), step.bytes());
+        step.commit();
+      }
+    }
   }
 
   @Override
@@ -145,8 +162,10 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
         BY_NAME.put(text, context.channel());
       }
       case "count" -> context.write("count " + count() + "\n");
+      case "remember" -> context.write("remembered " + ++((Tills) context.handler()).seen + "\n");
       case "rows" -> context.write("rows " + step.rows("").size() + "\n");
       case "notes" -> context.write("notes " + step.rows("\0holdfast\0").size() + "\n");
+      case "listener" -> context.writeAndFlush("sent\n").addListener(done -> obey(context, text));
       case "unpause" ->
         everyone.stream()
             .filter(each -> each.remoteAddress().toString().endsWith(":" + text))
@@ -161,19 +180,32 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "wait" -> waitAt(text);
       case "later" -> finishLater(context, text, CompletableFuture.completedFuture(0));
       case "failed" -> finishLater(context, text, CompletableFuture.failedFuture(new Exception()));
+      case "chain" -> chain(context, text);
       case "timer" ->
         loop.begin(() -> context.executor().schedule(() -> obey(context, text), 1, MILLISECONDS));
-      case "full-pool" -> useFullPool(context, text.equals("carry"));
+      case "full-pool" -> useFullPool(context, text);
       case "finish-batch" -> Codecs.finishBatchLater(loop);
       default -> throw new IllegalArgumentException(verb);
     }
   }
 
-  private static void useFullPool(ChannelHandlerContext context, boolean carries) {
+  /** A callback throws. If the chain is "early", it does so before the later stages are added. */
+  private static void chain(ChannelHandlerContext context, String how) {
+    CompletableFuture<String> card = new CompletableFuture<>();
+    if (how.equals("early")) card.complete("blocked");
+    CompletableFuture<String> answer =
+        card.thenApplyAsync(Integer::parseInt, CurrentStep.hold()).thenApply(number -> "approved");
+    if (!how.equals("unhandled")) answer = answer.exceptionally(failure -> "declined");
+    answer.thenAccept(text -> context.writeAndFlush(text + "\n"));
+    card.complete("blocked");
+  }
+
+  private static void useFullPool(ChannelHandlerContext context, String how) {
     Executor full = task -> { throw new RejectedExecutionException(); };
     Runnable work = () -> context.writeAndFlush("done\n");
-    if (carries) full.execute(CurrentStep.carry(work));
+    if (how.equals("carry")) full.execute(CurrentStep.carry(work));
     try {
+      if (how.equals("carry-and-catch")) full.execute(CurrentStep.carry(work));
       CurrentStep.execute(full, work);
     } catch (RejectedExecutionException refusal) {
       context.writeAndFlush("busy\n");

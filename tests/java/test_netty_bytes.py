@@ -126,6 +126,16 @@ def test_an_exception_that_a_future_or_a_promise_takes_undoes_its_step(rig, vari
     expect(peer, "rows 0", "declined")
 
 
+@threads
+def test_a_failure_resets_no_session_if_a_later_stage_recovers_from_it(rig, variant):
+    site = Tills(rig, variant)
+    peer = site.connect()
+    send(peer, "chain handled")
+    expect(peer, "declined")
+    send(peer, "chain unhandled")
+    expect_reset(peer)
+
+
 @pytest.mark.parametrize("decoder", ["codec", "combined"])
 def test_any_decoder_that_keeps_part_of_a_message_resets_its_session(rig, decoder):
     site = Tills(rig, decoder)

@@ -43,7 +43,8 @@ public final class CurrentStep {
   /**
    * Keeps the step open until the executor is given one task, which it runs in that step on the
    * caller's thread: {@code future.whenCompleteAsync(reply, CurrentStep.hold())}. If that
-   * callback throws, the step is undone as for an exception that no handler takes.
+   * callback throws and no later stage recovers at once, the step is undone as for an exception
+   * that no handler takes.
    */
   public static Executor hold() {
     Executor held = scope().hold();
