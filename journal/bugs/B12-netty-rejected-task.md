@@ -19,5 +19,6 @@ database. Letting the collector find a task that was dropped would answer at an 
 a restart, with its message kept. The channel cannot tell that task from one that waits in a queue.
 
 **Tests.** `tests/java/test_netty_life.py`: `test_a_task_that_a_pool_refuses_does_not_keep_its_step_open`.
+`tests/java/test_netty_known.py` has what remains, as an expected failure.
 
 **Cost.** One new call. A callback that would have cleaned up after a step that has failed meanwhile is not run.

@@ -24,6 +24,7 @@ such a failure is ordinary Netty, and cannot be seen.
 Such a step commits, and the manual says so.
 
 **Tests.** `tests/java/test_netty_bytes.py`: `test_an_exception_that_a_future_or_a_promise_takes_undoes_its_step`.
+`tests/java/test_netty_known.py` has what remains, as an expected failure.
 
-**Cost.** A program that answered an encoder's exception in a listener, or a held callback's in a later stage, now has its step
-undone. The binding depends on two private fields of the JDK.
+**Cost.** A program that answered an encoder's exception in a listener now has its step undone. For a held callback's
+in a later stage, see [L8](L8-handled-failure-resets.md). The binding depends on private fields of the JDK.

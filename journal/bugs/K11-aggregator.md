@@ -34,6 +34,7 @@ keeps nothing, and resetting on doubt would reset every session.
 **Tests.** `tests/java/test_netty_bytes.py`: `test_a_crash_resets_only_the_session_whose_decoder_holds_input`,
 `test_a_batch_that_a_timer_has_finished_is_not_gathered_again` and
 `test_a_compressed_stream_is_whole_under_load_and_is_reset_by_a_restart`.
+`tests/java/test_netty_known.py` has what remains, as an expected failure.
 
 **Cost.** A restart resets a session that is halfway through an unsaved batch. So it does, needlessly, if an unshared decoder has
 dropped a message in silence and passed nothing on since. Pipelines have more handlers, and are inspected before each message. With
