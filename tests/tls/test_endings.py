@@ -1,6 +1,7 @@
 """How TLS sessions end, as steps report it, and a process that ends while they are busy."""
 import contextlib
 import os
+import re
 import socket
 import ssl
 import subprocess
@@ -23,7 +24,7 @@ steps = Steps(ServerOptions(
     upstream_tls={each: Tls.client(authorities=authority) for each in upstreams}))
 for step in steps:
     if step.kind == StepKind.CLOSED:
-        print("closed", step.reason.status.name, step.unacknowledged, flush=True)
+        print(f"closed {step.reason.status.name} {step.unacknowledged}\\n", end="", flush=True)
         if os.path.exists(folder + "/stall"):
             time.sleep(600)
     elif step.kind == StepKind.OPENED and steps.peer(step.connection) in upstreams:
@@ -48,8 +49,7 @@ def start(site, *upstreams, **env):
 
 
 def verdict_of(process):
-    return wait_until(lambda: [line.removeprefix("closed ") for line in
-                               process.output().splitlines() if line.startswith("closed ")])[0]
+    return wait_until(lambda: re.search(r"^closed (.*)\n", process.output(), re.M))[1]
 
 
 @pytest.mark.parametrize("reads_on", [True, False], ids=["half-close", "close"])
