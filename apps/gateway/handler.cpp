@@ -144,7 +144,13 @@ class BackEnd {
     for (const holdfast::Record& record : records) {
       const auto header = parse_header(record.bytes);
       const bool in_order = !next_ || *next_ == record.number;
-      bad += header && header->frame_length == record.bytes.size() && in_order ? 0 : 1;
+      const bool whole = header && header->frame_length == record.bytes.size();
+      const bool lost = record.damaged && record.bytes.empty();
+      if (lost) {
+        fmt::print(stderr, "holdfast-gateway: lost record {} of store {:x}\n", record.number,
+                   record.store_id);
+      }
+      bad += (whole || lost) && in_order ? 0 : 1;
       next_ = record.number + 1;
     }
     if (bad > 0) {

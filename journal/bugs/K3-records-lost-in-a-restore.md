@@ -18,4 +18,7 @@ the same reason, once any stale copy has served, every record that was unrelease
 
 **Cost.** A record that `on_records` had in hand at a crash, or that a second restore does hold, is reported needlessly.
 
+**The drill** took such a report for damage, and so failed now and then after a restore. The reference gateway now names each lost record. The drill accepts them only after
+a restore, and only as many as the store said that it lacks (`test_only_a_restore_explains_lost_records`). The audit already allowed them.
+
 **A wrong guess.** I first marked the durable cursor, which lags by 0.1 s. Three existing tests then got reports for records that the back end had taken.

@@ -1,5 +1,7 @@
 """A run fails for what goes wrong inside, although every terminal is served."""
 
+import pytest
+
 from drilling import BIN, fault
 
 CARDS = """
@@ -60,6 +62,20 @@ def test_a_daemon_that_fails_as_it_stops(drill, tmp_path):
 def test_damaged_records(drill):
     result = drill.run(CARDS, "--gateway", BIN / "holdfast-gateway-damaged-record")
     assert_fails_only_with(result, "damaged records")
+
+
+@pytest.mark.parametrize("store, lost, passes",
+                         [("old-copy", 1000, True), ("old-copy", 2000, False), (None, 1, False)])
+def test_only_a_restore_explains_lost_records(drill, tmp_path, store, lost, passes):
+    script = f"""mkdir once && echo the store is an old copy, and lacks up to 1000 records
+        seq -f 'holdfast-gateway: lost record %g of store 1' {lost}"""
+    faults = fault(0.2, "copy-store") + fault(0.6, "kill", store=store) if store else ""
+    result = drill.run("resets_expected = true\ndaemon.hold_seconds = 3\n" + CARDS + faults,
+                       *programs_with(tmp_path, "holdfast-gateway", script))
+    if passes:
+        assert result["exit_status"] == 0
+    else:
+        assert_fails_only_with(result, "more than a restore explains")
 
 
 def test_a_status_that_fails_in_the_soak(drill, tmp_path):

@@ -17,6 +17,11 @@ void Mishaps::read_log() {
     if (found_.damaged_records.empty() && line.find(" damaged records ") != std::string::npos) {
       found_.damaged_records = line;
     }
+    if (line.find(": lost record ") != std::string::npos) found_.lost_records.insert(line);
+    constexpr std::string_view kLacks = "the store is an old copy, and lacks up to ";
+    if (const std::size_t at = line.find(kLacks); at != std::string::npos) {
+      found_.lacked_records += std::stoull(line.substr(at + kLacks.size()));
+    }
   }
 }
 

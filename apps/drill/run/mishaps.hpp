@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,9 @@ class Mishaps {
   struct Found {
     std::vector<Exit> exits;
     std::string damaged_records;  // The back end's first complaint.
+    // Its lines about lost records. A record that is offered again gives the same line.
+    std::set<std::string> lost_records;
+    std::size_t lacked_records = 0;  // As many as old copies of a store have said that they lack.
   };
 
   explicit Mishaps(const LogFile& log) : log_(log) {}

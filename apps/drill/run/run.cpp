@@ -30,6 +30,12 @@ void add_mishaps(Json& result, Rig& rig, const std::deque<Incident>& incidents) 
                                              to_seconds(exit.time - rig.board.start)));
   }
   if (!found.damaged_records.empty()) result["problems"].push_back(found.damaged_records);
+  const bool restored = std::ranges::any_of(
+      incidents, [](const Incident& each) { return each.fault.store == StoreOnReturn::old_copy; });
+  if (found.lost_records.size() > (restored ? found.lacked_records : 0)) {
+    result["problems"].push_back(fmt::format("{} records are lost, more than a restore explains",
+                                             found.lost_records.size()));
+  }
 }
 
 void add_bottleneck(Json& out, const DelayLine::NarrowLinks& links) {
