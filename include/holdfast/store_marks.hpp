@@ -16,6 +16,9 @@ enum class Mark : std::uint64_t {
   application = 0,                  // Owner::store_mark().
   change = 0x4846'4348'414e'4745,   // The store's last change.
   backlog = 0x4846'4241'434b'4c47,  // Its records for the back end. The top bit is always set.
+  // The values of `change` and `application` that a stale copy found, or zero.
+  displaced_change = 0x4846'4449'5350'4348,
+  displaced_sequence = 0x4846'4449'5350'5351,
 };
 
 // No call waits. For a plain owner, each does nothing and gives zero.

@@ -13,7 +13,7 @@ Status: fixed
 durable it changes the record's reason, so that a third copy does not deliver the same messages. Records of such a session's last two batches
 still count as in doubt, since its peer may have paid again on the wrong copy.
 
-**What is left.** After the hold time the record is freed, and nothing can tell the real store from a backup. Its messages are then set aside, as K10 describes.
+**What is left.** After the hold time the record is freed, and nothing can tell the real store from a backup. Its messages are then set aside, as K10 describes. [H3](H3-old-copy-costs-ended-sessions.md) narrows this.
 
 **Test.** `test_a_start_on_an_old_copy_costs_the_real_store_no_message` in `tests/server/test_lineage.py`. It has an idle terminal, one that the copy lacks, one that dials the wrong copy, and a third copy.
 

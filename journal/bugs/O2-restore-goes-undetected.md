@@ -24,5 +24,5 @@ vouches for the store. They do not jump at a plain restart, because programs tak
 **Tests.** In `tests/server/test_lineage.py`: `test_a_restore_is_detected_whatever_came_before`, `test_a_fork_with_more_batches_is_still_an_old_copy` and
 `test_step_numbers_do_not_repeat_after_a_restore`.
 
-**Cost.** Every start writes a batch, and makes each earlier copy stale even if nothing was served. A store takes two of the 248 places for marks, so a
-service has room for 124 stores. Step numbers have 16 digits after a reboot, and in a `plain` server after any restart.
+**Cost.** Every start writes a batch, and makes each earlier copy stale even if nothing was served. [H2](H2-restores-go-undetected.md) has the cost in places for marks.
+Step numbers have 16 digits after a reboot, and in a `plain` server after any restart.

@@ -13,6 +13,8 @@ constexpr std::uint64_t kLeap = std::uint64_t{1} << 32;
 struct LineageRow {
   std::uint64_t base = 0;
   std::uint64_t records_file = 0;  // The id of the file of version records, which a reboot changes.
+  std::uint64_t start = 0;         // The base plus the sequence number at the opening.
+  std::uint64_t frozen = 0;        // What the store had reached when plain openings began.
 };
 
 // The records that the last copy to serve had yet to hand over, as one word.
@@ -44,14 +46,28 @@ std::uint64_t wall_clock_us() {
 
 }  // namespace
 
-Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, const Log& log)
+Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damaged, const Log& log)
     : marks_(owner), store_(store) {
   const auto last = value_of<LineageRow>(table, KeySpace::lineage);
   const std::uint64_t sequence = store.last_change();
-  const std::uint64_t reached = last.base + sequence;
+  const std::uint64_t reached = last.frozen != 0 ? last.frozen : last.base + sequence;
   const std::uint64_t mark = marks_.get(Mark::change);
-  // Release 0.3.0 marked a bare sequence number, in the application's place.
-  stale_ = mark != 0 ? reached < mark : sequence < marks_.get(Mark::application);
+  // Release 0.3.0 knows only this bare sequence number. It is also all that is left to judge by if
+  // damage has taken the base.
+  const std::uint64_t bare_mark = marks_.get(Mark::application);
+  const bool base_lost = damaged && last.start == 0 && bare_mark != 0;
+  stale_ = sequence < bare_mark || (reached < mark && !base_lost);
+
+  displaced_ = {marks_.get(Mark::displaced_change), marks_.get(Mark::displaced_sequence)};
+  const bool opened_since = displaced_.change == 0 || last.start > displaced_.change;
+  was_displaced_ =
+      stale_ && !opened_since && reached >= displaced_.change && sequence >= displaced_.sequence;
+  if (was_displaced_) {
+    close_way_back();
+  } else if (stale_ && opened_since) {
+    displaced_ = {std::max<std::uint64_t>(mark, 1), bare_mark};
+    displaced_is_new_ = true;
+  }
   forked_ = BacklogMark::of(marks_.get(Mark::backlog)).forked;
   if (stale_) report_lost_records(log);
 
@@ -59,7 +75,12 @@ Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, const Log& 
   const std::uint64_t now = wall_clock_us();
   const std::uint64_t start = now > highest ? now : highest + kLeap;
   base_ = start - sequence;
-  const LineageRow next{base_, marks_.file_id()};
+  LineageRow next{.base = base_, .records_file = marks_.file_id(), .start = start};
+  // A plain opening sees no marks, so it must leave the store no nearer to them than it was.
+  if (next.records_file == 0) {
+    next.start = last.start;
+    next.frozen = std::max<std::uint64_t>(reached, 1);
+  }
   table.insert(stored_key(KeySpace::lineage), store::bytes_of(next));
 
   // Another copy may have given out the step numbers that this one has reserved.
@@ -84,10 +105,17 @@ void Lineage::report_lost_records(const Log& log) {
   log("the store is an old copy, and lacks up to {} records that the back end had not taken", lost);
 }
 
+void Lineage::close_way_back() { displaced_is_new_ |= std::exchange(displaced_, {}).change != 0; }
+
 void Lineage::batch_is_durable() {
   for (const std::uint64_t id : std::exchange(claims_, {})) marks_.claim_lost_session(id);
   opened_ = true;
   note_backlog();
+  if (std::exchange(displaced_is_new_, false)) {
+    marks_.set(Mark::displaced_sequence, displaced_.sequence);
+    marks_.set(Mark::displaced_change, displaced_.change);
+  }
+  marks_.set(Mark::application, store_.last_change());
   marks_.set(Mark::change, base_ + store_.last_change());
 }
 

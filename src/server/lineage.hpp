@@ -20,9 +20,14 @@ class Lineage {
  public:
   // Judges the store as it was loaded, and puts this opening's base in its first batch. If it is an
   // old copy, that batch also reports the records that it lacks.
-  Lineage(Owner& owner, store::Store& store, RowTable& table, const Log& log);
+  Lineage(Owner& owner, store::Store& store, RowTable& table, bool damaged, const Log& log);
 
   [[nodiscard]] bool is_stale() const { return stale_; }
+  // It is stale only because old copies were started in its place, and they kept no stored session.
+  // So no callback has been given for any session of this copy.
+  [[nodiscard]] bool was_displaced() const { return was_displaced_; }
+  // This copy keeps a stored session, which the copy that it displaced may have too.
+  void close_way_back();
   // This copy has taken on the end of a session that another copy lost. Once that is durable, no
   // third one can.
   void claim(std::uint64_t session) { claims_.push_back(session); }
@@ -32,13 +37,21 @@ class Lineage {
   void note_backlog();
 
  private:
+  struct Displaced {
+    std::uint64_t change = 0;
+    std::uint64_t sequence = 0;
+  };
+
   void report_lost_records(const Log& log);
 
   StoreMarks marks_;
   store::Store& store_;
   std::uint64_t base_ = 0;
   bool stale_ = false;
-  bool opened_ = false;  // The base is durable.
+  bool was_displaced_ = false;
+  Displaced displaced_;
+  bool displaced_is_new_ = false;  // It goes to the marks when the next batch is durable.
+  bool opened_ = false;            // The base is durable.
   bool forked_ = false;  // Record numbers have gone back, so two copies' cannot be compared.
   std::vector<std::uint64_t> claims_;
 };

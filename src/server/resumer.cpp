@@ -86,7 +86,7 @@ void Resumer::leave_protected_alone() {
 // The handler never hears of a session from a stale store, since whatever it did with the old state
 // might already have been done. A session that has ended cannot show whether its state is current,
 // so it is taken to be as good as the others, and as the store's mark. But one that another copy
-// has just lost is known to have had no callback there.
+// has just lost is known to have had no callback there, as are all those of a displaced store.
 Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
   Findings findings;
   std::vector<Link*> links;
@@ -106,8 +106,9 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
       verdicts[i].error = Errc::gone;
     }
     const std::error_code error = verdicts[i].error;
-    const bool inherited = verdicts[i].lost_by_another_copy;
-    if (inherited) lineage_.claim(links[i]->id());
+    const bool inherited =
+        verdicts[i].lost_by_another_copy || (lineage_.was_displaced() && !shows_stale_store(error));
+    if (verdicts[i].lost_by_another_copy) lineage_.claim(links[i]->id());
     if (error == Errc::fenced) throw std::system_error(error);
     if (verdicts[i].unanswered) findings.unanswered.push_back(links[i]->id());
     if (verdicts[i].waiting) findings.waiting.push_back(links[i]->id());
@@ -116,6 +117,7 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
     if (session_ended(error) && store_is_stale_ && !inherited) {
       links[i]->discard();
     } else if (!links[i]->core().is(Link::Phase::loaded)) {
+      lineage_.close_way_back();
       unannounced_.push_back(links[i]->id());
     }
   }
@@ -124,7 +126,7 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
 }
 
 // A ticket of another address or service may only be early, as when an address comes some seconds
-// after a reboot. After a hold time nothing is left of its session anywhere.
+// after a reboot. After its own hold time nothing is left of its session anywhere.
 bool Resumer::has_outwaited_hold() const {
   return context_.now - started_ > StoreMarks(context_.owner).hold_time();
 }
@@ -149,7 +151,7 @@ void Resumer::announce() {
 // A session that the store lacks would otherwise wait out its hold time. Worse, one whose first
 // image is damaged would be offered as new, although its batch's records have survived.
 void Resumer::reset_lost(const store::Recovered& found) {
-  const bool damaged = found.lost_batches + found.damaged_entries + found.doubted.size() > 0;
+  const bool damaged = found.is_damaged();
   if (!damaged && !store_is_stale_) return;
   const auto is_row = [](const store::SavedSession& each) { return each.origin.peer_port == 0; };
   const std::size_t rows = std::ranges::count_if(found.doubted, is_row);

@@ -23,6 +23,10 @@ struct PlacedBatch {
 };
 
 struct Recovered {
+  [[nodiscard]] bool is_damaged() const {
+    return lost_batches + damaged_entries + doubted.size() > 0;
+  }
+
   std::vector<SavedSession> sessions;
   // Sessions that damage may have touched. Only id and origin mean anything; reset them.
   std::vector<SavedSession> doubted;

@@ -1,4 +1,4 @@
-"""Steps that print all that they are given. Usage: ledger_steps.py ADDR:PORT DIR [stall].
+"""Steps that print all that they are given. Usage: ledger_steps.py ADDR:PORT DIR [stall] [plain].
 
 "put KEY" makes a row that is due at once. Every message is answered with its step's number. With
 `stall`, due steps and those of "slow" are never committed.
@@ -9,7 +9,7 @@ import sys
 from holdfast import Framing, ServerOptions, StepKind, Steps
 
 steps = Steps(ServerOptions(listen=sys.argv[1], directory=sys.argv[2],
-                            framing=Framing.delimiter(b"\n")))
+                            framing=Framing.delimiter(b"\n"), plain="plain" in sys.argv))
 signal.signal(signal.SIGTERM, lambda *_: steps.stop())
 stalled = []
 for step in steps:

@@ -1,5 +1,7 @@
 """Copies of a store, a damaged store and a moved service: who is served, reset and reported."""
 import shutil
+import socket
+import struct
 import sys
 
 import pytest
@@ -77,6 +79,94 @@ def test_a_start_on_an_old_copy_costs_the_real_store_no_message(rig):
     twin = start(rig, "twin")
     served(rig)
     assert "MESSAGE slow" not in twin.output()
+
+
+def reset(client):
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    client.lines.close()
+    client.socket.close()
+
+
+def serve_once(rig, store, *flags):
+    """Gives the output of a start that has had a durable batch."""
+    steps = start(rig, store, *flags)
+    served(rig)
+    steps.kill()
+    return steps.output()
+
+
+@pytest.mark.parametrize("others", ["none", pytest.param("an idle one", marks=pytest.mark.xfail(
+    reason="H3: an old copy that resumes a session closes the way back", strict=True))])
+def test_a_session_that_ended_by_itself_survives_starts_on_old_copies(rig, others):
+    rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    idle = Client(rig.connect()) if others != "none" else None
+    assert idle is None or idle.ask("hello")
+    copy_store(rig, steps, "older")
+    client = Client(rig.connect())
+    client.ask("hello")
+    copy_store(rig, steps, "old")
+    client.say("slow")
+    wait_acknowledged(client)
+    steps.kill()
+    reset(client)
+    shutil.copytree(rig.dir / "store", rig.dir / "twin")
+    for copy in ("old", "older"):
+        assert "MESSAGE slow" not in serve_once(rig, copy)
+    real = start(rig)
+    wait_until(lambda: "MESSAGE slow" in real.output() and "CLOSED" in real.output(), "the steps",
+               timeout=20 if idle is None else 2)
+    served(rig)
+    real.kill()
+    assert "MESSAGE slow" not in serve_once(rig, "twin")
+
+
+def test_a_damaged_base_does_not_make_the_store_stale(rig):
+    rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    client = leave_a_message(rig)
+    for _ in range(3):
+        served(rig)
+    steps.kill()
+    reset(client)
+    marks = struct.iter_unpack("2Q", records_file(rig).read_bytes()[128:4096])
+    mark = next(value for _, value in marks if 2**50 < value < 2**60)
+    flipped = 0
+    for log in rig.dir.glob("store/**/log-*"):
+        data = log.read_bytes()
+        for base in range(mark - 200, mark + 1):
+            flipped += data.count(struct.pack("<Q", base))
+            data = data.replace(struct.pack("<Q", base), struct.pack("<Q", base ^ 1 << 40))
+        log.write_bytes(data)
+    assert flipped
+    steps = start(rig)
+    wait_until(lambda: "MESSAGE slow" in steps.output(), "the message")
+    assert "old copy" not in steps.output()
+
+
+def test_a_plain_start_does_not_hide_a_restore(rig):
+    rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    served(rig)
+    copy_store(rig, steps, "backup")
+    served(rig)
+    steps.kill()
+    steps = start(rig, "backup", "plain")
+    for _ in range(30):  # More batches than the real store has had.
+        served(rig)
+    steps.kill()
+    assert "old copy" in serve_once(rig, "backup")
+
+
+def test_the_mark_of_release_0_3_0_is_written_and_obeyed(rig):
+    rig.start_daemon()
+    serve_once(rig, "store")
+    marks = list(struct.iter_unpack("2Q", records_file(rig).read_bytes()[128:4096]))
+    (place,) = [i for i, (_, value) in enumerate(marks) if 0 < value < 1000]
+    with records_file(rig).open("r+b") as file:  # As if that release had served another copy.
+        file.seek(128 + 16 * place + 8)
+        file.write(struct.pack("Q", 1000))
+    assert "old copy" in serve_once(rig, "store")
 
 
 @pytest.mark.parametrize("first", ["an older copy", "a new records file"])
