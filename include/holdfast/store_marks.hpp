@@ -10,6 +10,7 @@
 namespace holdfast {
 
 class Owner;
+class Ticket;
 
 // The numbers that are kept for a store beside the version records. See docs/ticket-format.md.
 enum class Mark : std::uint64_t {
@@ -31,6 +32,8 @@ class StoreMarks {
   // Of the file of version records, which a reboot replaces.
   [[nodiscard]] std::uint64_t file_id() const;
   [[nodiscard]] std::chrono::seconds hold_time() const;
+  // The longest that this ticket's session may be held, by this service or by another.
+  [[nodiscard]] std::chrono::seconds longest_hold(const Ticket& ticket) const;
 
   // For a store that is stale or damaged: resets the sessions that it has claimed and now lacks.
   // Gives how many.

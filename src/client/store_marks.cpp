@@ -26,6 +26,17 @@ std::chrono::seconds StoreMarks::hold_time() const {
   return std::chrono::seconds(seconds != 0 ? seconds : kDefault);
 }
 
+std::chrono::seconds StoreMarks::longest_hold(const Ticket& ticket) const {
+  constexpr std::chrono::hours kLongestConfigurable{24};
+  const auto& shim = owner_.impl().shim;
+  if (!shim) return {};
+  const client::TicketContents contents = client::decode(ticket);
+  const bool of_this_boot =
+      contents.made_at_ms + control::monotonic_ns() / 1'000'000 >= client::wall_clock_ms();
+  const bool held_elsewhere = of_this_boot && !shim->link().service()->issued(contents);
+  return held_elsewhere ? kLongestConfigurable : hold_time();
+}
+
 std::size_t StoreMarks::reset_missing(const std::function<bool(std::uint64_t)>& is_stored) const {
   const auto& shim = owner_.impl().shim;
   return shim ? client::reset_missing(*shim, is_stored) : 0;

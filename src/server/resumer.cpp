@@ -102,7 +102,7 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
   std::vector<Judged> verdicts = context_.owner.judge(requests);
   store_is_stale_ |= std::ranges::any_of(verdicts, shows_stale_store, &Judged::error);
   for (std::size_t i = 0; i < links.size(); ++i) {
-    if (verdicts[i].error == Errc::foreign_ticket && has_outwaited_hold()) {
+    if (verdicts[i].error == Errc::foreign_ticket && has_outwaited_hold(requests[i].ticket)) {
       verdicts[i].error = Errc::gone;
     }
     const std::error_code error = verdicts[i].error;
@@ -127,8 +127,8 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
 
 // A ticket of another address or service may only be early, as when an address comes some seconds
 // after a reboot. After its own hold time nothing is left of its session anywhere.
-bool Resumer::has_outwaited_hold() const {
-  return context_.now - started_ > StoreMarks(context_.owner).hold_time();
+bool Resumer::has_outwaited_hold(const Ticket& ticket) const {
+  return context_.now - started_ > StoreMarks(context_.owner).longest_hold(ticket);
 }
 
 void Resumer::distrust_store() {

@@ -41,7 +41,7 @@ class Resumer {
   };
 
   [[nodiscard]] Clock::time_point step_due() const;
-  [[nodiscard]] bool has_outwaited_hold() const;
+  [[nodiscard]] bool has_outwaited_hold(const Ticket& ticket) const;
   void distrust_store();
   void reset_lost(const store::Recovered& found);
   void leave_protected_alone();

@@ -3,6 +3,7 @@ import shutil
 import socket
 import struct
 import sys
+import time
 
 import pytest
 from harness import HOST, expect_reset, wait_until
@@ -320,6 +321,25 @@ def test_sessions_of_an_address_that_is_gone_end_after_a_hold_time(rig):
     steps = start(rig, address="0.0.0.0")
     wait_until(lambda: "CLOSED" in steps.output(), "the closed step")
     assert "MESSAGE slow" in steps.output()
+
+
+def test_a_start_for_another_service_forgets_no_held_session(rig):
+    rig.write_config()
+    with rig.config_path.open("a") as config:
+        config.write(f'\n[[service]]\nname = "other"\nport = {PORT + 1}\nuser = "root"\n'
+                     'hold_seconds = 1\n')
+    rig.start_daemon()
+    steps = start(rig)
+    client = Client(rig.connect())
+    client.ask("hello")
+    steps.kill()
+    wrong = start(rig, port=PORT + 1)
+    served(rig, port=PORT + 1)
+    time.sleep(2)  # Twice the other service's hold time.
+    served(rig, port=PORT + 1)
+    wrong.kill()
+    start(rig)
+    assert client.ask("hello")
 
 
 def test_a_record_is_offered_again_if_what_on_records_did_was_lost(rig):

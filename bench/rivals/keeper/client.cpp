@@ -188,6 +188,7 @@ std::uint64_t StoreMarks::get(Mark /*kind*/) const { return owner_.store_mark();
 void StoreMarks::set(Mark /*kind*/, std::uint64_t /*value*/) const {}
 std::uint64_t StoreMarks::file_id() const { return 0; }
 std::chrono::seconds StoreMarks::hold_time() const { return {}; }
+std::chrono::seconds StoreMarks::longest_hold(const Ticket& /*ticket*/) const { return {}; }
 void StoreMarks::claim_lost_session(std::uint64_t /*id*/) const {}
 std::size_t StoreMarks::reset_missing(
     const std::function<bool(std::uint64_t)>& /*is_stored*/) const {
