@@ -13,3 +13,5 @@ just then would have left that name on the live log. The test is `Leases.AFileTh
 - After a crash nothing is erased until the next start. No process of the store is left to do it, and the daemon runs as root and must not write where a service's user chooses. A key makes those bytes useless.
 - Syncs of over a second delay erasure, which must wait for the batch that makes the bytes obsolete.
 - Stores and snapshots are clear unless they are given a key, since the library has no place of its own to keep one.
+
+`test_an_answered_request_is_erased_after_a_crash` in `tests/known/test_stores.py` shows the first of these, and is expected to fail.

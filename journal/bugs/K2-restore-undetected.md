@@ -15,4 +15,6 @@ so a saved one is never ahead of the true store. The copy is not synced, since t
 
 **Tests.** `test_a_restore_is_detected_after_a_reboot` and `test_a_fork_with_more_batches_is_still_an_old_copy` in `tests/server/test_lineage.py`.
 
+`test_a_restore_of_the_whole_host_is_detected` in `tests/known/test_stores.py` is expected to fail.
+
 **Cost.** Up to two writes of 4 KB a second for each service.

@@ -11,6 +11,7 @@ holdfast_add_pytest(JOBS 4 LABELS nosan FILES
   test_openings.py
   test_peers.py
   test_procedures.py
+  test_stores.py
   test_waits.py)
 set_tests_properties(known.test_procedures PROPERTIES FIXTURES_REQUIRED release_0_2_0)
 

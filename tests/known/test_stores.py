@@ -1,0 +1,63 @@
+"""What a store cannot yet tell or erase."""
+import shutil
+import struct
+
+from harness import receive, wait_until
+from known import known_issue, start_python, wait_for_line
+
+CARD = b"4111111111111111"
+PAYMENTS = """
+import holdfast, sys
+class Switch(holdfast.Handler):
+    def on_input(self, connection, data):
+        if data == b"p":
+            connection.server.put(b"payment", b"", 3)
+        else:
+            connection.server.take(b"payment")
+        connection.send(data)
+        return len(data)
+    def on_due(self, server, row):
+        print("due and", "stale" if row.stale else "current")
+options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1])
+sys.exit(holdfast.serve(options, Switch()))
+"""
+
+
+@known_issue("K2", "a store that is restored with the rest of its host passes for current")
+def test_a_restore_of_the_whole_host_is_detected(rig):
+    daemon = rig.start_daemon()
+    switch = start_python(rig, PAYMENTS)
+    wait_for_line(switch, "serving")
+    peer = rig.connect()
+    peer.sendall(b"p")
+    receive(peer, 1)
+    assert switch.terminate() == 0
+    shutil.copytree(rig.dir / "store", rig.dir / "backup")
+    switch = start_python(rig, PAYMENTS)
+    peer.sendall(b"a")
+    receive(peer, 1)
+    assert switch.terminate() == 0
+    daemon.kill()
+    for file in [*rig.socket_path.parent.glob("*.records"), *rig.dir.glob("*/*.marks")]:
+        file.unlink()
+    shutil.rmtree(rig.dir / "store")
+    (rig.dir / "backup").rename(rig.dir / "store")
+    rig.start_daemon()
+    switch = start_python(rig, PAYMENTS)
+    wait_for_line(switch, "due and")
+    assert "due and stale" in switch.output()
+
+
+@known_issue("K17", "after a crash nothing is erased until the next start", timing=True)
+def test_an_answered_request_is_erased_after_a_crash(rig):
+    def on_disk():
+        return any(path.is_file() and CARD in path.read_bytes()
+                   for path in (rig.dir / "store").rglob("*"))
+
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    peer = rig.connect()
+    peer.sendall(struct.pack(">IIQ", 32, 0, 16) + CARD)
+    receive(peer, 16)
+    gateway.kill()
+    wait_until(lambda: not on_disk(), "the request to be erased", 4)
