@@ -3,6 +3,7 @@
 "put KEY" makes a row that is due at once. Every message is answered with its step's number. With
 `stall`, due steps and those of "slow" are never committed.
 """
+import os
 import signal
 import sys
 
@@ -23,6 +24,6 @@ for step in steps:
             if command == b"put":
                 step.put(key, b"", 0)
             step.send_body(step.connection, b"%d" % step.number)
-            print("MESSAGE", step.body.decode(), flush=True)
+            os.write(1, b"MESSAGE %b\n" % step.body)  # One write, which the log cannot split.
         else:
-            print(step.kind.name, "stale" if step.stale else "current", flush=True)
+            os.write(1, f"{step.kind.name} {'stale' if step.stale else 'current'}\n".encode())
