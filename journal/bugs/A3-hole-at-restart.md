@@ -11,3 +11,5 @@ Status: partly fixed
 **Fix.** SACK is now offered by default, for [R1](R1-stale-retry-clock.md), and the finder's script then takes 1.5 s. A peer that offers no SACK is as slow as before.
 
 **Test.** `test_sack_is_agreed_unless_the_service_turns_it_off` in `tests/wire/test_handshake.py` holds the default. None measures the wait.
+
+What is left is shown by `test_an_upload_without_sack_recovers_from_a_hole_at_a_crash` in `tests/known`, which is expected to fail.

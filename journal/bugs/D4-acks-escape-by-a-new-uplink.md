@@ -28,3 +28,5 @@ without a helper that needs the GPL declared, and could in any case act only on 
 reach the socket. A program on the root cgroup's egress hook would do it, since it sees the outgoing
 interface and needs no process. But it would run for every socket of every container on the machine, and
 each daemon of the test suite would leave one there, so it was not built.
+
+What is left is shown by `test_nothing_uncommitted_is_acknowledged_by_a_new_uplink` in `tests/known`, which is expected to fail.

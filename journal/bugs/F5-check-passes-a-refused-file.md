@@ -11,3 +11,5 @@ mark against the table, and counts the entries against `max_sessions`.
 
 A daemon that is restarted with such a file all the same still refuses to start, until the file is put
 right. `check` does not compare `input_copy_mib` with the copy that is in use.
+
+What is left is shown by `test_a_file_that_passes_the_check_starts_the_daemon` in `tests/known`, which is expected to fail.

@@ -8,3 +8,5 @@ An independent test of permissions and limits, by a model that had not written t
 session can resume under it. `test_a_syn_proxy_is_named` in `tests/hosts/test_host_changes.py` shows
 that. The sessions still do not resume: the proxy answers the SYN that a splice replays, and shifts the
 sequence numbers between the filter and the socket.
+
+What is left is shown by `test_sessions_resume_behind_a_syn_proxy` in `tests/known`, which is expected to fail.

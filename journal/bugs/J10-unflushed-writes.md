@@ -1,6 +1,6 @@
 # J10. Unflushed writes were lost
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of Java and TLS, by a model that had not written the code.
 

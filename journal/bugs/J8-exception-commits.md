@@ -1,6 +1,6 @@
 # J8. A step that threw was committed half done
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of Java and TLS, by a model that had not written the code.
 

@@ -1,6 +1,6 @@
 # L3. A handler ahead of a filtering decoder handled answered payments again
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the fixes in the clients, by a model that had not written them. No release had it.
 

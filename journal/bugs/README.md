@@ -1,0 +1,292 @@
+# Bugs
+
+Each file says who found the bug, how it showed, its cause, the fix, its test and its cost. The letter says which test found it.
+
+| Letters | Found by |
+|---|---|
+| K | A reading of the journal, the documents and the tests of 0.3.0 |
+| C, D, E, G, J, O, P, R, S, T, W | Independent tests of 0.3.0: streams, the daemon, steps, permissions and limits, Java, procedures, power cuts, load, the store, TLS and the wire |
+| A, B, F | Later tests of [the core](../reports/core.md), [the clients](../reports/clients.md) and [the operator's tools](../reports/operators-tools.md) |
+| H, L, M | Tests of the fixes to [the server and store](../reports/fixes-of-server-and-store.md), [the clients](../reports/fixes-of-the-clients.md) and [the core](../reports/fixes-of-the-core.md) |
+| N | The simulation |
+
+## Open
+
+- [A2](A2-unreachable-at-resume.md). Idle peers that are unreachable at a restart are reset when the hold ends
+- [A7](A7-download-slows-after-crash.md). A download to a peer without timestamps slows down after a crash
+- [A10](A10-reset-lost-in-resize.md). A RST that arrives during a resize is dropped
+- [A12](A12-neighbour-table-full.md). More peers on the host's own link than its neighbour table holds cannot all resume
+- [F6](F6-left-over-store-drops-answers.md). A left-over store closes its upstream with requests unanswered
+- [G12](G12-owners-rejoin-slowly.md). After a table loss, the owners' rejoining costs the square of their number
+- [G13](G13-table-fills-without-daemon.md). While the daemon is away, ended sessions fill the table
+- [K13](K13-old-s2n-tls.md). TLS runs on s2n-tls 1.5.7, which lacks later security fixes
+- [K18](K18-filter-ahead-of-the-firewall.md). A peer that the firewall rejects completes its handshake in an outage, and hangs
+- [K19](K19-easier-to-reset.md). A session is easier to reset blindly than on plain TCP
+- [K21](K21-lwip-aborts-after-table-loss.md). lwIP with assertions aborts after a table loss
+- [K22](K22-lwip-aborts-on-lost-update.md). lwIP with assertions aborts if one window update is lost
+- [K23](K23-socket-ignores-a-window-update.md). A download hangs when our socket ignores the peer's window update
+- [K24](K24-one-session-unanswered.md). One of 60,000 sessions had no reply 36 s after the last fault
+- [K25](K25-uncounted-tables.md). A session can hang after table losses that the daemon could not count
+- [K27](K27-slow-resume-after-upgrade.md). A worker took 30 s to resume its store
+- [K31](K31-seen-once.md). Several hangs and losses that were each seen once
+- [K32](K32-keep-alives-lost-in-a-queue.md). Terminals with keep-alives are lost in an outage on a link with a short queue
+- [K33](K33-backed-off-timer-stays.md). A Linux peer without timestamps keeps its backed-off timer after an outage
+- [K34](K34-corked-peer-waits.md). A corked Linux peer waits for its backed-off timer
+- [K35](K35-separate-machines.md). Sessions were lost between separate machines
+- [K36](K36-unanswered-before-the-refill.md). Nothing answers between a table loss and the rebuild
+- [K38](K38-one-byte-reopening.md). The window reopens ahead of the ACK for a request of one byte
+- [K39](K39-repeated-fin-draws-rst.md). After a table loss, a repeated FIN draws a RST in place of the last ACK
+- [K41](K41-unclaimed-reset-at-table-loss.md). A table loss resets connections that the application has not yet taken
+- [K42](K42-probe-resets-a-redial.md). The SYN that looks for an old peer resets that peer's new connection
+- [K43](K43-host-set-ups.md). Some set-ups of the host stall or lose sessions
+- [K44](K44-hold-never-ends.md). A hold does not end while daemon and application both stay away
+- [K45](K45-strict-peer-gives-up.md). A strict peer whose own window is shut gives up in an outage
+- [K46](K46-smallest-buffers-crawl.md). After a table loss, a few Linux peers with the smallest buffers crawl
+- [K47](K47-waits-with-everything-up.md). Two waits of a peer's timeout, with everything up
+- [K48](K48-narrow-link.md). Impatient peers died on a narrow link
+- [K50](K50-slow-upload-after-table-loss.md). After a table loss on a shared link, an upload took 8 s
+- [K53](K53-million-sessions-wait.md). Among a million sessions, one waited 13.8 s
+- [K54](K54-upgrade-stall-on-shared-link.md). An upgrade behind a shared link stalls for a second
+- [K55](K55-pacer-on-slow-links.md). The pacer fails on slow links
+- [K57](K57-rollback-to-0.2.0.md). Going back to 0.2.0 resets every session
+- [K60](K60-deleted-test-of-the-backlog.md). The test that bounded a paced recovery's drops was deleted
+- [K62](K62-tests-rewritten-after-a-busy-run.md). Tests were rewritten after a run on a busy machine
+- [K63](K63-long-checks-do-not-pass.md). The long checks do not pass
+- [K66](K66-tests-loosened-after-failing.md). Other tests were loosened after they failed
+- [K67](K67-tests-that-fail-under-load.md). Some tests fail beside other load
+- [L5](L5-upgrade-runs-out-of-files.md). An upgraded program on streams could run out of files
+- [L7](L7-one-store-stalls-another.md). One store's stalled database holds up another store's replies in the same process
+- [L10](L10-close-never-completes.md). Closing an unreachable terminal does not bring `channelInactive`
+- [L11](L11-queued-write-lost-in-rollback.md). A rollback to 0.3.0 drops a committed write that awaits its turn
+- [N2](N2-probe-data-waits-for-the-timer.md). After a table loss, a download to a peer with a shut window waits for our own timer
+- [O8](O8-redial-after-reset-is-held.md). The return to a plain gateway hangs terminals that redial at once
+- [O16](O16-half-upgrade.md). The packages half upgrade from 0.2.0, and say that nothing was changed
+- [P4](P4-full-btrfs-kills-the-worker.md). On a full btrfs disk the worker dies of SIGBUS over and over
+- [R4](R4-long-reply-waits.md). In a paced recovery, the end of a long reply waits for every other session
+- [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
+
+## Partly fixed
+
+- [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
+- [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
+- [B12](B12-netty-rejected-task.md). A task that a full pool refused kept its step open for ever
+- [B17](B17-python-drops-work.md). Python dropped work in silence in two ways
+- [C6](C6-poison-never-blamed.md). A message that ended a stream's process was never blamed
+- [D2](D2-container-takes-the-hosts-tables.md). A container's daemon took over the host's tables
+- [D4](D4-acks-escape-by-a-new-uplink.md). ACKs escaped by a new uplink, and the next daemon reset nothing
+- [F5](F5-check-passes-a-refused-file.md). `holdfast check` passed a file with which the daemon would not start
+- [F8](F8-due-row-misses-kept-session.md). Due rows passed over the sessions that a mistaken start had kept
+- [G9](G9-synproxy.md). Under SYNPROXY, sessions showed as protected and none resumed
+- [G11](G11-many-interfaces-outlast-the-watchdog.md). A resize on a host with 400 interfaces outlasted the watchdog
+- [G14](G14-small-faults-between-services.md). Small faults between services
+- [H3](H3-old-copy-costs-ended-sessions.md). After one start on an old copy, no copy handles the sessions that ended by themselves
+- [H5](H5-undelivered-rows-retire.md). A left-over store retired with input that was kept for a person
+- [H6](H6-new-upstream-before-the-old-ones-end.md). A handler hears of an upstream's new connection before the old one's end
+- [J8](J8-exception-commits.md). A step that threw was committed half done
+- [J10](J10-unflushed-writes.md). Unflushed writes were lost
+- [K1](K1-restored-store-pays-twice.md). A restored store delivers unconfirmed records unmarked
+- [K2](K2-restore-undetected.md). A restored store goes undetected after a reboot, or as a longer fork
+- [K3](K3-records-lost-in-a-restore.md). Answered records are lost when an older copy is put back
+- [K6](K6-stray-write.md). A stray write to a stream's descriptor gave the peer wrong bytes
+- [K7](K7-descriptor-closed.md). A descriptor that another thread closed could send a write to another terminal
+- [K10](K10-dropped-messages.md). Acknowledged messages were dropped after twelve deaths, a gap or a stale verdict
+- [K11](K11-aggregator.md). What a Netty handler keeps between messages was lost in a crash
+- [K14](K14-any-certificate-passes.md). Any certificate from a trusted authority passed as a client's
+- [K17](K17-card-data-stays-readable.md). Card data stays readable
+- [K20](K20-tls-timing-and-split-alert.md). TLS has no delay against timing attacks, and missed a split alert
+- [K28](K28-truncated-records-sigbus.md). Truncating the file of version records kills the gateway
+- [K29](K29-store-stops-as-a-whole.md). A store could stop as a whole
+- [K40](K40-bad-release-loses-sessions.md). A bad release still lost sessions
+- [K59](K59-stale-text.md). Some pages say what is no longer true
+- [K64](K64-excuses-that-are-too-wide.md). The checkers have excuses that the promises do not allow
+- [K65](K65-checkers-accept-long-stalls.md). The checkers accept long stalls
+- [L3](L3-payments-handled-again.md). A handler ahead of a filtering decoder handled answered payments again
+- [L4](L4-level-loop-hangs.md). The level-triggered loop of 0.3.0 hung after the fix of K6
+- [L8](L8-handled-failure-resets.md). A failure that a chain of futures handled reset the terminal
+
+## Fixed
+
+- [A1](A1-time-wait-locks-a-terminal-out.md). TIME-WAIT locked out a terminal that redialled with a lower timestamp
+- [A4](A4-stand-in-ignores-the-clamp.md). A connection that opened in an outage ignored the host's MSS clamp
+- [A5](A5-upstream-host-down.md). A dial to an upstream that does not answer ARP never fails
+- [A8](A8-frozen-owner-keeps-a-dial.md). A frozen gateway kept the upstream connection that it was dialling
+- [A9](A9-splice-waits-in-an-ingress-shaper.md). An upstream never resumed while the host's input waited in a shaper
+- [A11](A11-fq-drops-made-segments.md). With the fq queueing discipline, the filter's own segments are dropped
+- [A13](A13-late-syn-pays-twice.md). A SYN from an abandoned splice shifts the input, and a payment is booked twice
+- [B1](B1-python-drops-message.md). In Python, an exception just outside a handler counted as a success
+- [B2](B2-java-reply-not-listed.md). Java's `Step.reply()` neither sent nor listed a reply
+- [B3](B3-old-issuer-link.md). After its issuer had moved, the example switch left payments charged and declined
+- [B4](B4-netty-switch-stays-down.md). Four unknown messages kept `NettySwitch` down
+- [B5](B5-pool-convicts-stream.md). One kill reset a stream whose input many threads had seen
+- [B6](B6-python-signal-leaks-step.md). A Python signal handler that raised during `next()` leaked the step
+- [B7](B7-address-from-a-name.md). A TLS client took its upstream's address from a common name, a DNS name or a URI
+- [B8](B8-payment-before-sign-on.md). `upstream()` gave a new link before its opened step
+- [B9](B9-request-passed-over.md). The PostgreSQL example acknowledged a request and never forwarded it
+- [B10](B10-foreign-link-keeps-its-place.md). The PostgreSQL example never dialled its upstream after a change of address
+- [B11](B11-netty-paused-channel.md). After three kills, one paused Netty channel blocked the others
+- [B13](B13-counter-out-of-files.md). The Redis counter exited when it had no descriptor for a new client
+- [B14](B14-on-log-hangs.md). An `on_log` that called `Steps` hung the server
+- [B15](B15-close-without-open.md). A bad TLS record beside the Finished gave `on_close` with no `on_open`
+- [B16](B16-group-flush-split.md). From another thread, one flush was several messages in the closed step's list
+- [C1](C1-deferred-output-times-out.md). A blocked application lost the sessions whose replies waited in a paced recovery
+- [C2](C2-forwarded-tail-hangs.md). A relay never sent the end of a forwarded reply
+- [C3](C3-level-triggered-relay-hangs.md). A level-triggered relay never forwarded its first request
+- [C4](C4-signal-in-framing-function.md). In Python, a signal during a framing function reset a sound session
+- [C5](C5-damaged-row-pays-twice.md). The PostgreSQL example paid twice if a new terminal's row was damaged
+- [C7](C7-two-framings.md). `Stream::message()` merged two messages if it was asked with two framings
+- [C8](C8-fenced-gateway-ends-successor.md). A fenced PostgreSQL gateway that woke up ended its successor
+- [C9](C9-threads-drop-upstream.md). In C and Python, a second thread's `process_events()` dropped a recovered upstream connection
+- [C10](C10-judged-poison-not-reset.md). A session that was judged `crashes_application` got no RST if its row was then deleted
+- [D1](D1-served-where-nothing-listens.md). A gateway served addresses and ports on which it did not listen
+- [D3](D3-stale-interface-in-a-splice.md). Idle sessions could not be resumed once their interface had changed
+- [D5](D5-one-port-two-services.md). With two services on one port, a gateway joined the wrong one
+- [D6](D6-later-nft-set-crashes-the-daemon.md). Another program's nftables set crashed the daemon, and no new daemon started
+- [D7](D7-reload-cuts-sessions-off.md). An accepted reload cut open sessions off
+- [D8](D8-deleted-files.md). A running daemon did not replace its deleted or damaged files
+- [D9](D9-host-stops-the-calls.md). The host's set-up could stop the library's calls
+- [D10](D10-reset-of-held-hits-live.md). `reset --state held --rate N` reset sessions that were live again
+- [D11](D11-listener-keeps-the-old-filter.md). After `detach`, a running gateway could lose every new terminal
+- [D12](D12-hold-lost-with-the-table.md). `hold --seconds` was forgotten with the table
+- [D13](D13-input-left-in-the-daemon.md). A resize left card data in the daemon's ordinary memory
+- [D14](D14-hidepid.md). With `/proc` at `hidepid=1`, the daemon admitted no gateway
+- [D15](D15-move-forgets-waiting-gateway.md). A late daemon that moved the table let the filter reset waiting sessions
+- [E1](E1-acknowledged-never-handled.md). Acknowledged messages never became steps if their connection was reset
+- [E2](E2-exception-loops-for-ever.md). A message that ended the process by an exception was never given up on
+- [E3](E3-rolled-back-steps-hang.md). After 65,536 rolled-back steps, `next()` never gave a step again
+- [E4](E4-commit-lost-at-stop.md). `commit()` returned true during a clean stop, and the step took no effect
+- [E5](E5-step-lost-after-close.md). A step that was out when another closed its connection was dropped by a restart
+- [E6](E6-upstream-never-redialled.md). An upstream is not dialled again until its closed step commits
+- [E7](E7-python-exit-resets.md). Stopping the manual's Python server reset a session if it had a framing function
+- [E8](E8-wrong-age.md). `age()` was wrong both ways
+- [E9](E9-innocent-step-blamed.md). Innocent connections were reset for other terminals' crashing messages
+- [E10](E10-bad-framing-release.md). A Python release whose framing function raised reset every session
+- [E11](E11-key-books-twice.md). The manual's database key let a payment be booked twice, and named two jobs
+- [E12](E12-switch-long-id.md). One line of 100 bytes made the example switch drop its issuer's link for ever
+- [E13](E13-disk-stall-declines.md). In a stall of the disk, time-outs overtook answers that came in time
+- [E14](E14-switch-stale-reverses.md). The example switch reversed delivered approvals after a restore
+- [E15](E15-standby-checks-nothing.md). A standby on Steps or Server skips the checks of its start
+- [E16](E16-frozen-issuer-floods-disk.md). An issuer that stopped reading made the switch write 700 MB/s
+- [E17](E17-two-links-swap.md). Two links to one issuer change places in a restart
+- [E18](E18-small-ones.md). Step numbers repeated after a restore, and two small calls were wrong
+- [F1](F1-authority-commented-out.md). An authority that was commented out of its file was still trusted
+- [F2](F2-successor-cannot-resume.md). A successor that cannot resume the sessions passes its checks
+- [F4](F4-mark-changed-after-detach.md). After the documented change of `mark`, a running gateway reset every new terminal
+- [F7](F7-due-row-crashes-for-ever.md). One row whose `on_due` crashed restarted the worker for ever
+- [F9](F9-poison-closed-without-resume.md). A session that was reset for crashing got `on_close` without `on_resume`
+- [F10](F10-bound-sockets-not-found.md). `reset --state unprotected` missed sockets that are bound to an interface
+- [F11](F11-store-copied-over-another.md). Copying a store over another's files erases its waiting records
+- [F12](F12-take-over-of-link-local-sessions.md). A takeover from a frozen gateway did not resume link-local sessions
+- [G1](G1-dead-peers-pace-another-service.md). One service's dead terminals held another's recovery to a sixteenth of its rate
+- [G2](G2-resets-without-records-stall-the-sweeper.md). Each reset of a session with no record cost the sweeper 128 reads
+- [G3](G3-log-into-a-stream.md). With standard error closed, log lines went into a peer's stream or the store
+- [G4](G4-metrics-port-unbounded.md). Any local program could exhaust the daemon through the metrics port
+- [G5](G5-another-users-listener.md). Another user who bound the port cost held sessions
+- [G6](G6-former-user-keeps-records.md). After a change of `user`, the former user kept the records and the port
+- [G7](G7-one-service-stops-the-daemon.md). A fault of one service kept the daemon from starting
+- [G8](G8-netty-blocked-log.md). A blocked log reader stopped a Netty gateway
+- [G10](G10-canary-covers-upstreams.md). `canary` left upstreams unprotected
+- [H1](H1-resets-pass-the-backlog.md). Terminals that reset and dialled again passed the limit on waiting records
+- [H2](H2-restores-go-undetected.md). Three ways in which a restore goes undetected
+- [H4](H4-wrong-service-forgets-sessions.md). A start for the wrong service forgets sessions that are still held
+- [H7](H7-retired-store-ping-pong.md). A gateway and its standby hand an empty store to each other for ever
+- [H8](H8-damaged-base-makes-store-stale.md). One damaged bit makes the real store stale
+- [H9](H9-upstream-set-aside.md). One exception left an upstream deaf, while payments still went to it
+- [H10](H10-kept-input-never-erased.md). Half a request of a stale session stayed in the store for ever
+- [J1](J1-broadcast-after-restart.md). A broadcast just after a restart missed most sessions
+- [J2](J2-inactive-twice.md). `channelInactive` took effect twice
+- [J3](J3-order-of-writes.md). A channel's writes left in the order of commits
+- [J4](J4-state-of-another.md). `channelInactive` had another session's state, or none
+- [J5](J5-sign-on-overtaken.md). A payment overtook the upstream's sign-on
+- [J6](J6-timer-output-dropped.md). A timer's writes were dropped whole if one receiver hung up meanwhile
+- [J7](J7-shared-buffer.md). A `ByteBuf` that was written twice went out as NUL bytes
+- [J9](J9-codec-keeps-part.md). The guard against a kept part of a message missed codecs
+- [J11](J11-unregistered-channel.md). `server.upstream()` gave a channel that was not yet registered
+- [J12](J12-group-timer.md). On a `StepExecutorGroup`, timers from `channelActive` could not write
+- [J13](J13-framing-out-of-memory.md). A full Java heap reset sessions under `Framing.function()`
+- [J14](J14-replay-closes.md). A `close()` in the replayed `channelActive` was not dropped
+- [J15](J15-reread-after-race.md). A step that lost a race was read again through an empty aggregator
+- [K4](K4-confirmed-separately.md). Streams that were confirmed in separate calls could forward a message twice
+- [K5](K5-resumed-before-judged.md). A session that was resumed before the other rows were judged could forward a message twice
+- [K8](K8-old-store-without-versions.md). A bare `Session` without versions resumed an old store with the wrong contents
+- [K9](K9-late-commit.md). A killed predecessor's late COMMIT made a stream's application handle input twice
+- [K12](K12-remote-wrong-bytes.md). Two remote ways to a wrong byte
+- [K15](K15-another-user-gets-new-connections.md). Another user could bind the port in an outage and get its new connections
+- [K16](K16-clear-store-accepted.md). An encrypted store can be replaced by a clear one
+- [K26](K26-polls-only-for-reading.md). A loop that polled a stream only for reading hung after a resume
+- [K30](K30-program-on-loopback-stops-a-splice.md). Another program on loopback's egress hook stopped a local peer's resume
+- [K37](K37-fin-answer-limit.md). A peer with three retries gives up on its FIN
+- [K58](K58-endless-key-updates.md). Two Holdfast TLS ends answered each other's key updates for ever
+- [L1](L1-decoder-counts-twice.md). A decoder that saved its own state counted its input twice
+- [L2](L2-sign-on-replayed.md). A decoder that took the sign-on stopped the gateway at every start
+- [L6](L6-python-child-never-exits.md). A forked child of a Python program with open steps never exited
+- [L9](L9-heartbeats-reset-idle.md). Heartbeats made a restart reset idle terminals
+- [L12](L12-watch-reports-ended-stream.md). `watch()` reported a stream that had been freed
+- [M1](M1-passing-rejection-resets-new-sessions.md). A rule that rejected SYNs for a moment reset every new session at a restart
+- [M2](M2-failed-bind-blocks-a-running-server.md). A gateway that could not bind silenced the server that had the port
+- [M3](M3-fallback-loses-syn-cookies.md). A fallback to plain TCP lost its SYN cookies while sessions were held
+- [M4](M4-sack-without-timestamps.md). With SACK and no timestamps, an upload's timer doubles from hole to hole
+- [M5](M5-old-handshakes-answered-again.md). Every abandoned handshake got its SYN-ACK again at each restart
+- [M6](M6-deleted-records-with-a-hung-gateway.md). Deleting the version records while the gateway hung cost its sessions
+- [M7](M7-untracked-calls-meet-a-stateful-firewall.md). A stateful firewall with no rule for loopback stopped the calls
+- [M8](M8-socket-refuses-a-queued-segment.md). With a queue on the host's input, a socket's RST loses its session
+- [N1](N1-answer-kept-from-the-socket.md). After a table loss, the answer that reopens the window is kept from the socket
+- [O1](O1-wrong-copy-poisons-the-store.md). One start on an old copy makes the real store drop acknowledged messages
+- [O2](O2-restore-goes-undetected.md). A restore goes undetected with no reboot
+- [O3](O3-records-left-at-stop.md). A clean stop never offered the records of its last batches
+- [O4](O4-address-or-port-changed.md). After a change of address or port, stored sessions never end
+- [O5](O5-plain-has-no-upstream.md). With protection turned off, the gateway has no upstream for an hour
+- [O6](O6-standby-takes-retired-store.md). A standby serves a retired store, which nobody resumes afterwards
+- [O7](O7-standby-with-new-key.md). A store is left unserved when a standby gives it to a worker that cannot read it
+- [O9](O9-more-workers-reset-sessions.md). More workers reset sessions, after a dry run that counted them all
+- [O10](O10-switch-with-steps.md). gateway-switch cannot start a gateway on Steps
+- [O11](O11-switch-reports-success.md). gateway-switch says "is serving" when nothing is served
+- [O12](O12-key-change-many-files.md). A change of key takes 0.25 s for each records file
+- [O13](O13-records-not-written-anew.md). A running gateway does not write its version records anew
+- [O14](O14-age-after-reboot.md). After a reboot, a waiting message had `age()` 0
+- [O15](O15-newer-sessions-hang.md). After a restore, sessions opened since the backup hang for the hold time
+- [P1](P1-disk-away-for-a-moment.md). A disk that is away for 0.3 s costs rows, records or the whole store
+- [P2](P2-rewrite-does-not-reach-the-file.md). On ext4, one failed write makes later synced data vanish at a reboot
+- [P3](P3-old-key-needed-after-a-cut.md). The old key is needed again after a power cut
+- [P5](P5-draft-freed-on-a-full-disk.md). On a full XFS disk, released records stay readable for good
+- [P6](P6-erasure-trusts-the-cache.md). After one failed write, released records stay readable on the disk
+- [P7](P7-deliveries-after-reboot.md). `deliveries()` went on counting across a reboot
+- [R1](R1-stale-retry-clock.md). After a jump in the path's delay, a short stall drops Linux terminals
+- [R2](R2-window-ignored.md). After two table losses, Linux terminals ignore the reopened window
+- [R3](R3-timers-in-a-disk-stall.md). In a disk stall, timers called a healthy upstream silent
+- [R5](R5-redial-into-time-wait-in-an-outage.md). A terminal that redialled in an outage got no answer if the gateway had closed first
+- [R6](R6-close-reason.md). A close that finished in order across a crash is reported as a reset
+- [S1](S1-released-before-durable.md). A kill loses answered records that `on_records` had passed on
+- [S2](S2-ended-session-input.md). Acknowledged input was hidden if its session ended in an outage
+- [S3](S3-twin-upstreams-swap.md). Upstreams with one address change places in a restart
+- [S4](S4-poison-with-greeting.md). One poison message crashed the worker for ever if `on_resume` sent anything
+- [S5](S5-torn-record-scan.md). A kill during the write of a large binary record stalls the restart
+- [S6](S6-large-table-restart.md). Opening a store is quadratic in its rows of 512 bytes or more
+- [S7](S7-backlog-blocks-upstream.md). A full backlog deadlocked a store whose back end confirms records over the upstream
+- [S8](S8-timers-in-a-disk-stall.md). The gateway's own disk stall looked like silent terminals
+- [S9](S9-bad-release-with-upstream.md). A bad release reset every terminal if the upstream's messages still passed
+- [S10](S10-exit-status-four.md). serve() never restarts a worker that exits with status 4
+- [S11](S11-plain-has-no-upstream.md). A plain server does not dial an upstream that was protected
+- [S12](S12-left-over-store-never-dials.md). A left-over store never dials its upstream
+- [S13](S13-delivered-output-counts.md). A kill reset idle sessions for `max_memory`, by output that had been delivered
+- [S14](S14-tls-room-without-drain.md). With TLS, `room()` was zero and `on_drain` never came
+- [S15](S15-offers-pass-the-limit.md). Connections from an outage passed the limit on sessions
+- [S16](S16-damaged-image.md). A damaged image is not reset, and its row is not reported
+- [S17](S17-redial-after-silence.md). An upstream that was silent is reached half a minute after its return
+- [S18](S18-on-due-throws-a-string.md). An `on_due` that threw anything but a `std::exception` aborted the worker at each start
+- [S19](S19-drain-stalls-sessions.md). The back end's return stalls every session
+- [T1](T1-exit-resets-tls.md). A process that ended through `exit()` reset its busy TLS sessions
+- [T2](T2-truncation-forgotten.md). A restart turned `tls_truncated` into `finished`
+- [T3](T3-close-gives-no-verdict.md). A TLS peer that ended with `close()` got no verdict
+- [T4](T4-refused-certificate-seen.md). A handshake that a TLS 1.3 upstream refused looked like a connection that had taken our messages
+- [T5](T5-backlog-rewritten.md). With steps, a TLS upstream that stopped reading made every batch rewrite the whole backlog
+- [T6](T6-padded-records.md). A TLS 1.3 peer that padded its records was reset when the application was behind
+- [T7](T7-close-notify-forwarded-twice.md). `close_notify` did not count as input, so a stream could forward it twice
+- [W1](W1-slow-commit-after-outage.md). One slow commit just after a restart loses impatient Linux terminals
+- [W2](W2-zero-tsval-on-syn.md). A peer whose SYN has TSval 0 hangs with no fault
+- [W3](W3-reopening-below-wl1.md). After a table loss the reopening is ignored, and its repeats keep the peer from probing
+- [W4](W4-early-repeat-of-a-syn-ack.md). The daemon repeated SYN-ACKs that were less than a second old
+- [W5](W5-keep-alive-dead-after-a-resume.md). Keep-alive was dead after a resume
+- [W7](W7-redial-during-a-handshake.md). A terminal that redialled from its port during a handshake was locked out for 68 s
+- [W8](W8-link-local-dial-in-an-outage.md). A link-local terminal that dialled during an outage was never served
+- [W9](W9-final-ack-lost-in-an-outage.md). A terminal that dialled in an outage hung if its handshake's last ACK was lost
+- [W10](W10-fragmented-upload-crawls.md). A fragmented upload on a lossy link all but stops
