@@ -224,7 +224,12 @@ class Daemon {
 
   void drop_state() {
     const std::lock_guard lock(changing_);
+    const Millis dropped_at = now();
     change(datapath_.setup()->config, Datapath::State::drop);
+    // The owners may have their sessions back before a sweep has seen them held.
+    for (const auto setup = datapath_.setup(); const auto& each : setup->services) {
+      recoveries_.begin(each.first, dropped_at);
+    }
     log("an operator dropped the table; running owners will take their sessions back");
     finish("the table is dropped");
   }
@@ -264,7 +269,7 @@ class Daemon {
   Handshakes handshakes_{datapath_};
   Owners owners_{datapath_,
                  {[this](u8 service) {
-                    recoveries_.owner_lost(service);
+                    recoveries_.begin(service, now());
                     handshakes_.owner_lost();
                     nudges_.resume_in_progress();  // A standby may be about to.
                     nudges_.sweep_soon();

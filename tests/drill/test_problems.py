@@ -31,7 +31,8 @@ def assert_fails_only_with(result, words):
 def test_a_worker_that_crashes(drill, tmp_path):
     crash = f"""parent=$(cat {tmp_path}/pid)
         kill -ABRT $(grep -lx "PPid:.$parent" /proc/[0-9]*/status | head -1 | cut -d/ -f3)"""
-    result = drill.run(CARDS + fault(0.5, "run", command=crash),
+    cards = CARDS.replace("duration_s = 1", "duration_s = 5")  # A search of /proc can be slow.
+    result = drill.run(cards + fault(0.5, "run", command=crash),
                        *programs_with(tmp_path, "holdfast-gateway", "ulimit -c 0; echo $$ > pid"))
     assert_fails_only_with(result, "a worker was killed by signal 6")
 

@@ -11,11 +11,11 @@ constexpr Millis kResetLogMs = 10'000;
 
 }  // namespace
 
-void Recoveries::owner_lost(u8 service) {
+void Recoveries::begin(u8 service, Millis at) {
   const std::lock_guard lock(mutex_);
   Record& record = records_.at(service);
   record.last_loss_at = now();
-  if (record.began_at == 0) record.began_at = record.last_loss_at;
+  if (record.began_at == 0) record.began_at = at;
 }
 
 void Recoveries::start_afresh(u8 service, const std::string& name) {

@@ -30,7 +30,8 @@ class Recoveries {
 
   explicit Recoveries(const History& history) : history_(history) {}
 
-  void owner_lost(u8 service);
+  // An owner or the table was lost at that time.
+  void begin(u8 service, Millis at);
   // For a service that a reload has added, whose index may have been another's.
   void start_afresh(u8 service, const std::string& name);
   // For take_census().
