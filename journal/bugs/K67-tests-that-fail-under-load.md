@@ -16,3 +16,5 @@ Three more tests each failed once in a full run of 0.4.0.
 In `test_the_self_test_notices_a_firewall_that_would_stop_a_splice`, the daemon did not answer a request for its status within 20 s. A status lists the host's addresses, which needs the kernel's lock on network set-up, and the other tests keep that lock busy. That is the likely cause, but no stack was captured. The test now asks again for up to 90 s, so a daemon that hangs for good still fails it.
 
 In `test_a_worker_that_crashes`, the drill saw no crash. The test's command had half a second to search `/proc` for a worker before the run ended, which is the likely cause. The run now lasts five seconds.
+
+`test_what_was_sent_to_an_upstream_that_refuses_our_certificate_is_listed` waited for a record with a `recv()` of its own, although the handshake's last `recv()` may have taken it already. It now looks in what has been read too.

@@ -8,7 +8,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | C, D, E, G, J, O, P, R, S, T, W | Independent tests of 0.3.0: streams, the daemon, steps, permissions and limits, Java, procedures, power cuts, load, the store, TLS and the wire |
 | A, B, F | Later tests of [the core](../reports/core.md), [the clients](../reports/clients.md) and [the operator's tools](../reports/operators-tools.md) |
 | H, L, M | Tests of the fixes to [the server and store](../reports/fixes-of-server-and-store.md), [the clients](../reports/fixes-of-the-clients.md) and [the core](../reports/fixes-of-the-core.md) |
-| N | The simulation |
+| N | The simulation and the test suite |
 
 ## Open
 
@@ -59,6 +59,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [L10](L10-close-never-completes.md). Closing an unreachable terminal does not bring `channelInactive`
 - [L11](L11-queued-write-lost-in-rollback.md). A rollback to 0.3.0 drops a committed write that awaits its turn
 - [N2](N2-probe-data-waits-for-the-timer.md). After a table loss, a download to a peer with a shut window waits for our own timer
+- [N3](N3-stale-verdict-refuses-a-syn.md). A SYN can be refused although a session is held
 - [O8](O8-redial-after-reset-is-held.md). The return to a plain gateway hangs terminals that redial at once
 - [O16](O16-half-upgrade.md). The packages half upgrade from 0.2.0, and say that nothing was changed
 - [P4](P4-full-btrfs-kills-the-worker.md). On a full btrfs disk the worker dies of SIGBUS over and over

@@ -38,6 +38,15 @@ class Peer:
         if self._out.pending:
             self.tcp.sendall(self._out.read())
 
+    def skip_to_record(self, length):
+        """Waits for a record with so many bytes of plaintext, without decrypting anything."""
+        header = b"\x17\x03\x03" + (length + 17).to_bytes(2, "big")  # The type and the tag.
+        seen = self._in.read()
+        while header not in seen:
+            data = self.tcp.recv(1 << 16)
+            assert data
+            seen += data
+
     def hello(self):
         with contextlib.suppress(ssl.SSLWantReadError):
             self.tls.do_handshake()

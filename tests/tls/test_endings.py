@@ -95,8 +95,8 @@ def test_what_was_sent_to_an_upstream_that_refuses_our_certificate_is_listed(sit
     issuer.tcp.settimeout(20)
     with pytest.raises(ssl.SSLError):
         issuer.shake_hands()
-    issuer.tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
-    assert issuer.tcp.recv(1 << 16)  # The reversal, which its TCP has acknowledged.
+    issuer.skip_to_record(len(b"reversal\n"))
+    issuer.tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)  # Its TCP acknowledges it.
     issuer.flush()
     assert verdict_of(server) == "TLS_FAILED [b'reversal\\n']"
 

@@ -68,12 +68,22 @@ def test_a_successor_answers_a_repeated_syn_as_its_predecessor_did(link, stage):
     carries_on(peer, session)
 
 
+def crash_and_await_a_sweep(stage):
+    """Until a sweep has seen the session, an earlier one's verdict can refuse a SYN (N3)."""
+    stage.crash()
+    stage.restart()
+    wait_until(lambda: "recovery over" in stage.daemon.output(), "the summary of the recovery")
+
+
 def test_a_peer_that_missed_the_syn_ack_connects_after_the_crash(rig, stage):
+    stage.open().exchange()  # With no session to wait for, a repeated SYN would be refused.
+    crash_and_await_a_sweep(stage)
+    earlier = len(stage.capture.segments())
     peer = rig.net.terminal.open_socket()
     peer.setblocking(False)
     with rig.net.dropping(f"tcp sport {PORT}"):
         peer.connect_ex((HOST, PORT))
-        wait_until(lambda: len(stage.capture.segments()) >= 2, "the SYN-ACK")
+        wait_until(lambda: any(each.flags == "S." for each in stage.capture.segments()[earlier:]))
         stage.crash()
     stage.restart()
     peer.settimeout(20)
@@ -87,6 +97,7 @@ def test_a_peer_that_missed_the_syn_ack_connects_after_the_crash(rig, stage):
 def test_a_syn_during_the_outage_is_answered_and_its_connection_is_offered(rig, tun, address):
     stage = Stage(rig, address)
     stage.open().exchange()
+    crash_and_await_a_sweep(stage)
     stage.crash()
     peer = ScriptedPeer(tun, address).connect()
     stage.restart()
