@@ -9,12 +9,14 @@ later run at a load of about 50.
 
 One failure was traced: the rival in the style of TCPR dropped a segment that the core wanted both passed and answered, and so hung after a short outage. That is fixed.
 
-Three more tests each failed once in a full run of 0.4.0.
+More tests failed in full runs of 0.4.0.
 
 `test_sessions_that_a_live_gateway_takes_back_count_as_resumed` waited in vain for the summary of a recovery. After an operator dropped the table, a recovery began only when a sweep saw a held session, and the gateway could take them all back first. The drop now begins the recovery itself. A stricter test, with three drops in a row and a gateway that is not frozen, still missed a summary in one of four runs. That has not been traced, and the test was not kept.
 
-In `test_the_self_test_notices_a_firewall_that_would_stop_a_splice`, the daemon did not answer a request for its status within 20 s. A status lists the host's addresses, which needs the kernel's lock on network set-up, and the other tests keep that lock busy. That is the likely cause, but no stack was captured. The test now asks again for up to 90 s, so a daemon that hangs for good still fails it.
+In `test_the_self_test_notices_a_firewall_that_would_stop_a_splice`, the daemon did not answer a request for its status within 20 s. The first guess was the kernel's lock on network set-up, and the test was made to ask again. Then two NAT tests failed in the same way. All three had run with AddressSanitizer on a host with other nftables tables, which is when a status forks (D6), and 20 s is the child's alarm. GCC 12's AddressSanitizer does not lock its allocator around `fork()`, so the child can inherit a lock that another thread holds; glibc's allocator is safe. No stack was captured. That build now reads the ruleset without a fork and skips D6's test, which every other build runs. The retry is gone.
 
 In `test_a_worker_that_crashes`, the drill saw no crash. The test's command had half a second to search `/proc` for a worker before the run ended, which is the likely cause. The run now lasts five seconds.
 
 `test_what_was_sent_to_an_upstream_that_refuses_our_certificate_is_listed` waited for a record with a `recv()` of its own, although the handshake's last `recv()` may have taken it already. It now looks in what has been read too.
+
+`test_a_queued_connection_that_has_ended_its_input_outlives_the_table` sent its FIN after a slow request for the status. By then its data had been retransmitted and had met a zero window, which held the FIN back. It now sends both together.

@@ -300,9 +300,7 @@ def test_the_self_test_notices_a_firewall_that_would_stop_a_splice(rig):
     rig.net.host.nft(rules % "")
     daemon = rig.start_daemon(top=SMALL)
     assert "firewall" in ask(rig, "status")["self_test"]
-    # A status lists the host's addresses, and so queues behind other tests' network set-up.
-    command = ("check", "--config", rig.config_path)
-    wait_until(lambda: "untracked" in rig.cli(*command, check=False).stdout, "the finding", 90)
+    assert "untracked" in rig.cli("check", "--config", rig.config_path, check=False).stdout
     daemon.terminate()
     rig.net.host.nft("delete table inet strict\n" + rules % ", untracked")
     capture = rig.capture()

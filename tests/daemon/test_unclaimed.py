@@ -55,7 +55,9 @@ def test_the_accept_queue_outlives_the_table(rig, address, options, then):
 
 
 def test_a_queued_connection_that_has_ended_its_input_outlives_the_table(rig, stage):
-    [peer] = connect(stage, 1)
+    peer = rig.connect(stage.address)
+    # In one segment, since a retransmission meets a zero window that would hold the FIN back.
+    peer.sendall(pattern(0, 1000), socket.MSG_MORE)
     peer.shutdown(socket.SHUT_WR)
     wait_until(lambda: "CLOSE-WAIT" in rig.net.host.run("ss", "-Htn"), "the FIN")
     rig.drop_state()

@@ -14,7 +14,7 @@
 namespace holdfast::daemon {
 namespace {
 
-constexpr unsigned kPatienceSeconds = 20;
+[[maybe_unused]] constexpr unsigned kPatienceSeconds = 20;
 
 std::mutex library_mutex;
 
@@ -45,6 +45,10 @@ std::optional<std::string> Nft::run(const std::string& commands) {
 }
 
 std::optional<std::string> Nft::run_apart(const std::string& commands) {
+#ifdef __SANITIZE_ADDRESS__
+  // Unlike glibc's, this allocator can stay locked in the child of a process with threads.
+  return run(commands);
+#else
   const UniqueFd answer(check(memfd_create("nft", MFD_CLOEXEC), "making room for the ruleset"));
   std::unique_lock lock(library_mutex);
   const pid_t child = check(fork(), "starting a process to read the ruleset");
@@ -76,6 +80,7 @@ std::optional<std::string> Nft::run_apart(const std::string& commands) {
   if (WEXITSTATUS(status) == 0) return text;
   error_ = text;
   return std::nullopt;
+#endif
 }
 
 }  // namespace holdfast::daemon
