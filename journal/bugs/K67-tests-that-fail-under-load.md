@@ -20,3 +20,5 @@ In `test_a_worker_that_crashes`, the drill saw no crash. The test's command had 
 `test_what_was_sent_to_an_upstream_that_refuses_our_certificate_is_listed` waited for a record with a `recv()` of its own, although the handshake's last `recv()` may have taken it already. It now looks in what has been read too.
 
 `test_a_queued_connection_that_has_ended_its_input_outlives_the_table` sent its FIN after a slow request for the status. By then its data had been retransmitted and had met a zero window, which held the FIN back. It now sends both together.
+
+`test_a_successor_answers_a_repeated_syn_as_its_predecessor_did` failed once on an emulated processor. Its data arrived while the successor was taking the connection, and was answered with a zero window and never acknowledged. The window then opened, but a scripted peer does not retransmit. The test now sends the data again after the accept.

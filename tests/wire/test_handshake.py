@@ -64,6 +64,7 @@ def test_a_successor_answers_a_repeated_syn_as_its_predecessor_did(link, stage):
     assert peer.expect("S.").seq == first.seq
     peer.send(pattern(0, 100))
     session = stage.app.accept()
+    peer.send(pattern(0, 100), seq=0)  # As a TCP would, if the first copy met the splice.
     assert session.read(100) == pattern(0, 100)
     carries_on(peer, session)
 
