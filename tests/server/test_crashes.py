@@ -43,9 +43,12 @@ def test_killed_at_a_step_of_a_sessions_life(rig, call, step):
     wait_until(lambda: "serving" in gateway.output() or not gateway.running())
     with ThreadPoolExecutor() as pool:
         restarted = pool.submit(restart_when_dead, rig, gateway)
-        if not gateway.running():
+        try:
+            terminal = rig.terminal()
+        except ConnectionRefusedError:
+            # The step came in the store's opening, so there was no session to hold the port for.
             restarted.result()
-        terminal = rig.terminal()
+            terminal = rig.terminal()
         lifetime(terminal)
         restarted.result()
     capture.trace(terminal.socket).assert_no_flags("RS")

@@ -69,16 +69,8 @@ def test_a_successor_answers_a_repeated_syn_as_its_predecessor_did(link, stage):
     carries_on(peer, session)
 
 
-def crash_and_await_a_sweep(stage):
-    """Until a sweep has seen the session, an earlier one's verdict can refuse a SYN (N3)."""
-    stage.crash()
-    stage.restart()
-    wait_until(lambda: "recovery over" in stage.daemon.output(), "the summary of the recovery")
-
-
 def test_a_peer_that_missed_the_syn_ack_connects_after_the_crash(rig, stage):
     stage.open().exchange()  # With no session to wait for, a repeated SYN would be refused.
-    crash_and_await_a_sweep(stage)
     earlier = len(stage.capture.segments())
     peer = rig.net.terminal.open_socket()
     peer.setblocking(False)
@@ -98,11 +90,25 @@ def test_a_peer_that_missed_the_syn_ack_connects_after_the_crash(rig, stage):
 def test_a_syn_during_the_outage_is_answered_and_its_connection_is_offered(rig, tun, address):
     stage = Stage(rig, address)
     stage.open().exchange()
-    crash_and_await_a_sweep(stage)
     stage.crash()
     peer = ScriptedPeer(tun, address).connect()
     stage.restart()
     carries_on(peer, stage.app.accept())
+
+
+def test_a_syn_is_answered_although_the_last_sweep_missed_the_only_session(rig, link, stage):
+    first = ScriptedPeer(link)
+    first.send_syn()
+    first.expect("S.")
+    rig.cli("reload")  # Asks for a sweep, which finds no session yet.
+    first.listen(0.7)
+    stage.daemon.freeze()
+    first.send()
+    stage.app.accept()
+    stage.crash()
+    rig.connect()
+    stage.daemon.thaw()
+    rig.wait_status(held=2)
 
 
 def test_accept_works_while_the_daemon_is_dead(stage):

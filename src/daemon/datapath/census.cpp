@@ -32,6 +32,13 @@ void add(Tally& tally, const Session& session, State state, Millis since, Millis
   }
 }
 
+bool is_listening(const ServiceConfig& service, const std::vector<SocketInfo>& listeners,
+                  u32 mark) {
+  return std::ranges::any_of(listeners, [&](const SocketInfo& each) {
+    return (each.mark & mark) != 0 && service.has_port(each.flow.local_port);
+  });
+}
+
 bool has_fallback(const ServiceConfig& service, const std::vector<SocketInfo>& listeners,
                   u32 mark) {
   bool found = false;
@@ -85,11 +92,14 @@ Census take_census(const Tables& tables, const ByService& since, const SessionVi
   return census;
 }
 
-void write_prospects(const Setup& setup, const Census& census, bool few_options) {
+void write_prospects(const Setup& setup, const Census& census, const ServiceSet& listened,
+                     bool few_options) {
   const std::vector<SocketInfo> listeners = Sockets().listeners();
   for (const auto& [index, service] : setup.services) {
+    const bool vacant = census.services.at(index).awaited == 0 && !listened.test(index) &&
+                        !is_listening(service, listeners, setup.settings.mark);
     (*setup.tables)["hf_prospects"].put(
-        u32{index}, filter::Prospect{census.services.at(index).awaited == 0, few_options, true,
+        u32{index}, filter::Prospect{vacant, few_options, true,
                                      has_fallback(service, listeners, setup.settings.mark)});
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <functional>
 
 #include "daemon/datapath/setup.hpp"
@@ -36,6 +37,7 @@ struct Tally {
 };
 
 using ByService = std::array<Millis, filter::kMaxServices>;
+using ServiceSet = std::bitset<filter::kMaxServices>;
 
 struct Census {
   std::array<Tally, filter::kMaxServices> services{};
@@ -51,7 +53,9 @@ void visit_sessions(const Tables& tables, const SessionVisitor& visit);
 // `since` is when each service's present recovery began, or zero.
 Census take_census(const Tables& tables, const ByService& since, const SessionVisitor& visit = {});
 
-// Tells the filter which services should refuse a SYN that finds no listener.
-void write_prospects(const Setup& setup, const Census& census, bool few_options);
+// Tells the filter which services should refuse a SYN that finds no listener. One that listened
+// before the census or listens now is not among them, since the census may have missed a session.
+void write_prospects(const Setup& setup, const Census& census, const ServiceSet& listened,
+                     bool few_options);
 
 }  // namespace holdfast::daemon

@@ -213,7 +213,9 @@ void Sweeper::sweep() {
   });
   sweep_cost_ = now() - time;
   first_expiry_ = std::min(first_expiry_, owners_.addresses().update(listeners, time));
-  write_prospects(*setup_, census, !datapath_.tcp_options().switched_off().empty());
+  ServiceSet listened;
+  for (const auto& [index, found] : listeners) listened[index] = !found.listening.empty();
+  write_prospects(*setup_, census, listened, !datapath_.tcp_options().switched_off().empty());
   reader_.pass_on(std::move(survey));
   ticker_.tick(due);
   orphans_.report_socketless();
