@@ -17,7 +17,8 @@ struct TlsOptions {
   std::filesystem::path certificate;
   std::filesystem::path private_key;
   // The authorities that may sign the peer's certificate. A server that has some requires a
-  // certificate of every client. A client that has none trusts the system's.
+  // certificate of every client. A client that has none trusts the system's. The file may also
+  // have revocation lists, and a chain with a certificate that one of them names is refused.
   std::filesystem::path authorities;
   // For a client: the DNS name or IP address that the server's certificate must have. The default
   // is the IP address that was connected to.

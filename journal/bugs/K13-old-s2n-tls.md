@@ -9,3 +9,6 @@ Its own libcrypto cannot be loaded beside the system's, since both are `libcrypt
 Editing the binary to run on a libcrypto that it was not built for would be no gain in safety. What remains is to build s2n-tls from source, as
 `docs/tls.md` advises for production. The checks of [K14](K14-any-certificate-passes.md), [B7](B7-address-from-a-name.md) and
 [F1](F1-authority-commented-out.md) do not depend on the version.
+
+Other sources were looked at too. Every conda-forge build from 1.5.9 on wants OpenSSL 3.4 or later. Debian has no package of s2n-tls, and the npm package `aws-crt`,
+which is built on it, ships none of its source. Debian 13's `aws-crt-python` is at 0.24.0, which is only months newer than s2n-tls 1.5.7.

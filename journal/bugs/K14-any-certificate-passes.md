@@ -9,4 +9,12 @@ After the handshake, libcrypto now checks the key usages of each certificate in 
 `test_a_certificate_for_servers_is_not_a_clients` in `tests/tls/test_trust.py` and `test_the_certificate_is_verified` in
 `tests/tls/test_upstreams.py` show it. A peer whose certificate was issued for the other role is now refused.
 
-Revocation is still not checked, and the application is still not told which certificate came. Both need new options or calls.
+A revocation list in the file of authorities was passed over in silence, although that is where an operator who knows OpenSSL would put it. Such lists
+are now read with the authorities, and each certificate of the chain is looked up in them. A damaged list stops the start. Their signatures and dates
+are not checked: whoever can write that file can add an authority anyway, and a list that has expired must not let a revoked certificate back in.
+s2n-tls has a hook for this, but it wants a list for every issuer, and would refuse all peers of an authority that has none.
+`test_a_revoked_certificate_is_refused` and `test_a_damaged_revocation_list_stops_the_start` in `tests/tls/test_trust.py` show it, and
+`test_the_certificate_is_verified` does for upstreams. It costs one lookup for each certificate and list in a handshake.
+
+The application is still not told which certificate came. That needs a new call in four languages and room in the saved state, so it is a feature,
+and no test can show its absence. Until then, give the clients an authority of their own.

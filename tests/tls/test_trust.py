@@ -42,12 +42,24 @@ def test_a_file_that_is_cut_short_stops_the_start(rig, site, option):
     assert "cut.pem: it has a damaged certificate" in testbed.output()
 
 
-@pytest.mark.xfail(strict=True, reason="K14: revocation is not checked")
-def test_a_revoked_certificate_is_refused(rig, site):
-    identity, trusted = site.authority.issue("till.example"), rig.dir / "trusted.pem"
-    trusted.write_bytes(site.authority.file.read_bytes() + site.authority.revoke(identity[0]))
+def test_a_revoked_certificate_is_refused(rig, site, version):
+    revoked, trusted = site.authority.issue("till.example"), rig.dir / "trusted.pem"
+    other = Authority(rig.dir, "other")
+    trusted.write_bytes(site.authority.revoke(revoked[0]) + site.authority.file.read_bytes())
+    kept = site.authority.issue("till.example")
+    with trusted.open("ab") as more:
+        more.write(other.file.read_bytes() + other.revoke(kept[0]))  # Another issuer's number.
     site.start_testbed(server_authorities=trusted)
-    assert not is_served(site, identity)
+    assert not is_served(site, revoked, version)
+    assert is_served(site, kept, version)
+
+
+def test_a_damaged_revocation_list_stops_the_start(rig, site):
+    lines, cut = site.authority.revoke(site.identity[0]).splitlines(True), rig.dir / "cut.pem"
+    cut.write_bytes(site.authority.file.read_bytes() + b"".join(lines[:2] + lines[3:]))
+    testbed = site.start_testbed(until="", server_authorities=cut)
+    wait_until(lambda: not testbed.running(), "the refusal")
+    assert "cut.pem: it has a damaged revocation list" in testbed.output()
 
 
 @pytest.mark.xfail(strict=True, reason="K13: s2n-tls 1.5.7 lacks later security fixes")

@@ -68,9 +68,11 @@ def test_a_crash_in_the_handshake_leads_to_a_new_connection(site, listener):
 def test_the_certificate_is_verified(rig, site, listener, name, right, wrong):
     refused = [*map(site.authority.issue, wrong), site.authority.issue(right, lifetime=-DAY),
                Authority(rig.dir, "stranger").issue(right),
-               site.authority.issue(right, purpose=x509.ExtendedKeyUsageOID.CLIENT_AUTH)]
-    site.start_testbed(site.UPSTREAM, client_authorities=site.authority.file,
-                       client_server_name=name)
+               site.authority.issue(right, purpose=x509.ExtendedKeyUsageOID.CLIENT_AUTH),
+               site.authority.issue(right)]
+    trusted = rig.dir / "trusted.pem"
+    trusted.write_bytes(site.authority.file.read_bytes() + site.authority.revoke(refused[-1][0]))
+    site.start_testbed(site.UPSTREAM, client_authorities=trusted, client_server_name=name)
     for identity in refused:
         with pytest.raises(ConnectionResetError):
             accept(listener, identity).shake_hands()

@@ -37,30 +37,54 @@ std::vector<Certificate> chain_of_peer(s2n_connection* connection) {
   return certificates;
 }
 
+Bio source_of(const std::string& pem) {
+  return {BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free};
+}
+
+// Whether the read that has just failed found the end of the text, and not damage.
+bool met_the_end() {
+  const bool at_end = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  ERR_clear_error();
+  return at_end;
+}
+
 }  // namespace
 
 std::optional<std::string> certificates_in(const std::string& pem) {
-  const Bio source(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  const Bio source = source_of(pem);
   const Bio copy(BIO_new(BIO_s_mem()), BIO_free);
   while (const Certificate each{PEM_read_bio_X509(source.get(), nullptr, nullptr, nullptr),
                                 X509_free}) {
     PEM_write_bio_X509(copy.get(), each.get());
   }
-  const bool whole = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
-  ERR_clear_error();
-  if (!whole) return std::nullopt;
+  if (!met_the_end()) return std::nullopt;
   std::string text(BIO_ctrl_pending(copy.get()), 0);
   BIO_read(copy.get(), text.data(), static_cast<int>(text.size()));
   return text;
 }
 
-void check_purpose(s2n_connection* connection, Role own_role) {
+std::optional<Revocations> revocations_in(const std::string& pem) {
+  const Bio source = source_of(pem);
+  Revocations lists;
+  while (X509_CRL* const each = PEM_read_bio_X509_CRL(source.get(), nullptr, nullptr, nullptr)) {
+    lists.emplace_back(each, X509_CRL_free);
+  }
+  if (!met_the_end()) return std::nullopt;
+  return lists;
+}
+
+void check_chain(s2n_connection* connection, Role own_role, const Revocations& revocations) {
   if (own_role == Role::server && s2n_connection_client_cert_used(connection) != 1) return;
   const int purpose = own_role == Role::server ? X509_PURPOSE_SSL_CLIENT : X509_PURPOSE_SSL_SERVER;
   const std::vector<Certificate> chain = chain_of_peer(connection);
   for (const Certificate& each : chain) {
     if (X509_check_purpose(each.get(), purpose, &each == chain.data() ? 0 : 1) <= 0) {
       throw std::runtime_error("the peer's certificate is for another purpose");
+    }
+    for (const auto& list : revocations) {
+      if (X509_CRL_get0_by_cert(list.get(), nullptr, each.get()) == 1) {
+        throw std::runtime_error("the peer's certificate has been revoked");
+      }
     }
   }
 }

@@ -1,10 +1,13 @@
 // The checks on certificates that s2n-tls leaves out, made by libcrypto.
 #pragma once
 
+#include <openssl/x509.h>
 #include <s2n.h>
 
+#include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "tls/engine.hpp"
 
@@ -14,10 +17,15 @@ namespace holdfast::tls {
 // commented out, and stop without a word at one that is damaged. Nothing if any is damaged.
 std::optional<std::string> certificates_in(const std::string& pem);
 
+// The certificate revocation lists of a PEM text. Nothing if any is damaged.
+using Revocations = std::vector<std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)>>;
+std::optional<Revocations> revocations_in(const std::string& pem);
+
 // For a chain that s2n-tls has verified, if the peer has presented one. Both throw
 // std::runtime_error. The first wants the key usages of the peer's role (RFC 5280, section
-// 4.2.1.12). The second wants an address as an iPAddress, and a name as a dNSName (RFC 9525).
-void check_purpose(s2n_connection* connection, Role own_role);
+// 4.2.1.12), and no revoked certificate. The second wants an address as an iPAddress, and a name as
+// a dNSName (RFC 9525).
+void check_chain(s2n_connection* connection, Role own_role, const Revocations& revocations);
 void check_identity(s2n_connection* connection, const std::string& name_or_address);
 
 }  // namespace holdfast::tls

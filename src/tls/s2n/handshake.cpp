@@ -49,8 +49,8 @@ std::string read_pem(const std::filesystem::path& path) {
   return {std::istreambuf_iterator<char>(file), {}};
 }
 
-std::string read_certificates(const std::filesystem::path& path) {
-  const std::optional<std::string> found = certificates_in(read_pem(path));
+std::string take_certificates(const std::string& text, const std::filesystem::path& path) {
+  const std::optional<std::string> found = certificates_in(text);
   require_option(found.has_value(),
                  "cannot use " + path.string() + ": it has a damaged certificate");
   std::string pem = found.value_or("");
@@ -60,8 +60,9 @@ std::string read_certificates(const std::filesystem::path& path) {
 
 class S2nHandshake final : public Handshake {
  public:
-  S2nHandshake(std::shared_ptr<const Config> owner, s2n_config* config)
-      : owner_(std::move(owner)), connection_(owner_->role(), config) {
+  S2nHandshake(std::shared_ptr<const Config> owner, s2n_config* config,
+               const Revocations& revocations)
+      : owner_(std::move(owner)), revocations_(revocations), connection_(owner_->role(), config) {
     require(s2n_connection_prefer_throughput(connection_.get()));
   }
 
@@ -81,7 +82,7 @@ class S2nHandshake final : public Handshake {
     if (s2n_connection_get_actual_protocol_version(connection_.get()) < S2N_TLS12) {
       throw std::runtime_error("the peer has no version from TLS 1.2 on");
     }
-    check_purpose(connection_.get(), owner_->role());
+    check_chain(connection_.get(), owner_->role(), revocations_);
     if (owner_->role() == Role::client) check_identity(connection_.get(), server_);
     connection_.serialize(established);
     return true;
@@ -89,6 +90,7 @@ class S2nHandshake final : public Handshake {
 
  private:
   std::shared_ptr<const Config> owner_;
+  const Revocations& revocations_;  // The owner's.
   std::string server_;
   S2nConnection connection_;
 };
@@ -113,7 +115,8 @@ class S2nSettings final : public Config {
   [[nodiscard]] Role role() const override { return role_; }
 
   [[nodiscard]] std::unique_ptr<Handshake> begin(const Address& peer) const override {
-    auto handshake = std::make_unique<S2nHandshake>(shared_from_this(), config_.get());
+    auto handshake =
+        std::make_unique<S2nHandshake>(shared_from_this(), config_.get(), revocations_);
     if (role_ == Role::client) handshake->expect_server(name_, peer);
     return handshake;
   }
@@ -121,7 +124,7 @@ class S2nSettings final : public Config {
  private:
   void present(const std::filesystem::path& certificate, const std::filesystem::path& key) {
     const std::string what = certificate.string() + " with " + key.string();
-    const std::string chain = read_certificates(certificate);
+    const std::string chain = take_certificates(read_pem(certificate), certificate);
     std::string secret = read_pem(key);
     chain_.reset(s2n_cert_chain_and_key_new());
     const int result = s2n_cert_chain_and_key_load_pem(chain_.get(), chain.c_str(), secret.c_str());
@@ -133,7 +136,12 @@ class S2nSettings final : public Config {
   void trust(const std::filesystem::path& authorities) {
     s2n_config* const config = config_.get();
     if (!authorities.empty()) {
-      const std::string pem = read_certificates(authorities);
+      const std::string text = read_pem(authorities);
+      const std::string pem = take_certificates(text, authorities);
+      std::optional<Revocations> lists = revocations_in(text);
+      require_option(lists.has_value(),
+                     "cannot use " + authorities.string() + ": it has a damaged revocation list");
+      revocations_ = std::move(lists).value_or(Revocations());
       require_usable(s2n_config_add_pem_to_trust_store(config, pem.c_str()), authorities.string());
     }
     if (role_ == Role::client) {
@@ -149,6 +157,7 @@ class S2nSettings final : public Config {
 
   Role role_;
   std::string name_;
+  Revocations revocations_;
   std::unique_ptr<s2n_cert_chain_and_key, decltype(&s2n_cert_chain_and_key_free)> chain_{
       nullptr, s2n_cert_chain_and_key_free};
   S2nConfig config_ = new_config();
