@@ -42,7 +42,9 @@ class Step(Table):
     """One event, and all that is done about it. None of that takes effect before commit().
 
     One that is dropped without a commit is rolled back, and comes again. As a context manager it
-    commits at the end of the block, or rolls back after an exception.
+    commits at the end of the block, or rolls back after an exception. A step from begin() does not
+    come again, so its block raises Error if that commit fails: EAGAIN after a lost race, and
+    ESHUTDOWN after a stop.
     """
 
     __slots__ = ("handle", "kind", "_fields")
@@ -157,9 +159,13 @@ class Step(Table):
         return self
 
     def __exit__(self, failure: object, *_: object) -> None:
-        if failure is None and self.handle:
-            self.commit()
-        self.roll_back()
+        if failure is not None or not self.handle:
+            self.roll_back()
+            return
+        handle, self.handle = self.handle, None
+        result = _commit(handle)
+        if not _committed(result) and self.kind == StepKind.BEGUN:
+            raise Error(result or declared.Status.TRY_AGAIN, b"a begun step was not committed")
 
     def __reduce__(self) -> str:
         raise TypeError("a Step cannot be copied")

@@ -60,9 +60,14 @@ class Session::Impl {
   auto on_socket(Use use) const {
     if (!fd_shown_) return use(state_.fd);
     if (!state_.owns_fd()) return use(-1);  // Closing a duplicate of a file would drop its locks.
+    const auto use_if_own = [&](int fd) {
+      return use(client::has_cookie(fd, state_.splice.cookie) ? fd : -1);
+    };
     const UniqueFd pinned(fcntl(state_.fd, F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
-    const int fd = pinned ? pinned.get() : state_.fd;  // A full table must not stop every session.
-    return use(client::has_cookie(fd, state_.splice.cookie) ? fd : -1);
+    if (pinned) return use_if_own(pinned.get());
+    // A full table must not stop every session. A plain owner's sockets are as any other program's.
+    return shim_ ? shim_->spare_descriptor().with_duplicate(state_.fd, use_if_own)
+                 : use_if_own(state_.fd);
   }
   // Whether a commit or a write may reach that far.
   [[nodiscard]] bool allows(const control::Progress& reach) const;

@@ -17,6 +17,7 @@
 #include "client/listeners.hpp"
 #include "client/marked_sockets.hpp"
 #include "client/session_state.hpp"
+#include "client/spare_descriptor.hpp"
 #include "client/tender.hpp"
 #include "client/transaction_order.hpp"
 #include "control/call_socket.hpp"
@@ -39,6 +40,7 @@ class Shim {
   Listeners& listeners() { return listeners_; }
   BindMeter& binds() { return binds_; }
   Tender& tender() { return tender_; }
+  SpareDescriptor& spare_descriptor() { return spare_descriptor_; }
   // Settled once every ticket in the store has been presented.
   Place& recovery() { return recovery_; }
   // Whether this owner has a socket for every session of its store that has not ended.
@@ -109,6 +111,7 @@ class Shim {
   Listeners listeners_;
   BindMeter binds_;
   Tender tender_{calls_, link_};
+  SpareDescriptor spare_descriptor_;
   const bool without_versions_;
   Place recovery_{Sequence::make(), this};
   std::atomic<bool> in_doubt_ = false;

@@ -1,4 +1,5 @@
-"""What ends a Python callback without being its session's fault."""
+"""Failures of a Python program that are no session's fault."""
+import errno
 import os
 import signal
 import sys
@@ -82,3 +83,58 @@ def test_a_handler_whose_call_would_run_nothing_is_refused(host):
                                      framing=holdfast.Framing.delimiter(b"\n"))
     with pytest.raises(TypeError, match="plain function"):
         holdfast.Server(options, Awaited())
+
+
+def test_a_block_whose_begun_step_takes_no_effect_raises(host):
+    options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=host.dir / "store",
+                                     framing=holdfast.Framing.delimiter(b"\n"))
+    with holdfast.Steps(options) as steps:
+        with pytest.raises(holdfast.Error) as race, steps.begin() as loser:
+            loser.put(b"n", (loser.get(b"n") or b"") + b"loser")
+            with steps.begin() as winner:
+                winner.put(b"n", b"winner")
+        assert race.value.errno == errno.EAGAIN
+        with pytest.raises(holdfast.Error) as stop, steps.begin() as late:
+            assert late.take(b"n") == b"winner"
+            steps.stop()
+            wait_until(lambda: steps.next(0) or steps.stopped)
+        assert stop.value.errno == errno.ESHUTDOWN
+
+
+CROWDED = """
+import contextlib, holdfast, os, threading, time
+owner = holdfast.Owner("gateway", 1, without_versions=True)
+listener, sessions = owner.listen("198.18.1.2:7000"), []
+print("listening", flush=True)
+while len(sessions) < 2:
+    sessions += owner.accept(listener)
+    time.sleep(0.01)
+number, theirs = (each.fileno() for each in sessions)
+own = os.dup(number)
+with contextlib.suppress(OSError):
+    for _ in range(100_000):
+        os.dup(0)
+done = threading.Event()
+def reuse():
+    while not done.is_set():
+        os.dup2(theirs, number)
+        os.dup2(own, number)
+reuser = threading.Thread(target=reuse)
+reuser.start()
+for _ in range(20_000):
+    with contextlib.suppress(OSError):
+        sessions[0].write(b"x")
+done.set()
+reuser.join()
+sessions[0].write(b"!")
+sessions[1].write(b"yours")
+time.sleep(600)
+"""
+
+
+def test_a_write_follows_no_reused_number_in_a_process_that_is_out_of_files(host):
+    program = host.spawn(sys.executable, "-c", CROWDED)
+    wait_until(lambda: "listening" in program.output(), "the listener")
+    peers = [host.connect() for _ in range(2)]
+    assert receive(peers[1], 5) == b"yours"
+    assert receive(peers[0], 1) in (b"x", b"!")

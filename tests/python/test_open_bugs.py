@@ -2,11 +2,10 @@
 import os
 import select
 import socket
-import sys
 
 import pytest
-from harness import receive, wait_until
-from holdfast import Framing, Owner, ServerOptions, Steps, Stream
+from harness import wait_until
+from holdfast import Owner, Stream
 from test_blame import die, in_a_process, save, stored
 from test_client import accept
 
@@ -61,47 +60,3 @@ def test_a_message_that_fails_a_batch_costs_only_its_session(host):
         return die() if b"poison" in batch else 0
 
     assert any(in_a_process(life) == 0 for _ in range(30))
-
-
-@pytest.mark.xfail(strict=True, reason="B17: a begun step that loses a race ends in silence")
-def test_a_block_whose_step_was_refused_raises(host):
-    options = ServerOptions(listen="198.18.1.2:7000", directory=host.dir / "store",
-                            framing=Framing.delimiter(b"\n"))
-    with Steps(options) as steps, pytest.raises(OSError), steps.begin() as loser:
-        loser.put(b"n", (loser.get(b"n") or b"") + b"1")
-        with steps.begin() as winner:
-            winner.put(b"n", b"1")
-
-
-CROWDED = """
-import contextlib, holdfast, os, threading, time
-owner = holdfast.Owner("gateway", 1, without_versions=True)
-listener, sessions = owner.listen("198.18.1.2:7000"), []
-print("listening", flush=True)
-while len(sessions) < 2:
-    sessions += owner.accept(listener)
-    time.sleep(0.01)
-number, theirs = (each.fileno() for each in sessions)
-own = os.dup(number)
-with contextlib.suppress(OSError):
-    for _ in range(100_000):
-        os.dup(0)
-def reuse():
-    while True:
-        os.dup2(theirs, number)
-        os.dup2(own, number)
-threading.Thread(target=reuse, daemon=True).start()
-for _ in range(20_000):
-    with contextlib.suppress(OSError):
-        sessions[0].write(b"x")
-sessions[1].write(b"yours")
-time.sleep(600)
-"""
-
-
-@pytest.mark.xfail(strict=False, reason="K7: with no free descriptor, the race remains")
-def test_a_write_follows_no_reused_number_in_a_process_that_is_out_of_files(host):
-    program = host.spawn(sys.executable, "-c", CROWDED)
-    wait_until(lambda: "listening" in program.output(), "the listener")
-    peers = [host.connect() for _ in range(2)]
-    assert receive(peers[1], 5) == b"yours"
