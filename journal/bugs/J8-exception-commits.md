@@ -17,13 +17,20 @@ The JDK has no public way from a future's task to the future, so JNI reads the t
 them each such step fails with an error that says so.
 
 **Wrong turns.** A new `hold` that wraps the callback needs no private field, but would have left every program that follows the
-manual wrong, or broken it. Failing the step for any failed task of `submit()` was written and removed: a listener that handles
-such a failure is ordinary Netty, and cannot be seen.
+manual wrong, or broken it. Failing the step for any failed task of `submit()` was written and removed, since a listener that handles
+such a failure is ordinary Netty.
 
-**What remains.** Netty catches and logs the exception of a `ChannelFutureListener`, and gives that of `submit()` to its future.
-Such a step commits, and the manual says so.
+**`submit()`.** The loop and `StepExecutorGroup` now return a future of their own (`Submitted`), which does see a listener, or a caller that is
+given the exception. If there has been neither by the commit, the step is undone.
 
-**Tests.** `tests/java/test_netty_bytes.py`: `test_an_exception_that_a_future_or_a_promise_takes_undoes_its_step`.
+**What remains.** A step commits although a `ChannelFutureListener` threw. Netty's context makes the promise itself, from a class that the channel
+cannot replace, and that promise catches the exception and gives it only to a logger. To see it, the channel would have to replace that logger, which
+is one of Netty's internal classes and is fixed when the first promise of the process is made. The binding uses neither those classes nor reflection.
+A handler on `java.util.logging` would work only while Netty finds no other logging library. So the step has the effects that the listener had in plain
+Netty, up to the exception, and Netty's warning is in the log.
+
+**Tests.** `tests/java/test_netty_bytes.py`: `test_an_exception_that_a_future_or_a_promise_takes_undoes_its_step` and
+`test_an_exception_in_a_submitted_task_undoes_its_step_unless_it_is_handled`.
 `tests/java/test_netty_known.py` has what remains, as an expected failure.
 
 **Cost.** A program that answered an encoder's exception in a listener now has its step undone. For a held callback's

@@ -1,6 +1,6 @@
 # L11. A rollback to 0.3.0 drops a committed write that awaits its turn
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the fixes in the clients, by a model that had not written them.
 
@@ -10,8 +10,13 @@ read "accepted". After a kill, 0.3.0 took the store. The upstream got the next p
 **Cause.** The fix of [J3](J3-order-of-writes.md) keeps such writes in rows that only this release's Netty channel sends. 0.3.0, or a
 program on plain steps, opens the store and ignores them. By the code, a later upgrade would send them late and out of order.
 
-**Why it is open.** 0.3.0 refuses a store whose format is later, but that would bar every rollback of every program, for a state that
-lasts only while a step is blocked. Undoing the fix of J3 would reorder writes with no crash at all, which is worse. Nothing was tried.
+**Fix.** Closing the server channel first sends every such row, since the open steps ahead of them can no longer commit. So no row is left after an
+ordinary stop, whatever was blocked. A connection with a compression or TLS handler is reset instead, because its stream would have a gap.
 
-**Tests.** `tests/java/test_netty_known.py`: `test_a_committed_write_is_sent_by_a_successor_that_does_not_know_its_row`, an expected
-failure.
+**What remains.** A kill, or a takeover by a successor, gives the channel no such moment. This release sends the rows when it next starts, so start
+and stop it once before the rollback. No state of the store can make 0.3.0 send them, since it sends only a connection's own output, and bytes there
+cannot let an earlier write go first. Three other designs were weighed and not built. A later format would bar every rollback of every program. A due
+time on the rows would hand them to a handler that takes them for its own time-outs. Undoing the fix of J3 would reorder writes with no crash at all.
+
+**Tests.** `tests/java/test_netty_bytes.py`: `test_a_stop_leaves_no_write_for_a_successor_that_does_not_know_its_row`.
+`tests/java/test_netty_known.py` has the kill, as an expected failure.

@@ -1,5 +1,6 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import holdfast.Framing;
 import holdfast.Options;
@@ -22,15 +23,19 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import io.netty.util.concurrent.Future;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
@@ -166,6 +171,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "rows" -> context.write("rows " + step.rows("").size() + "\n");
       case "notes" -> context.write("notes " + step.rows("\0holdfast\0").size() + "\n");
       case "listener" -> context.writeAndFlush("sent\n").addListener(done -> obey(context, text));
+      case "queue" -> SERVER.upstream(0).write(text + "\n");
+      case "stop" -> new Thread(SERVER::close).start();
       case "unpause" ->
         everyone.stream()
             .filter(each -> each.remoteAddress().toString().endsWith(":" + text))
@@ -183,6 +190,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "chain" -> chain(context, text);
       case "timer" ->
         loop.begin(() -> context.executor().schedule(() -> obey(context, text), 1, MILLISECONDS));
+      case "submit" -> submit(context, text);
       case "full-pool" -> useFullPool(context, text);
       case "finish-batch" -> Codecs.finishBatchLater(loop);
       default -> throw new IllegalArgumentException(verb);
@@ -198,6 +206,19 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     if (!how.equals("unhandled")) answer = answer.exceptionally(failure -> "declined");
     answer.thenAccept(text -> context.writeAndFlush(text + "\n"));
     card.complete("blocked");
+  }
+
+  /** A task books something and throws. */
+  private static void submit(ChannelHandlerContext context, String how) {
+    EventExecutor executor = how.equals("wait") ? loop : context.executor();
+    Future<?> future = executor.submit(() -> obey(context, "count+nonsense"));
+    if (how.equals("listen")) future.addListener(done -> context.writeAndFlush("declined\n"));
+    if (!how.equals("wait")) return;
+    try {
+      future.get(1, MINUTES);
+    } catch (InterruptedException | ExecutionException | TimeoutException failure) {
+      context.writeAndFlush("declined\n");
+    }
   }
 
   private static void useFullPool(ChannelHandlerContext context, String how) {

@@ -48,6 +48,20 @@ def test_a_committed_write_that_awaits_its_turn_is_sent_once_after_a_crash(rig):
     expect(upstream, "last")
 
 
+def test_a_stop_leaves_no_write_for_a_successor_that_does_not_know_its_row(rig):
+    """Plain steps stand in for 0.3.0's channel."""
+    site = Tills(rig, "group", "upstream")
+    upstream, first, second, third = site.accept(), *(site.connect() for _ in range(3))
+    expect(upstream, "sign-on")
+    overtake(site, first, second)
+    expect(second, "done")
+    send(third, "stop")
+    site.wait("server closed")
+    site.crash("plain-steps")
+    send(second, "c")
+    expect(upstream, "b", "c")
+
+
 def test_writes_whose_turn_never_came_are_listed_in_the_closed_step(rig):
     site = Tills(rig, "group", "upstream")
     upstream, first, second = site.accept(), site.connect(), site.connect()
@@ -112,6 +126,38 @@ def test_unflushed_writes_are_sent_to_any_channel_and_before_a_close(rig, varian
     send(peer, "write approved,close")
     expect(peer, "approved")
     assert peer.recv(1) == b""
+
+
+@pytest.mark.parametrize("then", ["commit", "crash"])
+def test_a_queued_write_stays_with_its_step_when_another_step_flushes(rig, then):
+    site = Tills(rig, "group", "upstream", "chunked")
+    upstream, first, second = site.accept(), site.connect(), site.connect()
+    expect(upstream, "sign-on")
+    send(first, "queue a,wait first,queue c,say done")
+    site.wait("at first")
+    send(second, "tell b,say done")
+    expect(second, "done")
+    if then == "crash":
+        site.server.kill()
+    site.open("first")
+    if then == "crash":
+        site.start()
+    expect(first, "done")
+    send(second, "tell last")
+    expect(upstream, *("bac" if then == "crash" else "abc"), "last")
+
+
+@threads
+def test_an_exception_in_a_submitted_task_undoes_its_step_unless_it_is_handled(rig, variant):
+    site = Tills(rig, variant)
+    culprit, peer = site.connect(), site.connect()
+    send(culprit, "submit")
+    expect_reset(culprit)
+    send(peer, "rows", "submit listen")
+    expect(peer, "rows 0", "count 1", "declined")
+    if variant == "group":
+        send(peer, "submit wait")
+        assert {read_line(peer), read_line(peer)} == {"count 2", "declined"}
 
 
 @threads

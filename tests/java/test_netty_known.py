@@ -79,7 +79,7 @@ def test_closing_an_unreachable_terminal_brings_its_closed_step(rig):
         wait_until(lambda: "closed, and lost" in site.server.output(), "the closed step", 10)
 
 
-@known_issue("L11", "a program that does not know the reserved rows drops their writes")
+@known_issue("L11", "after a kill, a program that does not know the rows drops their writes")
 def test_a_committed_write_is_sent_by_a_successor_that_does_not_know_its_row(rig):
     """Plain steps stand in for 0.3.0's channel."""
     site = Tills(rig, "group", "upstream")

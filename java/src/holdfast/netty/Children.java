@@ -141,6 +141,14 @@ final class Children {
     if (published.containsKey(connection)) published.get(connection).resetIfStreamCodec();
   }
 
+  /** Leaves no write in a row, which only a successor with this channel would send. */
+  void prepareToStop() {
+    outputs.forEach((connection, output) -> {
+      HoldfastChannel child = channels.get(connection);
+      if (output.hasRows() && child != null && !child.resetIfStreamCodec()) output.sendRowsAtStop();
+    });
+  }
+
   /** Serving has ended. */
   void stop() { channels.values().forEach(child -> child.input().rollBackUnread()); }
 

@@ -3,10 +3,12 @@ package holdfast.netty;
 import holdfast.Options;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -47,6 +49,21 @@ public final class HoldfastEventLoop extends SingleThreadEventLoop {
   @Override
   public void lazyExecute(Runnable task) {
     execute(task);
+  }
+
+  @Override
+  public Future<?> submit(Runnable task) {
+    return submit(task, null);
+  }
+
+  @Override
+  public <V> Future<V> submit(Runnable task, V result) {
+    return submit(Executors.callable(task, result));
+  }
+
+  @Override
+  public <V> Future<V> submit(Callable<V> task) {
+    return Submitted.to(this, task);
   }
 
   @Override

@@ -90,6 +90,11 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
 
   @Override
   protected void doClose() {
+    try {
+      if (isActive()) children.prepareToStop();
+    } catch (HoldfastException ended) {
+      Log.warn("Writes that await their turn are left for a successor", ended);
+    }
     open = false;
     if (steps == null) return;
     steps.close();

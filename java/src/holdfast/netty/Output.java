@@ -63,6 +63,9 @@ final class Output {
   /** Whether a close is committed, or that scope, which may be null, has asked for one. */
   boolean isClosedFor(Scope scope) { return closed || closers.contains(scope); }
 
+  /** Whether committed writes await their turn. */
+  boolean hasRows() { return queue.stream().anyMatch(piece -> piece.scope == null); }
+
   /** The connection has been reset, so it takes no more writes. */
   void abandon() { closed = true; }
 
@@ -114,6 +117,14 @@ final class Output {
       }
       queue.poll();
     }
+  }
+
+  /** No open step can commit any more, so the rows behind their writes need not wait. */
+  void sendRowsAtStop() {
+    queue.removeIf(piece -> piece.scope != null);
+    writers.values().forEach(Deque::clear);
+    leader = null;
+    sendRows();
   }
 
   private Piece add(Scope scope) {

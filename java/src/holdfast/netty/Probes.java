@@ -25,24 +25,18 @@ import java.util.concurrent.CancellationException;
 
 /**
  * Handlers on both sides of each decoder and behind each encoder of a pipeline. They see what Netty
- * tells no channel: that a decoder has kept its input, or that an encoder has thrown.
+ * tells no channel: that a decoder has kept its input, that an encoder has thrown, or whose writes
+ * a handler has queued.
  */
 final class Probes {
   /** Netty's own handlers whose state is that of a whole stream. */
   private static final List<String> STREAM_CODECS =
       List.of("io.netty.handler.codec.compression.", "io.netty.handler.ssl.");
 
-  private static final ClassValue<Boolean> TAKES_MESSAGES = new ClassValue<>() {
-    @Override
-    protected Boolean computeValue(Class<?> type) {
-      try {
-        var read = type.getMethod("channelRead", ChannelHandlerContext.class, Object.class);
-        return read.getDeclaringClass() != ChannelInboundHandlerAdapter.class;
-      } catch (NoSuchMethodException outboundOnly) {
-        return false;
-      }
-    }
-  };
+  private static final ClassValue<Boolean> TAKES_MESSAGES =
+      hasOwn("channelRead", ChannelHandlerContext.class, Object.class);
+  private static final ClassValue<Boolean> AWAITS_FLUSH =
+      hasOwn("flush", ChannelHandlerContext.class);
 
   private static final ClassValue<Boolean> IS_STREAM_CODEC = new ClassValue<>() {
     @Override
@@ -108,7 +102,8 @@ final class Probes {
       ChannelHandler handler = context.handler();
       EventExecutor thread = context.executor() == channel.eventLoop() ? null : context.executor();
       if (handler instanceof ChannelOutboundHandler) {
-        pipeline.addAfter(thread, context.name(), null, new Encoding());
+        pipeline.addAfter(thread, context.name(), null,
+            AWAITS_FLUSH.get(handler.getClass()) ? new Queueing() : new Encoding());
       }
       if (decodesBytes(handler) || hasTaker && mayGather(handler)) {
         Decoder decoder = watch(context, hasTaker);
@@ -131,6 +126,22 @@ final class Probes {
     Decoder decoder = new Decoder(context, hasTaker);
     decoder.holding = decoders.stream().anyMatch(old -> old.context == context && old.holding);
     return decoder;
+  }
+
+  /** Whether a handler does more in that method than Netty's adapters, which pass the event on. */
+  private static ClassValue<Boolean> hasOwn(String method, Class<?>... parameters) {
+    List<Class<?>> adapters = List.of(ChannelInboundHandlerAdapter.class,
+        ChannelOutboundHandlerAdapter.class, ChannelDuplexHandler.class);
+    return new ClassValue<>() {
+      @Override
+      protected Boolean computeValue(Class<?> type) {
+        try {
+          return !adapters.contains(type.getMethod(method, parameters).getDeclaringClass());
+        } catch (NoSuchMethodException otherDirection) {
+          return false;
+        }
+      }
+    };
   }
 
   private static boolean decodesBytes(ChannelHandler handler) {
@@ -215,7 +226,7 @@ final class Probes {
   }
 
   /** Netty gives an encoder's exception to the write's promise alone, at which few look. */
-  private final class Encoding extends ChannelOutboundHandlerAdapter implements Probe {
+  private static class Encoding extends ChannelOutboundHandlerAdapter implements Probe {
     @Override
     public void write(ChannelHandlerContext here, Object message, ChannelPromise promise) {
       Scope scope = Scope.current();
@@ -224,6 +235,47 @@ final class Probes {
       if (scope == null || cause == null) return;
       if (cause instanceof IOException || cause instanceof CancellationException) return;
       scope.blame(cause);
+    }
+  }
+
+  /**
+   * A flush takes all that a handler has queued into the step that flushes. So before another step
+   * uses the handler, the step whose writes are there flushes them.
+   */
+  private static final class Queueing extends Encoding {
+    private Scope writer;
+
+    @Override
+    public void write(ChannelHandlerContext here, Object message, ChannelPromise promise) {
+      flushOthers(here);
+      super.write(here, message, promise);
+      if (!promise.isDone()) writer = Scope.current();
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext here) {
+      flushOthers(here);
+      writer = null;
+      here.flush();
+    }
+
+    @Override
+    public void close(ChannelHandlerContext here, ChannelPromise promise) {
+      flushOthers(here);
+      here.close(promise);
+    }
+
+    /** The probes are about to be placed anew. */
+    @Override
+    public void handlerRemoved(ChannelHandlerContext here) {
+      flushOthers(here);
+    }
+
+    private void flushOthers(ChannelHandlerContext here) {
+      Scope earlier = writer;
+      if (earlier == null || earlier == Scope.current()) return;
+      writer = null;
+      earlier.runIfOpen(here::flush);
     }
   }
 }

@@ -111,6 +111,15 @@ final class Scope {
     };
   }
 
+  /** Runs the task in this scope, unless the scope has ended. For any thread. */
+  void runIfOpen(Runnable task) {
+    synchronized (this) {
+      if (holds == 0) return;
+      holds++;
+    }
+    run(task);
+  }
+
   /** Makes the step roll back in the end, and blames nobody. */
   synchronized void fail() { failed = true; }
 
@@ -180,32 +189,43 @@ final class Scope {
     return !gaveUp;
   }
 
+  /**
+   * The last hold passes to the event loop, and to each flush there, so that only the end has
+   * none.
+   */
   private void release(boolean done) {
+    boolean isOnLoop = server.loop().inEventLoop();
+    List<HoldfastChannel> toFlush = List.of();
     synchronized (this) {
       failed |= !done;
       if (--holds > (failed ? promised : 0)) return;
       gaveUp |= promised > 0;
       promised = 0;
+      if (isOnLoop && flushIsDue) toFlush = List.copyOf(touched);
+      flushIsDue &= !isOnLoop;
+      holds = isOnLoop && toFlush.isEmpty() ? 0 : 1;
     }
-    if (server.loop().inEventLoop()) {
-      flushOrFinish();
-      return;
+    if (isOnLoop) {
+      flushOrFinish(toFlush);
+    } else {
+      releaseOnLoop();
     }
+  }
+
+  private void releaseOnLoop() {
     try {
-      server.loop().executeOutsideSteps(this::flushOrFinish);
+      server.loop().executeOutsideSteps(() -> release(true));
     } catch (RejectedExecutionException stopped) {
       if (step != null) step.rollBack();
     }
   }
 
-  private void flushOrFinish() {
-    if (!flushIsDue) {
+  private void flushOrFinish(List<HoldfastChannel> channels) {
+    if (channels.isEmpty()) {
       finish();
-      return;
+    } else {
+      run(() -> channels.forEach(HoldfastChannel::flush));
     }
-    flushIsDue = false;
-    holds = 1;
-    run(() -> List.copyOf(touched).forEach(HoldfastChannel::flush));
   }
 
   private void finish() {

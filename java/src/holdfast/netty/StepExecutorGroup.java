@@ -2,11 +2,13 @@ package holdfast.netty;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.MultithreadEventExecutorGroup;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
@@ -35,6 +37,21 @@ public final class StepExecutorGroup extends MultithreadEventExecutorGroup {
     @Override
     public void lazyExecute(Runnable task) {
       execute(task);
+    }
+
+    @Override
+    public Future<?> submit(Runnable task) {
+      return submit(task, null);
+    }
+
+    @Override
+    public <V> Future<V> submit(Runnable task, V result) {
+      return submit(Executors.callable(task, result));
+    }
+
+    @Override
+    public <V> Future<V> submit(Callable<V> task) {
+      return Submitted.to(this, task);
     }
 
     @Override
