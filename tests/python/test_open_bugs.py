@@ -33,6 +33,21 @@ def test_a_stray_write_is_refused_after_the_end_of_the_input_too(host):
             os.write(stream.fileno(), b"STRAY")
 
 
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError,
+                   reason="L4, U11: the descriptor that an epoll set knows is replaced")
+def test_an_epoll_loop_can_change_its_registration_after_the_end_of_the_input(host):
+    with Owner("gateway", 1) as owner, select.epoll() as loop:
+        peer, session = accept(host, owner)
+        stream = Stream(session)
+        loop.register(stream.fileno(), select.EPOLLIN)
+        peer.shutdown(socket.SHUT_WR)
+        wait_until(lambda: stream.pump() or stream.input_ended)
+        stream.send(bytes(20_000_000))
+        save(stream)
+        assert stream.wants_write
+        loop.modify(stream.fileno(), select.EPOLLOUT)
+
+
 @pytest.mark.xfail(strict=True, reason="L7: one store's open transaction holds up another's reply")
 def test_a_reply_waits_for_no_other_store(host):
     with Owner("gateway", 1) as first, Owner("gateway", 2) as second:
