@@ -57,6 +57,28 @@ TEST_F(Schedule, AStaleStoreExcusesItsOwnSessionsUntilTheHoldTimeIsOver) {
   EXPECT_FALSE(excused(reset, 12));
 }
 
+TEST_F(Schedule, AStaleStoreExcusesNoSessionThatWasQuietSinceBeforeTheCopy) {
+  strike({.kind = FaultKind::copy_store}, 8);
+  strike({.for_s = 1, .store = StoreOnReturn::old_copy});
+  const auto excused_after = [&](double progress_s, double owed_s) {
+    Loss reset_one = loss(reset, 12);
+    reset_one.last_progress = from_seconds(progress_s);
+    reset_one.owed_since = from_seconds(owed_s);
+    return Excuses(scenario_, incidents_, &wire_).charge(reset_one);
+  };
+  EXPECT_FALSE(excused_after(1, 0));
+  EXPECT_FALSE(excused_after(1, 11.5));
+  EXPECT_TRUE(excused_after(1, 9));
+  EXPECT_TRUE(excused_after(9, 0));
+}
+
+TEST_F(Schedule, ACommandExcusesOnlyTheLossesThatItDeclares) {
+  strike({.kind = FaultKind::run});
+  EXPECT_FALSE(excused(reset, 11));
+  strike({.kind = FaultKind::run, .most_lost = 1});
+  EXPECT_TRUE(excused(reset, 11));
+}
+
 TEST_F(Schedule, AKillExcusesOnlyTheTlsHandshakesThatItCanHaveInterrupted) {
   strike({.for_s = 1});
   EXPECT_FALSE(excused(handshake_reset, 11.5, 9.9));
@@ -65,6 +87,10 @@ TEST_F(Schedule, AKillExcusesOnlyTheTlsHandshakesThatItCanHaveInterrupted) {
   EXPECT_FALSE(excused(handshake_reset, 9.95, 9.9));
   EXPECT_FALSE(excused(handshake_reset, 11.5, 11.1));
   EXPECT_FALSE(excused(reset, 11.5, 9.9));
+  incidents_.back().replaced = from_seconds(11.2);
+  incidents_.back().ended = from_seconds(20);  // The drill has waited for the last splice.
+  EXPECT_TRUE(excused(handshake_reset, 11.5, 11.1));
+  EXPECT_FALSE(excused(handshake_reset, 11.5, 11.3));
 }
 
 TEST_F(Schedule, AnExcuseRunsOut) {

@@ -7,13 +7,15 @@ namespace drill {
 namespace {
 
 constexpr Nanos kResumeLimit = 3 * kSecond;
-constexpr Nanos kResetMargin = 5 * kSecond;  // For resets that are paced.
+constexpr Nanos kResetMargin = 5 * kSecond;   // For resets that are paced.
+constexpr Nanos kSavingMargin = 5 * kSecond;  // For the store to note that a reply has arrived.
 constexpr Nanos kLongestRto = 120 * kSecond;
 constexpr double kLeastRtoSeconds = 0.2;
 
 // Empty if the fault destroys nothing.
 std::string_view state_lost_to(const Fault& fault, const Scenario& scenario) {
-  if (fault.kind == FaultKind::run) return "a command";
+  // Only the scenario's author knows what a command destroys.
+  if (fault.kind == FaultKind::run) return fault.most_lost == Fault{}.most_lost ? "" : "a command";
   if (fault.kind != FaultKind::kill && fault.kind != FaultKind::reboot) return {};
   if (fault.records != RecordsOnReturn::kept) return "no version records of this boot";
   if (fault.store == StoreOnReturn::empty) return "an empty store";
@@ -66,7 +68,7 @@ Excuses::Excuses(const Scenario& scenario, const std::deque<Incident>& incidents
     if (incident.mark != nullptr && scenario.gateway.tls != TlsVersion::none) {
       // The predecessor begins handshakes until it has gone, which can be after the new one's exec.
       add(handshake, "an unfinished TLS handshake", incident,
-          std::max(end_of(incident), incident.ended));
+          std::max(end_of(incident), incident.replaced));
     }
     if (incident.mark != nullptr || fault.stalls_disk()) {
       add(zero_window, "a user time-out behind a zero window", incident, over);
@@ -116,9 +118,27 @@ Nanos Excuses::reset_deadline(const Excuse& excuse) const {
   return deadline;
 }
 
+// An old copy is not stale for a session that has been quiet since well before it was taken.
+bool Excuses::is_unchanged(const Incident& restore, const Loss& loss) const {
+  const Fault& fault = restore.fault;
+  // An application's timers and its upstream change sessions that the terminal sees as quiet.
+  if (fault.store != StoreOnReturn::old_copy || fault.records != RecordsOnReturn::kept ||
+      !fault.returns || fault.for_s + 1 > scenario_.daemon.hold_seconds || scenario_.application) {
+    return false;
+  }
+  Nanos copied = 0;
+  for (const Incident& each : incidents_) {
+    const bool copies = each.fault.kind == FaultKind::copy_store || each.fault.fork;
+    if (copies && each.began < restore.began) copied = each.began;
+  }
+  const bool asked = loss.owed_since != 0 && loss.owed_since <= end_of(restore);
+  return !asked && std::max(loss.opened, loss.last_progress) + kSavingMargin < copied;
+}
+
 bool Excuses::covers_reset(const Excuse& excuse, const Loss& loss) const {
   if (loss.how == Ending::gave_up || loss.opened > excuse.over) return false;
   const Fault& fault = excuse.incident->fault;
+  if (is_unchanged(*excuse.incident, loss)) return false;
   // With no gateway, a new connection has nobody to reach.
   if (loss.how != Ending::reset && !fault.returns) return true;
   // The link may have lost the RST, so the first that the router saw counts.

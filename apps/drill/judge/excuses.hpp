@@ -41,6 +41,7 @@ class Excuses {
  private:
   void add(Excuse::For kind, std::string_view name, const Incident& incident, Nanos over);
   [[nodiscard]] Nanos reset_deadline(const Excuse& excuse) const;
+  [[nodiscard]] bool is_unchanged(const Incident& restore, const Loss& loss) const;
   [[nodiscard]] bool covers_reset(const Excuse& excuse, const Loss& loss) const;
   [[nodiscard]] bool covers_silence(const Excuse& excuse, const Loss& loss) const;
   [[nodiscard]] bool covers_stall(const Excuse& excuse, const Loss& loss) const;

@@ -16,6 +16,7 @@ struct Incident {
   // Service may go on for a moment after the gateway counts as back, so the longest stall stands
   // in for the resume time.
   bool seamless = false;
+  Nanos replaced = 0;  // From when only the new gateway takes connections.
   std::optional<Nanos> all_spliced;
   std::string problem;  // Fails the run, although it breaks no promise.
 };

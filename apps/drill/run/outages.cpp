@@ -218,6 +218,7 @@ void Outage::take_over() {
   if (!predecessor_->wait_until_gone(now() + kExitPatience)) {
     incident_.problem = "the old gateway went on after it was fenced";
   }
+  incident_.replaced = now();
   gateway_.note_end_of_predecessor(*predecessor_);
 }
 
@@ -231,6 +232,7 @@ void Outage::drop_state() {
 }
 
 void Outage::await_sessions() {
+  incident_.replaced = now();
   rig_.board.may_connect = true;
   turn_.unlock();
   if (fault_.store != StoreOnReturn::kept || fault_.records != RecordsOnReturn::kept) return;

@@ -62,6 +62,7 @@ struct Loss {
   Nanos opened = 0;
   Nanos time = 0;
   Nanos owed_since = 0;  // When its oldest unanswered request fell due, if it had one.
+  Nanos last_progress = 0;
 };
 
 class Losses {

@@ -287,7 +287,8 @@ void Session::end(Ending how, std::string_view detail) {
                                .flow = flow_,
                                .opened = connect_began_,
                                .time = hung_up_at_ != 0 ? hung_up_at_ : now(),
-                               .owed_since = requests_.empty() ? 0 : requests_.oldest().due});
+                               .owed_since = requests_.empty() ? 0 : requests_.oldest().due,
+                               .last_progress = last_progress_});
   }
   if (state_ == State::open || state_ == State::closing) --tally.open;
   socket_.reset();
