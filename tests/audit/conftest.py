@@ -2,6 +2,8 @@ import pytest
 
 from audit.world import World
 
+pytest.register_assert_rewrite("verdicts")
+
 
 def pytest_addoption(parser):
     parser.addoption("--audit-seed", default="1", help="for in_a_guest.py")

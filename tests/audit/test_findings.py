@@ -20,17 +20,18 @@ from audit.peer import Peer
 from audit.running import run_trial
 from audit.trials import Trial
 from audit.world import World, preloading, python_program
+from verdicts import assert_no_finding
 
 
 def test_a_tiny_window_reopens_after_a_lost_table(tmp_path):
     """A Linux peer that gets a segment larger than its whole window never opens it again."""
     trial = Trial([[Faults.kill_and_drop_state]], habits=["tiny-buffers"])
-    assert not run_trial(trial, "1", tmp_path, terminals=90, seconds=8).findings
+    assert_no_finding(run_trial(trial, "1", tmp_path, terminals=90, seconds=8))
 
 
 def test_handshakes_survive_a_move_of_the_table(tmp_path):
     trial = Trial([[Faults.reload]], habits=["churn", "one-shot"], keepalive=[10, 5, 5])
-    assert not run_trial(trial, "1", tmp_path, terminals=600, seconds=15).findings
+    assert_no_finding(run_trial(trial, "1", tmp_path, terminals=600, seconds=15))
 
 
 def test_no_session_is_reset_when_the_ruleset_is_flushed(tmp_path):
@@ -41,12 +42,12 @@ def test_no_session_is_reset_when_the_ruleset_is_flushed(tmp_path):
             time.sleep(0.2)
 
     trial = Trial([[flush_again_and_again]], habits=["one-byte", "brief"])
-    assert not run_trial(trial, "1", tmp_path, terminals=150, seconds=6).findings
+    assert_no_finding(run_trial(trial, "1", tmp_path, terminals=150, seconds=6))
 
 
 def test_impatient_peers_are_answered_during_a_slow_move_of_the_table(tmp_path):
     trial = Trial([[Faults.slow_reload]], habits=["idle"], keepalive=[2, 1, 3])
-    assert not run_trial(trial, "1", tmp_path, terminals=30, seconds=10).findings
+    assert_no_finding(run_trial(trial, "1", tmp_path, terminals=30, seconds=10))
 
 
 def test_unsent_output_and_its_end_survive_two_lost_tables_and_a_crash(world):
@@ -199,13 +200,13 @@ def test_a_redial_is_not_taken_for_the_closed_session_that_a_record_names(world,
 def test_a_fin_that_arrives_as_a_stream_checks_its_socket_is_no_misuse(tmp_path):
     trial = Trial([[Faults.look]], gateways=(python_program("stream_gateway"),),
                   habits=["brief", "one-byte"])
-    assert not run_trial(trial, "1", tmp_path, terminals=900, seconds=8).findings
+    assert_no_finding(run_trial(trial, "1", tmp_path, terminals=900, seconds=8))
 
 
 def test_an_icmp_error_does_not_end_a_stream_whose_input_has_ended(tmp_path):
     trial = Trial([[Faults.lose_route]], gateways=(python_program("stream_gateway"),),
                   habits=["one-shot"], push_ms=100)
-    assert not run_trial(trial, "1", tmp_path, terminals=60, seconds=6).findings
+    assert_no_finding(run_trial(trial, "1", tmp_path, terminals=60, seconds=6))
 
 
 @pytest.mark.parametrize("keys", ["drain = true\n", ""], ids=["unprotected", "ended"])

@@ -12,6 +12,7 @@ holdfast_add_pytest(JOBS 4 LABELS nosan FILES
   test_peers.py
   test_procedures.py
   test_stores.py
+  test_table_losses.py
   test_waits.py)
 set_tests_properties(known.test_procedures PROPERTIES FIXTURES_REQUIRED release_0_2_0)
 

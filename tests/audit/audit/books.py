@@ -31,21 +31,23 @@ class Books:
     def check_records(self) -> None:
         """The back end gets each request once and in order, if it ignores numbers that it knows.
 
-        Only a stale store may mark a record as damaged, and then it may or may not be a repeat.
+        Only a stale store may mark a record as damaged, and it must for each one that it has lost.
         """
         seen: dict[tuple[int, int], tuple[int, int]] = {}
         requests: Counter[int] = Counter()
+        reported: set[tuple[int, int]] = set()
         for store, number, session, request in struct.iter_unpack(
                 "4Q", (self.folder / "records").read_bytes()):
             if request == DAMAGED and self.excuses.of("old store"):
-                self.counts["records in doubt"] += 1
+                reported.add((store, number))
                 continue
             if (store, number) not in seen:
                 seen[store, number] = session, requests[session]
                 requests[session] += 1
             if seen[store, number] != (session, request):
                 self.findings["server: a wrong record"].append(f"{store} {number} {request=}")
-        self.counts["records"] = len(seen)
+        self.counts["records"], self.counts["records in doubt"] = len(seen), len(reported)
+        lost = 0
         for story in self.stories:
             # A rollback takes the records that the back end had yet to get, and the session too,
             # unless that has just ended.
@@ -55,8 +57,14 @@ class Books:
                 span["start"] - 1 < story.record.ended < span["end"] + 1
                 and story.durable.was_saved(span["copied"], span["end"])
                 for span in self.excuses.of("old store"))
-            if requests[story.durable.session] < story.record.replies and not rolled_back:
+            missing = max(0, story.record.replies - requests[story.durable.session])
+            if missing and not rolled_back:
                 self.findings["server: a reply without its record"].append(str(story))
+            lost += missing * rolled_back
+        self.counts["records lost in a restore"] = lost
+        if lost > len(reported):
+            self.findings["server: a restore lost more records than it reported"].append(
+                f"{lost} against {len(reported)}")
 
     def check_payments(self) -> Counter[int]:
         """The upstream gets each request once and in order, whatever was restored or reset."""

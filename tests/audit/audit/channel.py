@@ -34,6 +34,7 @@ class Record:
     pushes: int = 0
     longest_wait: float = 0.0
     waits: list[tuple[float, float]] = field(default_factory=list)  # Those of over a second.
+    payments: list[list[int]] = field(default_factory=list, repr=False)  # Session and number.
     misbehaved: bool = False  # It has begun to send its malformed header.
     result: str = "hung"
 

@@ -8,10 +8,12 @@ from pathlib import Path
 from harness.network import PORT
 
 from .books import Books
-from .excuses import RESUME_SECONDS, Excuse, Excuses, is_refused
+from .excuses import Excuse, Excuses, is_refused
 from .habits import HABITS
 from .history import History, Story, distance, terminal_of
+from .open_bugs import LONG_WAIT, open_bug_in
 from .recorder import ACK, ECE, FIN, SYN, Segment, Terminal, segments
+from .waits import Waits
 
 _CRASH = (r"^.*(?:killed by signal (?!9\b|15\b)|Traceback|Exception in thread|A fatal error"
           r"|in native method).*")
@@ -25,6 +27,7 @@ class Checker:
         self.spent: Counter[tuple[str, float]] = Counter()  # The same, for each fault.
         self.folder, self.history = folder, History(folder)
         self.excuses, self.durable = Excuses(folder), self.history.durable
+        self.waits = Waits(self.excuses)
         self.terminals: int = self.excuses.of("trial")[0]["terminals"]
         self.fins: dict[tuple[Terminal, int], float] = {}  # When each was last sent, by its number.
         self.heads: dict[tuple[Terminal, int], bytes] = {}
@@ -86,10 +89,10 @@ class Checker:
                                                    int(record.longest_wait))
         if fault := self.fault_in(story):
             self.findings[fault].append(str(story))
-        if HABITS[record.habit].is_prompt and any(
-                min(end, calm["end"]) - max(start, calm["start"]) > RESUME_SECONDS
-                for start, end in record.waits for calm in self.excuses.of("calm")):
-            self.findings["main job: a long wait with everything up"].append(str(story))
+        if self.waits.is_slow_after_one_fault(record):
+            self.findings["main job: a slow resume"].append(str(story))
+        elif seconds := self.waits.too_long(record):
+            self.findings[LONG_WAIT].append(f"{seconds:.1f} s, {story}")
 
     def check_leftovers(self) -> None:
         """A session that closed in order, long enough ago for every retry, is no longer listed."""
@@ -153,6 +156,8 @@ class Checker:
 
     def charge(self, excuse: Excuse | None, story: Story, what: str) -> str | None:
         if excuse is None:
+            if bug := open_bug_in(story, self.excuses):
+                return bug
             lost = any(self.excuses.losses(story))
             return f"promise 4: {what}, but not in time" if lost else f"promise 3: {what}"
         name, key = excuse.reason.name, (excuse.reason.name, excuse.span["start"])

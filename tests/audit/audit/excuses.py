@@ -28,24 +28,22 @@ class Reason(NamedTuple):
 # Terminals that come and go can each lose more than one session to a fault.
 REBOOT = Reason("a reboot", 1.2, nameless=True)
 OLD_STORE = Reason("a store rolled back over its progress", 1.2)
-STRANDED = Reason("its payment went to an upstream whose state was lost", 1.2)
+STRANDED = Reason("the switch's own abort, as its payment's upstream was lost", 1.2)
 DAMAGED_STORE = Reason("one of its batches damaged", 1.2)
 DELETED_STORE = Reason("its store deleted", 1.2)
 DAMAGED_RECORD = Reason("a version record damaged", 0, nameless=True)
 # Or each terminal that comes and goes, if those are more: any of them may dial during an outage.
 NO_VERSION = Reason("the table lost before it had a version", 0.5, nameless=True)
-LAST_ACK = Reason("the table lost after its close, with only the last ACK to come", 0.02)
 HANDSHAKE = Reason("its process ended during its TLS handshake", 1.2)
 LATE_RETURN = Reason("no application within the hold time", 1.2)
 BYPASS = Reason("hooks and ruleset removed while no daemon ran", 1.5)
 OPERATOR = Reason("the operator's command", 0.5)
 # For each second of the trial. A terminal that is refused dials about three times a second.
 FULL_TABLE = Reason("refused by a full table", 0.5)
-NO_LISTENER = Reason("never a session: nothing could accept it", 2)
-CLOSED_PORT = Reason("never a session: nothing listened, and none could be held", math.inf)
-CROSSED_SYN = Reason("never a session: its SYN crossed the search for a lost peer", 0.1)
+# A closed port refuses every SYN, so this is bounded by time and not by a count.
+CLOSED_PORT = Reason("never a session: nothing listened, and none was held", math.inf)
 NOBODY_RUNNING = Reason("the table lost, with neither daemon nor application running", 1)
-LOST_RST = Reason("the link took each of its RSTs, and it never spoke again", 0.2)
+DEAD_LINK = Reason("a dead link took each of its RSTs, and it never spoke again", 0.2)
 CANARY = Reason("opened outside a canary", 2)
 
 
@@ -170,13 +168,17 @@ class Excuses:
 
     def strandings(self, story: Story, reset: float) -> Iterator[Excuse]:
         """A switch cannot tell whether such a payment was made, so it resets the terminal."""
-        waiting = story.record.unanswered_ends
-        for upstream in self.admitted:
-            if upstream.record.ending == "stay" and upstream.outbound and waiting:
+        waiting = list(enumerate(story.record.unanswered_ends, story.record.replies))
+        upstreams = [each for each in self.admitted
+                     if each.outbound and each.record.ending == "stay"]
+        for upstream in upstreams:
+            # A successor syncs the last batch again, at about the time of that reset.
+            taken = story.durable.at(upstream.reset + 0.1)[0]
+            if any(end <= taken and not any(
+                    [story.durable.session, number] in other.record.payments
+                    for other in upstreams if other is not upstream) for number, end in waiting):
                 for reason, span in self.losses(upstream):
-                    # A successor syncs the last batch again, at about the time of that reset.
                     if (reason in (OLD_STORE, DAMAGED_STORE)
-                            and waiting[0] <= story.durable.at(upstream.reset + 0.1)[0]
                             and upstream.reset <= reset <= self.deadline(span)):
                         yield Excuse(STRANDED, span)
 
@@ -194,14 +196,6 @@ class Excuses:
                 seconds = self.times("finished")[0] - float(self.events[0][0])
                 budget = FULL_TABLE.budget * self.of("trial")[0]["terminals"] * seconds
                 return Excuse(FULL_TABLE, span | {"budget": budget})
-        # Other sockets have reported the end by then. A Multipath one waits for that ACK.
-        if (record.habit == "modern" and story.delivered > record.received
-                and story.acknowledged >= record.sent):
-            for span in self.met(story, "lost table"):
-                if story.durable.closed < span["end"] and span["start"] < reset:
-                    return Excuse(LAST_ACK, span)
-        if not record.connected and story.crossed and (search := self.search_at(reset)):
-            return Excuse(CROSSED_SYN, search)
         losses = [loss for loss in self.losses(story) if self.is_timely(story, loss)]
         losses = losses or list(self.strandings(story, reset))
         # Any session can claim a damaged record, so that excuse comes last.
@@ -210,28 +204,24 @@ class Excuses:
 
     def for_refusal(self, story: Story) -> Excuse | None:
         """A closed port may refuse only once no session is held, and until a gateway listens."""
-        if span := self.at(story.record.ended, "bypass", margin=1):
-            return Excuse(CLOSED_PORT, span)
         time = story.record.ended
         if not self.at(time, "outage", "lost owner", "slow disk", margin=RESUME_SECONDS):
             return None
+        if span := self.at(time, "bypass", margin=1):
+            return Excuse(CLOSED_PORT, span)
         return next((Excuse(CLOSED_PORT, span) for span in self.of("reboot", "late return")
                      if span["start"] < time and not any(
                          span["end"] < other.greeted < story.record.began
                          for other in self.admitted)), None)
 
     def took_every_reset(self, story: Story) -> Span | None:
-        spans = [self.at(time, "bad link") for time in story.resets]
+        spans = [self.at(time, "dead link") for time in story.resets]
         return spans[0] if spans and all(spans) else None
 
     def for_time_out(self, story: Story) -> Excuse | None:
-        if not story.record.connected:
-            spans = [self.at(time, "outage", "lost owner", "frozen", "no daemon", "bad link",
-                             margin=RESUME_SECONDS) for time in story.dialled]
-            return Excuse(NO_LISTENER, spans[-1]) if spans and spans[-1] and all(spans) else None
         if not story.unanswered:
             span = self.took_every_reset(story)
-            return Excuse(LOST_RST, span) if span and self.for_reset(story) else None
+            return Excuse(DEAD_LINK, span) if span and self.for_reset(story) else None
         last = story.unanswered[-1]
         absence = self.at(last, "no daemon", margin=1)
         if absence and self.at(last, "outage", "lost owner", "frozen", margin=RESUME_SECONDS):

@@ -280,7 +280,9 @@ class Faults:
         way = self.rng.choice(["", f"tcp sport {PORT}", f"tcp dport {PORT}"])
         self.world.note(f"dropping {way} {match}")
         with self.span("bad link"), self.world.network.dropping(f"meta l4proto tcp {way} {match}"):
-            time.sleep(self.rng.uniform(0.2, longest))
+            is_dead = not match and "dport" not in way  # Nothing reaches a terminal.
+            with self.span("dead link") if is_dead else contextlib.nullcontext():
+                time.sleep(self.rng.uniform(0.2, longest))
 
     def loss(self) -> None:
         self.drop(f"numgen random mod 100 < {self.rng.choice([1, 5, 20])}", 6)

@@ -32,7 +32,8 @@ def run_track(world: World, track: Track, seed: str, deadline: float, first: boo
             if time.time() >= deadline:
                 return count
             world.note(fault.__name__)
-            fault(faults)
+            with faults.span("fault"):
+                fault(faults)
             world.note(f"{fault.__name__} is over")
             count += 1
 

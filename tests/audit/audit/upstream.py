@@ -30,6 +30,7 @@ async def approve(channel: Channel) -> None:
                 continue
             session, _, terminal, number, input_crc, output_crc = PAYMENT.unpack(unread)
             log.write(struct.pack("2Q", session, number))
+            channel.record.payments.append([session, number])
             if output_crc != crc:
                 raise WrongAnswer("a payment has the CRC of other output")
             crc, unread = zlib.crc32(unread, crc), b""
