@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** It is not known. The pacer came later, and may have cured it.
 
-**To try.** Run `bench/scenarios/narrow-link.toml` again, with a capture.
+**Since then.** Two runs of `bench/scenarios/narrow-link.toml` on 0.4.0, at a load of about 60, lost none of their 6,000 sessions. That is too few to rule out one run in six.
 
-**Test.** No test shows it. It needs 6,000 sessions and several runs, and has not been tried with the pacer.
+**Test.** No test shows it, since it has not been seen again.

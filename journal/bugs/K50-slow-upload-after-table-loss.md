@@ -6,8 +6,12 @@ Status: open
 
 **How it shows.** It came in [one run of three](../backed-off-peers.md), and requests took 1.4 s.
 
-**Cause.** It is not known. The guess is that over 64 KiB was in flight, more than a refilled entry takes.
+It came again in `bench/scenarios/narrow-link.toml`, with a capture. After the table loss an upload took 12.5 s in one run, and 2.3 s in the other.
 
-**To try.** Run it again with a capture.
+**Cause.** In the slow run, four of nine uploads had no new ACK for 8.5 to 10.7 s. The one that I traced moved about 64 KiB after its splice. Its window's right edge
+then stayed put, and the window was zero until the other sessions' backlog had cleared. That fits the pacer's order, in which the largest reopenings go last. It also fits the earlier
+guess, that an upload with over 64 KiB in flight moves no new byte before its turn.
 
-**Test.** No test shows it. It was seen once, with no capture, in a drill of thousands of sessions.
+**To try.** Let an upload's first turn cover what it had in flight.
+
+**Test.** No test shows it. It needs thousands of sessions and most of a minute, and comes in one run of two or three.

@@ -7,10 +7,13 @@ Status: open
 **How it shows.** A recovery over a link of 400 packets a second took 15 and 18 s, where the link allows 1.2
 s.
 
-**Cause.** The pacer starts at 2,000 packets a second, and has one rate for all peers, so it does not follow
-one branch's slow link. After a table loss the rate may not rise. The slow runs themselves were not traced.
+It still does. With 1,000 sessions, 430 of them waiting, three runs took 4.8, 5.3 and 12.2 s. With 168 waiting, the link allows 0.45 s and so the
+required time applies, but two runs took 2.3 and 2.7 s. The machine's load was about 90.
 
-**To try.** Capture such a run, and try a lower start.
+**Cause.** A capture shows 1,000 to 2,400 empty segments a second for 5 s, against about 300 with data. Most are the pairs of an ACK and a probe that repeat
+a reopening, to idle sessions too, and their answers fill the link the other way. The smaller recovery is not paced at all, since fewer than 256 sessions wait.
+The pacer also starts at 2,000 packets a second, and has one rate for all peers, so it does not follow one branch's slow link.
 
-**Test.** No test shows it. It was measured only as the time of a whole drill, and there is no traced cause to
-assert on.
+**To try.** Send the repeats at the link's rate, and those for idle sessions last.
+
+**Test.** `test_a_slow_link_resumes_in_the_required_time` in `tests/drill/test_paced_recovery.py`, which is expected to fail.

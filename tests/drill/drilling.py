@@ -6,6 +6,8 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 BIN = Path(os.environ["HOLDFAST_BUILD_DIR"]).resolve() / "bin"
 SCENARIOS = Path(__file__).resolve().parents[2] / "scenarios"
 
@@ -52,6 +54,26 @@ def assert_all_survive(result: Result) -> None:
     assert result["sessions_lost"] == 0
     assert result["last_answers"] == result["sessions"]
     assert result["rig"]["acks_checked"] > 0
+
+
+class Missed(Exception):
+    """A bound that Holdfast does not meet in every run on a busy machine."""
+
+
+def may_miss(bug: str) -> pytest.MarkDecorator:
+    """Only a Missed bound is an expected failure. --runxfail makes it a real one."""
+    return pytest.mark.xfail(reason=f"{bug}: a bound is missed at times", raises=Missed)
+
+
+def require_below(what: str, value: float, bound: float) -> None:
+    print(f"{what}: {value:g}, against a bound of {bound:g}")
+    if value >= bound:
+        raise Missed(f"{what}: {value:g} is not below {bound:g}")
+
+
+def require_the_resume_time(outage: Result, rtt_s: float) -> None:
+    require_below("p99.9 of the resume time", outage["resume_p999_s"], 1 + 3 * rtt_s)
+    require_below("the worst resume time", outage["resume_max_s"], 3)
 
 
 class Drill:

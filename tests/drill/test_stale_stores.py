@@ -2,7 +2,7 @@
 
 import pytest
 
-from drilling import SWITCH, endings, fault
+from drilling import SWITCH, endings, fault, may_miss, require_below
 
 DOOMED = "resets_expected = true\ndaemon.hold_seconds = 3\n"
 TICKER = """
@@ -32,9 +32,13 @@ def test_an_old_store_pushes_nothing(drill, drop_state):
 
 @pytest.mark.parametrize("drop_state", [False, True])
 def test_the_other_branch_of_a_fork_is_refused(drill, drop_state):
-    """Each branch has one push of the same length after the fork, so their offsets agree."""
-    result = drill.run(DOOMED + TICKER + fault(0.5, "kill", fork=True)
-                       + fault(3.3, "kill", store="old-copy", drop_state=drop_state))
+    """Each branch has one push of the same length after the fork, so their offsets agree.
+
+    The second branch pushes at about 3.7 s. Before that, a session may be the same in both.
+    """
+    ticker = TICKER.replace("push_ms = 1000", "push_ms = 2000").replace("_s = 5", "_s = 7")
+    result = drill.run(DOOMED + ticker + fault(0.5, "kill", fork=True)
+                       + fault(5.6, "kill", store="old-copy", drop_state=drop_state))
     assert_all_are_reset(result)
 
 
@@ -45,6 +49,7 @@ def test_an_old_store_with_the_same_offsets_pays_nothing_twice(drill):
     assert result["payments"] == result["sessions"]
 
 
+@may_miss("K62")
 @pytest.mark.parametrize("records", ["deleted", "other-boot"])
 def test_a_reboot_resets_every_session_at_once(drill, records):
     """Even the quiet ones, before they next speak."""
@@ -55,3 +60,6 @@ def test_a_reboot_resets_every_session_at_once(drill, records):
     assert reboot["resume_p999_s"] is None
     for each in result["classes"].values():
         assert each["last_reset_s"] < result["last_request_s"]
+    require_below("seconds from the gateway's start to the last reset",
+                  max(each["last_reset_s"] for each in result["classes"].values())
+                  - reboot["at_s"] - reboot["outage_s"], 3)
