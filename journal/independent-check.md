@@ -241,7 +241,7 @@ full disk showed nothing. Most findings were where two older mechanisms meet.
 | 41 | lwIP aborted on its own assertion, "persist ticking with empty send buffer": 2 of 8, at a return during 20% loss | It stops its persist timer only when an open window lets it send. If that window update is lost, the ACK that follows empties its queue with the timer running | A variant that needed no loss is fixed. With loss it is **not**, and `docs/peers.md` lists it. Holding the ACK until the window is confirmed would cost every such terminal a round trip |
 | 42 | 26 established sessions were reset 12 s after a return, on a wide link | Linux counts each send that the pacer refuses as an unanswered window probe, and gives up after 8 s. It was found at the same time by the pacer's own trials | Fixed |
 | 43 | A fenced owner's `accept()` threw `EINVAL` | The daemon had closed its listener, and it had not yet read that it was fenced | Fixed |
-| 44 | The assertion of 41 with no link fault: 3 of 5 | lwIP had taken a zero window from a SEQ past our output. The table was lost, and the gateway returned before its next probe. The new table reopened from SND.NXT, which lwIP ignored | Calling `pass_lost_wl1()` in `announce()` cures it. `docs/guarantees.md` says whether it is still a defect |
+| 44 | The assertion of 41 with no link fault: 3 of 5 | lwIP had taken a zero window from a SEQ past our output. The table was lost, and the gateway returned before its next probe. The new table reopened from SND.NXT, which lwIP ignored | Calling `pass_lost_wl1()` in `announce()` cures it. It has since been fixed |
 | 45 | The same again, with that cure: 1 of 5 | After a stalled disk, a restart and a lost table, the new socket's reply carried the new ACK with a zero window | **Open** |
 | 46 | Two corked terminals had no reply for 208 s, at a hold time of a day | Their RTO was 90 s, and the cork's timer runs on it. Each of our repeated ACKs restarted that timer, which had 57 s left when the trial gave up | **Open**. The repeats are what saves a stack that never probes |
 

@@ -117,7 +117,7 @@ store has been rolled back, the peer's blocks can reveal output that the peer ho
 the store lacks (`simulation.md`, seed 340417). Without them that session can go on from the old store.
 The case was already open for every peer without SACK, and is now open by default. It needs those
 three failures, a store that is stale in output only, and a lost segment at just that place.
-`docs/standards.md` lists it.
+[Version records](version-record.md) have since closed that case, and SACK is [offered by default](bugs/R1-stale-retry-clock.md) again.
 
 A service that mostly sends, or that values that check above its uploads, should set `sack = true`.
 The test harness does, so that the translation of blocks stays tested.

@@ -4,5 +4,19 @@ Status: partly fixed
 
 **Found by** a reading of the project's journal, documents and tests, by a model that had not written them.
 
-The README's known issues have replaced the list of defects, and no page claims any longer that no known defect gives a wrong answer. The pages have not yet been read against each other for the contradictions that this reading listed.
-Older entries of the journal describe the code of their day, and stay as they are.
+The README's known issues have replaced the list of defects, and the pages were then read against each other. No promise was reworded. These sentences said what was never meant:
+
+| Page | What it left out or got wrong |
+|---|---|
+| The drill | The TLS handshake's excuse no longer lasts 3 s. |
+| Guarantees | Its list of undetected mistakes lacked two that other pages name. |
+| Server | Steps have their own count of crashes, and a clean stop erases nothing if a successor wants the store. |
+| Operations | Tickets stay readable in an encrypted store, and a rollback to 0.2.0 is the exception. |
+| Library reference | Only releases that cannot talk to each other need upgrading together. A connection that the server layer reports as closed is over, whatever its code. |
+| Java, `steps.h` | A process holds 64 fewer sessions than files. A commit checks the rows that were got or taken, and not those that were listed. |
+| Peers | Its long waits are known issues, and not exceptions. |
+
+Two entries of the journal pointed to text that has gone, and now say what happened. Otherwise old entries describe the code of their day.
+
+**Left.** Where a page promises more than the product does, the page stands and the README lists the bug. Examples are the rehearsal's `drop-state` ([K41](K41-unclaimed-reset-at-table-loss.md)), a bad release
+([K40](K40-bad-release-loses-sessions.md)), the host's set-ups ([K43](K43-host-set-ups.md)) and the required resume time on a shared link. No test can show a contradiction.
