@@ -15,3 +15,7 @@ set instead. An epoll set is never writable, so a loop must always poll it for r
 
 That broke the level-triggered loops of 0.3.0. A program that asks `wants_write()` therefore gets the socket once the input has ended, and can
 still make this mistake then: see [L4](L4-level-loop-hangs.md).
+
+No descriptor can close that gap by itself. Such a loop needs one that is writable exactly when the socket is, reports its hang-up, and refuses
+writes. An epoll set is never writable, a socket cannot be reopened for reading only, and an unconnected socket is always writable, so the loop would spin for as long
+as a terminal is slow. A thread of the library's that mirrors each socket onto an eventfd could do it. That was weighed and not built.

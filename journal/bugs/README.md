@@ -8,6 +8,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | C, D, E, G, J, O, P, R, S, T, W | Independent tests of 0.3.0: streams, the daemon, steps, permissions and limits, Java, procedures, power cuts, load, the store, TLS and the wire |
 | A, B, F | Later tests of [the core](../reports/core.md), [the clients](../reports/clients.md) and [the operator's tools](../reports/operators-tools.md) |
 | H, L, M | Tests of the fixes to [the server and store](../reports/fixes-of-server-and-store.md), [the clients](../reports/fixes-of-the-clients.md) and [the core](../reports/fixes-of-the-core.md) |
+| Q, U, V | Second tests of [the core](../reports/core-after-the-fixes.md), [the clients](../reports/clients-after-the-fixes.md) and [the operator's tools](../reports/operators-tools-after-the-fixes.md), after those fixes |
 | N | The simulation and the test suite |
 
 ## Open
@@ -50,16 +51,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K55](K55-pacer-on-slow-links.md). The pacer fails on slow links
 - [K57](K57-rollback-to-0.2.0.md). Going back to 0.2.0 resets every session
 - [K60](K60-deleted-test-of-the-backlog.md). The test that bounded a paced recovery's drops was deleted
-- [K62](K62-tests-rewritten-after-a-busy-run.md). Tests were rewritten after a run on a busy machine
 - [K63](K63-long-checks-do-not-pass.md). The long checks do not pass
-- [K66](K66-tests-loosened-after-failing.md). Other tests were loosened after they failed
 - [K67](K67-tests-that-fail-under-load.md). Some tests fail beside other load
 - [L5](L5-upgrade-runs-out-of-files.md). An upgraded program on streams could run out of files
 - [L7](L7-one-store-stalls-another.md). One store's stalled database holds up another store's replies in the same process
 - [L10](L10-close-never-completes.md). Closing an unreachable terminal does not bring `channelInactive`
-- [L11](L11-queued-write-lost-in-rollback.md). A rollback to 0.3.0 drops a committed write that awaits its turn
 - [N2](N2-probe-data-waits-for-the-timer.md). After a table loss, a download to a peer with a shut window waits for our own timer
-- [N3](N3-stale-verdict-refuses-a-syn.md). A SYN can be refused although a session is held
+- [N11](N11-old-record-delays-a-reset.md). In an outage, an earlier session's record keeps a lost peer from its RST
 - [O8](O8-redial-after-reset-is-held.md). The return to a plain gateway hangs terminals that redial at once
 - [O16](O16-half-upgrade.md). The packages half upgrade from 0.2.0, and say that nothing was changed
 - [P4](P4-full-btrfs-kills-the-worker.md). On a full btrfs disk the worker dies of SIGBUS over and over
@@ -71,7 +69,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
 - [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
 - [B12](B12-netty-rejected-task.md). A task that a full pool refused kept its step open for ever
-- [B17](B17-python-drops-work.md). Python dropped work in silence in two ways
 - [C6](C6-poison-never-blamed.md). A message that ended a stream's process was never blamed
 - [D2](D2-container-takes-the-hosts-tables.md). A container's daemon took over the host's tables
 - [D4](D4-acks-escape-by-a-new-uplink.md). ACKs escaped by a new uplink, and the next daemon reset nothing
@@ -84,12 +81,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [H5](H5-undelivered-rows-retire.md). A left-over store retired with input that was kept for a person
 - [H6](H6-new-upstream-before-the-old-ones-end.md). A handler hears of an upstream's new connection before the old one's end
 - [J8](J8-exception-commits.md). A step that threw was committed half done
-- [J10](J10-unflushed-writes.md). Unflushed writes were lost
 - [K1](K1-restored-store-pays-twice.md). A restored store delivers unconfirmed records unmarked
 - [K2](K2-restore-undetected.md). A restored store goes undetected after a reboot, or as a longer fork
 - [K3](K3-records-lost-in-a-restore.md). Answered records are lost when an older copy is put back
 - [K6](K6-stray-write.md). A stray write to a stream's descriptor gave the peer wrong bytes
-- [K7](K7-descriptor-closed.md). A descriptor that another thread closed could send a write to another terminal
 - [K10](K10-dropped-messages.md). Acknowledged messages were dropped after twelve deaths, a gap or a stale verdict
 - [K11](K11-aggregator.md). What a Netty handler keeps between messages was lost in a crash
 - [K14](K14-any-certificate-passes.md). Any certificate from a trusted authority passed as a client's
@@ -101,9 +96,12 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K59](K59-stale-text.md). Some pages say what is no longer true
 - [K64](K64-excuses-that-are-too-wide.md). The checkers have excuses that the promises do not allow
 - [K65](K65-checkers-accept-long-stalls.md). The checkers accept long stalls
+- [K66](K66-tests-loosened-after-failing.md). Other tests were loosened after they failed
 - [L3](L3-payments-handled-again.md). A handler ahead of a filtering decoder handled answered payments again
 - [L4](L4-level-loop-hangs.md). The level-triggered loop of 0.3.0 hung after the fix of K6
 - [L8](L8-handled-failure-resets.md). A failure that a chain of futures handled reset the terminal
+- [L11](L11-queued-write-lost-in-rollback.md). A rollback to 0.3.0 drops a committed write that awaits its turn
+- [U11](U11-flags-replace-the-descriptor.md). Asking for all flags in C replaces the descriptor under a loop that only reads
 
 ## Fixed
 
@@ -129,6 +127,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [B14](B14-on-log-hangs.md). An `on_log` that called `Steps` hung the server
 - [B15](B15-close-without-open.md). A bad TLS record beside the Finished gave `on_close` with no `on_open`
 - [B16](B16-group-flush-split.md). From another thread, one flush was several messages in the closed step's list
+- [B17](B17-python-drops-work.md). Python dropped work in silence in two ways
 - [C1](C1-deferred-output-times-out.md). A blocked application lost the sessions whose replies waited in a paced recovery
 - [C2](C2-forwarded-tail-hangs.md). A relay never sent the end of a forwarded reply
 - [C3](C3-level-triggered-relay-hangs.md). A level-triggered relay never forwarded its first request
@@ -201,6 +200,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [J6](J6-timer-output-dropped.md). A timer's writes were dropped whole if one receiver hung up meanwhile
 - [J7](J7-shared-buffer.md). A `ByteBuf` that was written twice went out as NUL bytes
 - [J9](J9-codec-keeps-part.md). The guard against a kept part of a message missed codecs
+- [J10](J10-unflushed-writes.md). Unflushed writes were lost
 - [J11](J11-unregistered-channel.md). `server.upstream()` gave a channel that was not yet registered
 - [J12](J12-group-timer.md). On a `StepExecutorGroup`, timers from `channelActive` could not write
 - [J13](J13-framing-out-of-memory.md). A full Java heap reset sessions under `Framing.function()`
@@ -208,6 +208,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [J15](J15-reread-after-race.md). A step that lost a race was read again through an empty aggregator
 - [K4](K4-confirmed-separately.md). Streams that were confirmed in separate calls could forward a message twice
 - [K5](K5-resumed-before-judged.md). A session that was resumed before the other rows were judged could forward a message twice
+- [K7](K7-descriptor-closed.md). A descriptor that another thread closed could send a write to another terminal
 - [K8](K8-old-store-without-versions.md). A bare `Session` without versions resumed an old store with the wrong contents
 - [K9](K9-late-commit.md). A killed predecessor's late COMMIT made a stream's application handle input twice
 - [K12](K12-remote-wrong-bytes.md). Two remote ways to a wrong byte
@@ -217,6 +218,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K30](K30-program-on-loopback-stops-a-splice.md). Another program on loopback's egress hook stopped a local peer's resume
 - [K37](K37-fin-answer-limit.md). A peer with three retries gives up on its FIN
 - [K58](K58-endless-key-updates.md). Two Holdfast TLS ends answered each other's key updates for ever
+- [K62](K62-tests-rewritten-after-a-busy-run.md). Tests were rewritten after a run on a busy machine
 - [L1](L1-decoder-counts-twice.md). A decoder that saved its own state counted its input twice
 - [L2](L2-sign-on-replayed.md). A decoder that took the sign-on stopped the gateway at every start
 - [L6](L6-python-child-never-exits.md). A forked child of a Python program with open steps never exited
@@ -231,6 +233,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [M7](M7-untracked-calls-meet-a-stateful-firewall.md). A stateful firewall with no rule for loopback stopped the calls
 - [M8](M8-socket-refuses-a-queued-segment.md). With a queue on the host's input, a socket's RST loses its session
 - [N1](N1-answer-kept-from-the-socket.md). After a table loss, the answer that reopens the window is kept from the socket
+- [N3](N3-stale-verdict-refuses-a-syn.md). A SYN could be refused although a session was held
+- [N4](N4-test-dials-a-dead-gateway.md). A test dialled a gateway that had died before its first session
 - [O1](O1-wrong-copy-poisons-the-store.md). One start on an old copy makes the real store drop acknowledged messages
 - [O2](O2-restore-goes-undetected.md). A restore goes undetected with no reboot
 - [O3](O3-records-left-at-stop.md). A clean stop never offered the records of its last batches
