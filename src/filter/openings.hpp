@@ -23,7 +23,8 @@ HOLDFAST_STEP int hf_note_syn(Packet* packet, u32 service, int outbound) {
   opening.outbound = outbound != 0;
   opening.protect = is_chosen(x, service, opening.outbound);
   // We send no blocks, so each hole costs a timeout, and only an echo undoes that back-off.
-  const bool sack = service_at(service).sack && x.segment.has_timestamps;
+  const bool sack =
+      service_at(service).sack && x.segment.has_timestamps && !prospect_of(service).no_timestamps;
   restrict_syn(x.segment, sack || !opening.protect);
   if (opening.outbound) {
     opening.ours = x.segment;

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from harness import FAULTS, Offer, Stage, pattern
-from harness.segment import distance
+from harness.segment import SACK_PERMITTED, distance
 from support import carries_on, ignore_output, say, spliced
 
 
@@ -143,3 +143,11 @@ def test_timestamps_stay_honest_while_a_rebuild_gets_no_answer(rig, stage):
         stage.suffer("crash-then-table-lost")
         time.sleep(5)
     talk.verify()
+
+
+def test_sack_is_not_agreed_by_a_host_without_timestamps(rig, tun):
+    rig.net.host.sysctl("ipv4.tcp_timestamps", 0)
+    stage = Stage(rig)
+    peer, session = stage.script(tun)
+    assert not peer.agreed(SACK_PERMITTED)
+    carries_on(peer, stage.replace(session))

@@ -93,14 +93,16 @@ Census take_census(const Tables& tables, const ByService& since, const SessionVi
 }
 
 void write_prospects(const Setup& setup, const Census& census, const ServiceSet& listened,
-                     bool few_options) {
+                     const std::vector<std::string>& sysctls_off) {
+  const bool no_timestamps = std::ranges::count(sysctls_off, "net.ipv4.tcp_timestamps") != 0;
   const std::vector<SocketInfo> listeners = Sockets().listeners();
   for (const auto& [index, service] : setup.services) {
     const bool vacant = census.services.at(index).awaited == 0 && !listened.test(index) &&
                         !is_listening(service, listeners, setup.settings.mark);
     (*setup.tables)["hf_prospects"].put(
-        u32{index}, filter::Prospect{vacant, few_options, true,
-                                     has_fallback(service, listeners, setup.settings.mark)});
+        u32{index},
+        filter::Prospect{vacant, !sysctls_off.empty(), true,
+                         has_fallback(service, listeners, setup.settings.mark), no_timestamps});
   }
 }
 

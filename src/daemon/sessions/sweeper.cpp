@@ -215,7 +215,7 @@ void Sweeper::sweep() {
   first_expiry_ = std::min(first_expiry_, owners_.addresses().update(listeners, time));
   ServiceSet listened;
   for (const auto& [index, found] : listeners) listened[index] = !found.listening.empty();
-  write_prospects(*setup_, census, listened, !datapath_.tcp_options().switched_off().empty());
+  write_prospects(*setup_, census, listened, datapath_.tcp_options().switched_off());
   reader_.pass_on(std::move(survey));
   ticker_.tick(due);
   orphans_.report_socketless();
