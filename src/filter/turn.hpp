@@ -21,4 +21,10 @@ HOLDFAST_INLINE bool take_turn(Scratch& x) {
   return generation_in(turn) == own.generation;
 }
 
+// An older generation has the turn. Generations are the ids of maps, which the kernel counts up.
+HOLDFAST_INLINE bool awaits_turn() {
+  const u64 turn = *static_cast<volatile u64*>(&element<u64>(&hf_turn, 0));
+  return generation_in(turn) < settings().generation;
+}
+
 }  // namespace holdfast::filter

@@ -124,6 +124,16 @@ def test_a_keep_alive_is_answered_at_every_step(rig, link, stage):
         peer.expect(ack=1)
 
 
+def test_a_held_session_is_answered_at_every_step(rig, link, stage):
+    peer, _ = stage.script(link)
+    stage.crash()
+    rig.wait_status(held=1)
+    for _ in Move(stage, 5000).steps():
+        peer.listen(0.15)  # The filter's last check of its way out has run out by then.
+        peer.send(seq=-1)
+        peer.expect(ack=0)
+
+
 def test_a_connection_that_is_opening_outlives_its_listener_during_a_move(link, stage):
     for step in range(1, 100, 3):
         peer = ScriptedPeer(link, port=40000 + step)
