@@ -1,6 +1,6 @@
 # A2. Idle peers that are unreachable at a restart are reset when the hold ends
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the core on unusual networks, by a model that had not written it.
 
@@ -11,7 +11,14 @@ place of the restart, all survive.
 **Cause.** A splice's SYN has to reach the egress hook, so it needs a route and a resolved neighbour. Failed
 attempts do not prolong the hold.
 
-**To try.** Prolong the hold of a session for as long as an owner keeps trying to resume it.
+**Fix.** An attempt leaves the session at least 20 s if the same owner has tried before and no SYN of those attempts has reached the filter. A RST could
+not reach such a peer either. That goes on for at most 15 minutes, which is about as long as Linux retransmits. Attempts that fail for
+other reasons, such as a rule that rejects the replayed SYN, still end with the hold, or those sessions would hang.
 
-**Test.** `test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later` in
-`tests/known/test_endings.py`, which is expected to fail.
+**Tests.** `test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later` in `tests/wire/test_unanswered.py`, and
+`Crash.AttemptsThatCannotReachThePeerProlongTheHoldForAWhile` for the bound.
+
+**Cost.** A terminal on the host's own link that is switched off at a restart stays held for 15 minutes, where it was one.
+
+**What is left.** A peer that stays unreachable for longer is reset, and so is an upstream after one hold time. That one is left out on
+purpose: after a change of the host's address its attempts fail in the same way, and the application has to learn that it must connect again.

@@ -15,5 +15,9 @@ use any of them. A new table knows little of the peer.
 **To try.** Take a RST only at the last ACK, since a challenge ACK draws that one from a peer that has
 aborted. Key the ISN's hash. Reset for unsent output only on the answer to a probe.
 
+The first of those was weighed and not built. A peer that aborts with uncommitted input sends its one RST at the end of that input, which
+is where plain TCP takes it. If a firewall on the path forgets the connection at that RST, a challenge ACK draws no second one, and the session
+would stay live after an ordinary abort. With nothing uncommitted, the three numbers are equal but for a delayed ACK.
+
 **Test.** `test_a_rst_counts_only_at_the_last_ack` in `tests/known/test_endings.py`, which is expected to
 fail. It covers only the RST.

@@ -1,6 +1,6 @@
 # K21. lwIP with assertions aborts after a table loss
 
-Status: open
+Status: partly fixed
 
 **Found by** [the independent check](../independent-check.md) of 0.3.0, as its finding 45.
 
@@ -10,9 +10,18 @@ fault on the link.
 **Cause.** lwIP stops its persist timer only when an open window lets it send. After the table loss, the ACK
 for all its input came with a zero window.
 
-**To try.** For a peer without timestamps that may have had a zero window, keep the last byte's ACK back until
-it sends or acknowledges output, or for a few repeats. That belongs in `due_ack`, `pulse_window` and
-`ack_to_answer_with`, and after a refill too.
+**Fix.** When a commit or a resume moves the commit point behind a zero window, the ACK stops one byte short. It goes on when the peer
+sends more than a probe, when it is known to have the open window, or at the timer's third tick. That last case is for peers that have yet to
+time out, and so send nothing. Only a peer without timestamps and with a window scale of 3 or less is treated so, which spares Windows. It
+must not be retransmitting behind the zero window, and at least two bytes must be waiting, since Linux needs an ACK that moves.
 
-**Test.** `test_lwip_outlasts_a_reply_that_was_stored_before_a_table_loss` in `tests/known/test_peers.py`,
-which is expected to fail. It runs lwIP itself.
+A first version asked for no window scaling at all, and missed Debian's lwIP, which offers a scale of 1.
+
+**Test.** `test_lwip_outlasts_a_reply_that_was_stored_before_a_table_loss` in `tests/peers/test_lwip.py`, which runs lwIP itself.
+
+**Cost.** Such a peer gets its last ACK after an outage one round trip later, or up to about 0.7 s later if it sends nothing. Replies do not
+wait.
+
+**What is left.** If the table is lost after the commit and before the ACK has arrived, the record says that all is acknowledged, and so does
+the new table. A lower ACK could be an old one, whose window a peer ignores. lwIP with timestamps is not covered either.
+`test_lwip_outlasts_the_loss_of_every_early_window_update` is expected to fail.

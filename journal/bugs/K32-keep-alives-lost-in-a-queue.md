@@ -1,6 +1,6 @@
 # K32. Terminals with keep-alives are lost in an outage on a link with a short queue
 
-Status: open
+Status: partly fixed
 
 **Found by** the drill, with `bench/scenarios/wan-short-queue.toml`. An independent test under load found the
 cause.
@@ -10,8 +10,13 @@ cause.
 **Cause.** Each lost three keep-alives in a row on the way in, among the others' retransmissions. Those came
 in bursts because all terminals shared one kernel's timer wheel, so separate machines should suffer less.
 
-**To try.** Send unasked ACKs while a session is held. Any ACK clears Linux's count of probes.
+**Fix.** A peer that has sent two keep-alives within 5 s already got unasked ACKs after a resume. It now gets them for the first 20 s of a
+hold too, about once a second, unless it has input in flight. Any ACK clears Linux's count of probes, and these have to cross the link only
+in the direction that is idle in an outage. The finder's script then lost none of 4,500 sessions, in one run.
 
-**Test.** `test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outage` in `tests/known/test_peers.py`,
-which is expected to fail. It drops one terminal's keep-alives by a rule, since the crowd takes thousands of
-sessions.
+**Test.** `test_a_peer_with_frequent_keep_alives_gets_acks_unasked_in_an_outage` in `tests/wire/test_unanswered.py`.
+
+**Cost.** One tick and one ACK a second for each such session while it is held. They need the daemon.
+
+**What is left.** A peer gets none if fewer than two of its keep-alives have arrived. Sending them to every held session would cost 60,000
+segments a second. `test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outage` in `tests/known/test_peers.py` shows that, and is expected to fail.

@@ -1,6 +1,6 @@
 # K38. The window reopens ahead of the ACK for a request of one byte
 
-Status: open
+Status: fixed
 
 **Found by** the developers, while they [paced the recovery](../paced-recovery.md).
 
@@ -10,8 +10,10 @@ path lose the ACK behind it, a Linux peer that has used up its retries gives up 
 **Cause.** For lwIP's sake, `announce` never acknowledges the last byte in the segment that reopens the
 window.
 
-**To try.** Send ACK and window in one segment to a peer that has retransmitted behind a zero window. lwIP
-only probes there.
+**Fix.** The entry counts the peer's retransmissions behind a zero window, and a window probe clears the count. After two, the reopening
+acknowledges the last byte too. One is not enough, since lwIP retransmits if the path lost our zero window. A Linux peer that is near its
+limit has retransmitted more often than that.
 
-**Test.** `test_the_reopening_acknowledges_a_request_of_one_byte` in `tests/known/test_peers.py`, which is
-expected to fail.
+**Test.** `test_one_byte_is_acknowledged_with_the_window_if_the_peer_retries` in `tests/wire/test_unanswered.py`.
+
+**Cost.** One byte in each entry. The count goes with a lost table. A lone FIN is not counted, because lwIP probes with that too.

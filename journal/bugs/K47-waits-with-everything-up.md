@@ -1,6 +1,6 @@
 # K47. Two waits of a peer's timeout, with everything up
 
-Status: open
+Status: fixed
 
 **Found by** the simulation.
 
@@ -11,8 +11,10 @@ waits as long. Nothing is lost. Shrunk, they fail 60 and 189 of 100,000 schedule
 again when that opened. In the second, the only reopening left on a repeat of the reply, whose window the peer
 ignores.
 
-**To try.** After a pause, pass the refused input to the socket. Send a reopening as an empty segment of its
-own too.
+**Fix.** A pause refuses only data past the highest edge that the peer was ever told, and window probes. That edge does not move in a
+pause, so the input stays bounded. For the second wait, when the peer acknowledges the last of our output and has not shown that it has
+the reopening, the filter answers with a window update. It does so only when no recovery is being paced, since the daemon then repeats it.
 
-**Test.** `known.input_waits_after_a_pause` and `known.reopening_only_on_a_repeat`, two scenarios for the
-simulation, which are expected to fail.
+**Tests.** `simulation.input_waits_after_a_pause` and `simulation.reopening_only_on_a_repeat`, which now have no failure in 100,000 seeds.
+
+**Cost.** One more ACK for a session that replies just after its window has reopened.

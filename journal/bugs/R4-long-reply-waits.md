@@ -13,5 +13,8 @@ waits for the reopening, and `weight_of` puts those sessions last.
 **To try.** Queue the first 64 KiB as `Rank::repeat`. With no such bound, one download would starve all
 reopenings.
 
+That was weighed and not built. It only moves the wait to replies over 64 KiB, and it puts up to 35 more packets for each download ahead of
+every reopening, which needs measuring on the narrow links first.
+
 **Test.** `test_a_long_reply_does_not_wait_for_the_reopenings` in `tests/known/test_waits.py`, which is
 expected to fail. It checks the order of the segments among 400 sessions, and not the time.

@@ -113,6 +113,22 @@ HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, Millis now, 
   raise(s.in.received, in.start + (segment.partial ? segment.length : segment.span()));
 }
 
+// The peer's persist timer is not running if it sends more than a probe, or has the open window.
+HOLDFAST_INLINE void release_last_byte(Session& s, const Segment& segment, Incoming& in) {
+  in.frees_ack = s.window == Window::open || (segment.length != 0 && !has_probe_byte(segment));
+  if (in.frees_ack) s.keeps_last_byte = false;
+}
+
+// See ignores_zero_window().
+HOLDFAST_INLINE void count_zero_retry(Session& s, const Segment& segment, Offset start) {
+  if (has_probe_byte(segment)) {
+    s.zero_retries = 0;
+  } else if (segment.length != 0 && start == s.in.last_ack_sent && start < s.in.received &&
+             !ignores_zero_window(s)) {
+    ++s.zero_retries;
+  }
+}
+
 // Updates the session with all that the segment says.
 HOLDFAST_INLINE void take_in(Session& s, const Segment& segment, const World& world,
                              Arrival& arrival) {
@@ -127,9 +143,14 @@ HOLDFAST_INLINE void take_in(Session& s, const Segment& segment, const World& wo
   if (in.trusted && (is_waking(s) || s.window == Window::reopened)) {
     note_receipt(s, segment, in.start, in.ack, in.acks_more, world.now);
   }
+  if (in.trusted && s.keeps_last_byte) release_last_byte(s, segment, in);
+  merge_paths();
   // With the timer quiet, an empty segment answers the daemon's probe for the round trip.
   if (!is_waking(s) && segment.span() == 0) arrival.asked_at = s.asked_at;
   s.asked_at = 0;  // Even an answer with an old SEQ shows that the path works.
+  s.socket_probes = 0;
+  merge_paths();
+  if (in.trusted && is_zero(s.window)) count_zero_retry(s, segment, in.start);
   merge_paths();
   if (in.in_window && !in.overruns) take_input(s, segment, world.now, arrival);
   merge_paths();
@@ -192,6 +213,25 @@ HOLDFAST_INLINE bool outlasts_meter(const Session& s, const World& world) {
   return s.queue == Queue::limited && world.credit == Credit::unlimited;
 }
 
+// Behind a zero window, the peer's ACKs carry a SEQ that the socket has long passed. One that is
+// `movable` gets a SEQ from which the socket takes it. With nothing in flight, no new ACK would
+// make up for a window that the socket has ignored.
+HOLDFAST_INLINE void place_for_socket(Session& s, Segment& segment, const Incoming& in,
+                                      bool movable) {
+  Offset start = in.start;
+  if (movable) {
+    const bool brings_room = in.was_idle && in.trusted && segment.window != 0;
+    raise(start, brings_room ? seq_for_sockets_window(s) : s.in.socket_rcv_nxt);
+    segment.seq = input_seq(s, start);
+  }
+  merge_paths();
+  if (in.trusted && in.acks_more && !in.was_idle) {
+    s.splice.wl1 = start;
+  } else if (in.in_window) {
+    raise(s.splice.wl1, start);
+  }
+}
+
 // The segment goes on to the socket, whose answer the filter then has to let through.
 HOLDFAST_INLINE void deliver(Session& s, Segment& segment, const Incoming& in, const World& world) {
   if (in.trusted && segment.span() != 0) note_filled_hole(s, in.start, in.start + segment.span());
@@ -221,10 +261,8 @@ HOLDFAST_INLINE void deliver(Session& s, Segment& segment, const Incoming& in, c
   if (probes || is_zero(s.window) || (!empty && in.start < min(rcv_nxt, s.in.committed))) {
     s.ack_requested = true;
   }
-  // Behind a zero window, the peer's ACKs carry a SEQ that the socket has long passed.
-  if (empty && in.start < rcv_nxt && (in.brings_ack || !probes)) {
-    segment.seq = input_seq(s, rcv_nxt);
-  }
+  merge_paths();
+  place_for_socket(s, segment, in, empty && (in.brings_ack || !probes));
   merge_paths();
   translate(s, segment, in.ack);
   merge_paths();
@@ -238,7 +276,11 @@ HOLDFAST_INLINE bool is_owed_answer_too(const Session& s, const Segment& segment
   // After a table loss, input that is new to us may be the peer's last retry.
   const bool may_be_retry = s.window == Window::zero_retrying && in.in_window &&
                             segment.span() != 0 && in.start <= s.in.committed;
-  return in.owes_window || may_be_retry || (is_zero(s.window) && is_retry(s, segment, in)) ||
+  // The reopening may have left only on a repeat, and the daemon may not be there to send another.
+  const bool lacks_window = s.window == Window::reopened && in.acks_more &&
+                            s.out.acked == s.out.sent && world.credit == Credit::unlimited;
+  return in.owes_window || in.frees_ack || may_be_retry || lacks_window ||
+         (is_zero(s.window) && is_retry(s, segment, in)) ||
          (in.brings_ack && in.start == s.in.last_ack_sent - 1) || outlasts_meter(s, world);
 }
 
@@ -248,6 +290,7 @@ HOLDFAST_INLINE Verdict receive(Session& s, Segment& segment, const World& world
   Incoming& in = arrival.incoming;
   in.ack = output_offset(s, segment.ack);
   in.acks_more = in.ack > s.out.acked;
+  in.was_idle = s.out.acked >= s.splice.sent;
   in.finds_socket = has_socket(s) && !is_socket_finished(s);
   merge_paths();
   if (is_unheard(s.window) || is_refilled(s)) {
@@ -289,7 +332,10 @@ HOLDFAST_INLINE Verdict decide(Session& s, Segment& segment, const World& world,
   if (depends_on_socket(s, segment) && !world.socket_exists) {
     on(s, PhaseEvent::socket_lost, world);
   }
-  if (start == s.in.last_ack_sent - 1 && segment.span() <= 1) note_peer_probe(s, world.now);
+  if (start == s.in.last_ack_sent - 1 && segment.span() <= 1) {
+    note_peer_probe(s, world.now);
+    guard_keep_alives(s, world.now);
+  }
   merge_paths();
   return receive(s, segment, world, arrival);
 }

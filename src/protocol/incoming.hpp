@@ -10,6 +10,7 @@ struct Incoming {
   Offset start;       // SEG.SEQ
   Offset ack;         // SEG.ACK
   bool acks_more;     // SEG.ACK > SND.UNA
+  bool was_idle;      // The socket had nothing in flight when it came.
   bool is_near;       // It is no old duplicate, and lies within one largest window of our own.
   bool brings_ack;    // It lies before our window, but is taken for its ACK.
   bool in_window;     // It is acceptable (RFC 9293 section 3.10.7.4).
@@ -17,6 +18,7 @@ struct Incoming {
   bool overruns;      // Its data lies beyond the window of a paused session.
   bool finds_socket;  // There is a socket, which had not yet closed when it came.
   bool owes_window;   // It calls for a window update, which the socket would not send.
+  bool frees_ack;     // It ends the wait of the ACK for the last byte.
   // It repeats input from before the splice that the copy lacked, and is the new socket's first.
   bool brings_lost_input;
 };
@@ -58,8 +60,9 @@ HOLDFAST_INLINE void assess(Session& s, const Segment& segment, Incoming& in, Mi
                          in.start <= s.in.socket_rcv_nxt && s.in.socket_rcv_nxt < s.in.received &&
                          s.in.socket_rcv_nxt < in.start + segment.span();
   merge_paths();
-  in.overruns =
-      s.paused && segment.length != 0 && in.start >= max(s.in.offered, s.in.socket_rcv_nxt);
+  // The peer may have sent into a window that has shrunk since, and would repeat that only slowly.
+  const Offset edge = has_probe_byte(segment) ? s.in.offered : s.in.promised;
+  in.overruns = s.paused && segment.length != 0 && in.start >= max(edge, s.in.socket_rcv_nxt);
   merge_paths();
 }
 

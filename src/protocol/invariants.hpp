@@ -29,10 +29,10 @@ inline const char* check_invariants(const Session& s) {
       {!is_refilled(s) || (s.owner == 0 && is_zero(s.window)),
        "a refilled session has no owner, and a zero window"},
       {!ended || !is_zero(s.window), "a tombstone has room for a FIN"},
-      {!has_timer(s) ||
+      {!has_timer(s) || (s.timer == Timer::keep_alive && s.phase == Phase::held) ||
            (s.timer == Timer::reset ? ended
                                     : s.phase == Phase::live || s.reason == Reason::finished),
-       "the timer repeats a RST for a tombstone, and an ACK for a live or finished session"},
+       "the timer repeats a RST for a tombstone, and an ACK for a live, held or finished session"},
       {s.queue == Queue::none || was_resumed(s), "only a resumed session has a place in the queue"},
       {!is_queued(s) || is_zero(s.window), "a queued session's window is zero"},
       {s.tables_lost != 0 || s.updates.lost_wl1 == 0, "only a lost table leaves SND.WL1 unknown"},

@@ -31,6 +31,12 @@ HOLDFAST_INLINE Offset in_order_end(const Session& s) {
 // The highest ACK that the present socket would take. The peer may have more, from an earlier one.
 HOLDFAST_INLINE Offset acked_of_socket(const Session& s) { return min(s.out.acked, s.splice.sent); }
 
+// The SEQ from which the socket takes a window that comes with no new ACK. A segment from beyond a
+// hole raises its SND.WL1, and behind our zero window the peer may then go back to SND.UNA.
+HOLDFAST_INLINE Offset seq_for_sockets_window(const Session& s) {
+  return max(s.in.socket_rcv_nxt, min(s.splice.wl1, s.in.edge));
+}
+
 // The most that each end's window scale allows.
 HOLDFAST_INLINE Offset largest_local_window(const Session& s) {
   return kMaxWindowField << s.facts.agreed.local_scale;

@@ -5,6 +5,9 @@
 
 namespace holdfast::protocol {
 
+// The outage that every session is promised to survive.
+constexpr Millis kPromisedOutageMs = 20'000;
+
 enum class PhaseEvent : u8 {
   socket_lost,  // The socket or its owner has died.
   arm,          // An owner has presented a position that fits.
@@ -42,7 +45,7 @@ HOLDFAST_INLINE void on(Session& s, PhaseEvent event, const World& world) {
   const Phase phase = next(s.phase, event);
   if (phase == s.phase) return;
   // Only a session that was live starts a new hold, so attempts that keep failing do not prolong
-  // it. A deadline that an operator has extended stands.
+  // it, but see is_cut_off(). A deadline that an operator has extended stands.
   if (s.phase == Phase::live) raise(s.deadline, world.now + world.hold_ms);
   if (phase == Phase::ended) s.deadline = world.now + world.hold_ms;
   if (phase == Phase::held && s.store_id == 0) s.owner = 0;  // Any owner may have it.
@@ -51,6 +54,7 @@ HOLDFAST_INLINE void on(Session& s, PhaseEvent event, const World& world) {
   s.filled_hole = false;
   on(s, TimerEvent::stop);
   on(s, QueueEvent::leave);
+  guard_keep_alives(s, world.now);
 }
 
 HOLDFAST_INLINE void end(Session& s, Reason reason, const World& world) {
@@ -63,7 +67,7 @@ HOLDFAST_INLINE void end(Session& s, Reason reason, const World& world) {
   }
   // Linux keeps even a FIN back from a zero window.
   on(s, WindowEvent::reopen);
-  s.paused = false;
+  s.paused = s.keeps_last_byte = false;
   raise(s.in.edge, s.in.committed + kSmallWindow);
   if (reason != Reason::finished && reason != Reason::reset_by_peer) on(s, TimerEvent::reset);
 }

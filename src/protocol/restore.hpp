@@ -119,6 +119,10 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, co
   s.splice = {.input_start = link.input_start,
               .output_start = link.output_start,
               .sent = socket.sent,
+              // With output in flight or room for more, a new ACK will set it.
+              .wl1 = socket.acked == socket.sent && socket.peer_window < s.facts.agreed.peer_mss
+                         ? kNever
+                         : 0,
               .seq_shift = link.seq_shift,
               .ts_shift = link.ts_shift,
               .ifindex = link.ifindex,

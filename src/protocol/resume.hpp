@@ -124,6 +124,17 @@ HOLDFAST_INLINE void take_stored_output(Session& s, const Call& call, const Deta
   raise(s.out.sent_bound, stored.output_end + (has_flag(call, kOutputEnded) ? 1 : 0));
 }
 
+// About as long as Linux keeps a connection whose peer does not acknowledge its output.
+constexpr Millis kUnreachableMs = 900'000;
+
+// The owner tries again, and no SYN of its attempts has got as far as the filter: the host has no
+// route to the peer, or no next hop. A RST would get no further. An upstream is left out, since the
+// application can connect to it again once it is told of the end.
+HOLDFAST_INLINE bool is_cut_off(const Session& s, Millis now) {
+  return s.phase == Phase::armed && s.splice_syns == 0 && !s.facts.agreed.outbound &&
+         now - s.changed_at < kUnreachableMs;
+}
+
 HOLDFAST_INLINE Status arm(Session& s, const Claimant& who, Call& call, Detail& stored,
                            const World& world, Made& made) {
   const bool fresh = has_flag(call, kFresh);
@@ -138,11 +149,13 @@ HOLDFAST_INLINE Status arm(Session& s, const Claimant& who, Call& call, Detail& 
     announce_reset(s, made);
     return Status::ended;
   }
+  if (!fresh && is_cut_off(s, world.now)) {
+    raise(s.deadline, world.now + min(world.hold_ms, kPromisedOutageMs));
+  }
   if (is_refilled(s)) take_stored_output(s, call, stored);
-  s.in.committed = stored_input(s, call);
-  raise(s.in.received, s.in.committed);
-  s.in.fragment_bound = 0;
   if (has_flag(call, kInputEnded)) s.in.fin = call.input;
+  set_committed(s, stored_input(s, call));
+  s.in.fragment_bound = 0;
   raise(s.out.acked, stored.output_begin);
   raise(s.out.sent, s.out.acked);
   s.splice.output_start = min(s.out.acked, stored.output_end);

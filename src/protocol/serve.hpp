@@ -12,8 +12,7 @@ namespace call {
 
 // Moves the commit point forward. Returns whether the peer is to be told now.
 HOLDFAST_INLINE bool commit(Session& s, Offset offset, bool reply_follows, Millis now) {
-  s.in.committed = offset;
-  raise(s.in.received, offset);
+  set_committed(s, offset);
   s.may_hide_input = false;  // An ACK that moves clears the peer's count of retries.
   // A peer that is still retrying after a stall has to get its next zero window at once.
   if (!is_zero(s.window)) s.in.waiting_since = now;
@@ -67,6 +66,7 @@ HOLDFAST_INLINE Status close(Session& s, const World& world, Made& made) {
   // The socket may have had the last ACK in a fragment, which only it could check.
   if (s.out.highest_ack > s.out.fin) s.out.acked = s.out.sent = s.out.highest_ack;
   if (!is_output_finished(s)) return Status::unfinished;
+  s.keeps_last_byte = false;
   if (s.in.committed == s.in.fin) ++s.in.committed;
   raise(s.in.received, s.in.committed);
   if (s.in.committed > s.in.last_ack_sent) announce(s, made, world.now);

@@ -43,7 +43,7 @@ HOLDFAST_INLINE bool scales(const Session& s, const Segment& syn) {
 // Takes the socket's own numbers from its SYN or SYN-ACK.
 HOLDFAST_INLINE void join(Session& s, const Segment& syn, Offset input_start, const World& world) {
   Splice& splice = s.splice;
-  splice.input_start = input_start;
+  splice.input_start = splice.wl1 = input_start;
   splice.sent = splice.output_start;
   splice.seq_shift = (output_seq(s, splice.output_start - 1) - Offset{syn.seq.raw}).raw;
   splice.ts_shift = (read_clock(s.clock, world.now) - Offset{syn.tsval.raw}).raw;

@@ -36,7 +36,7 @@ HOLDFAST_INLINE bool needs_plain_ack(const Session& s, const Segment& segment, O
 HOLDFAST_INLINE Offset ack_to_answer_with(const Session& s, const Segment& segment, Millis now) {
   const bool waits = (is_queued(s) && now - s.changed_at < kLongRetryMs) ||
                      (is_zero(s.window) && has_probe_byte(segment));
-  return waits ? s.in.last_ack_sent : s.in.committed;
+  return waits ? s.in.last_ack_sent : ack_point(s);
 }
 
 // Turns the segment into our ACK.
@@ -80,7 +80,11 @@ HOLDFAST_INLINE Verdict tombstone(Session& s, Segment& segment, Offset start, co
     raise(s.in.received, s.in.committed);
   }
   if (segment.span() == 0 && start >= s.in.last_ack_sent) return Verdict::absorb;
-  pass_lost_wl1(s);  // Linux keeps its FIN back until it has taken a window.
+  // Linux keeps its FIN back until it has taken a window, from a SEQ that lies in its own.
+  if (segment.ack == output_seq(s, s.out.acked)) {
+    raise(s.out.edge, s.out.acked + peer_window(s, segment));
+  }
+  pass_lost_wl1(s);
   // RFC 9293 section 3.10.7.4: a repeated FIN starts the wait again.
   if (segment.has(kFin) && data_end == s.in.fin) s.deadline = world.now + world.hold_ms;
   return Verdict::acknowledge;

@@ -11,6 +11,8 @@ constexpr Millis kUnclaimedMs = 1000;
 // After this long it goes to any owner that wants it. Its listener may be that of a fenced process
 // which is still frozen, and the kernel goes on giving such a listener its share of connections.
 constexpr Millis kNeglectedMs = 3000;
+// A peer that has yet to time out sends nothing when its window reopens, so it cannot show that.
+constexpr u8 kRepeatsWithoutLastByte = 2;
 
 HOLDFAST_INLINE bool is_unattended(const Session& s, bool owner_alive, Millis now) {
   const bool unowned = s.phase == Phase::unprotected ? s.owner == 0 || !owner_alive
@@ -83,16 +85,24 @@ HOLDFAST_INLINE void repeat_reset(Session& s, Made& made, const World& world) {
 }
 
 HOLDFAST_INLINE void repeat_ack(Session& s, Made& made, Millis now) {
+  if (s.repeats >= kRepeatsWithoutLastByte) s.keeps_last_byte = false;
   if (is_pulsed(s.window)) return pulse_window(s, made, now);
   // Output carries the ACK and the window itself, and the probe's answer sets it off. But a peer
   // ignores its window if we have used a higher SEQ.
-  if (!has_output_on_its_way(s) || s.out.acked < s.updates.zero_end) send_ack(s, made, now);
+  if (!has_output_on_its_way(s) || s.out.acked < s.updates.zero_end ||
+      ack_point(s) > s.in.last_ack_sent)
+    send_ack(s, made, now);
   if (s.timer == Timer::probe || has_output_on_its_way(s)) make_probe(s, made.add(), now);
 }
 
 HOLDFAST_INLINE void keep_alive(Session& s, Made& made, const World& world) {
   const Millis now = world.now;
-  if (!needs_acks_unasked(s, now) && s.updates.floor <= s.out.acked) {
+  if (s.phase == Phase::held) {
+    if (!needs_acks_unasked(s, now)) return on(s, TimerEvent::done);
+    // A peer with input in flight sends no keep-alives.
+    if (s.in.received > s.in.last_ack_sent) return;
+    s.peer_probed_at = now;  // It would have, but for these ACKs.
+  } else if (!needs_acks_unasked(s, now) && s.updates.floor <= s.out.acked) {
     if (!may_get_late_zero(s, world)) return on(s, TimerEvent::done);
     // At first the recovery may need the link, so only a zero window that has just left is undone.
     if (now - s.zero_at >= kReorderMs && now - s.first_tick_at < kSlowGapMs) return;

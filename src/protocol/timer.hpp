@@ -84,6 +84,11 @@ HOLDFAST_INLINE bool needs_acks_unasked(const Session& s, Millis now) {
          now - s.changed_at < kBacklogMs;
 }
 
+// In an outage it is the retransmissions of the other peers that can fill the link.
+HOLDFAST_INLINE void guard_keep_alives(Session& s, Millis now) {
+  if (s.phase == Phase::held && needs_acks_unasked(s, now)) on(s, TimerEvent::guard);
+}
+
 // The path may deliver a zero window after its reopening. Stacks that take a window from any
 // segment then shut theirs again, and those are the ones that never probe.
 HOLDFAST_INLINE bool may_get_late_zero(const Session& s, const World& world) {

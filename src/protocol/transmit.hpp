@@ -21,7 +21,7 @@ HOLDFAST_INLINE bool has_output_on_its_way(const Session& s) {
 // The ACK number for the socket's own segments. Behind a zero window, a peer with nothing in flight
 // would begin to probe, so a queued session's ACK waits for the reopening.
 HOLDFAST_INLINE Offset due_ack(const Session& s) {
-  return s.filled_hole || is_queued(s) ? s.in.last_ack_sent : s.in.committed;
+  return s.filled_hole || is_queued(s) ? s.in.last_ack_sent : ack_point(s);
 }
 
 // Writes the numbers and the window of a segment that starts at `seq`.
@@ -88,10 +88,10 @@ HOLDFAST_INLINE void make_reset(Segment& segment, Seq expected) {
 HOLDFAST_INLINE void pulse_window(Session& s, Made& made, Millis now) {
   // The zero window needs a higher SEQ, which must still lie in the peer's window.
   const Offset seq = max(min(update_seq(s), s.out.edge - 2), s.out.acked);
-  make_ack_at(s, made.add(), seq, s.in.committed, now, true);
+  make_ack_at(s, made.add(), seq, ack_point(s), now, true);
   make_probe(s, made.add(), now, true);
   shut_window(s, s.window == Window::zero_retrying);
-  make_ack(s, made.add(), s.in.committed, now);
+  make_ack(s, made.add(), ack_point(s), now);
 }
 
 // The next segment for the peer carries the room, and the timer repeats it.
@@ -103,20 +103,22 @@ HOLDFAST_INLINE void reopen_window(Session& s) {
 // RFC 9293 section 3.10.7.4 lets a peer put aside a segment beyond its RCV.NXT, with its ACK and
 // window. So while our SEQ is ahead of the output, the ACK goes out from both places.
 HOLDFAST_INLINE void send_ack(Session& s, Made& made, Millis now) {
-  if (is_seq_ahead(s)) make_ack_at(s, made.add(), plain_seq(s), s.in.committed, now);
-  make_ack(s, made.add(), s.in.committed, now);
+  if (is_seq_ahead(s)) make_ack_at(s, made.add(), plain_seq(s), ack_point(s), now);
+  make_ack(s, made.add(), ack_point(s), now);
 }
 
 // Tells the peer the commit point. A zero window is reopened first, because lwIP fails an assertion
 // if all its input is acknowledged while it still probes the window. That reopening acknowledges
-// one byte if there are more. Should it arrive alone, a peer that has used up its retries would
-// otherwise give up at its next timeout. It must also come from past any SEQ of a lost table's.
+// one byte if there are more, or if the peer does not probe. Should it arrive alone, a peer that
+// has used up its retries would otherwise give up at its next timeout. It must also come from past
+// any SEQ of a lost table's.
 HOLDFAST_INLINE void announce(Session& s, Made& made, Millis now) {
   if (is_zero(s.window)) {
     reopen_window(s);
     if (s.in.committed > s.in.last_ack_sent) {
       if (may_be_behind_wl1(s)) pass_lost_wl1(s);
-      make_ack(s, made.add(), min(s.in.last_ack_sent + 1, s.in.committed - 1), now);
+      const Offset most = ignores_zero_window(s) ? ack_point(s) : s.in.committed - 1;
+      make_ack(s, made.add(), min(s.in.last_ack_sent + 1, most), now);
     }
   }
   send_ack(s, made, now);

@@ -41,9 +41,15 @@ HOLDFAST_INLINE constexpr bool is_pulsed(Window window) {
   return window == Window::zero_unheard || window == Window::zero_retrying;
 }
 
+// The most that the peer may be told now. lwIP fails an assertion if all its input is acknowledged
+// while its persist timer runs, and only sending into an open window stops that timer.
+HOLDFAST_INLINE constexpr Offset ack_point(const Session& s) {
+  return s.keeps_last_byte ? max(s.in.committed - 1, s.in.last_ack_sent) : s.in.committed;
+}
+
 // Only an ACK that moves makes it safe to open such a window for good.
 HOLDFAST_INLINE constexpr bool needs_pulse(const Session& s) {
-  return is_pulsed(s.window) && s.in.committed == s.in.last_ack_sent;
+  return is_pulsed(s.window) && ack_point(s) == s.in.last_ack_sent;
 }
 
 // The table in docs/architecture.md.
@@ -72,6 +78,23 @@ HOLDFAST_INLINE constexpr Window next(Window window, WindowEvent event) {
 HOLDFAST_INLINE void on(Session& s, WindowEvent event) {
   s.window = next(s.window, event);
   if (!is_zero(s.window)) on(s, QueueEvent::opened);
+}
+
+// The peer goes on retransmitting behind our zero window, as Linux does. Once is not enough to
+// tell, since the path may have lost that window.
+HOLDFAST_INLINE constexpr bool ignores_zero_window(const Session& s) { return s.zero_retries >= 2; }
+
+// Moves the commit point. A peer that may be lwIP, as that is usually built, may be waiting behind
+// our zero window with all of that input. Any other needs an ACK that moves.
+HOLDFAST_INLINE void set_committed(Session& s, Offset offset) {
+  constexpr u8 kSmallScale = 3;  // BSD, Linux and Windows offer 6 or more.
+  const bool is_small = !s.facts.agreed.timestamps && s.facts.agreed.peer_scale <= kSmallScale;
+  s.in.committed = offset;
+  raise(s.in.received, offset);
+  if (is_small && is_zero(s.window) && !ignores_zero_window(s) && offset > s.in.last_ack_sent + 1) {
+    s.keeps_last_byte = true;
+  }
+  if (offset > s.in.fin) s.keeps_last_byte = false;
 }
 
 // The socket has input that the application has yet to commit, and that commit will reopen.

@@ -15,10 +15,3 @@ holdfast_add_pytest(JOBS 4 LABELS nosan FILES
   test_table_losses.py
   test_waits.py)
 set_tests_properties(known.test_procedures PROPERTIES FIXTURES_REQUIRED release_0_2_0)
-
-# These fail in about one schedule of a thousand, too seldom for tests/simulation/scenarios/open.
-foreach(name IN ITEMS input_waits_after_a_pause reopening_only_on_a_repeat)
-  add_test(NAME known.${name} COMMAND simulation --schedules 30000 --threads 1
-                                      --scenario ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${name}.json)
-  set_tests_properties(known.${name} PROPERTIES LABELS nosan WILL_FAIL TRUE)
-endforeach()

@@ -4,24 +4,9 @@ import socket
 import struct
 import time
 
-from harness import TERMINAL, Stage, expect_reset, wait_until
+from harness import Stage, expect_reset, wait_until
 from harness.rig import MODEST_TABLES, program
-from known import PROMPTLY, exchange_all, known_issue, say, served
-
-
-@known_issue("K39", "after a table loss, a repeated FIN draws a RST in place of the last ACK")
-def test_a_repeated_fin_is_acknowledged_after_a_table_loss(rig, link, stage):
-    """The application closes without waiting for the peer's FIN."""
-    peer, session = stage.script(link)
-    session.end_output()
-    wait_until(session.end_acknowledged, "the ACK for our FIN")
-    session.close()
-    peer.send(flags="F.")
-    peer.expect(ack=1)
-    rig.drop_state()
-    peer.listen()
-    peer.send(seq=0, flags="F.")
-    assert peer.expect().flags == "."
+from known import PROMPTLY, known_issue, say, served
 
 
 @known_issue("K19", "a RST is taken at three sequence numbers, where plain TCP takes one")
@@ -66,20 +51,6 @@ def test_another_service_does_not_keep_a_hold_from_ending(rig):
         time.sleep(0.2)
     assert select.select([talk.peer], [], [], PROMPTLY)[0], "the peer's retries drew no RST"
     expect_reset(talk.peer)
-
-
-@known_issue("A2", "a session cannot resume while its peer is unreachable, and its hold runs out",
-             timing=True)
-def test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later(rig):
-    rig.start_daemon(hold_seconds=3)
-    gateway = rig.start_gateway(workers=1)
-    terminals = served(rig, 3)
-    rig.net.host.ip(f"route add unreachable {TERMINAL}")
-    gateway.kill()
-    rig.start_gateway(workers=1)
-    time.sleep(6)
-    rig.net.host.ip(f"route del unreachable {TERMINAL}")
-    exchange_all(terminals)
 
 
 @known_issue("A10", "a RST that arrives while the table is resized is dropped", timing=True)

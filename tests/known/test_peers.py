@@ -1,30 +1,11 @@
 """Peers that give up or abort, although a stopped plain server would have kept them."""
-import os
 import socket
 import time
 
-import pytest
-
-from harness import LEGACY, PORT, Stage, wait_until
-from harness.link import open_tun, route_peers_to
+from harness import LEGACY, Stage, wait_until
 from harness.model import ModelPeer
 from harness.rig import program
 from known import PROMPTLY, known_issue, say
-
-
-@known_issue("K38", "the window reopens ahead of the ACK for a request of one byte")
-def test_the_reopening_acknowledges_a_request_of_one_byte(rig, link, stage):
-    """If an open window arrives alone, Linux gives up at its next timeout once past its limit."""
-    peer, session = stage.script(link)
-    say(peer, session, b"?")
-    stage.crash()
-    rig.wait_status(held=1)
-    for _ in range(3):
-        peer.listen(1)
-        peer.send(b"?", seq=0)
-        peer.expect(window=0)
-    stage.replace(session, input=1)
-    assert peer.expect(window=bool).ack == 1
 
 
 @known_issue("K36", "nothing answers between a table loss and the rebuild", timing=True)
@@ -60,7 +41,7 @@ def test_a_strict_peer_with_a_full_buffer_outlasts_an_outage(rig, link, stage):
         assert not peer.gave_up
 
 
-@known_issue("K32", "a held session is sent nothing that would make up for lost keep-alives",
+@known_issue("K32", "a peer whose first keep-alives are all lost is sent nothing in their place",
              timing=True)
 def test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outage(rig, stage):
     """On a shared link with a short queue, it is the others' retransmissions that push them out."""
@@ -107,49 +88,3 @@ def test_a_window_reopens_after_table_losses_that_were_not_counted(rig, link):
         peer.send(seq=5)  # An empty window probe.
         time.sleep(1)
     assert max(each.seq for each in peer.listen() if each.window) >= wl1
-
-
-@pytest.fixture
-def lwip(rig, stage):
-    """lwIP's process and its conversation. It probes a zero window, with 100 bytes outstanding."""
-    tun = open_tun(rig.net.router, "peers")
-    route_peers_to(rig.net.router, "peers")
-    stack = rig.spawn(program("holdfast-peer-lwip"), str(tun), namespace=rig.net.terminal,
-                      pass_fds=[tun])
-    os.close(tun)
-    wait_until(lambda: rig.net.terminal.run("ss", "-Hltn"), "the stack's listener")
-    talk = stage.accept(rig.connect("127.0.0.1"),
-                        lambda: stage.capture.trace(stage.capture.segments()[0].source[1]))
-    talk.exchange(100, 100)
-    talk.peer_sends(100)
-    talk.app_reads(100)
-    stage.crash()
-    wait_until(lambda: talk.trace().from_peer[-1].length == 1, "a window probe")
-    return stack, talk
-
-
-def assert_lwip_carries_on(stack, talk):
-    time.sleep(2)  # Its persist timer ticks twice a second.
-    assert stack.running(), stack.output()
-    talk.verify()
-
-
-@known_issue("K21", "after a table loss, lwIP gets its ACK with a zero window, and aborts",
-             timing=True)
-def test_lwip_outlasts_a_reply_that_was_stored_before_a_table_loss(rig, stage, lwip):
-    stack, talk = lwip
-    rig.drop_state()
-    talk.committed, talk.written = talk.read, talk.written + 100
-    stage.restart()
-    assert_lwip_carries_on(stack, talk)
-
-
-@known_issue("K22", "lwIP aborts if the reopening is lost and the ACK behind it arrives",
-             timing=True)
-def test_lwip_outlasts_the_loss_of_one_window_update(rig, stage, lwip):
-    stack, talk = lwip
-    whole = (stage.capture.segments()[0].seq + 1 + talk.sent) % 2**32
-    with rig.net.dropping(f"tcp sport {PORT} tcp window != 0 tcp ackseq != {whole}"):
-        stage.restart()
-        talk.exchange(0, 0)
-    assert_lwip_carries_on(stack, talk)

@@ -19,4 +19,5 @@ if(NOT HOLDFAST_SANITIZE)
 endif()
 
 holdfast_add_pytest(JOBS 16 LABELS nosan FILES test_model.py test_small_stacks.py test_stacks.py)
+holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_lwip.py)
 set_tests_properties(peers.test_model peers.test_stacks PROPERTIES COST 80)

@@ -58,6 +58,13 @@ TEST(Coincidence, ANewSocketProbesWithOutputThatThePeerMayAlreadyHave) {
   t.kill_application();
   t.peer_sends({.ack = 100, .window = 0});
   t.resume({.output_end = 500});
+  for (int answered = 0; answered < 5; ++answered) {
+    EXPECT_TRUE(t.socket_sends({.seq = 99}).starts_with("peer: seq 99 "));
+    t.peer_sends({.ack = 100, .window = 0});
+  }
+  for (int unanswered = 0; unanswered < 2; ++unanswered) {
+    EXPECT_TRUE(t.socket_sends({.seq = 99}).starts_with("peer: seq 99 "));
+  }
   EXPECT_EQ(t.socket_sends({.seq = 99}), "socket: seq 0 ack 100 win 1024");
 }
 
@@ -71,6 +78,7 @@ TEST(Coincidence, ItDoesSoAfterATableLossEvenIfACommitHasReopenedOurWindow) {
   t.peer_sends({.ack = 100, .window = 0});
   t.resume(kStore);
   t.commit(7);
+  for (int unanswered = 0; unanswered < 2; ++unanswered) t.socket_sends({.seq = 99, .ack = 7});
   EXPECT_EQ(t.socket_sends({.seq = 99, .ack = 7}), "socket: seq 7 ack 100 win 1024");
 }
 

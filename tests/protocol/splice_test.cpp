@@ -66,7 +66,7 @@ TEST(Crash, NothingIsKeptFromBeyondTheWindow) {
 TEST(Crash, ARepeatedFinIsAnsweredOnlyAFewTimesAtOnce) {
   Trace t;
   t.kill_application();
-  for (Millis copy = 0; copy <= kSpareFinAnswers; ++copy) {
+  for (int copy = 0; copy < 4; ++copy) {
     EXPECT_EQ(t.peer_sends({.flags = kAck | kFin}), "peer: seq 0 ack 0 win 0");
   }
   t.wait(kFinAnswerGapMs - 1);
@@ -86,6 +86,18 @@ TEST(Crash, AttemptsThatFailDoNotProlongTheHold) {
   t.wait(Trace::kHoldMs / 4);
   t.call(Op::tick);
   EXPECT_EQ(t.session().reason, Reason::hold_expired);
+}
+
+TEST(Crash, AttemptsThatCannotReachThePeerProlongTheHoldForAWhile) {
+  Trace t = crashed();
+  const Millis began_at = t.now();
+  while (t.session().reason == Reason::none && t.now() - began_at < 2 * kUnreachableMs) {
+    t.arm({.input = 6, .output_end = 20});
+    t.wait(1000);
+    t.call(Op::tick);
+  }
+  EXPECT_EQ(t.session().reason, Reason::hold_expired);
+  EXPECT_EQ(t.now() - began_at, 919'000);
 }
 
 TEST(Crash, TheHoldEndsWithAResetAtThePeersOwnNumber) {

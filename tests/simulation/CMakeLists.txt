@@ -22,8 +22,9 @@ set_tests_properties(simulation.schedules PROPERTIES PROCESSORS 4)
 
 # Situations that once failed, and are too rare for the batch above. Each runs with many seeds, so
 # it does not depend on the number of steps that the protocol takes.
-# Those in scenarios/open show known issues, and are expected to fail.
-file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.json scenarios/open/*.json)
+# Those in scenarios/rare need more seeds. Those in scenarios/open show known issues, and are
+# expected to fail.
+file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.json scenarios/*/*.json)
 foreach(scenario IN LISTS scenarios)
   cmake_path(GET scenario STEM name)
   set(run NAME simulation.${name} COMMAND simulation --scenario ${scenario} --threads 1)
@@ -32,6 +33,9 @@ foreach(scenario IN LISTS scenarios)
     set_tests_properties(simulation.${name} PROPERTIES LABELS nosan
                          PASS_REGULAR_EXPRESSION "--seed [0-9]+: (liveness|pace)"
                          FAIL_REGULAR_EXPRESSION "--seed [0-9]+: (promise|invariant|calls)")
+  elseif(scenario MATCHES "/rare/[^/]*$")
+    add_test(${run} --schedules 50000)
+    set_tests_properties(simulation.${name} PROPERTIES LABELS nosan)
   else()
     add_test(${run} --schedules 2000)
   endif()

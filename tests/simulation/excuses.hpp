@@ -47,7 +47,7 @@ constexpr auto kBudgets = std::to_array<Budget>({
     {"table_lost_without_version", 30'000},
     {"unknown_to_host", 50'000},
     {"hold_expired", 4200},
-    {"late_fin", 400},
+    {"late_fin", 60},
     {"packets_lost", 2900},
     {"nobody_running", 1000},
     {"own_window_shut", 30},

@@ -62,7 +62,6 @@ void Simulation::lose_table(bool with_crash) {
   if (host_.record() && host_.record()->state.version == 0) {
     excuses_.allow_reset(Ending::table_lost_without_version, kAfterHold);
   }
-  if (has_closed_) excuses_.allow_reset(Ending::late_fin, 2 * kHold);
   // Only its answer to a probe can show that a peer has nothing in flight, and a socket that
   // outlives the table gets no input from the copy.
   const Tcp& peer = terminal_.tcp();

@@ -149,10 +149,7 @@ void Host::reboot(Time duration) {
 
 void Host::refill() {
   const Reason ended = record_ ? record_->state.ended : Reason::none;
-  const bool has_both_fins =
-      record_ && record_->progress.input_ended && record_->progress.output_ended;
-  if ((ended == Reason::finished && !has_both_fins) || ended == Reason::reset_by_peer)
-    record_.reset();
+  if (ended == Reason::reset_by_peer) record_.reset();
   if (record_) {
     Request request =
         request_for(record_->ticket, record_->progress,

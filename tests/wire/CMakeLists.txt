@@ -15,6 +15,7 @@ holdfast_add_pytest(JOBS 8 LABELS nosan FILES
   test_path.py
   test_random.py
   test_resets.py
+  test_unanswered.py
   test_waking.py
   test_windows.py
   test_wrap.py)

@@ -204,3 +204,18 @@ def test_a_peer_may_reconnect_from_the_same_port_at_once(stage):
         talk.session.close()
         talk.peer.close()
         stage.conversations.clear()
+
+
+def test_a_repeated_fin_is_acknowledged_after_a_table_loss(rig, tun, stage):
+    """The application closes without waiting for the peer's FIN."""
+    peer, session = stage.script(tun)
+    session.end_output()
+    wait_until(session.end_acknowledged, "the ACK for our FIN")
+    session.close()
+    peer.send(flags="F.")
+    peer.expect(ack=1)
+    rig.drop_state()
+    peer.listen()
+    peer.send(seq=0, flags="F.")
+    peer.expect(".", ack=1)
+    assert not peer.was_reset

@@ -64,11 +64,7 @@ void keep_latest(std::vector<Record>& found) {
 
 // The peer may not have heard our RST yet, or the ACK for its FIN, unless it has connected again.
 bool needs_tombstone(const Record& record, Sockets& sockets) {
-  const bool has_both_fins = record.progress.input_ended && record.progress.output_ended;
-  if (record.state.ended == Reason::reset_by_peer ||
-      (record.state.ended == Reason::finished && !has_both_fins)) {
-    return false;
-  }
+  if (record.state.ended == Reason::reset_by_peer) return false;
   const auto socket = sockets.find(record.origin.flow, record.origin.scope);
   return !socket || socket->state == TCP_TIME_WAIT;
 }

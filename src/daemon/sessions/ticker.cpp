@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
-#include "protocol/timer.hpp"
+#include "protocol/phase.hpp"
 
 namespace holdfast::daemon {
 
@@ -14,8 +14,6 @@ namespace {
 
 // The thread comes round at least twice a second, so a longer gap means that it was stopped.
 constexpr Millis kAbsenceMs = 2000;
-// The outage that every session is promised to survive.
-constexpr Millis kGraceMs = 20'000;
 
 // A clock that runs only while this thread does not, so that a long sweep is no absence.
 Millis time_not_running() {
@@ -35,7 +33,8 @@ void Ticker::make_up_for_absence() {
     setup->tables->for_each_session([&](const filter::Entry& entry) {
       const auto service = setup->services.find(entry.session.service);
       if (!protocol::is_held(entry.session) || service == setup->services.end()) return;
-      const Millis grace = std::min(kGraceMs, Millis{service->second.hold_seconds} * 1000);
+      const Millis grace =
+          std::min(protocol::kPromisedOutageMs, Millis{service->second.hold_seconds} * 1000);
       calls.push_back(
           {.flow = entry.flow, .id = entry.session.facts.id, .delay_ms = static_cast<u32>(grace)});
     });

@@ -1,0 +1,72 @@
+"""Peers that cannot be heard or reached for a while, or have no retry to spare."""
+import time
+
+import pytest
+
+from harness import LEGACY, TERMINAL, pattern, wait_until
+from support import carries_on, say
+
+
+def test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later(rig):
+    hold = 6
+    rig.start_daemon(hold_seconds=hold)
+    gateway = rig.start_gateway(workers=1)
+    terminal = rig.terminal()
+    terminal.exchange()
+    rig.net.host.ip(f"route add unreachable {TERMINAL}")
+    gateway.kill()
+    rig.start_gateway(workers=1)
+    time.sleep(hold + 2)
+    rig.net.host.ip(f"route del unreachable {TERMINAL}")
+    terminal.exchange()
+
+
+def test_a_peer_with_frequent_keep_alives_gets_acks_unasked_in_an_outage(rig, tun, stage):
+    """On a link with a short queue, the others' retransmissions push its keep-alives out."""
+    peer, session = stage.script(tun)
+    stage.crash()
+    rig.wait_status(held=1)
+    peer.send(seq=-1)
+    peer.send(seq=-1)
+    for _ in range(2 + 3):
+        peer.expect(".", ack=0, length=0)
+    session = stage.replace(session)
+    peer.expect(window=bool)
+    carries_on(peer, session)
+
+
+@pytest.mark.parametrize("flags, ack", [("P.", 1), (".", 0)], ids=["retries", "probes"])
+def test_one_byte_is_acknowledged_with_the_window_if_the_peer_retries(rig, tun, stage, flags, ack):
+    """If an open window arrives alone, Linux gives up at its next timeout once past its limit. lwIP
+    probes, and aborts if the ACK does not come after the window."""
+    peer, session = stage.script(tun)
+    peer.send(b"?", flags="P.")
+    assert session.read(1) == b"?"
+    stage.crash()
+    rig.wait_status(held=1)
+    for each in ["P.", "P.", "P.", flags]:
+        peer.send(b"?", seq=0, flags=each)
+        peer.expect(window=0)
+    stage.replace(session, input=1)
+    assert peer.expect(window=bool).ack == ack
+    peer.expect(ack=1)
+
+
+@pytest.mark.parametrize("table_lost", [False, True], ids=["live", "table-lost"])
+def test_a_window_update_counts_after_the_peer_has_gone_back_to_a_hole(rig, tun, stage, table_lost):
+    """Behind our zero window, BSD goes back to SND.UNA, which lies below the socket's SND.WL1."""
+    peer, session = stage.script(tun, LEGACY)
+    say(peer, session, 100)
+    peer.room_until = 1000
+    peer.send()
+    session.write(pattern(0, 5000))
+    peer.expect_stream(pattern(0, 1000))
+    peer.expect(seq=999)  # A window probe, so the socket has nothing in flight.
+    peer.inject(peer.segment(pattern(200, 300), seq=200))
+    peer.expect(seq=1000, ack=100)
+    if table_lost:
+        rig.drop_state()
+        wait_until(lambda: rig.status()["live"] == 1, "the socket's new entry")
+    peer.room_until = 2**62
+    peer.send()
+    peer.expect_stream(pattern(0, 5000))
