@@ -11,13 +11,15 @@ namespace holdfast {
 
 class Owner;
 class Ticket;
+struct ResumeRequest;
 
 // The numbers that are kept for a store beside the version records. See docs/ticket-format.md.
 enum class Mark : std::uint64_t {
   application = 0,                  // Owner::store_mark().
   change = 0x4846'4348'414e'4745,   // The store's last change.
   backlog = 0x4846'4241'434b'4c47,  // Its records for the back end. The top bit is always set.
-  // The values of `change` and `application` that a stale copy found, or zero.
+  // The values of `change` and `application` that a stale copy found, or zero. The top bit of the
+  // second is set once such a copy has kept a stored session.
   displaced_change = 0x4846'4449'5350'4348,
   displaced_sequence = 0x4846'4449'5350'5351,
 };
@@ -39,8 +41,11 @@ class StoreMarks {
   // Gives how many.
   [[nodiscard]] std::size_t reset_missing(
       const std::function<bool(std::uint64_t)>& is_stored) const;
-  // After Judged::lost_by_another_copy: no further copy of the store gets that verdict.
-  void claim_lost_session(std::uint64_t id) const;
+  // Of a session that has ended: its record still has that version, and claim_end() was not called.
+  [[nodiscard]] bool is_unclaimed(const ResumeRequest& request) const;
+  // This copy of the store deals with the end of that session. No other then finds it unclaimed, or
+  // gets Judged::lost_by_another_copy.
+  void claim_end(std::uint64_t id) const;
 
  private:
   Owner& owner_;

@@ -11,9 +11,18 @@ Status: partly fixed
 **Fix.** A stale copy notes the marks that it found. A copy whose last opening began before them, and which reaches them, is the one that was displaced. It gives callbacks for all its ended
 sessions and clears the note, so that its twin cannot. Reaching the marks is not enough, since every backup of the old copy would.
 
-**What is left.** An old copy that keeps any stored session, such as an idle one, clears the note. It may give that session's callbacks, and once the version record is freed nothing says
-which sessions those were. Then the input of sessions that ended by themselves is kept in `undelivered` rows, with no step. A cure needs a note for each session. Release 0.3.0 does not clear the note.
+**A second fix.** At first an old copy that kept any stored session, such as an idle one, cleared the note, since it may give that session's callbacks. Now it only says so in the note.
+When a session ends under such a copy, the copy takes the version out of that session's record, before anything that follows is released. So the displaced copy inherits each ended session whose
+record still has its version. The note is cleared after a hold time of serving, or a deliberate restore would keep its place from the next mistake.
 
-**Test.** `test_a_session_that_ended_by_itself_survives_starts_on_old_copies` in `tests/server/test_lineage.py`. Its case with an idle session is expected to fail.
+**Options that lost.** Counting the kept sessions gives up as soon as one of them ends. Taking the version out of every record at its end needs no note, but then a session whose closed
+step was waiting at the crash belongs to nobody.
+
+**What is left.** A session whose record has been freed, if the old copy kept any session. That takes a hold time from the session's end, a new connection from the same port, or a reboot
+between the two starts. Nothing outside the old copy then says whether it has closed that session, and a second closed step could reverse a payment twice. Its input is kept in
+`undelivered` rows, with no step. Release 0.3.0 keeps neither the note nor the records in this way.
+
+**Tests.** In `tests/server/test_lineage.py`: `test_a_session_that_ended_by_itself_survives_starts_on_old_copies`, `test_one_copy_closes_a_session_that_both_have`, and
+`test_going_back_after_an_ended_sessions_record_has_gone`, one case of which is expected to fail.
 
 **Cost.** Two more places for marks after a restore.

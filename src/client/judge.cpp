@@ -380,13 +380,20 @@ std::size_t reset_missing(Shim& shim, const std::function<bool(std::uint64_t)>& 
                             make_error_code(Errc::stale_store));
 }
 
-void claim_lost_session(Shim& shim, std::uint64_t id) {
+bool is_unclaimed(Shim& shim, const ResumeRequest& request) {
   const auto map = shim.link().records();
-  auto held = map->find(id);
-  if (!held || held->state().ended != Reason::stale_store) return;
-  VersionState next = held->state();
-  next.ended = Reason::aborted;
-  std::ignore = held->swap(next);  // It fails only if the daemon has just freed the record.
+  return Case{&request, map->find(request.ticket.id())}.is_current() == true;
+}
+
+// A record without a version vouches for no copy of the store.
+void claim_end(Shim& shim, std::uint64_t id) {
+  const auto map = shim.link().records();
+  for (auto held = map->find(id); held && held->state().versioned; held = map->find(id)) {
+    VersionState next = held->state();
+    next.versioned = false;
+    if (next.ended == Reason::stale_store) next.ended = Reason::aborted;
+    if (held->swap(next)) return;
+  }
 }
 
 Judged make_record(Shim& shim, const TicketContents& ticket, std::uint32_t mark,

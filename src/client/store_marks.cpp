@@ -42,8 +42,13 @@ std::size_t StoreMarks::reset_missing(const std::function<bool(std::uint64_t)>& 
   return shim ? client::reset_missing(*shim, is_stored) : 0;
 }
 
-void StoreMarks::claim_lost_session(std::uint64_t id) const {
-  if (const auto& shim = owner_.impl().shim) client::claim_lost_session(*shim, id);
+bool StoreMarks::is_unclaimed(const ResumeRequest& request) const {
+  const auto& shim = owner_.impl().shim;
+  return shim && client::is_unclaimed(*shim, request);
+}
+
+void StoreMarks::claim_end(std::uint64_t id) const {
+  if (const auto& shim = owner_.impl().shim) client::claim_end(*shim, id);
 }
 
 }  // namespace holdfast

@@ -16,6 +16,7 @@
 #include "server/catch_up.hpp"
 #include "server/companion.hpp"
 #include "server/crash_guard.hpp"
+#include "server/lineage.hpp"
 #include "server/log.hpp"
 #include "server/poller.hpp"
 #include "server/probation.hpp"
@@ -79,6 +80,7 @@ struct Context {
   Owner& owner;
   store::Store& store;
   RowTable& table;
+  Lineage& lineage;
   Companion* companion;  // Or null.
   CrashGuard guard;
   UndoLog undo;

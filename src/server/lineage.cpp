@@ -9,6 +9,7 @@ namespace {
 // If the clock has been set back, a base is this far above the last mark. That is more than the
 // batches and steps of an opening.
 constexpr std::uint64_t kLeap = std::uint64_t{1} << 32;
+constexpr std::uint64_t kKeptBit = std::uint64_t{1} << 63;  // In Mark::displaced_sequence.
 
 struct LineageRow {
   std::uint64_t base = 0;
@@ -58,11 +59,13 @@ Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damage
   const bool base_lost = damaged && last.start == 0 && bare_mark != 0;
   stale_ = sequence < bare_mark || (reached < mark && !base_lost);
 
-  displaced_ = {marks_.get(Mark::displaced_change), marks_.get(Mark::displaced_sequence)};
+  const std::uint64_t noted = marks_.get(Mark::displaced_sequence);
+  displaced_ = {marks_.get(Mark::displaced_change), noted & ~kKeptBit, (noted & kKeptBit) != 0};
   const bool opened_since = displaced_.change == 0 || last.start > displaced_.change;
   was_displaced_ =
       stale_ && !opened_since && reached >= displaced_.change && sequence >= displaced_.sequence;
   if (was_displaced_) {
+    others_kept_sessions_ = displaced_.kept;
     close_way_back();
   } else if (stale_ && opened_since) {
     displaced_ = {std::max<std::uint64_t>(mark, 1), bare_mark};
@@ -105,14 +108,31 @@ void Lineage::report_lost_records(const Log& log) {
   log("the store is an old copy, and lacks up to {} records that the back end had not taken", lost);
 }
 
+// A record that has been freed cannot show whether its session was among those that were kept.
+bool Lineage::inherits(const ResumeRequest& ended) const {
+  return was_displaced_ && (!others_kept_sessions_ || marks_.is_unclaimed(ended));
+}
+
+void Lineage::note_kept() {
+  displaced_is_new_ |= displaced_.change != 0 && !std::exchange(displaced_.kept, true);
+}
+
+// Until its first batch is durable, a stale copy may itself have to ask for the session again.
+void Lineage::note_end(std::uint64_t session) {
+  if (!displaced_.kept) return;
+  stale_ && !opened_ ? claim(session) : marks_.claim_end(session);
+}
+
 void Lineage::close_way_back() { displaced_is_new_ |= std::exchange(displaced_, {}).change != 0; }
 
 void Lineage::batch_is_durable() {
-  for (const std::uint64_t id : std::exchange(claims_, {})) marks_.claim_lost_session(id);
+  for (const std::uint64_t id : std::exchange(claims_, {})) marks_.claim_end(id);
   opened_ = true;
   note_backlog();
+  // The restore was meant, then. The next mistake needs the place of this note.
+  if (displaced_.kept && Clock::now() > opened_at_ + marks_.hold_time()) close_way_back();
   if (std::exchange(displaced_is_new_, false)) {
-    marks_.set(Mark::displaced_sequence, displaced_.sequence);
+    marks_.set(Mark::displaced_sequence, displaced_.sequence | (displaced_.kept ? kKeptBit : 0));
     marks_.set(Mark::displaced_change, displaced_.change);
   }
   marks_.set(Mark::application, store_.last_change());

@@ -23,11 +23,13 @@ class Lineage {
   Lineage(Owner& owner, store::Store& store, RowTable& table, bool damaged, const Log& log);
 
   [[nodiscard]] bool is_stale() const { return stale_; }
-  // It is stale only because old copies were started in its place, and they kept no stored session.
-  // So no callback has been given for any session of this copy.
-  [[nodiscard]] bool was_displaced() const { return was_displaced_; }
+  // It is stale only because old copies were started in its place, and none of them can have given
+  // callbacks for the end of that session.
+  [[nodiscard]] bool inherits(const ResumeRequest& ended) const;
   // This copy keeps a stored session, which the copy that it displaced may have too.
-  void close_way_back();
+  void note_kept();
+  // One of its sessions has ended. Call it before anything that follows from that is released.
+  void note_end(std::uint64_t session);
   // This copy has taken on the end of a session that another copy lost. Once that is durable, no
   // third one can.
   void claim(std::uint64_t session) { claims_.push_back(session); }
@@ -40,20 +42,24 @@ class Lineage {
   struct Displaced {
     std::uint64_t change = 0;
     std::uint64_t sequence = 0;
+    bool kept = false;  // A copy in its place has kept a stored session.
   };
 
   void report_lost_records(const Log& log);
+  void close_way_back();
 
   StoreMarks marks_;
   store::Store& store_;
   std::uint64_t base_ = 0;
   bool stale_ = false;
   bool was_displaced_ = false;
+  bool others_kept_sessions_ = false;
   Displaced displaced_;
   bool displaced_is_new_ = false;  // It goes to the marks when the next batch is durable.
   bool opened_ = false;            // The base is durable.
   bool forked_ = false;  // Record numbers have gone back, so two copies' cannot be compared.
   std::vector<std::uint64_t> claims_;
+  Clock::time_point opened_at_ = Clock::now();
 };
 
 }  // namespace holdfast::server

@@ -347,6 +347,7 @@ void Link::flush() {
     context_.agenda.trims.emplace_back(context_.now + kTrimDelay, id());
   }
   if (core_.error() == Errc::fenced) throw std::system_error(Errc::fenced);
+  if (core_.is(Phase::ended) && is_current()) context_.lineage.note_end(id());
 }
 
 void Link::write() {

@@ -47,6 +47,7 @@ Loop::Loop(Server& server, const ServerOptions& options, const Handler& handler,
                .owner = tenure_.owner,
                .store = *store_,
                .table = table_,
+               .lineage = lineage_,
                .companion = Server::Impl::of(server).companion,
                .guard = CrashGuard(tenure_.lease->crash_notes(), found_.sessions),
                .undo = UndoLog(store_->records(), table_),
@@ -73,7 +74,7 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
   } else if (!table_.list(stored_key(KeySpace::message)).empty()) {
     throw store::Unusable("the store has messages that wait for steps, which a handler would skip");
   }
-  resumer_.emplace(context_, lineage_, std::move(found_), started_, tenure_.handed_over,
+  resumer_.emplace(context_, std::move(found_), started_, tenure_.handed_over,
                    Server::Impl::of(context_.server).siblings);
   upstreams_.emplace(context_);
   resumer_->announce();  // Now that find() and upstream() know every session.

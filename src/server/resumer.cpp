@@ -41,14 +41,13 @@ auto urgency(const store::SavedSession* session) {
 
 }  // namespace
 
-Resumer::Resumer(Context& context, Lineage& lineage, store::Recovered found,
-                 Clock::time_point started, bool handed_over, Siblings siblings)
+Resumer::Resumer(Context& context, store::Recovered found, Clock::time_point started,
+                 bool handed_over, Siblings siblings)
     : context_(context),
-      lineage_(lineage),
       started_(started),
       handed_over_(handed_over),
       siblings_(std::move(siblings)),
-      store_is_stale_(lineage.is_stale()) {
+      store_is_stale_(context.lineage.is_stale()) {
   std::vector<store::SavedSession*> order;
   order.reserve(found.sessions.size());
   for (store::SavedSession& session : found.sessions) order.push_back(&session);
@@ -86,7 +85,7 @@ void Resumer::leave_protected_alone() {
 // The handler never hears of a session from a stale store, since whatever it did with the old state
 // might already have been done. A session that has ended cannot show whether its state is current,
 // so it is taken to be as good as the others, and as the store's mark. But one that another copy
-// has just lost is known to have had no callback there, as are all those of a displaced store.
+// has just lost is known to have had no callback there, as may those of a displaced store.
 Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
   Findings findings;
   std::vector<Link*> links;
@@ -107,8 +106,9 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
     }
     const std::error_code error = verdicts[i].error;
     const bool inherited =
-        verdicts[i].lost_by_another_copy || (lineage_.was_displaced() && !shows_stale_store(error));
-    if (verdicts[i].lost_by_another_copy) lineage_.claim(links[i]->id());
+        verdicts[i].lost_by_another_copy || (session_ended(error) && !shows_stale_store(error) &&
+                                             context_.lineage.inherits(requests[i]));
+    if (verdicts[i].lost_by_another_copy) context_.lineage.claim(links[i]->id());
     if (error == Errc::fenced) throw std::system_error(error);
     if (verdicts[i].unanswered) findings.unanswered.push_back(links[i]->id());
     if (verdicts[i].waiting) findings.waiting.push_back(links[i]->id());
@@ -117,7 +117,7 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
     if (session_ended(error) && store_is_stale_ && !inherited) {
       links[i]->discard();
     } else if (!links[i]->core().is(Link::Phase::loaded)) {
-      lineage_.close_way_back();
+      context_.lineage.note_kept();
       unannounced_.push_back(links[i]->id());
     }
   }

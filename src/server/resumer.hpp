@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "server/context.hpp"
-#include "server/lineage.hpp"
 #include "server/siblings.hpp"
 #include "store/recovery.hpp"
 
@@ -19,8 +18,8 @@ class Resumer {
  public:
   // Makes a link for each sound session and judges it as it was loaded. Resets the lost.
   // If the store was `handed_over`, few peers are waiting yet, and none has a backlog.
-  Resumer(Context& context, Lineage& lineage, store::Recovered found, Clock::time_point started,
-          bool handed_over, Siblings siblings);
+  Resumer(Context& context, store::Recovered found, Clock::time_point started, bool handed_over,
+          Siblings siblings);
   // Tells the handler of the sessions that have been judged.
   void announce();
 
@@ -58,7 +57,6 @@ class Resumer {
   void end_round();
 
   Context& context_;
-  Lineage& lineage_;
   Clock::time_point started_;
   bool handed_over_;
   Siblings siblings_;

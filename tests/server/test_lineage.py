@@ -96,8 +96,7 @@ def serve_once(rig, store, *flags):
     return steps.output()
 
 
-@pytest.mark.parametrize("others", ["none", pytest.param("an idle one", marks=pytest.mark.xfail(
-    reason="H3: an old copy that resumes a session closes the way back", strict=True))])
+@pytest.mark.parametrize("others", ["none", "an idle one"])
 def test_a_session_that_ended_by_itself_survives_starts_on_old_copies(rig, others):
     rig.start_daemon()
     steps = start(rig, "store", "stall")
@@ -115,11 +114,74 @@ def test_a_session_that_ended_by_itself_survives_starts_on_old_copies(rig, other
     for copy in ("old", "older"):
         assert "MESSAGE slow" not in serve_once(rig, copy)
     real = start(rig)
-    wait_until(lambda: "MESSAGE slow" in real.output() and "CLOSED" in real.output(), "the steps",
-               timeout=20 if idle is None else 2)
+    wait_until(lambda: "MESSAGE slow" in real.output() and "CLOSED" in real.output(), "the steps")
     served(rig)
     real.kill()
     assert "MESSAGE slow" not in serve_once(rig, "twin")
+
+
+@pytest.mark.parametrize("ends", ["under the old copy", "between its starts", "after it"])
+def test_one_copy_closes_a_session_that_both_have(rig, ends):
+    rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    shared, idle = Client(rig.connect()), Client(rig.connect())
+    assert shared.ask("hello") and idle.ask("hello")
+    copy_store(rig, steps, "old")
+    own = leave_a_message(rig)
+    steps.kill()
+    reset(own)
+
+    def serve(store, closes):
+        steps = start(rig, store)
+        last = Client(rig.connect())  # It stays open, and so has no closed step.
+        kept_open.append(last)
+        last.ask("hello")
+        if store == "old" and ends == "under the old copy":
+            reset(shared)
+        wait_until(lambda: steps.output().count("CLOSED") >= closes, "the closed steps")
+        assert last.ask("hello") and last.ask("hello")
+        steps.kill()
+        assert steps.output().count("CLOSED") == closes
+        return steps.output()
+
+    kept_open = []
+    serve("old", closes=int(ends == "under the old copy"))
+    if ends != "under the old copy":
+        reset(shared)
+    if ends == "between its starts":
+        serve("old", closes=1)
+    assert "MESSAGE slow" in serve("store", closes=1 + (ends == "after it"))
+
+
+@pytest.mark.parametrize("session", ["closed by the old copy", pytest.param(
+    "only in the real store", marks=pytest.mark.xfail(
+        reason="H3: with its record freed, nothing shows which copy has a session", strict=True))])
+def test_going_back_after_an_ended_sessions_record_has_gone(rig, session):
+    daemon = rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    shared = Client(rig.connect())
+    shared.ask("hello")
+    copy_store(rig, steps, "old")
+    own = leave_a_message(rig)
+    steps.kill()
+    reset(own)
+    wrong = start(rig, "old")
+    last = Client(rig.connect())
+    last.ask("hello")
+    reset(shared)
+    wait_until(lambda: "CLOSED" in wrong.output(), "the closed step")
+    last.ask("hello")
+    wrong.kill()
+    assert daemon.terminate() == 0
+    records_file(rig).unlink()
+    rig.start_daemon()
+    real = start(rig)
+    last = Client(rig.connect())
+    assert last.ask("hello") and last.ask("hello")
+    if session == "only in the real store":
+        assert "MESSAGE slow" in real.output()
+    else:
+        assert real.output().count("CLOSED") == real.output().count("MESSAGE slow")
 
 
 def test_a_damaged_base_does_not_make_the_store_stale(rig):

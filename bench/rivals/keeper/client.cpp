@@ -189,7 +189,8 @@ void StoreMarks::set(Mark /*kind*/, std::uint64_t /*value*/) const {}
 std::uint64_t StoreMarks::file_id() const { return 0; }
 std::chrono::seconds StoreMarks::hold_time() const { return {}; }
 std::chrono::seconds StoreMarks::longest_hold(const Ticket& /*ticket*/) const { return {}; }
-void StoreMarks::claim_lost_session(std::uint64_t /*id*/) const {}
+bool StoreMarks::is_unclaimed(const ResumeRequest& /*request*/) const { return false; }
+void StoreMarks::claim_end(std::uint64_t /*id*/) const {}
 std::size_t StoreMarks::reset_missing(
     const std::function<bool(std::uint64_t)>& /*is_stored*/) const {
   return 0;
