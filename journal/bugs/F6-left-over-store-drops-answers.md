@@ -1,18 +1,22 @@
-# F6. A left-over store closes its upstream with requests unanswered
+# F6. A left-over store closed its upstream with requests unanswered
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's procedures, by a model that had not written them.
 
-**How it shows.** The gateway went from two workers to one. Forty terminals each handed in a payment and left,
+**How it showed.** The gateway went from two workers to one. Forty terminals each handed in a payment and left,
 and the upstream answered after 8 s. About half of the answers never reached the handler. A handler with a due
-row for each request is spared, since those keep the store.
+row for each request was spared, since those keep the store.
 
-**Cause.** `Retirement::step` closes the upstreams 5 s after the last terminal has gone, which also discards
+**Cause.** `Retirement::step` closed the upstreams 5 s after the last terminal had gone, which also discarded
 their later input.
 
-**To try.** Count the grace from the upstream's last traffic, then end our output, and read until the
-upstream's FIN. No fixed grace covers an upstream that stops at a FIN.
+**Fix.** The library no longer closes them. It only stops dialling, and logs what the store waits for.
 
-**Test.** `test_late_answers_reach_a_gateway_that_now_has_fewer_workers` in `tests/known/test_procedures.py`,
-which is expected to fail.
+**Options that lost.** Ending our output and reading on loses the answers of an upstream that stops at a FIN. Any longer grace is still a guess, and one that
+counts from the last traffic never ends on a link with heartbeats.
+
+**Tests.** `test_late_answers_reach_a_gateway_that_now_has_fewer_workers` in `tests/server/test_upstreams.py`. The test of a spare store in
+`test_mishaps.py` expected our FIN. It now has the upstream close, after a crash and a late answer, and checks the rest as before.
+
+**Cost.** A left-over store keeps its process and its upstream connections until either end closes them.

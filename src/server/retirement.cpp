@@ -1,6 +1,7 @@
 #include "server/retirement.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "server/link.hpp"
 #include "server/undelivered.hpp"
@@ -9,8 +10,6 @@ namespace holdfast::server {
 namespace {
 
 constexpr std::chrono::seconds kBetweenChecks{1};
-// For the upstreams' last answers, and for what the handler sends when a terminal leaves.
-constexpr std::chrono::seconds kUpstreamGrace{5};
 
 }  // namespace
 
@@ -20,12 +19,16 @@ bool Retirement::step(Context& context, Upstreams& upstreams) {
   if (std::ranges::any_of(context.links, [](auto& each) { return !each.second->outbound(); }) ||
       context.table.has_due_times() || has_undelivered(context.table) ||
       !context.store.records().peek().empty()) {
-    upstreams.reopen();
+    upstreams.set_wanted(true);
     unused_since_ = kNever;
     return false;
   }
   unused_since_ = std::min(unused_since_, context.now);
-  if (context.links.empty() || context.now - unused_since_ >= kUpstreamGrace) upstreams.close_all();
+  // Only the application or the upstream can know that no answer is still to come.
+  upstreams.set_wanted(false);
+  if (!context.links.empty() && !std::exchange(told_, true)) {
+    context.log("this store is left over, and stays until either end closes its upstreams");
+  }
   // Not at the first check, since the daemon may have sessions to offer that were never stored.
   return context.now > unused_since_ && context.links.empty() && !context.store.has_changes() &&
          !context.store.syncing();

@@ -15,6 +15,7 @@ class Retirement {
  private:
   Clock::time_point due_ = kAtOnce;
   Clock::time_point unused_since_ = kNever;
+  bool told_ = false;
 };
 
 }  // namespace holdfast::server

@@ -150,12 +150,10 @@ void Upstreams::adopt(Session session) {
   open(slots_[index], std::move(session));
 }
 
-void Upstreams::close_all() {
-  wanted_ = false;
+void Upstreams::set_wanted(bool wanted) {
+  wanted_ = wanted;
+  if (wanted) return;
   for (Slot& slot : slots_) stop_connecting(slot);
-  for (const auto& [id, link] : context_.links) {
-    if (link->outbound() && link->core().admitted()) link->close();
-  }
 }
 
 void Upstreams::stop_connecting(Slot& slot) {

@@ -23,9 +23,8 @@ class Upstreams {
   void step();
   // A connection that a predecessor opened and never stored. It is reset if it is not needed.
   void adopt(Session session);
-  // Closes the sessions, and opens no more until reopen().
-  void close_all();
-  void reopen() { wanted_ = true; }
+  // While they are not wanted, none is dialled. Those that are open stay so.
+  void set_wanted(bool wanted);
 
  private:
   struct Slot {

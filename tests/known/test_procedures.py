@@ -2,65 +2,16 @@
 import contextlib
 import mmap
 import os
-import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness import HOST, TERMINAL, expect_reset, receive, wait_until
+from harness import HOST, expect_reset
 from harness.network import endpoint
 from harness.rig import MODEST_TABLES, program
-from known import PROMPTLY, ROOT, exchange_all, known_issue, served, start_python, wait_for_line
-
-
-FORWARDS = """
-import holdfast, sys
-class Switch(holdfast.Handler):
-    def on_input(self, connection, data):
-        if connection.outbound:
-            print("answer\\n" * len(data), end="")
-        else:
-            connection.server.upstream().send(data)
-            connection.send(data)
-        return len(data)
-options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1],
-                                 upstreams=["198.18.0.2:9000"])
-sys.exit(holdfast.serve(options, Switch(), int(sys.argv[2])))
-"""
-
-
-@known_issue("F6", "a left-over store closes its upstream with requests unanswered", timing=True)
-def test_late_answers_reach_a_gateway_that_now_has_fewer_workers(rig):
-    """The upstream answers after 8 s, unless it has read a FIN by then."""
-    listener = rig.net.terminal.open_socket()
-    listener.bind((TERMINAL, 9000))
-    listener.listen()
-    listener.settimeout(20)
-    rig.start_daemon(service=f'upstreams = ["{TERMINAL}:9000"]')
-
-    def pay(peers):
-        for each in peers:
-            each.sendall(b"p")
-            assert receive(each, 1) == b"p"
-
-    old = start_python(rig, FORWARDS, "2")
-    links = [rig.cleanup.enter_context(listener.accept()[0]) for _ in range(2)]
-    wait_for_line(old, "serving with")
-    peers = [rig.connect() for _ in range(20)]
-    pay(peers)
-    old.terminate()
-    new = start_python(rig, FORWARDS, "1")
-    pay(peers)
-    for each in peers:
-        each.close()
-    time.sleep(8)
-    for link in links:
-        requests = link.recv(100)
-        if not select.select([link], [], [], 0)[0]:
-            link.sendall(requests)
-    wait_until(lambda: new.output().count("answer\n") == 40, "every answer", PROMPTLY)
+from known import PROMPTLY, ROOT, exchange_all, known_issue, served, wait_for_line
 
 
 def test_sessions_outlast_a_change_to_more_workers(rig):

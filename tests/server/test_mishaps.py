@@ -208,7 +208,7 @@ def test_the_logs_reader_holds_nobody_up(bed, reader):
         os.close(reading)
 
 
-def test_a_spare_store_lets_go_of_its_process_and_upstream_once_it_is_empty(rig):
+def test_a_spare_store_lets_go_of_its_process_once_its_upstream_has_ended(rig):
     listener = listen_upstream(rig)
     bed = Bed(rig, UPSTREAM)
     kept = Client(listener.accept()[0])
@@ -220,7 +220,11 @@ def test_a_spare_store_lets_go_of_its_process_and_upstream_once_it_is_empty(rig)
     bed.crash()
     assert [each.ask("count", "close") for each in clients] == ["2"] * 20
     assert spare.ask("echo still here") == "still here"
-    assert spare.lines.read() == ""
+    wait_until(lambda: "stays until" in bed.process.output(), "the last terminal to go")
+    bed.crash()
+    assert spare.ask("echo a late answer") == "a late answer"
+    spare.socket.shutdown(socket.SHUT_WR)
+    assert spare.lines.read() == "bye \n"
     wait_until(lambda: len(bed.process.children()) == 1, "the spare worker to go")
     bed.crash()
     wait_until(lambda: "needs no worker" in bed.process.output(), "the same at the next start")

@@ -1,6 +1,7 @@
 """Each upstream has one connection that can serve, and keeps its own across a restart."""
 import contextlib
 import re
+import select
 import socket
 import struct
 import sys
@@ -123,3 +124,44 @@ def test_a_spare_store_dials_its_upstream_until_its_records_are_gone(rig, daemon
     for link in links:
         link.socket.shutdown(socket.SHUT_WR)
     wait_until(lambda: "needs no worker" in server.output(), "the spare worker to go")
+
+
+FORWARDS = """
+import holdfast, os, sys
+class Switch(holdfast.Handler):
+    def on_input(self, connection, data):
+        if connection.outbound:
+            os.write(1, b"answer\\n" * len(data))
+        else:
+            connection.server.upstream().send(data)
+            connection.send(data)
+        return len(data)
+options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1],
+                                 upstreams=["198.18.0.2:9000"])
+sys.exit(holdfast.serve(options, Switch(), int(sys.argv[2])))
+"""
+
+
+def test_late_answers_reach_a_gateway_that_now_has_fewer_workers(rig, daemon):
+    def start(workers):
+        server = rig.spawn(sys.executable, "-c", FORWARDS, rig.dir / "store", workers, env=PYTHON)
+        wait_until(lambda: "serving with" in server.output(), "the workers")
+        return server
+
+    listener = listen_upstream(rig)
+    old = start("2")
+    links = [accept(listener).socket for _ in range(2)]
+    rig.wait_status(live=2)
+    peers = [rig.connect() for _ in range(30)]
+    old.terminate()
+    new = start("1")
+    for each in peers:
+        each.sendall(b"p")
+        assert each.recv(1) == b"p"
+        each.close()
+    time.sleep(8)
+    for link in links:
+        requests = link.recv(100)
+        assert not select.select([link], [], [], 0)[0], "a FIN has come ahead of the answers"
+        link.sendall(requests)
+    wait_until(lambda: new.output().count("answer\n") == 30, "every answer")
