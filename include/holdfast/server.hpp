@@ -167,7 +167,7 @@ class Server {
 // one that dies, until SIGTERM or SIGINT. Returns the exit status, having logged any failure.
 //
 // Call it before starting threads. Stores left by a run with more workers get a process each, which
-// takes no new sessions.
+// takes new sessions only while it has undelivered rows.
 int serve(const ServerOptions& options, const Handler& handler, unsigned workers = 1);
 
 struct DryRun {

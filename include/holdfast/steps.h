@@ -17,7 +17,7 @@ extern "C" {
 typedef struct holdfast_steps holdfast_steps;
 
 enum holdfast_step_kind {
-  HOLDFAST_STEP_OPENED = 1, /* A connection's first step. It does not come again after a restart. */
+  HOLDFAST_STEP_OPENED = 1, /* A connection's first step. A restart does not repeat it. */
   HOLDFAST_STEP_MESSAGE,
   HOLDFAST_STEP_ENDED,  /* The peer has sent a FIN. Only with HOLDFAST_OPTION_HALF_CLOSE. */
   HOLDFAST_STEP_CLOSED, /* A connection's last step. */
@@ -106,8 +106,8 @@ ssize_t holdfast_step_unacknowledged(const holdfast_step* step, size_t index, co
 /* Each of these three frees the step, whatever it returns. */
 
 /* Returns 1 if all that the step did takes effect. Returns 0 if none of it does, because another
- * step has changed what this one read; it then comes again, unless it was begun or its row is gone.
- * Returns -ESHUTDOWN after a stop, and then the successor gets the step. */
+ * step has changed a row that this one got or took; it then comes again, unless it was begun or its
+ * row is gone. Returns -ESHUTDOWN after a stop, and then the successor gets the step. */
 int holdfast_step_commit(holdfast_step* step);
 /* Sends to the step's own connection, sets its state unless `state` is null, and commits. */
 int holdfast_step_reply(holdfast_step* step, const void* bytes, size_t size, const void* state,

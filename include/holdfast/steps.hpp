@@ -18,7 +18,8 @@
 namespace holdfast {
 
 // One event, and all that the application does about it. None of that takes effect before
-// commit(), and then all of it does. A step that is not committed comes again, even after a crash.
+// commit(), and then all of it does. A step that is not committed comes again, even after a crash,
+// unless it was begun or its message has to be kept as a row.
 //
 // It may move between threads, but use it from one at a time. Its views last until it is committed
 // or rolled back. It is empty after that, and an empty one throws std::logic_error.

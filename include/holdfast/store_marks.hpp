@@ -22,12 +22,17 @@ enum class Mark : std::uint64_t {
   // second is set once such a copy has kept a stored session.
   displaced_change = 0x4846'4449'5350'4348,
   displaced_sequence = 0x4846'4449'5350'5351,
+  // The same, of the last copy to be displaced while that note stood.
+  second_change = 0x4846'4449'5332'4348,
+  second_sequence = 0x4846'4449'5332'5351,
 };
 
 // No call waits. For a plain owner, each does nothing and gives zero.
 class StoreMarks {
  public:
-  explicit StoreMarks(Owner& owner) : owner_(owner) {}
+  // An observer has no store of its own, and names the one whose marks it will get().
+  explicit StoreMarks(Owner& owner, std::uint64_t observed = 0)
+      : owner_(owner), observed_(observed) {}
 
   [[nodiscard]] std::uint64_t get(Mark kind) const;
   void set(Mark kind, std::uint64_t value) const;
@@ -49,6 +54,7 @@ class StoreMarks {
 
  private:
   Owner& owner_;
+  std::uint64_t observed_;
 };
 
 }  // namespace holdfast

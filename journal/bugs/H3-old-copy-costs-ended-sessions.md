@@ -25,4 +25,4 @@ between the two starts. Nothing outside the old copy then says whether it has cl
 **Tests.** In `tests/server/test_lineage.py`: `test_a_session_that_ended_by_itself_survives_starts_on_old_copies`, `test_one_copy_closes_a_session_that_both_have`, and
 `test_going_back_after_an_ended_sessions_record_has_gone`, one case of which is expected to fail.
 
-**Cost.** Two more places for marks after a restore.
+**Cost.** Two more places for marks after a restore. [V7](V7-no-way-back-after-a-restore.md) adds a second note.

@@ -1,6 +1,6 @@
 # H5. A left-over store retired with input that was kept for a person
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the changes in this release, by a model that had not written them.
 
@@ -8,10 +8,10 @@ Status: partly fixed
 
 **Cause.** Retirement did not count the rows of [K10](K10-dropped-messages.md).
 
-**Fix.** Such a store keeps its worker until they are taken, and each start logs that they wait. Its handler can list them in
-`on_start`. It takes no new sessions, so a program that lists rows only on a terminal's request still cannot reach them, and there is
-no operator's command for it. The finder's script lists them that way, and still fails.
+**Fix.** Such a store keeps its worker until they are taken, and each start logs that they wait. At first that worker took no new sessions, so a program that lists rows on a
+terminal's request still could not reach them. It now listens for as long as it has such rows, so they are as easy to reach as before the change.
 
-**Tests.** `tests/server/test_limits_and_endings.py`: `test_a_left_over_store_keeps_its_worker_while_it_has_undelivered_input`.
+**Tests.** `tests/server/test_limits_and_endings.py`: `test_a_left_over_store_keeps_its_worker_while_it_has_undelivered_input`. It replaces an expected failure that
+asked one connection to list both stores' rows, which does not hold with two workers either, since each store has its own table.
 
-**Cost.** A program that never takes those rows keeps one more process.
+**Cost.** A program that never takes those rows keeps one more worker.

@@ -18,5 +18,6 @@ that was acknowledged between the copy and the removal of a running store is mis
 
 **Tests.** `tests/steps/test_endings.py`: `test_what_follows_a_damaged_message_is_kept_and_never_handled`. In
 `tests/steps/test_steps.py`, the tests of a step that always kills and of an old copy now check the rows.
+`test_a_row_survives_damage_to_its_bytes` in `tests/server/test_lost_bytes.py` is expected to fail.
 
 **Cost.** These rows stay in memory and on disk until the application takes them. A program that lists all its rows sees them.

@@ -14,7 +14,7 @@ Status: partly fixed
 named by the new opening, since a back end would ignore names that it has seen. The cursor never moves by the mark, because a fork's numbers name other records. For
 the same reason, once any stale copy has served, every record that was unreleased is reported, whether this copy has it or not.
 
-**Test.** `test_records_that_a_restore_loses_are_reported` in `tests/server/test_lineage.py`.
+**Test.** `test_records_that_a_restore_loses_are_reported` in `tests/server/test_lineage.py`. `test_the_bytes_of_a_record_that_a_restore_loses_reach_the_back_end` in `tests/server/test_lost_bytes.py` is expected to fail.
 
 **Cost.** A record that `on_records` had in hand at a crash, or that a second restore does hold, is reported needlessly.
 

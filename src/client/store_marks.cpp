@@ -6,7 +6,8 @@ namespace holdfast {
 
 std::uint64_t StoreMarks::get(Mark kind) const {
   const auto& shim = owner_.impl().shim;
-  return shim ? shim->mark(kind) : 0;
+  if (!shim) return 0;
+  return observed_ != 0 ? shim->link().records()->mark(observed_, kind) : shim->mark(kind);
 }
 
 void StoreMarks::set(Mark kind, std::uint64_t value) const {

@@ -9,7 +9,7 @@ namespace holdfast::server {
 
 constexpr std::chrono::milliseconds kLongestTimer = std::chrono::years(100);
 // How long the daemon holds a session unless it is told otherwise.
-constexpr std::chrono::milliseconds kUsualHoldTime = std::chrono::minutes(1);
+constexpr std::chrono::seconds kUsualHoldTime = std::chrono::minutes(1);
 // A turn or a batch that is this late shows that the process or its disk was stalled.
 constexpr std::chrono::milliseconds kAway{250};
 // The time within which waiting peers are served after a restart.

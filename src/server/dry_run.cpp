@@ -16,7 +16,6 @@ store::Recovered read_store(int directory, std::uint64_t store_id, const Keys& k
   constexpr int kAttempts = 5;
   for (int attempt = 1;; ++attempt) {
     store::Recovered found = store::read_store(directory, store_id, cipher);
-    std::erase_if(found.sessions, [](const auto& each) { return each.has(store::kRow); });
     const bool sound = found.lost_batches + found.damaged_entries + found.doubted.size() == 0;
     if (sound || attempt == kAttempts) return found;
   }
@@ -34,7 +33,15 @@ std::size_t count_store(const ServerOptions& options, const std::filesystem::pat
   const Keys keys = server::keys_of(options);
   const auto store_id = store::read_store_id(directory.get(), keys);
   if (!store_id) return 0;
-  const store::Recovered found = read_store(directory.get(), *store_id, keys);
+  OwnerOptions looking = server::owner_options(options, *store_id, IfTaken::stand_by);
+  looking.observer = true;
+  Owner owner(looking);
+  const server::Milestones milestones{StoreMarks(owner, *store_id)};
+  store::Recovered found = read_store(directory.get(), *store_id, keys);
+  if (milestones.are_beyond(found)) {
+    server::Log({}, path)("this is an old copy: another copy of the store has served since");
+  }
+  std::erase_if(found.sessions, [](const auto& each) { return each.has(store::kRow); });
   // An operator may now destroy a key that this has not needed.
   store::sync_directory(directory.get());
   ++counts.stores;
@@ -43,9 +50,6 @@ std::size_t count_store(const ServerOptions& options, const std::filesystem::pat
   std::vector<ResumeRequest> requests;
   requests.reserve(found.sessions.size());
   for (const auto& session : found.sessions) requests.push_back(server::resume_request(session));
-  OwnerOptions looking = server::owner_options(options, *store_id, IfTaken::stand_by);
-  looking.observer = true;
-  Owner owner(looking);
   const std::vector<std::error_code> verdicts = owner.dry_run(requests);
   std::size_t current = 0;
   std::size_t foreign = 0;
@@ -55,7 +59,8 @@ std::size_t count_store(const ServerOptions& options, const std::filesystem::pat
       ++current;
     } else if (options.plain ? requests[i].ticket.is_protected()
                              : verdicts[i] == Errc::foreign_ticket) {
-      ++foreign;
+      // Unless the running server cannot resume it either.
+      if (!found.sessions[i].extras.contains(store::kLeftAloneSection)) ++foreign;
     } else if (verdicts[i] == Errc::stale_store || verdicts[i] == Errc::input_behind ||
                verdicts[i] == Errc::output_missing) {
       refused[found.sessions[i].id] = progress_of(found.sessions[i]);

@@ -28,10 +28,9 @@ void call_handler(Context& context, const StoredRow& stored) {
 // A start with the wrong options leaves sessions that find() cannot give, and a rollback within
 // their hold time resumes them. A row that fell due meanwhile would pass them over.
 bool has_unjudged_sessions(const Context& context) {
-  return context.now < context.started + kUsualHoldTime &&
+  return context.now < context.started + context.lineage.hold_time() &&
          std::ranges::any_of(
-             context.links,
-             [](const auto& each) { return each.second->core().is(Link::Phase::loaded); });
+             context.links, [](const auto& each) { return each.second->awaits_rollback(); });
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <span>
+#include <utility>
 
 namespace holdfast::server {
 namespace {
@@ -9,13 +11,20 @@ namespace {
 // If the clock has been set back, a base is this far above the last mark. That is more than the
 // batches and steps of an opening.
 constexpr std::uint64_t kLeap = std::uint64_t{1} << 32;
-constexpr std::uint64_t kKeptBit = std::uint64_t{1} << 63;  // In Mark::displaced_sequence.
+constexpr std::uint64_t kKeptBit = std::uint64_t{1} << 63;  // In a note's sequence.
+constexpr std::array kNotes{std::pair(Mark::displaced_change, Mark::displaced_sequence),
+                            std::pair(Mark::second_change, Mark::second_sequence)};
 
 struct LineageRow {
+  [[nodiscard]] std::uint64_t reach(std::uint64_t sequence) const {
+    return frozen != 0 ? frozen : base + sequence;
+  }
+
   std::uint64_t base = 0;
   std::uint64_t records_file = 0;  // The id of the file of version records, which a reboot changes.
   std::uint64_t start = 0;         // The base plus the sequence number at the opening.
   std::uint64_t frozen = 0;        // What the store had reached when plain openings began.
+  std::uint64_t hold_seconds = 0;
 };
 
 // The records that the last copy to serve had yet to hand over, as one word.
@@ -35,10 +44,23 @@ struct BacklogMark {
 };
 
 template <typename Value>
+Value value_of(std::string_view bytes) {
+  return bytes.size() >= sizeof(Value) ? store::load<Value>(bytes) : Value{};
+}
+
+template <typename Value>
 Value value_of(const RowTable& table, KeySpace space) {
   const StoredRow* const row = table.find(stored_key(space));
-  const bool whole = row != nullptr && row->value().size() >= sizeof(Value);
-  return whole ? store::load<Value>(row->value()) : Value{};
+  return value_of<Value>(row != nullptr ? row->value() : "");
+}
+
+// Release 0.3.0 knows only the bare sequence number. A store that has no base is judged by that, if
+// damage has taken the base, or if nothing but that release can have made the number fall.
+bool is_behind(const LineageRow& row, std::uint64_t sequence, bool damaged,
+               const Milestones& marks) {
+  const bool by_sequence = row.start == 0 && marks.sequence != 0 && (damaged || !marks.forked);
+  return sequence < marks.sequence ||
+         row.reach(sequence) < (by_sequence ? marks.sequence : marks.change);
 }
 
 std::uint64_t wall_clock_us() {
@@ -47,31 +69,27 @@ std::uint64_t wall_clock_us() {
 
 }  // namespace
 
+Milestones::Milestones(const StoreMarks& marks)
+    : change(marks.get(Mark::change)),
+      sequence(marks.get(Mark::application)),
+      forked(BacklogMark::of(marks.get(Mark::backlog)).forked) {}
+
+bool Milestones::are_beyond(const store::Recovered& found) const {
+  const auto row = std::ranges::find(found.sessions, stored_key(KeySpace::lineage), stored_key_of);
+  return is_behind(value_of<LineageRow>(row != found.sessions.end() ? row->state.view() : ""),
+                   found.last ? found.last->header.sequence : 0, found.is_damaged(), *this);
+}
+
 Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damaged, const Log& log)
     : marks_(owner), store_(store) {
   const auto last = value_of<LineageRow>(table, KeySpace::lineage);
   const std::uint64_t sequence = store.last_change();
-  const std::uint64_t reached = last.frozen != 0 ? last.frozen : last.base + sequence;
-  const std::uint64_t mark = marks_.get(Mark::change);
-  // Release 0.3.0 knows only this bare sequence number. It is also all that is left to judge by if
-  // damage has taken the base.
-  const std::uint64_t bare_mark = marks_.get(Mark::application);
-  const bool base_lost = damaged && last.start == 0 && bare_mark != 0;
-  stale_ = sequence < bare_mark || (reached < mark && !base_lost);
-
-  const std::uint64_t noted = marks_.get(Mark::displaced_sequence);
-  displaced_ = {marks_.get(Mark::displaced_change), noted & ~kKeptBit, (noted & kKeptBit) != 0};
-  const bool opened_since = displaced_.change == 0 || last.start > displaced_.change;
-  was_displaced_ =
-      stale_ && !opened_since && reached >= displaced_.change && sequence >= displaced_.sequence;
-  if (was_displaced_) {
-    others_kept_sessions_ = displaced_.kept;
-    close_way_back();
-  } else if (stale_ && opened_since) {
-    displaced_ = {std::max<std::uint64_t>(mark, 1), bare_mark};
-    displaced_is_new_ = true;
-  }
-  forked_ = BacklogMark::of(marks_.get(Mark::backlog)).forked;
+  const std::uint64_t reached = last.reach(sequence);
+  const Milestones found(marks_);
+  const std::uint64_t mark = found.change;
+  forked_ = found.forked;
+  stale_ = is_behind(last, sequence, damaged, found);
+  review_notes(last.start, {reached, sequence}, {std::max<std::uint64_t>(mark, 1), found.sequence});
   if (stale_) report_lost_records(log);
 
   const std::uint64_t highest = std::max(reached, mark);
@@ -79,9 +97,12 @@ Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damage
   const std::uint64_t start = now > highest ? now : highest + kLeap;
   base_ = start - sequence;
   LineageRow next{.base = base_, .records_file = marks_.file_id(), .start = start};
+  next.hold_seconds = marks_.hold_time().count();
+  hold_time_ = last.hold_seconds != 0 ? std::chrono::seconds(last.hold_seconds) : kUsualHoldTime;
   // A plain opening sees no marks, so it must leave the store no nearer to them than it was.
   if (next.records_file == 0) {
     next.start = last.start;
+    next.hold_seconds = last.hold_seconds;
     next.frozen = std::max<std::uint64_t>(reached, 1);
   }
   table.insert(stored_key(KeySpace::lineage), store::bytes_of(next));
@@ -93,6 +114,27 @@ Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damage
     table.insert(stored_key(KeySpace::number), store::bytes_of(number));
   }
   table.keep_changes();
+}
+
+// A stale copy is one that was displaced, or else it displaces the copy whose marks it has found.
+void Lineage::review_notes(std::uint64_t start, const Displaced& reached, const Displaced& found) {
+  for (std::size_t i = 0; i < kNotes.size(); ++i) {
+    const std::uint64_t word = marks_.get(kNotes[i].second);
+    displaced_[i] = {marks_.get(kNotes[i].first), word & ~kKeptBit, (word & kKeptBit) != 0};
+  }
+  if (!stale_) return;
+  const auto is_outdated = [&](const Displaced& note) {
+    return note.change == 0 || start > note.change;
+  };
+  auto* note = std::ranges::find_if(displaced_, [&](const Displaced& each) {
+    return !is_outdated(each) && reached.change >= each.change && reached.sequence >= each.sequence;
+  });
+  was_displaced_ = note != displaced_.end();
+  if (!was_displaced_) note = std::ranges::find_if(displaced_, is_outdated);
+  if (note == displaced_.end()) return;
+  others_kept_sessions_ = note->kept;
+  close_ways_back(note - displaced_.begin());
+  if (!was_displaced_) *note = found;
 }
 
 // They get new names, since the back end may know the lost ones' numbers from this copy. The cursor
@@ -114,26 +156,35 @@ bool Lineage::inherits(const ResumeRequest& ended) const {
 }
 
 void Lineage::note_kept() {
-  displaced_is_new_ |= displaced_.change != 0 && !std::exchange(displaced_.kept, true);
+  for (Displaced& note : displaced_) {
+    displaced_is_new_ |= note.change != 0 && !std::exchange(note.kept, true);
+  }
 }
 
 // Until its first batch is durable, a stale copy may itself have to ask for the session again.
 void Lineage::note_end(std::uint64_t session) {
-  if (!displaced_.kept) return;
+  if (!displaced_[0].kept) return;
   stale_ && !opened_ ? claim(session) : marks_.claim_end(session);
 }
 
-void Lineage::close_way_back() { displaced_is_new_ |= std::exchange(displaced_, {}).change != 0; }
+void Lineage::close_ways_back(std::size_t from) {
+  std::ranges::fill(std::span(displaced_).subspan(from), Displaced{});
+  displaced_is_new_ = true;
+}
 
 void Lineage::batch_is_durable() {
   for (const std::uint64_t id : std::exchange(claims_, {})) marks_.claim_end(id);
   opened_ = true;
   note_backlog();
   // The restore was meant, then. The next mistake needs the place of this note.
-  if (displaced_.kept && Clock::now() > opened_at_ + marks_.hold_time()) close_way_back();
+  if (displaced_[0].kept && Clock::now() > opened_at_ + marks_.hold_time()) close_ways_back(0);
   if (std::exchange(displaced_is_new_, false)) {
-    marks_.set(Mark::displaced_sequence, displaced_.sequence | (displaced_.kept ? kKeptBit : 0));
-    marks_.set(Mark::displaced_change, displaced_.change);
+    for (std::size_t i = 0; i < kNotes.size(); ++i) {
+      const Displaced& note = displaced_[i];
+      if (note.change == 0 && marks_.get(kNotes[i].first) == 0) continue;  // It would take places.
+      marks_.set(kNotes[i].second, note.sequence | (note.kept ? kKeptBit : 0));
+      marks_.set(kNotes[i].first, note.change);
+    }
   }
   marks_.set(Mark::application, store_.last_change());
   marks_.set(Mark::change, base_ + store_.last_change());

@@ -6,6 +6,8 @@
 // only the copy that served last can reach it. docs/ticket-format.md has the layout.
 #pragma once
 
+#include <array>
+#include <chrono>
 #include <cstdint>
 #include <vector>
 
@@ -16,6 +18,17 @@
 
 namespace holdfast::server {
 
+// The marks that a store is judged by. Beside a running server, read them before the store.
+struct Milestones {
+  explicit Milestones(const StoreMarks& marks);
+  // Whether they show the store to be an old copy.
+  [[nodiscard]] bool are_beyond(const store::Recovered& found) const;
+
+  std::uint64_t change;
+  std::uint64_t sequence;
+  bool forked;
+};
+
 class Lineage {
  public:
   // Judges the store as it was loaded, and puts this opening's base in its first batch. If it is an
@@ -23,6 +36,8 @@ class Lineage {
   Lineage(Owner& owner, store::Store& store, RowTable& table, bool damaged, const Log& log);
 
   [[nodiscard]] bool is_stale() const { return stale_; }
+  // That of the service which last protected the store's sessions.
+  [[nodiscard]] std::chrono::seconds hold_time() const { return hold_time_; }
   // It is stale only because old copies were started in its place, and none of them can have given
   // callbacks for the end of that session.
   [[nodiscard]] bool inherits(const ResumeRequest& ended) const;
@@ -46,7 +61,8 @@ class Lineage {
   };
 
   void report_lost_records(const Log& log);
-  void close_way_back();
+  void review_notes(std::uint64_t start, const Displaced& reached, const Displaced& found);
+  void close_ways_back(std::size_t from);
 
   StoreMarks marks_;
   store::Store& store_;
@@ -54,7 +70,8 @@ class Lineage {
   bool stale_ = false;
   bool was_displaced_ = false;
   bool others_kept_sessions_ = false;
-  Displaced displaced_;
+  std::array<Displaced, 2> displaced_;  // The first copy that may come back, and the latest.
+  std::chrono::seconds hold_time_{};
   bool displaced_is_new_ = false;  // It goes to the marks when the next batch is durable.
   bool opened_ = false;            // The base is durable.
   bool forked_ = false;  // Record numbers have gone back, so two copies' cannot be compared.

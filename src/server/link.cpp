@@ -103,6 +103,7 @@ void Link::judged(Judged verdict) {
   if (!core_.admitted()) return;
   if (ending()) return abandon(context_.owner, saved_);
   if (!StreamCore::is_version(saved_.version)) changed();
+  settle_notes();
   reset_if_poisonous();
   note_room();
 }
@@ -197,6 +198,11 @@ void Link::end(std::error_code reason) {
   if (core_.is(Phase::loaded) || core_.is(Phase::held)) abandon(context_.owner, saved_);
   core_.abort(reason);
   wake();
+}
+
+void Link::end_for_memory() {
+  frees_memory_ = true;
+  ending() ? wake() : end(std::make_error_code(std::errc::not_enough_memory));
 }
 
 void Link::passed(Event event) {

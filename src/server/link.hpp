@@ -54,6 +54,9 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void end(std::error_code reason);
   // The same, for the exception that had it set aside.
   void end_for_exception() { end(in_framing_ ? Errc::bad_message : Errc::aborted); }
+  // The same, to free its memory. Its input then no longer waits for the reader of records.
+  void end_for_memory();
+  [[nodiscard]] bool last_input_waits_for_records() const;
   // Destroys the link without a word to the handler. Input that was waiting for it is kept
   // as a row.
   void discard();
@@ -90,6 +93,16 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   }
   // Even a session that has ended is saved again.
   void kept_section_changed();
+
+  // link_unjudged.cpp: of a session that is still as it was loaded.
+  // This server cannot resume it.
+  void leave_alone();
+  // When a server first found that, or kNever.
+  [[nodiscard]] Clock::time_point left_alone_since() const;
+  [[nodiscard]] bool awaits_rollback() const;
+  // The application has looked for it in vain, and so may have left out some of its output.
+  void note_missed();
+  void note_stale_store() { flag_unjudged(store::kFoundStale); }
 
   // link_tls.cpp: brings the saved session up to date, ahead of a batch.
   void seal();
@@ -180,6 +193,10 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   std::size_t offer_message(std::string_view bytes);
   void deliver_end();
 
+  // link_unjudged.cpp
+  void flag_unjudged(std::uint32_t flag);
+  void settle_notes();
+
   // link_tls.cpp
   [[nodiscard]] const Tls* tls_to_begin() const;
   void log_tls_failure();
@@ -229,6 +246,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   bool unoffered_ = false;   // The handler may want some of the input.
   bool offering_late_ = false;  // The running callback has input of a session that has ended.
   bool paused_ = false;
+  bool frees_memory_ = false;
 };
 
 template <typename Body>

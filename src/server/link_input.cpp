@@ -25,12 +25,14 @@ bool Link::owes_last_input() const {
          context_.guard.verdict(saved_) == CrashGuard::kInnocent;
 }
 
+// Never an upstream's, which is not dialled again while its last link waits.
+bool Link::last_input_waits_for_records() const {
+  return owes_last_input() && !outbound_ && !frees_memory_ && !saved_.has(store::kDiscardsInput) &&
+         waits_for_records();
+}
+
 bool Link::blocked() const {
-  if (core_.is(Phase::ended)) {
-    // An upstream is not dialled again while its last link waits.
-    const bool waits = !outbound_ && !saved_.has(store::kDiscardsInput) && waits_for_records();
-    return waits || !owes_last_input();
-  }
+  if (core_.is(Phase::ended)) return !owes_last_input() || last_input_waits_for_records();
   if (!gets_callbacks()) return true;
   if (saved_.has(store::kDiscardsInput)) return false;
   // An upstream may not read again until its replies are taken, so its input never waits for room.

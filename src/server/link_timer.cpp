@@ -72,7 +72,7 @@ void Link::run_timer_until(Timer state, Clock::time_point deadline) {
 
 void Link::timer_expired(bool upstream_is_behind) {
   const Clock::time_point now = context_.now;
-  if (unoffered_ && waits_for_records()) deadline_.back_at = now;
+  if (is_left_unread() || (unoffered_ && waits_for_records())) deadline_.back_at = now;
   const Clock::time_point later = context_.catch_up.postpone(deadline_, now, upstream_is_behind);
   if (later > now) return run_timer_until(Timer::running, later);
   run_timer_until(Timer::due, kNever);

@@ -68,6 +68,7 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
   context_.poller.add(mailbox.fd(), EPOLLIN, mail_ready_);
   context_.poller.add(context_.owner.event_fd(), EPOLLIN, owner_ready_);
   context_.poller.add(store_->event_fd(), EPOLLIN, store_ready_);
+  spare_ = spare;
   had_outage_ = !found_.sessions.empty();
   if (context_.companion != nullptr) {
     context_.companion->attach(context_);
@@ -101,6 +102,7 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
     } else if (!serving_ && !accepting_ && resumer_->waiting_presented()) {
       start_accepting();
     }
+    if (retirement_ && context_.now >= retirement_->due()) accept();
     if (retirement_ && retirement_->step(context_, *upstreams_)) break;
   }
   wind_down();
@@ -249,11 +251,16 @@ void Loop::process_owner_events() {
   }
 }
 
+// A spare store takes sessions only while it has rows for a person, who may list them through one.
 void Loop::accept() {
   accept_at_ = kNever;
-  if (!context_.options.listen) return;
+  const bool wanted = !spare_ || has_undelivered(table_);
+  if (!context_.options.listen || (!wanted && listeners_.empty())) return;
   accept_on(*context_.options.listen);
   for (const Address& address : context_.options.also_listen) accept_on(address);
+  if (wanted || accept_at_ == kAtOnce) return;
+  for (const auto& [address, listener] : listeners_) context_.poller.remove(listener.fd());
+  listeners_.clear();
 }
 
 void Loop::accept_on(const Address& address) {

@@ -88,6 +88,7 @@ class Loop {
   std::optional<Upstreams> upstreams_;
   std::optional<Retirement> retirement_;
 
+  bool spare_ = false;
   bool had_outage_ = false;
   bool accepting_ = false;
   bool serving_ = false;

@@ -48,7 +48,7 @@ void MemoryBudget::count(Context& context) {
   std::uint64_t stored = 0;
   for (const auto& [id, link] : context.links) {
     // What waits for an upstream has been acknowledged to others, who would never hear of its loss.
-    if (link->outbound() || link->ending()) continue;
+    if (link->outbound() || (link->ending() && !link->last_input_waits_for_records())) continue;
     const store::SavedSession& saved = link->saved();
     // Until it resumes, a session also has output that its peer has acknowledged.
     const std::uint64_t output = link->core().is(Link::Phase::open) ? saved.output.size() : 0;
@@ -62,9 +62,11 @@ void MemoryBudget::count(Context& context) {
     std::ranges::sort(sizes, std::greater{});
     for (const auto& [size, link] : sizes) {
       if (held <= allowed_) break;
-      context.log("resetting {}, which holds {} bytes: all sessions together may hold {}",
-                  link->peer().to_string(), size, allowed_);
-      link->end(std::make_error_code(std::errc::not_enough_memory));
+      if (!link->ending()) {
+        context.log("resetting {}, which holds {} bytes: all sessions together may hold {}",
+                    link->peer().to_string(), size, allowed_);
+      }
+      link->end_for_memory();
       held -= size;
     }
   }

@@ -65,6 +65,7 @@ Resumer::Resumer(Context& context, store::Recovered found, Clock::time_point sta
   if (context.options.plain) leave_protected_alone();
   Findings findings = judge(round_);
   if (store_is_stale_) distrust_store();
+  if (lacks_marks_) doubt_records();
   reset_lost(found);
   // The last holder may have been frozen, or the daemon away, for as long as an outage.
   if (findings.unanswered.size() > std::max(kStep, round_.size() / 4)) handed_over_ = false;
@@ -79,7 +80,9 @@ void Resumer::leave_protected_alone() {
   if (std::erase_if(round_, is_protected) == 0) return;
   context_.log("a plain server cannot resume {} protected sessions, and keeps them for an hour",
                left_alone_.size());
+  for (const std::uint64_t id : left_alone_) context_.find(id)->leave_alone();
   left_until_ = context_.now + 1h;
+  lacks_marks_ = true;
 }
 
 // The handler never hears of a session from a stale store, since whatever it did with the old state
@@ -101,7 +104,7 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
   std::vector<Judged> verdicts = context_.owner.judge(requests);
   store_is_stale_ |= std::ranges::any_of(verdicts, shows_stale_store, &Judged::error);
   for (std::size_t i = 0; i < links.size(); ++i) {
-    if (verdicts[i].error == Errc::foreign_ticket && has_outwaited_hold(requests[i].ticket)) {
+    if (verdicts[i].error == Errc::foreign_ticket && !keeps_foreign(*links[i])) {
       verdicts[i].error = Errc::gone;
     }
     const std::error_code error = verdicts[i].error;
@@ -114,7 +117,8 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
     if (verdicts[i].waiting) findings.waiting.push_back(links[i]->id());
     links[i]->judged(std::move(verdicts[i]));
     if (session_ended(error)) ++setbacks_[error.message()];
-    if (session_ended(error) && store_is_stale_ && !inherited) {
+    const bool stale = store_is_stale_ || links[i]->saved().has(store::kFoundStale);
+    if (session_ended(error) && stale && !inherited) {
       links[i]->discard();
     } else if (!links[i]->core().is(Link::Phase::loaded)) {
       context_.lineage.note_kept();
@@ -127,21 +131,54 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
 
 // A ticket of another address or service may only be early, as when an address comes some seconds
 // after a reboot. After its own hold time nothing is left of its session anywhere.
-bool Resumer::has_outwaited_hold(const Ticket& ticket) const {
-  return context_.now - started_ > StoreMarks(context_.owner).longest_hold(ticket);
+bool Resumer::keeps_foreign(Link& link) {
+  const StoreMarks marks(context_.owner);
+  const std::chrono::seconds hold = marks.longest_hold(link.core().ticket());
+  const bool held_elsewhere = hold > marks.hold_time();
+  // No start can resume it, and a handler must hear of its end before the next connection.
+  if (link.outbound() && !held_elsewhere) {
+    to_reset_.push_back(link.core().request());
+    reset_at_ = context_.now + kSlowestRetry;
+    return false;
+  }
+  link.leave_alone();
+  lacks_marks_ |= held_elsewhere;
+  return context_.now < link.left_alone_since() + hold;
 }
 
+// A verdict resets the peer, once the host has the address to do that from.
+void Resumer::reset_former_upstreams() {
+  const bool too_late = context_.now > started_ + StoreMarks(context_.owner).hold_time();
+  std::erase_if(to_reset_, [&](const ResumeRequest& request) {
+    try {
+      return too_late || session_ended(context_.owner.judge(std::span(&request, 1))[0].error);
+    } catch (const std::system_error& error) {
+      if (error.code() != Errc::no_daemon) throw;
+      return false;
+    }
+  });
+  reset_at_ = to_reset_.empty() ? kNever : context_.now + kSlowestRetry;
+}
+
+// The next start will find the store current, so it needs a note on each session that is left.
 void Resumer::distrust_store() {
+  doubt_records();
+  if (std::exchange(distrusted_, true)) return;
   context_.table.mark_stale();
+  for (const auto& [id, link] : context_.links) {
+    if (!context_.lineage.inherits(link->core().request())) link->note_stale_store();
+  }
+}
+
+void Resumer::doubt_records() {
   const std::size_t count =
       context_.store.records().doubt_unconfirmed([this](std::uint64_t session) {
         const Link* const link = context_.find(session);
-        return link == nullptr || link->ending();
+        if (link != nullptr && link->core().is(Link::Phase::loaded)) return true;
+        return store_is_stale_ && (link == nullptr || link->ending());
       });
   if (count == 0) return;
-  context_.log(
-      "{} records of the stale store may never have been acknowledged, and count as damaged",
-      count);
+  context_.log("{} records may never have been acknowledged, and count as damaged", count);
 }
 
 void Resumer::announce() {
@@ -171,7 +208,7 @@ void Resumer::reset_lost(const store::Recovered& found) {
 }
 
 Clock::time_point Resumer::due() const {
-  return std::min({step_due(), priority_until_, left_until_});
+  return std::min({step_due(), priority_until_, left_until_, reset_at_});
 }
 
 Clock::time_point Resumer::step_due() const {
@@ -180,6 +217,7 @@ Clock::time_point Resumer::step_due() const {
 
 void Resumer::step() {
   if (context_.now >= priority_until_) end_priority();
+  if (context_.now >= reset_at_) reset_former_upstreams();
   if (context_.now >= left_until_) {
     left_until_ = kNever;
     std::ranges::copy(left_alone_, std::back_inserter(context_.agenda.detached));

@@ -40,7 +40,12 @@ void check_row_size(std::string_view key, std::string_view value) {
                                       key.size(), value.size(), Table::kMaxKey, Table::kMaxValue));
 }
 
-std::string_view StoredRow::key() const { return section_of(saved).substr(sizeof(DueTime) + 1); }
+std::string_view stored_key_of(const store::SavedSession& saved) {
+  const std::string_view section = section_of(saved);
+  return section.substr(std::min(section.size(), sizeof(DueTime)));
+}
+
+std::string_view StoredRow::key() const { return stored_key_of(saved).substr(1); }
 
 RowTable::RowTable(store::Store& store, store::Recovered& found)
     : store_(store),
@@ -54,8 +59,8 @@ RowTable::RowTable(store::Store& store, store::Recovered& found)
 }
 
 void RowTable::load(store::SavedSession saved) {
-  if (section_of(saved).size() <= sizeof(DueTime)) throw store::Unusable("a row has no key");
-  const std::string key(section_of(saved).substr(sizeof(DueTime)));
+  const std::string key(stored_key_of(saved));
+  if (key.empty()) throw store::Unusable("a row has no key");
   const Clock::time_point due = due_time_of(saved);
   auto row = std::make_unique<StoredRow>(StoredRow{std::move(saved), due});
   store_.add(row->saved);
@@ -170,7 +175,7 @@ void RowTable::undo_changes() {
 void RowTable::mark_stale() {
   if (std::exchange(stale_, true)) return;
   for (const auto& row : rows_ | std::views::values) {
-    row->saved.flags |= store::kStaleRow;
+    row->saved.flags |= store::kFoundStale;
     store_.changed(row->saved);
   }
 }

@@ -28,6 +28,9 @@ inline std::string stored_key(KeySpace space, std::string_view key = {}) {
   return std::string(1, static_cast<char>(space)).append(key);
 }
 
+// Empty if it is no row.
+std::string_view stored_key_of(const store::SavedSession& saved);
+
 // Throws std::length_error.
 void check_row_size(std::string_view key, std::string_view value);
 
@@ -37,7 +40,7 @@ struct StoredRow {
   [[nodiscard]] std::uint64_t id() const { return saved.id; }
   [[nodiscard]] std::string_view key() const;  // Without its space.
   [[nodiscard]] std::string_view value() const { return saved.state.view(); }
-  [[nodiscard]] bool stale() const { return saved.has(store::kStaleRow); }
+  [[nodiscard]] bool stale() const { return saved.has(store::kFoundStale); }
   [[nodiscard]] bool was_loaded() const { return put_at == kAtOnce; }
   [[nodiscard]] Clock::time_point first_due() const { return due - put_off; }
 

@@ -105,6 +105,7 @@ void Server::post(std::function<void()> task) { impl_->mailbox.post(std::move(ta
 
 Connection* Server::find(std::uint64_t id) {
   server::Link* const link = impl_->loop != nullptr ? impl_->loop->find(id) : nullptr;
+  if (link != nullptr) link->note_missed();
   return link != nullptr && link->usable() ? link : nullptr;
 }
 

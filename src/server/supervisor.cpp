@@ -243,11 +243,6 @@ class Supervisor {
     options.directory = store_path(options_.directory, slot.store);
     options.max_memory = memory_budget(options_, workers_);
     options.if_taken = slot.takes_over ? IfTaken::take_over : IfTaken::stand_by;
-    if (slot.store >= workers_ && options.listen) {
-      if (options.port == 0) options.port = options.listen->port;
-      options.listen.reset();
-      options.also_listen.clear();
-    }
     return options;
   }
 

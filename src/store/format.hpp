@@ -96,9 +96,12 @@ constexpr std::uint32_t kDiscardsInput = 128;
 constexpr std::uint32_t kThrewFirst = 256;
 // It is no session but a row of the table, whose value is in the place of the state.
 constexpr std::uint32_t kRow = 1U << 16;
-constexpr std::uint32_t kStaleRow = 1U << 17;
+// A row, or a session that could not be judged yet, that was found in an old copy of the store.
+constexpr std::uint32_t kFoundStale = 1U << 17;
 // Its input has not been offered, and so is more than a part of a message.
 constexpr std::uint32_t kInputWaits = 1U << 18;
+// The application was told that it is gone, by a server that could not resume it.
+constexpr std::uint32_t kGivenUp = 1U << 19;
 
 struct Entry {
   std::uint32_t checksum = 0;
@@ -137,6 +140,7 @@ constexpr std::uint32_t kFirstExtra = 256;
 constexpr std::uint32_t kRowSection = 256;
 constexpr std::uint32_t kStepsSection = 257;
 constexpr std::uint32_t kArrivalSection = 258;
+constexpr std::uint32_t kLeftAloneSection = 259;
 constexpr std::uint32_t kTlsSection = 300;
 
 // The rest of a payload is sections, each of which is this and then its bytes.

@@ -1,8 +1,5 @@
-"""What a bad release, a frozen gateway or a left-over store still costs."""
-import socket
-import struct
-
-from harness import HOST, PORT, receive, wait_until
+"""What a bad release or a frozen gateway still costs."""
+from harness import HOST, receive
 from harness.network import endpoint
 from known import PROMPTLY, known_issue, served, start_python, wait_for_line
 
@@ -13,24 +10,22 @@ class Echo(holdfast.Handler):
         if sys.argv[3] == "bad":
             raise RuntimeError("a flaw of this release")
     def on_input(self, peer, data):
-        if data == b"keep":
-            peer.server.put(b"holdfast/undelivered/%d/input" % peer.id, data)
-        peer.send(b"%4d" % len(peer.server.rows(b"holdfast/undelivered/")))
+        peer.send(data)
         return len(data)
 options = holdfast.ServerOptions(listen=sys.argv[2], directory=sys.argv[1])
-sys.exit(holdfast.serve(options, Echo(), int(sys.argv[4])))
+sys.exit(holdfast.serve(options, Echo()))
 """
 
 
-def start(rig, release="good", workers=1):
-    server = start_python(rig, ECHO, endpoint(HOST), release, str(workers))
+def start(rig, release="good"):
+    server = start_python(rig, ECHO, endpoint(HOST), release)
     wait_for_line(server, "serving with")
     return server
 
 
 def ask(peer, request):
     peer.sendall(request)
-    return int(receive(peer, 4))
+    return receive(peer, len(request))
 
 
 @known_issue("K40", "a release whose on_open throws resets each new session")
@@ -40,7 +35,7 @@ def test_a_session_that_opens_under_a_bad_release_is_there_after_the_rollback(ri
     wait_for_line(bad, "the handler threw")
     bad.kill()
     start(rig)
-    assert ask(peer, b"list") == 0
+    assert ask(peer, b"ping") == b"ping"
 
 
 @known_issue("K29", "a standby never replaces a frozen gateway")
@@ -52,18 +47,3 @@ def test_a_standby_serves_the_sessions_of_a_frozen_gateway(rig):
     active.freeze()
     terminal.socket.settimeout(PROMPTLY)
     terminal.exchange()
-
-
-@known_issue("H5", "a left-over store's undelivered rows cannot be reached from outside it")
-def test_every_undelivered_row_can_be_listed_after_a_change_to_fewer_workers(rig):
-    rig.start_daemon()
-    server = start(rig, workers=2)
-    wait_until(lambda: len(rig.net.host.run("ss", "-Hlt", f"sport = {PORT}").splitlines()) == 2)
-    peers = [rig.connect() for _ in range(30)]
-    for peer in peers:
-        ask(peer, b"keep")
-        peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        peer.close()
-    server.terminate()
-    start(rig)
-    assert ask(rig.connect(), b"list") == len(peers)

@@ -3,6 +3,7 @@ import contextlib
 import fcntl
 import json
 import os
+import shutil
 import ssl
 import subprocess
 import termios
@@ -154,3 +155,23 @@ def test_the_counter_goes_on_from_its_snapshots_and_tickets(rig, old_daemon):
     start_python(rig, ROOT, *argv)
     peer.sendall(incr[10:])
     assert receive(peer, 4) == b":2\r\n"
+
+
+def test_a_second_upgrade_after_going_back_to_a_copy_finds_the_store_current(rig):
+    def serve(release, store):
+        ledger = start_python(rig, release, Path(__file__).with_name("ledger.py"), endpoint(HOST),
+                              rig.dir / store)
+        with rig.connect() as peer:
+            peer.sendall(b"one\n")
+            assert peer.recv(1) == b"1"
+            ledger.kill()
+        return ledger.output()
+
+    rig.start_daemon()
+    serve(OLD, "store")
+    for copy in ("kept", "older"):
+        shutil.copytree(rig.dir / "store", rig.dir / copy)
+    serve(ROOT, "store")
+    serve(OLD, "kept")
+    assert "old copy" not in serve(ROOT, "kept")
+    assert "old copy" in serve(ROOT, "older")

@@ -1,6 +1,7 @@
 """Steps that print all that they are given. Usage: ledger_steps.py ADDR:PORT DIR [stall] [plain].
 
-"put KEY" makes a row that is due at once. Every message is answered with its step's number. With
+"put KEY" makes a row that is due at once. "tell ID" sends to that connection, and "who" gives
+its own. Any other message is answered with its step's number. With
 `stall`, due steps and those of "slow" are never committed.
 """
 import os
@@ -23,7 +24,10 @@ for step in steps:
             command, _, key = step.body.partition(b" ")
             if command == b"put":
                 step.put(key, b"", 0)
-            step.send_body(step.connection, b"%d" % step.number)
+            elif command == b"tell":
+                step.send(int(key), b"told\n")
+            answer = step.connection if command == b"who" else step.number
+            step.send_body(step.connection, b"%d" % answer)
             os.write(1, b"MESSAGE %b\n" % step.body)  # One write, which the log cannot split.
         else:
             os.write(1, f"{step.kind.name} {'stale' if step.stale else 'current'}\n".encode())

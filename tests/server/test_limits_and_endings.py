@@ -1,6 +1,7 @@
 """What has been acknowledged is handled, and limits cost only those who pass them."""
 import fcntl
 import shutil
+import select
 import signal
 import socket
 import termios
@@ -164,3 +165,54 @@ def test_a_left_over_store_keeps_its_worker_while_it_has_undelivered_input(rig):
     time.sleep(3)  # An empty store is let go at its second check, after a second.
     assert len(bed.process.children()) == 2
     assert "store-1: rows under holdfast/undelivered/ wait" in bed.process.output()
+
+    taken = []
+
+    def settle():
+        client = bed.client()
+        taken.extend({client.ask("settle one")} - {"none"})
+        client.reset()
+        return len(taken) == 2
+
+    wait_until(settle, "a session with each worker")
+    wait_until(lambda: len(bed.process.children()) == 1, "the left-over worker to go")
+    assert [bed.client().ask("count") for _ in range(10)] == ["1"] * 10
+
+
+def fill_backlog(rig, bed):
+    (rig.dir / "store.hold").touch()
+    filler = bed.client()
+    while "input waits" not in bed.process.output():
+        filler.say("record " + "x" * 100_000)
+        wait_acknowledged(filler)
+    return filler
+
+
+def test_the_timer_of_a_session_that_is_left_unread_waits(rig):
+    bed = Bed(rig)
+    bed.process.kill()
+    bed.start(env={"FLAW": "is impatient"})
+    filler = fill_backlog(rig, bed)
+    client = bed.client()
+    client.say("cancel", "echo heard")
+    time.sleep(1.5)
+    (rig.dir / "store.hold").unlink()
+    assert client.hear() == "heard"
+    filler.reset()
+
+
+def test_a_session_that_is_reset_for_memory_frees_it_while_the_backlog_is_full(rig):
+    bed = Bed(rig)
+    bed.process.kill()
+    bed.start(env={"FLAW": "has little memory"})
+    senders = [bed.client() for _ in range(40)]
+    assert [each.ask("count") for each in senders] == ["1"] * 40
+    filler = fill_backlog(rig, bed)
+    files = [rig.dir / f"waits-{number}" for number in range(40)]
+    for each, file in zip(senders, files):
+        file.touch()
+        each.say(f"release {file}", "echo " + "x" * 100_000)
+        wait_until(lambda: select.select([each.socket], [], [], 0)[0]
+                   or fcntl.ioctl(each.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4), "the ACK")
+    wait_until(lambda: sum(each.exists() for each in files) <= 15, "their input to be handled")
+    filler.reset()

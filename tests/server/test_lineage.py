@@ -184,6 +184,23 @@ def test_going_back_after_an_ended_sessions_record_has_gone(rig, session):
         assert real.output().count("CLOSED") == real.output().count("MESSAGE slow")
 
 
+def test_a_store_that_was_itself_restored_can_be_gone_back_to(rig):
+    rig.start_daemon()
+    steps = start(rig)
+    served(rig)
+    steps.kill()
+    for copy in ("restored", "mistake"):
+        shutil.copytree(rig.dir / "store", rig.dir / copy)
+    serve_once(rig, "store")
+    steps = start(rig, "restored", "stall")
+    client = leave_a_message(rig)
+    steps.kill()
+    reset(client)
+    serve_once(rig, "mistake")
+    steps = start(rig, "restored")
+    wait_until(lambda: "MESSAGE slow" in steps.output() and "CLOSED" in steps.output(), "the steps")
+
+
 def test_a_damaged_base_does_not_make_the_store_stale(rig):
     rig.start_daemon()
     steps = start(rig, "store", "stall")

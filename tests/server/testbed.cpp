@@ -143,6 +143,10 @@ const std::map<std::string, Command> kCommands{
      [](Connection& c, const std::string& id) {
        c.server().table().put("holdfast/undelivered/" + id, "");
      }},
+    {"settle",
+     [](Connection& c, const std::string& id) {
+       say(c, c.server().table().take("holdfast/undelivered/" + id) ? "taken" : "none");
+     }},
     {"pause", [](Connection& c, const std::string&) { c.pause_input(true); }},
     {"unpause",
      [](Connection& c, const std::string& id) {
@@ -183,6 +187,7 @@ void on_open(Connection& connection) {
     kill(getppid(), SIGSTOP);  // So that no second worker starts.
     raise(SIGKILL);
   }
+  if (has_flaw("is impatient")) connection.set_timer(std::chrono::milliseconds(100));
   connection.set_state("0");
 }
 
@@ -252,6 +257,7 @@ int main(int argc, char** argv) {
                                   .max_input = 1 << 20,
                                   .max_record_backlog = 1 << 20};
   if (argc > 3) options.upstreams = {holdfast::Address::parse(argv[3])};
+  if (has_flaw("has little memory")) options.max_memory = 1 << 20;
   options.plain = has_flaw("plain");
   options.socket_options = {{IPPROTO_IP, IP_TOS, 0xb8}};
   const holdfast::Handler handler{
@@ -268,7 +274,9 @@ int main(int argc, char** argv) {
         if (std::filesystem::exists(directory + ".hold")) return 0;
         std::ofstream out(directory + ".records", std::ios::app);
         for (const auto& record : records)
-          out << record.number << ' ' << record.bytes << '\n' << std::flush;
+          out << record.number << ' ' << (record.damaged && !record.bytes.empty() ? "doubted " : "")
+              << record.bytes << '\n'
+              << std::flush;
         return records.size();
       },
   };

@@ -31,10 +31,11 @@ class Client:
 
 
 class Bed:
-    def __init__(self, rig, *upstream, faulty=False):
+    def __init__(self, rig, *upstream, faulty=False, **config):
         """A `faulty` one's disk obeys the files that faults.cpp lists."""
         self.rig, self.upstream, self.faulty = rig, upstream, faulty
-        self.daemon = rig.start_daemon(service=f'upstreams = ["{UPSTREAM}"]' if upstream else "")
+        self.daemon = rig.start_daemon(service=f'upstreams = ["{UPSTREAM}"]' if upstream else "",
+                                       **config)
         self.start()
 
     def spawn(self, **options):

@@ -184,7 +184,9 @@ std::vector<Resumed> Owner::resume(std::span<const ResumeRequest> requests) {
 }
 
 std::uint64_t Owner::store_mark() const { return 0; }
-std::uint64_t StoreMarks::get(Mark /*kind*/) const { return owner_.store_mark(); }
+std::uint64_t StoreMarks::get(Mark /*kind*/) const {
+  return observed_ == 0 ? owner_.store_mark() : 0;
+}
 void StoreMarks::set(Mark /*kind*/, std::uint64_t /*value*/) const {}
 std::uint64_t StoreMarks::file_id() const { return 0; }
 std::chrono::seconds StoreMarks::hold_time() const { return {}; }
