@@ -40,8 +40,8 @@ std::uint64_t output_bound(const HeldRecord& held, const Position& stored) {
   return stored.output_end - (known ? unwritten : 0);
 }
 
-VersionRecord hold(std::shared_ptr<const control::RecordMap> map, const HeldRecord& held) {
-  return VersionRecord(std::make_shared<VersionRecord::Impl>(std::move(map), held));
+VersionRecord hold(Shim& shim, std::shared_ptr<const control::RecordMap> map, const HeldRecord& held) {
+  return VersionRecord(std::make_shared<VersionRecord::Impl>(shim.weak_from_this(), std::move(map), held));
 }
 
 void abort_session(Shim& shim, const TicketContents& ticket, Reason reason) {
@@ -199,7 +199,7 @@ class Judge {
         each.refusal = Reason::none;
       } else if (each.may_pass() && each.held->bound_output(bound) &&
                  each.held->swap(progress_of(position))) {
-        each.result.record = hold(map_, *each.held);
+        each.result.record = hold(shim_, map_, *each.held);
       }
     }
   }
@@ -232,7 +232,7 @@ class Judge {
     for (const Case& each : cases_) {
       for (const Reason reason : {Reason::finished, Reason::reset_by_peer}) {
         if (each.held && each.result.error == control::errc_of(reason)) {
-          hold(map_, *each.held).impl().end(reason);
+          hold(shim_, map_, *each.held).impl().end(reason);
         }
       }
     }
@@ -407,7 +407,7 @@ Judged make_record(Shim& shim, const TicketContents& ticket, std::uint32_t mark,
                                           .scope = ticket.scope,
                                           .mark = mark},
                                .state = first});
-  if (held) return {.record = hold(map, *held)};
+  if (held) return {.record = hold(shim, map, *held)};
   if (map->find(ticket.facts.id)) return {.error = Errc::session_owned};
   abort_session(shim, ticket, Reason::no_record);
   return {.error = Errc::table_full};
@@ -419,7 +419,7 @@ Judged take_blank_record(Shim& shim, const TicketContents& ticket, std::uint32_t
     VersionState next = control::after_load(held->state(), 0);
     next.versioned = false;  // As after a claim, the new owner has promised nothing yet.
     if (!held->swap(next) || !held->swap(control::Progress{})) continue;
-    if (next.ended == Reason::none) return {.record = hold(map, *held)};
+    if (next.ended == Reason::none) return {.record = hold(shim, map, *held)};
     abort_session(shim, ticket, next.ended);
     return {.error = control::errc_of(next.ended)};
   }

@@ -30,7 +30,7 @@ std::error_code error_of(const protocol::Call& call);
 bool was_missed(const protocol::Call& call);
 
 // Safe from any thread.
-class Shim {
+class Shim : public std::enable_shared_from_this<Shim> {
  public:
   explicit Shim(const OwnerOptions& options);
 

@@ -1,5 +1,6 @@
 #include "holdfast/version_record.hpp"
 
+#include "client/shim.hpp"
 #include "client/version_record_impl.hpp"
 #include "control/convert.hpp"
 
@@ -113,6 +114,17 @@ std::error_code VersionRecord::Impl::loss() const {
   return state->ended != Reason::none ? control::errc_of(state->ended) : std::error_code();
 }
 
+std::error_code VersionRecord::Impl::check_fence() const noexcept try {
+  const auto shim = shim_.lock();
+  if (!shim || shim->refusal()) return Errc::fenced;
+  protocol::Call nothing{};
+  shim->calls().call_one(protocol::Op::inspect, nothing);
+  if (!client::was_missed(nothing)) return {};
+  return shim->explain(nothing) == Errc::fenced ? Errc::fenced : Errc::no_record;
+} catch (const std::exception&) {
+  return Errc::no_record;
+}
+
 std::uint64_t VersionRecord::next_version() {
   Impl& self = *impl_;
   if (self.held_) self.held_->prefetch();  // For confirm(), once the save is durable.
@@ -130,7 +142,7 @@ std::error_code VersionRecord::confirm(const Position& position) noexcept {
   const control::HeldRecord& held = *self.held_;
   if (held.state().ended != Reason::none) return control::errc_of(held.state().ended);
   if (position.version != 0 && position.version <= held.state().version) {
-    return held.is_orphaned() ? std::error_code() : self.loss();
+    return held.is_orphaned() ? self.check_fence() : self.loss();
   }
   const auto next = control::after_confirm(held.state(), position.version);
   const Progress progress = client::progress_of(position);
@@ -138,7 +150,9 @@ std::error_code VersionRecord::confirm(const Position& position) noexcept {
       furthest(held.progress(), progress) != progress) {
     return Errc::bad_position;
   }
-  if (self.swap(*next) && self.swap(progress)) return {};
+  if (self.swap(*next) && self.swap(progress)) {
+    return held.is_orphaned() ? self.check_fence() : std::error_code();
+  }
   const std::error_code loss = self.loss();
   return loss ? loss : Errc::no_record;
 }

@@ -11,13 +11,16 @@
 #include "holdfast/version_record.hpp"
 
 namespace holdfast {
+namespace client {
+class Shim;
+}
 
 class VersionRecord::Impl {
  public:
   // For a session that is plain TCP: it counts versions, and keeps them nowhere.
   Impl() = default;
-  Impl(std::shared_ptr<const control::RecordMap> map, const control::HeldRecord& held)
-      : maps_{std::move(map)}, held_(held), incarnation_(held.state().incarnation) {}
+  Impl(std::weak_ptr<client::Shim> shim, std::shared_ptr<const control::RecordMap> map, const control::HeldRecord& held)
+      : shim_(std::move(shim)), maps_{std::move(map)}, held_(held), incarnation_(held.state().incarnation) {}
 
   // Whether a commit or a write may reach that far. It must have been confirmed, unless the
   // session has no versions and may do without.
@@ -55,7 +58,11 @@ class VersionRecord::Impl {
   template <typename Change>
   bool change(const Change& change);
 
+  // A record whose file is ruined cannot show that a successor has come, so this asks the table.
+  [[nodiscard]] std::error_code check_fence() const noexcept;
+
   const client::ForkGuard fork_guard_;
+  const std::weak_ptr<client::Shim> shim_;
   mutable std::mutex mutex_;  // Guards the next two, and changes to held_.
   // The last one has the record.
   std::vector<std::shared_ptr<const control::RecordMap>> maps_;

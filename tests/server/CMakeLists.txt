@@ -43,6 +43,6 @@ holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_lap.py)
 # An ordinary interpreter cannot load a sanitized library.
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_supervision.py test_upstreams.py)
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_lineage.py test_truncated_records.py test_unjudged.py)
-holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_lost_bytes.py)
+holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_lost_bytes.py test_orphaned_records.py)
 holdfast_add_pytest(JOBS 4 FILES test_lost_records.py)
 set_tests_properties(server.test_crashes PROPERTIES COST 100)
