@@ -40,8 +40,10 @@ std::uint64_t output_bound(const HeldRecord& held, const Position& stored) {
   return stored.output_end - (known ? unwritten : 0);
 }
 
-VersionRecord hold(Shim& shim, std::shared_ptr<const control::RecordMap> map, const HeldRecord& held) {
-  return VersionRecord(std::make_shared<VersionRecord::Impl>(shim.weak_from_this(), std::move(map), held));
+VersionRecord hold(Shim& shim, std::shared_ptr<const control::RecordMap> map,
+                   const HeldRecord& held) {
+  return VersionRecord(
+      std::make_shared<VersionRecord::Impl>(shim.weak_from_this(), std::move(map), held));
 }
 
 void abort_session(Shim& shim, const TicketContents& ticket, Reason reason) {

@@ -19,8 +19,12 @@ class VersionRecord::Impl {
  public:
   // For a session that is plain TCP: it counts versions, and keeps them nowhere.
   Impl() = default;
-  Impl(std::weak_ptr<client::Shim> shim, std::shared_ptr<const control::RecordMap> map, const control::HeldRecord& held)
-      : shim_(std::move(shim)), maps_{std::move(map)}, held_(held), incarnation_(held.state().incarnation) {}
+  Impl(std::weak_ptr<client::Shim> shim, std::shared_ptr<const control::RecordMap> map,
+       const control::HeldRecord& held)
+      : shim_(std::move(shim)),
+        maps_{std::move(map)},
+        held_(held),
+        incarnation_(held.state().incarnation) {}
 
   // Whether a commit or a write may reach that far. It must have been confirmed, unless the
   // session has no versions and may do without.

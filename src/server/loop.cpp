@@ -145,6 +145,10 @@ bool Loop::disk_is_stalled() const {
 void Loop::turn() {
   if (owner_ready_.take()) process_owner_events();
   if (listener_ready_.take() || context_.now >= accept_at_) accept();
+  // A needless connection would keep a spare store for good.
+  if (retirement_ && context_.now >= upstreams_->due()) {
+    upstreams_->set_wanted(Retirement::has_work(context_));
+  }
   if (serving_) upstreams_->step();
   if (!disk_is_stalled()) run_timers();
   run_trims();

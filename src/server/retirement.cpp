@@ -13,12 +13,16 @@ constexpr std::chrono::seconds kBetweenChecks{1};
 
 }  // namespace
 
+bool Retirement::has_work(Context& context) {
+  return std::ranges::any_of(context.links, [](auto& each) { return !each.second->outbound(); }) ||
+         context.table.has_due_times() || has_undelivered(context.table) ||
+         !context.store.records().peek().empty();
+}
+
 bool Retirement::step(Context& context, Upstreams& upstreams) {
   if (context.now < due_) return false;
   due_ = context.now + kBetweenChecks;
-  if (std::ranges::any_of(context.links, [](auto& each) { return !each.second->outbound(); }) ||
-      context.table.has_due_times() || has_undelivered(context.table) ||
-      !context.store.records().peek().empty()) {
+  if (has_work(context)) {
     upstreams.set_wanted(true);
     unused_since_ = kNever;
     return false;

@@ -9,6 +9,8 @@ namespace holdfast::server {
 class Retirement {
  public:
   [[nodiscard]] Clock::time_point due() const { return due_; }
+  // Whether it has anything that may need an upstream.
+  static bool has_work(Context& context);
   // True once the store has no session and no record. Call it before the upstreams' first step.
   bool step(Context& context, Upstreams& upstreams);
 
