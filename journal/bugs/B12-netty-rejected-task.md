@@ -13,10 +13,10 @@ closed step followed. If the handler caught it and wrote "busy", the terminal go
 manual now teaches `CurrentStep.execute(pool, task)`, which sees the refusal and lets the step go on.
 
 **Wrong turns.** Running a late task in a new step would give it another `sequence()`, which programs use as a key in their
-database. Letting the collector find a task that was dropped would answer at an arbitrary time.
+database. Committing once the collector has found a dropped task would consume a message that a pool had discarded.
 
-**What remains.** A program that still wraps with `carry()`, catches the refusal and never runs the task hangs that session until
-a restart, with its message kept. The channel cannot tell that task from one that waits in a queue.
+**What remains.** A program that still wraps with `carry()`, catches the refusal and never runs the task gets no answer out. The channel cannot tell that
+task from one that waits in a queue, until the garbage collector finds it. The session is then reset ([U6](U6-failed-future-hangs.md)).
 
 **Tests.** `tests/java/test_netty_life.py`: `test_a_task_that_a_pool_refuses_does_not_keep_its_step_open`.
 `tests/java/test_netty_known.py` has what remains, as an expected failure.

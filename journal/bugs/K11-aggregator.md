@@ -28,8 +28,14 @@ the sessions of filters, but needs reflection, which the project does not allow.
 
 **What remains.** The channel cannot see the fields of a handler that is no decoder, or of an encoder of the application's own. Nor
 can it see that a decoder keeps a message if it also passes on, saves or answers something for it, as one that acknowledges each
-item of a batch does. These are still lost in a crash, and not set back by an undone step. Nothing tells such a handler from one that
-keeps nothing, and resetting on doubt would reset every session.
+item of a batch does. These are still lost in a crash, and not set back by an undone step.
+
+**Why no full cure exists.** Take two handlers that each count their messages in a field, one for a log and one to number its requests. Until the
+crash they can make exactly the same calls. Afterwards the first session must go on and the second must not. So no rule that watches calls is right for
+both, and reading the fields, which the binding's rule against reflection forbids, would not tell them apart either. A decoder that answers a heartbeat
+and one that acknowledges an item are such a pair too. Resetting on doubt was tried for that pair, and is [L9](L9-heartbeats-reset-idle.md). For
+handlers at large it would reset every session at every restart, so that the channel protected nothing. The line is therefore drawn where input
+vanishes with no visible effect, which is reset. Beyond it, only the application knows what must last, and the state and rows are there for that.
 
 **Tests.** `tests/java/test_netty_bytes.py`: `test_a_crash_resets_only_the_session_whose_decoder_holds_input`,
 `test_a_batch_that_a_timer_has_finished_is_not_gathered_again` and

@@ -8,6 +8,6 @@ add_jar(holdfast-tests ${sources} INCLUDE_JARS holdfast-jar ${HOLDFAST_NETTY_JAR
         OUTPUT_DIR ${HOLDFAST_JAR_DIR})
 
 holdfast_add_pytest(JOBS 3 FILES test_binding.py test_netty.py test_netty_bytes.py
-                    test_netty_life.py test_switch.py)
+                    test_netty_life.py test_netty_races.py test_switch.py)
 holdfast_add_pytest(JOBS 3 LABELS nosan FILES test_netty_known.py)
 holdfast_add_pytest(LABELS nosan FILES test_installed.py)

@@ -38,8 +38,14 @@ final class Codecs {
       pipeline.addLast(new LineBasedFrameDecoder(1 << 20));
     }
     pipeline.addLast(new StringDecoder(), new StringEncoder(), new FirstOfList());
+    addOwnTo(pipeline, variants, isUpstream);
+  }
+
+  private static void addOwnTo(
+      ChannelPipeline pipeline, List<String> variants, boolean isUpstream) {
     if (isUpstream && variants.contains("numbers")) pipeline.addLast(new Numbers());
     if (variants.contains("batches")) pipeline.addLast(new Batches());
+    if (variants.contains("last")) pipeline.addLast(new AnsweredBatches());
     if (variants.contains("saves")) pipeline.addLast(new SavedBatches());
     if (variants.contains("filter")) pipeline.addLast(new Payments(), new Filter());
     if (variants.contains("shared-filter")) pipeline.addLast(new Payments(), new SharedFilter());
@@ -128,10 +134,30 @@ final class Codecs {
       if (line.endsWith(",")) {
         System.out.println("saved " + batch);
       } else {
+        System.out.println("passed " + batch);
         out.add(batch);
         batch = "";
       }
       CurrentStep.get().setState(batch.getBytes(UTF_8));
+    }
+  }
+
+  /** As {@link Batches}, for the end of a pipeline. It echoes each batch. */
+  private static final class AnsweredBatches extends MessageToMessageDecoder<String> {
+    private String batch = "";
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      context.writeAndFlush("hello\n");
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      batch += line;
+      System.out.println("has " + batch);
+      if (line.endsWith(",")) return;
+      context.writeAndFlush(batch + "\n");
+      batch = "";
     }
   }
 
@@ -144,6 +170,10 @@ final class Codecs {
     protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
       if (line.equals("ping")) {
         context.writeAndFlush("pong\n");
+        return;
+      }
+      if (line.equals("say beat")) {
+        out.add(line);
         return;
       }
       if (line.endsWith("ack,")) context.writeAndFlush("ack\n");

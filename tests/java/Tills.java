@@ -78,6 +78,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
           protected void initChannel(HoldfastChannel channel) {
             ChannelPipeline pipeline = channel.pipeline();
             Codecs.addTo(pipeline, variants, channel.upstream() >= 0);
+            if (variants.contains("inactive-counts")) System.out.println("building");
+            if (variants.contains("last")) return;
             pipeline.addLast(group, channel.upstream() >= 0 ? new SignOn() : new Tills());
           }
         })
@@ -112,6 +114,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     }
     if (variants.contains("staggered")) stagger(context);
     if (name().equals("paused")) context.channel().config().setAutoRead(false);
+    if (Files.exists(folder.resolve("slow-active"))) waitAt("active");
     everyone.add(context.channel());
     context.writeAndFlush("hello\n");
     context.channel().closeFuture().addListener(done -> tellUpstream("gone " + name()));
@@ -121,6 +124,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (variants.contains("inactive-throws")) throw new IllegalStateException("a bad handler");
+    if (variants.contains("inactive-counts")) obey(context, "count+wait inactive");
     tellUpstream("logoff " + name());
   }
 
@@ -128,7 +132,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (variants.contains("catches")) {
       context.writeAndFlush("error\n").addListener(ChannelFutureListener.CLOSE);
-    } else {
+    } else if (!variants.contains("ignores")) {
       context.fireExceptionCaught(cause);
     }
   }
@@ -173,10 +177,21 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "listener" -> context.writeAndFlush("sent\n").addListener(done -> obey(context, text));
       case "queue" -> SERVER.upstream(0).write(text + "\n");
       case "stop" -> new Thread(SERVER::close).start();
-      case "unpause" ->
-        everyone.stream()
-            .filter(each -> each.remoteAddress().toString().endsWith(":" + text))
-            .forEach(each -> each.config().setAutoRead(true));
+      default -> reach(context, verb, text);
+    }
+  }
+
+  /** The text is another terminal's port. */
+  private static void reach(ChannelHandlerContext context, String verb, String text) {
+    switch (verb) {
+      case "unpause" -> withPort(text).config().setAutoRead(true);
+      case "abort" -> CurrentStep.get().abort(withPort(text).connection());
+      case "notify" -> {
+        Channel found = withPort(text);
+        waitAt("notify");
+        found.writeAndFlush("notice\n");
+      }
+      case "collect" -> System.gc();
       default -> defer(context, verb, text);
     }
   }
@@ -205,7 +220,11 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
         card.thenApplyAsync(Integer::parseInt, CurrentStep.hold()).thenApply(number -> "approved");
     if (!how.equals("unhandled")) answer = answer.exceptionally(failure -> "declined");
     answer.thenAccept(text -> context.writeAndFlush(text + "\n"));
-    card.complete("blocked");
+    if (how.equals("no-source")) {
+      new Thread(() -> card.completeExceptionally(new Exception())).start();
+    } else {
+      card.complete("blocked");
+    }
   }
 
   /** A task books something and throws. */
@@ -259,6 +278,13 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     } else {
       context.writeAndFlush("tick " + name() + "\n");
     }
+  }
+
+  private static HoldfastChannel withPort(String port) {
+    return (HoldfastChannel) everyone.stream()
+        .filter(each -> each.remoteAddress().toString().endsWith(":" + port))
+        .findAny()
+        .orElseThrow();
   }
 
   private static String name() { return new String(CurrentStep.get().state(), UTF_8); }

@@ -92,3 +92,60 @@ def test_a_committed_write_is_sent_by_a_successor_that_does_not_know_its_row(rig
     site.crash("plain-steps")
     send(second, "c")
     expect(upstream, "b")
+
+
+@known_issue("U3", "a heartbeat that a decoder passes on seems to end its batch")
+def test_a_batch_does_not_go_on_without_the_items_before_a_heartbeat(rig):
+    site = Tills(rig, "batches")
+    peer = site.connect()
+    send(peer, "say one,", "say beat")
+    expect(peer, "beat")
+    site.crash()
+    expect_unless_reset(peer, "say two", "one", "two")
+
+
+@known_issue("U7, L3", "a decoder seems to hold a message that it has dropped")
+def test_a_dropped_keep_alive_costs_no_session(rig):
+    site = Tills(rig, "filter")
+    peer = site.connect()
+    send(peer, "till 7", "ping", "pay")
+    expect(peer, "welcome", "paid")
+    site.crash()
+    send(peer, "say next")
+    expect(peer, "next")
+
+
+def replace_a_pipeline_slowly(site):
+    """Returns the loser and the winner of a race, while the loser's new pipeline is being built."""
+    loser, winner = site.connect(), site.connect()
+    send(loser, "say one,", "count,wait gate")
+    site.wait("at gate")
+    send(winner, "count")
+    expect(winner, "count 1")
+    site.open("slow-active")
+    site.open("gate")
+    site.wait("at active")
+    return loser, winner
+
+
+@known_issue("U2", "a running step's broadcast misses a pipeline that is being built again")
+def test_a_broadcast_reaches_a_terminal_whose_pipeline_is_being_replaced(rig):
+    site = Tills(rig, "group", "saves")
+    sender = site.connect()
+    send(sender, "wait news,all news")
+    site.wait("at news")
+    loser, _ = replace_a_pipeline_slowly(site)
+    site.open("news")
+    expect(sender, "news")
+    site.open("active")
+    assert "news" in {read_line(loser), read_line(loser)}
+
+
+# The wait ends after 10 s, which a busy machine may have used up.
+@pytest.mark.xfail(reason="U9: all steps wait for a live connection's new pipeline", strict=False)
+def test_a_pipeline_that_is_being_replaced_holds_up_no_other_session(rig):
+    site = Tills(rig, "group", "saves")
+    _, winner = replace_a_pipeline_slowly(site)
+    winner.settimeout(PROMPTLY)
+    send(winner, "say served")
+    expect(winner, "served")

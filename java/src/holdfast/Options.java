@@ -44,12 +44,14 @@ public final class Options {
 
   private final List<Setting> settings;
   private final int upstreams;
+  private final boolean halfClose;
 
-  public Options() { this(List.of(), 0); }
+  public Options() { this(List.of(), 0, false); }
 
-  private Options(List<Setting> settings, int upstreams) {
+  private Options(List<Setting> settings, int upstreams, boolean halfClose) {
     this.settings = settings;
     this.upstreams = upstreams;
+    this.halfClose = halfClose;
   }
 
   /** Without it, the server takes no new sessions, and needs a service or a port. */
@@ -74,7 +76,7 @@ public final class Options {
 
   /** Adds one. The server keeps a session to each, and connects again when one ends. */
   public Options upstream(String address) {
-    return new Options(text(UPSTREAM, address).settings, upstreams + 1);
+    return new Options(text(UPSTREAM, address).settings, upstreams + 1, halfClose);
   }
 
   /** How many have been added. */
@@ -95,7 +97,11 @@ public final class Options {
   public Options stepsPerConnection(int count) { return number(STEPS_PER_CONNECTION, count); }
 
   /** Whether a peer's FIN gives an ENDED step. By default it closes the connection. */
-  public Options halfClose(boolean allowed) { return number(HALF_CLOSE, allowed ? 1 : 0); }
+  public Options halfClose(boolean allowed) {
+    return new Options(number(HALF_CLOSE, allowed ? 1 : 0).settings, upstreams, allowed);
+  }
+
+  public boolean halfClose() { return halfClose; }
 
   /** A file of 32 raw bytes, with which the store is encrypted. */
   public Options storeKey(Path file) { return text(STORE_KEY, file.toString()); }
@@ -169,6 +175,6 @@ public final class Options {
   private Options with(Setting setting) {
     List<Setting> more = new ArrayList<>(settings);
     more.add(setting);
-    return new Options(more, upstreams);
+    return new Options(more, upstreams, halfClose);
   }
 }

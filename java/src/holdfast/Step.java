@@ -57,6 +57,7 @@ public final class Step implements AutoCloseable {
   private final byte[] state;
   private final boolean stale;
   private final List<byte[]> unacknowledged = new ArrayList<>(0);
+  private final List<Long> closed = new ArrayList<>(0);
   private long handle;
 
   /** For the native code, which passes null for an empty array. */
@@ -148,10 +149,19 @@ public final class Step implements AutoCloseable {
   public synchronized void endOutput(long of) { Native.endOutput(live(), of); }
 
   /** The same, and its further input is discarded. */
-  public synchronized void close(long of) { Native.close(live(), of); }
+  public synchronized void close(long of) {
+    Native.close(live(), of);
+    closed.add(of);
+  }
 
   /** Resets that connection. */
-  public synchronized void abort(long of) { Native.abort(live(), of); }
+  public synchronized void abort(long of) {
+    Native.abort(live(), of);
+    closed.add(of);
+  }
+
+  /** The connections that it has closed or aborted, for a layer that keeps their steps waiting. */
+  public synchronized List<Long> closed() { return List.copyOf(closed); }
 
   /** The row is due that long after the commit, or never if {@code due} is null. */
   public synchronized void put(byte[] name, byte[] value, Duration due) {
@@ -190,8 +200,8 @@ public final class Step implements AutoCloseable {
 
   /**
    * Returns true if all that the step did takes effect. Returns false if none of it does, because
-   * another step has changed what this one read, or because of a stop. The step then comes again,
-   * unless it was begun or its row is gone.
+   * another step has changed a row that this one got or took, or because of a stop. The step then
+   * comes again, unless it was begun or its row is gone.
    */
   public synchronized boolean commit() {
     long step = live();

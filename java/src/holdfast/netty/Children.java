@@ -19,7 +19,8 @@ import java.util.concurrent.TimeUnit;
  * The channels of a store, whose life cycle its steps alone drive: OPENED or a replay makes one,
  * and CLOSED closes it. For the event loop alone, but where it says otherwise.
  *
- * <p>No step is taken while a pipeline is being built again, since a broadcast would miss it.
+ * <p>No step is taken while a pipeline is being built again, since a broadcast would miss it,
+ * unless its connection has ended.
  */
 final class Children {
   /** A replay's writes are dropped, so one that waits for an answer would wait for ever. */
@@ -87,7 +88,7 @@ final class Children {
   void dispatch(Step step) {
     long connection = step.connection();
     HoldfastChannel child = channels.get(connection);
-    if (server.probation().isSetAside(connection)) {
+    if (server.probation().isSetAside(connection) || child != null && child.isRetired()) {
       step.rollBack();
     } else if (server.probation().hasNoPipeline(connection)) {
       serveWithNoPipeline(step);
@@ -100,6 +101,9 @@ final class Children {
       close(step, child);
     } else if (output(connection).isClosedFor(null)) {
       step.commit();  // Input after a close is discarded.
+    } else if (step.kind() == Step.Kind.ENDED && !server.allowsHalfClose()) {
+      Scope scope = new Scope(server, Scope.Cause.BEGUN, step);
+      scope.run(() -> output(connection).close(scope));
     } else {
       child.input().receive(step);
     }
@@ -107,7 +111,9 @@ final class Children {
 
   /** Gives a connection a new pipeline, as a restart would. */
   void rebuild(HoldfastChannel child) {
+    child.markReplaced();
     replay(child.connection(), () -> {
+      child.flush();  // Open steps may have writes in a handler's queue.
       retire(child);
       Scope.current().whenOver(committed -> build(child.connection()));
     });
@@ -115,7 +121,7 @@ final class Children {
 
   void replay(long connection, Runnable task) {
     Scope scope = new Scope(server, Scope.Cause.REPLAY, connection);
-    replays.add(scope);
+    if (!output(connection).hasEnded()) replays.add(scope);
     scope.run(() -> {
       scope.whenOver(committed -> server.loop().executeOutsideSteps(() -> endReplay(scope)));
       task.run();
@@ -130,6 +136,12 @@ final class Children {
       step.commit();
     }
     output(connection).abandon();
+    discardInput(connection);
+  }
+
+  /** A step has closed or reset the connection, and not through its channel. */
+  void abandon(long connection) {
+    if (outputs.containsKey(connection)) outputs.get(connection).abandon();
     discardInput(connection);
   }
 
@@ -214,6 +226,7 @@ final class Children {
 
   private void finishBuilding(HoldfastChannel child, boolean succeeded) {
     long connection = child.connection();
+    if (child.isRetired()) return;
     if (!succeeded || !child.isRegistered()) {
       published.remove(connection, child);
       server.probation().failed(Scope.Cause.REPLAY, connection,
@@ -253,6 +266,7 @@ final class Children {
     Scope scope = new Scope(server, Scope.Cause.CLOSED, step);
     scope.run(() -> {
       if (child != null) retire(child);
+      output(connection).end();
       scope.whenOver(committed -> {
         if (committed) {
           outputs.remove(connection);

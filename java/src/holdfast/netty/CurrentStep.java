@@ -12,10 +12,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * {@link #hold}. Each method throws IllegalStateException if this thread has no step.
  */
 public final class CurrentStep {
+  private static final ThreadLocal<long[]> USES = ThreadLocal.withInitial(() -> new long[1]);
+
   private CurrentStep() {}
 
   /** For its table, its state and its age. Leave the commit to the channel. */
-  public static Step get() { return scope().step(); }
+  public static Step get() {
+    USES.get()[0]++;
+    return scope().step();
+  }
 
   /** Runs the task in this step on a pool of your own. If the pool throws, the step goes on. */
   public static void execute(Executor pool, Runnable task) {
@@ -44,12 +49,16 @@ public final class CurrentStep {
    * Keeps the step open until the executor is given one task, which it runs in that step on the
    * caller's thread: {@code future.whenCompleteAsync(reply, CurrentStep.hold())}. If that
    * callback throws and no later stage recovers at once, the step is undone as for an exception
-   * that no handler takes.
+   * that no handler takes. Use it only with a stage that runs whatever the result, which
+   * thenApplyAsync() does not: the step waits for that task.
    */
   public static Executor hold() {
     Executor held = scope().hold();
     return task -> held.execute(() -> Futures.run(task));
   }
+
+  /** How often this thread has called {@link #get}. */
+  static long uses() { return USES.get()[0]; }
 
   private static Scope scope() {
     Scope scope = Scope.current();

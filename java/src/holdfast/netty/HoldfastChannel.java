@@ -44,6 +44,8 @@ public final class HoldfastChannel extends AbstractChannel {
   private volatile boolean open = true;
   /** Netty fires channelInactive only for a channel that was active until it closed it. */
   private volatile boolean retiring;
+  /** The last scope that may have found this channel before another took its place. */
+  private volatile long lastMisled;
   private boolean flushesForClose;
 
   HoldfastChannel(HoldfastServerChannel server, long connection, int upstream,
@@ -80,7 +82,12 @@ public final class HoldfastChannel extends AbstractChannel {
 
   @Override
   public boolean isOpen() {
-    return open && (retiring || !output.isClosedFor(Scope.current()));
+    Scope scope = Scope.current();
+    // Its connection lives on, so that step must not take it for closed, nor lose a write to it.
+    if (scope != null && scope.number() <= lastMisled) scope.refuse();
+    // Netty registers only an open channel, and a closed connection needs one for its CLOSED step.
+    boolean isBeingBuilt = Scope.isReplaying() && scope.connection() == connection;
+    return open && (retiring || isBeingBuilt || !output.isClosedFor(scope));
   }
 
   @Override
@@ -190,6 +197,11 @@ public final class HoldfastChannel extends AbstractChannel {
     return codec != null;
   }
 
+  /** Another channel is about to serve its connection. */
+  void markReplaced() { lastMisled = Scope.lastNumber(); }
+
+  boolean isRetired() { return retiring; }
+
   /** Closes the channel and not its connection, in the current scope. */
   void retire() {
     input.rollBackUnread();
@@ -265,9 +277,12 @@ public final class HoldfastChannel extends AbstractChannel {
 
   private IllegalStateException refuseWrite() {
     var refusal = new IllegalStateException("a write outside any step, which a crash would lose:"
-        + " see StepExecutorGroup, CurrentStep.carry() and HoldfastEventLoop.begin()");
+        + " see StepExecutorGroup, CurrentStep and HoldfastEventLoop.begin()");
     // Few look at the result of a write.
-    server.loop().executeOutsideSteps(() -> pipeline().fireExceptionCaught(refusal));
+    server.loop().executeOutsideSteps(() -> {
+      input.failHeldSteps(refusal);
+      pipeline().fireExceptionCaught(refusal);
+    });
     return refusal;
   }
 

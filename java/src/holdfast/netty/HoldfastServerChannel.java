@@ -32,6 +32,7 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
   private volatile Steps steps;
   private volatile boolean open = true;
   private InetSocketAddress address;
+  private boolean allowsHalfClose;
 
   /**
    * The channel of that connection. Null until its OPENED step is committed, and once it has ended.
@@ -81,7 +82,9 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
   @Override
   protected void doBind(SocketAddress local) {
     Options options = loop().optionsFor(this);
-    steps = Steps.open(options.listen((InetSocketAddress) local));
+    allowsHalfClose = options.halfClose();
+    // The library's own close at a peer's FIN would overtake the writes that await their turn.
+    steps = Steps.open(options.halfClose(true).listen((InetSocketAddress) local));
     address = (InetSocketAddress) local;
   }
 
@@ -121,6 +124,8 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
   }
 
   Steps steps() { return steps; }
+
+  boolean allowsHalfClose() { return allowsHalfClose; }
 
   Children children() { return children; }
 

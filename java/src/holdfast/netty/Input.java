@@ -4,6 +4,8 @@ import holdfast.Step;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 
 /**
@@ -24,7 +26,7 @@ final class Input {
   private boolean readAsked;
   /** Whether the table has the note. */
   private boolean noted;
-  private int openSteps;
+  private final List<Scope> open = new ArrayList<>(1);
 
   Input(HoldfastChannel channel) {
     this.channel = channel;
@@ -54,6 +56,14 @@ final class Input {
 
   void rollBackUnread() {
     while (!unread.isEmpty()) unread.poll().rollBack();
+  }
+
+  /**
+   * Something has answered outside any step. That is how a chain of futures ends if a failure has
+   * passed its held stage by, and that stage will never run.
+   */
+  void failHeldSteps(Throwable cause) {
+    List.copyOf(open).forEach(each -> each.blameIfHeld(cause));
   }
 
   /** For a pipeline that has been built again. */
@@ -100,11 +110,11 @@ final class Input {
 
   /** Makes the scope bring the note up to date. */
   private void follow(Scope scope) {
-    openSteps++;
+    open.add(scope);
     boolean[] needed = {noted};
     scope.beforeCommit(() -> needed[0] = record(scope));
     scope.whenOver(committed -> {
-      openSteps--;
+      open.remove(scope);
       if (committed) {
         noted = needed[0];
         if (!noted) probes.forgetHolding();
@@ -115,7 +125,7 @@ final class Input {
   }
 
   private boolean record(Scope scope) {
-    boolean needed = probes.holding() || probes.hasHeld() && openSteps > 1;
+    boolean needed = probes.holding() || probes.hasHeld() && open.size() > 1;
     if (needed && !noted) Notes.HOLDING.put(scope.step(), channel.connection(), 0, NOTE);
     if (noted && !needed) Notes.HOLDING.take(scope.step(), channel.connection(), 0, NOTE);
     return needed;
@@ -125,7 +135,7 @@ final class Input {
   void undo() {
     if (!channel.isActive() || server.probation().isSetAside(channel.connection())) return;
     if (channel.resetIfStreamCodec()) return;
-    if (noted || probes.hasHeld() && openSteps > 0) {
+    if (noted || probes.hasHeld() && !open.isEmpty()) {
       resetForLostInput();
     } else if (probes.holding() || probes.hasSaved()) {
       server.children().rebuild(channel);

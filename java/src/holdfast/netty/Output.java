@@ -42,6 +42,7 @@ final class Output {
   /** The open step that has been given pieces. They have left the queue, and all else follows. */
   private Scope leader;
   private volatile boolean closed;
+  private boolean hasEnded;
   private long nextNumber;
 
   Output(HoldfastServerChannel server, long connection) {
@@ -66,8 +67,13 @@ final class Output {
   /** Whether committed writes await their turn. */
   boolean hasRows() { return queue.stream().anyMatch(piece -> piece.scope == null); }
 
-  /** The connection has been reset, so it takes no more writes. */
+  /** The connection has been ended by other means, so it takes no more writes. */
   void abandon() { closed = true; }
+
+  /** Its CLOSED step has come. */
+  void end() { hasEnded = true; }
+
+  boolean hasEnded() { return hasEnded; }
 
   /** Returns false if the connection can no longer send. */
   boolean write(Scope scope, byte[] bytes) {

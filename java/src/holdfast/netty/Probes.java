@@ -80,7 +80,7 @@ final class Probes {
 
   void forgetHolding() { hasHeld = false; }
 
-  /** Whether a decoder has saved input, so that its fields may be ahead of an undone step. */
+  /** Whether a decoder has saved or loaded its fields, which may be ahead of an undone step. */
   boolean hasSaved() { return hasSaved; }
 
   /** Null, or a handler that cannot go on once it has missed or repeated any part of its stream. */
@@ -105,7 +105,7 @@ final class Probes {
         pipeline.addAfter(thread, context.name(), null,
             AWAITS_FLUSH.get(handler.getClass()) ? new Queueing() : new Encoding());
       }
-      if (decodesBytes(handler) || hasTaker && mayGather(handler)) {
+      if (decodesBytes(handler) || mayGather(handler)) {
         Decoder decoder = watch(context, hasTaker);
         pipeline.addBefore(thread, context.name(), null, decoder.new Entry());
         pipeline.addAfter(thread, context.name(), null, decoder.new Exit());
@@ -160,13 +160,14 @@ final class Probes {
   /** Its fields belong to the decoder's thread. */
   private final class Decoder {
     private final ChannelHandlerContext context;
-    /** With no handler behind it that takes messages, it is the application, and holds nothing. */
+    /** With no handler behind it that takes messages, its writes are its output. */
     private final boolean hasTaker;
     private volatile boolean holding;
     private Object input;
     private boolean gave;
     private boolean gaveInput;
     private boolean answered;
+    private long usesBefore;
 
     Decoder(ChannelHandlerContext context, boolean hasTaker) {
       this.context = context;
@@ -180,6 +181,17 @@ final class Probes {
       if (holding) hasHeld = true;
     }
 
+    private void noteOutput() {
+      gave = true;
+      if (holding && input == null) onLateOutput.run();
+      holding = false;
+    }
+
+    /** A decoder that uses the step in channelActive is taken to load its fields from it. */
+    private void noteLoading() {
+      if (CurrentStep.uses() != usesBefore) hasSaved = true;
+    }
+
     private void checkAllWasRead(ByteBuf bytes) {
       boolean kept = bytes.isReadable() && bytes.refCnt() > 1 && !gaveInput;
       if (!kept || context.isRemoved() || !channel.isActive()) return;
@@ -191,7 +203,16 @@ final class Probes {
       @Override
       public void write(ChannelHandlerContext here, Object message, ChannelPromise promise) {
         answered = true;
+        Scope scope = Scope.current();
+        if (!hasTaker && scope != null && scope.connection() == channel.connection()) noteOutput();
         here.write(message, promise);
+      }
+
+      @Override
+      public void channelActive(ChannelHandlerContext here) {
+        usesBefore = CurrentStep.uses();
+        here.fireChannelActive();
+        noteLoading();
       }
 
       @Override
@@ -206,7 +227,9 @@ final class Probes {
         long saves = Saves.count();
         here.fireChannelRead(message);
         input = null;
-        if (hasTaker && !gave) noteNoOutput(Saves.count() != saves);
+        // A decoder of bytes that is the last handler is the application, and could not be marked.
+        if (!gave && (hasTaker || !decodesBytes(context.handler())))
+          noteNoOutput(Saves.count() != saves);
         if (bytes == null) return;
         checkAllWasRead(bytes);
         bytes.release();
@@ -215,11 +238,16 @@ final class Probes {
 
     private final class Exit extends ChannelInboundHandlerAdapter implements Probe {
       @Override
+      public void channelActive(ChannelHandlerContext here) {
+        noteLoading();
+        here.fireChannelActive();
+        usesBefore = CurrentStep.uses();
+      }
+
+      @Override
       public void channelRead(ChannelHandlerContext here, Object message) {
-        gave = true;
         gaveInput |= message == input;
-        if (holding && input == null) onLateOutput.run();
-        holding = false;
+        noteOutput();
         here.fireChannelRead(message);
       }
     }

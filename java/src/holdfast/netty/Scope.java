@@ -2,6 +2,8 @@ package holdfast.netty;
 
 import holdfast.Step;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +21,8 @@ import java.util.function.Consumer;
 final class Scope {
   private static final FastThreadLocal<Scope> CURRENT = new FastThreadLocal<>();
   private static final int FRAMES_TO_SEARCH = 48;
+  private static final AtomicLong COUNT = new AtomicLong();
+  private static final Cleaner CLEANER = Cleaner.create();
 
   /** What prompted the work. */
   enum Cause {
@@ -35,6 +40,7 @@ final class Scope {
     boolean isConsumed() { return this == INPUT || this == CLOSED || this == DUE; }
   }
 
+  private final long number = COUNT.incrementAndGet();
   private final HoldfastServerChannel server;
   private final Cause cause;
   private final long connection;
@@ -50,6 +56,7 @@ final class Scope {
   private boolean failed;
   private Throwable fault;
   private volatile boolean hasCaught;
+  private volatile boolean refused;
 
   /** The caller holds it, until {@link #run} returns. */
   Scope(HoldfastServerChannel server, Cause cause, Step step) {
@@ -66,6 +73,9 @@ final class Scope {
 
   /** Null if this thread is working on none. */
   static Scope current() { return CURRENT.get(); }
+
+  /** Scopes are numbered from 1, as they are made. */
+  static long lastNumber() { return COUNT.get(); }
 
   static boolean isReplaying() { return current() != null && current().cause == Cause.REPLAY; }
 
@@ -88,6 +98,8 @@ final class Scope {
 
   HoldfastServerChannel server() { return server; }
 
+  long number() { return number; }
+
   Cause cause() { return cause; }
 
   long connection() { return connection; }
@@ -104,156 +116,185 @@ final class Scope {
   synchronized Executor hold() {
     holds++;
     promised++;
-    AtomicBoolean used = new AtomicBoolean();
-    return task -> {
-      if (used.getAndSet(true)) throw new IllegalStateException("a hold runs only one task");
-      if (keepPromise()) run(task);
-    };
+    return new Hold();
   }
 
-  /** Runs the task in this scope, unless the scope has ended. For any thread. */
-  void runIfOpen(Runnable task) {
-    synchronized (this) {
-      if (holds == 0) return;
-      holds++;
-    }
-    run(task);
+  /** Fails the step if it waits for a task from the application. For any thread. */
+  void blameIfHeld(Throwable exception) {
+    runIfOpen(() -> {
+      synchronized (this) {
+        if (promised > 0) blame(exception);
   }
+});
+}
 
-  /** Makes the step roll back in the end, and blames nobody. */
-  synchronized void fail() { failed = true; }
+/** Makes the step end as if it had lost a race. */
+void refuse() { refused = true; }
 
-  /** The same, and blames the step's own connection, in whichever pipeline it has failed. */
-  synchronized void blame(Throwable exception) {
-    failed = true;
-    if (fault == null) fault = exception;
+/** Runs the task in this scope, unless the scope has ended. For any thread. */
+void runIfOpen(Runnable task) {
+  synchronized (this) {
+    if (holds == 0) return;
+    holds++;
   }
+  run(task);
+}
 
-  synchronized boolean failed() { return failed; }
+/** Makes the step roll back in the end, and blames nobody. */
+synchronized void fail() { failed = true; }
 
-  /**
-   * Whether a handler's exceptionCaught is doing the work, or has passed some on. Netty gives a
-   * handler its own exception directly, so only the stack shows it. It looks only while it matters.
-   */
-  boolean lookForExceptionCaught() {
-    boolean matters =
-        cause == Cause.REPLAY || cause == Cause.INPUT && server.probation().doubtsInput();
-    if (matters && !hasCaught) {
-      boolean found = StackWalker.getInstance().walk(frames
-          -> frames.limit(FRAMES_TO_SEARCH)
-              .anyMatch(frame -> frame.getMethodName().equals("exceptionCaught")));
-      if (found) hasCaught = true;
-    }
-    return hasCaught;
+/** The same, and blames the step's own connection, in whichever pipeline it has failed. */
+synchronized void blame(Throwable exception) {
+  failed = true;
+  if (fault == null) fault = exception;
+}
+
+synchronized boolean failed() { return failed; }
+
+/**
+ * Whether a handler's exceptionCaught is doing the work, or has passed some on. Netty gives a
+ * handler its own exception directly, so only the stack shows it. It looks only while it matters.
+ */
+boolean lookForExceptionCaught() {
+  boolean matters =
+      cause == Cause.REPLAY || cause == Cause.INPUT && server.probation().doubtsInput();
+  if (matters && !hasCaught) {
+    boolean found = StackWalker.getInstance().walk(frames
+        -> frames.limit(FRAMES_TO_SEARCH)
+            .anyMatch(frame -> frame.getMethodName().equals("exceptionCaught")));
+    if (found) hasCaught = true;
   }
+  return hasCaught;
+}
 
-  /** The action runs on the event loop once every task has run, unless the work has failed. */
-  synchronized void beforeCommit(Runnable action) { beforeCommit.add(action); }
+/** The action runs on the event loop once every task has run, unless the work has failed. */
+synchronized void beforeCommit(Runnable action) { beforeCommit.add(action); }
 
-  /** The action learns whether the step committed, on the event loop and in no scope. */
-  synchronized void whenOver(Consumer<Boolean> action) { whenOver.add(action); }
+/** The action learns whether the step committed, on the event loop and in no scope. */
+synchronized void whenOver(Consumer<Boolean> action) { whenOver.add(action); }
 
-  /** The action runs if the work succeeded and the store refused the commit. */
-  void whenRefused(Runnable action) {
-    whenOver(committed -> {
-      if (!committed && !failed() && cause != Cause.REPLAY) action.run();
-    });
-  }
+/** The action runs if the work succeeded and the store refused the commit. */
+void whenRefused(Runnable action) {
+  whenOver(committed -> {
+    if (!committed && !failed() && cause != Cause.REPLAY) action.run();
+  });
+}
 
-  /** A handler of that channel may have queued a write, so it is flushed before the end. */
-  synchronized void touch(HoldfastChannel channel) { flushIsDue |= touched.add(channel); }
+/** A handler of that channel may have queued a write, so it is flushed before the end. */
+synchronized void touch(HoldfastChannel channel) { flushIsDue |= touched.add(channel); }
 
-  /** A write has completed, and its listener may have made another. */
-  synchronized void flushAgain() { flushIsDue = true; }
+/** A write has completed, and its listener may have made another. */
+synchronized void flushAgain() { flushIsDue = true; }
 
-  /** Runs the task in this scope, and gives up one hold. */
-  void run(Runnable task) {
-    Scope outer = CURRENT.get();
-    CURRENT.set(this);
-    boolean done = false;
+/** Runs the task in this scope, and gives up one hold. */
+void run(Runnable task) {
+  Scope outer = CURRENT.get();
+  CURRENT.set(this);
+  boolean done = false;
+  try {
+    task.run();
+    done = true;
+  } finally {
+    CURRENT.set(null);
     try {
-      task.run();
-      done = true;
+      release(done);
     } finally {
-      CURRENT.set(null);
-      try {
-        release(done);
-      } finally {
-        CURRENT.set(outer);
-      }
+      CURRENT.set(outer);
     }
   }
+}
 
-  private synchronized boolean keepPromise() {
-    if (!gaveUp) promised--;
-    return !gaveUp;
-  }
+private synchronized boolean keepPromise() {
+  if (!gaveUp) promised--;
+  return !gaveUp;
+}
 
-  /**
-   * The last hold passes to the event loop, and to each flush there, so that only the end has
-   * none.
-   */
-  private void release(boolean done) {
-    boolean isOnLoop = server.loop().inEventLoop();
-    List<HoldfastChannel> toFlush = List.of();
-    synchronized (this) {
-      failed |= !done;
-      if (--holds > (failed ? promised : 0)) return;
-      gaveUp |= promised > 0;
-      promised = 0;
-      if (isOnLoop && flushIsDue) toFlush = List.copyOf(touched);
-      flushIsDue &= !isOnLoop;
-      holds = isOnLoop && toFlush.isEmpty() ? 0 : 1;
-    }
-    if (isOnLoop) {
-      flushOrFinish(toFlush);
-    } else {
-      releaseOnLoop();
-    }
+/**
+ * The last hold passes to the event loop, and to each flush there, so that only the end has
+ * none.
+ */
+private void release(boolean done) {
+  boolean isOnLoop = server.loop().inEventLoop();
+  List<HoldfastChannel> toFlush = List.of();
+  synchronized (this) {
+    failed |= !done;
+    if (--holds > (failed ? promised : 0)) return;
+    gaveUp |= promised > 0;
+    promised = 0;
+    if (isOnLoop && flushIsDue) toFlush = List.copyOf(touched);
+    flushIsDue &= !isOnLoop;
+    holds = isOnLoop && toFlush.isEmpty() ? 0 : 1;
   }
+  if (isOnLoop) {
+    flushOrFinish(toFlush);
+  } else {
+    releaseOnLoop();
+  }
+}
 
-  private void releaseOnLoop() {
-    try {
-      server.loop().executeOutsideSteps(() -> release(true));
-    } catch (RejectedExecutionException stopped) {
-      if (step != null) step.rollBack();
-    }
+private void releaseOnLoop() {
+  try {
+    server.loop().executeOutsideSteps(() -> release(true));
+  } catch (RejectedExecutionException stopped) {
+    if (step != null) step.rollBack();
   }
+}
 
-  private void flushOrFinish(List<HoldfastChannel> channels) {
-    if (channels.isEmpty()) {
-      finish();
-    } else {
-      run(() -> channels.forEach(HoldfastChannel::flush));
-    }
+private void flushOrFinish(List<HoldfastChannel> channels) {
+  if (channels.isEmpty()) {
+    finish();
+  } else {
+    run(() -> channels.forEach(HoldfastChannel::flush));
   }
+}
 
-  private void finish() {
-    boolean committed = false;
-    try {
-      committed = cause != Cause.REPLAY && commit();
-    } finally {
-      if (step != null) step.rollBack();
-      judge(committed);
-      for (Consumer<Boolean> action : whenOver) action.accept(committed);
-    }
+private void finish() {
+  boolean committed = false;
+  try {
+    committed = cause != Cause.REPLAY && commit();
+  } finally {
+    if (step != null) step.rollBack();
+    judge(committed);
+    if (committed && step != null) step.closed().forEach(server.children()::abandon);
+    for (Consumer<Boolean> action : whenOver) action.accept(committed);
   }
+}
 
-  private boolean commit() {
-    try {
-      for (int i = 0; i < beforeCommit.size() && !failed; i++) beforeCommit.get(i).run();
-      return !failed && (step == null || step.commit());
-    } catch (RuntimeException exception) {
-      blame(exception);
-      return false;
-    }
+private boolean commit() {
+  try {
+    for (int i = 0; i < beforeCommit.size() && !failed; i++) beforeCommit.get(i).run();
+    return !failed && !refused && (step == null || step.commit());
+  } catch (RuntimeException exception) {
+    blame(exception);
+    return false;
   }
+}
 
-  private void judge(boolean committed) {
-    if (fault != null) {
-      server.probation().failed(cause, connection, fault);
-    } else if (committed || cause == Cause.REPLAY && !failed) {
-      server.probation().passed(cause, connection);
-    }
+private void judge(boolean committed) {
+  if (fault != null) {
+    server.probation().failed(cause, connection, fault);
+  } else if (committed || cause == Cause.REPLAY && !failed) {
+    server.probation().passed(cause, connection);
   }
+}
+
+/** One that is collected unused can never be given its task, so its step fails. */
+private final class Hold implements Executor {
+  private final AtomicBoolean used = new AtomicBoolean();
+  private final Cleaner.Cleanable watch = CLEANER.register(this, failUnless(used));
+
+  @Override
+  public void execute(Runnable task) {
+    if (used.getAndSet(true)) throw new IllegalStateException("a hold runs only one task");
+    watch.clean();
+    Reference.reachabilityFence(this);
+    if (keepPromise()) run(task);
+  }
+}
+
+private Runnable failUnless(AtomicBoolean used) {
+  return () -> {
+    if (!used.get()) blameIfHeld(new IllegalStateException("a held step was never given its task"));
+  };
+}
 }
