@@ -12,6 +12,7 @@ Status: open
 
 | Load on 32 cores | Runs | Within the old bounds | Also within 1.09 s | Drops | Retransmissions |
 |---|---|---|---|---|---|
-| 42 to 55 | 12 | 5 | 4 | 11 to 2,795 | 28 to over 643 |
+| 36 to 45, one run at a time | 8 | 8 | 8 | 49 to 1,007 | 41 to 328 |
+| 42 to 55, three at a time | 12 | 5 | 4 | 11 to 2,795 | 28 to over 643 |
 
 **Cause.** It is not known how much of that is the pacer's, and how much comes from stalls of the drill's own link, which is a process on the same busy machine.

@@ -10,7 +10,7 @@ Status: partly fixed
 
 | Excuse | What became of it |
 |---|---|
-| `LAST_ACK`, `CROSSED_SYN` | Deleted. They are [K39](K39-repeated-fin-draws-rst.md) and [K42](K42-probe-resets-a-redial.md), which `open_bugs.py` now names as findings. |
+| `LAST_ACK`, `CROSSED_SYN` | Deleted. They are [K39](K39-repeated-fin-draws-rst.md) and [K42](K42-probe-resets-a-redial.md). `open_bugs.py` names the second, which is still open. |
 | `NO_LISTENER` | Deleted. A stopped plain server completes a handshake, so no `connect()` may time out. |
 | `LOST_RST` | Now `DEAD_LINK`. It needs a link that dropped everything toward the terminal at each RST, which is the first exception to promise 3. |
 | `CLOSED_PORT` | A bypass excused any refusal, and now needs the gateway to be down too. It still has no budget, because a closed port refuses every SYN. Its bound is the first connection that a gateway admits. |
@@ -31,4 +31,6 @@ other is a real one. [A whole run](K63-long-checks-do-not-pass.md) met none of t
 
 **The simulation** no longer copies the product's wait of 0.5 s before a retry is owed an answer. [R1](R1-stale-retry-clock.md) has the new rule.
 
-**Left.** In the simulation: `late_fin`, `unknown_to_host`, `own_window_shut`, and a retry before the refill. The bugs that they hide, K36, K39, K44 and K45, each have a test that is expected to fail.
+Its `late_fin` no longer excuses a table loss, only a lost or long-delayed packet, and its budget fell from 400 to 60 in a million.
+
+**Left.** In the simulation: `unknown_to_host`, `own_window_shut`, and a retry before the refill. The bugs that they hide, K36, K44 and K45, each have a test that is expected to fail.

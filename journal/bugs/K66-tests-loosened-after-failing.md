@@ -25,7 +25,7 @@ Status: partly fixed
 |---|---|
 | The puppet runs `without_versions`. | As strict. The option matters only for a session that has no version, and gives that the behaviour of 0.3.0. `test_a_bare_session_needs_versions_unless_its_owner_does_without` covers the new default. |
 | `--peer ::/0` | The product changed on purpose. The new test checks both families, and is stricter. |
-| Three tests of a repeated FIN | [K37](K37-fin-answer-limit.md) made the limit a burst of four. They count up to the product's own constant, so they would pass for any burst unless one of them names the number. |
+| Three tests of a repeated FIN | [K37](K37-fin-answer-limit.md) made the limit a burst of four. They counted up to the product's own constant, and so passed for any burst. One now names the number. |
 | Four SACK blocks | SACK now needs timestamps, so the segment with four blocks leaves them out. It still checks that all four are translated. |
 | 5c9e262 | The drill's run is longer, with the same assertion. Its retry of `holdfast check` hid a hang, and bd1585a removed it. |
 | 32d0a0c, TLS | The old test could wait for a record that it had read already. The verdict that it expects is the same. |

@@ -47,6 +47,17 @@ std::vector<ProcessFacts> list_processes() {
   return processes;
 }
 
+bool group_holds_a_file_lock(pid_t leader) {
+  std::istringstream locks(read_file("/proc/locks"));
+  for (std::string line; std::getline(locks, line);) {
+    std::string skipped;  // The lock's number, class, mode and access.
+    pid_t holder = 0;
+    std::istringstream(line) >> skipped >> skipped >> skipped >> skipped >> holder;
+    if (holder > 0 && getpgid(holder) == leader) return true;
+  }
+  return false;
+}
+
 std::vector<ProcessFacts> list_processes_in(const Namespace& space) {
   const fs::path identity = fs::read_symlink(space.path());
   std::vector<ProcessFacts> processes = list_processes();

@@ -23,6 +23,7 @@ struct ProcessFacts {
 std::vector<ProcessFacts> list_processes();
 std::vector<ProcessFacts> list_processes_in(const Namespace& space);
 std::int64_t count_descriptors(pid_t pid);
+bool group_holds_a_file_lock(pid_t leader);
 
 // Totals over some cores since boot. Idle time is exact; the others are sampled at each tick.
 struct CoreTimes {

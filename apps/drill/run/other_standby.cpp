@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "periodic.hpp"
+#include "rig/census.hpp"
 #include "waiting.hpp"
 
 namespace drill {
@@ -29,6 +30,11 @@ OtherStandby::OtherStandby(const Stage& stage, const Gateway& gateway, StandbyMi
     nap(kSlowShare);
     process_->signal_all(SIGSTOP);
   });
+}
+
+bool OtherStandby::may_have_a_store() const {
+  return mishap_ == StandbyMishap::slow ||
+         (mishap_ == StandbyMishap::frozen && group_holds_a_file_lock(process_->leader()));
 }
 
 void OtherStandby::end() {

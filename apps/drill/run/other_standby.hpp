@@ -13,8 +13,9 @@ class OtherStandby {
   // Returns once it has stood by, and its mishap has begun.
   OtherStandby(const Stage& stage, const Gateway& gateway, StandbyMishap mishap);
 
-  // It may have been quicker than the other standby, and have some of the stores.
-  [[nodiscard]] bool can_take_over() const { return mishap_ == StandbyMishap::slow; }
+  // A slow one may have been quicker than the other standby. A frozen one may have taken a
+  // left-over store that the gateway gave up just before. Either is then a server, and no standby.
+  [[nodiscard]] bool may_have_a_store() const;
   // Lets it run freely for a moment, to act on whatever it had last seen, and then kills it.
   void end();
 

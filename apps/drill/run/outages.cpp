@@ -200,7 +200,10 @@ void Outage::hand_over(int signal) {
   if (signal != SIGKILL) gateway_.note_end_of_predecessor(old);
   if (!has_standby) gateway_.start();
   predecessor_.reset();
-  if (other && other->can_take_over()) other->end();
+  if (other && other->may_have_a_store()) {
+    announce(rig_.board, "the other standby may have a store, and is ended");
+    other->end();
+  }
   if (!gateway_.await(kServing)) incident_.problem = "the new gateway never served";
   if (other) other->end();
   await_sessions();

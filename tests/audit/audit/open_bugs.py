@@ -6,21 +6,14 @@ from .excuses import Excuses
 from .history import Story
 
 LONG_WAIT = "main job: a long wait with everything up (K65)"
-LAST_ACK = "promise 3: a RST in place of the last ACK (K39)"
 CROSSED_SYN = "promise 3: the search for a lost peer reset a new connection (K42)"
-OPEN_BUGS = {LONG_WAIT, LAST_ACK, CROSSED_SYN}
+OPEN_BUGS = {LONG_WAIT, CROSSED_SYN}
 
 
 def open_bug_in(story: Story, excuses: Excuses) -> str | None:
     record, reset = story.record, min(story.reset, story.record.ended)
     if record.result.startswith("E"):
         return None
-    # Other sockets have reported the end by then. A Multipath one waits for that ACK.
-    if (record.habit == "modern" and story.delivered > record.received
-            and story.acknowledged >= record.sent
-            and any(story.durable.closed < span["end"] and span["start"] < reset
-                    for span in excuses.met(story, "lost table"))):
-        return LAST_ACK
     if not record.connected and story.crossed and excuses.search_at(reset):
         return CROSSED_SYN
     return None
