@@ -90,6 +90,7 @@ Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damage
   forked_ = found.forked;
   stale_ = is_behind(last, sequence, damaged, found);
   review_notes(last.start, {reached, sequence}, {std::max<std::uint64_t>(mark, 1), found.sequence});
+  forked_ |= stale_ && last.frozen != 0;  // Plain openings have used the lost records' numbers.
   if (stale_) report_lost_records(log);
 
   const std::uint64_t highest = std::max(reached, mark);
@@ -107,8 +108,10 @@ Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damage
   }
   table.insert(stored_key(KeySpace::lineage), store::bytes_of(next));
 
-  // Another copy may have given out the step numbers that this one has reserved.
-  const bool vouched_for = !stale_ && mark != 0 && last.records_file == next.records_file;
+  // Another copy may have given out the step numbers that this one has reserved, and damage may
+  // have taken the reservation.
+  const bool vouched_for =
+      !stale_ && !damaged && mark != 0 && last.records_file == next.records_file;
   if (sequence > 0 && !vouched_for) {
     const std::uint64_t number = std::max(start, value_of<std::uint64_t>(table, KeySpace::number));
     table.insert(stored_key(KeySpace::number), store::bytes_of(number));

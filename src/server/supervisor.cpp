@@ -74,6 +74,7 @@ class Supervisor {
       report_readiness();
       poller_.wait_until(start_due_workers());
     }
+    if (!stop_workers()) throw std::runtime_error("a worker did not stop cleanly");
   }
 
  private:
@@ -335,7 +336,8 @@ class Supervisor {
     return false;
   }
 
-  void stop_workers() {
+  // False if one that was serving has failed to save its last changes.
+  bool stop_workers() {
     for (const Slot& slot : slots_) {
       if (slot.pid == 0) continue;
       const bool hands_over = slot.stage == Stage::serving && is_followed(slot);
@@ -346,14 +348,20 @@ class Supervisor {
     }
     lock_.reset();
     const Clock::time_point patience = Clock::now() + kStopPatience;
+    bool clean = true;
     for (const Slot& slot : slots_) {
-      while (slot.pid != 0 && waitpid(slot.pid, nullptr, WNOHANG) == 0) {
+      int status = 0;
+      while (slot.pid != 0 && waitpid(slot.pid, &status, WNOHANG) == 0) {
         if (Clock::now() > patience) kill(slot.pid, SIGKILL);
         poller_.wait_until(Clock::now() + kLockCheck);
         signals_.stop_asked();
         read_reports();
       }
+      read_reports();
+      clean &= !WIFEXITED(status) || WEXITSTATUS(status) == 0 || slot.news != News::serving;
     }
+    slots_.clear();
+    return clean;
   }
 
   const ServerOptions& options_;

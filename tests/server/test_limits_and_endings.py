@@ -216,3 +216,16 @@ def test_a_session_that_is_reset_for_memory_frees_it_while_the_backlog_is_full(r
                    or fcntl.ioctl(each.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4), "the ACK")
     wait_until(lambda: sum(each.exists() for each in files) <= 15, "their input to be handled")
     filler.reset()
+
+
+def test_a_stop_on_a_full_disk_fails(rig):
+    bed = Bed(rig, faulty=True)
+    client = bed.client()
+    assert client.ask("count") == "1"
+    (rig.dir / "full").touch()
+    client.say("count")
+    wait_until(lambda: "the disk is full" in bed.process.output(), "the full disk")
+    assert bed.process.terminate() == 1
+    (rig.dir / "full").unlink()
+    bed.start()
+    assert client.hear() == "2"

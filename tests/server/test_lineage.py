@@ -354,6 +354,37 @@ def test_records_that_a_restore_loses_are_reported(rig):
     assert bed.records() == ["taken", "kept", *[""] * 10, "new"]
 
 
+def test_a_plain_start_hides_no_record_that_a_restore_has_lost(rig):
+    bed = Bed(rig)
+    (rig.dir / "store.hold").touch()
+    copy_store(rig, bed.process, "old")
+    assert bed.client().ask(*["record lost"] * 5, "echo ok") == "ok"
+    bed.process.kill()
+    shutil.rmtree(rig.dir / "store")
+    (rig.dir / "old").rename(rig.dir / "store")
+    bed.start(env={"FLAW": "plain"})
+    assert bed.client().ask(*["record plain"] * 3, "echo ok") == "ok"
+    bed.process.kill()
+    (rig.dir / "store.hold").unlink()
+    bed.start()
+    bed.client().say("record new")
+    wait_until(lambda: "new" in bed.records(), "the new record")
+    assert bed.records().count("") == 5
+
+
+def test_step_numbers_do_not_repeat_after_damage(rig):
+    section = struct.pack("<IIQ", 256, 17, 0) + bytes(16)
+    rig.start_daemon()
+    steps = start(rig)
+    before = max(served(rig) for _ in range(10))
+    steps.kill()
+    for log in rig.dir.glob("store/log-*"):  # The key of the row that reserves them.
+        log.write_bytes(log.read_bytes().replace(section + b"n", section + b"o"))
+    steps = start(rig)
+    assert served(rig) > before
+    assert "damaged" in steps.output()
+
+
 def test_a_session_whose_only_image_is_damaged_is_reset_at_once(rig):
     bed = Bed(rig)
     victim, other = bed.client(), bed.client()

@@ -1,4 +1,5 @@
-"""Bytes that have no second copy. Their loss is reported, and these tests ask for more."""
+"""Bytes that have no second copy. These tests ask for more than a store can give today."""
+import re
 import shutil
 
 import pytest
@@ -31,3 +32,19 @@ def test_a_row_survives_damage_to_its_bytes(rig):
         log.write_bytes(log.read_bytes().replace(b"this-one-row", b"that-one-row"))
     bed.start()
     assert bed.client().ask("undelivered") == "1"
+
+
+@pytest.mark.xfail(reason="V8: nothing names the stores that a directory has had", strict=True)
+def test_the_records_of_a_store_that_a_backup_lacks_are_reported(rig):
+    bed = Bed(rig)
+    (rig.dir / "store.hold").touch()
+    copy_store(rig, bed.process, "old")
+    bed.process.kill()
+    bed.start(env={"TWO_WORKERS": "1"})
+    clients = [bed.client() for _ in range(40)]
+    assert [each.ask("record payment", "echo ok") for each in clients] == ["ok"] * 40
+    bed.process.kill()
+    shutil.rmtree(rig.dir / "store")
+    (rig.dir / "old").rename(rig.dir / "store")
+    bed.start(env={"TWO_WORKERS": "1"})
+    assert sum(map(int, re.findall(r"lacks up to (\d+)", bed.process.output()))) == 40
