@@ -1,6 +1,6 @@
 # O8. The return to a plain gateway hangs terminals that redial at once
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's procedures, by a model that had not written them.
 
@@ -9,8 +9,12 @@ them for a gateway that never came. None of 50 was served within 15 s, and the l
 
 **Cause.** The service is marked as vacant only by the next sweep, up to a second after the RSTs.
 
-**To try.** Have `reset` take a census, mark the service as vacant, and select again. Resetting held
-connections whenever an ordinary listener appears would let another user end them.
+**Fix.** If a `reset` takes every session that a service's absent application had, it marks the service as vacant before each batch of
+RSTs leaves. A lock keeps a sweep that counted earlier from undoing that. Between the batches of a slow reset a sweep can still let a redial
+in, so at the end the command also resets the connections that were held meanwhile. Resetting held connections whenever an ordinary listener
+appears was not tried, since it would let another user end them.
 
-**Test.** `test_a_terminal_that_redials_at_its_reset_reaches_the_plain_gateway` in
-`tests/known/test_procedures.py`, which is expected to fail.
+**Test.** `test_a_terminal_that_dials_again_at_the_operators_reset_is_refused` in `tests/wire/test_unanswered.py`.
+
+**Cost.** Such a reset reads the table up to three times, and may wait for a sweep. With `--rate`, a handshake that is under way when the
+command ends can still be held.

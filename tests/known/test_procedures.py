@@ -3,15 +3,14 @@ import contextlib
 import mmap
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness import HOST, expect_reset
+from harness import HOST
 from harness.network import endpoint
 from harness.rig import MODEST_TABLES, program
-from known import PROMPTLY, ROOT, exchange_all, known_issue, served, wait_for_line
+from known import ROOT, exchange_all, known_issue, served, wait_for_line
 
 
 def test_sessions_outlast_a_change_to_more_workers(rig):
@@ -32,26 +31,6 @@ def test_sessions_outlast_a_change_to_more_workers(rig):
     start(workers=4)
     time.sleep(2)
     exchange_all(terminals)
-
-
-@known_issue("O8", "a terminal that redials at once after `holdfast reset` is held", timing=True)
-def test_a_terminal_that_redials_at_its_reset_reaches_the_plain_gateway(rig):
-    rig.start_daemon()
-    gateway = rig.start_gateway(workers=1)
-    old, = served(rig, 1)
-    gateway.terminate()
-    time.sleep(1.5)
-
-    def redial():
-        expect_reset(old.socket)
-        with contextlib.suppress(ConnectionRefusedError):
-            return rig.terminal(timeout=PROMPTLY)
-
-    with ThreadPoolExecutor() as pool:
-        job = pool.submit(redial)
-        rig.cli("reset", "--service", "gateway")
-    rig.start_gateway("--plain", workers=1, store="plain")
-    (job.result() or rig.terminal()).exchange()
 
 
 @known_issue("F5", "`holdfast check` passes an input copy too small for the daemon to start",

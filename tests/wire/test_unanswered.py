@@ -1,9 +1,10 @@
 """Peers that cannot be heard or reached for a while, or have no retry to spare."""
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import LEGACY, TERMINAL, pattern, wait_until
+from harness import LEGACY, TERMINAL, expect_reset, pattern, wait_until
 from support import carries_on, say
 
 
@@ -70,3 +71,18 @@ def test_a_window_update_counts_after_the_peer_has_gone_back_to_a_hole(rig, tun,
     peer.room_until = 2**62
     peer.send()
     peer.expect_stream(pattern(0, 5000))
+
+
+def test_a_terminal_that_dials_again_at_the_operators_reset_is_refused(rig):
+    """It would otherwise be held for a gateway that is being replaced by a plain one."""
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    old = rig.terminal()
+    old.exchange()
+    gateway.kill()
+    rig.wait_status(held=1)
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(lambda: (expect_reset(old.socket), rig.terminal()))
+        rig.cli("reset", "--service", "gateway")
+        with pytest.raises(ConnectionRefusedError):
+            job.result()

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <deque>
 #include <fstream>
+#include <unordered_set>
 
 #include "control/convert.hpp"
 #include "daemon/admin/listing.hpp"
@@ -49,6 +50,36 @@ std::vector<Call> resets_for(const std::vector<Selected>& chosen, std::optional<
                      .id = each.session.facts.id});
   }
   return calls;
+}
+
+// The services whose application is away, and which have nothing to wait for once these are reset.
+ServiceSet emptied_by(const std::deque<Selected>& chosen, const Tables& tables) {
+  ServiceSet emptied;
+  std::unordered_set<u64> ids;
+  for (const Selected& each : chosen) {
+    if (each.state != State::held) continue;
+    emptied.set(each.session.service);
+    ids.insert(each.session.facts.id);
+  }
+  if (emptied.none()) return emptied;
+  visit_sessions(tables, [&](const filter::Entry& entry, bool owner_alive) {
+    const protocol::Session& s = entry.session;
+    const State state = state_of(s, owner_alive);
+    const bool stays = state == State::held && s.store_id != 0 && !ids.contains(s.facts.id);
+    if (stays || state == State::live) emptied.reset(s.service);
+  });
+  return emptied;
+}
+
+// A terminal that dials again at its RST is then refused, and not held for that application.
+void mark_vacant(const Setup& setup, const ServiceSet& services) {
+  const Map& prospects = (*setup.tables)["hf_prospects"];
+  for (const auto& [index, service] : setup.services) {
+    if (!services.test(index)) continue;
+    auto prospect = prospects.find<filter::Prospect>(u32{index}).value_or(filter::Prospect{});
+    prospect.vacant = true;
+    prospects.put(u32{index}, prospect);
+  }
 }
 
 // The login user is the one who ran sudo or su. A system service has none.
@@ -182,6 +213,12 @@ u64 Admin::reset(const Json& request, const Client& client) {
 
   if (request.value("dry_run", false)) return waiting.size();
 
+  const ServiceSet emptied = emptied_by(waiting, *setup->tables);
+  const auto reset_protected = [&](const std::vector<Selected>& batch) {
+    const auto lock = datapath_.lock_prospects();
+    mark_vacant(*setup, emptied);
+    return call_each(datapath_, protocol::Op::reset, resets_for(batch, selection.state()));
+  };
   const auto step = static_cast<std::ptrdiff_t>(std::clamp(per_ms * 10, 1.0, 16'384.0));
   const Millis began_at = now();
   double tried = 0;
@@ -192,11 +229,16 @@ u64 Admin::reset(const Json& request, const Client& client) {
     const std::vector<Selected> batch(waiting.begin(), end);
     waiting.erase(waiting.begin(), end);
     tried += static_cast<double>(batch.size());
-    count += unprotected
-                 ? reset_unprotected(batch)
-                 : call_each(datapath_, protocol::Op::reset, resets_for(batch, selection.state()));
+    count += unprotected ? reset_unprotected(batch) : reset_protected(batch);
   }
-  return count;
+  if (emptied.none() || !waiting.empty()) return count;
+  // Between two batches, a sweep may have let some of them in.
+  std::vector<Selected> redials;
+  selection.for_each([&](const Selected& each) {
+    const bool is_new = each.state == State::held && each.session.store_id == 0;
+    if (is_new && emptied.test(each.session.service)) redials.push_back(each);
+  });
+  return count + call_each(datapath_, protocol::Op::reset, resets_for(redials, State::held));
 }
 
 u64 Admin::hold(const Json& request) {

@@ -76,6 +76,8 @@ class Datapath {
   void call_widely(protocol::Op op, std::span<protocol::Call> calls);
   Records& records() { return records_; }
   TcpOptions& tcp_options() { return tcp_options_; }
+  // Hold it from a look at the sessions until hf_prospects says what that found.
+  std::unique_lock<std::mutex> lock_prospects() { return std::unique_lock(prospects_mutex_); }
 
  private:
   struct Survey {
@@ -109,6 +111,7 @@ class Datapath {
   std::optional<Program> input_guard_;
   TcpOptions tcp_options_;
   Records records_;
+  std::mutex prospects_mutex_;
 
   mutable std::mutex setup_mutex_;  // Never held across a system call.
   std::shared_ptr<const Setup> setup_;

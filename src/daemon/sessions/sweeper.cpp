@@ -177,6 +177,7 @@ void Sweeper::sweep() {
   auto listeners =
       find_listeners();  // First, so that an owner that dies meanwhile counts somewhere.
   const ByService since = recoveries_.since();
+  auto prospects_lock = datapath_.lock_prospects();
   const Census census = take_census(*setup_->tables, since, [&](const auto& entry, bool alive) {
     const protocol::Session& s = entry.session;
     if (protocol::tick_due(s, alive, time)) due.push_back({.flow = entry.flow, .id = s.facts.id});
@@ -216,6 +217,7 @@ void Sweeper::sweep() {
   ServiceSet listened;
   for (const auto& [index, found] : listeners) listened[index] = !found.listening.empty();
   write_prospects(*setup_, census, listened, datapath_.tcp_options().switched_off());
+  prospects_lock.unlock();
   reader_.pass_on(std::move(survey));
   ticker_.tick(due);
   orphans_.report_socketless();
