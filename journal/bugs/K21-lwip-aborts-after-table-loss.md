@@ -15,7 +15,8 @@ sends more than a probe, when it is known to have the open window, or at the tim
 time out, and so send nothing. Only a peer without timestamps and with a window scale of 3 or less is treated so, which spares Windows. It
 must not be retransmitting behind the zero window, and at least two bytes must be waiting, since Linux needs an ACK that moves.
 
-A first version asked for no window scaling at all, and missed Debian's lwIP, which offers a scale of 1.
+A first version asked for no window scaling at all, and missed Debian's lwIP, which offers a scale of 1. The next let only whole segments end
+the wait, and a peer with three retries gave up when all of those came in fragments (`simulation.retry_in_fragments_for_a_kept_byte`).
 
 **Test.** `test_lwip_outlasts_a_reply_that_was_stored_before_a_table_loss` in `tests/peers/test_lwip.py`, which runs lwIP itself.
 

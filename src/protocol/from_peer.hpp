@@ -143,7 +143,7 @@ HOLDFAST_INLINE void take_in(Session& s, const Segment& segment, const World& wo
   if (in.trusted && (is_waking(s) || s.window == Window::reopened)) {
     note_receipt(s, segment, in.start, in.ack, in.acks_more, world.now);
   }
-  if (in.trusted && s.keeps_last_byte) release_last_byte(s, segment, in);
+  if (in.in_window && s.keeps_last_byte) release_last_byte(s, segment, in);
   merge_paths();
   // With the timer quiet, an empty segment answers the daemon's probe for the round trip.
   if (!is_waking(s) && segment.span() == 0) arrival.asked_at = s.asked_at;

@@ -45,7 +45,7 @@ HOLDFAST_INLINE Verdict answer(Session& s, Segment& segment, const Offset& start
   // Before a large recovery a keep-alive leaves the window open, which spares a reopening.
   if (is_held(s) && !has_socket(s) && (segment.span() != 0 || world.credit == Credit::unlimited)) {
     // An ACK for all of it needs no new SEQ, and no commit would follow to put that on record.
-    const Offset ack = has_probe_byte(segment) ? s.in.last_ack_sent : s.in.committed;
+    const Offset ack = has_probe_byte(segment) ? s.in.last_ack_sent : ack_point(s);
     shut_window(s, segment.span() != 0 && start + segment.span() > ack);
   }
   merge_paths();
