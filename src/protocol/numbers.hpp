@@ -57,8 +57,11 @@ HOLDFAST_INLINE Offset peer_window(const Session& s, const Segment& segment) {
 }
 
 // A new socket sends again output that the peer may already have. This much of it may leave while
-// the peer's window is unknown or zero.
-HOLDFAST_INLINE Offset catch_up_step(u8 scale) { return max<Offset>(1024, Offset{1} << scale); }
+// the peer's window is unknown or zero. A peer that does not scale its window may have a smaller
+// one than that, and the socket would then wait for its timer before each segment.
+HOLDFAST_INLINE Offset catch_up_step(u8 scale) {
+  return scale == 0 ? 256 : max<Offset>(1024, Offset{1} << scale);
+}
 
 // The window to show a socket that has been acknowledged up to `told`, when the peer is at `acked`
 // with `room` to spare. A socket that is behind may catch up even at a zero window, but in small

@@ -5,7 +5,7 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Stage, packet, pattern, wait_until
+from harness import LEGACY, ScriptedPeer, Stage, packet, pattern, wait_until
 from known import PROMPTLY, known_issue, served
 
 
@@ -110,3 +110,24 @@ def test_an_upload_without_sack_recovers_from_a_hole_at_a_crash(rig):
         stage.crash()
     stage.restart()
     talk.exchange(0, 0, timeout=PROMPTLY)
+
+
+class NarrowPeer(ScriptedPeer):
+    """It reads at once, and has room for 200 bytes."""
+
+    def segment(self, *arguments, **fields):
+        self.room_until = self.rcv_nxt + 200
+        return super().segment(*arguments, **fields)
+
+
+@known_issue("K46", "after a table loss, a new socket's segments exceed a window of 200 bytes",
+             timing=True)
+def test_a_download_to_a_tinier_window_keeps_its_pace_after_a_table_loss(link, stage):
+    peer = NarrowPeer(link, offer=LEGACY)
+    peer.room_until = 200
+    talk = stage.accept(peer.connect(), peer.trace)
+    talk.app_writes(200)
+    peer.expect_stream(pattern(0, 200))
+    stage.suffer("crash-then-table-lost")
+    talk.app_writes(10_000)
+    wait_until(lambda: len(peer.stream) == 10_200, "the output", PROMPTLY)

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import LEGACY, TERMINAL, expect_reset, pattern, wait_until
+from harness import LEGACY, TERMINAL, ScriptedPeer, expect_reset, pattern, wait_until
 from support import carries_on, say
 
 
@@ -86,3 +86,23 @@ def test_a_terminal_that_dials_again_at_the_operators_reset_is_refused(rig):
         rig.cli("reset", "--service", "gateway")
         with pytest.raises(ConnectionRefusedError):
             job.result()
+
+
+class NarrowPeer(ScriptedPeer):
+    """It reads at once, and has room for 400 bytes."""
+
+    def segment(self, *arguments, **fields):
+        self.room_until = self.rcv_nxt + 400
+        return super().segment(*arguments, **fields)
+
+
+def test_a_download_to_a_tiny_window_does_not_wait_for_a_timer_after_a_table_loss(tun, stage):
+    """At 0.2 s for each window, this would take 100 s."""
+    peer = NarrowPeer(tun, offer=LEGACY)
+    peer.room_until = 400
+    talk = stage.accept(peer.connect(), peer.trace)
+    talk.app_writes(400)
+    peer.expect_stream(pattern(0, 400))
+    stage.suffer("crash-then-table-lost")
+    talk.app_writes(200_000)
+    peer.expect_stream(pattern(0, 200_400))
