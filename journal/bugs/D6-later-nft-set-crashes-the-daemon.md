@@ -11,4 +11,4 @@ host's ruleset is listed in a child process. If that crashes, `check` warns, and
 its obstacles.
 
 `test_a_set_that_the_nftables_library_cannot_read_harms_no_daemon` in `tests/hosts/test_host_changes.py`
-shows it. Root's `status`, and each fresh page of metrics, now forks on a host that has other tables.
+shows it. Root's `status`, and each fresh page of metrics, now starts a process on a host that has other tables.

@@ -13,7 +13,7 @@ More tests failed in full runs of 0.4.0.
 
 `test_sessions_that_a_live_gateway_takes_back_count_as_resumed` waited in vain for the summary of a recovery. After an operator dropped the table, a recovery began only when a sweep saw a held session, and the gateway could take them all back first. The drop now begins the recovery itself. A stricter test, with three drops in a row and a gateway that is not frozen, still missed a summary in one of four runs. That has not been traced, and the test was not kept.
 
-In `test_the_self_test_notices_a_firewall_that_would_stop_a_splice`, the daemon did not answer a request for its status within 20 s. The first guess was the kernel's lock on network set-up, and the test was made to ask again. Then two NAT tests failed in the same way. All three had run with AddressSanitizer on a host with other nftables tables, which is when a status forks (D6), and 20 s is the child's alarm. GCC 12's AddressSanitizer does not lock its allocator around `fork()`, so the child can inherit a lock that another thread holds; glibc's allocator is safe. No stack was captured. That build now reads the ruleset without a fork and skips D6's test, which every other build runs. The retry is gone.
+In `test_the_self_test_notices_a_firewall_that_would_stop_a_splice`, the daemon did not answer a request for its status within 20 s. The first guess was the kernel's lock on network set-up, and the test was made to ask again. Then two NAT tests failed in the same way. All three had run with AddressSanitizer on a host with other nftables tables, which is when a status forks (D6), and 20 s is the child's alarm. GCC 12's AddressSanitizer does not lock its allocator around `fork()`, so the child can inherit a lock that another thread holds; glibc's allocator is safe. No stack was captured. At first that build read the ruleset without a fork, and skipped D6's test. But any library's lock can be inherited in that way. The daemon now starts its own program afresh with `posix_spawn()`, through `/proc/self/exe`, which is still there after an upgrade has replaced the file. Every build does the same and runs D6's test, and the retry is gone. Such a status costs the start of one process.
 
 In `test_a_worker_that_crashes`, the drill saw no crash. The test's command had half a second to search `/proc` for a worker before the run ended, which is the likely cause. The run now lasts five seconds.
 

@@ -6,6 +6,7 @@
 #include "daemon/daemon.hpp"
 #include "daemon/datapath/census.hpp"
 #include "daemon/sys/log.hpp"
+#include "daemon/sys/nft.hpp"
 
 namespace holdfast::cli {
 namespace {
@@ -135,6 +136,9 @@ int run(int argc, char** argv) {
       .config();
   add_readers(app, options);
   add_changers(app, options);
+  app.add_subcommand(daemon::kListRulesetCommand)
+      ->group("")  // Leaves it out of the help.
+      ->callback(daemon::print_ruleset_and_exit);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

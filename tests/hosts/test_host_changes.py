@@ -2,7 +2,6 @@
 import json
 import socket
 import struct
-from pathlib import Path
 
 import pytest
 
@@ -93,8 +92,6 @@ def write_a_later_nfts_set(namespace):
     assert netlink.recv(4096)[16:20] == bytes(4)
 
 
-@pytest.mark.skipif(b"libasan" in Path(program("holdfast")).read_bytes(),
-                    reason="with AddressSanitizer the daemon reads the ruleset without a fork")
 def test_a_set_that_the_nftables_library_cannot_read_harms_no_daemon(rig, stage):
     talk = stage.open()
     write_a_later_nfts_set(rig.net.host)

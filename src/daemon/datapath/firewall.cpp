@@ -55,15 +55,14 @@ void try_rules(const Config& config) {
 }
 
 std::string list_ruleset() {
-  Nft nft(NFT_CTX_OUTPUT_TERSE);  // Named sets can be huge.
+  Nft nft(NFT_CTX_OUTPUT_TERSE);
   // Unlike `list tables`, this reads no set.
   const std::vector<std::string> lines = absl::StrSplit(nft.run("list chains").value_or(""), '\n');
   const auto is_others = [](const std::string& line) {
     return line.starts_with("table ") && !line.ends_with(" holdfast {") &&
            !line.ends_with(" holdfast_daemon {");
   };
-  if (std::ranges::none_of(lines, is_others)) return "";
-  return nft.run_apart("list ruleset").value_or("");
+  return std::ranges::any_of(lines, is_others) ? list_ruleset_apart() : "";
 }
 
 GuardDrops read_guard_drops() {

@@ -1,10 +1,12 @@
 #include "daemon/sys/nft.hpp"
 
 #include <nftables/libnftables.h>
+#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <csignal>
 #include <mutex>
 
@@ -14,7 +16,7 @@
 namespace holdfast::daemon {
 namespace {
 
-[[maybe_unused]] constexpr unsigned kPatienceSeconds = 20;
+constexpr unsigned kPatienceSeconds = 20;
 
 std::mutex library_mutex;
 
@@ -44,30 +46,24 @@ std::optional<std::string> Nft::run(const std::string& commands) {
   return std::nullopt;
 }
 
-std::optional<std::string> Nft::run_apart(const std::string& commands) {
-#ifdef __SANITIZE_ADDRESS__
-  // Unlike glibc's, this allocator can stay locked in the child of a process with threads.
-  return run(commands);
-#else
+// A copy made by fork() alone would have every lock that another thread was holding.
+std::string list_ruleset_apart() {
   const UniqueFd answer(check(memfd_create("nft", MFD_CLOEXEC), "making room for the ruleset"));
-  std::unique_lock lock(library_mutex);
-  const pid_t child = check(fork(), "starting a process to read the ruleset");
-  if (child == 0) {
-    prctl(PR_SET_DUMPABLE, 0);
-    alarm(kPatienceSeconds);
-    static_cast<void>(std::signal(SIGSEGV, SIG_DFL));
-    dup2(answer.get(), STDOUT_FILENO);
-    close_range(STDERR_FILENO, ~0U, 0);  // Or the daemon's sockets and locks could outlive it.
-    const auto flags = nft_ctx_output_get_flags(context_.get());
-    const bool dry_run = nft_ctx_get_dry_run(context_.get());
-    lock.unlock();
-    Nft own(flags, dry_run);
-    const auto output = own.run(commands);
-    const std::string& text = output ? *output : own.error();
-    const bool is_whole = write(STDOUT_FILENO, text.data(), text.size()) == std::ssize(text);
-    _exit(output && is_whole ? 0 : 1);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, answer.get(), STDOUT_FILENO);
+  // Or the daemon's sockets and locks could outlive it.
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  std::string name = "holdfast";
+  std::string command = kListRulesetCommand;
+  const std::array<char*, 3> arguments{name.data(), command.data(), nullptr};
+  pid_t child = 0;
+  const int error =
+      posix_spawn(&child, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) {
+    throw std::system_error(error, std::generic_category(), "starting a reader of the ruleset");
   }
-  lock.unlock();
   int status = 0;
   while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
   }
@@ -75,12 +71,19 @@ std::optional<std::string> Nft::run_apart(const std::string& commands) {
     throw std::runtime_error(
         "libnftables crashed on the host's ruleset, which a later nft may have written");
   }
+  if (WEXITSTATUS(status) != 0) throw std::runtime_error("the reader of the ruleset failed");
   std::string text(file_size(answer.get()), '\0');
   check(pread(answer.get(), text.data(), text.size(), 0), "reading the ruleset");
-  if (WEXITSTATUS(status) == 0) return text;
-  error_ = text;
-  return std::nullopt;
-#endif
+  return text;
+}
+
+void print_ruleset_and_exit() {
+  prctl(PR_SET_DUMPABLE, 0);
+  alarm(kPatienceSeconds);
+  static_cast<void>(std::signal(SIGSEGV, SIG_DFL));
+  Nft nft(NFT_CTX_OUTPUT_TERSE);  // Named sets can be huge.
+  const std::string text = nft.run("list ruleset").value_or("");
+  _exit(write(STDOUT_FILENO, text.data(), text.size()) == std::ssize(text) ? 0 : 1);
 }
 
 }  // namespace holdfast::daemon

@@ -19,13 +19,17 @@ class Nft {
   // The commands' output, or nothing if they were refused. error() then says why.
   std::optional<std::string> run(const std::string& commands);
   [[nodiscard]] const std::string& error() const { return error_; }
-  // As run(), but in a child process, for commands that read others' tables. The library crashes on
-  // some of what later versions write there. It then throws.
-  std::optional<std::string> run_apart(const std::string& commands);
 
  private:
   std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context_;
   std::string error_;
 };
+
+// The library crashes on some of what later versions write in others' tables, so the `holdfast`
+// program runs itself with this command to read them.
+constexpr const char* kListRulesetCommand = "list-ruleset";
+// Throws if that process fails.
+std::string list_ruleset_apart();
+[[noreturn]] void print_ruleset_and_exit();
 
 }  // namespace holdfast::daemon
