@@ -24,6 +24,7 @@ add_library(holdfast_daemon STATIC
   datapath/coverage.cpp
   datapath/datapath.cpp
   datapath/datapath_cover.cpp
+  datapath/exit_guard.cpp
   datapath/firewall.cpp
   datapath/holds.cpp
   datapath/hooks.cpp

@@ -71,7 +71,8 @@ def test_a_peer_that_the_firewall_rejects_is_refused_in_an_outage(rig, stage):
         rig.connect(source_port=5555)
 
 
-@known_issue("D4", "with no daemon and no rules, ACKs escape by a new uplink", timing=True)
+@known_issue("D4", "ACKs escape by a new uplink if the gateway shares the daemon's control group",
+             timing=True)
 def test_nothing_uncommitted_is_acknowledged_by_a_new_uplink(rig, stage):
     talk = stage.open()
     talk.exchange()

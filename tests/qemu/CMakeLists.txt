@@ -21,7 +21,8 @@ foreach(series 6.1 6.12)
                    ${CMAKE_CURRENT_BINARY_DIR}/linux-${series})
   set_tests_properties(qemu.fetch_${series} PROPERTIES FIXTURES_SETUP linux-${series}
                        RESOURCE_LOCK apt)
-  add_guest(kernel_${series} ${series} tests/qemu/test_features.py tests/qemu/test_kernel.py)
+  add_guest(kernel_${series} ${series} tests/qemu/test_features.py tests/qemu/test_kernel.py
+            tests/qemu/test_exit_guard.py)
   add_guest(wire_${series} ${series} -n4 --share-networks --first-cases ${wire})
   # Their peers' timers run in real time, and the processor is emulated.
   set_tests_properties(qemu.wire_${series} PROPERTIES LABELS "qemu;timed" ENVIRONMENT GUEST_CPUS=4)

@@ -10,6 +10,7 @@
 
 #include "control/call_socket.hpp"
 #include "daemon/datapath/breaches.hpp"
+#include "daemon/datapath/exit_guard.hpp"
 #include "daemon/datapath/firewall.hpp"
 #include "daemon/datapath/hooks.hpp"
 #include "daemon/datapath/records.hpp"
@@ -74,6 +75,7 @@ class Datapath {
   void call_in_bulk(protocol::Op op, std::span<protocol::Call> calls);
   // Whichever of the two is quicker.
   void call_widely(protocol::Op op, std::span<protocol::Call> calls);
+  ExitGuard& exit_guard() { return exit_guard_; }
   Records& records() { return records_; }
   TcpOptions& tcp_options() { return tcp_options_; }
   // Hold it from a look at the sessions until hf_prospects says what that found.
@@ -109,6 +111,7 @@ class Datapath {
   std::array<control::CallSocket, 8> bulk_calls_;
   std::once_flag input_guard_loaded_;
   std::optional<Program> input_guard_;
+  ExitGuard exit_guard_;
   TcpOptions tcp_options_;
   Records records_;
   std::mutex prospects_mutex_;

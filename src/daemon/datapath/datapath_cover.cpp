@@ -94,6 +94,10 @@ void Datapath::cover(Survey& found, Tidying tidying) {
   firewall_.apply(setup_->config, ignored);
   tables["hf_guard"].put(filter::GuardSlot::detached, u64{0});  // A detach may have been cut short.
   attach(found, tidying);
+  // Connections that are served unprotected may leave by the interfaces without a filter.
+  std::set<u32> exits = firewall_.serves_plain() ? ignored : std::set<u32>();
+  for (const Link& link : found.wanted) exits.insert(link.index);
+  write_exits(tables, exits);
   for (const Link& link : found.ignored) uncover(link);
   covered_.clear();
   for (const Link& link : found.wanted) covered_[link.index] = link;
@@ -125,7 +129,8 @@ void Datapath::repair_firewall() {
 
 // The program refers only to a map that all generations share, so one serves for the daemon's life.
 void Datapath::guard_input(int socket) {
-  std::call_once(input_guard_loaded_, [&] { input_guard_ = setup()->tables->load_input_guard(); });
+  std::call_once(input_guard_loaded_,
+                 [&] { input_guard_ = setup()->tables->load_guard("hf_guard_in"); });
   const int program = input_guard_->fd();
   check(setsockopt(socket, SOL_SOCKET, SO_ATTACH_BPF, &program, sizeof program),
         "guarding a socket");

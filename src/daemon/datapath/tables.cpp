@@ -111,16 +111,22 @@ u32 generation_of(const Program& program) {
   return map_named(program, kLayoutMap).value().info().id;
 }
 
+bool is_from_elsewhere(const Program& program) {
+  const auto home = map_named(program, kHomeMap);
+  return home && home->find<u64>(u32{0}) != own_namespace();
+}
+
 bool is_dormant(const Program& program) {
-  const auto home = is_ours(program) ? map_named(program, kHomeMap) : std::nullopt;
-  if (home && home->find<u64>(u32{0}) != own_namespace()) return true;
-  const auto turn = is_ours(program) ? map_named(program, kTurnMap) : std::nullopt;
+  if (!is_ours(program)) return false;
+  if (is_from_elsewhere(program)) return true;
+  const auto turn = map_named(program, kTurnMap);
   return turn && filter::generation_in(Turn(*turn).read()) != generation_of(program);
 }
 
 Tables Tables::create(const Sizes& sizes, const Tables* predecessor) {
   const Object object = open_sized(sizes);
-  for (const char* name : {kTurnMap, kGuardMap, "hf_pages", "hf_listeners", "hf_least_mss"}) {
+  for (const char* name : {kTurnMap, kGuardMap, "hf_pages", "hf_listeners", "hf_least_mss",
+                           "hf_exits", "hf_own_sockets"}) {
     if (!predecessor || !predecessor->maps_.contains(name)) continue;
     check(bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), name),
                             (*predecessor)[name].fd()),
@@ -178,11 +184,16 @@ UniqueFd Tables::load_unbound(const std::string& name) const {
     check(bpf_map__reuse_fd(map, (*this)[kernel_name(map)].fd()), "reusing {}", kernel_name(map));
   }
   load_object(object, name);
-  return duplicate(bpf_program__fd(bpf_object__find_program_by_name(object.get(), name.c_str())));
+  UniqueFd fd =
+      duplicate(bpf_program__fd(bpf_object__find_program_by_name(object.get(), name.c_str())));
+  const u64 home = own_namespace();
+  check(bpf_prog_bind_map(fd.get(), make_label(kHomeMap, &home, sizeof home).fd(), nullptr),
+        "labelling {}", name);
+  return fd;
 }
 
 // Sockets outlive tables, so it must not keep the large ones.
-Program Tables::load_input_guard() const { return Program(load_unbound("hf_guard_in")); }
+Program Tables::load_guard(const std::string& name) const { return Program(load_unbound(name)); }
 
 Program Tables::load(const std::string& name) const {
   UniqueFd fd = load_unbound(name);
@@ -193,8 +204,6 @@ Program Tables::load(const std::string& name) const {
   for (const auto& [map_name, map] : maps_) bind(map);
   const u64 build = own_build();
   bind(make_label(kBuildMap, &build, sizeof build));
-  const u64 home = own_namespace();
-  bind(make_label(kHomeMap, &home, sizeof home));
   return Program(std::move(fd));
 }
 

@@ -26,7 +26,7 @@ class Tables {
   [[nodiscard]] bool fit(const Sizes& sizes) const;
   // Loads one of this version's programs, to run on these tables.
   [[nodiscard]] Program load(const std::string& name) const;
-  [[nodiscard]] Program load_input_guard() const;
+  [[nodiscard]] Program load_guard(const std::string& name) const;
 
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] bool has(const std::string& name) const { return maps_.contains(name); }
@@ -59,6 +59,8 @@ inline constexpr std::array kPrograms{"hf_call",    "hf_emit",   "hf_in_eth",
                                       "hf_out_eth", "hf_in_raw", "hf_out_raw"};
 
 bool is_ours(const Program& program);
+// Whether the daemon of another network namespace loaded it.
+bool is_from_elsewhere(const Program& program);
 // Whether it is ours and does nothing, because another generation has the turn. One that came
 // with its interface from another network namespace counts too, since its tables are not ours.
 bool is_dormant(const Program& program);

@@ -106,6 +106,15 @@ void OwnerService::handle(const control::Message& message) {
   }
 }
 
+void OwnerService::guard(int socket, const Setup& setup) {
+  mark_socket(socket, setup.settings.mark);
+  datapath_.guard_input(socket);
+  if (!has_exit_guard_) {
+    has_exit_guard_ = datapath_.exit_guard().cover(*setup.tables, client_->process.pid());
+  }
+  if (*has_exit_guard_) ExitGuard::add(*setup.tables, socket);
+}
+
 void OwnerService::protect(const control::Message& message) {
   (void)owners_.record_of(*client_);
   if (message.descriptors_lost) {
@@ -126,8 +135,7 @@ void OwnerService::protect(const control::Message& message) {
       throw Refusal(Errc::not_permitted,
                     "only a TCP socket that is not yet in use can be protected");
     }
-    mark_socket(socket.get(), setup->settings.mark);
-    datapath_.guard_input(socket.get());
+    guard(socket.get(), *setup);
     if (purpose == Purpose::splice) avoid_bbr(socket.get());
     if (purpose == Purpose::connect)
       owners_.note_dialler(*client_, control::cookie_of(socket.get()));
@@ -146,8 +154,7 @@ void OwnerService::listens(const control::Message& message) {
     if (option<u8>(socket.get(), IPPROTO_TCP, TCP_INFO) != TCP_LISTEN ||
         !is_in_our_namespace(socket.get()))
       continue;
-    mark_socket(socket.get(), datapath_.setup()->settings.mark);
-    datapath_.guard_input(socket.get());
+    guard(socket.get(), *datapath_.setup());
   }
   if (!sockets_) sockets_.emplace();
   sockets_->destroy_listeners(owners_.note_listeners(*client_, std::move(listeners)));

@@ -20,6 +20,7 @@ class OwnerService {
   void handle(const control::Message& message);
 
  private:
+  void guard(int socket, const Setup& setup);
   void protect(const control::Message& message);
   void listens(const control::Message& message);
   void recovered();
@@ -30,6 +31,7 @@ class OwnerService {
   Owners& owners_;
   Nudges& nudges_;
   std::optional<Sockets> sockets_;
+  std::optional<bool> has_exit_guard_;  // Unknown until its first socket.
 };
 
 }  // namespace holdfast::daemon
