@@ -11,7 +11,7 @@ One failure was traced: the rival in the style of TCPR dropped a segment that th
 
 More tests failed in full runs of 0.4.0.
 
-`test_sessions_that_a_live_gateway_takes_back_count_as_resumed` waited in vain for the summary of a recovery. After an operator dropped the table, a recovery began only when a sweep saw a held session, and the gateway could take them all back first. The drop now begins the recovery itself. A stricter test, with three drops in a row and a gateway that is not frozen, still missed a summary in one of four runs. That has not been traced, and the test was not kept.
+`test_sessions_that_a_live_gateway_takes_back_count_as_resumed` waited in vain for the summary of a recovery. After an operator dropped the table, a recovery began only when a sweep saw a held session, and the gateway could take them all back first. Letting the drop begin the recovery was not enough: with eight drops in a row and a gateway that was not frozen, six runs of six missed a summary. Reading showed two more ways. A sweep that had waited for the owners' lock during the drop went on with the old table, found nothing held or resumed there, and ended the recovery in silence. And a sweep that came too early to end a recovery was followed by no other until the table changed. The recovery now begins before any owner can rejoin, a sweep of a replaced table does not count, and sweeps go on while a recovery is open. We did not find out which way was the commoner. `test_each_drop_of_the_table_gets_one_summary` in `tests/daemon/test_records.py` shows it.
 
 In `test_the_self_test_notices_a_firewall_that_would_stop_a_splice`, the daemon did not answer a request for its status within 20 s. The first guess was the kernel's lock on network set-up, and the test was made to ask again. Then two NAT tests failed in the same way. All three had run with AddressSanitizer on a host with other nftables tables, which is when a status forks (D6), and 20 s is the child's alarm. GCC 12's AddressSanitizer does not lock its allocator around `fork()`, so the child can inherit a lock that another thread holds; glibc's allocator is safe. No stack was captured. At first that build read the ruleset without a fork, and skipped D6's test. But any library's lock can be inherited in that way. The daemon now starts its own program afresh with `posix_spawn()`, through `/proc/self/exe`, which is still there after an upgrade has replaced the file. Every build does the same and runs D6's test, and the retry is gone. Such a status costs the start of one process.
 

@@ -189,9 +189,12 @@ class Daemon {
     owners_.refuse_ambiguity(*change.setup);
     const auto before = datapath_.setup();
     owners_.across([&] {
+      const Millis began_at = now();
       datapath_.commit(change);
       for (const auto& [index, service] : change.setup->services) {
         if (!before->services.contains(index)) recoveries_.start_afresh(index, service.name);
+        // The owners may have their sessions back before a sweep has seen them held.
+        if (state == Datapath::State::drop) recoveries_.begin(index, began_at);
       }
     });
     nudges_.sweep_soon();
@@ -224,12 +227,7 @@ class Daemon {
 
   void drop_state() {
     const std::lock_guard lock(changing_);
-    const Millis dropped_at = now();
     change(datapath_.setup()->config, Datapath::State::drop);
-    // The owners may have their sessions back before a sweep has seen them held.
-    for (const auto setup = datapath_.setup(); const auto& each : setup->services) {
-      recoveries_.begin(each.first, dropped_at);
-    }
     log("an operator dropped the table; running owners will take their sessions back");
     finish("the table is dropped");
   }

@@ -94,6 +94,15 @@ def test_sessions_that_a_live_gateway_takes_back_count_as_resumed(rig):
     wait_until(lambda: "3 sessions resumed, 0 reset" in daemon.output(), "the summary")
 
 
+def test_each_drop_of_the_table_gets_one_summary(rig):
+    daemon, _, _ = serving(rig, 3)
+    for drops in range(1, 6):
+        rig.drop_state()
+        wait_until(lambda: daemon.output().count("recovery over") >= drops, f"summary {drops}")
+    assert daemon.output().count("recovery over") == 5
+    assert daemon.output().count("3 sessions resumed, 0 reset") == 5
+
+
 def test_newcomers_do_not_take_the_places_of_a_full_tables_sessions(rig):
     _, gateway, terminals = serving(rig, 15, top="max_sessions = 16\ninput_copy_mib = 8")
     gateway.freeze()

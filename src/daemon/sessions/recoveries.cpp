@@ -71,6 +71,12 @@ void Recoveries::update(const Setup& setup, const Census& census, const ByServic
   }
 }
 
+bool Recoveries::is_any_under_way(const Setup& setup) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(
+      setup.services, [&](const auto& each) { return records_.at(each.first).began_at != 0; });
+}
+
 Recoveries::Record Recoveries::record_of(u8 service) const {
   const std::lock_guard lock(mutex_);
   return records_.at(service);

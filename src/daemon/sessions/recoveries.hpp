@@ -38,6 +38,8 @@ class Recoveries {
   [[nodiscard]] ByService since() const;
   // REQUIRES: `census` was taken with `since`, and its resets are in the history.
   void update(const Setup& setup, const Census& census, const ByService& since);
+  // Only a census that began after its last loss can end one.
+  [[nodiscard]] bool is_any_under_way(const Setup& setup) const;
   [[nodiscard]] Record record_of(u8 service) const;
 
  private:

@@ -229,7 +229,9 @@ void Sweeper::sweep() {
   history_.forget_unasked(time);
   if (!unsettled_ && nudges_.resuming_at_ < time - kResumeQuietMs)
     datapath_.tcp_options().restore();
-  recoveries_.update(*setup_, census, since);
+  // A table that has just been dropped still shows its sessions as live.
+  if (setup_ == datapath_.setup()) recoveries_.update(*setup_, census, since);
+  unsettled_ |= recoveries_.is_any_under_way(*setup_);
   swept_at_ = now();
 }
 
