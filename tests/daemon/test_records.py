@@ -277,3 +277,18 @@ def test_a_file_that_is_deleted_while_the_gateway_hangs_costs_no_session(rig, en
     rig.start_gateway(*["--take-over"] * (end == "taken-over"))
     for each in terminals:
         each.exchange()
+
+
+def test_a_lost_table_is_refilled_from_a_deleted_file_that_a_hung_gateway_has(rig):
+    daemon, gateway, [doomed, *terminals] = serving(rig, 8)
+    gateway.freeze()
+    file_of(rig).unlink()
+    wait_until(lambda: "has been made again" in daemon.output(), "the new file")
+    with rig.net.dropping():
+        rig.cli("reset", "--peer", peer_of(doomed.socket))
+        rig.drop_state()
+        assert rig.status()["held"] == len(terminals)
+    gateway.kill()
+    rig.start_gateway()
+    for each in terminals:
+        each.exchange()

@@ -234,8 +234,44 @@ void Records::end(const Setup& setup, std::span<const protocol::Call> resets) co
   for (const auto& [index, service] : setup.services) {
     for (const protocol::Call& reset : resets) {
       if (!serves(service, reset.flow, false) && !serves(service, reset.flow, true)) continue;
-      change(service.name, [&](const RecordFile& file) { file.end(reset.id, reset.reason); });
+      end(service.name, reset.id, reset.reason);
     }
+  }
+}
+
+void Records::end(const std::string& service, u64 id, Reason reason) const {
+  change(service, [&](const RecordFile& file) {
+    file.end(id, reason);
+    for (const auto& each : deleted_files(service)) each.first->end(id, reason);
+  });
+}
+
+std::map<std::shared_ptr<const RecordFile>, std::set<u64>> Records::deleted_files(
+    const std::string& service) const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::shared_ptr<const RecordFile>, std::set<u64>> files;
+  for (const auto& [store, file] : deleted_) {
+    if (store.first == service) files[file].insert(store.second);
+  }
+  return files;
+}
+
+void Records::for_each(const std::string& service, RecordFile::Share share,
+                       const std::function<void(const control::Record&)>& visit) const {
+  using Found = std::optional<control::Record>;
+  if (const auto file = of(service)) {
+    file->for_each(
+        [&](u64 /*slot*/, u64 /*id*/, const Found& record) {
+          if (record) visit(*record);
+        },
+        share);
+  }
+  for (const auto& each : deleted_files(service)) {
+    each.first->for_each(
+        [&](u64 /*slot*/, u64 /*id*/, const Found& record) {
+          if (record && each.second.contains(record->origin.store_id)) visit(*record);
+        },
+        share);
   }
 }
 

@@ -46,11 +46,15 @@ class Records {
   void hand_over(const Config& config, const ServiceConfig& service);
   // Null if none has been provided.
   [[nodiscard]] std::shared_ptr<const RecordFile> of(const std::string& service) const;
+  // Visits that share of the sound records, with those that an owner still has in a deleted file.
+  void for_each(const std::string& service, RecordFile::Share share,
+                const std::function<void(const control::Record&)>& visit) const;
   // For a service that has been removed.
   void remove(const Config& config, const ServiceConfig& service);
 
   // Call it before these resets are made, so that no refill can bring their sessions back.
   void end(const Setup& setup, std::span<const protocol::Call> resets) const;
+  void end(const std::string& service, u64 id, Reason reason) const;
   // Ends or frees records in the service's file, if it has one. One thread does so at a time, or a
   // slot could be freed, and taken by a new session, between another's read and write.
   template <typename Change>
@@ -61,6 +65,9 @@ class Records {
 
  private:
   RecordFile open_or_create(const Config& config, const ServiceConfig& service);
+  // Each with the stores whose records count.
+  [[nodiscard]] std::map<std::shared_ptr<const RecordFile>, std::set<u64>> deleted_files(
+      const std::string& service) const;
 
   mutable std::mutex changing_;
   mutable std::mutex mutex_;

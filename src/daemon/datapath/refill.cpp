@@ -36,14 +36,12 @@ Lists read_share(const Setup& setup, const Records& records, RecordFile::Share s
   Lists found(share.of);
   for (const auto& each : setup.services) {
     const ServiceConfig& service = each.second;
-    const auto deal = [&](u64 /*slot*/, u64 /*id*/, const std::optional<Record>& record) {
-      if (!record) return;
-      const Flow& flow = record->origin.flow;
-      if (!serves(service, flow, record->origin.facts.agreed.outbound)) return;
+    records.for_each(service.name, share, [&](const Record& record) {
+      const Flow& flow = record.origin.flow;
+      if (!serves(service, flow, record.origin.facts.agreed.outbound)) return;
       // Linux connects from even ports.
-      found[((flow.local_port ^ flow.peer_port) / 2) % share.of].push_back(*record);
-    };
-    if (const auto file = records.of(service.name)) file->for_each(deal, share);
+      found[((flow.local_port ^ flow.peer_port) / 2) % share.of].push_back(record);
+    });
   }
   return found;
 }

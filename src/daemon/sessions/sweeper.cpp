@@ -116,8 +116,7 @@ void Sweeper::on_reset(const filter::Notice& ended) {
   if (ended.service == kSelfTestService) return;
   const std::string service = setup_->name_at(ended.service);
   if (may_have_record(ended.store_id, ended.reason)) {
-    datapath_.records().change(service,
-                               [&](const RecordFile& file) { file.end(ended.id, ended.reason); });
+    datapath_.records().end(service, ended.id, ended.reason);
   }
   resets_.push_back({wall_clock() - (now() - ended.at), service, control::peer_of(ended.flow),
                      control::local_of(ended.flow), ended.id, name_of(ended.reason)});
