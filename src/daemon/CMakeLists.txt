@@ -52,6 +52,7 @@ add_library(holdfast_daemon STATIC
   sessions/collector.cpp
   sessions/handshakes.cpp
   sessions/history.cpp
+  sessions/mark_saver.cpp
   sessions/notice_reader.cpp
   sessions/orphans.cpp
   sessions/pacer.cpp

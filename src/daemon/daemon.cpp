@@ -22,6 +22,7 @@
 #include "daemon/datapath/upgrade.hpp"
 #include "daemon/sessions/collector.hpp"
 #include "daemon/sessions/handshakes.hpp"
+#include "daemon/sessions/mark_saver.hpp"
 #include "daemon/sessions/sweeper.hpp"
 #include "daemon/sys/files.hpp"
 #include "daemon/sys/log.hpp"
@@ -127,7 +128,6 @@ class Daemon {
     }
     sd_notify(0, "STOPPING=1");
     const std::lock_guard lock(changing_);
-    if (!detached_) datapath_.records().save_marks(*datapath_.setup());
     return detached_ ? std::optional(datapath_.setup()->config) : std::nullopt;
   }
 
@@ -179,7 +179,6 @@ class Daemon {
       log("made the control socket again, which something had deleted");
     }
     owners_.mend_records();
-    datapath_.records().save_marks(*datapath_.setup());
   }
 
   // If it throws, nothing has changed. Otherwise call datapath_.finish().
@@ -276,6 +275,7 @@ class Daemon {
   Sources sources_{datapath_, owners_, history_, recoveries_, self_test_problem_};
   Sweeper sweeper_{datapath_, owners_, history_, recoveries_, nudges_};
   Collector collector_{datapath_};
+  MarkSaver mark_saver_{datapath_};
 
   std::mutex changing_;  // One change of the datapath at a time. Guards the next two as well.
   bool detached_ = false;

@@ -2,10 +2,12 @@
 //   step       The daemon stops itself after each change to a hook and each batch of entries that
 //              it copies, as if frozen at just that point.
 //   disk       A write to the history of resets waits for as long as this is on.
+//   marks      So does one to the copy of the stores' marks, which first makes the file `stalled`.
 //   detach     No program can be taken off a hook.
 //   routes     The kernel refuses to list routes.
 //   interrupt  The next list of interfaces is interrupted, and lacks eth0. This one removes itself.
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <libmnl/libmnl.h>
 #include <linux/bpf.h>
 #include <linux/rtnetlink.h>
@@ -64,6 +66,10 @@ extern "C" ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset
   std::error_code ignored;
   const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
   while (path.filename() == "resets" && is_on("disk")) usleep(10'000);
+  while (path.extension() == ".marks" && is_on("marks")) {
+    close(creat(path_of("stalled").c_str(), 0600));
+    usleep(10'000);
+  }
   return next(pwrite, "pwrite")(file, bytes, size, offset);
 }
 

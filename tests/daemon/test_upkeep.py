@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness import HOST6, PORT, TERMINAL, Stage, expect_reset, receive, wait_until
+from harness.hooks import EGRESS, Hook
 from harness.rig import program
 from harness.stage import Conversation
 from operating import SMALL, ask, is_stopped, refusal, with_faults
@@ -172,3 +173,14 @@ def test_resets_of_connections_that_nobody_took_read_no_records(rig, stage):
         rig.connect(options=[abortive]).close()
     wait_until(lambda: rig.status()["resets"].get("reset_by_peer") == 300, "the resets")
     assert reads() - before < 300 * 40
+
+
+def test_a_stalled_disk_under_the_marks_delays_no_repair(rig):
+    (rig.dir / "marks").touch()
+    rig.spawn(program("holdfast"), "daemon", "--config", rig.write_config(top=SMALL),
+              env=with_faults(rig))
+    wait_until((rig.dir / "stalled").exists, "a write of the marks", 60)
+    rig.start_gateway(workers=1)
+    terminal = rig.terminal()
+    Hook(rig, EGRESS).detach_first()
+    terminal.exchange()

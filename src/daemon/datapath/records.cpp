@@ -162,24 +162,6 @@ void Records::rescue(const std::string& service, u64 store_id) {
   }
 }
 
-// It is not synced. A mark that is behind misses a restore, but never condemns the true store.
-void Records::save_marks(const Setup& setup) {
-  for (const auto& [index, service] : setup.services) {
-    const auto file = of(service.name);
-    if (!file) continue;
-    try {
-      std::string marks = file->marks();
-      const auto header = control::RecordHeader::of(file->fd());
-      if (!header || header->id != file->id() || marks == saved_marks_[service.name]) continue;
-      const fs::path path = marks_path(setup.config, service);
-      write_at(open_file(AT_FDCWD, path, O_WRONLY | O_CREAT | O_NOFOLLOW).get(), marks, 0);
-      saved_marks_[service.name] = std::move(marks);
-    } catch (const std::system_error&) {
-      continue;  // A full disk must not stop the patrol, which tries again.
-    }
-  }
-}
-
 std::shared_ptr<const RecordFile> Records::provide(const Config& config,
                                                    const ServiceConfig& service) {
   const std::lock_guard lock(mutex_);

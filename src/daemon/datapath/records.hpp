@@ -37,8 +37,6 @@ class Records {
   // file, or is dead or fenced and so never will. The second copies its records from the old one.
   void leave_to_owner(const std::string& service, u64 store_id);
   void rescue(const std::string& service, u64 store_id);
-  // For one thread. Call it often.
-  void save_marks(const Setup& setup);
   // Why the last provide() for that service failed. Empty if it did not.
   [[nodiscard]] std::string problem_of(const std::string& service) const;
   // If another user has had the service's file, moves the records to a new one.
@@ -75,7 +73,6 @@ class Records {
   // By service and store: the deleted file in which its owner still keeps its records.
   std::map<std::pair<std::string, u64>, std::shared_ptr<const RecordFile>> deleted_;
   std::map<std::string, std::string> problems_;
-  std::map<std::string, std::string> saved_marks_;
 };
 
 }  // namespace holdfast::daemon
