@@ -49,7 +49,8 @@ HOLDFAST_STEP int hf_note_syn(Packet* packet, u32 service, int outbound) {
 HOLDFAST_STEP int hf_open(Packet* packet, u32 service, int outbound) {
   if (hf_note_syn(packet, service, outbound) == 0) return 0;
   const Scratch& x = scratch();
-  if (x.opening.protect && prospect_of(service).vacant) prospect_of(service).vacant = false;
+  if (outbound == 0 && x.opening.protect && prospect_of(service).vacant)
+    prospect_of(service).vacant = false;
   // Some listeners would acknowledge data on a SYN even without Fast Open. The peer sends it again.
   return x.segment.length != 0 && outbound == 0 ? hf_replace(packet, 0) : hf_rewrite(packet, 0);
 }

@@ -144,6 +144,22 @@ def test_a_gateway_that_cannot_bind_leaves_a_running_server_alone(rig, monkeypat
     assert running.accept()
 
 
+def test_a_gateway_that_has_only_an_upstream_leaves_a_running_server_alone(rig, monkeypatch):
+    copy_programs(rig, monkeypatch)
+    upstream = rig.net.terminal.open_socket()
+    upstream.bind((TERMINAL, 5000))
+    upstream.listen()
+    rig.start_daemon(top=SMALL, service=f'{OWNED}\nupstreams = ["{TERMINAL}:5000"]')
+    running = rig.start_puppet(plain=True, **STRANGER)
+    early = rig.start_puppet(listen=None, **OWNER)
+    with pytest.raises(PuppetError, match="EADDRINUSE"):
+        early.listen(f"{HOST}:{PORT}")
+    early.finish_recovery()
+    early.connect(f"{TERMINAL}:5000")
+    rig.connect()
+    assert running.accept()
+
+
 @pytest.mark.parametrize("cookies", [1, 2], ids=["usual", "syn-cookies"])
 def test_the_services_own_user_may_serve_plain_tcp_while_sessions_are_held(rig, shared, cookies):
     rig.net.host.sysctl("ipv4.tcp_syncookies", cookies)

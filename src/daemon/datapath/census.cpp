@@ -13,7 +13,8 @@ using protocol::Session;
 
 void add(Tally& tally, const Session& session, State state, Millis since, Millis time) {
   ++tally.by_state.at(static_cast<u8>(state));
-  if (state == State::live || (state == State::held && session.store_id != 0)) ++tally.awaited;
+  const bool is_served = state == State::live || (state == State::held && session.store_id != 0);
+  if (is_served && !session.facts.agreed.outbound) ++tally.awaited;
   if (state != State::live && state != State::held) return;
   const u64 waiting = uncommitted_bytes(session);
   tally.uncommitted_bytes += waiting;

@@ -24,7 +24,7 @@ u64 uncommitted_bytes(const protocol::Session& session);
 struct Tally {
   std::array<u64, kStateNames.size()> by_state{};
   u64 provisional = 0;  // Held since a refill.
-  // Live, or held for an application that has had it. A health check's connection is neither.
+  // Inbound, and live or held for an application that has had it, unlike a health check's.
   u64 awaited = 0;
   u64 uncommitted_bytes = 0;
   Millis commit_lag = 0;                     // The longest wait for a commit, among live sessions.
