@@ -12,6 +12,12 @@ shared. Binding to the service's address in place of a wildcard was rejected, si
 come to the host later. The test is `test_no_owner_listens_on_or_resumes_another_services_address` in
 `tests/daemon/test_listeners.py`.
 
-These are open: a service that is added in a freed index shows its user the removed one's ended
-sessions; root's refused start leaves a store of root's; and the refusals of too many owners or
-connections end with "the session table is full".
+The second is fixed too. A service that was added took the index of one that had been removed, and its
+user was shown that one's ended sessions. An index is now free only once no entry has it, which costs one
+scan of the table when a service is added. `test_a_new_service_has_no_ended_sessions` in
+`tests/daemon/test_upkeep.py` shows it.
+
+The refusals of too many owners or connections ended with "the session table is full". That error's text
+now names all three limits.
+
+This is open: root's refused start leaves a store of root's.

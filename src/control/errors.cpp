@@ -30,7 +30,7 @@ constexpr auto kMeanings = std::to_array<Meaning>({
     {Errc::socket_closed, "the session's socket was closed outside the library; it is held"},
     {Errc::unfinished, "the peer has not acknowledged the end of the output"},
     {Errc::too_few_files, "the process's descriptor limit has no room"},
-    {Errc::table_full, "the session table is full"},
+    {Errc::table_full, "the limit on sessions, owners or control connections is reached"},
     {Errc::try_again, "not possible just now; try again"},
     {Errc::unconfirmed, "no confirmed version reaches that far (see the option without_versions)"},
     {Errc::wrong_key, "the key is missing or wrong"},

@@ -184,3 +184,15 @@ def test_a_stalled_disk_under_the_marks_delays_no_repair(rig):
     terminal = rig.terminal()
     Hook(rig, EGRESS).detach_first()
     terminal.exchange()
+
+
+def test_a_new_service_has_no_ended_sessions(rig, stage):
+    stage.open()
+    rig.cli("reset", "--all")
+    stage.crash()
+    head = rig.config_path.read_text().partition("[[service]]")[0]
+    for services in ("", '[[service]]\nname = "new"\nport = 7001\n'):
+        rig.config_path.write_text(head + services)
+        rig.cli("reload")
+    assert ask(rig, "sessions", "--service", "new", "--state", "ended") == []
+    assert rig.status("new")["ended"] == 0

@@ -1,5 +1,4 @@
 """What the daemon leaves behind, or makes others wait for."""
-import json
 import socket
 
 from harness import wait_until
@@ -34,16 +33,3 @@ def test_a_daemon_that_moves_the_table_admits_gateways_meanwhile(rig):
     client = rig.net.host.open_socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     wait_until(lambda: client.connect_ex(str(rig.socket_path)) == 0, "the control socket", 60)
     assert "moved the sessions" not in daemon.output()
-
-
-@known_issue("G14", "a service in a freed index is shown the removed one's ended sessions")
-def test_a_new_service_has_no_ended_sessions(rig, stage):
-    stage.open()
-    rig.cli("reset", "--all")
-    stage.crash()
-    head = rig.config_path.read_text().partition("[[service]]")[0]
-    for services in ("", '[[service]]\nname = "new"\nport = 7001\n'):
-        rig.config_path.write_text(head + services)
-        rig.cli("reload")
-    shown = rig.cli("sessions", "--service", "new", "--state", "ended", "--json").stdout
-    assert json.loads(shown) == []

@@ -106,12 +106,23 @@ std::map<u8, ServiceConfig> number_services(const Config& config, const Tables* 
   for (u32 index = 1; previous && index < names.size(); ++index) {
     names[index] = text_of(previous->service(index).name);
   }
+  const auto is_new = [&](const ServiceConfig& each) {
+    return std::ranges::count(names, each.name) == 0;
+  };
+  if (previous && std::ranges::any_of(config.services, is_new)) {
+    // The tombstones of a service that has left keep its index.
+    previous->for_each_converted([&](const filter::Entry& entry) {
+      const u8 index = entry.session.service;
+      if (index < names.size() && names[index].empty()) names[index] = " ";
+    });
+  }
   std::map<u8, ServiceConfig> services;
   for (const ServiceConfig& service : config.services) {
     auto place = std::ranges::find(names, service.name);
     // Not the index of a service that is just leaving: its sessions would pass for the newcomer's.
     if (place == names.end()) place = std::find(names.begin() + 1, names.end(), "");
-    if (place == names.end()) fail("too many services at once: remove some, reload, then add");
+    if (place == names.end())
+      fail("too many services at once: remove some, reload, and add after their hold time");
     *place = service.name;
     services.emplace(place - names.begin(), service);
   }
