@@ -196,3 +196,50 @@ def test_a_new_service_has_no_ended_sessions(rig, stage):
         rig.cli("reload")
     assert ask(rig, "sessions", "--service", "new", "--state", "ended") == []
     assert rig.status("new")["ended"] == 0
+
+
+@pytest.mark.parametrize("how", ["unwritable", "deleted"])
+def test_tables_are_counted_across_daemons_without_the_counts_file(rig, how):
+    """Each table must reopen windows from a higher band of SEQs than the last."""
+    file = rig.dir / "control.sock.tables"
+    if how == "unwritable":
+        file.mkdir()
+    for count in range(3):
+        daemon = rig.start_daemon(top=SMALL)
+        assert int(ask(rig, "status")["table"]["id"][-2:], 16) == count
+        daemon.kill()
+        if how == "deleted":
+            file.unlink()
+        rig.net.replace_host()
+
+
+def test_a_window_reopens_after_table_losses_that_were_not_counted(rig, link):
+    (rig.dir / "control.sock.tables").mkdir()
+    stage = Stage(rig)
+    peer, session = stage.script(link, LEGACY)
+    say(peer, session, b"pay")
+    session.save()
+    stage.crash()
+
+    def lose_table_and_daemon():
+        stage.daemon.kill()
+        rig.net.replace_host()
+        stage.daemon = rig.start_daemon()
+        rig.net.host_up()
+        peer.listen()
+
+    lose_table_and_daemon()
+    peer.send(b"pay", seq=0)
+    session = stage.replace(session, input=3)
+    peer.expect(ack=3, window=bool)
+    say(peer, session, b"pay")
+    stage.crash()
+    rig.wait_status(held=1)
+    peer.send(b"pay", seq=3)
+    wl1 = peer.expect(window=0).seq
+    lose_table_and_daemon()
+    stage.replace(session, input=6)
+    for _ in range(PROMPTLY):
+        peer.send(seq=5)  # An empty window probe.
+        time.sleep(1)
+    assert max(each.seq for each in peer.listen() if each.window) >= wl1

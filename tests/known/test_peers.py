@@ -54,37 +54,3 @@ def test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outage(rig, stage):
         time.sleep(5)
     assert talk.peer.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
     talk.verify()
-
-
-@known_issue("K25", "without the count of tables, a new table starts below the peer's SND.WL1",
-             timing=True)
-def test_a_window_reopens_after_table_losses_that_were_not_counted(rig, link):
-    (rig.dir / "control.sock.tables").mkdir()
-    stage = Stage(rig)
-    peer, session = stage.script(link, LEGACY)
-    say(peer, session, b"pay")
-    session.save()
-    stage.crash()
-
-    def lose_table_and_daemon():
-        stage.daemon.kill()
-        rig.net.replace_host()
-        stage.daemon = rig.start_daemon()
-        rig.net.host_up()
-        peer.listen()
-
-    lose_table_and_daemon()
-    peer.send(b"pay", seq=0)
-    session = stage.replace(session, input=3)
-    peer.expect(ack=3, window=bool)
-    say(peer, session, b"pay")
-    stage.crash()
-    rig.wait_status(held=1)
-    peer.send(b"pay", seq=3)
-    wl1 = peer.expect(window=0).seq
-    lose_table_and_daemon()
-    stage.replace(session, input=6)
-    for _ in range(PROMPTLY):
-        peer.send(seq=5)  # An empty window probe.
-        time.sleep(1)
-    assert max(each.seq for each in peer.listen() if each.window) >= wl1

@@ -14,12 +14,13 @@
 namespace holdfast::daemon {
 namespace {
 
-filter::Settings fresh_settings(const Config& config, const Tables* old) {
+filter::Settings fresh_settings(const Config& config) {
+  return {.mark = config.mark, .born_at = now(), .refilling = 1};
+}
+
+u64 fresh_table_id(const Config& config, const Tables* old, const Records& records) {
   const auto running = old ? std::optional(old->settings().table_id) : std::nullopt;
-  return {.mark = config.mark,
-          .table_id = next_table_id(config, running),
-          .born_at = now(),
-          .refilling = 1};
+  return next_table_id(config, running, records.highest_table_count());
 }
 
 filter::Settings settings_for(const Config& config, filter::Settings settings) {
@@ -119,13 +120,14 @@ Datapath::Change Datapath::prepare(const Config& config, State state) {
   if (!old && !running.empty()) old = std::make_shared<Tables>(Tables::of(running.front()));
   const std::shared_ptr<const Tables> kept = state == State::keep ? old : nullptr;
 
-  const auto settings = kept ? kept->settings() : fresh_settings(config, old.get());
+  const auto settings = kept ? kept->settings() : fresh_settings(config);
   const auto next = std::make_shared<Setup>(
       Setup{config, nullptr, settings_for(config, settings), number_services(config, old.get())});
   if (state == State::keep) refuse_lower_interfaces(config);
   if (kept) refuse_stranding(*next, *kept);
   if (kept) keep_covering(next->config, *kept, current != nullptr);
   provide_records(records_, config, current != nullptr);
+  if (!kept) next->settings.table_id = fresh_table_id(config, old.get(), records_);
   // A daemon may have died in the middle of a refill.
   Change change{.setup = next, .starts_empty = !kept, .refills = settings.refilling != 0};
   if (kept && current && current->load_problem.empty() && kept->fit(config.sizes)) {
@@ -160,7 +162,10 @@ void Datapath::commit(const Change& change) {
     for (const auto& socket : bulk_calls_) tables["hf_callers"].put(socket.cookie(), daemon);
     thaw(change.replaced ? *change.replaced : tables);
     // Only now, so that starts which fail do not run the count up.
-    if (first || change.starts_empty) save_table_id(next.config, next.settings.table_id);
+    if (first || change.starts_empty) {
+      save_table_id(next.config, next.settings.table_id);
+      records_.note_table_count(protocol::count_in(next.settings.table_id));
+    }
     if (change.replaced) hand_over(change, found);
   } catch (...) {
     restore_old_setup();

@@ -18,6 +18,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr off_t kTableStampAt = 64;
+static_assert(kTableStampAt >= sizeof(control::RecordHeader) &&
+              kTableStampAt + sizeof(u32) <= control::RecordHeader::kMarksAt);
+
+// It fails only on a file that its application has cut short, and that is about to be replaced.
+void write_stamp(const RecordFile& file, u32 stamp) {
+  std::ignore = pwrite(file.fd(), &stamp, sizeof stamp, kTableStampAt);
+}
+
 const std::string& boot_id() {
   static const std::string id(
       absl::StripAsciiWhitespace(read_to_end("/proc/sys/kernel/random/boot_id")));
@@ -113,6 +122,7 @@ RecordFile Records::open_or_create(const Config& config, const ServiceConfig& se
     std::string marks(control::RecordHeader::kBytes, '\0');
     std::ifstream(marks_path(config, service)).read(marks.data(), std::ssize(marks));
     made.set_marks(marks);
+    write_stamp(made, table_stamp_);
   });
 }
 
@@ -133,6 +143,7 @@ void Records::replace_if_deleted(const Config& config, const ServiceConfig& serv
   known->second =
       std::make_shared<RecordFile>(create(path, config.sizes.sessions, [&](const RecordFile& made) {
         made.set_marks(old.marks());
+        write_stamp(made, table_stamp_);
         made.copy_from(old, [&](const control::Record& record) {
           return !served_stores.contains(record.origin.store_id);
         });
@@ -174,6 +185,24 @@ std::shared_ptr<const RecordFile> Records::provide(const Config& config,
     problems_[service.name] = error.what();
     throw;
   }
+}
+
+void Records::note_table_count(u16 count) {
+  const std::lock_guard lock(mutex_);
+  table_stamp_ = u32{count} + 1;
+  for (const auto& [service, file] : files_) write_stamp(*file, table_stamp_);
+}
+
+std::optional<u16> Records::highest_table_count() const {
+  const std::lock_guard lock(mutex_);
+  u32 highest = 0;
+  for (const auto& [service, file] : files_) {
+    u32 stamp = 0;
+    if (pread(file->fd(), &stamp, sizeof stamp, kTableStampAt) == sizeof stamp) {
+      highest = std::max(highest, stamp);
+    }
+  }
+  return highest == 0 ? std::nullopt : std::optional(static_cast<u16>(highest - 1));
 }
 
 std::string Records::problem_of(const std::string& service) const {

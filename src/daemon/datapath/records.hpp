@@ -37,6 +37,9 @@ class Records {
   // file, or is dead or fenced and so never will. The second copies its records from the old one.
   void leave_to_owner(const std::string& service, u64 store_id);
   void rescue(const std::string& service, u64 store_id);
+  // Each file's header keeps the count of tables too, in room that it has already.
+  void note_table_count(u16 count);
+  [[nodiscard]] std::optional<u16> highest_table_count() const;
   // Why the last provide() for that service failed. Empty if it did not.
   [[nodiscard]] std::string problem_of(const std::string& service) const;
   // If another user has had the service's file, moves the records to a new one.
@@ -73,6 +76,7 @@ class Records {
   // By service and store: the deleted file in which its owner still keeps its records.
   std::map<std::pair<std::string, u64>, std::shared_ptr<const RecordFile>> deleted_;
   std::map<std::string, std::string> problems_;
+  u32 table_stamp_ = 0;  // One more than the count of tables, once that is known.
 };
 
 }  // namespace holdfast::daemon

@@ -24,8 +24,9 @@ std::filesystem::path table_count_path(const Config& config) {
   return config.beside_socket("tables");
 }
 
-u64 next_table_id(const Config& config, std::optional<u64> running) {
-  const std::optional<u16> last = running ? protocol::count_in(*running) : read_count(config);
+u64 next_table_id(const Config& config, std::optional<u64> running, std::optional<u16> noted) {
+  std::optional<u16> last = running ? protocol::count_in(*running) : read_count(config);
+  if (!last) last = noted;
   return protocol::table_id_of(last ? *last + 1 : 0, random_id());
 }
 
