@@ -1,6 +1,6 @@
 # F5. `holdfast check` passed a file with which the daemon would not start
 
-Status: partly fixed
+Status: fixed
 
 An independent test of the operator's tools, by a model that had not written them, found it. After the
 restart no gateway could resume.
@@ -9,7 +9,10 @@ restart no gateway could resume.
 mark against the table, and counts the entries against `max_sessions`.
 `test_check_fails_a_file_with_which_no_daemon_would_start` in `tests/daemon/test_upkeep.py` shows it.
 
-A daemon that is restarted with such a file all the same still refuses to start, until the file is put
-right. `check` does not compare `input_copy_mib` with the copy that is in use.
+No check can vouch for `input_copy_mib`, since the copy is as full as the peers make it at the moment of the
+start. So a daemon that starts with too small a value keeps the running one until a reload, and logs that.
+That costs a scan of the copy at a start that shrinks it. If the copy outgrows the new size between that scan
+and the move, the start fails, and the unit's next one scans again.
+`test_a_daemon_starts_with_an_input_copy_too_small_for_what_is_held` in the same file shows it.
 
-What is left is shown by `test_a_file_that_passes_the_check_starts_the_daemon` in `tests/known`, which is expected to fail.
+A daemon that is restarted with a file that `check` has failed still refuses to start.

@@ -7,7 +7,7 @@ import pytest
 
 from harness import HOST6, PORT, TERMINAL, Stage, expect_reset, receive, wait_until
 from harness.hooks import EGRESS, Hook
-from harness.rig import program
+from harness.rig import MODEST_TABLES, program
 from harness.stage import Conversation
 from operating import SMALL, ask, is_stopped, refusal, with_faults
 
@@ -243,3 +243,19 @@ def test_a_window_reopens_after_table_losses_that_were_not_counted(rig, link):
         peer.send(seq=5)  # An empty window probe.
         time.sleep(1)
     assert max(each.seq for each in peer.listen() if each.window) >= wl1
+
+
+def test_a_daemon_starts_with_an_input_copy_too_small_for_what_is_held(rig, stage):
+    talks = [stage.open() for _ in range(150)]
+    for talk in talks:
+        talk.peer_sends(10_000)
+        talk.app_reads(10_000)
+    rig.write_config(top=MODEST_TABLES.replace("input_copy_mib = 32", "input_copy_mib = 1"))
+    assert "input_copy_mib is too small" in refusal(rig, "reload")
+    rig.cli("check", "--config", rig.config_path)
+    stage.daemon.terminate()
+    assert "it stays 32 until a reload" in rig.start_daemon().output()
+    for talk in talks:
+        talk.app_commits()
+    rig.cli("reload")
+    talks[0].verify()

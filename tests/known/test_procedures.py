@@ -33,19 +33,6 @@ def test_sessions_outlast_a_change_to_more_workers(rig):
     exchange_all(terminals)
 
 
-@known_issue("F5", "`holdfast check` passes an input copy too small for the daemon to start",
-             timing=True)
-def test_a_file_that_passes_the_check_starts_the_daemon(rig, stage):
-    for _ in range(150):
-        talk = stage.open()
-        talk.peer_sends(10_000)
-        talk.app_reads(10_000)
-    rig.write_config(top=MODEST_TABLES.replace("input_copy_mib = 32", "input_copy_mib = 1"))
-    if rig.cli("check", "--config", rig.config_path, check=False).returncode == 0:
-        stage.daemon.terminate()
-        rig.start_daemon()
-
-
 @known_issue("O16", "one package accepts the upgrade from 0.2.0, and the next refuses it")
 def test_all_packages_judge_the_upgrade_from_0_2_0_alike(rig):
     """No gateway runs, but some process has the old library loaded."""

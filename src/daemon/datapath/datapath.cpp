@@ -65,6 +65,14 @@ void keep_covering(Config& next, const Tables& tables, bool is_reload) {
   }
 }
 
+// The copy is as full as the peers make it, so no check ahead of the start can tell.
+void keep_input_copy(Sizes& sizes, const Tables& tables) {
+  if (tables.would_input_fit(sizes)) return;
+  sizes.input_copy_mib = tables.input_copy_mib();
+  log("input_copy_mib is too small for what the filter holds now, so it stays {} until a reload",
+      sizes.input_copy_mib);
+}
+
 // Likewise, a daemon starts while any service has its file.
 void provide_records(Records& records, const Config& config, bool is_reload) {
   std::size_t failures = 0;
@@ -126,6 +134,7 @@ Datapath::Change Datapath::prepare(const Config& config, State state) {
   if (state == State::keep) refuse_lower_interfaces(config);
   if (kept) refuse_stranding(*next, *kept);
   if (kept) keep_covering(next->config, *kept, current != nullptr);
+  if (kept && !current) keep_input_copy(next->config.sizes, *kept);
   provide_records(records_, config, current != nullptr);
   if (!kept) next->settings.table_id = fresh_table_id(config, old.get(), records_);
   // A daemon may have died in the middle of a refill.

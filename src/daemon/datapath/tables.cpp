@@ -61,18 +61,22 @@ std::string kernel_name(const bpf_map* map) {
   return std::string(bpf_map__name(map)).substr(0, BPF_OBJ_NAME_LEN - 1);
 }
 
-Object open_sized(const Sizes& sizes) {
-  constexpr u32 kMib = 1U << 20;
+constexpr u32 kMib = 1U << 20;
+
+std::map<std::string, u32> entries_for(const Sizes& sizes) {
   const u32 chunks = sizes.input_copy_mib * (kMib / filter::kChunkBytes);
-  const std::map<std::string, u32> entries{
-      {"hf_sessions", sizes.sessions},
-      {"hf_openings", sizes.handshakes},
-      {"hf_chunks", chunks},
-      // A small map of this kind loses entries early, since each CPU sets some aside.
-      {"hf_copies", std::max(std::min(sizes.sessions, chunks), 1U << 14)},
-      // These are on top of the chunks, which can have the whole setting.
-      {"hf_slots", std::min(chunks / 8, filter::kMaxSlots)},
-      {"hf_blocks", sizes.input_copy_mib * (kMib / 4 / filter::kBlockBytes)}};
+  return {{"hf_sessions", sizes.sessions},
+          {"hf_openings", sizes.handshakes},
+          {"hf_chunks", chunks},
+          // A small map of this kind loses entries early, since each CPU sets some aside.
+          {"hf_copies", std::max(std::min(sizes.sessions, chunks), 1U << 14)},
+          // These are on top of the chunks, which can have the whole setting.
+          {"hf_slots", std::min(chunks / 8, filter::kMaxSlots)},
+          {"hf_blocks", sizes.input_copy_mib * (kMib / 4 / filter::kBlockBytes)}};
+}
+
+Object open_sized(const Sizes& sizes) {
+  const std::map<std::string, u32> entries = entries_for(sizes);
   Object object = open_object(filter::object());
   for (bpf_map* map : shared_maps(object)) {
     if (const auto size = entries.find(kernel_name(map)); size != entries.end()) {
@@ -176,6 +180,27 @@ bool Tables::fit(const Sizes& sizes) const {
            map.value_size == bpf_map__value_size(wanted) &&
            map.max_entries == bpf_map__max_entries(wanted);
   });
+}
+
+u32 Tables::input_copy_mib() const {
+  return (*this)["hf_chunks"].info().max_entries / (kMib / filter::kChunkBytes);
+}
+
+bool Tables::would_input_fit(const Sizes& sizes) const {
+  if (sizes.input_copy_mib >= input_copy_mib()) return true;
+  const std::map<std::string, u32> room = entries_for(sizes);
+  const auto entries_in = [&](const char* name) {
+    u64 entries = 0;
+    (*this)[name].scan([&](const std::byte*, const std::byte*, u32 count) { entries += count; });
+    return entries;
+  };
+  u64 chunks = entries_in("hf_chunks");
+  if (has("hf_slots")) {
+    (*this)["hf_slots"].for_each<u32, filter::Slot>([&](u32 index, const filter::Slot& slot) {
+      if (slot.session_id != 0 && index >= room.at("hf_slots")) ++chunks;
+    });
+  }
+  return chunks <= room.at("hf_chunks") && entries_in("hf_blocks") <= room.at("hf_blocks");
 }
 
 UniqueFd Tables::load_unbound(const std::string& name) const {

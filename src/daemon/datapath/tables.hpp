@@ -37,6 +37,9 @@ class Tables {
   [[nodiscard]] filter::Service service(u32 index) const;
   [[nodiscard]] u32 generation() const;
   [[nodiscard]] Turn turn() const;
+  [[nodiscard]] u32 input_copy_mib() const;
+  // Whether tables of these sizes could take over the copy of uncommitted input.
+  [[nodiscard]] bool would_input_fit(const Sizes& sizes) const;
   void for_each_converted(const std::function<void(const filter::Entry&)>& visit) const;
 
   // These need this version's.
