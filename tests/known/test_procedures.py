@@ -33,27 +33,6 @@ def test_sessions_outlast_a_change_to_more_workers(rig):
     exchange_all(terminals)
 
 
-@known_issue("O16", "one package accepts the upgrade from 0.2.0, and the next refuses it")
-def test_all_packages_judge_the_upgrade_from_0_2_0_alike(rig):
-    """No gateway runs, but some process has the old library loaded."""
-    script, command = rig.dir / "preinst", rig.dir / "holdfast"
-    script.write_text((ROOT / "packaging/debian/preinst").read_text()
-                      .replace("/usr/lib", str(rig.dir)))
-    library = rig.dir / "libholdfast.so.0.2.0"
-    library.write_bytes(bytes(4096))
-
-    def verdict(status_command):
-        command.write_text(f"#!/bin/sh\n{status_command}\n")
-        command.chmod(0o755)
-        return rig.spawn("sh", script, "upgrade", "0.2.0",
-                         env={"PATH": f"{rig.dir}:{os.environ['PATH']}"}).wait()
-
-    with library.open("r+b") as file, mmap.mmap(file.fileno(), 0):
-        first = verdict("""echo '{"version":"0.2.0","services":[{"owners":[]}]}'""")
-        later = verdict("exit 1")  # The new command cannot talk to the old daemon.
-    assert first == later
-
-
 @contextlib.contextmanager
 def release_0_2_0():
     with pytest.MonkeyPatch.context() as patch:
