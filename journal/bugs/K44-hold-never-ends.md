@@ -1,6 +1,6 @@
 # K44. A hold does not end while daemon and application both stay away
 
-Status: open
+Status: partly fixed
 
 **Found by** the simulation, and by reading.
 
@@ -8,12 +8,15 @@ Status: open
 that sends is not reset either while any local program makes calls: another service's commits kept terminals
 waiting 27 s into a hold of 5 s. A daemon that restarts more often than every 20 s ends no hold.
 
-**Cause.** The filter [can have no timer](../last-gaps.md#nobody-left-to-end-a-hold), and it keeps one time of
+**Cause.** The filter [can have no timer](../last-gaps.md#nobody-left-to-end-a-hold), and it kept one time of
 the last call for the whole host. Each daemon grants 20 s anew.
 
-**To try.** Keep that time for each service, count only its user's calls, and grant the 20 s once in a hold.
-The silent peer has no cure that we know of. A stopped plain server tells it nothing either.
+**Fix.** The filter keeps that time for each service, so an admitted owner's calls prolong only its own
+service's holds. `test_another_service_does_not_keep_a_hold_from_ending` in `tests/daemon/test_upkeep.py`
+shows it.
 
-**Test.** `test_a_silent_peer_is_reset_while_daemon_and_application_stay_away` and
-`test_another_service_does_not_keep_a_hold_from_ending` in `tests/known/test_endings.py`, which are expected
-to fail.
+**What is left.** A caller that no daemon has admitted counts for every service, since it may be any
+service's replacement. Each daemon still grants 20 s anew. The silent peer has no cure that we know of: only
+a packet or a process can run the filter, and a stopped plain server tells it nothing either.
+`test_a_silent_peer_is_reset_while_daemon_and_application_stay_away` in `tests/known/test_endings.py` is
+expected to fail.

@@ -1,6 +1,8 @@
 """What an operator or the host does to a daemon that is serving, or is about to restart."""
+import itertools
 import mmap
 import os
+import select
 import socket
 import struct
 import time
@@ -284,3 +286,26 @@ def test_all_packages_judge_the_upgrade_from_0_2_0_alike(rig, status):
     with library.open("r+b") as file, mmap.mmap(file.fileno(), 0):
         refused = upgrade()
         assert refused.wait() == 1 and str(os.getpid()) in refused.output().split()
+
+
+def test_another_service_does_not_keep_a_hold_from_ending(rig):
+    stage = Stage(rig, top=SMALL, hold_seconds=2,
+                  service='[[service]]\nname = "other"\nport = 7001\nuser = "root"')
+    other = rig.start_puppet(listen=None, service="other")
+    other.listen(f"{stage.address}:7001")
+    busy, session = rig.connect(port=7001), other.accept()
+    talk = stage.open()
+    talk.exchange()
+    stage.daemon.kill()
+    stage.crash()
+    talk.peer_sends(1)
+    offsets = itertools.count(1)
+
+    def commit_and_look():
+        busy.sendall(b".")
+        session.read(1)
+        session.commit(next(offsets))
+        return select.select([talk.peer], [], [], 0)[0]
+
+    wait_until(commit_and_look, "a RST for the peer's retries", 60)
+    expect_reset(talk.peer)

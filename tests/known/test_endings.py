@@ -32,27 +32,6 @@ def test_a_silent_peer_is_reset_while_daemon_and_application_stay_away(rig):
     expect_reset(talk.peer)
 
 
-@known_issue("K44", "with the daemon away, another service's calls prolong a hold", timing=True)
-def test_another_service_does_not_keep_a_hold_from_ending(rig):
-    stage = Stage(rig, hold_seconds=2,
-                  service='[[service]]\nname = "other"\nport = 7001\nuser = "root"')
-    other = rig.start_puppet(listen=None, service="other")
-    other.listen(f"{stage.address}:7001")
-    busy, session = rig.connect(port=7001), other.accept()
-    talk = stage.open()
-    talk.exchange()
-    stage.daemon.kill()
-    stage.crash()
-    talk.peer_sends(1)
-    for offset in range(1, 26):
-        busy.sendall(b".")
-        session.read(1)
-        session.commit(offset)
-        time.sleep(0.2)
-    assert select.select([talk.peer], [], [], PROMPTLY)[0], "the peer's retries drew no RST"
-    expect_reset(talk.peer)
-
-
 @known_issue("A10", "a RST that arrives while the table is resized is dropped", timing=True)
 def test_sessions_that_their_peers_abort_during_a_resize_end(rig):
     rig.start_daemon()
