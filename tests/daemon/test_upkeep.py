@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import HOST6, PORT, TERMINAL, Stage, expect_reset, receive, wait_until
+from harness import HOST6, LEGACY, PORT, TERMINAL, Stage, expect_reset, receive, wait_until
 from harness.hooks import EGRESS, Hook
 from harness.rig import MODEST_TABLES, program
 from harness.stage import Conversation
@@ -222,7 +222,8 @@ def test_a_window_reopens_after_table_losses_that_were_not_counted(rig, link):
     (rig.dir / "control.sock.tables").mkdir()
     stage = Stage(rig)
     peer, session = stage.script(link, LEGACY)
-    say(peer, session, b"pay")
+    peer.send(b"pay")
+    assert session.read(3) == b"pay"
     session.save()
     stage.crash()
 
@@ -237,17 +238,20 @@ def test_a_window_reopens_after_table_losses_that_were_not_counted(rig, link):
     peer.send(b"pay", seq=0)
     session = stage.replace(session, input=3)
     peer.expect(ack=3, window=bool)
-    say(peer, session, b"pay")
+    peer.send(b"pay")
+    assert session.read(3) == b"pay"
     stage.crash()
     rig.wait_status(held=1)
     peer.send(b"pay", seq=3)
     wl1 = peer.expect(window=0).seq
     lose_table_and_daemon()
     stage.replace(session, input=6)
-    for _ in range(PROMPTLY):
-        peer.send(seq=5)  # An empty window probe.
-        time.sleep(1)
-    assert max(each.seq for each in peer.listen() if each.window) >= wl1
+
+    def probe():
+        peer.send(seq=5)  # An empty one.
+        return any(each.window and each.seq >= wl1 for each in peer.listen())
+
+    wait_until(probe, "a window from above SND.WL1")
 
 
 def test_a_daemon_starts_with_an_input_copy_too_small_for_what_is_held(rig, stage):
