@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 #include <vector>
 
@@ -141,6 +142,45 @@ void RecordFile::copy_from(const RecordFile& other,
                            const std::function<bool(const Record&)>& wanted) const {
   other.for_each([&](std::uint64_t index, std::uint64_t, const std::optional<Record>& record) {
     if (record && wanted(*record)) place(other.slot_at(index));
+  });
+}
+
+// Without a mapping there is no compare-and-swap, and a write of the whole cell could hide the
+// owner's last one. So a spare bit is set first, in a byte that no confirmation changes. Every swap
+// then fails, and the cell can be read at leisure.
+RecordSlot RecordFile::revoke(std::uint64_t index) const {
+  constexpr std::uint64_t kSpareBit = std::uint64_t{kLastIncarnation} + 1;
+  constexpr std::size_t kItsByte = 2;
+  static_assert(std::endian::native == std::endian::little && kSpareBit >> 8 * kItsByte == 0x80);
+  const std::uint64_t at = RecordHeader::offset_of(index) + offsetof(RecordSlot, state);
+  put(fd(), static_cast<std::uint8_t>((slot_at(index).state.high | kSpareBit) >> 8 * kItsByte),
+      at + offsetof(Cell, high) + kItsByte);
+  RecordSlot slot;
+  std::optional<Record> record;
+  for (int reads = 0; !record && reads < kReadsOfADamagedSlot; ++reads) {
+    slot = slot_at(index);
+    slot.state.high &= ~kSpareBit;
+    record = record_in(slot);
+  }
+  if (record) {
+    ++record->state.incarnation;  // Which tells the owner that it is fenced.
+    put(fd(), cell_of(slot.origin.facts.id, record->state), at);
+  }
+  return slot;
+}
+
+void RecordFile::take_from(const RecordFile& other, std::uint64_t store_id) const {
+  other.for_each([&](std::uint64_t index, std::uint64_t id, const std::optional<Record>&) {
+    // A record that is changing can read as damaged, but its origin stands still.
+    if (other.slot_at(index).origin.store_id != store_id) return;
+    const RecordSlot slot = other.revoke(index);
+    if (record_in(slot) && !index_of(id)) place(slot);
+  });
+}
+
+void RecordFile::take_over(const RecordFile& other) const {
+  other.for_each([&](std::uint64_t index, std::uint64_t, const std::optional<Record>&) {
+    put(fd(), other.revoke(index), RecordHeader::offset_of(index));
   });
 }
 

@@ -44,6 +44,12 @@ class RecordFile {
 
   // Only while no owner has the file. Copies what is sound and wanted, socket options and all.
   void copy_from(const RecordFile& other, const std::function<bool(const Record&)>& wanted) const;
+  // Copies a store's records from a file that its fenced owner may still be using. Each record is
+  // first made to refuse that owner, so the copy has every version that it ever confirms. One that
+  // is here already stays.
+  void take_from(const RecordFile& other, std::uint64_t store_id) const;
+  // Likewise for all records, into a copy of `other` that no owner has.
+  void take_over(const RecordFile& other) const;
   // Only while no owner has the file. False if there is no room.
   [[nodiscard]] bool make(const Record& record) const;
   // From now on no owner can load or confirm the session. An earlier reason stands.
@@ -56,6 +62,8 @@ class RecordFile {
  private:
   RecordFile(UniqueFd file, const RecordHeader& header) : file_(std::move(file)), header_(header) {}
 
+  // Returns the slot as its owner left it.
+  [[nodiscard]] RecordSlot revoke(std::uint64_t index) const;
   bool place(const RecordSlot& slot) const;
   [[nodiscard]] RecordSlot slot_at(std::uint64_t index) const;
   [[nodiscard]] std::optional<std::uint64_t> index_of(std::uint64_t id) const;

@@ -1,7 +1,8 @@
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 
 add_executable(daemon_test config_test.cpp history_test.cpp host_rules_test.cpp layout_test.cpp
-                           pacer_test.cpp process_test.cpp table_ids_test.cpp handshakes_test.cpp)
+                           pacer_test.cpp process_test.cpp table_ids_test.cpp handshakes_test.cpp
+                           record_revocation_test.cpp)
 target_link_libraries(daemon_test PRIVATE holdfast_checkup GTest::gmock_main)
 gtest_discover_tests(daemon_test)
 

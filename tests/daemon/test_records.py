@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import expect_reset, wait_until
+from harness import PuppetError, expect_reset, wait_until
 from harness.rig import program
 from operating import SMALL, ask, peer_of, reasons, reload
 
@@ -292,3 +292,56 @@ def test_a_lost_table_is_refilled_from_a_deleted_file_that_a_hung_gateway_has(ri
     rig.start_gateway()
     for each in terminals:
         each.exchange()
+
+
+def test_a_fenced_owner_confirms_nothing_in_a_deleted_file(rig, stage):
+    talk = stage.open()
+    talk.exchange()
+    stage.app.process.freeze()
+    file_of(rig).unlink()
+    wait_until(lambda: "has been made again" in stage.daemon.output(), "the new file")
+    heir = rig.start_puppet(listen=None, if_taken="take_over")
+    old = talk.session
+    talk.resume(heir)
+    stage.daemon.freeze()
+    stage.app.process.thaw()
+    with pytest.raises(PuppetError, match="fenced"):
+        old.save()
+    talk.verify()
+
+
+def test_an_owner_that_is_fenced_before_it_has_moved_its_records_loses_none(rig, stage):
+    """It has asked for the new file, but hangs again before the answer comes."""
+    talk = stage.open()
+    talk.exchange()
+    stage.app.process.freeze()
+    file_of(rig).unlink()
+    wait_until(lambda: "has been made again" in stage.daemon.output(), "the new file")
+    wait_until(lambda: not rig.status()["owners"][0]["connected"], "the hang-up")
+    stage.daemon.freeze()
+    stage.app.process.thaw()
+
+    def has_said_hello():
+        """The fourth column is what it has sent, and the daemon has not read."""
+        return any(int(line.split()[3]) > 0 for line in rig.net.host.run("ss", "-Hxp").splitlines()
+                   if f"pid={stage.app.process.pid}," in line)
+
+    wait_until(has_said_hello, "the hello")
+    stage.app.process.freeze()
+    stage.daemon.thaw()
+    wait_until(lambda: rig.status()["owners"][0]["connected"], "the rejoin")
+    talk.resume(rig.start_puppet(listen=None, if_taken="take_over"))
+    talk.verify()
+
+
+def test_a_deleted_file_is_closed_once_its_records_have_moved(rig):
+    daemon, _, _ = serving(rig, 8)
+    file_of(rig).unlink()
+    wait_until(lambda: "has been made again" in daemon.output(), "the new file")
+
+    def is_closed():
+        with contextlib.suppress(FileNotFoundError):
+            return not any("records (deleted)" in os.readlink(each.path)
+                           for each in os.scandir(f"/proc/{daemon.pid}/fd"))
+
+    wait_until(is_closed, "the daemon to close the old one")

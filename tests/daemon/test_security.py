@@ -227,6 +227,17 @@ def test_a_former_user_keeps_neither_the_records_nor_the_port(rig, shared, by):
     assert heir.accept()
 
 
+def test_a_former_user_confirms_nothing_once_the_next_has_resumed(rig, shared):
+    _, app, _, session = shared
+    app.process.freeze()
+    reload(rig, service='user = "nobody"')
+    resumed = rig.start_puppet(listen=None, **STRANGER).resume(session.ticket, input=8)
+    app.process.thaw()
+    with pytest.raises(PuppetError, match="fenced"):
+        session.save()
+    assert resumed.save()
+
+
 def test_state_is_private_and_no_payload_is_kept_or_logged(rig, shared):
     daemon, _, peer, _ = shared
     shown = rig.cli("sessions", "--json").stdout

@@ -71,6 +71,7 @@ RecordFile copy(const RecordFile& old, const fs::path& path) {
     }
     auto copied = RecordFile::open(std::move(file), boot_id());
     if (!copied) fail("it has just been damaged");
+    copied->take_over(old);
     fs::rename(draft, path);
     return std::move(*copied);
   } catch (const std::exception& error) {
@@ -149,28 +150,42 @@ void Records::replace_if_deleted(const Config& config, const ServiceConfig& serv
         });
       }));
   log("{} was deleted or replaced, and has been made again", path.native());
-  for (const u64 store_id : served_stores) deleted_.try_emplace({service.name, store_id}, deleted);
+  for (const u64 store_id : served_stores) deleted_.push_back({service.name, store_id, deleted});
 }
 
 void Records::leave_to_owner(const std::string& service, u64 store_id) {
   const std::lock_guard lock(mutex_);
-  deleted_.erase({service, store_id});
+  for (Deleted& each : deleted_)
+    each.is_left |= each.service == service && each.store_id == store_id;
+}
+
+void Records::close_emptied() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(deleted_, [](const Deleted& each) {
+    if (!each.is_left) return false;
+    bool is_empty = true;
+    each.file->for_each(
+        [&](u64 /*slot*/, u64 /*id*/, const std::optional<control::Record>& record) {
+          is_empty &= !record || record->origin.store_id != each.store_id ||
+                      record->state.ended != Reason::none;
+        });
+    return is_empty;
+  });
 }
 
 void Records::rescue(const std::string& service, u64 store_id) {
-  std::unique_lock lock(mutex_);
-  const auto old = deleted_.extract({service, store_id});
-  lock.unlock();
-  if (!old) return;
-  try {
-    change(service, [&](const RecordFile& file) {
-      file.copy_from(*old.mapped(), [&](const control::Record& record) {
-        return record.origin.store_id == store_id;
-      });
-    });
-  } catch (const std::system_error& error) {
-    log("copying version records from a deleted file: {}", error.what());
-  }
+  const std::scoped_lock lock(changing_, mutex_);
+  const auto file = files_.find(service);
+  std::erase_if(deleted_, [&](const Deleted& each) {
+    if (each.service != service || each.store_id != store_id) return false;
+    try {
+      if (file == files_.end()) return true;
+      file->second->take_from(*each.file, store_id);
+    } catch (const std::system_error& error) {
+      log("copying version records from a deleted file: {}", error.what());
+    }
+    return true;
+  });
 }
 
 std::shared_ptr<const RecordFile> Records::provide(const Config& config,
@@ -261,8 +276,8 @@ std::map<std::shared_ptr<const RecordFile>, std::set<u64>> Records::deleted_file
     const std::string& service) const {
   const std::lock_guard lock(mutex_);
   std::map<std::shared_ptr<const RecordFile>, std::set<u64>> files;
-  for (const auto& [store, file] : deleted_) {
-    if (store.first == service) files[file].insert(store.second);
+  for (const Deleted& each : deleted_) {
+    if (each.service == service) files[each.file].insert(each.store_id);
   }
   return files;
 }

@@ -33,10 +33,13 @@ class Records {
   // sessions.
   void replace_if_deleted(const Config& config, const ServiceConfig& service,
                           const std::set<u64>& served_stores);
-  // After that, one of these is due for each store that was served: its owner has fetched the new
-  // file, or is dead or fenced and so never will. The second copies its records from the old one.
+  // After that, the owner of each store that was served moves its own records. Call the first when
+  // it has fetched the new file, and the second if it dies or is fenced, to move those that are
+  // left.
   void leave_to_owner(const std::string& service, u64 store_id);
   void rescue(const std::string& service, u64 store_id);
+  // Lets go of deleted files whose owners have moved all their records. Call it often.
+  void close_emptied();
   // Each file's header keeps the count of tables too, in room that it has already.
   void note_table_count(u16 count);
   [[nodiscard]] std::optional<u16> highest_table_count() const;
@@ -65,6 +68,14 @@ class Records {
   }
 
  private:
+  // A deleted file in which a store's owner may still keep records.
+  struct Deleted {
+    std::string service;
+    u64 store_id;
+    std::shared_ptr<const RecordFile> file;
+    bool is_left = false;  // The owner has fetched a later file.
+  };
+
   RecordFile open_or_create(const Config& config, const ServiceConfig& service);
   // Each with the stores whose records count.
   [[nodiscard]] std::map<std::shared_ptr<const RecordFile>, std::set<u64>> deleted_files(
@@ -73,8 +84,7 @@ class Records {
   mutable std::mutex changing_;
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const RecordFile>> files_;  // By service.
-  // By service and store: the deleted file in which its owner still keeps its records.
-  std::map<std::pair<std::string, u64>, std::shared_ptr<const RecordFile>> deleted_;
+  std::vector<Deleted> deleted_;
   std::map<std::string, std::string> problems_;
   u32 table_stamp_ = 0;  // One more than the count of tables, once that is known.
 };

@@ -390,6 +390,7 @@ void Owners::across(const std::function<void()>& commit) {
 
 void Owners::mend_records() {
   const std::lock_guard lock(mutex_);
+  datapath_.records().close_emptied();
   const auto setup = datapath_.setup();
   for (const auto& [index, service] : setup->services) {
     std::set<u64> served;
