@@ -169,6 +169,15 @@ def test_the_services_own_user_may_serve_plain_tcp_while_sessions_are_held(rig, 
     assert plain.accept()
 
 
+def test_a_strangers_listener_on_another_address_costs_the_fallback_no_syn_cookie(rig, shared):
+    rig.net.host.sysctl("ipv4.tcp_syncookies", 2)
+    rig.start_puppet(listen="127.0.0.1", plain=True, **STRANGER)
+    shared[1].kill()
+    plain = rig.start_puppet(plain=True, **OWNER)
+    rig.connect()
+    assert plain.accept()
+
+
 def test_a_strangers_listener_resets_no_session_while_the_table_is_refilled(rig, shared):
     _, app, peer, session = shared
     app.kill()

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/convert.hpp"
 #include "daemon/sys/sockets.hpp"
 #include "protocol/phase.hpp"
 
@@ -40,13 +41,27 @@ bool is_listening(const ServiceConfig& service, const std::vector<SocketInfo>& l
   });
 }
 
-bool has_fallback(const ServiceConfig& service, const std::vector<SocketInfo>& listeners,
-                  u32 mark) {
+// Whether it may get connections to an address where the service's application listens.
+bool is_in_its_place(const Tables& tables, u8 service, const Address& bound) {
+  bool found = false;
+  tables["hf_listeners"].for_each<filter::Endpoint, u8>([&](const auto& each, u8 /*present*/) {
+    const Address own = control::address_of(each.ip, each.port);
+    found |= each.use == service && (control::accepts(bound, own) || control::accepts(own, bound));
+  });
+  return found;
+}
+
+bool has_fallback(const Setup& setup, u8 index, const std::vector<SocketInfo>& listeners) {
+  const ServiceConfig& service = setup.services.at(index);
+  const u32 mark = setup.settings.mark;
   bool found = false;
   for (const SocketInfo& each : listeners) {
     if ((each.mark & mark) != 0 || !service.has_port(each.flow.local_port)) continue;
-    if (each.uid != 0 && each.uid != service.uid) return false;
-    found = true;
+    if (each.uid == 0 || each.uid == service.uid) {
+      found = true;
+    } else if (is_in_its_place(*setup.tables, index, control::local_of(each.flow))) {
+      return false;
+    }
   }
   return found;
 }
@@ -101,9 +116,8 @@ void write_prospects(const Setup& setup, const Census& census, const ServiceSet&
     const bool vacant = census.services.at(index).awaited == 0 && !listened.test(index) &&
                         !is_listening(service, listeners, setup.settings.mark);
     (*setup.tables)["hf_prospects"].put(
-        u32{index},
-        filter::Prospect{vacant, !sysctls_off.empty(), true,
-                         has_fallback(service, listeners, setup.settings.mark), no_timestamps});
+        u32{index}, filter::Prospect{vacant, !sysctls_off.empty(), true,
+                                     has_fallback(setup, index, listeners), no_timestamps});
   }
 }
 
