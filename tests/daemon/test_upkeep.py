@@ -313,3 +313,21 @@ def test_another_service_does_not_keep_a_hold_from_ending(rig):
 
     wait_until(commit_and_look, "a RST for the peer's retries", 60)
     expect_reset(talk.peer)
+
+
+def test_without_the_daemon_a_gateway_that_never_had_a_session_leaves_a_closed_port(rig):
+    def is_refused():
+        try:
+            rig.connect(timeout=1).close()
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError)
+
+    daemon = rig.start_daemon(top=SMALL)
+    wait_until(is_refused, "the first sweep")
+    app = rig.start_puppet()
+    rig.cli("reload")
+    time.sleep(0.7)  # For the sweep that this asks for. Without it the test shows less, but passes.
+    daemon.kill()
+    app.kill()
+    with pytest.raises(ConnectionRefusedError):
+        rig.connect()

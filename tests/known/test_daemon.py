@@ -1,11 +1,13 @@
 """What the daemon leaves behind, or makes others wait for."""
 import socket
 
+import pytest
+
 from harness import wait_until
 from harness.hooks import EGRESS, Hook
 from harness.network import Namespace
 from harness.rig import MODEST_TABLES, program
-from known import PROMPTLY, known_issue
+from known import PROMPTLY, known_issue, served
 
 
 @known_issue("D2", "an interface that leaves for a container keeps the host's tables in memory",
@@ -33,3 +35,14 @@ def test_a_daemon_that_moves_the_table_admits_gateways_meanwhile(rig):
     client = rig.net.host.open_socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     wait_until(lambda: client.connect_ex(str(rig.socket_path)) == 0, "the control socket", 60)
     assert "moved the sessions" not in daemon.output()
+
+
+@known_issue("Q10", "with the daemon away, SYNs are accepted after the last session and gateway")
+def test_without_the_daemon_a_gateway_whose_sessions_have_ended_leaves_a_closed_port(rig):
+    daemon, gateway = rig.start_daemon(), rig.start_gateway(workers=1)
+    served(rig, 1)[0].finish()
+    rig.wait_status(live=0)
+    daemon.kill()
+    gateway.kill()
+    with pytest.raises(ConnectionRefusedError):
+        rig.connect()

@@ -1,6 +1,7 @@
 #include "daemon/datapath/census.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 #include "control/convert.hpp"
 #include "daemon/sys/sockets.hpp"
@@ -113,11 +114,15 @@ void write_prospects(const Setup& setup, const Census& census, const ServiceSet&
   const bool no_timestamps = std::ranges::count(sysctls_off, "net.ipv4.tcp_timestamps") != 0;
   const std::vector<SocketInfo> listeners = Sockets().listeners();
   for (const auto& [index, service] : setup.services) {
-    const bool vacant = census.services.at(index).awaited == 0 && !listened.test(index) &&
-                        !is_listening(service, listeners, setup.settings.mark);
-    (*setup.tables)["hf_prospects"].put(
-        u32{index}, filter::Prospect{vacant, !sysctls_off.empty(), true,
-                                     has_fallback(setup, index, listeners), no_timestamps});
+    const Map& prospects = (*setup.tables)["hf_prospects"];
+    const auto last = prospects.find<filter::Prospect>(u32{index}).value_or(filter::Prospect{});
+    // While connections can open, only the filter knows that none has. So that is left as it is.
+    const bool may_open =
+        listened.test(index) || is_listening(service, listeners, setup.settings.mark);
+    const filter::Prospect next{
+        census.services.at(index).awaited == 0 && (last.vacant || !may_open), !sysctls_off.empty(),
+        true, has_fallback(setup, index, listeners), no_timestamps};
+    if (std::memcmp(&next, &last, sizeof next) != 0) prospects.put(u32{index}, next);
   }
 }
 
