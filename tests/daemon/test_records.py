@@ -297,6 +297,7 @@ def test_a_lost_table_is_refilled_from_a_deleted_file_that_a_hung_gateway_has(ri
 def test_a_fenced_owner_confirms_nothing_in_a_deleted_file(rig, stage):
     talk = stage.open()
     talk.exchange()
+    stage.app.finish_recovery()
     stage.app.process.freeze()
     file_of(rig).unlink()
     wait_until(lambda: "has been made again" in stage.daemon.output(), "the new file")
@@ -314,6 +315,7 @@ def test_an_owner_that_is_fenced_before_it_has_moved_its_records_loses_none(rig,
     """It has asked for the new file, but hangs again before the answer comes."""
     talk = stage.open()
     talk.exchange()
+    stage.app.finish_recovery()
     stage.app.process.freeze()
     file_of(rig).unlink()
     wait_until(lambda: "has been made again" in stage.daemon.output(), "the new file")

@@ -12,7 +12,7 @@ import pytest
 
 from harness import HOST6, LEGACY, PORT, TERMINAL, Stage, expect_reset, receive, wait_until
 from harness.hooks import EGRESS, Hook
-from harness.rig import MODEST_TABLES, program
+from harness.rig import program
 from harness.stage import Conversation
 from operating import SMALL, ask, is_stopped, refusal, with_faults
 
@@ -218,7 +218,8 @@ def test_tables_are_counted_across_daemons_without_the_counts_file(rig, how):
         rig.net.replace_host()
 
 
-def test_a_window_reopens_after_table_losses_that_were_not_counted(rig, link):
+def test_a_window_reopens_after_table_losses_that_were_not_counted(rig):
+    link = rig.link(rig.net.router)  # It must outlast the host.
     (rig.dir / "control.sock.tables").mkdir()
     stage = Stage(rig)
     peer, session = stage.script(link, LEGACY)
@@ -259,11 +260,11 @@ def test_a_daemon_starts_with_an_input_copy_too_small_for_what_is_held(rig, stag
     for talk in talks:
         talk.peer_sends(10_000)
         talk.app_reads(10_000)
-    rig.write_config(top=MODEST_TABLES.replace("input_copy_mib = 32", "input_copy_mib = 1"))
+    rig.write_config(top=SMALL.replace("input_copy_mib = 8", "input_copy_mib = 1"))
     assert "input_copy_mib is too small" in refusal(rig, "reload")
     rig.cli("check", "--config", rig.config_path)
     stage.daemon.terminate()
-    assert "it stays 32 until a reload" in rig.start_daemon().output()
+    assert "it stays 8 until a reload" in rig.start_daemon().output()
     for talk in talks:
         talk.app_commits()
     rig.cli("reload")
