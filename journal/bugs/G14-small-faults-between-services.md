@@ -20,4 +20,6 @@ scan of the table when a service is added. `test_a_new_service_has_no_ended_sess
 The refusals of too many owners or connections ended with "the session table is full". That error's text
 now names all three limits.
 
-This is open: root's refused start leaves a store of root's.
+This is open: root's refused start leaves a store of root's, because a store's id must exist before the
+daemon can be asked. `test_a_refused_gateway_makes_no_store` in `tests/known/test_daemon.py` is expected to
+fail.

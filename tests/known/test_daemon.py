@@ -46,3 +46,11 @@ def test_without_the_daemon_a_gateway_whose_sessions_have_ended_leaves_a_closed_
     gateway.kill()
     with pytest.raises(ConnectionRefusedError):
         rig.connect()
+
+
+@known_issue("G14", "a start that the daemon refuses leaves a store that belongs to its user")
+def test_a_refused_gateway_makes_no_store(rig):
+    rig.start_daemon(service='user = "daemon"')
+    refused = rig.start_gateway(wait=False)
+    assert refused.wait() != 0 and "may not own" in refused.output()
+    assert not [each for each in (rig.dir / "store").rglob("*") if each.is_file()]
