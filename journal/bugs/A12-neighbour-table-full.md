@@ -14,6 +14,6 @@ one](A2-unreachable-at-resume.md).
 **To try.** The same as for that peer. Raising `gc_thresh3` above the number of such terminals should avoid
 it.
 
-**Test.** None shows it at this size, since the neighbour table's limit is the whole machine's, and it takes a
-guest and four minutes. `test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later` in
-`tests/known/test_endings.py` shows the cause.
+**Test.** `test_more_idle_peers_than_the_neighbour_table_holds_all_resume` in `tests/qemu/test_neighbours.py`,
+which is expected to fail. The limit is the whole machine's, so it runs in a guest. With room for 8 entries, 8
+of 60 peers resumed and the rest were reset after 20 s. With the stock limit all resumed.

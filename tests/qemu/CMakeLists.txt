@@ -30,7 +30,8 @@ endforeach()
 
 add_guest(clsact 6.1 -n2 --first-cases tests/qemu/test_clsact.py tests/daemon/test_hooks.py)
 # The build machine's kernel need not have IPsec, WireGuard, IP tunnels or fq.
-add_guest(tunnels 6.12 tests/hosts/test_tunnels.py tests/qemu/test_queueing.py)
+add_guest(tunnels 6.12 tests/hosts/test_tunnels.py tests/qemu/test_queueing.py
+          tests/qemu/test_neighbours.py)
 
 # 0.2.0 does not start on 6.1. The upgrade from it begins where the removal of the packages ends.
 set(systemd tests/qemu/test_systemd.py)
