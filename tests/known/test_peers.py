@@ -2,7 +2,7 @@
 import socket
 import time
 
-from harness import LEGACY, Stage, wait_until
+from harness import LEGACY, wait_until
 from harness.model import ModelPeer
 from harness.rig import program
 from known import PROMPTLY, known_issue, say
