@@ -1,6 +1,5 @@
 """Documented procedures that lose sessions, or that report what is not so."""
 import contextlib
-import mmap
 import os
 import time
 from pathlib import Path
@@ -9,8 +8,8 @@ import pytest
 
 from harness import HOST
 from harness.network import endpoint
-from harness.rig import MODEST_TABLES, program
-from known import ROOT, exchange_all, known_issue, served, wait_for_line
+from harness.rig import program
+from known import exchange_all, known_issue, served, wait_for_line
 
 
 def test_sessions_outlast_a_change_to_more_workers(rig):
