@@ -14,4 +14,4 @@ Status: fixed
 
 **Tests.** `tests/java/test_netty_races.py`: `test_an_abort_ends_a_paused_channel_whose_message_waits`.
 
-**Cost.** One new call, `Step.closed()`.
+**Cost.** Each step keeps that list.

@@ -3,6 +3,7 @@ package holdfast;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import holdfast.internal.Closes;
 import holdfast.internal.Saves;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,8 @@ public final class Step implements AutoCloseable {
 
   private static final Kind[] KINDS = Kind.values();
   private static final byte[] NOTHING = {};
+
+  static { Closes.readWith(Step::closed); }
 
   private final Kind kind;
   private final int status;
@@ -160,9 +163,6 @@ public final class Step implements AutoCloseable {
     closed.add(of);
   }
 
-  /** The connections that it has closed or aborted, for a layer that keeps their steps waiting. */
-  public synchronized List<Long> closed() { return List.copyOf(closed); }
-
   /** The row is due that long after the commit, or never if {@code due} is null. */
   public synchronized void put(byte[] name, byte[] value, Duration due) {
     long millis = due == null ? -1 : Math.max(0, due.toMillis());
@@ -232,6 +232,8 @@ public final class Step implements AutoCloseable {
   public void close() {
     rollBack();
   }
+
+  private synchronized List<Long> closed() { return List.copyOf(closed); }
 
   private long live() {
     if (handle == 0) throw new IllegalStateException("the step is committed or rolled back");

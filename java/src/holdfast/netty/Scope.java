@@ -1,6 +1,7 @@
 package holdfast.netty;
 
 import holdfast.Step;
+import holdfast.internal.Closes;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
@@ -255,7 +256,7 @@ private void finish() {
   } finally {
     if (step != null) step.rollBack();
     judge(committed);
-    if (committed && step != null) step.closed().forEach(server.children()::abandon);
+    if (committed && step != null) Closes.of(step).forEach(server.children()::abandon);
     for (Consumer<Boolean> action : whenOver) action.accept(committed);
   }
 }
