@@ -128,11 +128,12 @@ HOLDFAST_INLINE void take_stored_output(Session& s, const Call& call, const Deta
 constexpr Millis kUnreachableMs = 900'000;
 
 // The owner tries again, and no SYN of its attempts has got as far as the filter: the host has no
-// route to the peer, or no next hop. A RST would get no further. An upstream is left out, since the
-// application can connect to it again once it is told of the end.
-HOLDFAST_INLINE bool is_cut_off(const Session& s, Millis now) {
+// route to the peer, or no next hop. A RST would get no further, as it does if only our own address
+// has gone. An upstream is left out, since the application can connect to it again once it is told
+// of the end.
+HOLDFAST_INLINE bool is_cut_off(const Session& s, const World& world) {
   return s.phase == Phase::armed && s.splice_syns == 0 && !s.facts.agreed.outbound &&
-         now - s.changed_at < kUnreachableMs;
+         !world.lacks_address && world.now - s.changed_at < kUnreachableMs;
 }
 
 HOLDFAST_INLINE Status arm(Session& s, const Claimant& who, Call& call, Detail& stored,
@@ -149,7 +150,7 @@ HOLDFAST_INLINE Status arm(Session& s, const Claimant& who, Call& call, Detail& 
     announce_reset(s, made);
     return Status::ended;
   }
-  if (!fresh && is_cut_off(s, world.now)) {
+  if (!fresh && is_cut_off(s, world)) {
     raise(s.deadline, world.now + min(world.hold_ms, kPromisedOutageMs));
   }
   if (is_refilled(s)) take_stored_output(s, call, stored);

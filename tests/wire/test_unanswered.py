@@ -4,8 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import LEGACY, TERMINAL, ScriptedPeer, expect_reset, pattern, wait_until
+from harness import HOST, LEGACY, TERMINAL, ScriptedPeer, expect_reset, pattern, wait_until
 from support import carries_on, say
+
+MOVED = "198.18.9.9"
 
 
 def test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later(rig):
@@ -20,6 +22,19 @@ def test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later(rig):
     time.sleep(hold + 2)
     rig.net.host.ip(f"route del unreachable {TERMINAL}")
     terminal.exchange()
+
+
+def test_the_hold_ends_as_usual_if_the_host_has_lost_the_address(rig):
+    rig.net.host.ip(f"address add {MOVED}/32 dev lo")
+    rig.net.router.ip(f"route add {MOVED} via {HOST}")
+    rig.start_daemon(hold_seconds=6)
+    gateway = rig.start_gateway(workers=1, address="0.0.0.0")
+    terminal = rig.terminal(MOVED, timeout=40)
+    terminal.exchange()
+    gateway.kill()
+    rig.net.host.ip(f"address del {MOVED}/32 dev lo")
+    rig.start_gateway(workers=1, address="0.0.0.0")
+    expect_reset(terminal.socket)
 
 
 def test_a_peer_with_frequent_keep_alives_gets_acks_unasked_in_an_outage(rig, tun, stage):
