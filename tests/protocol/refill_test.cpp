@@ -74,7 +74,8 @@ TEST(Refill, StoredOutputLeavesAtOnceAndThePeersAckSaysWhereItIs) {
   EXPECT_EQ(t.resume(kStore), "");
   EXPECT_EQ(t.detail().splice.output_start, 10);
   EXPECT_EQ(t.socket_sends({.seq = 10, .length = 5, .ack = 100}), "peer: seq 10+5 ack 100 win 0");
-  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}), "socket: seq 100 ack 15 win 1015");
+  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30, .window = 100}), "socket: seq 100 ack 15 win 115");
+  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}), "socket: seq 100 ack 15 win 1000");
   EXPECT_EQ(t.session().out.acked, 30);
 }
 

@@ -199,7 +199,8 @@ TEST(Splice, AcksAndSackBlocksAreClampedToWhatTheNewSocketHasSent) {
   t.socket_sends({.seq = 8, .length = 6, .ack = 13});
   EXPECT_EQ(t.peer_sends({.seq = 13, .ack = 8, .sack = {{12, 20}}}),
             "socket: seq 13 ack 8 win 1000 sack 12-14");
-  EXPECT_EQ(t.peer_sends({.seq = 13, .ack = 20}), "socket: seq 13 ack 14 win 1006");
+  EXPECT_EQ(t.peer_sends({.seq = 13, .ack = 20, .window = 100}), "socket: seq 13 ack 14 win 106");
+  EXPECT_EQ(t.peer_sends({.seq = 13, .ack = 20}), "socket: seq 13 ack 14 win 1000");
   EXPECT_EQ(t.socket_sends({.seq = 14, .length = 6, .ack = 13}), "socket: seq 13 ack 20 win 1000");
 }
 
