@@ -74,7 +74,8 @@ struct Case {
     const std::error_code error =
         is_open() && !may_pass() ? control::errc_of(refusal) : result.error;
     if (session_ended(error) && is_current() == false) return Errc::stale_store;
-    const bool by_another = ended_before != Reason::none && is_current() == true;
+    const bool claimed = ended_before == Reason::aborted && !is_current().has_value();
+    const bool by_another = claimed || (ended_before != Reason::none && is_current() == true);
     return error == Errc::stale_store && by_another ? Errc::aborted : error;
   }
 };

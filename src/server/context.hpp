@@ -93,6 +93,7 @@ struct Context {
   Clock::time_point now;
   Clock::time_point upstream_backlog_at;  // When a large read from an upstream was last handled.
   Clock::time_point started = now;
+  Clock::time_point rollbacks_end = started + lineage.hold_time();  // See Link::awaits_rollback().
   CatchUp catch_up;
   Clock::time_point next_tls_complaint;
   std::uint64_t next_batch = 1;  // Counts the batches that this process has started.

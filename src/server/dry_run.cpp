@@ -38,8 +38,8 @@ std::size_t count_store(const ServerOptions& options, const std::filesystem::pat
   Owner owner(looking);
   const server::Milestones milestones{StoreMarks(owner, *store_id)};
   store::Recovered found = read_store(directory.get(), *store_id, keys);
-  if (milestones.are_beyond(found)) {
-    server::Log({}, path)("this is an old copy: another copy of the store has served since");
+  if (const std::string_view remark = milestones.remark_on(found); !remark.empty()) {
+    server::Log({}, path)("{}", remark);
   }
   std::erase_if(found.sessions, [](const auto& each) { return each.has(store::kRow); });
   // An operator may now destroy a key that this has not needed.
@@ -60,7 +60,7 @@ std::size_t count_store(const ServerOptions& options, const std::filesystem::pat
     } else if (options.plain ? requests[i].ticket.is_protected()
                              : verdicts[i] == Errc::foreign_ticket) {
       // Unless the running server cannot resume it either.
-      if (!found.sessions[i].extras.contains(store::kLeftAloneSection)) ++foreign;
+      if (server::LeftAlone::of(found.sessions[i]).opening != found.last->header.opening) ++foreign;
     } else if (verdicts[i] == Errc::stale_store || verdicts[i] == Errc::input_behind ||
                verdicts[i] == Errc::output_missing) {
       refused[found.sessions[i].id] = progress_of(found.sessions[i]);

@@ -28,7 +28,7 @@ void call_handler(Context& context, const StoredRow& stored) {
 // A start with the wrong options leaves sessions that find() cannot give, and a rollback within
 // their hold time resumes them. A row that fell due meanwhile would pass them over.
 bool has_unjudged_sessions(const Context& context) {
-  return context.now < context.started + context.lineage.hold_time() &&
+  return context.now < context.rollbacks_end &&
          std::ranges::any_of(
              context.links, [](const auto& each) { return each.second->awaits_rollback(); });
 }

@@ -58,7 +58,8 @@ Value value_of(const RowTable& table, KeySpace space) {
 // damage has taken the base, or if nothing but that release can have made the number fall.
 bool is_behind(const LineageRow& row, std::uint64_t sequence, bool damaged,
                const Milestones& marks) {
-  const bool by_sequence = row.start == 0 && marks.sequence != 0 && (damaged || !marks.forked);
+  const bool by_sequence =
+      row.start == 0 && marks.sequence != 0 && marks.change != 0 && (damaged || !marks.forked);
   return sequence < marks.sequence ||
          row.reach(sequence) < (by_sequence ? marks.sequence : marks.change);
 }
@@ -72,12 +73,29 @@ std::uint64_t wall_clock_us() {
 Milestones::Milestones(const StoreMarks& marks)
     : change(marks.get(Mark::change)),
       sequence(marks.get(Mark::application)),
-      forked(BacklogMark::of(marks.get(Mark::backlog)).forked) {}
+      forked(BacklogMark::of(marks.get(Mark::backlog)).forked) {
+  for (std::size_t i = 0; i < kNotes.size(); ++i) {
+    const std::uint64_t word = marks.get(kNotes[i].second);
+    displaced[i] = {marks.get(kNotes[i].first), word & ~kKeptBit, (word & kKeptBit) != 0};
+  }
+}
 
-bool Milestones::are_beyond(const store::Recovered& found) const {
-  const auto row = std::ranges::find(found.sessions, stored_key(KeySpace::lineage), stored_key_of);
-  return is_behind(value_of<LineageRow>(row != found.sessions.end() ? row->state.view() : ""),
-                   found.last ? found.last->header.sequence : 0, found.is_damaged(), *this);
+std::string_view Milestones::remark_on(const store::Recovered& found) const {
+  const auto stored =
+      std::ranges::find(found.sessions, stored_key(KeySpace::lineage), stored_key_of);
+  const auto row = value_of<LineageRow>(stored != found.sessions.end() ? stored->state.view() : "");
+  const std::uint64_t last = found.last ? found.last->header.sequence : 0;
+  if (!is_behind(row, last, found.is_damaged(), *this)) {
+    return displaced[0].change != 0 ? "this was an old copy when it was started in place of another"
+                                    : "";
+  }
+  const auto is_this = [&](const Displaced& note) {
+    return note.is_reached(row.start, {row.reach(last), last});
+  };
+  return std::ranges::any_of(displaced, is_this)
+             ? "this store served until an older one was started in its place, and may be gone "
+               "back to"
+             : "this is an old copy: another copy of the store has served since";
 }
 
 Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damaged, const Log& log)
@@ -88,6 +106,7 @@ Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damage
   const Milestones found(marks_);
   const std::uint64_t mark = found.change;
   forked_ = found.forked;
+  displaced_ = found.displaced;
   stale_ = is_behind(last, sequence, damaged, found);
   review_notes(last.start, {reached, sequence}, {std::max<std::uint64_t>(mark, 1), found.sequence});
   forked_ |= stale_ && last.frozen != 0;  // Plain openings have used the lost records' numbers.
@@ -121,17 +140,10 @@ Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damage
 
 // A stale copy is one that was displaced, or else it displaces the copy whose marks it has found.
 void Lineage::review_notes(std::uint64_t start, const Displaced& reached, const Displaced& found) {
-  for (std::size_t i = 0; i < kNotes.size(); ++i) {
-    const std::uint64_t word = marks_.get(kNotes[i].second);
-    displaced_[i] = {marks_.get(kNotes[i].first), word & ~kKeptBit, (word & kKeptBit) != 0};
-  }
   if (!stale_) return;
-  const auto is_outdated = [&](const Displaced& note) {
-    return note.change == 0 || start > note.change;
-  };
-  auto* note = std::ranges::find_if(displaced_, [&](const Displaced& each) {
-    return !is_outdated(each) && reached.change >= each.change && reached.sequence >= each.sequence;
-  });
+  const auto is_outdated = [&](const Displaced& each) { return each.is_outdated(start); };
+  auto* note = std::ranges::find_if(
+      displaced_, [&](const Displaced& each) { return each.is_reached(start, reached); });
   was_displaced_ = note != displaced_.end();
   if (!was_displaced_) note = std::ranges::find_if(displaced_, is_outdated);
   if (note == displaced_.end()) return;

@@ -9,6 +9,7 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "holdfast/store_marks.hpp"
@@ -18,15 +19,31 @@
 
 namespace holdfast::server {
 
+// The marks that a copy had reached when a stale one was started in its place.
+struct Displaced {
+  // By a copy whose last opening began at `start`.
+  [[nodiscard]] bool is_outdated(std::uint64_t start) const {
+    return change == 0 || start > change;
+  }
+  [[nodiscard]] bool is_reached(std::uint64_t start, const Displaced& copy) const {
+    return !is_outdated(start) && copy.change >= change && copy.sequence >= sequence;
+  }
+
+  std::uint64_t change = 0;
+  std::uint64_t sequence = 0;
+  bool kept = false;  // A copy in its place has kept a stored session.
+};
+
 // The marks that a store is judged by. Beside a running server, read them before the store.
 struct Milestones {
   explicit Milestones(const StoreMarks& marks);
-  // Whether they show the store to be an old copy.
-  [[nodiscard]] bool are_beyond(const store::Recovered& found) const;
+  // What an operator should know about that copy. Empty if it is simply the current one.
+  [[nodiscard]] std::string_view remark_on(const store::Recovered& found) const;
 
   std::uint64_t change;
   std::uint64_t sequence;
   bool forked;
+  std::array<Displaced, 2> displaced;
 };
 
 class Lineage {
@@ -54,12 +71,6 @@ class Lineage {
   void note_backlog();
 
  private:
-  struct Displaced {
-    std::uint64_t change = 0;
-    std::uint64_t sequence = 0;
-    bool kept = false;  // A copy in its place has kept a stored session.
-  };
-
   void report_lost_records(const Log& log);
   void review_notes(std::uint64_t start, const Displaced& reached, const Displaced& found);
   void close_ways_back(std::size_t from);

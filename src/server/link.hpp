@@ -10,6 +10,7 @@
 #include "holdfast/connection.hpp"
 #include "holdfast/owner.hpp"
 #include "server/context.hpp"
+#include "server/moment.hpp"
 #include "store/saved_session.hpp"
 
 namespace holdfast::server {
@@ -21,6 +22,18 @@ void abandon(Owner& owner, const store::SavedSession& saved);
 
 // Empty unless the session is inside TLS.
 std::string_view tls_state_of(const store::SavedSession& saved);
+
+// The note on a stored session that a server could not judge. Release 0.3.0 keeps it even if it
+// resumes the session, so it says when it was true.
+struct LeftAlone {
+  // All zeros if there is none.
+  static LeftAlone of(const store::SavedSession& saved);
+
+  Moment since;  // When a server first found that.
+  std::uint64_t hold_seconds = 0;
+  std::uint64_t version = 0;  // The session's, then.
+  std::uint64_t opening = 0;  // The store's last that has found the same.
+};
 
 // The handler's callbacks around one session's StreamCore, whose buffers the store saves in place.
 // The handler can use a link as soon as its store has been judged, with or without a socket.
@@ -95,10 +108,8 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void kept_section_changed();
 
   // link_unjudged.cpp: of a session that is still as it was loaded.
-  // This server cannot resume it.
-  void leave_alone();
-  // When a server first found that, or kNever.
-  [[nodiscard]] Clock::time_point left_alone_since() const;
+  // This server cannot resume it. Gives the time when a server first found that.
+  Clock::time_point leave_alone();
   [[nodiscard]] bool awaits_rollback() const;
   // The application has looked for it in vain, and so may have left out some of its output.
   void note_missed();
@@ -196,6 +207,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   // link_unjudged.cpp
   void flag_unjudged(std::uint32_t flag);
   void settle_notes();
+  [[nodiscard]] Clock::time_point rollback_ends() const;
 
   // link_tls.cpp
   [[nodiscard]] const Tls* tls_to_begin() const;

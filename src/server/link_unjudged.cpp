@@ -1,27 +1,40 @@
 // A stored session that this server cannot judge, because of its options or the host's addresses.
 // It is kept for a later start, along with what that start must know.
 #include "server/link.hpp"
-#include "server/moment.hpp"
 
 namespace holdfast::server {
 
-void Link::leave_alone() {
-  if (left_alone_since() != kNever) return;
-  const Moment now = Moment::of(context_.now);
-  saved_.extras[store::kLeftAloneSection] = store::bytes_of(now);
-  saved_.extras_changed = true;
-  context_.store.changed(saved_);
+LeftAlone LeftAlone::of(const store::SavedSession& saved) {
+  const auto found = saved.extras.find(store::kLeftAloneSection);
+  const bool whole = found != saved.extras.end() && found->second.size() >= sizeof(LeftAlone);
+  return whole ? store::load<LeftAlone>(found->second) : LeftAlone{};
 }
 
-Clock::time_point Link::left_alone_since() const {
-  const auto found = saved_.extras.find(store::kLeftAloneSection);
-  return found == saved_.extras.end() ? kNever : store::load<Moment>(found->second).time();
+Clock::time_point Link::leave_alone() {
+  LeftAlone note = LeftAlone::of(saved_);
+  if (note.opening == context_.store.opening()) return note.since.time();
+  if (note.opening == 0 || note.version != saved_.version) {
+    note = {Moment::of(context_.now),
+            static_cast<std::uint64_t>(context_.lineage.hold_time().count()), saved_.version};
+  }
+  note.opening = context_.store.opening();
+  saved_.extras[store::kLeftAloneSection] = store::bytes_of(note);
+  saved_.extras_changed = true;
+  context_.store.changed(saved_);
+  context_.rollbacks_end = std::max(context_.rollbacks_end, rollback_ends());
+  return note.since.time();
+}
+
+Clock::time_point Link::rollback_ends() const {
+  const LeftAlone note = LeftAlone::of(saved_);
+  return note.opening == context_.store.opening()
+             ? note.since.time() + std::chrono::seconds(note.hold_seconds)
+             : context_.started + context_.lineage.hold_time();
 }
 
 // A rollback within the hold time must cost nothing, so due rows wait that long.
 bool Link::awaits_rollback() const {
-  return core_.is(Phase::loaded) && context_.now < std::min(left_alone_since(), context_.started) +
-                                                       context_.lineage.hold_time();
+  return core_.is(Phase::loaded) && context_.now < rollback_ends();
 }
 
 void Link::note_missed() {
@@ -40,7 +53,7 @@ void Link::settle_notes() {
     context_.log("resetting {}: the application has been told that it is gone", peer().to_string());
     return end(Errc::hold_expired);
   }
-  if (left_alone_since() == kNever && !saved_.has(store::kFoundStale)) return;
+  if (!saved_.extras.contains(store::kLeftAloneSection) && !saved_.has(store::kFoundStale)) return;
   saved_.flags &= ~store::kFoundStale;
   set_section(store::kLeftAloneSection, {});
 }

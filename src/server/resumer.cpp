@@ -141,9 +141,8 @@ bool Resumer::keeps_foreign(Link& link) {
     reset_at_ = context_.now + kSlowestRetry;
     return false;
   }
-  link.leave_alone();
   lacks_marks_ |= held_elsewhere;
-  return context_.now < link.left_alone_since() + hold;
+  return context_.now < link.leave_alone() + hold;
 }
 
 // A verdict resets the peer, once the host has the address to do that from.

@@ -57,6 +57,8 @@ class Store {
         Follower* follower = nullptr);
 
   [[nodiscard]] std::uint64_t id() const { return header_.store_id; }
+  // As in this process's batches.
+  [[nodiscard]] std::uint64_t opening() const { return cipher_.salt(); }
 
   // `session` stays where it is until forget(). A new one is saved with the next batch.
   void add(SavedSession& session);

@@ -175,3 +175,29 @@ def test_a_second_upgrade_after_going_back_to_a_copy_finds_the_store_current(rig
     serve(OLD, "kept")
     assert "old copy" not in serve(ROOT, "kept")
     assert "old copy" in serve(ROOT, "older")
+
+
+def test_a_trial_with_plain_leaves_nothing_that_misleads_a_later_start(rig):
+    def serving(*flags):
+        gateway = rig.start_gateway(*flags, workers=1, wait=False)
+        wait_until(lambda: "serving with" in gateway.output(), "the gateway")
+        return gateway
+
+    rig.start_daemon()
+    with old_programs():
+        gateway = serving()
+    terminal = rig.terminal()
+    terminal.exchange()
+    gateway.kill()
+    gateway = serving("--plain")
+    rig.terminal().exchange()
+    gateway.kill()
+    with old_programs():
+        gateway = serving()
+    terminal.exchange()
+    assert rig.start_gateway("--plain", "--take-over", workers=1, wait=False).wait() == 1
+    terminal.exchange()
+    gateway.kill()
+    gateway = serving()
+    terminal.exchange()
+    assert "old copy" not in gateway.output()

@@ -82,6 +82,19 @@ def test_a_start_on_an_old_copy_costs_the_real_store_no_message(rig):
     assert "MESSAGE slow" not in twin.output()
 
 
+def test_the_real_store_may_be_restarted_after_going_back(rig):
+    rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    copy_store(rig, steps, "old")
+    client = leave_a_message(rig)
+    steps.kill()
+    serve_once(rig, "old")
+    expect_reset(client.socket)
+    serve_once(rig, "store", "stall")
+    real = start(rig)
+    wait_until(lambda: "MESSAGE slow" in real.output(), "the message")
+
+
 def reset(client):
     client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     client.lines.close()

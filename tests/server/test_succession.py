@@ -3,6 +3,7 @@ import os
 import resource
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import wait_until
@@ -25,6 +26,13 @@ def start_standby(rig, **options):
 
 def snapshot(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def has_ended(thread):
+    try:
+        return (thread / "stat").read_text().rsplit(") ")[1][0] in "ZX"
+    except (FileNotFoundError, ProcessLookupError):
+        return True
 
 
 def test_second_gateway_is_refused(rig, serving):
@@ -140,7 +148,10 @@ def test_dry_run_counts_and_changes_nothing(rig, serving):
     gateway, terminals = serving
     assert "10 of 10 sessions in 2 stores" in dry_run(rig)
     exchange_all(terminals)
+    threads = [each for pid in gateway.children() for each in Path(f"/proc/{pid}/task").iterdir()]
     gateway.kill()
+    # As a worker's thread ends, the kernel writes its death notice to the lease.
+    wait_until(lambda: all(map(has_ended, threads)), "the workers to end")
     before = snapshot(rig.dir / "store")
     assert "10 of 10 sessions" in dry_run(rig)
     assert snapshot(rig.dir / "store") == before

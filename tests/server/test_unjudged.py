@@ -170,6 +170,26 @@ def test_a_session_of_another_service_bars_no_standby(rig):
     terminal.exchange()
 
 
+def test_restarts_for_another_service_do_not_shorten_the_wait(rig):
+    rig.write_config(hold_seconds=600)
+    with rig.config_path.open("a") as config:
+        config.write(f'\n[[service]]\nname = "other"\nport = {PORT + 1}\nuser = "root"\n'
+                     'hold_seconds = 1\n')
+    rig.start_daemon()
+    steps = start(rig)
+    client = Client(rig.connect())
+    connection = client.ask("who")
+    for _ in range(2):
+        assert steps.terminate() == 0
+        steps = start(rig, port=PORT + 1)
+        served(rig, port=PORT + 1)
+    time.sleep(1)
+    assert Client(rig.connect(port=PORT + 1)).ask(f"tell {connection}")
+    steps.kill()
+    start(rig)
+    assert client.ask("hello")
+
+
 def test_a_dry_run_names_an_old_copy(rig):
     def dry_run(store):
         process = rig.spawn(program("holdfast-gateway"), "--listen", endpoint(HOST), "--dir",
@@ -186,3 +206,8 @@ def test_a_dry_run_names_an_old_copy(rig):
     later.exchange()
     assert "old copy" in dry_run("old")
     assert "old copy" not in dry_run("store")
+    gateway.kill()
+    rig.start_gateway(workers=1, store="old")
+    idle.exchange()
+    assert "was an old copy" in dry_run("old")
+    assert "may be gone back to" in dry_run("store")
