@@ -347,3 +347,23 @@ def test_a_deleted_file_is_closed_once_its_records_have_moved(rig):
                            for each in os.scandir(f"/proc/{daemon.pid}/fd"))
 
     wait_until(is_closed, "the daemon to close the old one")
+
+
+@pytest.mark.parametrize("owner, file", [("hangs", "lost"), ("hangs", "kept"), ("dies", "lost")])
+def test_no_session_is_offered_as_new_that_a_fenced_owner_could_confirm(rig, stage, owner, file):
+    talk = stage.open()
+    talk.peer_sends(10)
+    talk.app_reads(10)
+    (stage.app.process.freeze if owner == "hangs" else stage.crash)()
+    stage.daemon.terminate()
+    if file == "lost":
+        file_of(rig).unlink()
+    rig.start_daemon()
+    heir = rig.start_puppet(if_taken="take_over")
+    heir.finish_recovery()
+    if (owner, file) == ("hangs", "lost"):
+        wait_until(lambda: rig.status()["resets"] == {"no_record": 1}, "the reset")
+        assert heir.try_accept() is None
+        expect_reset(talk.peer)
+    else:
+        assert len(heir.accept().read(10)) == 10

@@ -172,7 +172,7 @@ void OwnerService::recovered() {
   visit_sessions(*setup->tables, [&](const filter::Entry& entry, bool owner_alive) {
     const protocol::Session& s = entry.session;
     if (s.facts.agreed.outbound && s.service == service->first && s.store_id == owner.store_id &&
-        s.owner != owner.cookie && is_orphan(s, owner_alive)) {
+        s.owner != owner.cookie && is_orphan(s, owner_alive) && !owners_.is_out_of_reach(s)) {
       offers.push_back({entry.flow, 0, s.facts.id});
     }
   });

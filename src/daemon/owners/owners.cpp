@@ -57,6 +57,7 @@ Owners::Owners(Datapath& datapath, Listeners listeners)
 void Owners::adopt() {
   for (const OwnerRecord& record : files_.load()) {
     owners_.push_back({record, Process(record.pid, record.started), nullptr});
+    if (record.standing == Standing::fenced) fenced_with_other_file_.insert(record.cookie);
   }
   const auto setup = datapath_.setup();
   const Map& callers = (*setup->tables)["hf_callers"];
@@ -124,6 +125,8 @@ void Owners::fence(Owner& owner) {
   const bool had_store = owner.standing != Standing::standby;
   retire(owner, Standing::fenced);
   if (had_store) datapath_.records().rescue(owner.service, owner.store_id);
+  const auto records = datapath_.records().of(owner.service);
+  if (!records || records->id() != owner.records_id) fenced_with_other_file_.insert(owner.cookie);
   if (owner.client) notify(*owner.client, Kind::fenced);
   end_dials(owner);
 }
@@ -350,6 +353,13 @@ void Owners::note_recovered(const Client& client) {
 OwnerRecord Owners::record_of(const Client& client) {
   const std::lock_guard lock(mutex_);
   return static_cast<const OwnerRecord&>(owner_of(client));
+}
+
+bool Owners::is_out_of_reach(const protocol::Session& session) const {
+  const std::lock_guard lock(mutex_);
+  if (!fenced_with_other_file_.contains(session.owner)) return false;
+  const auto records = datapath_.records().of(datapath_.setup()->name_at(session.service));
+  return !records || !records->find(session.facts.id);
 }
 
 void Owners::refuse_ambiguity(const Setup& next) const {

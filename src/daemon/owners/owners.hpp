@@ -38,6 +38,9 @@ class Owners {
   void note_recovered(const Client& client);
   // The client's record. Refuses a fenced owner.
   [[nodiscard]] OwnerRecord record_of(const Client& client);
+  // Whether its owner was fenced with the only record of it, in a file that the daemon has lost.
+  // That owner could still confirm a version, so nobody else may have the session as a new one.
+  [[nodiscard]] bool is_out_of_reach(const protocol::Session& session) const;
 
   // Throws if an owner's successor could not tell which service of `next` is its own.
   void refuse_ambiguity(const Setup& next) const;
@@ -95,6 +98,7 @@ class Owners {
   mutable std::mutex mutex_;
   std::list<Owner> owners_;  // In order of arrival, which is the order of succession.
   std::vector<ListenerId> abandoned_listeners_;
+  std::set<u64> fenced_with_other_file_;  // Their cookies, even after their ends.
   bool stopping_ = false;
   Millis sockets_checked_at_ = 0;
 };

@@ -71,6 +71,11 @@ void Orphans::offer() {
     // Most have been resumed from their tickets by now.
     const auto session = setup->tables->find(ref.flow, ref.id);
     if (!session || !protocol::is_on_offer(*session)) continue;
+    if (owners_.is_out_of_reach(*session)) {
+      protocol::Call reset{.flow = ref.flow, .reason = Reason::no_record, .id = ref.id};
+      datapath_.call(protocol::Op::reset, {&reset, 1});
+      continue;
+    }
     taker->refs.push_back(ref);
   }
   for (const auto& [service, each] : takers) {
