@@ -16,4 +16,5 @@ it.
 
 **Test.** `test_more_idle_peers_than_the_neighbour_table_holds_all_resume` in `tests/qemu/test_neighbours.py`,
 which is expected to fail. The limit is the whole machine's, so it runs in a guest. With room for 8 entries, 8
-of 60 peers resumed and the rest were reset after 20 s. With the stock limit all resumed.
+of 60 peers resumed. Before A2's fix the rest were reset at the end of the hold. With it they were still held
+after 150 s, and we did not trace why no entry was freed for them. With the stock limit all resumed.
