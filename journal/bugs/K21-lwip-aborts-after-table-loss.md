@@ -11,7 +11,7 @@ fault on the link.
 for all its input came with a zero window.
 
 **Fix.** When a commit or a resume moves the commit point behind a zero window, the ACK stops one byte short. It goes on when the peer
-sends more than a probe, when it is known to have the open window, or at the timer's third tick. That last case is for peers that have yet to
+sends more than a probe, when it is known to have the open window, when it answers a probe, or at the timer's third tick. The last two are for peers that have yet to
 time out, and so send nothing. Only a peer without timestamps and with a window scale of 3 or less is treated so, which spares Windows. It
 must not be retransmitting behind the zero window, and at least two bytes must be waiting, since Linux needs an ACK that moves.
 
@@ -20,8 +20,8 @@ the wait, and a peer with three retries gave up when all of those came in fragme
 
 **Test.** `test_lwip_outlasts_a_reply_that_was_stored_before_a_table_loss` in `tests/peers/test_lwip.py`, which runs lwIP itself.
 
-**Cost.** Such a peer gets its last ACK after an outage one round trip later, or up to about 0.7 s later if it sends nothing. Replies do not
-wait.
+**Cost.** Such a peer gets its last ACK after an outage one round trip later. If it has nothing to send again, that is 0.1 to 0.2 s more,
+or about 0.7 s if it answers no probe. A reply does not wait, but the rest of a request can ([Z3](Z3-kept-byte-delays-a-request.md)).
 
 **What is left.** If the table is lost after the commit and before the ACK has arrived, the record says that all is acknowledged, and so does
 the new table. A lower ACK could be an old one, whose window a peer ignores. lwIP with timestamps is not covered either.

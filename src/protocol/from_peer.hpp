@@ -114,8 +114,12 @@ HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, Millis now, 
 }
 
 // The peer's persist timer is not running if it sends more than a probe, or has the open window.
+// An answer to the probe behind a repeat of that window is taken to show it too, since lwIP would
+// have sent its input first.
 HOLDFAST_INLINE void release_last_byte(Session& s, const Segment& segment, Incoming& in) {
-  in.frees_ack = s.window == Window::open || (segment.length != 0 && !has_probe_byte(segment));
+  const bool answers = s.asked_at != 0 && segment.span() == 0 && !in.acks_more;
+  in.frees_ack =
+      s.window == Window::open || answers || (segment.length != 0 && !has_probe_byte(segment));
   if (in.frees_ack) s.keeps_last_byte = false;
 }
 

@@ -68,6 +68,23 @@ def test_one_byte_is_acknowledged_with_the_window_if_the_peer_retries(rig, tun, 
     peer.expect(ack=1)
 
 
+def test_the_last_byte_is_acknowledged_once_the_peer_answers_a_probe(rig, tun, stage):
+    """The peer sends nothing else, and the timer alone would wait for its third tick."""
+    peer, session = stage.script(tun, LEGACY)
+    stage.crash()
+    rig.wait_status(held=1)
+    peer.send(pattern(0, 100), flags="P.")
+    peer.expect(window=0)
+    peer.attentive = False
+    stage.replace(session, input=100)
+    assert peer.expect(window=bool).ack < 100
+    peer.expect(seq=-1)
+    stage.daemon.freeze()
+    stage.app.process.freeze()
+    peer.send()
+    peer.expect(ack=100, window=bool)
+
+
 @pytest.mark.parametrize("table_lost", [False, True], ids=["live", "table-lost"])
 def test_a_window_update_counts_after_the_peer_has_gone_back_to_a_hole(rig, tun, stage, table_lost):
     """Behind our zero window, BSD goes back to SND.UNA, which lies below the socket's SND.WL1."""
