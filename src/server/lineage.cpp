@@ -119,6 +119,9 @@ Lineage::Lineage(Owner& owner, store::Store& store, RowTable& table, bool damage
   LineageRow next{.base = base_, .records_file = marks_.file_id(), .start = start};
   next.hold_seconds = marks_.hold_time().count();
   hold_time_ = last.hold_seconds != 0 ? std::chrono::seconds(last.hold_seconds) : kUsualHoldTime;
+  // It is the last opening that may have been the mistake, and rows must not wait an hour for that.
+  if (next.records_file != 0)
+    hold_time_ = std::min(hold_time_, std::max(kUsualHoldTime, marks_.hold_time()));
   // A plain opening sees no marks, so it must leave the store no nearer to them than it was.
   if (next.records_file == 0) {
     next.start = last.start;

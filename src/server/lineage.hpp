@@ -53,7 +53,7 @@ class Lineage {
   Lineage(Owner& owner, store::Store& store, RowTable& table, bool damaged, const Log& log);
 
   [[nodiscard]] bool is_stale() const { return stale_; }
-  // That of the service which last protected the store's sessions.
+  // How long to wait for a rollback to the service that last protected the store's sessions.
   [[nodiscard]] std::chrono::seconds hold_time() const { return hold_time_; }
   // It is stale only because old copies were started in its place, and none of them can have given
   // callbacks for the end of that session.

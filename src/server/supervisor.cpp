@@ -358,6 +358,9 @@ class Supervisor {
         read_reports();
       }
       read_reports();
+      if (WIFSIGNALED(status) && Clock::now() > patience) {
+        log_("store {} was not given up in time, which is like a crash", slot.store);
+      }
       clean &= !WIFEXITED(status) || WEXITSTATUS(status) == 0 || slot.news != News::serving;
     }
     slots_.clear();

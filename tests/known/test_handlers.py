@@ -1,4 +1,7 @@
 """What a bad release or a frozen gateway still costs."""
+import os
+import signal
+
 from harness import HOST, receive
 from harness.network import endpoint
 from known import PROMPTLY, known_issue, served, start_python, wait_for_line
@@ -47,3 +50,11 @@ def test_a_standby_serves_the_sessions_of_a_frozen_gateway(rig):
     active.freeze()
     terminal.socket.settimeout(PROMPTLY)
     terminal.exchange()
+
+
+@known_issue("X8", "a stop exits with 0 although a worker had to be killed")
+def test_a_stop_that_has_to_kill_a_worker_fails(rig):
+    rig.start_daemon()
+    server = start(rig)
+    os.kill(server.children()[0], signal.SIGSTOP)
+    assert server.terminate() == 1
