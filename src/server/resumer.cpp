@@ -27,6 +27,7 @@ constexpr Clock::duration kLongestPriority = 500ms;
 constexpr int kTriesInPlace = 3;
 constexpr Clock::duration kFirstRetry = 10ms;
 constexpr Clock::duration kSlowestRetry = 250ms;
+constexpr Clock::duration kSlowestLateRetry = 2s;
 
 bool shows_stale_store(std::error_code error) {
   return error == Errc::stale_store || error == Errc::input_behind || error == Errc::input_ahead ||
@@ -378,7 +379,14 @@ void Resumer::end_round() {
   pause_until_ = kAtOnce;
   round_ = std::exchange(retries_, {});
   next_ = 0;
-  retry_delay_ = std::clamp(2 * retry_delay_, kFirstRetry, kSlowestRetry);
+  // Only a session whose peer the host cannot reach outlasts the hold time. Each attempt blocks,
+  // and the next has to come well within another hold time.
+  Clock::duration slowest = kSlowestRetry;
+  if (!round_.empty()) {
+    const Clock::duration hold = StoreMarks(context_.owner).hold_time();
+    if (context_.now > started_ + hold) slowest = std::clamp(hold / 6, slowest, kSlowestLateRetry);
+  }
+  retry_delay_ = std::clamp(2 * retry_delay_, kFirstRetry, slowest);
   if (round_.empty()) retry_delay_ = {};
   round_at_ = round_.empty() ? kNever : context_.now + retry_delay_;
 }

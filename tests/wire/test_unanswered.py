@@ -16,11 +16,15 @@ def test_an_idle_peer_that_was_unreachable_at_the_restart_is_served_later(rig):
     gateway = rig.start_gateway(workers=1)
     terminal = rig.terminal()
     terminal.exchange()
-    rig.net.host.ip(f"route add unreachable {TERMINAL}")
+    rig.net.host.ip(f"route add throw {TERMINAL}")
     gateway.kill()
     rig.start_gateway(workers=1)
     time.sleep(hold + 2)
-    rig.net.host.ip(f"route del unreachable {TERMINAL}")
+    began_at, before = time.monotonic(), rig.net.host.counters()["IpOutNoRoutes"]
+    time.sleep(4)
+    attempts = rig.net.host.counters()["IpOutNoRoutes"] - before
+    assert attempts < 2.5 * (time.monotonic() - began_at), "each attempt blocks the worker"
+    rig.net.host.ip(f"route del throw {TERMINAL}")
     terminal.exchange()
 
 
