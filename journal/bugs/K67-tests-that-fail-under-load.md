@@ -24,4 +24,4 @@ In `test_a_worker_that_crashes`, the drill saw no crash. The test's command had 
 `test_a_successor_answers_a_repeated_syn_as_its_predecessor_did` failed once on an emulated processor. Its data arrived while the successor was taking the connection, and was answered with a zero window and never acknowledged. The window then opened, but a scripted peer does not retransmit. The test now sends the data again after the accept.
 
 Two runs of the soak at a load of about 45 both failed. One was [N12](N12-soak-freezes-a-server.md). In the other, the rig took 9.9 s over a reboot that usually takes 2 to 5 s under that load, and 39 terminals with keep-alives gave up. The drill excused them, since nothing ran
-on the host, but the test allows no loss. That is unchanged, so the soak must not run beside tests that set up networks.
+on the host, but the test allows no loss. That is unchanged, so the soak must not run beside tests that set up networks. A third run, after the fix of N12, passed.
