@@ -13,37 +13,25 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 ## Open
 
-- [A2](A2-unreachable-at-resume.md). Idle peers that are unreachable at a restart are reset when the hold ends
 - [A7](A7-download-slows-after-crash.md). A download to a peer without timestamps slows down after a crash
 - [A10](A10-reset-lost-in-resize.md). A RST that arrives during a resize is dropped
 - [A12](A12-neighbour-table-full.md). More peers on the host's own link than its neighbour table holds cannot all resume
-- [F6](F6-left-over-store-drops-answers.md). A left-over store closes its upstream with requests unanswered
 - [G12](G12-owners-rejoin-slowly.md). After a table loss, the owners' rejoining costs the square of their number
 - [G13](G13-table-fills-without-daemon.md). While the daemon is away, ended sessions fill the table
 - [K13](K13-old-s2n-tls.md). TLS runs on s2n-tls 1.5.7, which lacks later security fixes
 - [K18](K18-filter-ahead-of-the-firewall.md). A peer that the firewall rejects completes its handshake in an outage, and hangs
 - [K19](K19-easier-to-reset.md). A session is easier to reset blindly than on plain TCP
-- [K21](K21-lwip-aborts-after-table-loss.md). lwIP with assertions aborts after a table loss
-- [K22](K22-lwip-aborts-on-lost-update.md). lwIP with assertions aborts if one window update is lost
-- [K23](K23-socket-ignores-a-window-update.md). A download hangs when our socket ignores the peer's window update
 - [K24](K24-one-session-unanswered.md). One of 60,000 sessions had no reply 36 s after the last fault
-- [K25](K25-uncounted-tables.md). A session can hang after table losses that the daemon could not count
 - [K27](K27-slow-resume-after-upgrade.md). A worker took 30 s to resume its store
 - [K31](K31-seen-once.md). Several hangs and losses that were each seen once
-- [K32](K32-keep-alives-lost-in-a-queue.md). Terminals with keep-alives are lost in an outage on a link with a short queue
 - [K33](K33-backed-off-timer-stays.md). A Linux peer without timestamps keeps its backed-off timer after an outage
 - [K34](K34-corked-peer-waits.md). A corked Linux peer waits for its backed-off timer
 - [K35](K35-separate-machines.md). Sessions were lost between separate machines
 - [K36](K36-unanswered-before-the-refill.md). Nothing answers between a table loss and the rebuild
-- [K38](K38-one-byte-reopening.md). The window reopens ahead of the ACK for a request of one byte
-- [K39](K39-repeated-fin-draws-rst.md). After a table loss, a repeated FIN draws a RST in place of the last ACK
 - [K41](K41-unclaimed-reset-at-table-loss.md). A table loss resets connections that the application has not yet taken
 - [K42](K42-probe-resets-a-redial.md). The SYN that looks for an old peer resets that peer's new connection
 - [K43](K43-host-set-ups.md). Some set-ups of the host stall or lose sessions
-- [K44](K44-hold-never-ends.md). A hold does not end while daemon and application both stay away
 - [K45](K45-strict-peer-gives-up.md). A strict peer whose own window is shut gives up in an outage
-- [K46](K46-smallest-buffers-crawl.md). After a table loss, a few Linux peers with the smallest buffers crawl
-- [K47](K47-waits-with-everything-up.md). Two waits of a peer's timeout, with everything up
 - [K48](K48-narrow-link.md). Impatient peers died on a narrow link
 - [K50](K50-slow-upload-after-table-loss.md). After a table loss on a shared link, an upload took 8 s
 - [K53](K53-million-sessions-wait.md). Among a million sessions, one waited 13.8 s
@@ -56,32 +44,28 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [L5](L5-upgrade-runs-out-of-files.md). An upgraded program on streams could run out of files
 - [L7](L7-one-store-stalls-another.md). One store's stalled database holds up another store's replies in the same process
 - [L10](L10-close-never-completes.md). Closing an unreachable terminal does not bring `channelInactive`
-- [N2](N2-probe-data-waits-for-the-timer.md). After a table loss, a download to a peer with a shut window waits for our own timer
 - [N11](N11-old-record-delays-a-reset.md). In an outage, an earlier session's record keeps a lost peer from its RST
-- [O8](O8-redial-after-reset-is-held.md). The return to a plain gateway hangs terminals that redial at once
-- [O16](O16-half-upgrade.md). The packages half upgrade from 0.2.0, and say that nothing was changed
 - [P4](P4-full-btrfs-kills-the-worker.md). On a full btrfs disk the worker dies of SIGBUS over and over
 - [R4](R4-long-reply-waits.md). In a paced recovery, the end of a long reply waits for every other session
+- [U7](U7-keep-alives-reset-idle-terminals.md). A decoder of bytes that skips keep-alives has its idle sessions reset by a restart
 - [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
+- [X8](X8-stop-of-a-hung-worker.md). A stop exits with 0 although a worker had to be killed
 
 ## Partly fixed
 
+- [A2](A2-unreachable-at-resume.md). Idle peers that are unreachable at a restart are reset when the hold ends
 - [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
 - [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
 - [B12](B12-netty-rejected-task.md). A task that a full pool refused kept its step open for ever
 - [C6](C6-poison-never-blamed.md). A message that ended a stream's process was never blamed
 - [D2](D2-container-takes-the-hosts-tables.md). A container's daemon took over the host's tables
 - [D4](D4-acks-escape-by-a-new-uplink.md). ACKs escaped by a new uplink, and the next daemon reset nothing
-- [F5](F5-check-passes-a-refused-file.md). `holdfast check` passed a file with which the daemon would not start
-- [F8](F8-due-row-misses-kept-session.md). Due rows passed over the sessions that a mistaken start had kept
 - [G9](G9-synproxy.md). Under SYNPROXY, sessions showed as protected and none resumed
 - [G11](G11-many-interfaces-outlast-the-watchdog.md). A resize on a host with 400 interfaces outlasted the watchdog
 - [G14](G14-small-faults-between-services.md). Small faults between services
 - [H3](H3-old-copy-costs-ended-sessions.md). After one start on an old copy, no copy handles the sessions that ended by themselves
-- [H5](H5-undelivered-rows-retire.md). A left-over store retired with input that was kept for a person
 - [H6](H6-new-upstream-before-the-old-ones-end.md). A handler hears of an upstream's new connection before the old one's end
 - [J8](J8-exception-commits.md). A step that threw was committed half done
-- [K1](K1-restored-store-pays-twice.md). A restored store delivers unconfirmed records unmarked
 - [K2](K2-restore-undetected.md). A restored store goes undetected after a reboot, or as a longer fork
 - [K3](K3-records-lost-in-a-restore.md). Answered records are lost when an older copy is put back
 - [K6](K6-stray-write.md). A stray write to a stream's descriptor gave the peer wrong bytes
@@ -90,9 +74,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K14](K14-any-certificate-passes.md). Any certificate from a trusted authority passed as a client's
 - [K17](K17-card-data-stays-readable.md). Card data stays readable
 - [K20](K20-tls-timing-and-split-alert.md). TLS has no delay against timing attacks, and missed a split alert
+- [K21](K21-lwip-aborts-after-table-loss.md). lwIP with assertions aborts after a table loss
+- [K22](K22-lwip-aborts-on-lost-update.md). lwIP with assertions aborts if one window update is lost
 - [K28](K28-truncated-records-sigbus.md). Truncating the file of version records kills the gateway
 - [K29](K29-store-stops-as-a-whole.md). A store could stop as a whole
+- [K32](K32-keep-alives-lost-in-a-queue.md). Terminals with keep-alives are lost in an outage on a link with a short queue
 - [K40](K40-bad-release-loses-sessions.md). A bad release still lost sessions
+- [K44](K44-hold-never-ends.md). A hold does not end while daemon and application both stay away
+- [K46](K46-smallest-buffers-crawl.md). After a table loss, a few Linux peers with the smallest buffers crawl
 - [K59](K59-stale-text.md). Some pages say what is no longer true
 - [K64](K64-excuses-that-are-too-wide.md). The checkers have excuses that the promises do not allow
 - [K65](K65-checkers-accept-long-stalls.md). The checkers accept long stalls
@@ -101,7 +90,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [L4](L4-level-loop-hangs.md). The level-triggered loop of 0.3.0 hung after the fix of K6
 - [L8](L8-handled-failure-resets.md). A failure that a chain of futures handled reset the terminal
 - [L11](L11-queued-write-lost-in-rollback.md). A rollback to 0.3.0 drops a committed write that awaits its turn
+- [N2](N2-probe-data-waits-for-the-timer.md). After a table loss, a download to a peer with a shut window waits for our own timer
+- [Q10](Q10-accepted-after-an-idle-gateway.md). With the daemon away, connections were accepted after a gateway with no session had gone
+- [U2](U2-write-lost-in-a-rebuild.md). A write to a channel that had just been replaced was lost
+- [U3](U3-gathered-input-lost.md). Two kinds of decoder lost the input that they held
+- [U6](U6-failed-future-hangs.md). A future that failed before its held stage kept the step open for ever
+- [U9](U9-rebuild-stalls-everyone.md). A pipeline that was built again stalled every session
 - [U11](U11-flags-replace-the-descriptor.md). Asking for all flags in C replaces the descriptor under a loop that only reads
+- [V8](V8-lost-records-unreported.md). A restore reported too few lost records
 
 ## Fixed
 
@@ -171,7 +167,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [F1](F1-authority-commented-out.md). An authority that was commented out of its file was still trusted
 - [F2](F2-successor-cannot-resume.md). A successor that cannot resume the sessions passes its checks
 - [F4](F4-mark-changed-after-detach.md). After the documented change of `mark`, a running gateway reset every new terminal
+- [F5](F5-check-passes-a-refused-file.md). `holdfast check` passed a file with which the daemon would not start
+- [F6](F6-left-over-store-drops-answers.md). A left-over store closed its upstream with requests unanswered
 - [F7](F7-due-row-crashes-for-ever.md). One row whose `on_due` crashed restarted the worker for ever
+- [F8](F8-due-row-misses-kept-session.md). Due rows passed over the sessions that a mistaken start had kept
 - [F9](F9-poison-closed-without-resume.md). A session that was reset for crashing got `on_close` without `on_resume`
 - [F10](F10-bound-sockets-not-found.md). `reset --state unprotected` missed sockets that are bound to an interface
 - [F11](F11-store-copied-over-another.md). Copying a store over another's files erases its waiting records
@@ -188,6 +187,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [H1](H1-resets-pass-the-backlog.md). Terminals that reset and dialled again passed the limit on waiting records
 - [H2](H2-restores-go-undetected.md). Three ways in which a restore goes undetected
 - [H4](H4-wrong-service-forgets-sessions.md). A start for the wrong service forgets sessions that are still held
+- [H5](H5-undelivered-rows-retire.md). A left-over store retired with input that was kept for a person
 - [H7](H7-retired-store-ping-pong.md). A gateway and its standby hand an empty store to each other for ever
 - [H8](H8-damaged-base-makes-store-stale.md). One damaged bit makes the real store stale
 - [H9](H9-upstream-set-aside.md). One exception left an upstream deaf, while payments still went to it
@@ -206,6 +206,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [J13](J13-framing-out-of-memory.md). A full Java heap reset sessions under `Framing.function()`
 - [J14](J14-replay-closes.md). A `close()` in the replayed `channelActive` was not dropped
 - [J15](J15-reread-after-race.md). A step that lost a race was read again through an empty aggregator
+- [K1](K1-restored-store-pays-twice.md). A restored store delivers unconfirmed records unmarked
 - [K4](K4-confirmed-separately.md). Streams that were confirmed in separate calls could forward a message twice
 - [K5](K5-resumed-before-judged.md). A session that was resumed before the other rows were judged could forward a message twice
 - [K7](K7-descriptor-closed.md). A descriptor that another thread closed could send a write to another terminal
@@ -214,9 +215,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K12](K12-remote-wrong-bytes.md). Two remote ways to a wrong byte
 - [K15](K15-another-user-gets-new-connections.md). Another user could bind the port in an outage and get its new connections
 - [K16](K16-clear-store-accepted.md). An encrypted store can be replaced by a clear one
+- [K23](K23-socket-ignores-a-window-update.md). A download hangs when our socket ignores the peer's window update
+- [K25](K25-uncounted-tables.md). A session can hang after table losses that the daemon could not count
 - [K26](K26-polls-only-for-reading.md). A loop that polled a stream only for reading hung after a resume
 - [K30](K30-program-on-loopback-stops-a-splice.md). Another program on loopback's egress hook stopped a local peer's resume
 - [K37](K37-fin-answer-limit.md). A peer with three retries gives up on its FIN
+- [K38](K38-one-byte-reopening.md). The window reopens ahead of the ACK for a request of one byte
+- [K39](K39-repeated-fin-draws-rst.md). After a table loss, a repeated FIN draws a RST in place of the last ACK
+- [K47](K47-waits-with-everything-up.md). Two waits of a peer's timeout, with everything up
 - [K58](K58-endless-key-updates.md). Two Holdfast TLS ends answered each other's key updates for ever
 - [K62](K62-tests-rewritten-after-a-busy-run.md). Tests were rewritten after a run on a busy machine
 - [L1](L1-decoder-counts-twice.md). A decoder that saved its own state counted its input twice
@@ -235,6 +241,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [N1](N1-answer-kept-from-the-socket.md). After a table loss, the answer that reopens the window is kept from the socket
 - [N3](N3-stale-verdict-refuses-a-syn.md). A SYN could be refused although a session was held
 - [N4](N4-test-dials-a-dead-gateway.md). A test dialled a gateway that had died before its first session
+- [N9](N9-new-socket-outlives-a-closed-peer.md). A new socket waits for minutes if its peer closes before it has caught up
+- [N12](N12-soak-freezes-a-server.md). The soak could freeze a standby that had become a server
+- [N14](N14-damage-taken-for-the-original.md). Damage to the nftables rules just after a repair was never repaired
 - [O1](O1-wrong-copy-poisons-the-store.md). One start on an old copy makes the real store drop acknowledged messages
 - [O2](O2-restore-goes-undetected.md). A restore goes undetected with no reboot
 - [O3](O3-records-left-at-stop.md). A clean stop never offered the records of its last batches
@@ -242,6 +251,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [O5](O5-plain-has-no-upstream.md). With protection turned off, the gateway has no upstream for an hour
 - [O6](O6-standby-takes-retired-store.md). A standby serves a retired store, which nobody resumes afterwards
 - [O7](O7-standby-with-new-key.md). A store is left unserved when a standby gives it to a worker that cannot read it
+- [O8](O8-redial-after-reset-is-held.md). The return to a plain gateway hangs terminals that redial at once
 - [O9](O9-more-workers-reset-sessions.md). More workers reset sessions, after a dry run that counted them all
 - [O10](O10-switch-with-steps.md). gateway-switch cannot start a gateway on Steps
 - [O11](O11-switch-reports-success.md). gateway-switch says "is serving" when nothing is served
@@ -249,12 +259,23 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [O13](O13-records-not-written-anew.md). A running gateway does not write its version records anew
 - [O14](O14-age-after-reboot.md). After a reboot, a waiting message had `age()` 0
 - [O15](O15-newer-sessions-hang.md). After a restore, sessions opened since the backup hang for the hold time
+- [O16](O16-half-upgrade.md). The packages half upgrade from 0.2.0, and say that nothing was changed
 - [P1](P1-disk-away-for-a-moment.md). A disk that is away for 0.3 s costs rows, records or the whole store
 - [P2](P2-rewrite-does-not-reach-the-file.md). On ext4, one failed write makes later synced data vanish at a reboot
 - [P3](P3-old-key-needed-after-a-cut.md). The old key is needed again after a power cut
 - [P5](P5-draft-freed-on-a-full-disk.md). On a full XFS disk, released records stay readable for good
 - [P6](P6-erasure-trusts-the-cache.md). After one failed write, released records stay readable on the disk
 - [P7](P7-deliveries-after-reboot.md). `deliveries()` went on counting across a reboot
+- [Q1](Q1-host-without-timestamps-agrees-sack.md). A host without timestamps agrees SACK, and uploads stall
+- [Q2](Q2-refill-misses-a-deleted-file.md). A refill missed the records that a hung gateway still had in a deleted file
+- [Q3](Q3-dormant-program-takes-made-segments.md). If the daemon dies early in a resize, every segment that the filter makes is lost
+- [Q4](Q4-stalled-state-dir.md). A stalled disk under `state_dir` stopped the daemon's repairs
+- [Q5](Q5-upstream-silences-a-running-server.md). A gateway that could not bind, but had an upstream, silenced the server that had the port
+- [Q6](Q6-fenced-owner-confirms-in-a-deleted-file.md). A fenced owner's confirmation succeeded in a deleted file, and it paid again
+- [Q7](Q7-former-user-confirms-in-the-old-file.md). After a change of `user`, the former user's confirmation succeeded, and it paid again
+- [Q8](Q8-woken-owner-loses-its-records.md). An owner that was fenced just after it had fetched a new file lost its records
+- [Q9](Q9-fenced-owner-confirms-into-its-copy.md). A fenced owner confirmed into its own copy, and paid again
+- [Q11](Q11-stranger-on-another-address.md). Another user's listener on another address cost a fallback its SYN cookies
 - [R1](R1-stale-retry-clock.md). After a jump in the path's delay, a short stall drops Linux terminals
 - [R2](R2-window-ignored.md). After two table losses, Linux terminals ignore the reopened window
 - [R3](R3-timers-in-a-disk-stall.md). In a disk stall, timers called a healthy upstream silent
@@ -286,6 +307,20 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [T5](T5-backlog-rewritten.md). With steps, a TLS upstream that stopped reading made every batch rewrite the whole backlog
 - [T6](T6-padded-records.md). A TLS 1.3 peer that padded its records was reset when the application was behind
 - [T7](T7-close-notify-forwarded-twice.md). `close_notify` did not count as input, so a stream could forward it twice
+- [U1](U1-saved-batch-lost-in-a-race.md). A saved batch was emptied by a lost race
+- [U4](U4-reply-lost-at-half-close.md). A half-close overtook a reply that awaited its turn
+- [U5](U5-closed-steps-stop-every-start.md). Four closed steps that threw stopped every start
+- [U8](U8-abort-of-a-paused-channel.md). An abort of a paused channel brought no closed step
+- [U10](U10-message-read-by-a-closed-pipeline.md). A message was given to a pipeline that had been closed
+- [V1](V1-timer-of-unread-session.md). The timer of a session that was left unread called it silent
+- [V2](V2-stale-verdict-forgotten.md). A restored store paid again at its second start
+- [V3](V3-second-upgrade-finds-store-stale.md). A second upgrade took the only live store for an old copy
+- [V4](V4-foreign-session-bars-standby.md). One session from a mistaken start barred every standby
+- [V5](V5-reset-frees-no-memory.md). A reset for `max_memory` freed nothing while the backlog was full
+- [V6](V6-dry-run-passes-old-copy.md). A dry run made an old copy look better than the real store
+- [V7](V7-no-way-back-after-a-restore.md). A store that had once been restored could not be gone back to
+- [V9](V9-damaged-row-repeats-numbers.md). One damaged bit made step numbers start again
+- [V10](V10-failed-stop-exits-with-zero.md). A stop that failed exited with 0
 - [W1](W1-slow-commit-after-outage.md). One slow commit just after a restart loses impatient Linux terminals
 - [W2](W2-zero-tsval-on-syn.md). A peer whose SYN has TSval 0 hangs with no fault
 - [W3](W3-reopening-below-wl1.md). After a table loss the reopening is ignored, and its repeats keep the peer from probing
@@ -295,3 +330,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [W8](W8-link-local-dial-in-an-outage.md). A link-local terminal that dialled during an outage was never served
 - [W9](W9-final-ack-lost-in-an-outage.md). A terminal that dialled in an outage hung if its handshake's last ACK was lost
 - [W10](W10-fragmented-upload-crawls.md). A fragmented upload on a lossy link all but stops
+- [X1](X1-restart-after-going-back.md). A restart after going back lost the inherited steps
+- [X2](X2-plain-trial-makes-store-stale.md). A trial with `plain` made a 0.3.0 store stale at its upgrade
+- [X3](X3-wrong-service-shortens-wait.md). A restart for the wrong service shortened the wait for a rollback
+- [X4](X4-dry-run-after-a-mistake.md). After a mistaken start, a dry run warned of the real store
+- [X5](X5-note-outlives-rollback.md). A note outlived a rollback to 0.3.0, and let an unfit takeover through
+- [X6](X6-wrong-service-delays-rows.md). A mistaken start's hold time delayed every stored row
+- [X7](X7-fenced-owner-after-a-daemon-restart.md). A session was offered as new although its fenced owner could still confirm it
+- [Z1](Z1-lost-address-prolongs-the-hold.md). If the host has lost the service's address, reachable terminals get no RST when the hold ends
+- [Z2](Z2-absent-terminal-slows-its-worker.md). A terminal that is switched off at a restart slows its worker for 15 minutes
+- [Z3](Z3-kept-byte-delays-a-request.md). The wait for the last byte's ACK delays a request that is written in two parts

@@ -1,4 +1,5 @@
 """Other products, administrators and the network disturb the filter's hooks and rules."""
+import subprocess
 import time
 
 import pytest
@@ -264,6 +265,17 @@ def test_flushed_firewall_rules_come_back(rig, stage):
         wait_until(lambda: sorted(rig.net.host.run("nft", "list", "ruleset").splitlines())
                    == sorted(rules.splitlines()))
     talk.verify()
+
+
+def test_damage_that_follows_a_repair_at_once_is_repaired_too(rig, stage):
+    def rules():
+        return sorted(rig.net.host.run("nft", "list", "ruleset").splitlines())
+
+    whole = rules()
+    vandal = rig.spawn("nft", "--interactive", stdin=subprocess.PIPE)
+    vandal.popen.communicate(b"flush chain inet holdfast hide\n" * 300, timeout=60)
+    assert "restored the nftables table" in wait_until(
+        lambda: rules() == whole and stage.daemon.output(), "the rules")
 
 
 def test_an_earlier_versions_rules_go_and_a_detach_leaves_none(rig):

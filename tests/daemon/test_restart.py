@@ -10,6 +10,7 @@ import time
 import pytest
 
 from harness import PORT, Stage, expect_reset, wait_until
+from harness.process import PATIENCE
 from harness.rig import program
 from operating import (EGRESS, INGRESS, SMALL, Hook, ask, reasons, refusal, start_other_daemon,
                        traffic, with_faults)
@@ -148,6 +149,7 @@ def test_the_daemons_absence_does_not_use_up_the_hold_time(rig, how):
     time.sleep(1)
     stage.restart()
     talk.verify()
+    forgotten.settimeout(20 + PATIENCE)  # A daemon that returns gives each held session 20 s.
     expect_reset(forgotten)
     assert reasons(rig, forgotten) == ["hold_expired"]
 

@@ -47,6 +47,7 @@ def test_killed_at_a_step_of_a_sessions_life(rig, call, step):
             terminal = rig.terminal()
         except ConnectionRefusedError:
             # The step came in the store's opening, so there was no session to hold the port for.
+            assert not any(each.flags == "S." for each in capture.segments())
             restarted.result()
             terminal = rig.terminal()
         lifetime(terminal)

@@ -122,10 +122,13 @@ void Firewall::refresh() {
   std::string wanted = lasting_tables(*config_, host_, {});
   host_.has_served_plain = has_plain_chains(wanted);
   if (wanted == installed_) return;
+  const u32 generation = ruleset_generation();
   run(deletions() + lasting_tables(*config_, host_, read_guard_drops()) +
       owned_table(spare_guard(*config_, host_)));
   installed_ = std::move(wanted);
   listing_ = list();
+  // It may show another's damage already. That transaction also calls for a repair.
+  if (ruleset_generation() != generation + 1) listing_.reset();
 }
 
 void Firewall::apply(const Config& config, const std::set<u32>& ignored) {

@@ -1,5 +1,8 @@
 #include "daemon/sys/nft.hpp"
 
+#include <arpa/inet.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <nftables/libnftables.h>
 #include <spawn.h>
 #include <sys/mman.h>
@@ -12,6 +15,7 @@
 
 #include "base/check.hpp"
 #include "base/file.hpp"
+#include "daemon/sys/netlink.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -44,6 +48,18 @@ std::optional<std::string> Nft::run(const std::string& commands) {
   if (worked) return output;
   error_ = error.substr(0, error.find('\n'));
   return std::nullopt;
+}
+
+std::uint32_t ruleset_generation() {
+  Netlink netlink(NETLINK_NETFILTER);
+  netlink.request(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETGEN, NLM_F_ACK, nfgenmsg{});
+  std::uint32_t generation = 0;
+  const int error = netlink.exchange([&](const nlmsghdr& message) {
+    const nlattr* const id = find_attribute(message, sizeof(nfgenmsg), NFTA_GEN_ID);
+    if (id != nullptr) generation = ntohl(mnl_attr_get_u32(id));
+  });
+  if (error != 0) throw std::system_error(error, std::generic_category(), "asking nftables");
+  return generation;
 }
 
 // A copy made by fork() alone would have every lock that another thread was holding.

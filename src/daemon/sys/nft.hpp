@@ -1,6 +1,7 @@
 // Runs nftables commands.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,6 +25,9 @@ class Nft {
   std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context_;
   std::string error_;
 };
+
+// A number that rises by one with each transaction in this network namespace.
+std::uint32_t ruleset_generation();
 
 // The library crashes on some of what later versions write in others' tables, so the `holdfast`
 // program runs itself with this command to read them.
