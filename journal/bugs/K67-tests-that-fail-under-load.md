@@ -26,8 +26,6 @@ In `test_a_worker_that_crashes`, the drill saw no crash. The test's command had 
 Two runs of the soak at a load of about 45 both failed. One was [N12](N12-soak-freezes-a-server.md). In the other, the rig took 9.9 s over a reboot that usually takes 2 to 5 s under that load, and 39 terminals with keep-alives gave up. The drill excused them, since nothing ran
 on the host, but the test allows no loss. That is unchanged, so the soak must not run beside tests that set up networks. A third run, after the fix of N12, passed.
 
-on the host, but the test allows no loss. That is unchanged, so the soak must not run beside tests that set up networks.
-
 `test_the_daemons_absence_does_not_use_up_the_hold_time` timed out once. A daemon that returns gives each held session 20 s, and the test waited for that reset with the harness's usual 20 s, which began a second later. So it allowed a loaded daemon one second, by accident. It now allows the usual time after those 20 s.
 
 `test_flushed_firewall_rules_come_back` failed once in a guest, because of a real bug, [N14](N14-damage-taken-for-the-original.md).

@@ -9,6 +9,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | A, B, F | Later tests of [the core](../reports/core.md), [the clients](../reports/clients.md) and [the operator's tools](../reports/operators-tools.md) |
 | H, L, M | Tests of the fixes to [the server and store](../reports/fixes-of-server-and-store.md), [the clients](../reports/fixes-of-the-clients.md) and [the core](../reports/fixes-of-the-core.md) |
 | Q, U, V | Second tests of [the core](../reports/core-after-the-fixes.md), [the clients](../reports/clients-after-the-fixes.md) and [the operator's tools](../reports/operators-tools-after-the-fixes.md), after those fixes |
+| X, Y, Z | Tests of the later fixes to [the server and store](../reports/later-fixes-of-server-and-store.md), [the clients](../reports/later-fixes-of-the-clients.md) and [the core](../reports/later-fixes-of-the-core.md) |
 | N | The simulation and the test suite |
 
 ## Open
