@@ -10,7 +10,7 @@ again. The first step's approval went to the old channel and failed, the step co
 **Cause.** The old channel looked like that of a connection that has ended.
 
 **Fix.** A step that was open when a channel was replaced, and then writes to the old one or asks whether it is open, ends as if it had lost a race.
-It comes again and finds the new channel.
+It comes again and finds the new channel. Most such writes are now passed on instead: see [Y1](Y1-two-steps-undo-each-other.md).
 
 **What remains.** Between the old channel's `channelInactive` and the new one's `channelActive`, the application's own map or `ChannelGroup` lacks the
 terminal. No step is taken in that time, but one that is already running on another thread can broadcast then and miss it, and the channel cannot see

@@ -1,4 +1,5 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import holdfast.netty.CurrentStep;
 import holdfast.netty.HoldfastEventLoop;
@@ -6,7 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.CombinedChannelDuplexHandler;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.ByteToMessageCodec;
@@ -23,7 +26,12 @@ import java.util.List;
 
 /** The handlers that stand before those of {@link Tills}, by variant. */
 final class Codecs {
+  private static volatile boolean hasRung;
+
   private Codecs() {}
+
+  /** From now on a timer ends each saved batch. */
+  static void ring() { hasRung = true; }
 
   static void addTo(ChannelPipeline pipeline, List<String> variants, boolean isUpstream) {
     if (isUpstream && variants.contains("zlib")) pipeline.addLast(new JdkZlibEncoder());
@@ -44,9 +52,11 @@ final class Codecs {
   private static void addOwnTo(
       ChannelPipeline pipeline, List<String> variants, boolean isUpstream) {
     if (isUpstream && variants.contains("numbers")) pipeline.addLast(new Numbers());
+    if (variants.contains("dialect")) pipeline.addLast(new Dialect());
+    if (variants.contains("eager")) pipeline.addLast(new EagerQueue());
     if (variants.contains("batches")) pipeline.addLast(new Batches());
     if (variants.contains("last")) pipeline.addLast(new AnsweredBatches());
-    if (variants.contains("saves")) pipeline.addLast(new SavedBatches());
+    if (variants.contains("saves")) pipeline.addLast(new SavedBatches(variants.contains("timed")));
     if (variants.contains("filter")) pipeline.addLast(new Payments(), new Filter());
     if (variants.contains("shared-filter")) pipeline.addLast(new Payments(), new SharedFilter());
   }
@@ -78,6 +88,40 @@ final class Codecs {
     @Override
     protected void encode(ChannelHandlerContext context, List<String> list, List<Object> out) {
       out.add(list.get(0));
+    }
+  }
+
+  /** It loads a field from the state, and saves nothing. */
+  private static final class Dialect extends MessageToMessageDecoder<String> {
+    private String prefix;
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      prefix = new String(CurrentStep.get().state(), UTF_8);
+      context.fireChannelActive();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      out.add(prefix + line);
+    }
+  }
+
+  /** It keeps writes until a flush, and says at once that they have succeeded. */
+  private static final class EagerQueue extends ChannelOutboundHandlerAdapter {
+    private final List<Object> queue = new ArrayList<>();
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      queue.add(message);
+      promise.trySuccess();
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext context) {
+      queue.forEach(context::write);
+      queue.clear();
+      context.flush();
     }
   }
 
@@ -120,12 +164,24 @@ final class Codecs {
 
   /** As {@link Batches}, with a copy of its field in the state. */
   private static final class SavedBatches extends MessageToMessageDecoder<String> {
+    private final boolean isTimed;
     private String batch;
+
+    SavedBatches(boolean isTimed) { this.isTimed = isTimed; }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
       batch = new String(CurrentStep.get().state(), UTF_8);
+      Runnable timer = () -> finishIfRung(context);
+      if (isTimed) context.executor().scheduleWithFixedDelay(timer, 50, 50, MILLISECONDS);
       context.fireChannelActive();
+    }
+
+    private void finishIfRung(ChannelHandlerContext context) {
+      if (!hasRung || batch.isEmpty()) return;
+      CurrentStep.get().setState(new byte[0]);
+      context.fireChannelRead(batch);
+      batch = "";
     }
 
     @Override

@@ -19,6 +19,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
@@ -49,12 +50,15 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
   private static final ByteBuf LINE_END =
       Unpooled.unreleasableBuffer(Unpooled.copiedBuffer(";\n", UTF_8));
 
+  private static final Executor THREADS = task -> new Thread(task).start();
+
   private static List<String> variants;
   private static Path folder;
   private static HoldfastEventLoop loop;
   private static ChannelGroup everyone;
 
   private int seen;
+  private volatile boolean loaded;
 
   private Tills() {}
 
@@ -115,6 +119,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     if (variants.contains("staggered")) stagger(context);
     if (name().equals("paused")) context.channel().config().setAutoRead(false);
     if (Files.exists(folder.resolve("slow-active"))) waitAt("active");
+    loadOrFail(context);
     everyone.add(context.channel());
     context.writeAndFlush("hello\n");
     context.channel().closeFuture().addListener(done -> tellUpstream("gone " + name()));
@@ -124,6 +129,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (variants.contains("inactive-throws")) throw new IllegalStateException("a bad handler");
+    if (variants.contains("loads") && !loaded) System.out.println("not loaded");
     if (variants.contains("inactive-counts")) obey(context, "count+wait inactive");
     tellUpstream("logoff " + name());
   }
@@ -144,6 +150,18 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       String[] words = command.split(" ", 2);
       write(context, words[0], words.length > 1 ? words[1] : "");
     }
+  }
+
+  private void loadOrFail(ChannelHandlerContext context) {
+    Runnable fail = () -> context.fireExceptionCaught(new IllegalStateException("a bad timer"));
+    if (variants.contains("bad-timer") && !name().isEmpty())
+      context.executor().schedule(fail, 1, MILLISECONDS);
+    if (variants.contains("bad-load")) context.executor().submit(() -> obey(context, "nonsense"));
+    if (!variants.contains("loads")) return;
+    CurrentStep.execute(THREADS, () -> {
+      LockSupport.parkNanos(300_000_000);
+      loaded = true;
+    });
   }
 
   private static void write(ChannelHandlerContext context, String verb, String text) {
@@ -181,7 +199,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     }
   }
 
-  /** The text is another terminal's port. */
+  /** Where these concern another terminal, the text is its port. */
   private static void reach(ChannelHandlerContext context, String verb, String text) {
     switch (verb) {
       case "unpause" -> withPort(text).config().setAutoRead(true);
@@ -189,8 +207,12 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "notify" -> {
         Channel found = withPort(text);
         waitAt("notify");
-        found.writeAndFlush("notice\n");
+        ChannelOutboundInvoker to = variants.contains("by-pipeline") ? found.pipeline() : found;
+        to.writeAndFlush("notice\n");
       }
+      case "pool" -> CurrentStep.execute(THREADS, () -> obey(context, text));
+      case "refire" -> context.pipeline().fireChannelRead(text);
+      case "ring" -> Codecs.ring();
       case "collect" -> System.gc();
       default -> defer(context, verb, text);
     }

@@ -128,9 +128,10 @@ def test_unflushed_writes_are_sent_to_any_channel_and_before_a_close(rig, varian
     assert peer.recv(1) == b""
 
 
-@pytest.mark.parametrize("then", ["commit", "crash"])
-def test_a_queued_write_stays_with_its_step_when_another_step_flushes(rig, then):
-    site = Tills(rig, "group", "upstream", "chunked")
+@pytest.mark.parametrize("queue, then",
+                         [("chunked", "commit"), ("chunked", "crash"), ("eager", "crash")])
+def test_a_queued_write_stays_with_its_step_when_another_step_flushes(rig, queue, then):
+    site = Tills(rig, "group", "upstream", queue)
     upstream, first, second = site.accept(), site.connect(), site.connect()
     expect(upstream, "sign-on")
     send(first, "queue a,wait first,queue c,say done")

@@ -149,3 +149,20 @@ def test_a_pipeline_that_is_being_replaced_holds_up_no_other_session(rig):
     winner.settimeout(PROMPTLY)
     send(winner, "say served")
     expect(winner, "served")
+
+
+@known_issue("Y1", "a write to a replaced pipeline undoes its step, which can undo another in turn")
+def test_a_write_to_a_replaced_pipeline_does_not_undo_its_step(rig):
+    site = Tills(rig, "group", "saves", "by-pipeline")
+    loser, winner, writer = (site.connect() for _ in range(3))
+    send(writer, f"notify {loser.getsockname()[1]},say done")
+    site.wait("at notify")
+    send(loser, "count,wait gate")
+    site.wait("at gate")
+    send(winner, "count")
+    expect(winner, "count 1")
+    site.open("gate")
+    expect(loser, "count 2")
+    site.open("notify")
+    expect(writer, "done")
+    assert site.server.output().count("at notify") == 1

@@ -46,6 +46,7 @@ def test_a_write_reaches_a_terminal_whose_channel_was_replaced_after_it_was_foun
     expect(writer, "done")
     send(loser, "say last")
     expect(loser, "notice", "last")
+    assert site.server.output().count("at notify") == 1  # Or two such steps could undo each other.
 
 
 def test_a_message_waits_for_its_new_pipeline_however_long_the_old_one_takes(rig):
@@ -151,3 +152,73 @@ def test_a_crash_resets_a_session_whose_last_handler_is_a_decoder_that_holds_inp
     expect_reset(halfway)
     send(whole, "three")
     expect(whole, "three")
+
+
+def test_a_message_that_is_between_two_handlers_outlasts_their_replacement(rig):
+    site = Tills(rig, "concurrent", "dialect")
+    loser, winner = site.connect(), site.connect()
+    send(loser, "pool wait pass+refire say passed", "count,pool wait gate")
+    site.wait("at pass")
+    site.wait("at gate")
+    send(winner, "count")
+    expect(winner, "count 1")
+    site.open("gate")
+    expect(loser, "count 2")
+    site.open("pass")
+    expect(loser, "passed")
+
+
+def test_a_saved_batch_that_a_timer_ends_is_whole_after_a_lost_race(rig):
+    site = Tills(rig, "group", "saves", "timed")
+    loser, winner = site.connect(), site.connect()
+    send(loser, "say timed,count,wait gate,")
+    site.wait("saved say timed")
+    site.sync()
+    send(winner, "ring")
+    site.wait("at gate")
+    send(winner, "count")
+    expect(winner, "count 1")
+    site.open("gate")
+    expect(loser, "timed", "count 2")
+
+
+def test_a_closed_step_that_comes_again_waits_for_its_pipeline_to_load(rig):
+    site = Tills(rig, "group", "inactive-counts", "loads")
+    leaves, winner = site.connect(), site.connect()
+    leaves.close()
+    site.wait("at inactive")
+    send(winner, "count")
+    expect(winner, "count 1")
+    site.open("inactive")
+    site.wait("past inactive", 2)
+    assert "not loaded" not in site.server.output()
+
+
+def test_timers_that_fail_after_a_restart_cost_neither_their_sessions_nor_the_server(rig):
+    site = Tills(rig)
+    peers = [site.connect() for _ in range(4)]
+    for peer in peers:
+        send(peer, "name till,say ok")
+        expect(peer, "ok")
+    site.crash("bad-timer")
+    site.wait("a bad timer", len(peers))
+    for _ in peers:
+        site.connect().close()
+    site.wait("closed, and lost", len(peers))
+    assert select.select(peers, [], [], 3)[0] == []  # Their fate is first weighed after 2 s.
+    assert "seems unfit" not in site.server.output()
+    site.crash()
+    for peer in peers:
+        send(peer, "say served")
+        expect(peer, "served")
+
+
+def test_a_session_is_held_if_a_submitted_task_fails_to_load_it(rig):
+    site = Tills(rig)
+    peer = site.connect()
+    site.crash("bad-load")
+    site.wait("IllegalArgumentException: nonsense")
+    send(peer, "say served")
+    assert select.select([peer], [], [], 0.5)[0] == []
+    site.crash()
+    expect(peer, "served")

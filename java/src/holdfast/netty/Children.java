@@ -35,6 +35,8 @@ final class Children {
   private final Queue<Runnable> postponed = new ArrayDeque<>();
   /** The stored sessions that restore() has yet to come to. */
   private final Set<Long> lacking = new HashSet<>();
+  /** When the replays of ended connections began. Only their own steps wait for those. */
+  private final Map<Long, Long> loadingSince = new HashMap<>();
   private Future<?> patience;
   private boolean restored;
 
@@ -88,7 +90,7 @@ final class Children {
   void dispatch(Step step) {
     long connection = step.connection();
     HoldfastChannel child = channels.get(connection);
-    if (server.probation().isSetAside(connection) || child != null && child.isRetired()) {
+    if (mustWait(connection, child)) {
       step.rollBack();
     } else if (server.probation().hasNoPipeline(connection)) {
       serveWithNoPipeline(step);
@@ -102,7 +104,7 @@ final class Children {
     } else if (output(connection).isClosedFor(null)) {
       step.commit();  // Input after a close is discarded.
     } else if (step.kind() == Step.Kind.ENDED && !server.allowsHalfClose()) {
-      Scope scope = new Scope(server, Scope.Cause.BEGUN, step);
+      Scope scope = new Scope(server, Scope.Cause.CLOSING, step);
       scope.run(() -> output(connection).close(scope));
     } else {
       child.input().receive(step);
@@ -121,7 +123,13 @@ final class Children {
 
   void replay(long connection, Runnable task) {
     Scope scope = new Scope(server, Scope.Cause.REPLAY, connection);
-    if (!output(connection).hasEnded()) replays.add(scope);
+    if (output(connection).hasEnded()) {
+      Long since = System.nanoTime();
+      loadingSince.put(connection, since);
+      scope.whenOver(committed -> loadingSince.remove(connection, since));
+    } else {
+      replays.add(scope);
+    }
     scope.run(() -> {
       scope.whenOver(committed -> server.loop().executeOutsideSteps(() -> endReplay(scope)));
       task.run();
@@ -163,6 +171,14 @@ final class Children {
 
   /** Serving has ended. */
   void stop() { channels.values().forEach(child -> child.input().rollBackUnread()); }
+
+  private boolean mustWait(long connection, HoldfastChannel child) {
+    Long since = loadingSince.get(connection);
+    boolean isLoading =
+        since != null && System.nanoTime() - since < TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
+    return isLoading || server.probation().isSetAside(connection)
+        || child != null && child.isRetired();
+  }
 
   private Output output(long connection) {
     return outputs.computeIfAbsent(connection, unused -> new Output(server, connection));

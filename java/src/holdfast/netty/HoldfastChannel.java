@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AbstractChannel;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelId;
 import io.netty.channel.ChannelInitializer;
@@ -41,6 +42,7 @@ public final class HoldfastChannel extends AbstractChannel {
   private final ChannelConfig config = new Config();
   private final Output output;
   private final Input input;
+  private final long builtIn = Scope.current().number();
   private volatile boolean open = true;
   /** Netty fires channelInactive only for a channel that was active until it closed it. */
   private volatile boolean retiring;
@@ -83,8 +85,9 @@ public final class HoldfastChannel extends AbstractChannel {
   @Override
   public boolean isOpen() {
     Scope scope = Scope.current();
-    // Its connection lives on, so that step must not take it for closed, nor lose a write to it.
-    if (scope != null && scope.number() <= lastMisled) scope.refuse();
+    HoldfastChannel next = successor();
+    if (next != null) return next.isOpen();
+    refuseIfMisled();
     // Netty registers only an open channel, and a closed connection needs one for its CLOSED step.
     boolean isBeingBuilt = Scope.isReplaying() && scope.connection() == connection;
     return open && (retiring || isBeingBuilt || !output.isClosedFor(scope));
@@ -95,12 +98,25 @@ public final class HoldfastChannel extends AbstractChannel {
     return isOpen() && server.isActive();
   }
 
+  @Override
+  public ChannelFuture write(Object message) {
+    HoldfastChannel next = successor();
+    return next == null ? super.write(message) : next.write(message);
+  }
+
+  @Override
+  public ChannelFuture writeAndFlush(Object message) {
+    HoldfastChannel next = successor();
+    return next == null ? super.writeAndFlush(message) : next.writeAndFlush(message);
+  }
+
   /** A pipeline asks this for each event, so the current step learns whose it must flush. */
   @Override
   public EventLoop eventLoop() {
     EventLoop loop = super.eventLoop();
     Scope scope = Scope.current();
     if (scope != null) scope.touch(this);
+    if (scope != null && scope.connection() == connection) refuseIfMisled();
     return loop;
   }
 
@@ -198,7 +214,13 @@ public final class HoldfastChannel extends AbstractChannel {
   }
 
   /** Another channel is about to serve its connection. */
-  void markReplaced() { lastMisled = Scope.lastNumber(); }
+  void markReplaced() {
+    lastMisled = Scope.lastNumber();
+    input.refuseOpenSteps();
+  }
+
+  /** Whether that scope was made before this channel was. */
+  boolean isNewerThan(long scope) { return scope < builtIn; }
 
   boolean isRetired() { return retiring; }
 
@@ -230,9 +252,9 @@ public final class HoldfastChannel extends AbstractChannel {
 
   void closeInStep() {
     Scope scope = Scope.current();
-    if (!isActive()) return;
+    if (refuseIfMisled() || !isActive()) return;
     if (scope == null) {
-      new Scope(server, Scope.Cause.BEGUN, connection).run(this::closeInStep);
+      new Scope(server, Scope.Cause.CLOSING, connection).run(this::closeInStep);
       return;
     }
     boolean hasFailed = scope.connection() == connection && scope.lookForExceptionCaught();
@@ -250,6 +272,27 @@ public final class HoldfastChannel extends AbstractChannel {
     }
   }
 
+  /** Whether the current step may have found this channel before it was replaced. */
+  private boolean misleads() {
+    return Scope.current() != null && Scope.current().number() <= lastMisled;
+  }
+
+  /**
+   * The connection lives on, so such a step must not take it for closed, nor lose a write to it.
+   */
+  private boolean refuseIfMisled() {
+    if (!misleads()) return false;
+    Scope.current().refuse();
+    return true;
+  }
+
+  /** For another connection's misled step, the channel that has taken over, if it is there yet. */
+  private HoldfastChannel successor() {
+    if (!misleads() || Scope.current().connection() == connection) return null;
+    HoldfastChannel next = server.children().published(connection);
+    return next == this ? null : next;
+  }
+
   /** Makes the handlers give up the writes that they have queued. One of them may close again. */
   private void flushBeforeClose() {
     if (flushesForClose) return;
@@ -261,7 +304,7 @@ public final class HoldfastChannel extends AbstractChannel {
   /** Returns why it could not, or null. */
   private Throwable tryWrite(Object message) {
     Scope scope = Scope.current();
-    if (!isActive()) return new Closed();
+    if (refuseIfMisled() || !isActive()) return new Closed();
     if (scope == null) return refuseWrite();
     if (!(message instanceof ByteBuf bytes)) {
       var refusal = new UnsupportedOperationException("a pipeline must turn each message into a"

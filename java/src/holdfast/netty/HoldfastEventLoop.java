@@ -36,7 +36,7 @@ public final class HoldfastEventLoop extends SingleThreadEventLoop {
    * that step loses a race for a row. A crash before the commit loses it.
    */
   public void begin(Runnable task) {
-    Runnable inStep = () -> Timers.runInStep(server, 0, this, task);
+    Runnable inStep = () -> Timers.runInStep(server, this, task);
     executeOutsideSteps(() -> server.children().whenReady(inStep));
   }
 

@@ -66,6 +66,9 @@ final class Input {
     List.copyOf(open).forEach(each -> each.blameIfHeld(cause));
   }
 
+  /** Their messages may be on their way to handlers that are about to be removed. */
+  void refuseOpenSteps() { open.forEach(Scope::refuse); }
+
   /** For a pipeline that has been built again. */
   void load(Step step) {
     noted = !Notes.HOLDING.list(step, channel.connection()).isEmpty();

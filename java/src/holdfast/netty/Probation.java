@@ -142,9 +142,9 @@ final class Probation {
 
   private void putAside(long connection, Side side, Suspect suspect) {
     suspect.tally.passed.remove(connection);
-    // A session that has ended is no reason to stop serving the others, and would be at each start.
+    // Closed steps and timers that fail are no reason to stop serving, and would be at each start.
     boolean isNews = suspect.tally.failed.add(connection) && !suspect.wasCaught
-        && suspect.cause != Scope.Cause.CLOSED
+        && (suspect.cause == Scope.Cause.INPUT || suspect.cause == Scope.Cause.REPLAY)
         && !(suspect.cause == Scope.Cause.INPUT && knownToFail.contains(connection));
     if (isNews && side.stored.contains(connection)) suspect.tally.alarms++;
     setAside.put(connection, suspect);

@@ -183,7 +183,7 @@ final class Probes {
 
     private void noteOutput() {
       gave = true;
-      if (holding && input == null) onLateOutput.run();
+      if ((holding || hasSaved) && input == null) onLateOutput.run();
       holding = false;
     }
 
@@ -277,7 +277,7 @@ final class Probes {
     public void write(ChannelHandlerContext here, Object message, ChannelPromise promise) {
       flushOthers(here);
       super.write(here, message, promise);
-      if (!promise.isDone()) writer = Scope.current();
+      writer = Scope.current();
     }
 
     @Override

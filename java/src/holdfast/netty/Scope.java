@@ -34,6 +34,8 @@ final class Scope {
     DUE,
     /** A timer, or the application. */
     BEGUN,
+    /** A close that no handler's work goes with, so that it says nothing of the release. */
+    CLOSING,
     /** Something that has happened before, and is repeated to rebuild a pipeline. Never commits. */
     REPLAY;
 
@@ -48,6 +50,7 @@ final class Scope {
   private final Set<HoldfastChannel> touched = new LinkedHashSet<>(2);
   private final List<Runnable> beforeCommit = new ArrayList<>(2);
   private final List<Consumer<Boolean>> whenOver = new ArrayList<>(2);
+  private final List<Runnable> lastChecks = new ArrayList<>(0);
   private Step step;
   private int holds = 1;
   /** The holds whose tasks have yet to come from the application. */
@@ -121,181 +124,184 @@ final class Scope {
   }
 
   /** Fails the step if it waits for a task from the application. For any thread. */
-  void blameIfHeld(Throwable exception) {
-    runIfOpen(() -> {
-      synchronized (this) {
-        if (promised > 0) blame(exception);
+  void blameIfHeld(Throwable exception) { runIfOpen(() -> blameIfPromised(exception)); }
+
+  private synchronized void blameIfPromised(Throwable exception) {
+    if (promised > 0) blame(exception);
   }
-});
-}
 
-/** Makes the step end as if it had lost a race. */
-void refuse() { refused = true; }
+  /** Makes the step end as if it had lost a race. */
+  void refuse() { refused = true; }
 
-/** Runs the task in this scope, unless the scope has ended. For any thread. */
-void runIfOpen(Runnable task) {
-  synchronized (this) {
-    if (holds == 0) return;
-    holds++;
+  /** Runs the task in this scope, unless the scope has ended. For any thread. */
+  void runIfOpen(Runnable task) {
+    synchronized (this) {
+      if (holds == 0) return;
+      holds++;
+    }
+    run(task);
   }
-  run(task);
-}
 
-/** Makes the step roll back in the end, and blames nobody. */
-synchronized void fail() { failed = true; }
+  /** Makes the step roll back in the end, and blames nobody. */
+  synchronized void fail() { failed = true; }
 
-/** The same, and blames the step's own connection, in whichever pipeline it has failed. */
-synchronized void blame(Throwable exception) {
-  failed = true;
-  if (fault == null) fault = exception;
-}
-
-synchronized boolean failed() { return failed; }
-
-/**
- * Whether a handler's exceptionCaught is doing the work, or has passed some on. Netty gives a
- * handler its own exception directly, so only the stack shows it. It looks only while it matters.
- */
-boolean lookForExceptionCaught() {
-  boolean matters =
-      cause == Cause.REPLAY || cause == Cause.INPUT && server.probation().doubtsInput();
-  if (matters && !hasCaught) {
-    boolean found = StackWalker.getInstance().walk(frames
-        -> frames.limit(FRAMES_TO_SEARCH)
-            .anyMatch(frame -> frame.getMethodName().equals("exceptionCaught")));
-    if (found) hasCaught = true;
+  /** The same, and blames the step's own connection, in whichever pipeline it has failed. */
+  synchronized void blame(Throwable exception) {
+    failed = true;
+    if (fault == null) fault = exception;
   }
-  return hasCaught;
-}
 
-/** The action runs on the event loop once every task has run, unless the work has failed. */
-synchronized void beforeCommit(Runnable action) { beforeCommit.add(action); }
+  synchronized boolean failed() { return failed; }
 
-/** The action learns whether the step committed, on the event loop and in no scope. */
-synchronized void whenOver(Consumer<Boolean> action) { whenOver.add(action); }
+  /**
+   * Whether a handler's exceptionCaught is doing the work, or has passed some on. Netty gives a
+   * handler its own exception directly, so only the stack shows it. It looks only while it matters.
+   */
+  boolean lookForExceptionCaught() {
+    boolean matters =
+        cause == Cause.REPLAY || cause == Cause.INPUT && server.probation().doubtsInput();
+    if (matters && !hasCaught) {
+      boolean found = StackWalker.getInstance().walk(frames
+          -> frames.limit(FRAMES_TO_SEARCH)
+              .anyMatch(frame -> frame.getMethodName().equals("exceptionCaught")));
+      if (found) hasCaught = true;
+    }
+    return hasCaught;
+  }
 
-/** The action runs if the work succeeded and the store refused the commit. */
-void whenRefused(Runnable action) {
-  whenOver(committed -> {
-    if (!committed && !failed() && cause != Cause.REPLAY) action.run();
-  });
-}
+  /** The action runs on the event loop once every task has run, unless the work has failed. */
+  synchronized void beforeCommit(Runnable action) { beforeCommit.add(action); }
 
-/** A handler of that channel may have queued a write, so it is flushed before the end. */
-synchronized void touch(HoldfastChannel channel) { flushIsDue |= touched.add(channel); }
+  /** The action runs just before those, and in a replay too. */
+  synchronized void checkLast(Runnable action) { lastChecks.add(action); }
 
-/** A write has completed, and its listener may have made another. */
-synchronized void flushAgain() { flushIsDue = true; }
+  /** The action learns whether the step committed, on the event loop and in no scope. */
+  synchronized void whenOver(Consumer<Boolean> action) { whenOver.add(action); }
 
-/** Runs the task in this scope, and gives up one hold. */
-void run(Runnable task) {
-  Scope outer = CURRENT.get();
-  CURRENT.set(this);
-  boolean done = false;
-  try {
-    task.run();
-    done = true;
-  } finally {
-    CURRENT.set(null);
+  /** The action runs if the work succeeded and the store refused the commit. */
+  void whenRefused(Runnable action) {
+    whenOver(committed -> {
+      if (!committed && !failed() && cause != Cause.REPLAY) action.run();
+    });
+  }
+
+  /** A handler of that channel may have queued a write, so it is flushed before the end. */
+  synchronized void touch(HoldfastChannel channel) { flushIsDue |= touched.add(channel); }
+
+  /** A write has completed, and its listener may have made another. */
+  synchronized void flushAgain() { flushIsDue = true; }
+
+  /** Runs the task in this scope, and gives up one hold. */
+  void run(Runnable task) {
+    Scope outer = CURRENT.get();
+    CURRENT.set(this);
+    boolean done = false;
     try {
-      release(done);
+      task.run();
+      done = true;
     } finally {
-      CURRENT.set(outer);
+      CURRENT.set(null);
+      try {
+        release(done);
+      } finally {
+        CURRENT.set(outer);
+      }
     }
   }
-}
 
-private synchronized boolean keepPromise() {
-  if (!gaveUp) promised--;
-  return !gaveUp;
-}
-
-/**
- * The last hold passes to the event loop, and to each flush there, so that only the end has
- * none.
- */
-private void release(boolean done) {
-  boolean isOnLoop = server.loop().inEventLoop();
-  List<HoldfastChannel> toFlush = List.of();
-  synchronized (this) {
-    failed |= !done;
-    if (--holds > (failed ? promised : 0)) return;
-    gaveUp |= promised > 0;
-    promised = 0;
-    if (isOnLoop && flushIsDue) toFlush = List.copyOf(touched);
-    flushIsDue &= !isOnLoop;
-    holds = isOnLoop && toFlush.isEmpty() ? 0 : 1;
+  private synchronized boolean keepPromise() {
+    if (!gaveUp) promised--;
+    return !gaveUp;
   }
-  if (isOnLoop) {
-    flushOrFinish(toFlush);
-  } else {
-    releaseOnLoop();
+
+  /**
+   * The last hold passes to the event loop, and to each flush there, so that only the end has
+   * none.
+   */
+  private void release(boolean done) {
+    boolean isOnLoop = server.loop().inEventLoop();
+    List<HoldfastChannel> toFlush = List.of();
+    synchronized (this) {
+      failed |= !done;
+      if (--holds > (failed ? promised : 0)) return;
+      gaveUp |= promised > 0;
+      promised = 0;
+      if (isOnLoop && flushIsDue) toFlush = List.copyOf(touched);
+      flushIsDue &= !isOnLoop;
+      holds = isOnLoop && toFlush.isEmpty() ? 0 : 1;
+    }
+    if (isOnLoop) {
+      flushOrFinish(toFlush);
+    } else {
+      releaseOnLoop();
+    }
   }
-}
 
-private void releaseOnLoop() {
-  try {
-    server.loop().executeOutsideSteps(() -> release(true));
-  } catch (RejectedExecutionException stopped) {
-    if (step != null) step.rollBack();
+  private void releaseOnLoop() {
+    try {
+      server.loop().executeOutsideSteps(() -> release(true));
+    } catch (RejectedExecutionException stopped) {
+      if (step != null) step.rollBack();
+    }
   }
-}
 
-private void flushOrFinish(List<HoldfastChannel> channels) {
-  if (channels.isEmpty()) {
-    finish();
-  } else {
-    run(() -> channels.forEach(HoldfastChannel::flush));
+  private void flushOrFinish(List<HoldfastChannel> channels) {
+    if (channels.isEmpty()) {
+      finish();
+    } else {
+      run(() -> channels.forEach(HoldfastChannel::flush));
+    }
   }
-}
 
-private void finish() {
-  boolean committed = false;
-  try {
-    committed = cause != Cause.REPLAY && commit();
-  } finally {
-    if (step != null) step.rollBack();
-    judge(committed);
-    if (committed && step != null) Closes.of(step).forEach(server.children()::abandon);
-    for (Consumer<Boolean> action : whenOver) action.accept(committed);
+  private void finish() {
+    boolean committed = false;
+    try {
+      lastChecks.forEach(Runnable::run);
+      committed = cause != Cause.REPLAY && commit();
+    } finally {
+      if (step != null) step.rollBack();
+      judge(committed);
+      if (committed && step != null) Closes.of(step).forEach(server.children()::abandon);
+      for (Consumer<Boolean> action : whenOver) action.accept(committed);
+    }
   }
-}
 
-private boolean commit() {
-  try {
-    for (int i = 0; i < beforeCommit.size() && !failed; i++) beforeCommit.get(i).run();
-    return !failed && !refused && (step == null || step.commit());
-  } catch (RuntimeException exception) {
-    blame(exception);
-    return false;
+  private boolean commit() {
+    try {
+      for (int i = 0; i < beforeCommit.size() && !failed; i++) beforeCommit.get(i).run();
+      return !failed && !refused && (step == null || step.commit());
+    } catch (RuntimeException exception) {
+      blame(exception);
+      return false;
+    }
   }
-}
 
-private void judge(boolean committed) {
-  if (fault != null) {
-    server.probation().failed(cause, connection, fault);
-  } else if (committed || cause == Cause.REPLAY && !failed) {
-    server.probation().passed(cause, connection);
+  private void judge(boolean committed) {
+    if (fault != null) {
+      server.probation().failed(cause, connection, fault);
+    } else if (committed || cause == Cause.REPLAY && !failed) {
+      server.probation().passed(cause, connection);
+    }
   }
-}
 
-/** One that is collected unused can never be given its task, so its step fails. */
-private final class Hold implements Executor {
-  private final AtomicBoolean used = new AtomicBoolean();
-  private final Cleaner.Cleanable watch = CLEANER.register(this, failUnless(used));
+  /** One that is collected unused can never be given its task, so its step fails. */
+  private final class Hold implements Executor {
+    private final AtomicBoolean used = new AtomicBoolean();
+    private final Cleaner.Cleanable watch = CLEANER.register(this, failUnless(used));
 
-  @Override
-  public void execute(Runnable task) {
-    if (used.getAndSet(true)) throw new IllegalStateException("a hold runs only one task");
-    watch.clean();
-    Reference.reachabilityFence(this);
-    if (keepPromise()) run(task);
+    @Override
+    public void execute(Runnable task) {
+      if (used.getAndSet(true)) throw new IllegalStateException("a hold runs only one task");
+      watch.clean();
+      Reference.reachabilityFence(this);
+      if (keepPromise()) run(task);
+    }
   }
-}
 
-private Runnable failUnless(AtomicBoolean used) {
-  return () -> {
-    if (!used.get()) blameIfHeld(new IllegalStateException("a held step was never given its task"));
-  };
-}
+  private Runnable failUnless(AtomicBoolean used) {
+    return () -> {
+      if (!used.get())
+        blameIfHeld(new IllegalStateException("a held step was never given its task"));
+    };
+  }
 }

@@ -67,7 +67,7 @@ final class Submitted<V> extends DefaultPromise<V> {
     } catch (Exception | Error failure) {
       Scope scope = Scope.current();
       if (scope != null) {
-        scope.beforeCommit(() -> {
+        scope.checkLast(() -> {
           if (!isHeeded) scope.blame(failure);
         });
       }

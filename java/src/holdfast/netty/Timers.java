@@ -44,16 +44,28 @@ final class Timers {
   }
 
   /** Runs the task in a new step, and again on that executor if the step loses a race. */
-  static void runInStep(
-      HoldfastServerChannel server, long connection, EventExecutor executor, Runnable task) {
+  static void runInStep(HoldfastServerChannel server, EventExecutor executor, Runnable task) {
+    runInStep(server, 0, 0, executor, task);
+  }
+
+  /** {@code setIn} is the number of the scope that set the timer. */
+  private static void runInStep(HoldfastServerChannel server, long connection, long setIn,
+      EventExecutor executor, Runnable task) {
+    // Its handler has been replaced, and the new one has set timers of its own.
+    HoldfastChannel child = server.children().published(connection);
+    if (child != null && child.isNewerThan(setIn)) return;
     Scope scope = new Scope(server, Scope.Cause.BEGUN, connection);
-    scope.whenRefused(() -> {
+    Runnable again = () -> {
       if (!server.isActive() || connection != 0 && server.channel(connection) == null) return;
       try {
-        executor.execute(() -> runInStep(server, connection, executor, task));
+        executor.execute(() -> runInStep(server, connection, setIn, executor, task));
       } catch (RejectedExecutionException stopped) {
         Log.warn("A timer's step lost a race, and its executor has stopped", stopped);
       }
+    };
+    scope.whenRefused(() -> {
+      if (server.isActive())
+        server.loop().executeOutsideSteps(() -> server.children().whenReady(again));
     });
     scope.run(task);
   }
@@ -64,7 +76,8 @@ final class Timers {
     if (scope == null || scope.cause().isConsumed()) return task;
     HoldfastServerChannel server = scope.server();
     long connection = scope.connection();
-    Runnable timer = () -> runInStep(server, connection, executor, task);
+    long setIn = scope.number();
+    Runnable timer = () -> runInStep(server, connection, setIn, executor, task);
     return () -> {
       if (server.children().isReady()) {
         timer.run();
