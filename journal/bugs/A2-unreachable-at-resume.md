@@ -22,3 +22,4 @@ other reasons, such as a rule that rejects the replayed SYN, still end with the 
 
 **What is left.** A peer that stays unreachable for longer is reset, and so is an upstream after one hold time. That one is left out on
 purpose: after a change of the host's address its attempts fail in the same way, and the application has to learn that it must connect again.
+A connection that opened during the outage is also still reset after one hold time, which is [Z4](Z4-new-connection-unreachable-at-resume.md).

@@ -47,3 +47,21 @@ def test_a_peer_that_is_dialling_from_its_old_port_connects_after_a_reboot(rig, 
     assert select.select([], [peer], [], 10)[1]
     assert peer.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
     app.accept()
+
+
+@known_issue("Z4", "the hold of a connection that opened in the outage is not prolonged",
+             timing=True)
+def test_a_peer_that_connected_in_the_outage_and_is_then_unreachable_is_served_later(rig):
+    hold = 6
+    rig.start_daemon(hold_seconds=hold)
+    gateway = rig.start_gateway(workers=1)
+    older = rig.terminal()
+    older.exchange()
+    gateway.kill()
+    newer = rig.terminal()
+    rig.net.host.ip(f"route add throw {TERMINAL}")
+    rig.start_gateway(workers=1)
+    time.sleep(hold + 2)
+    rig.net.host.ip(f"route del throw {TERMINAL}")
+    older.exchange()
+    newer.exchange()
