@@ -131,3 +131,17 @@ def test_a_download_to_a_tinier_window_keeps_its_pace_after_a_table_loss(link, s
     stage.suffer("crash-then-table-lost")
     talk.app_writes(10_000)
     wait_until(lambda: len(peer.stream) == 10_200, "the output", PROMPTLY)
+
+
+@known_issue("N13", "the peer takes a late commit for a round trip, and sets its timer by it",
+             timing=True)
+def test_late_commits_do_not_slow_the_recovery_from_a_table_loss(stage):
+    talk = stage.open(options=[(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")])
+    talk.exchange(100_000, 0)
+    talk.peer_sends(60_000)
+    talk.app_reads(60_000)
+    for step in range(1, 31):  # Each ACK restarts the peer's timer, and gives it an older sample.
+        talk.app_commits(talk.committed + 1500)
+        time.sleep(step * 0.015)
+    stage.suffer("table-lost-then-crash")
+    talk.exchange(0, 0, timeout=PROMPTLY)

@@ -2,6 +2,7 @@
 import contextlib
 import itertools
 import random
+import re
 import socket
 import struct
 import threading
@@ -100,6 +101,30 @@ def take_lost_input(talk):
     talk.read = talk.committed = talk.sent
 
 
+def has_inflated_timer(peer):
+    """It has taken late commits for round trips. The path's own is under a tenth of a second."""
+    timers = timers_of(peer)
+    return timers.round_trip > 1 and timers.timeout > 15
+
+
+def verify_unless_timer_is_inflated(talk):
+    """Returns False if only the input missed the limit, and its sender had an inflated timer. That
+    input must still arrive by the timer, and the peer must have seen no more than a stall."""
+    was_inflated = has_inflated_timer(talk.peer)
+    try:
+        talk.verify()
+    except AssertionError as error:
+        only_input_is_late = (re.match(r"waited \S+ s for input to ", str(error)) and
+                              talk.received == talk.session.acknowledged() == talk.written)
+        if not (only_input_is_late and (was_inflated or has_inflated_timer(talk.peer))):
+            raise
+        take_lost_input(talk)
+        talk.trace().assert_no_ack_past(talk.session.progress()[0])
+        talk.trace().assert_only_stalled()
+        return False
+    return True
+
+
 @pytest.mark.parametrize("seed", range(24))
 def test_a_random_walk_keeps_the_promises(rig, seed):
     dice = random.Random(seed)
@@ -120,10 +145,13 @@ def test_a_random_walk_keeps_the_promises(rig, seed):
             time.sleep(dice.choice([0, 0, 0.003]))
         stage.suffer(dice.choice(FAULTS), dice.choice([0, 0, 0.3]))
     detour.loss = 0
+    in_time = []
     with relieving_throttled_peers(talks):
         for talk in talks:
             talk.session.pause(False)
             talk.app_commits()
             if "timestamps" not in offered:
                 take_lost_input(talk)
-            talk.verify()
+            in_time.append(verify_unless_timer_is_inflated(talk))
+    if not all(in_time):
+        pytest.xfail("N13: the peer takes a late commit for a round trip, and sets its timer by it")
