@@ -26,3 +26,14 @@ or about 0.7 s if it answers no probe. A reply does not wait, but the rest of a 
 **What is left.** If the table is lost after the commit and before the ACK has arrived, the record says that all is acknowledged, and so does
 the new table. A lower ACK could be an old one, whose window a peer ignores. lwIP with timestamps is not covered either.
 `test_lwip_outlasts_the_loss_of_every_early_window_update` is expected to fail.
+
+**Measured cost.** This fix was timed together with all the others from 563a749 to b8e37a6, in turn on an idle machine of 32 cores, three runs each. No run lost a session or broke a promise.
+
+| | 563a749 | b8e37a6 |
+|---|---|---|
+| `scenarios/tollgate.toml`, the worst fault's resume p99.9, s | 0.41, 0.40, 0.38 | 0.42, 0.40, 0.41 |
+| Its CPU seconds for each Gbit | 5.3, 5.2, 5.2 | 5.3, 5.1, 4.8 |
+| `scenarios/wan.toml`, resume p99.9 after 4 s | 1.50, 1.27, 1.51 | 1.57, 1.57, 1.15 |
+| The same after 20 s | 1.26, 1.08, 1.54 | 1.01, 1.17, 1.15 |
+
+The differences are within the spread of the runs. Both builds miss the 1.09 s that is required on the shared link.

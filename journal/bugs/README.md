@@ -46,11 +46,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [L7](L7-one-store-stalls-another.md). One store's stalled database holds up another store's replies in the same process
 - [L10](L10-close-never-completes.md). Closing an unreachable terminal does not bring `channelInactive`
 - [N11](N11-old-record-delays-a-reset.md). In an outage, an earlier session's record keeps a lost peer from its RST
+- [N13](N13-late-commits-inflate-the-timer.md). Late commits lengthen a peer's timer, and input that is lost with the table then waits for it
 - [P4](P4-full-btrfs-kills-the-worker.md). On a full btrfs disk the worker dies of SIGBUS over and over
 - [R4](R4-long-reply-waits.md). In a paced recovery, the end of a long reply waits for every other session
 - [U7](U7-keep-alives-reset-idle-terminals.md). A decoder of bytes that skips keep-alives has its idle sessions reset by a restart
 - [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
 - [X8](X8-stop-of-a-hung-worker.md). A stop exits with 0 although a worker had to be killed
+- [Z4](Z4-new-connection-unreachable-at-resume.md). A connection that opened during the outage is reset if its peer is then unreachable for the hold time
 
 ## Partly fixed
 
@@ -99,6 +101,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [U9](U9-rebuild-stalls-everyone.md). A pipeline that was built again stalled every session
 - [U11](U11-flags-replace-the-descriptor.md). Asking for all flags in C replaces the descriptor under a loop that only reads
 - [V8](V8-lost-records-unreported.md). A restore reported too few lost records
+- [Y1](Y1-two-steps-undo-each-other.md). Two slow steps could undo each other for ever
 
 ## Fixed
 
@@ -338,6 +341,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [X5](X5-note-outlives-rollback.md). A note outlived a rollback to 0.3.0, and let an unfit takeover through
 - [X6](X6-wrong-service-delays-rows.md). A mistaken start's hold time delayed every stored row
 - [X7](X7-fenced-owner-after-a-daemon-restart.md). A session was offered as new although its fenced owner could still confirm it
+- [Y2](Y2-message-dropped-by-a-replaced-pipeline.md). Messages fell off the end of a pipeline that had been replaced
+- [Y3](Y3-hang-ups-acquit-a-bad-release.md). Hang-ups made a bad release's timers seem sound
+- [Y4](Y4-timers-stop-every-start.md). Four timers that failed stopped every start
+- [Y5](Y5-saved-batch-lost-by-a-timer.md). A saved batch that a timer ended was lost in a race
+- [Y6](Y6-closed-step-overtakes-loading.md). A closed step that came again overtook the loading of its pipeline
+- [Y7](Y7-failed-load-goes-unseen.md). A submitted task that failed to load a session went unseen
+- [Y8](Y8-batched-write-sent-twice.md). A write that a handler had queued and called done was sent twice
 - [Z1](Z1-lost-address-prolongs-the-hold.md). If the host has lost the service's address, reachable terminals get no RST when the hold ends
 - [Z2](Z2-absent-terminal-slows-its-worker.md). A terminal that is switched off at a restart slows its worker for 15 minutes
 - [Z3](Z3-kept-byte-delays-a-request.md). The wait for the last byte's ACK delays a request that is written in two parts
