@@ -29,3 +29,5 @@ on the host, but the test allows no loss. That is unchanged, so the soak must no
 `test_the_daemons_absence_does_not_use_up_the_hold_time` timed out once. A daemon that returns gives each held session 20 s, and the test waited for that reset with the harness's usual 20 s, which began a second later. So it allowed a loaded daemon one second, by accident. It now allows the usual time after those 20 s.
 
 `test_flushed_firewall_rules_come_back` failed once in a guest, because of a real bug, [N14](N14-damage-taken-for-the-original.md).
+
+`test_the_old_release_takes_the_sessions_back_from_one_that_throws` read the unfit worker's log as soon as the standby had answered. That worker gives up its store first and logs its reason afterwards, and the line was there when the test was torn down. The test now waits for the line. So do eight others that read a log just after an event on the wire.

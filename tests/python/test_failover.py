@@ -71,4 +71,4 @@ def test_the_old_release_takes_the_sessions_back_from_one_that_throws(host):
     wait_until(lambda: "serving with" in unfit.output())
     start(host, "none", "standing by")
     echo(peers)
-    assert "held for a rollback" in unfit.output()
+    wait_until(lambda: "held for a rollback" in unfit.output())

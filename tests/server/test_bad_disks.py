@@ -107,7 +107,7 @@ def test_flipped_bit_resets_its_session_alone(rig, serving):
     gateway = rig.start_gateway()
     assert expect_reset(terminals[0].socket) == b""
     exchange_all(terminals[1:])
-    assert "the store is damaged" in gateway.output()
+    wait_until(lambda: "the store is damaged" in gateway.output())
 
 
 def test_unreadable_store_does_not_stop_the_others(rig):
@@ -120,7 +120,7 @@ def test_unreadable_store_does_not_stop_the_others(rig):
         (rig.dir / "store/store-1" / name).write_bytes(b"\xff" * 5000)
     gateway = rig.start_gateway(workers=1)
     assert {survives(terminal) for terminal in terminals} == {True, False}
-    assert "damaged" in gateway.output()
+    wait_until(lambda: "damaged" in gateway.output())
 
 
 @pytest.mark.parametrize("condition", ["full", "stalled", "failing"])

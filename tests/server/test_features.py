@@ -148,7 +148,7 @@ def test_a_message_that_crashes_the_handler_costs_only_its_session(bed, stored, 
     for poisoner in poisoners:
         assert expect_reset(poisoner.socket) == b""
     assert [other.ask("count") for other in others] == ["2"] * 10
-    assert "keeps taking the process down" in bed.process.output()
+    wait_until(lambda: "keeps taking the process down" in bed.process.output())
     assert bed.process.output().count("was killed by signal") == {"crash": 6, "die": 24}[poison]
 
 

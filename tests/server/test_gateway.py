@@ -109,7 +109,7 @@ def test_sessions_past_the_descriptor_limit_are_refused_and_the_rest_go_on(rig):
     terminals = connect_all(rig, 100)
     with pytest.raises(ConnectionResetError):
         rig.connect().recv(1)
-    assert "descriptor limit" in gateway.output()
+    wait_until(lambda: "descriptor limit" in gateway.output())
     gateway.kill()
     rig.start_gateway(workers=1, preexec_fn=few_descriptors)
     exchange_all(terminals)

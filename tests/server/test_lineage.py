@@ -416,7 +416,7 @@ def test_a_session_whose_only_image_is_damaged_is_reset_at_once(rig):
     bed.start()
     assert expect_reset(victim.socket) == b""
     assert other.ask("count") == "3"
-    assert "resetting 1 sessions" in bed.process.output()
+    wait_until(lambda: "resetting 1 sessions" in bed.process.output())
 
 
 def test_sessions_end_after_the_service_has_moved_to_another_port(rig):

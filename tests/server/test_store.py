@@ -175,7 +175,7 @@ def test_past_the_memory_budget_the_largest_sessions_are_reset(rig):
         wait_until(lambda: is_settled(terminal.socket))
     small[0].socket.sendall(rest)
     exchange_all(small)
-    assert "all sessions together may hold 2097152" in gateway.output()
+    wait_until(lambda: "all sessions together may hold 2097152" in gateway.output())
     for terminal, last in zip(large, unsent):
         with contextlib.suppress(ConnectionError):
             terminal.socket.sendall(last)

@@ -25,7 +25,7 @@ def test_a_worker_is_restarted_whatever_status_it_exits_with(rig, daemon, status
     terminal = Client(rig.connect())
     first = terminal.ask("one")
     assert terminal.ask(f"exit {status}") not in ("", first)
-    assert f"exited with status {status}" in server.output()
+    wait_until(lambda: f"exited with status {status}" in server.output())
 
 
 def test_a_retired_store_gets_a_worker_again_once_a_standby_has_served_it(rig, daemon):

@@ -164,7 +164,7 @@ def test_client_certificates_are_required_and_verified(rig, site, version):
                      site.authority.issue("till.example", lifetime=-DAY)):
         with pytest.raises(ConnectionError):
             site.terminal(version, identity)
-    assert "TLS failed" in gateway.output()
+    wait_until(lambda: "TLS failed" in gateway.output())
     gateway.kill()
     site.start_gateway(*flags)
     terminal.exchange()
