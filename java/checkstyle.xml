@@ -8,6 +8,11 @@
     <module name="IllegalImport">
       <property name="illegalPkgs" value="sun, jdk.internal, java.lang.reflect, io.netty.util.internal"/>
     </module>
+    <!-- Only a decoder's fields show whether it holds input that a crash would lose. -->
+    <module name="SuppressionXpathSingleFilter">
+      <property name="files" value="netty/Layout\.java$"/>
+      <property name="message" value="Illegal import - java\.lang\.reflect\."/>
+    </module>
     <module name="AvoidStarImport"/>
     <module name="RedundantImport"/>
     <module name="UnusedImports"/>

@@ -7,6 +7,7 @@
 //   switch:   reverse ID   issuer: reversed ID
 //
 // A payment is debited at most once. Unless its terminal gets the approval, it is then reversed.
+// An ID names one payment for all terminals, and is declined while another with it is under way.
 #include <holdfast/steps.hpp>
 #include <iostream>
 #include <thread>
@@ -52,7 +53,8 @@ class Switch {
     const auto [what, id] = split(step.body());
     if (what != "pay" || id.size() > kLongestId) {
       step.abort(step.connection());
-    } else if (step.send_body(steps_.upstream(), "debit " + id)) {
+    } else if (!step.get("open " + id) && !step.get("undo " + id) &&
+               step.send_body(steps_.upstream(), "debit " + id)) {
       step.put("open " + id, std::to_string(step.connection()), timeout_);
     } else {
       step.send_body(step.connection(), "declined " + id);

@@ -325,10 +325,9 @@ int holdfast_stream_status(const holdfast_stream* stream);
 /* A descriptor to poll for reading, made by the first call. It is readable when
  * holdfast_stream_pump() is due for any reason. It is not the socket, and is never writable. */
 int holdfast_stream_event_fd(holdfast_stream* stream);
-/* The same, but it is closed with the socket, and is new after each resume. -ENOTCONN until the
- * stream is resumed, and once it has a status. It becomes the socket itself once you have been told
- * HOLDFAST_STREAM_WANTS_WRITE after the input's end, so that it can be polled for writing. So it is
- * only for loops on poll() or select() that do so. */
+/* The same, but it is writable too whenever it is readable, is closed with the socket, and is new
+ * after each resume. -ENOTCONN until the stream is resumed, and once it has a status. The first
+ * call in a process starts a thread. */
 int holdfast_stream_fd(const holdfast_stream* stream);
 /* The same events without a descriptor: that epoll set reports `key`, edge-triggered. */
 int holdfast_stream_watch(holdfast_stream* stream, int epoll, uint64_t key);

@@ -25,6 +25,7 @@ enum class Mark : std::uint64_t {
   // The same, of the last copy to be displaced while that note stood.
   second_change = 0x4846'4449'5332'4348,
   second_sequence = 0x4846'4449'5332'5351,
+  newest_session = 0x4846'4e45'5745'5354,  // The time of the latest ticket in any stale copy.
 };
 
 // No call waits. For a plain owner, each does nothing and gives zero.
@@ -41,6 +42,9 @@ class StoreMarks {
   [[nodiscard]] std::chrono::seconds hold_time() const;
   // The longest that this ticket's session may be held, by this service or by another.
   [[nodiscard]] std::chrono::seconds longest_hold(const Ticket& ticket) const;
+
+  // In milliseconds since 1970.
+  [[nodiscard]] static std::uint64_t made_at(const Ticket& ticket);
 
   // For a store that is stale or damaged: resets the sessions that it has claimed and now lacks.
   // Gives how many.

@@ -94,7 +94,9 @@ class Stream {
   class Socket {
    public:
     explicit Socket(Impl& stream) : stream_(stream) {}
-    // As event_fd(), but it is closed with the socket, and is new after each resume().
+    // Stands in for the socket in any loop. It is both readable and writable when pump() is due, is
+    // closed with the socket, and is new after each resume(). It is one more open file, and the
+    // first in a process starts a thread, so event_fd() and watch() are cheaper.
     [[nodiscard]] int fd() const;
     [[nodiscard]] int fd_for_polling() const { return fd(); }
 
@@ -140,9 +142,11 @@ class Stream {
   // Errc::finished once both directions have ended, all input is consumed, that is confirmed, and
   // the peer has all output. Errc::crashes_application if the process kept dying between this
   // Stream's input() and the next snapshot() or pump(), with nothing consumed durably. The same
-  // goes for deaths during a save that had no other Stream's snapshot, except that input() is first
-  // empty until another Stream has consumed something, or for a minute. If the session broke but
-  // did not end (Errc::try_again), resume() takes this Stream again.
+  // goes for deaths during its save. Unless they were faults such as SIGSEGV, the last one counts
+  // only once another Stream has consumed something, and input() is empty for up to 10 s while it
+  // waits for that. With up to three suspects, a death in a handler then counts all the same. The
+  // Streams of a batch that keeps failing are first shown their input at different times. If the
+  // session broke but did not end (Errc::try_again), resume() takes this Stream again.
   [[nodiscard]] std::error_code error() const;
 
   // True until a TLS handshake is complete. Nothing limits how long that takes, but your abort().
@@ -156,10 +160,9 @@ class Stream {
   // Input waits although the socket may not show it, because it was in the row or came during the
   // outage. Treat it as an event: pump(), and look at input().
   [[nodiscard]] bool readable() const;
-  // Whether confirmed output waits for the socket, or the Stream is readable(). Only a loop that
-  // polls session()->fd() for writing needs it. Such a loop stops polling for reading once the
-  // input has ended, so if this is true then, that number becomes the socket itself. Never write to
-  // it.
+  // For a level-triggered loop, which should poll session()->fd() for writing while this is true.
+  // That is while confirmed output waits for the socket, while readable(), and from the end of both
+  // directions until the Stream has finished.
   [[nodiscard]] bool wants_write() const;
   // Poll this for reading, always, by level or by edge. It is readable when pump() is due for any
   // reason, is never writable, and is the same before and after resume(). It is one more open file
@@ -171,8 +174,10 @@ class Stream {
 
   // The unconsumed input. Valid until the next call that is not const, other than send().
   [[nodiscard]] std::string_view input() const;
-  // The whole message that input() starts with, if there is one and no error(). It is not consumed.
-  // Input that breaks the framing's rule or limit resets the session, with the reason in error().
+  // The whole message that input() starts with, if there is one. It is not consumed. Input that
+  // breaks the framing's rule or limit resets the session, with the reason in error(). Messages
+  // that were waiting are still given after a reset or a time-out, since the peer may have been
+  // acknowledged for them, but not after abort() or an error that casts doubt on the row.
   [[nodiscard]] Frame message(const Framing& framing);
   // Throws std::out_of_range for more than input() has.
   void consume(std::size_t size);
@@ -210,7 +215,8 @@ class Stream {
   // back to the last confirmed one. No input is lost.
   void roll_back();
 
-  // Resets the connection; delete the row next. It does nothing if there is no session().
+  // Resets the connection and drops its waiting messages; delete the row next. It does nothing
+  // while the Stream waits to be resumed.
   void abort() noexcept;
   // The same, with or without a session(). Throws what Owner::abandon() does.
   void abandon(Owner& owner);

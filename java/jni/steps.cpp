@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bridge.hpp"
+#include "holdfast/steps_layer.h"
 #include "holdfast_Native.h"
 
 using namespace holdfast::java;
@@ -90,15 +91,21 @@ jlong Java_holdfast_Native_upstream(JNIEnv* /*env*/, jclass /*unused*/, jlong st
   return static_cast<jlong>(holdfast_steps_upstream(steps_of(steps), index));
 }
 
-jbyteArray Java_holdfast_Native_peer(JNIEnv* env, jclass /*unused*/, jlong steps,
-                                     jlong connection) {
+jbyteArray Java_holdfast_Native_address(JNIEnv* env, jclass /*unused*/, jlong steps,
+                                        jlong connection, jboolean own) {
   return guarded(env, [&]() -> jbyteArray {
-    std::array<char, HOLDFAST_ADDRESS_SIZE> peer{};
-    const int result = holdfast_steps_peer(steps_of(steps), connection, peer.data());
+    std::array<char, HOLDFAST_ADDRESS_SIZE> address{};
+    const auto get = own == JNI_TRUE ? holdfast_steps_local : holdfast_steps_peer;
+    const int result = get(steps_of(steps), connection, address.data());
     if (result == -ENOTCONN) return nullptr;
     check(env, result);
-    return array_of(env, peer.data());
+    return array_of(env, address.data());
   });
+}
+
+jlong Java_holdfast_Native_uncommitted(JNIEnv* /*env*/, jclass /*unused*/, jlong steps,
+                                       jlong connection) {
+  return static_cast<jlong>(holdfast_steps_uncommitted(steps_of(steps), connection));
 }
 
 jlongArray Java_holdfast_Native_connections(JNIEnv* env, jclass /*unused*/, jlong steps) {
@@ -146,6 +153,10 @@ void Java_holdfast_Native_close(JNIEnv* env, jclass /*unused*/, jlong step, jlon
 
 void Java_holdfast_Native_abort(JNIEnv* env, jclass /*unused*/, jlong step, jlong connection) {
   guarded(env, [&] { check(env, holdfast_step_abort(step_of(step), connection)); });
+}
+
+void Java_holdfast_Native_breakOff(JNIEnv* env, jclass /*unused*/, jlong step, jlong connection) {
+  guarded(env, [&] { check(env, holdfast_step_break_off(step_of(step), connection)); });
 }
 
 void Java_holdfast_Native_put(JNIEnv* env, jclass /*unused*/, jlong step, jbyteArray key_array,

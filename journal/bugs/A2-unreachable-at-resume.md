@@ -1,6 +1,6 @@
 # A2. Idle peers that are unreachable at a restart are reset when the hold ends
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the core on unusual networks, by a model that had not written it.
 
@@ -20,6 +20,9 @@ other reasons, such as a rule that rejects the replayed SYN, still end with the 
 
 **Cost.** A terminal on the host's own link that is switched off at a restart stays held for 15 minutes, where it was one.
 
-**What is left.** A peer that stays unreachable for longer is reset, and so is an upstream after one hold time. That one is left out on
-purpose: after a change of the host's address its attempts fail in the same way, and the application has to learn that it must connect again.
-A connection that opened during the outage is also still reset after one hold time, which is [Z4](Z4-new-connection-unreachable-at-resume.md).
+**Upstreams** were left out at first, because after a change of the host's address their attempts fail in the same way, and the application has to learn
+that it must connect again. Since [Z1](Z1-lost-address-prolongs-the-hold.md) the filter tells those cases apart, so upstreams are treated alike.
+`test_an_upstream_is_resumed_later` in `tests/hosts/test_unreachable_peers.py` failed without that. The application then cannot dial that upstream anew for up to 15
+minutes, while there is no route to it. For connections that opened during the outage, see [Z4](Z4-new-connection-unreachable-at-resume.md).
+
+**The 15 minutes** are a stated limit, after which promise 4 applies. Without one, a terminal that is gone for good would stay held for ever, since a held session has no keep-alives.

@@ -10,6 +10,7 @@ Status: partly fixed
 
 **Fix.** SACK is now offered by default, for [R1](R1-stale-retry-clock.md), and the finder's script then takes at most 1.0 s. A peer that offers no SACK is as slow as before.
 
-**Test.** `test_sack_is_agreed_unless_the_service_turns_it_off` in `tests/wire/test_handshake.py` holds the default. None measures the wait. With
+**Test.** `test_sack_is_agreed_unless_the_service_turns_it_off` in `tests/wire/test_handshake.py` holds the default. With
 `sack = false` the finder's script still waits 4 to 6 s. Four versions of an expected-failure test, with uploads of up to 30 MB through a
-resize on a 100 ms link, did not show the wait, so none was kept. [A3's](A3-hole-at-restart.md) shows the same recovery after a crash.
+resize on a 100 ms link, did not show the wait. With a paced upload, `test_an_upload_without_sack_keeps_its_pace_through_a_resize` in
+`tests/known/test_waits.py` showed it in two runs of four, and is expected to fail. [A3's](A3-hole-at-restart.md) shows the same recovery after a crash.

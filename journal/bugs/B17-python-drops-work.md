@@ -10,4 +10,4 @@ An `async def on_message` was accepted. Calling it runs nothing, so each message
 A `with steps.begin()` block that lost a race for a row ended normally, with no effect, because `__exit__` ignored the commit's result. That is
 right for a step that comes again, and a begun step does not. Its block now raises `Error`, with `EAGAIN` after a race and `ESHUTDOWN` after a stop.
 `test_a_block_whose_begun_step_takes_no_effect_raises` in the same file shows it. The cost is that a thread which begins steps must expect that
-exception at a stop.
+exception at a stop. Both tests were seen to fail without their fixes.

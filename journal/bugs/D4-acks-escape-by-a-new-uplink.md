@@ -21,7 +21,12 @@ process and no rule, and a socket keeps its group's programs alive, so the FIN o
 meets it too. The program drops a TCP segment whose port the rules have not hidden, if its socket is
 Holdfast's and its interface is not one that the last daemon covered. With the rules in place it therefore
 drops nothing. The daemon names the sockets in a map of socket storage, which a listener passes on, because
-another program may use the same bit of the mark.
+another program may use the same bit of the mark. [Q21](Q21-guard-open-after-a-canary.md) and
+[Q26](Q26-guard-misses-older-sockets.md) say how it learns which are sessions'.
+
+A group that holds the daemon too, such as a login's or the whole machine's, was at first left alone, because
+the guards of short-lived network namespaces would pile up on it. A machine or container has only one first
+namespace, so the daemon of that one now guards such a group, and `detach` takes the guard off again.
 
 `tests/qemu/test_exit_guard.py` shows it in IPv4 and IPv6, on Linux 6.1 and 6.12. It runs in a guest, since
 it makes control groups. It also shows that the old uplink goes on working, that a later daemon updates the
@@ -32,15 +37,35 @@ daemon for each socket that it protects. Neither was measured.
 
 ## What is left
 
-- A gateway in the daemon's own control group, or in one above it, gets no guard. That group is the whole
-  machine's or a login's, and programs would pile up on it. Nor does one whose group the daemon cannot
-  reach, as from another container or with version 1 of control groups.
+- A gateway gets no guard if the daemon cannot reach its group, as from another container or with version 1
+  of control groups. Nor does it if both are in one group, and in a network namespace that is not the first.
 - TIME-WAIT sends without the socket, and so outside the group.
-- A host that serves unprotected connections lets segments out by the interfaces that it left uncovered.
-- If every hook is lost with the daemon, the next one has new maps, and guards only new sockets.
+- Input that comes with a handshake's last ACK can be acknowledged by an interface that `interfaces` leaves
+  out, if the route has moved there since the SYN-ACK.
 
 The first is shown by `test_nothing_uncommitted_is_acknowledged_by_a_new_uplink` in `tests/known`, which is
 expected to fail.
+
+## Why the rest is not fixed
+
+The application reads from the socket before it commits, so the socket's RCV.NXT is ahead of the commit point,
+and any segment of its own says so. Nothing on the input side can undo that. A guard must therefore stand
+between the socket and an interface that did not exist when the daemon last ran, and must know that interface.
+Linux has four such places: the control group, netfilter, the routing rules and the IPsec policies. The fault
+empties netfilter, and the routing rules and policies fail as described below. Without the control group, it is
+the same position as when root removes both hook and ruleset with no daemon, and the next daemon resets those sessions likewise.
+
+That leaves what the control group could still do, all judged by reading:
+
+- A shared group in a later namespace could be guarded, but a group holds 64 programs, and nothing tells a
+  daemon that another namespace has gone. After 64 such namespaces, nothing else could attach there, systemd
+  included. This is a daemon and a gateway started by hand from one login, since units have groups of their own.
+- TIME-WAIT never meets a group's program.
+- A socket that the handshake's last ACK makes has only its listener's flag, and acknowledges that segment's input
+  before the filter can see it. If the guard refused all such sockets the uncovered interface, plain connections
+  would stall with no fault. If the filter cut that input off, a peer whose bare ACK was lost would wait a time-out more.
+
+So no guard that we know of closes these. The last design below might, and is the one fix that is still untried.
 
 ## What failed
 
@@ -52,9 +77,13 @@ cure: when the gateway is killed the table goes with it, and the orphaned socket
 everything that was read. A table that a frozen gateway kept could also be neither changed nor removed
 by any later daemon or by `detach`.
 
+IPsec policies were tried next, in `ipsec_policy.py` there: one allows the mark on each covered interface, and the
+last blocks it. That works for IPv4, but IPv6 does not tell a policy the interface, and is blocked everywhere. The
+policies also cannot stand down while the rules are in place. So with no fault at all they blocked a segment that a
+rule of the host's would have moved to a covered interface, and sent clear text on a host whose default is to block it.
+
 The other places were ruled out by reading. A table with `persist` loses its protection with its owner.
-An IPsec policy that blocks by mark needs exceptions by interface, which would bypass the host's own
-policies. A routing rule would have to repeat all of the host's. The filter cannot look a route up
+A routing rule would have to repeat all of the host's. The filter cannot look a route up
 without a helper that needs the GPL declared, and could in any case act only on input that has yet to
 reach the socket. A program on the root control group would run
 for every socket of every container on the machine. A netfilter link in BPF needs Linux 6.4, and the GPL to

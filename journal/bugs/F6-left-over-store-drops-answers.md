@@ -16,7 +16,7 @@ their later input.
 **Options that lost.** Ending our output and reading on loses the answers of an upstream that stops at a FIN. Any longer grace is still a guess, and one that
 counts from the last traffic never ends on a link with heartbeats.
 
-**Tests.** `test_late_answers_reach_a_gateway_that_now_has_fewer_workers` in `tests/server/test_upstreams.py`. The test of a spare store in
+**Tests.** `test_late_answers_reach_a_gateway_that_now_has_fewer_workers` in `tests/server/test_upstreams.py`, which fails on the source from before the fix. The test of a spare store in
 `test_mishaps.py` expected our FIN. It now has the upstream close, after a crash and a late answer, and checks the rest as before.
 
 **Cost.** A left-over store keeps its process and its upstream connections until either end closes them.

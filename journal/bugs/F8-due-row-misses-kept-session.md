@@ -18,6 +18,6 @@ sessions resumed without that output.
 falls due loses them all for one row.
 
 **Tests.** `tests/server/test_blame.py`: `test_a_row_waits_for_sessions_that_a_mistaken_start_cannot_resume`. In `tests/server/test_unjudged.py`:
-`test_rows_wait_for_the_hold_time_and_a_session_that_they_then_miss_is_reset` and `test_a_connection_that_a_step_could_not_reach_is_reset`.
+`test_rows_wait_for_the_hold_time_and_a_session_that_they_then_miss_is_reset` and `test_a_connection_that_a_step_could_not_reach_is_reset`. Each fails on the source from before its fix.
 
 **Cost.** After a deliberate change to `plain`, stored rows are up to a hold time late. Such a start writes an entry for each session that it keeps.

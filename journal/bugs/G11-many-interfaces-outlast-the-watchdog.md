@@ -12,3 +12,8 @@ start it opens the control socket before it takes the old programs off.
 
 Gateways still wait while the new programs are attached, which should be half of that time. It was not
 measured again with 400 interfaces.
+
+The kernel attaches one program at a time, and after an upgrade the new daemon cannot serve on the old table.
+It could attach first only where sessions are, and do the rest after admitting the gateways. New connections
+on the other interfaces would then stall for that long although their gateway is up, so that was not built.
+`test_a_daemon_that_moves_the_table_admits_gateways_meanwhile` in `tests/known/test_daemon.py` is expected to fail.

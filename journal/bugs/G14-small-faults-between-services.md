@@ -1,6 +1,6 @@
 # G14. Small faults between services
 
-Status: partly fixed
+Status: fixed
 
 An independent test of permissions and limits, by a model that had not written them, found four.
 
@@ -20,6 +20,7 @@ scan of the table when a service is added. `test_a_new_service_has_no_ended_sess
 The refusals of too many owners or connections ended with "the session table is full". That error's text
 now names all three limits.
 
-This is open: root's refused start leaves a store of root's, because a store's id must exist before the
-daemon can be asked. `test_a_refused_gateway_makes_no_store` in `tests/known/test_daemon.py` is expected to
-fail.
+The last was that root's refused start left a store of root's, because the store's id was drawn before
+the daemon was asked. A server that has no store now asks as an observer before it makes any file. That
+costs one more connection to the daemon at a first start. `test_a_refused_gateway_makes_no_store` in
+`tests/server/test_missing_stores.py` failed without the fix.

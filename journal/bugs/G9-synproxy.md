@@ -10,3 +10,7 @@ that. The sessions still do not resume: the proxy answers the SYN that a splice 
 sequence numbers between the filter and the socket.
 
 What is left is shown by `test_sessions_resume_behind_a_syn_proxy` in `tests/known`, which is expected to fail.
+
+A cure would have to hide the replayed SYN from the host's rules, which Holdfast never does, or have the filter
+answer the proxy's cookie. The socket's numbers would then be shifted twice, and after a table loss only conntrack would know the
+second shift. Neither was built.

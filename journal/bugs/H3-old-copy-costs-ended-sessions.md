@@ -18,11 +18,16 @@ record still has its version. The note is cleared after a hold time of serving, 
 **Options that lost.** Counting the kept sessions gives up as soon as one of them ends. Taking the version out of every record at its end needs no note, but then a session whose closed
 step was waiting at the crash belongs to nobody.
 
-**What is left.** A session whose record has been freed, if the old copy kept any session. That takes a hold time from the session's end, a new connection from the same port, or a reboot
-between the two starts. Nothing outside the old copy then says whether it has closed that session, and a second closed step could reverse a payment twice. Its input is kept in
-`undelivered` rows, with no step. Release 0.3.0 keeps neither the note nor the records in this way.
+**A third fix.** A record is freed a hold time after its session's end, at a new connection from the same port, or by a reboot. So a stale copy also marks the time of its latest ticket, and the
+displaced copy inherits every ended session with a later one. One whose first version may never have been confirmed is left out, since the old copy may have been offered it as new. A flag in the session says which.
+
+**What is left.** A session whose record has been freed and that is older than the old copy, if that copy kept any session. Nothing outside the old copy then says whether it has closed that
+session, and a second closed step could reverse a payment twice. Its input is kept in `undelivered` rows, with no step. Release 0.3.0 keeps neither the note nor the records in this way.
+
+An exact answer takes one bit for each session, outside both copies, that outlasts a reboot and is durable before the closed step runs. The version records cannot be that, because they are never synced. A filter of the
+closed sessions' ids in one mark would be full after a dozen, and would forget the last ones in a power failure, which is the unsafe side.
 
 **Tests.** In `tests/server/test_lineage.py`: `test_a_session_that_ended_by_itself_survives_starts_on_old_copies`, `test_one_copy_closes_a_session_that_both_have`, and
-`test_going_back_after_an_ended_sessions_record_has_gone`, one case of which is expected to fail.
+`test_going_back_after_an_ended_sessions_record_has_gone`. Its case "only in the real store" failed without the third fix, and "older than the copy" is expected to fail.
 
-**Cost.** Two more places for marks after a restore. [V7](V7-no-way-back-after-a-restore.md) adds a second note.
+**Cost.** Three more places for marks after a restore. [V7](V7-no-way-back-after-a-restore.md) adds a second note.

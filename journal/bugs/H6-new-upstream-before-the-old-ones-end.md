@@ -1,6 +1,6 @@
 # H6. A handler hears of an upstream's new connection before the old one's end
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the fixes, by a model that had not written them.
 
@@ -13,10 +13,12 @@ Status: partly fixed
 **After a change of the host's address**, the old session used to be ended only a hold time later, in case its address was merely late. But it has no version record, so no start can resume it,
 and only the reset needs the address. An upstream's session now ends at once, and the reset is tried for a hold time.
 
-**What is left.** A start with `plain`, or for another service, keeps the old connection for a rollback, and dials another. Ending the old one would lose its answers at the rollback, and
-not dialling would leave a deliberate change without an upstream. The manual says to compare ids.
+**After a change to `plain`**, the old connection is kept for a rollback, and another used to be dialled at once. Ending the old one would lose its answers at the rollback. So a handler that has an
+`on_close` now waits out the hold time, gets the old connection's callbacks, and only then dials. A trial thus makes no second connection either. A start for another service cannot dial that upstream at all, unless
+it has been moved to that service, and then the old session is judged at once.
 
 **Tests.** `test_a_handler_hears_of_an_upstreams_end_before_its_next_connection` in `tests/server/test_upstreams.py`. In `test_unjudged.py`,
-`test_a_handler_hears_of_an_upstreams_end_first_after_a_change_of_address`, and `..._after_a_change_to_plain`, which is expected to fail.
+`test_a_handler_hears_of_an_upstreams_end_first_after_a_change_of_address`, `..._after_a_change_to_plain` and `test_a_handlers_upstream_outlasts_a_trial_with_plain`. Each failed without its fix.
 
 **Cost.** A handler's upstream is dialled again only once the old connection's input has been handled. A restart before a late address has come forgets to reset the old connection.
+After a deliberate change to `plain`, such a handler has no upstream for one hold time, and `holdfast hold` does not keep the old connection for longer.

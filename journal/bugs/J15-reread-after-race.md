@@ -11,6 +11,8 @@ Status: fixed
 **Fix.** The session is reset if the decoder had earlier messages of the batch only in its fields. If it has saved them, the pipeline
 is built again, and the batch is read whole. See [K11](K11-aggregator.md), also for the replay that was tried first.
 
+Since the fix of [U2](U2-write-lost-in-a-rebuild.md), the decoder alone is set back, and the pipeline stays.
+
 **Tests.** `tests/java/test_netty_bytes.py`: `test_an_unsaved_batch_that_loses_a_race_is_reset_and_not_booked` and
 `test_a_saved_batch_that_loses_a_race_is_read_again_whole`.
 

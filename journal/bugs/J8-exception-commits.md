@@ -24,10 +24,13 @@ such a failure is ordinary Netty.
 given the exception. If there has been neither by the commit, the step is undone.
 
 **What remains.** A step commits although a `ChannelFutureListener` threw. Netty's context makes the promise itself, from a class that the channel
-cannot replace, and that promise catches the exception and gives it only to a logger. To see it, the channel would have to replace that logger, which
-is one of Netty's internal classes and is fixed when the first promise of the process is made. The binding uses neither those classes nor reflection.
+cannot replace, and that promise catches the exception and gives it only to a logger. That logger is a private constant, which is set when the first promise of the process is made.
 A handler on `java.util.logging` would work only while Netty finds no other logging library. So the step has the effects that the listener had in plain
 Netty, up to the exception, and Netty's warning is in the log.
+
+**Failed attempt.** [A patch](../experiments/java/listener-logger.patch) replaces that constant through JNI, with a logger that undoes the step. Its test passed in a fresh JVM. It failed in one that had completed
+200,000 promises before it made the event loop, where the step committed as before. The likely cause is that compiled code keeps the old constant. A guarantee that depends on what the JVM has compiled is none, and the patch changes
+Netty for every other user in the process, so it is not applied.
 
 **Tests.** `tests/java/test_netty_bytes.py`: `test_an_exception_that_a_future_or_a_promise_takes_undoes_its_step` and
 `test_an_exception_in_a_submitted_task_undoes_its_step_unless_it_is_handled`.

@@ -12,3 +12,9 @@ Editing the binary to run on a libcrypto that it was not built for would be no g
 
 Other sources were looked at too. Every conda-forge build from 1.5.9 on wants OpenSSL 3.4 or later. Debian has no package of s2n-tls, and the npm package `aws-crt`,
 which is built on it, ships none of its source. Debian 13's `aws-crt-python` is at 0.24.0, which is only months newer than s2n-tls 1.5.7.
+
+That advice was then tried with s2n-tls 1.7.17 on Debian 12's libcrypto. The module builds unchanged, and sessions in TLS 1.3 and in three suites of TLS 1.2
+passed from 1.5.7 to it and back through kills. Five of the 90 tests in `tests/tls` failed at first, because the policy `default_tls13` no longer has CBC suites there. The manual
+named that policy for old terminals, which the newer version would have refused. The manual and the tests now name `20240503`, which is what `default_tls13` means in 1.5.7, and those five then passed.
+
+`tools/install-s2n` still installs 1.5.7, so the test of its version in `tests/tls/test_trust.py` is expected to fail.

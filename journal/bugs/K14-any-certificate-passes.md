@@ -16,5 +16,7 @@ s2n-tls has a hook for this, but it wants a list for every issuer, and would ref
 `test_a_revoked_certificate_is_refused` and `test_a_damaged_revocation_list_stops_the_start` in `tests/tls/test_trust.py` show it, and
 `test_the_certificate_is_verified` does for upstreams. It costs one lookup for each certificate and list in a handshake.
 
-The application is still not told which certificate came. That needs a new call in four languages and room in the saved state, so it is a feature,
-and no test can show its absence. Until then, give the clients an authority of their own.
+The application is still not told which certificate came, so one client of an authority can claim to be another. That needs a new call in four
+languages, and room in the saved state. 0.3.0 refuses a state that is longer, so such sessions would not survive a rollback. It was not built.
+`test_the_application_can_tell_which_client_it_has` in `tests/tls/test_python.py` is expected to fail. Until then, give the clients an authority of
+their own, and have each sign on inside the session.

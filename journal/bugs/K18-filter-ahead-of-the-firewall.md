@@ -1,6 +1,6 @@
 # K18. A peer that the firewall rejects completes its handshake in an outage, and hangs
 
-Status: open
+Status: partly fixed
 
 The manual admitted it, and an independent test of permissions and limits, by a model that had not
 written them, reproduced it.
@@ -16,4 +16,13 @@ and undone: a rule that rejects SYNs only for a moment then cost sound sessions
 families. A last input rule could mark the SYNs that got through, but then a flush of the ruleset would
 refuse every terminal.
 
-`tests/known/test_hosts.py` has the test, which is expected to fail.
+**Fix.** TCP's RST copies the DSCP of the SYN, and that of `reject` has none. So a last input rule gives a DSCP to each SYN that lacks one, and a first output
+rule tags a refusal that has none, which the filter then lets through. The tag is on the firewall's RST, so without the ruleset the filter answers every SYN, as before.
+
+**Test.** `test_a_peer_that_the_firewall_rejects_is_refused_in_an_outage` in `tests/hosts/test_no_listener.py`, which failed without the fix.
+
+**Cost.** Each packet that the host receives or sends meets one more chain, and leaves it at the first rule.
+
+**What is left.** With `net.ipv4.tcp_reflect_tos`, a connection would keep that DSCP, so the rules are left out and the bug remains. So it does if a rule sets the
+RST's priority.
+`test_a_rejected_peer_is_refused_in_an_outage_on_a_host_that_reflects_the_dscp` in `tests/known/test_peers.py` is expected to fail.

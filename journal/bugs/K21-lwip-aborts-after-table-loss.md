@@ -24,8 +24,9 @@ the wait, and a peer with three retries gave up when all of those came in fragme
 or about 0.7 s if it answers no probe. A reply does not wait, but the rest of a request can ([Z3](Z3-kept-byte-delays-a-request.md)).
 
 **What is left.** If the table is lost after the commit and before the ACK has arrived, the record says that all is acknowledged, and so does
-the new table. A lower ACK could be an old one, whose window a peer ignores. lwIP with timestamps is not covered either.
-`test_lwip_outlasts_the_loss_of_every_early_window_update` is expected to fail.
+the new table. A lower ACK could be an old one, whose window a peer ignores. Sending each ACK twice, first one byte short, would not
+be enough, because a probe carries an ACK too, and lwIP takes the ACK of any segment. The cure needs the record to say that the byte is waiting. Lost updates
+and timestamps are [now covered](K22-lwip-aborts-on-lost-update.md). `test_lwip_outlasts_a_table_loss_just_after_its_commit` is expected to fail.
 
 **Measured cost.** This fix was timed together with all the others from 563a749 to b8e37a6, in turn on an idle machine of 32 cores, three runs each. No run lost a session or broke a promise.
 

@@ -10,9 +10,13 @@ Status: partly fixed
 
 **Fix.** The library's handler for fatal signals now takes SIGBUS from the moment that an owner opens. A fault in a map of records replaces that map with zeros, and [O13](O13-records-not-written-anew.md) does the rest.
 
-**What is left.** The library never displaces a program's own handler, so a JVM still crashes. Putting ours in front and passing other faults on would cure that. I did not build it, since
-a JVM that runs with `-Xcheck:jni` takes a changed handler for a fault of the program.
+At first it never displaced a program's own handler, so a JVM still crashed. The first owner now puts ours in front, and ours calls the program's for
+any other fault. It does that only once, because a handler that is installed later may itself call ours.
 
-**Test.** `tests/server/test_truncated_records.py`. Its test of a program with a handler of its own is expected to fail.
+**What is left.** A later handler comes first, and the kernel kills a thread that faults while it blocks the signal. A later independent test
+showed both (Y25). No library can prevent either, short of not mapping the file, which would cost a system call for each confirmation.
 
-**Cost.** None.
+**Test.** `tests/server/test_truncated_records.py`. Its test of a program with a handler of its own failed before. The one with a later handler is expected to fail.
+`tests/java/test_bus_errors.py` has a JVM, which was seen to crash without the fix.
+
+**Cost.** A JVM that runs with `-Xcheck:jni` warns that its handler of SIGBUS was changed.

@@ -8,7 +8,14 @@ Status: partly fixed
 
 **Cause.** Only the store knew how many records it had.
 
-**No full cure exists.** The records' bytes were in the files that the operator replaced. What can be kept outside the store is their number.
+**No full cure exists.** Take two runs that differ only in the bytes of a record that was appended after the backup. Once the store's files are replaced, the hosts must differ somewhere, or no program can deliver
+the right bytes in both. So the bytes would have to be kept outside the store, for as long as the back end is away, which is up to `max_record_backlog` for each worker.
+- The terminal has been acknowledged and answered, and the filter erases its copy at the commit.
+- The daemon's files are in memory, or are too slow to wait for. They would put card data outside the store's key and its erasure, and lose it at a reboot.
+- A second directory is a second store. A restore of the host replaces that too, and the case is the same again.
+- Answering only once the back end has the record is open to any handler today, and gives up serving through the back end's outage, which is what records are for.
+
+What can be kept outside the store is their number. If the real store was only moved aside, going back to it delivers the bytes.
 
 **Fix.** [A mark](O2-restore-goes-undetected.md) has the end of the records and how many are unreleased. A stale store appends one `damaged` record for each that it lacks. They are
 named by the new opening, since a back end would ignore names that it has seen. The cursor never moves by the mark, because a fork's numbers name other records. For

@@ -20,3 +20,6 @@ in the direction that is idle in an outage. The finder's script then lost none o
 
 **What is left.** A peer gets none if fewer than two of its keep-alives have arrived. Sending them to every held session would cost 60,000
 segments a second. `test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outage` in `tests/known/test_peers.py` shows that, and is expected to fail.
+
+That test's link drops all that the peer sends, and [beside a stopped plain server](../experiments/plain-controls/test_controls.py) the wire is the same: three keep-alives, and a RST after 4 s. A filter that has seen no
+keep-alive cannot tell this peer from any idle one. What is ours is only that the other peers' retransmissions fill the link.

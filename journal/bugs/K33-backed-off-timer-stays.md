@@ -14,5 +14,9 @@ what it has not read.
 **To try.** None is known for input that is in flight. For idle peers, shutting the window early works, but it
 slowed first replies sixfold. It could be used while few peers lack timestamps.
 
+**On the wire.** [Beside a stopped plain server](../experiments/plain-controls/test_controls.py), a request that was sent in a stop of 8 s is acknowledged at once, and the next one, if it is lost, takes 0.9 s.
+Holdfast answers its six transmissions with a zero window, and the next one takes 6.6 s. Only an ACK for the uncommitted request stops that timer. The one other thing that
+undoes a back-off is an ICMP error (RFC 6069). It was not tried, since some stacks abort on one.
+
 **Test.** `test_a_request_that_is_lost_after_an_outage_comes_again_promptly` in `tests/known/test_waits.py`,
 which is expected to fail.

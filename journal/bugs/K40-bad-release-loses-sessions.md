@@ -8,11 +8,14 @@ Status: partly fixed
 
 **Cause.** Up to three exceptions were always taken for the sessions' fault, and only stored sessions were on probation.
 
-**Fix.** That of [S9](S9-bad-release-with-upstream.md). A session whose `on_open` throws is still reset, but has been acknowledged
-for nothing. A handler that catches its exception and closes the connection has asked for that, and nothing can tell it from one
+**Fix.** That of [S9](S9-bad-release-with-upstream.md).
+
+**What is left.** A session whose `on_open` throws is still reset, but has been acknowledged for nothing. I kept such a session unread and out of the store, so that the next
+owner was offered it as new. That worked, but was undone, since it hung the terminals of a sound release ([X20](X20-passing-failure-of-on-open.md)). A handler that catches its exception and closes the connection has asked for that, and nothing can tell it from one
 that means to.
 
 **Tests.** `tests/server/test_blame.py`: `test_a_bad_release_with_few_requests_loses_neither_stored_nor_new_sessions`.
+`test_a_session_that_opens_under_a_bad_release_is_there_after_the_rollback`, in the same file, is expected to fail.
 
 **Cost.** That of S9.
 

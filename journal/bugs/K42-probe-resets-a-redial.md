@@ -1,16 +1,23 @@
 # K42. The SYN that looks for an old peer resets that peer's new connection
 
-Status: open
+Status: fixed
 
 **Found by** [the independent check](../independent-check.md) of 0.3.0, as its finding 31.
 
-**How it shows.** After a reboot, a terminal that is dialling again from its old port fails in `connect()`.
+**How it showed.** After a reboot, a terminal that was dialling again from its old port failed in `connect()`.
 With SYNs lost for 2.5 s, 100 of 100 did.
 
 **Cause.** With no record, the tombstone asks for the peer's position with a bare SYN. A peer in SYN-SENT
-takes that for a simultaneous open, and the tombstone resets its SYN-ACK.
+takes that for a simultaneous open, and the tombstone reset its SYN-ACK.
 
-**To try.** When a SYN-ACK answers that SYN, complete the simultaneous open as a new session.
+**Fix.** Such a SYN-ACK completes a new session, which has no socket and is offered to the owner. That needs a listener that would have taken the
+connection. The SYN has moved to the end of the old output, since the RST behind it had exactly the new connection's RCV.NXT.
 
-**Test.** `test_a_peer_that_is_dialling_from_its_old_port_connects_after_a_reboot` in
-`tests/known/test_openings.py`, which is expected to fail.
+**A failed attempt.** The SYN first had no options. Linux scales its window after a simultaneous open all the same, so a download crawled at 63 bytes
+a segment. The SYN now has the options of the old session.
+
+**Test.** `test_a_peer_that_is_dialling_from_its_old_port_connects_after_a_reboot` in `tests/wire/test_resets.py`, which failed without the fix.
+
+**Cost.** That connection's peer sends segments of the default size, since the SYN names no MSS.
+
+**Limit.** The peer is still refused if the service is in drain mode, if it offers scaling that the old session lacked, or if a lost SYN-ACK has left a half-open socket for the same dial.

@@ -20,3 +20,6 @@ service's replacement. Each daemon still grants 20 s anew. The silent peer has n
 a packet or a process can run the filter, and a stopped plain server tells it nothing either.
 `test_a_silent_peer_is_reset_while_daemon_and_application_stay_away` in `tests/known/test_endings.py` is
 expected to fail.
+
+Run [beside a stopped plain server](../experiments/plain-controls/test_controls.py), neither host sends anything in 5 s. The simulation has a second form, `simulation.silent_peer_after_a_reboot`, in which
+nothing on the host names the peer any more.

@@ -14,6 +14,10 @@ required time applies, but two runs took 2.3 and 2.7 s. The machine's load was a
 a reopening, to idle sessions too, and their answers fill the link the other way. The smaller recovery is not paced at all, since fewer than 256 sessions wait.
 The pacer also starts at 2,000 packets a second, and has one rate for all peers, so it does not follow one branch's slow link.
 
-**To try.** Send the repeats at the link's rate, and those for idle sessions last.
+**Tried.** `journal/experiments/paced-recovery/small-recoveries.patch` paces from 64 waiting sessions on, and starts at two packets a second for each, with no floor of 2,000.
+With about 175 waiting and a load of 55, three runs took 1.01, 2.43 and 0.76 s, against 2.70, 2.16 and 2.42 s without it. The slow one had the counts of an unpaced recovery,
+which was not traced. The patch is not in, since it would also slow every recovery of 64 to 1,000 sessions on a fast link, and that was not measured.
+
+**To try.** Trace that run, and measure fast links. Send the repeats at the link's rate, and those for idle sessions last.
 
 **Test.** `test_a_slow_link_resumes_in_the_required_time` in `tests/drill/test_paced_recovery.py`, which is expected to fail.

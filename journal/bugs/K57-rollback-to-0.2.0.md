@@ -10,8 +10,9 @@ the old gateway an empty store. On the way up, a table loss before the first res
 **Cause.** 0.2.0 can read neither the later table nor the later store, and its sessions have no version
 records.
 
-**To try.** The way back needs a command that converts table and store. For the way up, the upgrade could
-write a record for each entry that it takes over.
+**To try.** The way back needs a command that converts table and store, which was not built. The way up has no cure. The upgrade does
+write a record for each entry, but 0.2.0 saved no version to put in it. After a table loss only offsets would be left to admit the store, and those cannot
+tell it from a stale one.
 
 **Test.** `test_sessions_outlast_a_rollback_to_0_2_0` and
 `test_sessions_of_0_2_0_outlast_a_table_loss_before_their_first_resume` in `tests/known/test_procedures.py`,

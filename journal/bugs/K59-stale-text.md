@@ -16,6 +16,11 @@ The README's known issues have replaced the list of defects, and the pages were 
 | Java, `steps.h` | A process holds 64 fewer sessions than files. A commit checks the rows that were got or taken, and not those that were listed. |
 | Peers | Its long waits are known issues, and not exceptions. |
 
+A later reading held the pages on the library against the code. It compiled their examples, ran their commands and tried the advice on a newer s2n-tls. That found
+[N90](N90-statement-revives-a-deleted-row.md), [N91](N91-stream-hides-waiting-messages.md) and a TLS policy whose meaning changes ([K13](K13-old-s2n-tls.md)). The other pages
+were read against each other and the known issues, and only in places against the code. It found old sizes of the tables, a directory's purpose that left out the marks, and
+entries of the changelog that claimed the whole of a fix that is partial.
+
 Two entries of the journal pointed to text that has gone, and now say what happened. Otherwise old entries describe the code of their day.
 
 **Left.** Where a page promises more than the product does, the page stands and the README lists the bug. Examples are the rehearsal's `drop-state` ([K41](K41-unclaimed-reset-at-table-loss.md)), a bad release

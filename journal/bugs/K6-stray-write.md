@@ -1,21 +1,27 @@
 # K6. A stray write to a stream's descriptor gave the peer wrong bytes
 
-Status: partly fixed
+Status: fixed
 
-The documents of 0.3.0 admitted it, and an independent test of streams reproduced it.
-If stored output still waited for a resumed socket, and the process wrote to that socket and died, the peer read the stray bytes in place of
-stored ones. No check can help, since they leave before the library runs again.
+**Found by** the documents of 0.3.0, which admitted it. An independent test of streams reproduced it.
 
-A `Stream` now never gives out its socket. `session()->fd()`, `holdfast_stream_fd()` and Python's `fileno()` give an epoll set that holds the
-socket, on which reads and writes fail. The checks on the socket's offsets stay, for a program that knew the number before it made the stream.
+**How it showed.** Stored output still waited for a resumed socket, and the process wrote to that socket and died. The peer read the stray bytes
+in place of stored ones.
 
-`ItsDescriptorsCanOnlyBePolled` in `tests/client/stream_rules_test.cpp` shows it. There are three costs. The descriptor is one more open file.
-That did not fit the PostgreSQL example's 15,000 sessions in 20,000 files, so `Stream::watch()` adds the socket to the program's own epoll
-set instead. An epoll set is never writable, so a loop must always poll it for reading. And it takes no socket options: use `set_option()`.
+**Cause.** A `Stream` gave out its socket. No check can help, since the bytes leave before the library runs again.
 
-That broke the level-triggered loops of 0.3.0. A program that asks `wants_write()` therefore gets the socket once the input has ended, and can
-still make this mistake then: see [L4](L4-level-loop-hangs.md).
+**Fix.** `session()->fd()`, `holdfast_stream_fd()` and Python's `fileno()` give a descriptor that stands in for the socket and leads to no peer
+(`src/client/stand_in.hpp`). It is a Unix datagram socket, which is both readable and writable when `pump()` is due, and neither otherwise. One
+thread passes the sockets' events on to all of them. A write to it fails, a read gives no bytes, and a shutdown is reported as `socket_closed`
+with the session held. The checks on the socket's offsets stay, for a program that knew the number before it made the stream.
 
-No descriptor can close that gap by itself. Such a loop needs one that is writable exactly when the socket is, reports its hang-up, and refuses
-writes. An epoll set is never writable, a socket cannot be reopened for reading only, and an unconnected socket is always writable, so the loop would spin for as long
-as a terminal is slow. A thread of the library's that mirrors each socket onto an eventfd could do it. That was weighed and not built.
+**Failed attempts.** The first stand-in was an epoll set. That is never writable, so the level-triggered loops of 0.3.0 hung
+([L4](L4-level-loop-hangs.md)). Putting the socket under the same number once the input had ended served some of those, but brought this bug back
+in that state, and broke epoll loops ([U11](U11-flags-replace-the-descriptor.md)). An eventfd and a pipe were ruled out on paper. Each is always
+readable or writable, so a loop that polls for both would spin while a terminal is slow. The filter could instead refuse bytes that the library
+has not announced, but that takes a call for each write, and another thread's write could still come between the two.
+
+**Test.** `test_a_stray_write_is_refused_after_the_end_of_the_input_too` in `tests/python/test_polling.py` failed before the last change.
+`ItsDescriptorsCanOnlyBePolled` in `tests/client/stream_rules_test.cpp` covers the other states.
+
+**Cost.** The descriptor is one more open file ([L5](L5-upgrade-runs-out-of-files.md)), and takes no socket options: use `set_option()`. A process that asks for one has
+one more thread and five more files, and each event takes a switch of threads and about 15 system calls. `event_fd()` and `watch()` need none of those.

@@ -20,6 +20,11 @@ over 3 s while no fault is in progress, or 10 s if its own sending is slow. Afte
 
 **The drill's tests** now assert the required resume time on two shared links, in `tests/drill/test_paced_recovery.py`. Both are expected failures: [K60](K60-deleted-test-of-the-backlog.md) and [K55](K55-pacer-on-slow-links.md).
 
+**The drill's verdict** ignored waits, so a terminal could wait for minutes in a run that passed. It now counts each wait of over 3 s with no fault in progress, and fails if one is over 10 s.
+We chose two limits because the drill shares its machine with what it measures, and a busy machine alone can hold a reply up for seconds. Classes whose link or own habits explain any wait are not judged.
+`test_a_long_wait_that_no_fault_explains` stops the gateway behind the drill's back, and without this change that run exits with 0. `test_the_packages_run_the_main_job` now also asserts the required resume time
+for each of the main job's six faults, and that no wait is over 3 s. A busy machine can miss those two, so they may fail as expected.
+
 **The simulation** checks the pace after a table loss in an outage, for a Linux peer with nothing in flight. That found [N1](N1-answer-kept-from-the-socket.md) and [N2](N2-probe-data-waits-for-the-timer.md).
 
-**Left.** `tests/wire/test_random.py` still adds a peer's backed-off timer to its limit, and moves throttled BBR peers to Reno. The drill reports resume times but its verdict ignores them, and no test asserts them for 60,000 sessions.
+**Left.** `tests/wire/test_random.py` still adds a peer's backed-off timer to its limit, and moves throttled BBR peers to Reno.

@@ -26,8 +26,14 @@ In `test_a_worker_that_crashes`, the drill saw no crash. The test's command had 
 Two runs of the soak at a load of about 45 both failed. One was [N12](N12-soak-freezes-a-server.md). In the other, the rig took 9.9 s over a reboot that usually takes 2 to 5 s under that load, and 39 terminals with keep-alives gave up. The drill excused them, since nothing ran
 on the host, but the test allows no loss. That is unchanged, so the soak must not run beside tests that set up networks. A third run, after the fix of N12, passed.
 
-`test_the_daemons_absence_does_not_use_up_the_hold_time` timed out once. A daemon that returns gives each held session 20 s, and the test waited for that reset with the harness's usual 20 s, which began a second later. So it allowed a loaded daemon one second, by accident. It now allows the usual time after those 20 s.
+`test_the_daemons_absence_does_not_use_up_the_hold_time` timed out once, which is [N70](N70-reset-missed-once.md).
 
 `test_flushed_firewall_rules_come_back` failed once in a guest, because of a real bug, [N14](N14-damage-taken-for-the-original.md).
 
 `test_the_old_release_takes_the_sessions_back_from_one_that_throws` read the unfit worker's log as soon as the standby had answered. That worker gives up its store first and logs its reason afterwards, and the line was there when the test was torn down. The test now waits for the line. So do eight others that read a log just after an event on the wire.
+
+`AnEchoIsExactThroughCrashesAtEveryStep` failed once under ThreadSanitizer, because a resume gave `finished`. A crash can come after both FINs, and that verdict is then the true one. The test now
+allows it once the input has ended. It still requires that verdict in the end, and every byte of the echo.
+
+`test_an_old_store_pushes_nothing` failed once at a load of 70, when 158 of 1,000 sessions went on with no wrong byte. It failed again in one of eight runs that shared two cores. A session that had pushed just before the copy had only 0.1 s
+to make its next push durable before the kill. If it did not, it was the same in the copy, and rightly went on. The checksums of the pushes show that those sessions had had nothing since. The test now pushes every 4 s and leaves 2.5 s, with the same assertions. Six runs that shared one core passed.

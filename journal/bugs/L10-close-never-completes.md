@@ -1,17 +1,24 @@
-# L10. Closing an unreachable terminal does not bring `channelInactive`
+# L10. Closing an unreachable terminal did not bring `channelInactive`
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the fixes in the clients, by a model that had not written them.
 
-**How it shows.** A handler closes a silent terminal whose link is cut. `channelInactive` had not run after 100 s, where 0.3.0 runs it
-at once. A sign-on that is freed there stays taken meanwhile.
+**How it showed.** A handler closed a silent terminal whose link was cut. `channelInactive` had not run after 100 s, where 0.3.0 runs it
+at once. A sign-on that is freed there stayed taken meanwhile.
 
 **Cause.** Since the fix of [J2](J2-inactive-twice.md), `channelInactive` runs in the closed step, so that it takes effect once. That
 step waits for the ACK of the FIN, or for TCP to give up.
 
-**Why it is open.** Undoing that fix would bring back effects that happen twice, which is worse than one that is late. A short limit
-on the close would reset a terminal that is only slow to take its last reply, and would have to last across a restart. It was not tried.
-A handler that gives up on a peer can call `abort()` on its step, which ends the connection at once.
+**Fix.** If the closed step has not come 2 s after a close is committed, the channel is closed in a step of its own, which also puts a note. A successor builds no pipeline for a
+connection with that note, so the effects still happen once. The connection itself goes on closing, and its closed step goes to the server channel's handler alone.
 
-**Tests.** `tests/java/test_netty_known.py`: `test_closing_an_unreachable_terminal_brings_its_closed_step`, an expected failure.
+**Wrong turns.** These were reasoned through and not built. A limit on the close would reset a terminal that is only slow to take its last reply. A note for every close would
+cure what remains, but a rollback to 0.3.0 would leave such rows in the table for good.
+
+**What remains.** If the process ends within those 2 s, its successor does not know of the close, and `channelInactive` waits for the closed step. So it does after `close()` on a step.
+
+**Tests.** `tests/java/test_netty_life.py`: `test_closing_an_unreachable_terminal_brings_channel_inactive_once`, seen to fail without the fix.
+`tests/java/test_netty_known.py` has what remains, as an expected failure.
+
+**Cost.** A timer for each close, and a step and a row for a slow one.

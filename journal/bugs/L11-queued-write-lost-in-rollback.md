@@ -18,5 +18,9 @@ and stop it once before the rollback. No state of the store can make 0.3.0 send 
 cannot let an earlier write go first. Three other designs were weighed and not built. A later format would bar every rollback of every program. A due
 time on the rows would hand them to a handler that takes them for its own time-outs. Undoing the fix of J3 would reorder writes with no crash at all.
 
+**Failed attempt.** In [a patch](../experiments/java/wait-for-earlier-writes.patch), a step commits only after those whose writes are ahead of its own, so that it needs no row. The payment above is then not accepted early.
+But two steps whose writes interleave cannot both wait, so one still commits a row, and the patch's test lost that write after a kill. One blocked step also holds up the replies of every later writer, which
+fails `test_interleaved_writes_leave_in_the_order_of_the_pipeline`. That would cost every running gateway for the sake of one kind of rollback, and still leave the loss, so it is not applied.
+
 **Tests.** `tests/java/test_netty_bytes.py`: `test_a_stop_leaves_no_write_for_a_successor_that_does_not_know_its_row`.
 `tests/java/test_netty_known.py` has the kill, as an expected failure.

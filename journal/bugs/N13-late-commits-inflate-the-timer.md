@@ -31,6 +31,9 @@ did not bring it on in 30 runs.
 **Why it is open.** An ACK cannot leave before its commit, and the peer does not look at the echo for such an ACK, so I know of no small cure. Keeping ACKs back until the peer
 retransmits would avoid the samples, and would slow every such upload. An application avoids it by committing all that it has read at once.
 
+**On the wire.** [Beside a stopped plain server](../experiments/plain-controls/test_controls.py) that reads as slowly, all 60,000 bytes are acknowledged within a millisecond, and the peer's timeout
+stays at 0.2 s. With Holdfast it reaches 12.8 s. Each sample is the time from a segment to its commit, which promise 1 makes the least possible.
+
 **Tests.** `test_late_commits_do_not_slow_the_recovery_from_a_table_loss` in `tests/known/test_waits.py` is expected to fail, and did in 12 of 12 runs.
 
 The random walk keeps its limit. It reports a miss as an expected failure only if all the output has arrived, and the peer has a smoothed round trip of over 1 s and a timeout of over 15 s.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `test_damage_that_follows_a_repair_at_once_is_repaired_too` in `tests/daemon/test_hooks.py` empties a chain 300 times in a row. It failed four of four runs without the fix.
 
-**Cost.** An unrelated transaction in those few milliseconds causes one needless repair, and its line in the log. Giving up after three tries would bound that, but the test's damage would then stay.
+**Cost.** Unrelated transactions caused needless repairs, until [Q29](Q29-repairs-beside-a-busy-ruleset.md). Giving up after three tries would have bounded that, but the test's damage would then stay.

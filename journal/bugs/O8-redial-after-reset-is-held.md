@@ -14,7 +14,9 @@ RSTs leaves. A lock keeps a sweep that counted earlier from undoing that. Betwee
 in, so at the end the command also resets the connections that were held meanwhile. Resetting held connections whenever an ordinary listener
 appears was not tried, since it would let another user end them.
 
-**Test.** `test_a_terminal_that_dials_again_at_the_operators_reset_is_refused` in `tests/wire/test_unanswered.py`.
+**Test.** `test_a_terminal_that_dials_again_at_the_operators_reset_is_refused` in `tests/wire/test_unanswered.py`. It fails with 0.3.0, but
+the count of [Q10](Q10-accepted-after-an-idle-gateway.md) now passes it alone. `test_the_last_stored_sessions_reset_closes_the_port_and_spares_other_connections` in
+`tests/hosts/test_no_listener.py` fails with only this fix taken out.
 
-**Cost.** Such a reset reads the table up to three times, and may wait for a sweep. With `--rate`, a handshake that is under way when the
-command ends can still be held.
+**Cost.** Such a reset reads the table up to three times, and may wait for a sweep. For a handshake that is under way when the
+command ends, see [Q25](Q25-connections-outlast-the-outage.md).

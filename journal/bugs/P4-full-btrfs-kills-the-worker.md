@@ -15,4 +15,6 @@ does not help a write through a mapping there. The mark stays, since it costs no
 - Faulting the page in with `MADV_POPULATE_WRITE` turns the signal into an error, but a worker that cannot take the lease still delivers nothing.
 - Moving the page to `/dev/shm` would cure it. But two containers that share a store and not that folder would then fail to fence each other, in silence.
 
-**Test.** None in the suite, which has no btrfs.
+On Linux 7.3 the same filling killed no worker in three runs. A snapshot of the volume brings the deaths back there, since it makes even a marked file be copied once.
+
+**Test.** `test_no_worker_dies_on_a_full_btrfs_disk` in `tests/known/test_stores.py` takes such a snapshot, and is expected to fail.

@@ -12,6 +12,6 @@ finished after 25 s. With 0.3.0 all took under 4.5 s.
 **Fix.** Each sweep tells the filter whether the host has timestamps off, and the filter then strikes SACK from the SYN. Striking it from the
 SYN-ACK would need no daemon, but the socket would go on waiting for blocks, and downloads would suffer in the uploads' place.
 
-**Test.** `test_sack_is_not_agreed_by_a_host_without_timestamps` in `tests/wire/test_options.py`.
+**Test.** `test_sack_is_not_agreed_by_a_host_without_timestamps` in `tests/wire/test_options.py`. With the fix taken out it failed three runs of three.
 
 **Cost.** None. If the setting is changed while the daemon runs, it counts from the next sweep, which comes within 10 s on most hosts.

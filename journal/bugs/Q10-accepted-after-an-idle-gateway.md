@@ -1,16 +1,20 @@
 # Q10. With the daemon away, connections were accepted after a gateway with no session had gone
 
-Status: partly fixed
+Status: fixed
 
-An independent test of the latest fixes, by a model that had not written them, found it. The connections hung until a
-daemon came back, where 0.3.0 refused them.
+**Found by** an independent test of the latest fixes, by a model that had not written them.
 
-The fix of [N3](N3-stale-verdict-refuses-a-syn.md) made each sweep clear `Prospect::vacant` while the service
-listened, and only a sweep sets it. Now a sweep leaves the flag alone while the service listens and has no
-session, and writes nothing unless something differs, so it does not undo the filter's clearing.
-`test_without_the_daemon_a_gateway_that_never_had_a_session_leaves_a_closed_port` in
-`tests/daemon/test_upkeep.py` shows it.
+**How it showed.** The connections hung until a daemon came back, where 0.3.0 refused them.
 
-A gateway that has had a session still leaves the flag clear. Only a count of sessions in the filter could set
-it with no daemon. `test_without_the_daemon_a_gateway_whose_sessions_have_ended_leaves_a_closed_port` in
-`tests/known/test_daemon.py` is expected to fail.
+**Cause.** The fix of [N3](N3-stale-verdict-refuses-a-syn.md) made each sweep clear `Prospect::vacant` while the service
+listened, and only a sweep sets it.
+
+**Fix.** A first fix made the sweep leave the flag alone while the service has no session. That missed a gateway whose sessions
+had ended. The filter now counts each service's inbound sessions itself, and lets a refusal through at zero. A move of the
+table counts them anew. The flag stays, since the count includes connections that were accepted in the outage, and those
+would keep each other going.
+
+**Tests.** `test_a_gateway_whose_sessions_have_ended_leaves_a_closed_port` and
+`test_the_port_stays_open_until_the_last_session_of_an_earlier_table_ends` in `tests/daemon/test_absence.py`. Both failed without the fix.
+
+**Cost.** One atomic addition when a session opens, and one when it ends.

@@ -10,28 +10,25 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | H, L, M | Tests of the fixes to [the server and store](../reports/fixes-of-server-and-store.md), [the clients](../reports/fixes-of-the-clients.md) and [the core](../reports/fixes-of-the-core.md) |
 | Q, U, V | Second tests of [the core](../reports/core-after-the-fixes.md), [the clients](../reports/clients-after-the-fixes.md) and [the operator's tools](../reports/operators-tools-after-the-fixes.md), after those fixes |
 | X, Y, Z | Tests of the later fixes to [the server and store](../reports/later-fixes-of-server-and-store.md), [the clients](../reports/later-fixes-of-the-clients.md) and [the core](../reports/later-fixes-of-the-core.md) |
-| N | The simulation and the test suite |
+| Q, U, V from 20 | Third tests of [the core](../reports/core-third-test.md), [the clients](../reports/clients-third-test.md) and [the operator's tools](../reports/operators-tools-third-test.md) |
+| X, Y, Z from 20 | Tests of the fixes that followed, to [the server and store](../reports/third-fixes-of-server-and-store.md), [the library](../reports/third-fixes-of-the-library.md), [Netty](../reports/third-fixes-of-the-clients.md) and [the core](../reports/third-fixes-of-the-core.md) |
+| X from 40, Y from 60 | Tests of the next fixes, to [the server](../reports/fourth-fixes-of-the-server.md) and [Netty](../reports/fourth-fixes-of-the-clients.md) |
+| Q, U, V from 80 | Fourth tests of [the core](../reports/core-fourth-test.md), [the clients](../reports/clients-fourth-test.md) and [the operator's tools](../reports/operators-tools-fourth-test.md) |
+| X, Y, Z from 80 | Tests of the last fixes, to [the server and its procedures](../reports/last-fixes-of-the-server.md), [the clients](../reports/last-fixes-of-the-clients.md) and [the core](../reports/last-fixes-of-the-core.md) |
+| Y from 100 | [A test of the fixes to those](../reports/final-test-of-the-clients.md), and [one of its own fixes](../reports/final-test-of-netty.md) |
+| N | The simulation, the test suite, and readings by those who made the fixes |
 
 ## Open
 
-- [A7](A7-download-slows-after-crash.md). A download to a peer without timestamps slows down after a crash
-- [A10](A10-reset-lost-in-resize.md). A RST that arrives during a resize is dropped
-- [A12](A12-neighbour-table-full.md). More peers on the host's own link than its neighbour table holds cannot all resume
-- [G12](G12-owners-rejoin-slowly.md). After a table loss, the owners' rejoining costs the square of their number
-- [G13](G13-table-fills-without-daemon.md). While the daemon is away, ended sessions fill the table
+- [A7](A7-download-slows-after-crash.md). A download on a long path slows down after a crash
 - [K13](K13-old-s2n-tls.md). TLS runs on s2n-tls 1.5.7, which lacks later security fixes
-- [K18](K18-filter-ahead-of-the-firewall.md). A peer that the firewall rejects completes its handshake in an outage, and hangs
-- [K19](K19-easier-to-reset.md). A session is easier to reset blindly than on plain TCP
 - [K24](K24-one-session-unanswered.md). One of 60,000 sessions had no reply 36 s after the last fault
 - [K27](K27-slow-resume-after-upgrade.md). A worker took 30 s to resume its store
 - [K31](K31-seen-once.md). Several hangs and losses that were each seen once
 - [K33](K33-backed-off-timer-stays.md). A Linux peer without timestamps keeps its backed-off timer after an outage
 - [K34](K34-corked-peer-waits.md). A corked Linux peer waits for its backed-off timer
 - [K35](K35-separate-machines.md). Sessions were lost between separate machines
-- [K36](K36-unanswered-before-the-refill.md). Nothing answers between a table loss and the rebuild
 - [K41](K41-unclaimed-reset-at-table-loss.md). A table loss resets connections that the application has not yet taken
-- [K42](K42-probe-resets-a-redial.md). The SYN that looks for an old peer resets that peer's new connection
-- [K43](K43-host-set-ups.md). Some set-ups of the host stall or lose sessions
 - [K45](K45-strict-peer-gives-up.md). A strict peer whose own window is shut gives up in an outage
 - [K48](K48-narrow-link.md). Impatient peers died on a narrow link
 - [K50](K50-slow-upload-after-table-loss.md). After a table loss on a shared link, an upload took 8 s
@@ -44,73 +41,105 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K67](K67-tests-that-fail-under-load.md). Some tests fail beside other load
 - [L5](L5-upgrade-runs-out-of-files.md). An upgraded program on streams could run out of files
 - [L7](L7-one-store-stalls-another.md). One store's stalled database holds up another store's replies in the same process
-- [L10](L10-close-never-completes.md). Closing an unreachable terminal does not bring `channelInactive`
-- [N11](N11-old-record-delays-a-reset.md). In an outage, an earlier session's record keeps a lost peer from its RST
 - [N13](N13-late-commits-inflate-the-timer.md). Late commits lengthen a peer's timer, and input that is lost with the table then waits for it
+- [N54](N54-keep-alive-before-the-refill.md). A keep-alive that arrives before the refill is not answered
+- [N55](N55-impatient-prober-on-a-lossy-path.md). A peer with three retries gives up probing a zero window on a lossy path
+- [N110](N110-new-connections-reset-after-the-hold.md). New connections are reset just after a hold ends, or a store is put back
 - [P4](P4-full-btrfs-kills-the-worker.md). On a full btrfs disk the worker dies of SIGBUS over and over
+- [Q81](Q81-redials-push-out-tombstones.md). With the daemon away, very many redials make the filter forget older tombstones
+- [Q87](Q87-absent-peers-fill-the-neighbour-table.md). Terminals that are switched off keep the neighbour table full, and others wait
 - [R4](R4-long-reply-waits.md). In a paced recovery, the end of a long reply waits for every other session
-- [U7](U7-keep-alives-reset-idle-terminals.md). A decoder of bytes that skips keep-alives has its idle sessions reset by a restart
+- [U41](U41-name-from-the-subject.md). A TLS client takes its upstream's name from the common name
+- [U83](U83-closed-upstream-is-not-redialled.md). An upstream that was closed for its silence is not dialled again
+- [U90](U90-disk-stall-in-netty.md). In Netty, a disk stall makes a read time-out close the terminals that wait for their replies
+- [V22](V22-timer-waits-for-absent-terminal.md). A stored timer did not run while its terminal could not be reached
+- [V31](V31-stray-session-bars-a-standby.md). A stray session in a 0.3.0 store bars an upgrade by standby
+- [V85](V85-takeover-after-an-upgrade.md). A takeover after the daemon's upgrade from 0.3.0 resets the connections that were being accepted
+- [V86](V86-reload-misses-a-moved-socket.md). `systemctl reload holdfast` fails if `socket` is not the default
 - [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
-- [X8](X8-stop-of-a-hung-worker.md). A stop exits with 0 although a worker had to be killed
-- [Z4](Z4-new-connection-unreachable-at-resume.md). A connection that opened during the outage is reset if its peer is then unreachable for the hold time
+- [X40](X40-moved-store-loses-its-id.md). A store that is moved to a second gateway loses its sessions to an empty one
+- [X83](X83-takeover-reads-all-stores-first.md). A takeover after a crash reads all stores before it starts a worker
+- [X85](X85-partial-copy-takes-a-quiet-store.md). A takeover on a copy that lacks a store takes the quiet stores before it is refused
+- [Y25](Y25-later-sigbus-handler.md). A truncated file of version records still kills a program that blocks SIGBUS or handles it later
+- [Y43](Y43-finished-batch-resets.md). A header that stayed in a field made every restart reset an idle session
+- [Y44](Y44-parser-cache-resets.md). A parser's cache made a lost race reset the session
+- [Y62](Y62-any-attribute-resets.md). A lost race resets a session whose decoder loads a new list and uses any attribute
+- [Y63](Y63-codec-stamp-resets.md). A lost race resets a session whose codec notes its last activity
+- [Y65](Y65-answer-from-a-task-resets.md). A restart resets an idle session whose decoder has answered from a task
+- [Y102](Y102-good-release-stops-itself.md). Four bad lines stop a sound gateway while its issuer is away
+- [Y104](Y104-late-failure-after-a-stand-in.md). A stage that throws after `applyToEither()` has answered resets its terminal
+- [Y105](Y105-requests-trickle-in-an-outage.md). An outage resets any number of streams if their requests come seconds apart
+- [Y111](Y111-earlier-saves-before-a-late-failure.md). What an earlier stage has saved is committed if a later one throws after a time-out
+- [Y113](Y113-paused-input-looks-silent.md). A terminal that keeps sending behind a very slow step gets a read time-out
+- [Z82](Z82-longer-route-with-jitter.md). With jitter, a longer route still slows a recovery for up to 30 s
 
 ## Partly fixed
 
-- [A2](A2-unreachable-at-resume.md). Idle peers that are unreachable at a restart are reset when the hold ends
 - [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
 - [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
 - [B12](B12-netty-rejected-task.md). A task that a full pool refused kept its step open for ever
-- [C6](C6-poison-never-blamed.md). A message that ended a stream's process was never blamed
 - [D2](D2-container-takes-the-hosts-tables.md). A container's daemon took over the host's tables
 - [D4](D4-acks-escape-by-a-new-uplink.md). ACKs escaped by a new uplink, and the next daemon reset nothing
 - [G9](G9-synproxy.md). Under SYNPROXY, sessions showed as protected and none resumed
 - [G11](G11-many-interfaces-outlast-the-watchdog.md). A resize on a host with 400 interfaces outlasted the watchdog
-- [G14](G14-small-faults-between-services.md). Small faults between services
 - [H3](H3-old-copy-costs-ended-sessions.md). After one start on an old copy, no copy handles the sessions that ended by themselves
-- [H6](H6-new-upstream-before-the-old-ones-end.md). A handler hears of an upstream's new connection before the old one's end
 - [J8](J8-exception-commits.md). A step that threw was committed half done
 - [K2](K2-restore-undetected.md). A restored store goes undetected after a reboot, or as a longer fork
 - [K3](K3-records-lost-in-a-restore.md). Answered records are lost when an older copy is put back
-- [K6](K6-stray-write.md). A stray write to a stream's descriptor gave the peer wrong bytes
 - [K10](K10-dropped-messages.md). Acknowledged messages were dropped after twelve deaths, a gap or a stale verdict
 - [K11](K11-aggregator.md). What a Netty handler keeps between messages was lost in a crash
 - [K14](K14-any-certificate-passes.md). Any certificate from a trusted authority passed as a client's
 - [K17](K17-card-data-stays-readable.md). Card data stays readable
-- [K20](K20-tls-timing-and-split-alert.md). TLS has no delay against timing attacks, and missed a split alert
+- [K18](K18-filter-ahead-of-the-firewall.md). A peer that the firewall rejects completes its handshake in an outage, and hangs
 - [K21](K21-lwip-aborts-after-table-loss.md). lwIP with assertions aborts after a table loss
-- [K22](K22-lwip-aborts-on-lost-update.md). lwIP with assertions aborts if one window update is lost
 - [K28](K28-truncated-records-sigbus.md). Truncating the file of version records kills the gateway
 - [K29](K29-store-stops-as-a-whole.md). A store could stop as a whole
 - [K32](K32-keep-alives-lost-in-a-queue.md). Terminals with keep-alives are lost in an outage on a link with a short queue
 - [K40](K40-bad-release-loses-sessions.md). A bad release still lost sessions
+- [K43](K43-host-set-ups.md). Some set-ups of the host stall or lose sessions
 - [K44](K44-hold-never-ends.md). A hold does not end while daemon and application both stay away
-- [K46](K46-smallest-buffers-crawl.md). After a table loss, a few Linux peers with the smallest buffers crawl
 - [K59](K59-stale-text.md). Some pages say what is no longer true
-- [K64](K64-excuses-that-are-too-wide.md). The checkers have excuses that the promises do not allow
 - [K65](K65-checkers-accept-long-stalls.md). The checkers accept long stalls
 - [K66](K66-tests-loosened-after-failing.md). Other tests were loosened after they failed
-- [L3](L3-payments-handled-again.md). A handler ahead of a filtering decoder handled answered payments again
-- [L4](L4-level-loop-hangs.md). The level-triggered loop of 0.3.0 hung after the fix of K6
 - [L8](L8-handled-failure-resets.md). A failure that a chain of futures handled reset the terminal
+- [L10](L10-close-never-completes.md). Closing an unreachable terminal did not bring `channelInactive`
 - [L11](L11-queued-write-lost-in-rollback.md). A rollback to 0.3.0 drops a committed write that awaits its turn
-- [N2](N2-probe-data-waits-for-the-timer.md). After a table loss, a download to a peer with a shut window waits for our own timer
-- [Q10](Q10-accepted-after-an-idle-gateway.md). With the daemon away, connections were accepted after a gateway with no session had gone
-- [U2](U2-write-lost-in-a-rebuild.md). A write to a channel that had just been replaced was lost
+- [N91](N91-stream-hides-waiting-messages.md). A Stream did not give the acknowledged messages of a session that had been reset
+- [Q83](Q83-longer-route-taken-for-a-queue.md). A round trip that grew during an outage slowed the recovery to its least rate
 - [U3](U3-gathered-input-lost.md). Two kinds of decoder lost the input that they held
 - [U6](U6-failed-future-hangs.md). A future that failed before its held stage kept the step open for ever
-- [U9](U9-rebuild-stalls-everyone.md). A pipeline that was built again stalled every session
-- [U11](U11-flags-replace-the-descriptor.md). Asking for all flags in C replaces the descriptor under a loop that only reads
-- [V8](V8-lost-records-unreported.md). A restore reported too few lost records
-- [Y1](Y1-two-steps-undo-each-other.md). Two slow steps could undo each other for ever
+- [U7](U7-keep-alives-reset-idle-terminals.md). A decoder of bytes that skips keep-alives had its idle sessions reset by a restart
+- [U26](U26-encoder-failure-commits.md). An encoder's exception still committed, and a queued write was still sent twice
+- [U33](U33-future-on-a-group-commits.md). A future's task that threw on a `StepExecutorGroup` was committed half done
+- [U81](U81-exception-drops-acknowledged.md). An exception dropped the acknowledged messages behind it
+- [U82](U82-outage-blames-the-handled-stream.md). A locked database or a bad release reset each waiting stream in turn
+- [U84](U84-framing-mistake-resets-streams.md). In Python, a mistake in a framing function reset every stream that had input
+- [U89](U89-slow-step-looks-like-silence.md). During a slow step, a read time-out closed a terminal that was talking
+- [V20](V20-plain-start-hides-a-restore.md). A start with `plain`, or for another service, hid a restore
+- [V26](V26-records-fill-the-disk.md). A disk that records had filled stayed full if `on_records` wrote a row
+- [V82](V82-switch-keeps-a-release-that-answers-nobody.md). gateway-switch keeps a release that answers nobody
+- [V83](V83-copy-stays-beside-the-gateway.md). A copy with more workers stayed beside the running gateway
+- [X21](X21-moved-store-called-a-copy.md). A store that had been moved counted as an old copy
+- [X43](X43-many-senders-fill-the-disk.md). Many senders of records still fill the disk for good
+- [Y40](Y40-reload-splits-an-object.md). Loading a decoder again left a timer or a handler with its old object
+- [Y47](Y47-other-fields-stay-ahead.md). After a lost race, fields outside a decoder's messages stayed ahead
+- [Y49](Y49-nettys-own-decoders.md). Two pipelines of Netty's own decoders lost their sessions
+- [Y81](Y81-failure-after-a-time-out.md). A stage that threw after a time-out had answered reset its terminal
+- [Y86](Y86-bad-answers-on-several-links.md). A bad answer on each of several links stopped a gateway on streams for good
+- [Y100](Y100-idle-check-waits-for-ever.md). An idle time-out never came while a step was stuck with input behind it
+- [Y101](Y101-time-out-hides-half-a-step.md). A task that threw after a time-out committed half its work
 
 ## Fixed
 
 - [A1](A1-time-wait-locks-a-terminal-out.md). TIME-WAIT locked out a terminal that redialled with a lower timestamp
+- [A2](A2-unreachable-at-resume.md). Idle peers that are unreachable at a restart are reset when the hold ends
 - [A4](A4-stand-in-ignores-the-clamp.md). A connection that opened in an outage ignored the host's MSS clamp
 - [A5](A5-upstream-host-down.md). A dial to an upstream that does not answer ARP never fails
 - [A8](A8-frozen-owner-keeps-a-dial.md). A frozen gateway kept the upstream connection that it was dialling
 - [A9](A9-splice-waits-in-an-ingress-shaper.md). An upstream never resumed while the host's input waited in a shaper
+- [A10](A10-reset-lost-in-resize.md). A RST that arrived during a resize was dropped
 - [A11](A11-fq-drops-made-segments.md). With the fq queueing discipline, the filter's own segments are dropped
+- [A12](A12-neighbour-table-full.md). More peers on the host's own link than its neighbour table holds could not all resume
 - [A13](A13-late-syn-pays-twice.md). A SYN from an abandoned splice shifts the input, and a payment is booked twice
 - [B1](B1-python-drops-message.md). In Python, an exception just outside a handler counted as a success
 - [B2](B2-java-reply-not-listed.md). Java's `Step.reply()` neither sent nor listed a reply
@@ -133,6 +162,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [C3](C3-level-triggered-relay-hangs.md). A level-triggered relay never forwarded its first request
 - [C4](C4-signal-in-framing-function.md). In Python, a signal during a framing function reset a sound session
 - [C5](C5-damaged-row-pays-twice.md). The PostgreSQL example paid twice if a new terminal's row was damaged
+- [C6](C6-poison-never-blamed.md). A message that ended a stream's process was never blamed
 - [C7](C7-two-framings.md). `Stream::message()` merged two messages if it was asked with two framings
 - [C8](C8-fenced-gateway-ends-successor.md). A fenced PostgreSQL gateway that woke up ended its successor
 - [C9](C9-threads-drop-upstream.md). In C and Python, a second thread's `process_events()` dropped a recovered upstream connection
@@ -188,10 +218,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [G7](G7-one-service-stops-the-daemon.md). A fault of one service kept the daemon from starting
 - [G8](G8-netty-blocked-log.md). A blocked log reader stopped a Netty gateway
 - [G10](G10-canary-covers-upstreams.md). `canary` left upstreams unprotected
+- [G12](G12-owners-rejoin-slowly.md). After a table loss, the owners' rejoining cost the square of their number
+- [G13](G13-table-fills-without-daemon.md). While the daemon was away, ended sessions filled the table
+- [G14](G14-small-faults-between-services.md). Small faults between services
 - [H1](H1-resets-pass-the-backlog.md). Terminals that reset and dialled again passed the limit on waiting records
 - [H2](H2-restores-go-undetected.md). Three ways in which a restore goes undetected
 - [H4](H4-wrong-service-forgets-sessions.md). A start for the wrong service forgets sessions that are still held
 - [H5](H5-undelivered-rows-retire.md). A left-over store retired with input that was kept for a person
+- [H6](H6-new-upstream-before-the-old-ones-end.md). A handler hears of an upstream's new connection before the old one's end
 - [H7](H7-retired-store-ping-pong.md). A gateway and its standby hand an empty store to each other for ever
 - [H8](H8-damaged-base-makes-store-stale.md). One damaged bit makes the real store stale
 - [H9](H9-upstream-set-aside.md). One exception left an upstream deaf, while payments still went to it
@@ -213,24 +247,34 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K1](K1-restored-store-pays-twice.md). A restored store delivers unconfirmed records unmarked
 - [K4](K4-confirmed-separately.md). Streams that were confirmed in separate calls could forward a message twice
 - [K5](K5-resumed-before-judged.md). A session that was resumed before the other rows were judged could forward a message twice
+- [K6](K6-stray-write.md). A stray write to a stream's descriptor gave the peer wrong bytes
 - [K7](K7-descriptor-closed.md). A descriptor that another thread closed could send a write to another terminal
 - [K8](K8-old-store-without-versions.md). A bare `Session` without versions resumed an old store with the wrong contents
 - [K9](K9-late-commit.md). A killed predecessor's late COMMIT made a stream's application handle input twice
 - [K12](K12-remote-wrong-bytes.md). Two remote ways to a wrong byte
 - [K15](K15-another-user-gets-new-connections.md). Another user could bind the port in an outage and get its new connections
 - [K16](K16-clear-store-accepted.md). An encrypted store can be replaced by a clear one
+- [K19](K19-easier-to-reset.md). A session is easier to reset blindly than on plain TCP
+- [K20](K20-tls-timing-and-split-alert.md). TLS had no delay against timing attacks, and missed a split alert
+- [K22](K22-lwip-aborts-on-lost-update.md). lwIP with assertions aborts if one window update is lost
 - [K23](K23-socket-ignores-a-window-update.md). A download hangs when our socket ignores the peer's window update
 - [K25](K25-uncounted-tables.md). A session can hang after table losses that the daemon could not count
 - [K26](K26-polls-only-for-reading.md). A loop that polled a stream only for reading hung after a resume
 - [K30](K30-program-on-loopback-stops-a-splice.md). Another program on loopback's egress hook stopped a local peer's resume
+- [K36](K36-unanswered-before-the-refill.md). Nothing answered between a table loss and the rebuild
 - [K37](K37-fin-answer-limit.md). A peer with three retries gives up on its FIN
 - [K38](K38-one-byte-reopening.md). The window reopens ahead of the ACK for a request of one byte
 - [K39](K39-repeated-fin-draws-rst.md). After a table loss, a repeated FIN draws a RST in place of the last ACK
+- [K42](K42-probe-resets-a-redial.md). The SYN that looks for an old peer resets that peer's new connection
+- [K46](K46-smallest-buffers-crawl.md). After a table loss, a few Linux peers with the smallest buffers crawl
 - [K47](K47-waits-with-everything-up.md). Two waits of a peer's timeout, with everything up
 - [K58](K58-endless-key-updates.md). Two Holdfast TLS ends answered each other's key updates for ever
 - [K62](K62-tests-rewritten-after-a-busy-run.md). Tests were rewritten after a run on a busy machine
+- [K64](K64-excuses-that-are-too-wide.md). The checkers have excuses that the promises do not allow
 - [L1](L1-decoder-counts-twice.md). A decoder that saved its own state counted its input twice
 - [L2](L2-sign-on-replayed.md). A decoder that took the sign-on stopped the gateway at every start
+- [L3](L3-payments-handled-again.md). A handler ahead of a filtering decoder handled answered payments again
+- [L4](L4-level-loop-hangs.md). The level-triggered loop of 0.3.0 hung after the fix of K6
 - [L6](L6-python-child-never-exits.md). A forked child of a Python program with open steps never exited
 - [L9](L9-heartbeats-reset-idle.md). Heartbeats made a restart reset idle terminals
 - [L12](L12-watch-reports-ended-stream.md). `watch()` reported a stream that had been freed
@@ -243,11 +287,28 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [M7](M7-untracked-calls-meet-a-stateful-firewall.md). A stateful firewall with no rule for loopback stopped the calls
 - [M8](M8-socket-refuses-a-queued-segment.md). With a queue on the host's input, a socket's RST loses its session
 - [N1](N1-answer-kept-from-the-socket.md). After a table loss, the answer that reopens the window is kept from the socket
+- [N2](N2-probe-data-waits-for-the-timer.md). After a table loss, a download to a peer with a shut window waits for our own timer
 - [N3](N3-stale-verdict-refuses-a-syn.md). A SYN could be refused although a session was held
 - [N4](N4-test-dials-a-dead-gateway.md). A test dialled a gateway that had died before its first session
 - [N9](N9-new-socket-outlives-a-closed-peer.md). A new socket waits for minutes if its peer closes before it has caught up
+- [N11](N11-old-record-delays-a-reset.md). In an outage, an earlier session's record keeps a lost peer from its RST
 - [N12](N12-soak-freezes-a-server.md). The soak could freeze a standby that had become a server
 - [N14](N14-damage-taken-for-the-original.md). Damage to the nftables rules just after a repair was never repaired
+- [N15](N15-old-releases-do-not-build.md). On a new machine, the tests could not build the earlier releases
+- [N30](N30-batch-out-of-order.md). The end of a batch overtook an item whose step had been undone
+- [N50](N50-late-answer-is-ignored.md). A strict peer ignores the answer that comes after a refill
+- [N51](N51-window-update-taken-for-a-probe.md). After a table loss, a window update does not reach the socket
+- [N52](N52-probe-dies-with-the-socket.md). A probe that reaches a dying socket is not answered
+- [N53](N53-kept-byte-uses-up-the-seqs.md). After a table loss, a repeated last byte uses up the SEQs
+- [N60](N60-borrowed-option-stays-on.md). A TCP option that was turned on for a resume stayed on for a minute afterwards
+- [N61](N61-stalled-sweep-delays-the-next.md). One sweep that was kept waiting put the next ones off for many seconds
+- [N70](N70-reset-missed-once.md). A held session's reset was once more than 20 s late
+- [N71](N71-redial-refused-after-a-restore.md). A terminal that dials again at its reset is refused while a restored gateway starts
+- [N85](N85-kill-before-the-commit.md). A test killed the server before the step that it judged had committed
+- [N90](N90-statement-revives-a-deleted-row.md). The manual's statement saved on top of a row that a late COMMIT had deleted
+- [N92](N92-tests-need-a-prompt-daemon.md). Nine tests failed if the daemon took 0.1 s to answer
+- [N95](N95-late-answer-hides-the-reopening.md). After the late answer of a rebuild, a peer ignores the reopened window
+- [N100](N100-pause-delays-syn-acks.md). A pause of the daemon put off the repeats of SYN-ACKs for twenty times as long
 - [O1](O1-wrong-copy-poisons-the-store.md). One start on an old copy makes the real store drop acknowledged messages
 - [O2](O2-restore-goes-undetected.md). A restore goes undetected with no reboot
 - [O3](O3-records-left-at-stop.md). A clean stop never offered the records of its last batches
@@ -279,7 +340,24 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Q7](Q7-former-user-confirms-in-the-old-file.md). After a change of `user`, the former user's confirmation succeeded, and it paid again
 - [Q8](Q8-woken-owner-loses-its-records.md). An owner that was fenced just after it had fetched a new file lost its records
 - [Q9](Q9-fenced-owner-confirms-into-its-copy.md). A fenced owner confirmed into its own copy, and paid again
+- [Q10](Q10-accepted-after-an-idle-gateway.md). With the daemon away, connections were accepted after a gateway with no session had gone
 - [Q11](Q11-stranger-on-another-address.md). Another user's listener on another address cost a fallback its SYN cookies
+- [Q20](Q20-kept-byte-without-a-daemon.md). With the daemon down, a short pause hangs a legacy terminal
+- [Q21](Q21-guard-open-after-a-canary.md). The guard let early ACKs out on a host that had once served plain connections
+- [Q22](Q22-guard-drops-plain-connections.md). The guard dropped plain connections although the rules were in place
+- [Q23](Q23-link-takes-the-address.md). A link that takes the address down with it ends the hold
+- [Q24](Q24-prolonged-hold-too-short.md). A prolonged hold does not cover an outage of 20 s
+- [Q25](Q25-connections-outlast-the-outage.md). Connections that were accepted in an outage stayed held after it had been given up
+- [Q26](Q26-guard-misses-older-sockets.md). The guard missed the sessions that were open at an upgrade from 0.3.0
+- [Q27](Q27-link-local-peer-unanswered.md). A link-local terminal waits for 15 minutes after its interface is made again
+- [Q28](Q28-lost-socket-waits-for-retries.md). One absent terminal made every session that lost its socket wait for seconds
+- [Q29](Q29-repairs-beside-a-busy-ruleset.md). The rules were repaired over and over beside a busy user of nftables
+- [Q30](Q30-pacers-probe-frees-the-last-byte.md). lwIP aborts in a paced recovery, with no packet lost
+- [Q31](Q31-flush-of-one-family.md). With the daemon down, a flush of the `inet` family silences the filter
+- [Q80](Q80-output-strays-onto-another-link.md). Output that strays onto a second link ends the hold of an unreachable terminal
+- [Q84](Q84-loopback-neighbour-is-evicted.md). On Linux 6.1, a full neighbour table cuts everyone off from the filter
+- [Q85](Q85-rst-lost-in-a-move-at-a-start.md). A RST was still dropped when a starting daemon moved the table
+- [Q86](Q86-abandoned-attempt-resets-the-next.md). The segments of an abandoned attempt to resume reset the next one, and the session hangs
 - [R1](R1-stale-retry-clock.md). After a jump in the path's delay, a short stall drops Linux terminals
 - [R2](R2-window-ignored.md). After two table losses, Linux terminals ignore the reopened window
 - [R3](R3-timers-in-a-disk-stall.md). In a disk stall, timers called a healthy upstream silent
@@ -312,10 +390,38 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [T6](T6-padded-records.md). A TLS 1.3 peer that padded its records was reset when the application was behind
 - [T7](T7-close-notify-forwarded-twice.md). `close_notify` did not count as input, so a stream could forward it twice
 - [U1](U1-saved-batch-lost-in-a-race.md). A saved batch was emptied by a lost race
+- [U2](U2-write-lost-in-a-rebuild.md). A write to a channel that had just been replaced was lost
 - [U4](U4-reply-lost-at-half-close.md). A half-close overtook a reply that awaited its turn
 - [U5](U5-closed-steps-stop-every-start.md). Four closed steps that threw stopped every start
 - [U8](U8-abort-of-a-paused-channel.md). An abort of a paused channel brought no closed step
+- [U9](U9-rebuild-stalls-everyone.md). A pipeline that was built again stalled every session
 - [U10](U10-message-read-by-a-closed-pipeline.md). A message was given to a pipeline that had been closed
+- [U11](U11-flags-replace-the-descriptor.md). Asking for all flags in C replaced the descriptor under a loop that only reads
+- [U20](U20-sign-on-handler-removed.md). The loser of a race got past a sign-on handler that had removed itself
+- [U21](U21-item-overtakes-saved-batch.md). An item was saved over a batch whose step was still open
+- [U22](U22-saved-batch-variants.md). A saved batch was lost in a race in three more ways
+- [U23](U23-event-lost-in-a-rebuild.md). An event for a terminal fell off its replaced pipeline
+- [U24](U24-held-session-seems-ended.md). A session that was held for a rollback seemed to have ended
+- [U25](U25-half-close-acquits.md). With `halfClose`, hang-ups made a bad release seem sound
+- [U27](U27-async-behind-a-decorator.md). In Python, an async handler behind a decorator dropped every message
+- [U28](U28-message-overtakes-loading.md). A message reached a pipeline that had not loaded its state after 10 s
+- [U29](U29-live-channel-is-null.md). `server.channel()` was null for a live terminal during a rebuild
+- [U30](U30-notes-deleted-by-a-trial.md). A trial with `plain` deleted the channel's notes and committed writes
+- [U31](U31-own-wait-looks-like-silence.md). The wait for pipelines made read time-outs close healthy terminals
+- [U32](U32-new-connections-acquit.md). New connections made a release whose `channelActive` throws seem sound
+- [U34](U34-heartbeat-starves-message.md). A heartbeat that set the state kept a slower message from ever committing
+- [U35](U35-child-forked-in-a-step.md). A child that was forked inside a step hung when it exited
+- [U36](U36-switch-takes-one-id-twice.md). The example switch debited twice if two terminals used one ID
+- [U37](U37-idle-timers-close-held-sessions.md). Idle timers closed the sessions that were held for a rollback
+- [U38](U38-timer-dropped-while-opening.md). A timer that lost a race was dropped while its connection was opening
+- [U39](U39-local-address.md). `localAddress()` gives the bound address, and not the one that the terminal dialled
+- [U40](U40-socket-destroyed-in-a-claim.md). A socket that was destroyed while it was being claimed left a session that nobody served
+- [U42](U42-inactive-throws-in-a-rebuild.md). A lost race reset a live session whose `channelInactive` threw
+- [U80](U80-netty-upstream-deaf.md). In Netty, one exception left an upstream deaf, while payments still went to it
+- [U85](U85-paused-plain-stream-spins.md). A paused stream that was not protected never heard of its peer's reset
+- [U86](U86-socket-option-wraps.md). Python wrapped a socket option's value
+- [U87](U87-postponed-watchdog.md). A postponed watchdog closed terminals whose messages were about to cancel it
+- [U88](U88-revoked-authority-above-a-trusted-one.md). An authority below a revoked one was still trusted
 - [V1](V1-timer-of-unread-session.md). The timer of a session that was left unread called it silent
 - [V2](V2-stale-verdict-forgotten.md). A restored store paid again at its second start
 - [V3](V3-second-upgrade-finds-store-stale.md). A second upgrade took the only live store for an old copy
@@ -323,8 +429,25 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [V5](V5-reset-frees-no-memory.md). A reset for `max_memory` freed nothing while the backlog was full
 - [V6](V6-dry-run-passes-old-copy.md). A dry run made an old copy look better than the real store
 - [V7](V7-no-way-back-after-a-restore.md). A store that had once been restored could not be gone back to
+- [V8](V8-lost-records-unreported.md). A restore reported too few lost records
 - [V9](V9-damaged-row-repeats-numbers.md). One damaged bit made step numbers start again
 - [V10](V10-failed-stop-exits-with-zero.md). A stop that failed exited with 0
+- [V21](V21-switch-undone-by-an-absent-terminal.md). gateway-switch took a sound release back because one terminal could not be reached
+- [V23](V23-slow-hand-over-with-absent-terminals.md). Terminals that were switched off made a hand-over outlast the hold time
+- [V24](V24-kept-sessions-take-open-files.md). Sessions that a plain server kept used up its limit on open files
+- [V25](V25-record-crashes-its-reader.md). One record that crashed `on_records` lost every session of its store
+- [V27](V27-switch-outlasts-a-short-hold.md). With a short hold time, gateway-switch kept a release that served nobody
+- [V28](V28-held-output-escapes-max-memory.md). Output for terminals that could not be reached escaped `max_memory`
+- [V29](V29-second-mistake-loses-inherited-steps.md). A second start on an old copy lost the steps that the real store had inherited
+- [V30](V30-plain-trial-after-failed-upgrade.md). After a failed upgrade, a trial with `plain` made the only live store an old copy
+- [V32](V32-unfit-successors-pass.md). Two successors that could not serve passed their checks
+- [V33](V33-fenced-in-the-middle-of-a-rejoin.md). A session was offered as new while its fenced owner was in the middle of a rejoin
+- [V34](V34-restart-takes-back-a-stalls-time.md). A restart took back the time that a stall had given a timer
+- [V35](V35-dry-run-invites-going-back.md). A dry run invited going back to a store that had long been abandoned
+- [V80](V80-refused-takeover-takes-a-store.md). A refused takeover had already taken the quiet stores
+- [V81](V81-interrupted-switch-cannot-go-back.md). After an interrupted gateway-switch, `--back` failed or started the release before the last
+- [V84](V84-half-made-record.md). A kill while a new session's version record was being made reset that session
+- [V87](V87-check-passes-an-unreadable-file.md). `holdfast check` passed a configuration that the packaged daemon could not read
 - [W1](W1-slow-commit-after-outage.md). One slow commit just after a restart loses impatient Linux terminals
 - [W2](W2-zero-tsval-on-syn.md). A peer whose SYN has TSval 0 hangs with no fault
 - [W3](W3-reopening-below-wl1.md). After a table loss the reopening is ignored, and its repeats keep the peer from probing
@@ -341,6 +464,18 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [X5](X5-note-outlives-rollback.md). A note outlived a rollback to 0.3.0, and let an unfit takeover through
 - [X6](X6-wrong-service-delays-rows.md). A mistaken start's hold time delayed every stored row
 - [X7](X7-fenced-owner-after-a-daemon-restart.md). A session was offered as new although its fenced owner could still confirm it
+- [X8](X8-stop-of-a-hung-worker.md). A stop exits with 0 although a worker had to be killed
+- [X20](X20-passing-failure-of-on-open.md). A passing failure of `on_open` hung every terminal that had dialled in it
+- [X22](X22-mislaid-store-loses-on-close.md). A store that was away for a hold time lost its sessions' `on_close`
+- [X23](X23-refused-takeover-lingers.md). A refused takeover stayed if it had more workers
+- [X24](X24-switch-under-an-older-daemon.md). Under the daemon of 0.3.0, gateway-switch did not take a bad release back
+- [X41](X41-timer-overtakes-waiting-input.md). A stored timer overtakes a request from the outage if the route is late
+- [X42](X42-no-size-means-no-room.md). A file system that reports no size allows a backlog of only 1 MiB
+- [X80](X80-one-taken-store-stops-all.md). One store that was served elsewhere stopped the whole gateway
+- [X81](X81-takeover-on-a-partial-copy.md). A takeover on a copy that lacked a store stayed
+- [X82](X82-interrupted-rollback-or-first-switch.md). gateway-switch could not go back after an interrupted first switch or rollback
+- [X84](X84-back-to-a-removed-unit.md). `gateway-switch --back` stopped the pair for a unit that had been removed
+- [Y1](Y1-two-steps-undo-each-other.md). Two slow steps could undo each other for ever
 - [Y2](Y2-message-dropped-by-a-replaced-pipeline.md). Messages fell off the end of a pipeline that had been replaced
 - [Y3](Y3-hang-ups-acquit-a-bad-release.md). Hang-ups made a bad release's timers seem sound
 - [Y4](Y4-timers-stop-every-start.md). Four timers that failed stopped every start
@@ -348,6 +483,35 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Y6](Y6-closed-step-overtakes-loading.md). A closed step that came again overtook the loading of its pipeline
 - [Y7](Y7-failed-load-goes-unseen.md). A submitted task that failed to load a session went unseen
 - [Y8](Y8-batched-write-sent-twice.md). A write that a handler had queued and called done was sent twice
+- [Y20](Y20-silence-loses-sends.md). A closed step did not list what was sent during the silence after a TLS failure
+- [Y21](Y21-silence-spins.md). A reset during the silence after a TLS failure made a loop spin
+- [Y22](Y22-outage-blames-a-batch.md). A database that refused every COMMIT cost innocent streams a minute, and then their sessions
+- [Y23](Y23-rollback-resets-a-batch.md). A rollback to 0.3.0 reset every stream of a batch that had kept failing
+- [Y24](Y24-redial-in-a-claim.md). A terminal that reset and redialled from the same port could be held and never served
+- [Y41](Y41-codec-number-sent-twice.md). Setting a codec back undid another step's committed number
+- [Y42](Y42-batch-in-a-static-service.md). A batch that a decoder kept through a static field was lost in silence
+- [Y45](Y45-cancelled-timer-runs.md). A timer that had waited for the input ran although that input cancelled it
+- [Y46](Y46-unseen-batches.md). Three more unsaved batches were lost in silence
+- [Y48](Y48-steps-wait-for-each-other.md). Two steps that passed two decoders in different orders waited for each other
+- [Y60](Y60-large-set-stays-ahead.md). After a lost race, a decoder with a large set dropped a payment as a repeat
+- [Y61](Y61-transient-timer-stops.md). A lost race stops a decoder's timer if its future is in a transient field
+- [Y64](Y64-sum-beside-a-batch-lost.md). The end of one batch lets a crash lose another batch's sum in silence
+- [Y80](Y80-declines-acquit-a-release.md). Declines for want of an upstream acquitted a bad release
+- [Y82](Y82-bad-answer-stops-the-gateway.md). One bad answer from an upstream stopped a gateway on streams for good
+- [Y83](Y83-timer-and-step-wait-for-each-other.md). After a restart, a step and its channel's timer waited 10 s for each other
+- [Y84](Y84-garbage-ends-the-program.md). Garbage kept ending a Python program whose framing function had a wrong name in its error branch
+- [Y85](Y85-strangers-fill-the-store.md). Any peer whose lines made a handler throw could fill the store for good
+- [Y103](Y103-time-out-takes-the-exception.md). `orTimeout()` counted as a stage that takes an exception
+- [Y110](Y110-skipped-stage-takes-the-exception.md). A stage that a time-out had skipped counted as taking the exception
+- [Y112](Y112-old-declines-keep-a-bad-release.md). Old declines kept a release that failed every payment from stopping
 - [Z1](Z1-lost-address-prolongs-the-hold.md). If the host has lost the service's address, reachable terminals get no RST when the hold ends
 - [Z2](Z2-absent-terminal-slows-its-worker.md). A terminal that is switched off at a restart slows its worker for 15 minutes
 - [Z3](Z3-kept-byte-delays-a-request.md). The wait for the last byte's ACK delays a request that is written in two parts
+- [Z4](Z4-new-connection-unreachable-at-resume.md). A connection that opened during the outage was reset if its peer was then unreachable for the hold time
+- [Z20](Z20-probe-leaves-by-another-link.md). A second link's default route ends the hold of unreachable terminals
+- [Z21](Z21-standby-link-not-covered.md). A failover to a standby VLAN or macvlan hung every session while the daemon was away
+- [Z22](Z22-early-acks-by-a-standby-link.md). A standby link without the filter let early ACKs out
+- [Z23](Z23-abort-locks-a-port-out.md). With the daemon away, an abort locks a terminal's port out
+- [Z80](Z80-loopback-with-an-address.md). The daemon cut off all loopback traffic if that device had a link-layer address
+- [Z81](Z81-late-ack-credits-another-link.md). A late ACK makes a second link the session's own
+- [Z83](Z83-one-worker-ends-the-wait.md). A worker that let go of its store closed the port on others that were starting

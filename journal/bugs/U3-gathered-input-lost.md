@@ -11,11 +11,13 @@ passed a heartbeat on since the items.
 
 **Fix.** A `MessageToMessage` decoder at the end of a pipeline is watched like any other, and its writes count as its output.
 
-**What remains.** A heartbeat that is passed on cannot be told from a batch, as [K11](K11-aggregator.md) argues. A `ByteToMessage` decoder at the end of
-a pipeline is still taken for the application. It cannot be marked `@Sharable`, so one that only forwards or stores its input would lose every session
-at every restart.
+The channel now reads the decoder's fields ([K11](K11-aggregator.md)). A heartbeat that leaves the batch's field alone does not end the batch, and a `ByteToMessage` decoder at the end of
+a pipeline holds input if a message changes its fields and it does not answer.
 
-**Tests.** `tests/java/test_netty_races.py`: `test_a_crash_resets_a_session_whose_last_handler_is_a_decoder_that_holds_input`.
-`tests/java/test_netty_known.py` has the heartbeat, as an expected failure.
+**What remains.** A batch that is kept only where the channel cannot read, as in an attribute or a timer, still seems to end with any output. Holding it beyond that would reset every session that had ever dropped a message.
 
-**Cost.** A last decoder that neither answers nor saves a message has its session reset by a restart, unless it is `@Sharable`.
+**Tests.** `tests/java/test_netty_races.py`: `test_a_crash_resets_a_session_whose_last_handler_is_a_decoder_that_holds_input`. `tests/java/test_netty_fields.py`:
+`test_a_batch_is_held_although_its_decoder_has_answered_or_passed_on` and `test_a_decoder_of_bytes_that_is_the_last_handler_can_hold_input`, both seen to fail without the fix.
+`tests/java/test_netty_known.py` has what remains, as an expected failure.
+
+**Cost.** A last decoder that changes a field for a message, and neither answers nor saves it, has its session reset by a restart unless the field is `transient`.

@@ -16,6 +16,6 @@ any step, which is how such a chain usually ends. The other is that the garbage 
 are only slow. The manual says to use a stage that runs whatever the result, which also lets the handler answer.
 
 **Tests.** `tests/java/test_netty_races.py`: `test_a_chain_that_passes_its_held_stage_by_does_not_hold_up_the_upstream` and
-`test_a_step_whose_task_can_no_longer_come_ends_in_a_reset`. The expected failure of [B12](B12-netty-rejected-task.md) shows what remains.
+`test_a_step_whose_task_can_no_longer_come_ends_in_a_reset`. `tests/java/test_netty_known.py` has what remains, as an expected failure.
 
 **Cost.** Each hold is registered with a `Cleaner`. A stray write resets a session whose step is held, even if a handler takes the exception.

@@ -1,14 +1,19 @@
-# U7. A decoder of bytes that skips keep-alives has its idle sessions reset by a restart
+# U7. A decoder of bytes that skips keep-alives had its idle sessions reset by a restart
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the Netty channel and the bindings, by a model that had not written them.
 
-**How it shows.** A `ByteToMessageDecoder` with no fields skipped empty lines, and a restart reset 10 of 10 idle terminals. 0.3.0 kept them.
+**How it showed.** A `ByteToMessageDecoder` with no fields skipped empty lines, and a restart reset 10 of 10 idle terminals. 0.3.0 kept them.
 
-**Cause.** As in [L3](L3-payments-handled-again.md), it seems to hold what it dropped. Netty does not let such a decoder be `@Sharable`, which was the manual's advice.
+**Cause.** As in [L3](L3-payments-handled-again.md), it seemed to hold what it dropped, since its calls are those of a decoder that keeps the line.
 
-**Why it is open.** Seen from outside it is the same as a decoder that keeps the line, and to guess wrong loses acknowledged data
-([K11](K11-aggregator.md)). The manual now says to pass the keep-alive on, and to drop it in a later handler.
+**Fix.** The channel reads the decoder's fields, and a message that leaves them unchanged is not held ([K11](K11-aggregator.md)).
 
-**Tests.** `tests/java/test_netty_known.py`: `test_a_dropped_keep_alive_costs_no_session`, an expected failure.
+**What remains.** A decoder with a field that cannot be read, such as a logger or a shared service, could have put the message there, so it is still reset. Marking the field as `transient` spares it.
+
+**Tests.** `tests/java/test_netty_fields.py`: `test_keep_alives_that_a_decoder_of_bytes_skips_cost_no_session`, seen to fail without the fix.
+`test_a_decoder_whose_fields_show_no_change_may_hold_input_elsewhere` checks that the fix excuses too little rather than too much.
+`tests/java/test_netty_known.py` has what remains, as an expected failure.
+
+**Cost.** See K11.

@@ -1,6 +1,6 @@
 # U9. A pipeline that was built again stalled every session
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the Netty channel and the bindings, by a model that had not written them.
 
@@ -11,8 +11,11 @@ other terminals. No release had it.
 
 **Fix.** Nothing waits for the pipeline of a connection that has ended.
 
-**What remains.** The wait stays for a live connection whose decoder saves its input and whose step has lost a race. It ends after 10 s with no progress.
-Without it, every broadcast in that time would miss the terminal, which is worse.
+A live connection's pipeline is no longer built again at all ([U2](U2-write-lost-in-a-rebuild.md)).
 
-**Tests.** `tests/java/test_netty_races.py`: `test_a_closed_step_that_loses_a_race_holds_up_no_other_session`.
-`tests/java/test_netty_known.py` has what remains, as an expected failure.
+**Wrong turns.** The first test passed without the fix. It looked for a warning as soon as a reply had come, and the log is written by another thread. It now waits for a later warning first.
+
+**Tests.** `tests/java/test_netty_races.py`: `test_a_closed_step_that_loses_a_race_holds_up_no_other_session` and `test_a_loser_whose_thread_is_blocked_holds_up_nobody_and_misses_no_broadcast`.
+Each was seen to fail without its half of the fix.
+
+**Cost.** See U2.

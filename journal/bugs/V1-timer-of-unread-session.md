@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It also waits while the session is left unread.
 
-**Test.** `test_the_timer_of_a_session_that_is_left_unread_waits` in `tests/server/test_limits_and_endings.py`.
+**Test.** `test_the_timer_of_a_session_that_is_left_unread_waits` in `tests/server/test_limits_and_endings.py`. It fails on the source from before the fix.
 
 **Cost.** A terminal that really is silent stays until the backlog has fallen.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A stale store flags each session that it cannot judge, in the batch that raises the mark. Such a session gets no callback unless its version record admits it.
 
-**Test.** `test_a_restored_store_stays_stale_for_the_sessions_that_it_could_not_judge` in `tests/server/test_unjudged.py`.
+**Test.** `test_a_restored_store_stays_stale_for_the_sessions_that_it_could_not_judge` in `tests/server/test_unjudged.py`. It fails on the source from before the fix.
 
 **Cost.** One entry for each such session.

@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** A store with no base is judged by the bare number, as 0.3.0 would judge it. That holds only until a stale copy has served under this release, since that lowers the number too.
 A copy that has a base, and is restored under 0.3.0, still counts as stale once. That loses no message, and the other verdict could repeat one.
 
-**Test.** `test_a_second_upgrade_after_going_back_to_a_copy_finds_the_store_current` in `tests/releases/test_from_0_3_0.py`.
+**Test.** `test_a_second_upgrade_after_going_back_to_a_copy_finds_the_store_current` in `tests/releases/test_from_0_3_0.py`. It fails on the source from before the fix.
 
 **Cost.** None.

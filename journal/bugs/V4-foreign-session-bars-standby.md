@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A server notes in such a session when it first found that it could not judge it. Both waits count from then, and a successor does not count a session that has the note.
 
-**Test.** `test_a_session_of_another_service_bars_no_standby` in `tests/server/test_unjudged.py`.
+**Test.** `test_a_session_of_another_service_bars_no_standby` in `tests/server/test_unjudged.py`. It fails on the source from before the fix.
 
 **Cost.** Stored rows still wait for one hold time after that rollback.

@@ -12,6 +12,6 @@ Status: fixed
 Memory then grew by 38 MiB with 400 terminals and by 40 MiB with 1,200, so it is bounded. That is still over the finder's limit of four times 8 MiB. I take the rest for
 records that wait in the two logs, which is a fixed amount, but did not measure it.
 
-**Test.** `test_a_session_that_is_reset_for_memory_frees_it_while_the_backlog_is_full` in `tests/server/test_limits_and_endings.py`.
+**Test.** `test_a_session_that_is_reset_for_memory_frees_it_while_the_backlog_is_full` in `tests/server/test_limits_and_endings.py`. It fails on the source from before the fix.
 
 **Cost.** The records on disk can pass `max_record_backlog` by that input. New sessions are not read meanwhile, so this is bounded.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** There are two notes, for the first copy that was displaced and for the latest. Either may come back.
 
-**Test.** `test_a_store_that_was_itself_restored_can_be_gone_back_to` in `tests/server/test_lineage.py`.
+**Test.** `test_a_store_that_was_itself_restored_can_be_gone_back_to` in `tests/server/test_lineage.py`. It fails on the source from before the fix.
 
 **Cost.** Two more places for marks after a second restore.

@@ -1,6 +1,6 @@
 # V8. A restore reported too few lost records
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the operator's tools and the store, by a model that had not written them.
 
@@ -11,11 +11,14 @@ second case 31 terminals also waited out the hold time.
 
 **Fix.** A stale store that has had a plain opening reports every record that was unreleased, as after any other fork.
 
-**What is left.** A store that the backup lacks is made anew, with another id. The cure that I would try is a mark whose key is the store's path and whose value is its id, so that a new store
-can take that id and be judged as an old copy. I did not build it. It takes a fourth place for each store, of 248, and marks are evicted by their values, so ids would push out the marks that matter.
-It needs a larger header first.
+**A store that the backup lacks** is now made again with its old id, since the ids of a directory's stores follow from one another (`src/server/store_family.cpp`). Its marks then show it to be
+an old copy. The supervisor also looks for the marks of stores beyond its number of workers, and gives each a worker until it has reported. Such a store resets its sessions at once
+only if the rest of the directory is an old copy. Otherwise the real one may merely be mislaid, and can still be put back within the hold time.
 
-**Tests.** `test_a_plain_start_hides_no_record_that_a_restore_has_lost` in `tests/server/test_lineage.py`. `test_the_records_of_a_store_that_a_backup_lacks_are_reported` in
-`test_lost_bytes.py` is expected to fail.
+**The option that lost.** A mark from the store's path to its id takes a fourth place for each store, of 248. Marks are evicted by their values, so ids would push out those that matter.
 
-**Cost.** Records that such a copy does hold may be reported needlessly.
+**What it does not cover.** Stores that an earlier release made have random ids, so nothing reports one of those. Nor can anything name the stores of a directory that has lost them all.
+
+**Tests.** `test_a_plain_start_hides_no_record_that_a_restore_has_lost` in `tests/server/test_lineage.py`, and `tests/server/test_missing_stores.py`. Its two tests of reports failed without the fix.
+
+**Cost.** Records that such a copy does hold may be reported needlessly. A mislaid store that is put back after a start without it counts as stale. The supervisor makes one more connection to the daemon when it starts.

@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** That comparison is made only if this release has set a mark for the store.
 
+[V30](V30-plain-trial-after-failed-upgrade.md) has since replaced that condition.
+
 **Test.** `test_a_trial_with_plain_leaves_nothing_that_misleads_a_later_start` in `tests/releases/test_from_0_3_0.py`.
 
 **Cost.** None.

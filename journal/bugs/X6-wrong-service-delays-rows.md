@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Under another service they wait at most a minute, or that service's own hold time if it is longer.
 
-**Test.** None in the suite, since it would have to wait that minute. The finder's script holds.
+**Test.** `test_a_mistaken_starts_long_hold_time_delays_rows_for_a_minute_at_most` in `tests/server/test_unjudged.py` reads the wait from the store, and fails on the source from before the fix.
 
 **Cost.** Rows are still up to a minute late after such a rollback. After a mistaken start that outlasts that wait, the sessions that its rows have missed are reset.

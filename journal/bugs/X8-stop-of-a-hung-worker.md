@@ -1,6 +1,6 @@
 # X8. A stop exits with 0 although a worker had to be killed
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes in the server layer, by a model that had not written them.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** The fix of [V10](V10-failed-stop-exits-with-zero.md) counts only workers that exit with an error.
 
-**So far** the supervisor logs it.
+**Fix.** That kill counts as a failure too.
 
-**To try.** Count that kill as a failure. The drill must first learn that a long stall of the disk explains such an exit of the gateway.
+**A wrong guess.** I expected the drill to need an excuse for such an exit. It already gives up on a gateway that takes 10 s to stop.
 
-**Test.** `test_a_stop_that_has_to_kill_a_worker_fails` in `tests/known/test_handlers.py`, which is expected to fail.
+**Test.** `test_a_stop_that_has_to_kill_a_worker_fails` in `tests/server/test_limits_and_endings.py`, which failed without the fix.
+
+**Cost.** None.

@@ -11,6 +11,8 @@ with no effect and no reply. No release had it.
 
 **Fix.** Replacing a channel undoes every open step of its input, and any other step of that connection that goes on to use the old pipeline.
 
+Since the fix of [U2](U2-write-lost-in-a-rebuild.md), the decoder alone is set back, and the pipeline stays.
+
 **Tests.** `tests/java/test_netty_races.py`: `test_a_message_that_is_between_two_handlers_outlasts_their_replacement`.
 
 **Cost.** Those steps run again.

@@ -11,6 +11,8 @@ Status: fixed
 **Fix.** A step in which such a decoder passes something on builds the pipeline again if it is undone, whatever prompted it. The timers of a replaced channel
 no longer run, since the new one's `channelActive` sets its own.
 
+Since the fix of [U2](U2-write-lost-in-a-rebuild.md), the decoder alone is set back, and the pipeline stays.
+
 **Tests.** `tests/java/test_netty_races.py`: `test_a_saved_batch_that_a_timer_ends_is_whole_after_a_lost_race`.
 
 **Cost.** More pipelines are built again.

@@ -15,4 +15,4 @@ firewall and a squatted port, and neither prolongs the hold.
 
 **Test.** `test_the_hold_ends_as_usual_if_the_host_has_lost_the_address` in `tests/wire/test_unanswered.py`.
 
-**Cost.** One lookup for each attempt.
+The test for the address was [later replaced](Q23-link-takes-the-address.md) by a probe.

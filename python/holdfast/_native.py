@@ -121,6 +121,13 @@ def unsigned(number: int) -> int:
     return number
 
 
+def socket_option(level: int, name: int, value: int) -> tuple[int, int, int]:
+    for number in level, name, value:
+        if not -2**31 <= number < 2**31:
+            raise OverflowError(f"{number} does not fit a socket option")
+    return level, name, value
+
+
 def c_text(text: str) -> bytes:
     if "\0" in text:
         raise ValueError("embedded null character")

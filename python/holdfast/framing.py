@@ -23,6 +23,7 @@ class Framing(Handle):
     1 MiB. A session that sends a longer one is reset."""
 
     _function: tuple[Callable[[bytes], int], int] | None = None  # With its limit.
+    _has_worked = False  # That function has found a message for a Stream.
 
     def __init__(self, maker: str, *arguments: object) -> None:
         self._arguments = arguments  # A callback must outlive every server that has it.
@@ -45,7 +46,9 @@ class Framing(Handle):
     @staticmethod
     def function(measure: Callable[[bytes], int], *, limit: int = 0) -> "Framing":
         """`measure` gives the size of the message that the bytes start with, which may be more than
-        they hold, or zero if it cannot tell yet. It raises if they are no message."""
+        they hold, or zero if it cannot tell yet. If they are no message, it gives a negative number
+        or raises. Until it has found a message, Stream.message() passes on a NameError or
+        ImportError, and blames no peer."""
         def size_of(data: bytes) -> int:
             return max(-1, min(measure(data).__index__(), 2**62))
 
@@ -71,17 +74,20 @@ class Framing(Handle):
         else:
             size_of, limit = self._function
             data = native.borrow("stream_input", stream)
-            found = call("stream_message_of_size", stream, _verdict(size_of, data) if data else 0,
-                         limit, ctypes.byref(frame))
+            size = _verdict(size_of, data, self._has_worked) if data else 0
+            self._has_worked |= size > 0
+            found = call("stream_message_of_size", stream, size, limit, ctypes.byref(frame))
         return Frame.of(frame) if found else None
 
 
-def _verdict(size_of: Callable[[bytes], int], data: bytes) -> int:
+def _verdict(size_of: Callable[[bytes], int], data: bytes, has_worked: bool) -> int:
     """An exception blames the bytes only if it comes again. A signal handler's does not."""
     try:
         return size_of(data)
     except Exception as first:
-        if not native.is_process_failure(first):
+        # A sound function raises any other kind for bad bytes, even an UnboundLocalError.
+        is_mistake = not has_worked and (type(first) is NameError or isinstance(first, ImportError))
+        if not is_mistake and not native.is_process_failure(first):
             try:
                 size_of(data)
             except type(first):

@@ -70,9 +70,7 @@ class Session(Handle):
 
     def set_option(self, level: int, name: int, value: int) -> None:
         """As socket.setsockopt(), and a resumed socket has the option too."""
-        if not -2**31 <= value < 2**31:
-            raise OverflowError(f"{value} does not fit a socket option")
-        call("session_set_option", self.handle, level, name, value)
+        call("session_set_option", self.handle, *native.socket_option(level, name, value))
 
     def read(self, limit: int = 1 << 16) -> bytes | None:
         """None if nothing waits, and empty at the end. Read once before you first poll."""

@@ -121,7 +121,7 @@ def native_options(options: ServerOptions) -> Iterator[int]:
         for address, client in upstream_tls.items():
             call("options_set_upstream_tls", made, native.c_text(address), client.handle)
         for each in socket_options:
-            call("options_add_socket_option", made, *each)
+            call("options_add_socket_option", made, *native.socket_option(*each))
         for name, framing in framings.items():
             if framing is not None:
                 call(f"options_set_{name}", made, framing.handle)
@@ -146,9 +146,11 @@ def _counted(result: int, most: int) -> int:
     return result
 
 
-def _run_task(task: Callable[[Turn], None], server: int) -> int:
+def _run_task(task: Callable[[Turn], object], server: int) -> int:
     def body(turn: Turn) -> int:
-        task(turn)
+        result = task(turn)  # A decorator or a lambda hides its kind from _require_plain().
+        if inspect.iscoroutine(result) or inspect.isasyncgen(result) or inspect.isgenerator(result):
+            raise TypeError(f"{result!r} was never run: a callback must be a plain function")
         return 0
 
     return _guarded(body, server)

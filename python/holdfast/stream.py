@@ -178,7 +178,7 @@ class Stream(Handle):
 
     @property
     def wants_write(self) -> bool:
-        """Whether confirmed output waits for the socket, or the stream is `readable`."""
+        """Whether a level-triggered loop should poll the stream for writing."""
         return bool(call("stream_flags_of", self.handle, declared.STREAM_WANTS_WRITE))
 
     def event_fd(self) -> int:
@@ -196,9 +196,9 @@ class Stream(Handle):
         return call("stream_room", self.handle)
 
     def fileno(self) -> int:
-        """As event_fd(), but it is closed with the socket, and is new after each resume(). After an
-        error it is the last number, for unregistering, while that stays closed. Once another file
-        has the number it is -1, as for a closed socket."""
+        """Stands in for the socket: it is readable and writable when pump() is due, is closed with
+        the socket, and is new after each resume(). After an error it is the last number, for
+        unregistering, while that stays closed. Once another file has the number it is -1."""
         fd = native.function("stream_fd")(self.handle)
         if fd >= 0 or self._fd is None:
             self._fd = native.check(fd)
@@ -208,7 +208,7 @@ class Stream(Handle):
 
     def set_option(self, level: int, name: int, value: int) -> None:
         """As socket.setsockopt(), and a resumed socket has the option too."""
-        call("stream_set_option", self.handle, level, name, value)
+        call("stream_set_option", self.handle, *native.socket_option(level, name, value))
 
     def set_patience(self, seconds: int) -> None:
         """How long it may stay full with nothing consumed, before MESSAGE_TOO_LONG."""

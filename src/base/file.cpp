@@ -54,6 +54,13 @@ std::uint64_t file_size(int file) {
   return status.st_size;
 }
 
+std::uint64_t birth_time(int directory, const std::string& name) {
+  struct statx status{};
+  if (statx(directory, name.c_str(), 0, STATX_BTIME, &status) < 0) return 0;
+  if ((status.stx_mask & STATX_BTIME) == 0) return 0;
+  return (status.stx_btime.tv_sec * std::uint64_t{1'000'000'000}) + status.stx_btime.tv_nsec;
+}
+
 std::string read_file(int directory, const std::string& name) {
   const UniqueFd file(openat(directory, name.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file && errno == ENOENT) return {};

@@ -23,6 +23,9 @@ std::vector<std::string> list_directory(int directory);
 // A file that this creates is for this user alone.
 UniqueFd open_file(int directory, const std::string& name, int flags);
 std::uint64_t file_size(int file);
+// When the file was made, in nanoseconds, which no copy of its bytes can keep. Zero if it is
+// missing, or its file system does not say.
+std::uint64_t birth_time(int directory, const std::string& name);
 // Gives nothing for a missing file.
 std::string read_file(int directory, const std::string& name);
 void write_at(int file, std::string_view bytes, std::uint64_t offset);

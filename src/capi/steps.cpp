@@ -2,6 +2,7 @@
 
 #include "capi/handles.hpp"
 #include "capi/rows.hpp"
+#include "holdfast/steps_layer.h"
 #include "server/steps/steps_impl.hpp"
 
 using namespace holdfast;
@@ -25,6 +26,12 @@ int commit(Step::Impl& step) {
   const server::Outcome outcome = step.commit();
   if (outcome == server::Outcome::stopped) return fail_as_stopped();
   return outcome == server::Outcome::committed ? 1 : 0;
+}
+
+int give_end(char* out, const std::optional<Address>& address) {
+  if (!address) return fail(make_error_code(std::errc::not_connected), "no such connection");
+  give(&need(out), *address);
+  return 0;
 }
 
 }  // namespace
@@ -72,12 +79,15 @@ uint64_t holdfast_steps_upstream(holdfast_steps* steps, size_t index) {
 }
 
 int holdfast_steps_peer(holdfast_steps* steps, uint64_t connection, char* peer) {
-  return guarded([&] {
-    const std::optional<Address> address = queue_of(steps).peer(connection);
-    if (!address) return fail(make_error_code(std::errc::not_connected), "no such connection");
-    give(&need(peer), *address);
-    return 0;
-  });
+  return guarded([&] { return give_end(peer, queue_of(steps).peer(connection)); });
+}
+
+int holdfast_steps_local(holdfast_steps* steps, uint64_t connection, char* local) {
+  return guarded([&] { return give_end(local, queue_of(steps).local(connection)); });
+}
+
+size_t holdfast_steps_uncommitted(holdfast_steps* steps, uint64_t connection) {
+  return steps != nullptr ? steps->impl.queue().uncommitted(connection) : 0;
 }
 
 ssize_t holdfast_steps_connections(holdfast_steps* steps, uint64_t* out, size_t room) {
@@ -111,6 +121,10 @@ int holdfast_step_close(holdfast_step* step, uint64_t connection) {
 
 int holdfast_step_abort(holdfast_step* step, uint64_t connection) {
   return guarded([&] { of(step).act(Action::kAbort, connection); });
+}
+
+int holdfast_step_break_off(holdfast_step* step, uint64_t connection) {
+  return guarded([&] { of(step).act(Action::kBreakOff, connection); });
 }
 
 int holdfast_step_put(holdfast_step* step, const void* key, size_t key_size, const void* value,

@@ -2,6 +2,7 @@
 
 #include <linux/magic.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/utsname.h>
@@ -56,6 +57,14 @@ u64 number_in(const fs::path& file, std::string_view label = "") {
   return std::stoull(text.substr(text.find(label) + label.size()));
 }
 
+// The packaged unit runs as root, but with no capability that overrides a file's permissions.
+bool is_closed_to_unit(const std::string& path) {
+  struct stat file{};
+  if (stat(path.c_str(), &file) != 0) return false;
+  if (file.st_uid == 0) return (file.st_mode & S_IRUSR) == 0;
+  return (file.st_mode & (file.st_gid == 0 ? S_IRGRP : S_IROTH)) == 0;
+}
+
 std::string check_filter() {
   const Tables tables = Tables::create({.sessions = 8, .handshakes = 1024, .input_copy_mib = 1});
   std::vector<std::future<Program>> loading;
@@ -68,8 +77,11 @@ std::string check_filter() {
 }
 
 std::string check_firewall(const Config& config) {
-  const std::string missing = find_missing_rule(list_ruleset(), config);
+  const std::string ruleset = list_ruleset();
+  const std::string missing = find_missing_rule(ruleset, config);
   if (!missing.empty()) fail("{}", missing);
+  const std::string limit = find_syn_limit(ruleset, config);
+  if (!limit.empty()) fail("{}, and each resume replays one", limit);
   return "no nftables rule is known to stop protected sessions";
 }
 
@@ -202,7 +214,7 @@ void check_kernel(Checkup& checkup, const Config& config) {
     return "the kernel accepts the rules";
   });
   checkup.run("firewall", Level::warning,
-              "accept the service's ports in and out, whatever conntrack makes of a splice",
+              "accept the service's ports in and out, ahead of any limit or rule about conntrack",
               [&] { return check_firewall(config); });
   std::vector<Obstacle> obstacles;
   try {
@@ -233,6 +245,12 @@ std::vector<Finding> check_host(const std::string& config_file) {
     return fmt::format("{} has {} service{}", config_file, config.services.size(),
                        config.services.size() == 1 ? "" : "s");
   });
+  if (is_closed_to_unit(config_file)) {
+    checkup.add(
+        {Level::warning, "config",
+         fmt::format("holdfast.service could not read {}, and so would not start", config_file),
+         "make root its owner, and let the owner read it"});
+  }
   if (!checkup.run("user", Level::error, "run it with sudo, outside any user namespace", [] {
         if (is_in_user_namespace()) fail("the root of a user namespace may not load the filter");
         if (geteuid() != 0) fail("the other checks need root");

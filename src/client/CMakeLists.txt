@@ -2,7 +2,6 @@ target_sources(holdfast PRIVATE
   claim.cpp
   commit_page.cpp
   daemon_link.cpp
-  fork_guard.cpp
   framing.cpp
   judge.cpp
   listeners.cpp
@@ -21,7 +20,9 @@ target_sources(holdfast PRIVATE
   snapshot.cpp
   socket_audit.cpp
   socket_options.cpp
-  splice.cpp store_marks.cpp
+  splice.cpp
+  stand_in.cpp
+  store_marks.cpp
   stream.cpp
   stream_events.cpp
   stream_impl.cpp
@@ -36,7 +37,7 @@ target_sources(holdfast PRIVATE
 target_link_libraries(holdfast PRIVATE $<BUILD_INTERFACE:PkgConfig::isal>)
 
 # What Stream and the server layer share. It uses only the library's public interface.
-add_library(holdfast_stream_core STATIC crash_watch.cpp release.cpp stream_core.cpp)
+add_library(holdfast_stream_core STATIC crash_watch.cpp fork_guard.cpp release.cpp stream_core.cpp)
 set_target_properties(holdfast_stream_core PROPERTIES CXX_VISIBILITY_PRESET hidden)
 target_link_libraries(holdfast_stream_core PUBLIC holdfast_control holdfast_base)
 target_link_libraries(holdfast PRIVATE $<BUILD_INTERFACE:holdfast_stream_core>)

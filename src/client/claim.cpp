@@ -66,7 +66,8 @@ TicketContents contents_of(const control::DetailedCall& entry, Shim& shim) {
           .is_protected = true};
 }
 
-std::vector<Resumed> claim(const std::shared_ptr<Shim>& shim, std::span<UniqueFd> sockets) {
+std::vector<Resumed> claim(const std::shared_ptr<Shim>& shim, std::span<UniqueFd> sockets,
+                           std::vector<control::Ref>& socketless) {
   std::vector<control::DetailedCall> entries;
   entries.reserve(sockets.size());
   for (const UniqueFd& socket : sockets) entries.push_back(claim_for(socket.get()));
@@ -80,6 +81,9 @@ std::vector<Resumed> claim(const std::shared_ptr<Shim>& shim, std::span<UniqueFd
     const auto peer = peer_of(socket.get());
     if (!peer) {
       results[i].error = Errc::reset_by_peer;
+      if (shim && entry.call.status == Status::ok && !entry.detail.facts.agreed.outbound) {
+        socketless.push_back({.flow = entry.call.flow, .id = entry.call.id});
+      }
       continue;
     }
     TicketContents contents;

@@ -15,11 +15,36 @@ namespace {
 [[gnu::tls_model(
     "initial-exec")]] thread_local std::optional<std::atomic_ref<std::uint32_t>> charged;
 
-void on_fatal_signal(int signal, siginfo_t* info, void* /*context*/) {
-  if (signal == SIGBUS && info->si_code == BUS_ADRERR &&
-      control::RecordMap::absorb_fault(info->si_addr)) {
+struct sigaction programs_bus_action;  // Set once, before on_bus_error() can run.
+
+bool absorb(int signal, const siginfo_t& info) {
+  return signal == SIGBUS && info.si_code == BUS_ADRERR &&
+         control::RecordMap::absorb_fault(info.si_addr);
+}
+
+// The program's handler is called, and not raised, since a JVM's recovers by changing the context.
+void on_bus_error(int signal, siginfo_t* info, void* context) {
+  if (absorb(signal, *info)) return;
+  const struct sigaction& next = programs_bus_action;
+  if ((next.sa_flags & SA_RESETHAND) != 0) std::signal(signal, SIG_DFL);
+  (next.sa_flags & SA_SIGINFO) != 0 ? next.sa_sigaction(signal, info, context)
+                                    : next.sa_handler(signal);
+}
+
+void precede_programs_bus_handler() {
+  struct sigaction action{};
+  if (sigaction(SIGBUS, nullptr, &action) != 0 || action.sa_handler == SIG_DFL ||
+      action.sa_handler == SIG_IGN) {
     return;
   }
+  programs_bus_action = action;
+  action.sa_sigaction = on_bus_error;
+  action.sa_flags = static_cast<int>(action.sa_flags & ~SA_RESETHAND) | SA_SIGINFO;
+  sigaction(SIGBUS, &action, nullptr);
+}
+
+void on_fatal_signal(int signal, siginfo_t* info, void* /*context*/) {
+  if (absorb(signal, *info)) return;
   const bool own = info->si_code > 0 || info->si_pid == getpid();
   if (own && charged) *charged += kStrikesForACrash - kStrikesForADeath;
   std::signal(signal, SIG_DFL);
@@ -41,7 +66,12 @@ void take_fatal_signals() {
 
 }  // namespace
 
-void watch_bus_errors() { take(SIGBUS); }
+void watch_bus_errors() {
+  // Only once, because a later handler may call the one that it replaced, which is ours.
+  static std::once_flag preceded;
+  std::call_once(preceded, precede_programs_bus_handler);
+  take(SIGBUS);
+}
 
 void charge_crashes_to(std::optional<std::atomic_ref<std::uint32_t>> counter) {
   static std::once_flag taken;

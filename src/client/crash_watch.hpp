@@ -22,8 +22,8 @@ constexpr std::uint32_t kStrikesToReset = 3 * kStrikesForACrash;
 // has no handler yet, and the signal still ends the process as it would have.
 void charge_crashes_to(std::optional<std::atomic_ref<std::uint32_t>> counter);
 
-// Unless the program handles SIGBUS itself, lets it survive a file of version records that is cut
-// short.
+// Lets the program survive a file of version records that is cut short. Any other SIGBUS goes on to
+// the handler that the program had at the first call.
 void watch_bus_errors();
 
 }  // namespace holdfast::client

@@ -402,16 +402,22 @@ void claim_end(Shim& shim, std::uint64_t id) {
 Judged make_record(Shim& shim, const TicketContents& ticket, std::uint32_t mark,
                    const VersionState& first) {
   const auto map = shim.link().records();
-  const auto held = map->make({.origin = {.facts = ticket.facts,
+  const control::Record record{.origin = {.facts = ticket.facts,
                                           .store_id = shim.link().store_id(),
                                           .made_at_ns = control::monotonic_ns(),
                                           .flow = ticket.flow,
                                           .timestamp = ticket.timestamp,
                                           .scope = ticket.scope,
                                           .mark = mark},
-                               .state = first});
-  if (held) return {.record = hold(shim, map, *held)};
-  if (map->find(ticket.facts.id)) return {.error = Errc::session_owned};
+                               .state = first};
+  const auto is_forgotten = [&](const control::Origin& origin) {
+    protocol::Call call{.flow = origin.flow, .id = origin.facts.id};
+    return shim.calls().call_one(protocol::Op::inspect, call) == protocol::Status::not_found;
+  };
+  do {
+    if (const auto held = map->make(record)) return {.record = hold(shim, map, *held)};
+    if (map->find(ticket.facts.id)) return {.error = Errc::session_owned};
+  } while (map->make_room(ticket.facts.id, is_forgotten));
   abort_session(shim, ticket, Reason::no_record);
   return {.error = Errc::table_full};
 }

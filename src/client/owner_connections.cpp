@@ -40,7 +40,9 @@ void allow_time_for(client::Shim& shim, const std::shared_ptr<const client::Repl
 }
 
 std::vector<Resumed> claim_all(const Owner::Impl& owner, std::vector<UniqueFd> sockets) {
-  std::vector<Resumed> results = client::claim(owner.shim, sockets);
+  std::vector<control::Ref> socketless;
+  std::vector<Resumed> results = client::claim(owner.shim, sockets, socketless);
+  for (const control::Ref& session : socketless) owner.retries->add(session);
   for (UniqueFd& socket : sockets) {
     // Only its caller knows what an outbound connection was for, and can make another.
     if (socket && !client::is_outbound(socket.get())) owner.retries->add(std::move(socket));

@@ -39,7 +39,7 @@ void Release::commit_with_reply(StreamCore& core) {
   const Cut& cut = core.durable_.cut;
   const std::uint64_t input = std::min(core.read_, cut.input);
   if (core.observer_ == nullptr || !core.observer_->writes_replies() || !core.wants_write() ||
-      core.writable() > kSmallReply || cut.input_ended || cut.output_ended ||
+      core.writable() > kSmallReply || cut.input_ended || cut.output_ended || core.reset_at() ||
       input <= core.committed_.first) {
     return;
   }

@@ -31,6 +31,16 @@ void RetryQueue::add(UniqueFd socket) {
   shim_->link().wake_after(kClaimGap);
 }
 
+void RetryQueue::add(const control::Ref& session) {
+  const std::scoped_lock lock(mutex_);
+  add_claimed(session);
+  shim_->link().wake_after({});
+}
+
+void RetryQueue::add_claimed(const control::Ref& session) {
+  offers_.insert({session.id, {.flow = session.flow, .made_at = Clock::now(), .claimed = true}});
+}
+
 void RetryQueue::set_ticket_outstanding(std::uint64_t id, bool outstanding) {
   const std::scoped_lock lock(mutex_);
   if (outstanding) {
@@ -77,9 +87,11 @@ std::vector<Session> RetryQueue::advance() {
 }
 
 void RetryQueue::claim_sockets(std::vector<Session>& sessions) {
-  for (Resumed& each : claim(shim_, sockets_)) {
+  std::vector<control::Ref> socketless;
+  for (Resumed& each : claim(shim_, sockets_, socketless)) {
     if (each.session) sessions.push_back(std::move(*each.session));
   }
+  for (const control::Ref& session : socketless) add_claimed(session);
   std::erase_if(sockets_, [](const UniqueFd& socket) { return !socket; });
   if (!sockets_.empty()) shim_->link().wake_after(kClaimGap);
 }
@@ -89,7 +101,7 @@ void RetryQueue::begin_attempts() {
   for (auto& [id, offer] : offers_) {
     if (offer.due > now) continue;
     offer.due = Clock::time_point::max();
-    const int flags = (offer.ticket ? 0 : protocol::kFresh) |
+    const int flags = (offer.ticket || offer.claimed ? 0 : protocol::kFresh) |
                       (offer.ticket || is_known_blank(*shim_, id) ? protocol::kVersioned : 0);
     attempts_.push_back(
         {.entry = {{.flow = offer.flow, .flags = static_cast<std::uint16_t>(flags), .id = id}},
@@ -107,7 +119,10 @@ void RetryQueue::conclude(const Attempt& attempt) {
     offer.ticket = attempt.ticket;
     offer.record = attempt.record;
   }
-  const bool may_pass = attempt.error == Errc::try_again || attempt.error == Errc::too_few_files;
+  const bool may_pass =
+      attempt.error == Errc::try_again || attempt.error == Errc::too_few_files ||
+      // A dead socket has claimed a newer connection, which is held once its own socket is refused.
+      (offer.claimed && attempt.error == Errc::session_owned);
   if (!may_pass) offers_.erase(attempt.entry.call.id);
 }
 

@@ -20,6 +20,8 @@ class RetryQueue {
 
   // Keeps an accepted socket. Closing it would lose its connection, if the table was lost.
   void add(UniqueFd socket);
+  // Takes a session that this owner has claimed, and whose socket died before it had a ticket.
+  void add(const control::Ref& session);
   // While the application has a ticket that it has not resumed, its session is not taken as a new
   // one. The daemon cannot know that.
   void set_ticket_outstanding(std::uint64_t id, bool outstanding);
@@ -37,9 +39,11 @@ class RetryQueue {
     // Once it has settled, the filter counts the session as ours and no longer as a blank one.
     std::optional<Ticket> ticket;
     VersionRecord record;
+    bool claimed = false;  // It counts as ours although it has no ticket.
   };
 
   // REQUIRES: mutex_.
+  void add_claimed(const control::Ref& session);
   void take_offers();
   void claim_sockets(std::vector<Session>& sessions);
   void begin_attempts();

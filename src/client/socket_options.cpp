@@ -11,6 +11,8 @@
 namespace holdfast::client {
 namespace {
 
+using control::get_bits;
+
 // Bits of SO_BUF_LOCK. A buffer that the application has not sized is left to the kernel's tuning.
 constexpr int kSendBufferSet = 1;
 constexpr int kReceiveBufferSet = 2;
@@ -47,12 +49,17 @@ constexpr auto kOptions = std::to_array<Option>({
     {{SOL_SOCKET, SO_RCVBUF}, {SOL_SOCKET, SO_RCVBUF}, 28, 3, kReceiveBufferSet},
 });
 
-constexpr unsigned bits_in_all() {
+// For a name that is no option's, those of all.
+constexpr unsigned bits_before(Name name) {
   unsigned bits = 0;
-  for (const Option& option : kOptions) bits += 1 + option.bits;
+  for (const Option& option : kOptions) {
+    if (option.v4.level == name.level && option.v4.name == name.name) break;
+    bits += 1 + option.bits;
+  }
   return bits;
 }
-static_assert(bits_in_all() <= 8 * sizeof(control::PackedOptions));
+static_assert(bits_before({}) < 8 * sizeof(control::PackedOptions), "the last bit is in use");
+static_assert(bits_before({IPPROTO_IP, IP_TTL}) + 1 == control::kHopLimitAt);
 
 using Values = std::array<int, kOptions.size()>;
 
@@ -82,14 +89,6 @@ void put_bits(control::PackedOptions& packed, unsigned at, unsigned count, unsig
   for (unsigned bit = 0; bit < count; ++bit) {
     packed[(at + bit) / 8] |= static_cast<std::uint8_t>((value >> bit & 1) << (at + bit) % 8);
   }
-}
-
-unsigned get_bits(const control::PackedOptions& packed, unsigned at, unsigned count) {
-  unsigned value = 0;
-  for (unsigned bit = 0; bit < count; ++bit) {
-    value |= (unsigned{packed[(at + bit) / 8]} >> (at + bit) % 8 & 1) << bit;
-  }
-  return value;
 }
 
 }  // namespace

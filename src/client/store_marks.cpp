@@ -38,6 +38,10 @@ std::chrono::seconds StoreMarks::longest_hold(const Ticket& ticket) const {
   return held_elsewhere ? kLongestConfigurable : hold_time();
 }
 
+std::uint64_t StoreMarks::made_at(const Ticket& ticket) {
+  return client::decode(ticket).made_at_ms;
+}
+
 std::size_t StoreMarks::reset_missing(const std::function<bool(std::uint64_t)>& is_stored) const {
   const auto& shim = owner_.impl().shim;
   return shim ? client::reset_missing(*shim, is_stored) : 0;

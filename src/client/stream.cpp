@@ -23,6 +23,12 @@ std::uint64_t input_begin_of(const Snapshot& saved) {
   return saved.input - saved.partial_input.size();
 }
 
+// Ends that cast no doubt on the row or on its input.
+bool leaves_messages(std::error_code end) {
+  return end == Errc::reset_by_peer || end == Errc::reset_by_operator || end == Errc::timed_out ||
+         end == Errc::hold_expired || end == Errc::tls_failed || end == Errc::message_too_long;
+}
+
 }  // namespace
 
 Stream::Stream(Session session, StreamLimits limits)
@@ -118,10 +124,11 @@ void Stream::pump() {
 }
 
 std::string_view Stream::input() const {
-  if (!impl_->shows_input()) return {};
   const StreamCore& core = impl_->core;
-  if (!core.input().empty() && !core.is(Phase::ended))
-    impl_->suspect.begin(client::Suspect::Work::handling);
+  // Not in input_ended(), or messages that were hidden a moment ago would pass for a last fragment.
+  if (impl_->admit()) impl_->suspect.reconsider(core.is(Phase::open));
+  if (!impl_->shows_input()) return {};
+  if (!core.input().empty() && !core.is(Phase::ended)) impl_->suspect.begin_handling();
   impl_->note_shown();
   return core.input();
 }
@@ -129,7 +136,7 @@ std::string_view Stream::input() const {
 Frame Stream::message(const Framing& framing) {
   Impl& self = *impl_;
   const std::string_view bytes = input();
-  if (self.core.is(Phase::ended)) return {};
+  if (self.core.is(Phase::ended) && (self.given_up || !leaves_messages(error()))) return {};
   if (framing.limit() > self.limits.input) {
     throw std::invalid_argument("the framing's limit is over the Stream's limit on input");
   }
@@ -151,10 +158,9 @@ bool Stream::readable() const { return impl_->readable(); }
 bool Stream::wants_write() const {
   Impl& self = *impl_;
   if (session() == nullptr) return false;
-  const bool wants = self.core.has_due_output() || readable();
-  if (!self.core.input_ended() || (!wants && self.withheld.empty())) return wants;
-  self.events.show_socket();  // A level-triggered loop now polls for writing alone.
-  return true;
+  // After the input's end, a level-triggered loop polls for nothing else.
+  const bool awaits_event = self.core.fin_sent() || !self.withheld.empty();
+  return self.core.has_due_output() || readable() || (self.core.input_ended() && awaits_event);
 }
 
 const Stream::Socket* Stream::session() const {
@@ -162,7 +168,7 @@ const Stream::Socket* Stream::session() const {
 }
 
 int Stream::Socket::fd() const {
-  return stream_.core.session() != nullptr ? stream_.events.socket_set() : -1;
+  return stream_.core.session() != nullptr ? stream_.events.stand_in() : -1;
 }
 
 int Stream::event_fd() { return impl_->events.lasting_set(); }
@@ -171,9 +177,10 @@ void Stream::watch(int epoll, std::uint64_t key) { impl_->events.use_set(epoll, 
 bool Stream::input_ended() const { return impl_->shows_input() && impl_->core.input_ended(); }
 
 void Stream::consume(std::size_t size) {
+  if (size == 0) return;
   if (size > input().size()) throw std::out_of_range("consuming more than the input has");
   impl_->core.consume(size);
-  if (size > 0) impl_->stuck_since.reset();
+  impl_->stuck_since.reset();
 }
 
 void Stream::send(std::string_view bytes) {
@@ -203,7 +210,7 @@ bool Stream::changed() const {
   const bool changed = self.core.admitted() &&
                        (!StreamCore::is_version(last.version) || last.cut != self.core.now());
   if (!changed && self.pending.empty()) self.turn_away();  // Otherwise a save follows, or goes on.
-  if (!changed) self.suspect.end_of(client::Suspect::Work::handling);
+  if (!changed) self.suspect.end_handling();
   return changed;
 }
 
@@ -255,13 +262,14 @@ void Stream::confirm(Owner& owner, std::span<const Confirmation> confirmations) 
 }
 
 void Stream::roll_back() {
-  impl_->suspect.end_of(client::Suspect::Work::saving);
+  impl_->suspect.end_saving();
   impl_->pending.clear();
   impl_->core.roll_back(impl_->core.durable().cut);
 }
 
 void Stream::abort() noexcept {
   if (impl_->core.is(Phase::open)) impl_->core.abort(Errc::aborted);
+  impl_->given_up = impl_->core.is(Phase::ended);
   impl_->settle_if_ended();
 }
 
@@ -269,7 +277,7 @@ void Stream::abandon(Owner& owner) {
   StreamCore& core = impl_->core;
   if (core.is(Phase::loaded) || core.is(Phase::held)) owner.abandon(ticket());
   core.abort(Errc::aborted);
-  impl_->settle_if_ended();
+  abort();
 }
 
 }  // namespace holdfast

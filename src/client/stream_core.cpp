@@ -130,6 +130,7 @@ void StreamCore::abort(std::error_code reason) {
 // Neither the filter nor the record knows of TLS, so this follows from the saved state alone, and a
 // successor comes to the same verdict.
 std::error_code StreamCore::tls_verdict(std::error_code reason) {
+  if (reset_at()) return Errc::tls_failed;
   // A peer that has closed its socket answers our close_notify with a RST.
   if (reason == Errc::reset_by_peer && (input_ended_ || tls_->has_close_notify()) &&
       stored_input().empty() && tls_->only_close_notify_from(last_acknowledged())) {
@@ -176,14 +177,20 @@ void StreamCore::end_output() {
 // use its nonce again.
 std::uint64_t StreamCore::seal() {
   if (tls_ && !is(Phase::ended)) {
-    if (!tls_->seal()) abort(Errc::tls_failed);
+    if (!tls_->seal() && !reset_at()) abort(Errc::tls_failed);
     output_ended_ = tls_->sealed_close_notify();
   }
-  return output_.end();
+  return unsealed() > 0 ? kNowhere : output_.end();
 }
 
 void StreamCore::receive_records() {
-  if (!tls_->receive() || (input_ended_ && handshaking())) abort(Errc::tls_failed);
+  const bool failed = !tls_->receive() || (input_ended_ && handshaking());
+  if (failed && !reset_at()) abort(Errc::tls_failed);
+}
+
+void StreamCore::reset_if_due() {
+  const auto due = reset_at();
+  if (session_ && due && *due <= std::chrono::steady_clock::now()) abort(Errc::tls_failed);
 }
 
 void StreamCore::confirm(const Saved& saved) {
@@ -258,7 +265,7 @@ void StreamCore::pause_input(bool paused) {
 std::optional<Commit> StreamCore::take_due_commit() {
   const Cut& cut = durable_.cut;
   const Reach reach{std::min(read_, cut.input), cut.input_ended && reading_ == Reading::at_end};
-  if (!session_ || std::exchange(committed_, reach) == reach) return std::nullopt;
+  if (!session_ || reset_at() || std::exchange(committed_, reach) == reach) return std::nullopt;
   const bool reply_follows = writable() > 0 && writing_ == Writing::ready;
   return Commit{&*session_, reach.first, {reach.second, reply_follows}};
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -149,12 +150,19 @@ class StreamCore {
   [[nodiscard]] std::string_view tls_failure() const {
     return tls_ ? tls_->failure() : std::string_view();
   }
+  // Set while a session whose TLS has failed waits for its reset. Until then nothing more is read,
+  // acknowledged or encrypted. Call reset_if_due() at that time.
+  [[nodiscard]] std::optional<std::chrono::steady_clock::time_point> reset_at() const {
+    return tls_ && !is(Phase::ended) ? tls_->silent_until() : std::nullopt;
+  }
+  void reset_if_due();
   // As those of tls::Channel.
   [[nodiscard]] bool is_bloated() const { return tls_ && tls_->is_bloated(); }
   [[nodiscard]] bool may_be_refused() const { return tls_ && tls_->may_be_refused(); }
   // Sent, and not in the output yet.
   [[nodiscard]] std::uint64_t unsealed() const { return tls_ ? tls_->unsealed() : 0; }
-  // Puts that in the output, and returns the output's end. Every save must follow one.
+  // Puts that in the output, and returns the output's end, or kNowhere if TLS has failed and some
+  // of it will never be sent. Every save must follow one.
   std::uint64_t seal();
   // Replaces `state` with the secrets that a save must hold. REQUIRES: encrypts().
   void save_tls(std::string& state) const { tls_->save(consumed_, state); }
@@ -188,7 +196,7 @@ class StreamCore {
 
   // Takes epoll's event bits.
   void note_events(std::uint32_t events);
-  [[nodiscard]] bool readable() const { return reading_ >= Reading::until_short; }
+  [[nodiscard]] bool readable() const { return reading_ >= Reading::until_short && !reset_at(); }
   // The caller has found that the socket has nothing more, not even a FIN.
   void note_drained() { reading_ = std::min(reading_, Reading::drained); }
   [[nodiscard]] std::uint64_t read_end() const { return read_; }

@@ -1,8 +1,6 @@
 #include "client/stream_events.hpp"
 
-#include <fcntl.h>
 #include <sys/epoll.h>
-#include <sys/stat.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
@@ -21,22 +19,11 @@ bool add(int set, int member, std::uint64_t key) {
          (errno == EEXIST && epoll_ctl(set, EPOLL_CTL_MOD, member, &event) == 0);
 }
 
-bool is_same_socket(int one, int other) {
-  struct stat first{};
-  struct stat second{};
-  return fstat(one, &first) == 0 && fstat(other, &second) == 0 && first.st_dev == second.st_dev &&
-         first.st_ino == second.st_ino;
-}
-
-void take_events(const UniqueFd& set) {
-  std::array<epoll_event, 2> events{};
-  if (set) epoll_wait(set.get(), events.data(), events.size(), 0);
-}
-
 }  // namespace
 
 std::vector<StreamEvents::Set> StreamEvents::sets() const {
-  std::vector<Set> all{{lasting_set_.get()}, {socket_set_.get()}, users_set_};
+  std::vector<Set> all{{lasting_set_.get()}, users_set_};
+  if (stand_in_) all.push_back({stand_in_->set(), stand_in_->key()});
   std::erase_if(all, [](const Set& set) { return set.fd < 0; });
   return all;
 }
@@ -49,29 +36,23 @@ void StreamEvents::join(Set set) {
   check(joined ? 0 : -1, "watch a stream");
 }
 
-int StreamEvents::make_set(UniqueFd& set) {
-  if (!set) {
+int StreamEvents::lasting_set() {
+  if (!lasting_set_) {
     UniqueFd made(check(epoll_create1(EPOLL_CLOEXEC), "watch a stream"));
     join({made.get()});
-    set = std::move(made);
+    lasting_set_ = std::move(made);
   }
-  return set.get();
+  return lasting_set_.get();
 }
 
-int StreamEvents::lasting_set() { return make_set(lasting_set_); }
-
-int StreamEvents::socket_set() {
-  make_set(socket_set_);
-  if (shows_socket_) show_socket();
-  return shown_socket_ ? shown_socket_.get() : socket_set_.get();
-}
-
-void StreamEvents::show_socket() {
-  shows_socket_ = true;
-  if (shown_socket_ || !socket_set_ || !owns_socket_set()) return;
-  UniqueFd moved(check(fcntl(socket_set_.get(), F_DUPFD_CLOEXEC, 0), "watch a stream"));
-  check(dup3(socket_, socket_set_.get(), O_CLOEXEC), "watch a stream");
-  shown_socket_ = std::exchange(socket_set_, std::move(moved));
+int StreamEvents::stand_in() {
+  if (!stand_in_) {
+    auto made = std::make_unique<StandIn>();
+    join({made->set(), made->key()});
+    stand_in_ = std::move(made);
+    StandIn::pass_on_events();
+  }
+  return stand_in_->fd();
 }
 
 // Closing is not enough while a forked child has it open too. That child shares the set.
@@ -100,23 +81,11 @@ bool StreamEvents::attach(int socket) {
 }
 
 void StreamEvents::detach() {
-  if (socket_set_ && !owns_socket_set()) socket_set_.release();
-  socket_set_.reset();
-  if (shown_socket_ && !is_same_socket(shown_socket_.get(), socket_)) shown_socket_.release();
-  shown_socket_.reset();
-  shows_socket_ = false;
+  stand_in_.reset();
   leave_users_set(socket_);
   drop_timer();
   time_.reset();
   socket_ = -1;
-}
-
-// A loop such as Asio's closes the descriptors that it is given, and the number may be reused.
-bool StreamEvents::owns_socket_set() const {
-  epoll_event none{};
-  if (epoll_ctl(socket_set_.get(), EPOLL_CTL_ADD, socket_, &none) < 0) return errno == EEXIST;
-  epoll_ctl(socket_set_.get(), EPOLL_CTL_DEL, socket_, nullptr);
-  return false;
 }
 
 bool StreamEvents::start_timer() {
@@ -138,10 +107,9 @@ bool StreamEvents::ring_at(std::optional<Time> time) {
 }
 
 bool StreamEvents::clear() {
-  take_events(lasting_set_);
-  if (socket_set_ && !owns_socket_set()) return false;
-  take_events(socket_set_);
-  return true;
+  std::array<epoll_event, 2> events{};
+  if (lasting_set_) epoll_wait(lasting_set_.get(), events.data(), events.size(), 0);
+  return !stand_in_ || stand_in_->clear();
 }
 
 }  // namespace holdfast::client

@@ -4,10 +4,12 @@
 
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "client/fork_guard.hpp"
+#include "client/stand_in.hpp"
 #include "holdfast/unique_fd.hpp"
 
 namespace holdfast::client {
@@ -26,11 +28,9 @@ class StreamEvents {
 
   // A set that outlasts each socket.
   int lasting_set();
-  // A set that, like a socket, is new after each attach(). REQUIRES: there is a socket.
-  int socket_set();
-  // Until detach(), the number from socket_set() names the socket itself, which unlike a set can be
-  // polled for writing. An epoll set that has the old one goes on hearing from that.
-  void show_socket();
+  // A descriptor that, like a socket, can also be polled for writing, and is new after each
+  // attach(). REQUIRES: there is a socket.
+  int stand_in();
   // A set of the user's, which reports `key`. It replaces any earlier one.
   void use_set(int epoll, std::uint64_t key);
 
@@ -39,7 +39,7 @@ class StreamEvents {
   void detach();
   // Replaces the time at which there is to be an event.
   [[nodiscard]] bool ring_at(std::optional<Time> time);
-  // Takes the events so far. False if the user has closed socket_set().
+  // Takes the events so far. False if the user has closed stand_in(), or shut it down.
   [[nodiscard]] bool clear();
 
  private:
@@ -51,17 +51,13 @@ class StreamEvents {
   [[nodiscard]] std::vector<Set> sets() const;
   void join(Set set);
   [[nodiscard]] bool start_timer();
-  [[nodiscard]] bool owns_socket_set() const;
-  int make_set(UniqueFd& set);
   void drop_timer();
   void leave_users_set(int member) const;
 
   const ForkGuard fork_guard_;
   int socket_ = -1;
   UniqueFd lasting_set_;
-  UniqueFd socket_set_;
-  bool shows_socket_ = false;
-  UniqueFd shown_socket_;  // A duplicate, under the number that socket_set_ had.
+  std::unique_ptr<StandIn> stand_in_;
   Set users_set_;
   std::optional<Time> time_;
   UniqueFd timer_;  // Only while there is a time, and a set to tell.

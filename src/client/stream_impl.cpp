@@ -20,8 +20,6 @@ namespace {
 constexpr std::size_t kReadSize = std::size_t{64} * 1024;
 // Output waits here instead of in the socket, where it would escape StreamLimits::output.
 constexpr int kMostUnsentInSocket = 128 * 1024;
-// How often a Stream that is set aside asks whether its turn has come.
-constexpr std::chrono::milliseconds kLookAgain{100};
 constexpr std::chrono::years kForEver{10};
 
 }  // namespace
@@ -110,10 +108,17 @@ void Stream::Impl::take_socket() {
 
 void Stream::Impl::receive() {
   unseen = false;
+  suspect.reconsider(core.is(Phase::open));
   if (!events.clear()) core.fail(Errc::socket_closed);
-  // A socket that has delivered its FIN is not read again, so its failure has to be asked for.
-  if (core.input_ended()) client::audit_descriptor(core);
-  const bool failed = core.input_ended() && core.session() != nullptr &&
+  // With no filter, a paused socket is not read, and its reset lies behind the input that it has.
+  if (!core.ticket().is_protected() && core.session() != nullptr && wants_pause() &&
+      client::has_hard_error(core.session()->fd_for_polling())) {
+    core.pause_input(false);
+  }
+  // The failure of a socket that is not read again has to be asked for.
+  const bool unread = core.input_ended() || core.reset_at().has_value();
+  if (unread) client::audit_descriptor(core);
+  const bool failed = unread && core.session() != nullptr &&
                       client::has_hard_error(core.session()->fd_for_polling());
   core.note_events(EPOLLIN | EPOLLRDHUP | EPOLLOUT | (failed ? EPOLLERR : 0U));
   std::array<char, kReadSize> chunk;  // NOLINT(*-member-init): filled by the kernel.
@@ -130,7 +135,7 @@ void Stream::Impl::receive() {
 
 bool Stream::Impl::readable() {
   const Session* const session = core.session();
-  return session != nullptr && (unseen || !session->carried_input().empty());
+  return session != nullptr && !core.reset_at() && (unseen || !session->carried_input().empty());
 }
 
 // The record always knows how far the Stream itself has written, so a write behind its back shows
@@ -155,8 +160,8 @@ void Stream::Impl::add_pending(const Saved& saved) {
   before.sent = saved.cut.sent;
   before.output = saved.cut.output;
   const auto others = client::Sequence::horizon(client::Sequence::of_snapshots(), this);
-  if (others.number == 0 && saved.cut.consumed > before.consumed && !core.is(Phase::ended)) {
-    suspect.begin(client::Suspect::Work::saving);
+  if (saved.cut.consumed > before.consumed && !core.is(Phase::ended)) {
+    suspect.begin_saving(others.number == 0);
   }
   const bool awaited = !core.is(Phase::ended) && saved.cut != before;
   pending.push_back(
@@ -171,10 +176,12 @@ const Stream::Impl::Pending* Stream::Impl::find_pending(std::uint64_t version) c
 }
 
 void Stream::Impl::forget_confirmed() {
-  suspect.end_of(client::Suspect::Work::saving);
   const Saved& durable = core.durable();
   std::erase_if(pending, [&](const Saved& each) { return each.version <= durable.version; });
-  if (durable.cut.consumed > released) suspect.note_progress();
+  if (last_saved().cut.consumed == durable.cut.consumed || !core.is(Phase::open)) {
+    suspect.end_saving();
+  }
+  suspect.note_confirmed(durable.cut.consumed > released);
   core.drop_input_before(released = durable.cut.consumed);
 }
 
@@ -200,6 +207,7 @@ void Stream::Impl::release_withheld() {
 }
 
 void Stream::Impl::advance() {
+  core.reset_if_due();
   write();
   // Asking is worth a system call only if something waits on it.
   if (output.size() >= limits.output) core.trim();
@@ -221,7 +229,7 @@ void Stream::Impl::settle_if_ended() {
 
 // Only time tells a message that cannot fit from messages that the application is yet to take.
 void Stream::Impl::end_if_stuck() {
-  if (!is_full() || paused || suspect.is_set_aside() || core.unwritten() >= limits.output ||
+  if (!is_full() || paused || suspect.is_hidden() || core.unwritten() >= limits.output ||
       !core.is(Phase::open)) {
     stuck_since.reset();
   } else if (!stuck_since) {
@@ -240,16 +248,17 @@ void Stream::Impl::restart_patience() {
 
 void Stream::Impl::set_timer() {
   if (core.session() == nullptr) return;
-  std::optional<Clock::time_point> first;
-  if (!withheld.empty()) first = withheld.front().deadline;
-  if (stuck_since) {
-    const auto end = *stuck_since + std::min<std::chrono::seconds>(limits.patience, kForEver);
-    first = std::min(end, first.value_or(end));
-  }
-  if (suspect.is_set_aside()) first = Clock::now() + kLookAgain;
+  std::optional<Clock::time_point> first = core.reset_at();
+  const auto wake_by = [&](std::optional<Clock::time_point> time) {
+    if (time && (!first || time < first)) first = time;
+  };
+  if (!withheld.empty()) wake_by(withheld.front().deadline);
+  if (stuck_since)
+    wake_by(*stuck_since + std::min<std::chrono::seconds>(limits.patience, kForEver));
+  if (suspect.is_hidden()) wake_by(suspect.look_again());
   // A socket that has room is reported anyway, when it joins a set.
   if (readable() && !client::has_room(core.session()->fd_for_polling())) {
-    first = client::StreamEvents::kAtOnce;
+    wake_by(client::StreamEvents::kAtOnce);
   }
   if (!events.ring_at(first)) core.fail(Errc::try_again);
 }
@@ -257,7 +266,7 @@ void Stream::Impl::set_timer() {
 // Limits count unwritten and not unacknowledged output, because an event comes when it can shrink.
 // An upstream may not read again until its replies are taken, so it never waits for that.
 bool Stream::Impl::wants_pause() {
-  return paused || suspect.is_set_aside() || is_full() ||
+  return paused || suspect.is_hidden() || is_full() ||
          (core.unwritten() >= limits.output && !core.ticket().outbound());
 }
 

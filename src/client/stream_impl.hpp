@@ -54,13 +54,15 @@ class Stream::Impl final : client::StreamCore::Observer {
   // The application has finished with this Stream's input, and with any other on this thread.
   void turn_away() {
     client::Suspect::end_for_this_thread();
-    suspect.end();
+    suspect.end_handling();
   }
   void receive();
   void note_shown() { shown_end = core.now().consumed + core.input().size(); }
   [[nodiscard]] bool readable();
   // Whether the application may see the input.
-  bool shows_input() { return admit() && !suspect.is_set_aside(); }
+  bool shows_input() {
+    return admit() && !(core.is(Phase::ended) ? suspect.is_set_aside() : suspect.is_hidden());
+  }
   [[nodiscard]] bool wants_pause();
   void restart_patience();
 
@@ -98,6 +100,7 @@ class Stream::Impl final : client::StreamCore::Observer {
   Searched searched;
   bool unseen = false;  // It was resumed with input, and has not been pumped since.
   bool paused = false;
+  bool given_up = false;  // The application has aborted it, perhaps after it had ended.
   std::optional<Clock::time_point> stuck_since;  // At the limit on input, with nothing consumed.
 
  private:

@@ -2,126 +2,228 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <thread>
 #include <utility>
 
+#include "base/random.hpp"
 #include "client/crash_watch.hpp"
 #include "client/version_record_impl.hpp"
 
 namespace holdfast::client {
 namespace {
 
-// In place of the strikes that would reset it, if the last was for a save.
+// In place of the strikes that would reset it, unless the last was for a fault such as SIGSEGV.
 constexpr std::uint32_t kSetAside = std::uint32_t{1} << 16;
-constexpr std::chrono::seconds kLongestAside{60};  // The default hold time.
+// The same if the last was for a save that was not alone. Later strikes are added to it.
+constexpr std::uint32_t kStaggered = 2 * kSetAside;
+constexpr std::uint32_t kStaggeredAndSetAside = kStaggered + 6;
+// Each of those strikes adds this to the longest stagger, so that a slow loop's batch breaks up
+// too.
+constexpr std::chrono::microseconds kStaggerStep{500'000};
+// Until another Stream has saved something, the database may be at fault. So a Stream that is set
+// aside has a try that does not count after this time, and sooner if it is not the only suspect.
+constexpr std::chrono::seconds kLongestAside{10};
+// As in the server layer, it takes more failing handlers than this to suggest a bad release.
+constexpr std::size_t kFewSuspects = 3;
+// How often a Stream that is set aside asks whether its turn has come.
+constexpr std::chrono::milliseconds kLookAgain{100};
 
 // The process in which a Stream last made progress. A forked child has shown nothing yet.
 std::atomic<pid_t> progress_in = 0;
+// The Streams that were set aside or staggered when they were loaded, and still exist.
+std::atomic<std::size_t> suspects = 0;
+
+// Release 0.3.0 resets a session with a count of kStrikesToReset or more. So the record has those
+// marks as small counts, from one up, with its spare bit set.
+constexpr std::uint32_t kFirstStaggeredCount = 2;
+static_assert(kFirstStaggeredCount + kStaggeredAndSetAside - kStaggered + kStrikesForACrash -
+                  kStrikesForADeath <
+              kStrikesToReset);
+
+std::uint32_t count_of_mark(std::uint32_t mark) {
+  if (mark < kStaggered) return 1;
+  return kFirstStaggeredCount + std::min(mark, kStaggeredAndSetAside) - kStaggered;
+}
+
+std::uint32_t mark_of_count(std::uint32_t count) {
+  if (count == 0 || count >= kStrikesToReset) return count;  // Release 0.3.0 has served it since.
+  return count < kFirstStaggeredCount ? kSetAside : kStaggered + count - kFirstStaggeredCount;
+}
+
+Suspect::Clock::duration random_steps(std::uint32_t most) {
+  return std::chrono::microseconds(random_id() % (most * kStaggerStep).count());
+}
 
 }  // namespace
 
 // A thread that once worked on the Stream may take its charge back while another uses the Stream.
 struct Suspect::Charge {
+  enum class Save : std::uint8_t { none, alone, shared };
+  enum class Try : std::uint8_t { ordinary, of_few, last, last_staggered };
+
   static std::shared_ptr<Charge>& of_this_thread() {
     thread_local std::shared_ptr<Charge> last;
     return last;
   }
 
-  // REQUIRES: `mutex`.
-  void take_back() {
-    if (std::exchange(thread, {}) != std::thread::id() && strikes) *strikes = before;
+  // Keeps the record in step. It writes only a change, since a successor may have the record.
+  template <typename Change>
+  void change(Change how) {
+    if (fork_guard.forked()) return;
+    const std::scoped_lock lock(mutex);
+    if (!record || abandoned) return;
+    const std::uint32_t earlier = strikes_if_it_dies();
+    how(*this);
+    if (const std::uint32_t now = strikes_if_it_dies(); now != earlier) store(now);
+  }
+
+  // A death between the two writes leaves a small count.
+  void store(std::uint32_t value) {
+    const bool is_mark = value >= kSetAside;
+    if (marked && !is_mark) record.impl().set_spare_bit(marked = false);
+    strikes() = is_mark ? count_of_mark(value) : value;
+    if (!marked && is_mark) record.impl().set_spare_bit(marked = true);
+  }
+
+  [[nodiscard]] std::uint32_t strikes_if_it_dies() const {
+    const std::uint32_t after = before + kStrikesForADeath;
+    const bool handled = handler != std::thread::id();
+    if (!handled && save == Save::none) return before;
+    if (handled && turn == Try::of_few) return kStrikesToReset;
+    if (after < kStrikesToReset || before >= kStaggered || (handled && confirmed)) return after;
+    if (handled || save == Save::alone) return turn == Try::ordinary ? kSetAside : after;
+    return turn == Try::last_staggered ? after : kStaggered;
+  }
+
+  [[nodiscard]] std::atomic_ref<std::uint32_t> strikes() const {
+    return record.impl().held()->crashes();
   }
 
   const ForkGuard fork_guard;
   const pid_t process = getpid();
-  VersionRecord record;  // It keeps the strikes mapped.
+  VersionRecord record;    // It keeps the strikes mapped.
+  bool abandoned = false;  // The Stream has gone, and its strikes stand.
   std::mutex mutex;
-  std::thread::id thread;  // That works on it.
-  std::optional<std::atomic_ref<std::uint32_t>> strikes;
-  std::uint32_t before = 0;
+  std::uint32_t before = 0;  // The strikes, if the process lives.
+  bool marked = false;       // The record's spare bit.
+  bool confirmed = false;    // A save of it has succeeded in this process.
+  std::thread::id handler;
+  Save save = Save::none;
+  Try turn = Try::ordinary;
 };
 
 Suspect::Suspect() : charge_(std::make_shared<Charge>()) {}
 
 Suspect::~Suspect() {
+  if (counted_) --suspects;
   if (charge_->fork_guard.forked()) return;
+  charge_->change([](Charge& it) {
+    if (it.handler != std::this_thread::get_id()) it.handler = {};
+  });
+  if (Charge::of_this_thread() == charge_) charge_crashes_to(std::nullopt);
   const std::scoped_lock lock(charge_->mutex);
-  if (charge_->thread == std::this_thread::get_id()) {
-    charge_->thread = {};
-    charge_crashes_to(std::nullopt);
-  }
-  charge_->take_back();
+  charge_->abandoned = true;
 }
 
 bool Suspect::admit(const VersionRecord& record, std::uint64_t loaded_version) {
   const control::HeldRecord* const held = record ? record.impl().held() : nullptr;
   if (held == nullptr) return true;
   charge_->record = record;
-  if (held->crashes() < kSetAside) return held->crashes() < kStrikesToReset;
-  if (control::incarnation_of(loaded_version) + 1 == held->state().incarnation) {
-    held->crashes() = 0;  // The predecessor's save had succeeded.
-  } else {
-    aside_until_ = std::chrono::steady_clock::now() + kLongestAside;
+  charge_->marked = record.impl().spare_bit();
+  std::uint32_t strikes = charge_->marked ? mark_of_count(held->crashes()) : held->crashes().load();
+  // The predecessor's save may have succeeded.
+  if (strikes >= kSetAside &&
+      control::incarnation_of(loaded_version) + 1 == held->state().incarnation) {
+    strikes = 0;
+  }
+  if (charge_->marked || strikes != held->crashes() || strikes >= kSetAside)
+    charge_->store(strikes);
+  charge_->before = strikes;
+  if (strikes < kSetAside) return strikes < kStrikesToReset;
+  if (!std::exchange(counted_, true)) ++suspects;
+  if (strikes >= kStaggered) {
+    stagger_ = random_steps(std::min(strikes, kStaggeredAndSetAside) - kStaggered + 1);
+  }
+  if (strikes < kStaggered || strikes >= kStaggeredAndSetAside) {
+    aside_until_ = Clock::now() + kLongestAside;
   }
   return true;
 }
 
-bool Suspect::is_set_aside() {
-  if (!aside_until_) return false;
-  if (progress_in != getpid() && std::chrono::steady_clock::now() < *aside_until_) return true;
-  aside_until_.reset();
-  on_last_try_ = true;
-  charge_->record.impl().held()->crashes() = kStrikesToReset - kStrikesForADeath;
-  return false;
+Suspect::Clock::time_point Suspect::look_again() const {
+  return shown_at_ && !aside_until_ ? *shown_at_ : Clock::now() + kLookAgain;
 }
 
-void Suspect::begin(Work work) {
+void Suspect::reconsider(bool has_socket) {
+  if (aside_until_ && progress_in != getpid()) {
+    if (suspects > 1 && has_socket && !shown_at_) {
+      shown_at_ = Clock::now() + kStaggerStep + random_steps(2);
+    }
+    if (Clock::now() < std::min(*aside_until_, shown_at_.value_or(*aside_until_))) return;
+    aside_until_.reset();
+    stagger_.reset();
+    if (suspects <= kFewSuspects) {
+      charge_->change([](Charge& it) { it.turn = Charge::Try::of_few; });
+    }
+  } else if (aside_until_) {
+    aside_until_.reset();
+    shown_at_.reset();
+    charge_->change([&](Charge& it) {
+      it.turn = stagger_ ? Charge::Try::last_staggered : Charge::Try::last;
+      it.before = kStrikesToReset - kStrikesForADeath;
+    });
+  }
+  if (!stagger_ || !has_socket) return;
+  if (!shown_at_) shown_at_ = Clock::now() + *stagger_;
+  if (Clock::now() >= *shown_at_) stagger_.reset();
+}
+
+void Suspect::begin_handling() {
   std::shared_ptr<Charge>& last = Charge::of_this_thread();
   if (last != charge_) end_for_this_thread();
-  if (!charge_->record || charge_->fork_guard.forked()) return;
-  const std::scoped_lock lock(charge_->mutex);
-  charge_->take_back();
-  const auto strikes = charge_->strikes.emplace(charge_->record.impl().held()->crashes());
-  charge_->thread = std::this_thread::get_id();
-  charge_->before = strikes;
-  const std::uint32_t after = charge_->before + kStrikesForADeath;
-  work_ = work;
-  const bool saving = work == Work::saving;
-  strikes = saving && after >= kStrikesToReset && !on_last_try_ ? kSetAside : after;
-  charge_crashes_to(saving ? std::nullopt : charge_->strikes);
-  last = charge_;
+  charge_->change([&](Charge& it) {
+    it.handler = std::this_thread::get_id();
+    charge_crashes_to(it.strikes());
+    last = charge_;
+  });
 }
 
-void Suspect::end() {
-  if (charge_->fork_guard.forked()) return;
+void Suspect::end_handling() {
   if (Charge::of_this_thread() == charge_) charge_crashes_to(std::nullopt);
-  const std::scoped_lock lock(charge_->mutex);
-  charge_->take_back();
-}
-
-void Suspect::end_of(Work work) {
-  if (work_ == work) end();
+  charge_->change([](Charge& it) { it.handler = {}; });
 }
 
 void Suspect::end_for_this_thread() {
   const std::shared_ptr<Charge> last = std::exchange(Charge::of_this_thread(), nullptr);
   if (!last) return;
   charge_crashes_to(std::nullopt);
-  if (last->fork_guard.forked()) return;
-  const std::scoped_lock lock(last->mutex);
-  if (last->thread == std::this_thread::get_id()) last->take_back();
+  last->change([](Charge& it) {
+    if (it.handler == std::this_thread::get_id()) it.handler = {};
+    if (it.save == Charge::Save::alone) it.save = Charge::Save::shared;
+  });
 }
 
-void Suspect::note_progress() {
-  progress_in = charge_->process;
-  on_last_try_ = false;
-  if (!charge_->record) return;
-  const std::scoped_lock lock(charge_->mutex);
-  charge_->before = 0;
-  const bool charged = charge_->thread != std::thread::id();
-  charge_->record.impl().held()->crashes() = charged ? kStrikesForADeath : 0;
+void Suspect::begin_saving(bool alone) {
+  charge_->change(
+      [&](Charge& it) { it.save = alone ? Charge::Save::alone : Charge::Save::shared; });
+  Charge::of_this_thread() = charge_;
+}
+
+void Suspect::end_saving() {
+  charge_->change([](Charge& it) { it.save = Charge::Save::none; });
+}
+
+void Suspect::note_confirmed(bool consumed) {
+  if (consumed) progress_in = charge_->process;
+  charge_->change([&](Charge& it) {
+    it.confirmed = true;
+    if (!consumed) return;
+    it.before = 0;
+    it.turn = Charge::Try::ordinary;
+  });
 }
 
 }  // namespace holdfast::client

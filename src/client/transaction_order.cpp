@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "client/stand_in.hpp"
 #include "client/tcp_socket.hpp"
 
 namespace holdfast::client {
@@ -75,6 +76,7 @@ void Place::settle() noexcept {  // NOLINT(readability-make-member-function-cons
   for (; !waiting.empty() && sequence.reached(waiting.begin()->first);
        waiting.erase(waiting.begin())) {
     signal_output(waiting.begin()->second);
+    StandIn::pass_on_events();
   }
 }
 

@@ -17,6 +17,13 @@ Progress furthest(const Progress& a, const Progress& b) {
           a.input_ended || b.input_ended, a.output_ended || b.output_ended};
 }
 
+constexpr unsigned kSpareBit = 0x80;  // Of the options' last byte.
+
+control::PackedOptions with_spare_bit(control::PackedOptions options, bool set) {
+  options.back() = static_cast<std::uint8_t>((options.back() & ~kSpareBit) | (set ? kSpareBit : 0));
+  return options;
+}
+
 }  // namespace
 
 Progress client::progress_of(const Position& position) {
@@ -66,8 +73,21 @@ bool VersionRecord::Impl::swap(const Value& next) {
 }
 
 void VersionRecord::Impl::set_options(const control::PackedOptions& options) {
+  const bool kept = spare_bit();
   change([&](control::HeldRecord& held) {
-    held.set_options(options);
+    held.set_options(with_spare_bit(options, kept));
+    return true;
+  });
+}
+
+bool VersionRecord::Impl::spare_bit() {
+  const auto options = held() != nullptr ? held()->options() : std::nullopt;
+  return options && (options->back() & kSpareBit) != 0;
+}
+
+void VersionRecord::Impl::set_spare_bit(bool set) {
+  change([&](control::HeldRecord& held) {
+    held.set_options(with_spare_bit(held.options().value_or(control::PackedOptions()), set));
     return true;
   });
 }

@@ -49,6 +49,9 @@ class VersionRecord::Impl {
   // ruined, the record is written again only if the table has just shown it to be `still_owned`.
   void move_to(const std::shared_ptr<const control::RecordMap>& map, bool still_owned);
   void set_options(const control::PackedOptions& options);
+  // The one bit that the options leave free, which release 0.3.0 ignores. It is suspect.cpp's.
+  [[nodiscard]] bool spare_bit();
+  void set_spare_bit(bool set);
 
   // Null for a session that is plain TCP.
   [[nodiscard]] control::HeldRecord* held();

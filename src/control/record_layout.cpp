@@ -91,6 +91,14 @@ std::optional<Progress> progress_in(u64 id, Cell cell) {
   return cell_of(id, progress) == cell ? std::optional(progress) : std::nullopt;
 }
 
+unsigned get_bits(const PackedOptions& packed, unsigned at, unsigned count) {
+  unsigned value = 0;
+  for (unsigned bit = 0; bit < count; ++bit) {
+    value |= (unsigned{packed[(at + bit) / 8]} >> (at + bit) % 8 & 1) << bit;
+  }
+  return value;
+}
+
 RecordSlot slot_of(const Record& record) {
   const u64 id = record.origin.facts.id;
   return {.state = cell_of(id, record.state),
@@ -109,7 +117,10 @@ std::optional<Record> record_in(const RecordSlot& slot) {
   const auto state = state_in(id, slot.state);
   const auto progress = progress_in(id, slot.progress);
   if (!state || !progress) return std::nullopt;
-  return Record{slot.origin, *state, *progress, slot.seq_bands};
+  const bool has_options = slot.options_checksum == checksum_of(id, slot.options);
+  const unsigned hop_limit = has_options ? get_bits(slot.options, kHopLimitAt, 8) : 0;
+  return Record{slot.origin, *state, *progress, slot.seq_bands,
+                static_cast<std::uint8_t>(hop_limit)};
 }
 
 std::uint16_t checksum_of(u64 id, const PackedOptions& options) {

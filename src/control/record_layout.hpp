@@ -42,6 +42,7 @@ struct Record {
   VersionState state;
   Progress progress;
   std::uint16_t seq_bands = 0;  // See protocol::Detail.
+  std::uint8_t hop_limit = 0;   // As read from the options. Zero if it is the host's default.
 };
 
 // Sixteen bytes that change at once. Each holds a checksum that covers the session's id.
@@ -58,8 +59,10 @@ Cell cell_of(std::uint64_t id, const Progress& progress);
 std::optional<VersionState> state_in(std::uint64_t id, Cell cell);
 std::optional<Progress> progress_in(std::uint64_t id, Cell cell);
 
-// The socket options that a resumed socket is given again. Only the library looks inside.
+// The socket options that a resumed socket is given again. The library lays them out.
 using PackedOptions = std::array<std::uint8_t, 20>;
+constexpr unsigned kHopLimitAt = 84;  // The first of its eight bits.
+unsigned get_bits(const PackedOptions& packed, unsigned at, unsigned count);
 
 // A record as the file holds it. Both cells lie in one cache line.
 struct alignas(32) RecordSlot {

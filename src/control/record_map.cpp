@@ -234,12 +234,16 @@ bool RecordMap::any_of(const std::function<bool(const HeldRecord&)>& test) const
 std::optional<HeldRecord> RecordMap::make(const Record& record) const {
   const protocol::u64 id = record.origin.facts.id;
   protocol::u64 taken_by = 0;
+  Cell state_before;
   const auto index = header_.search(id, [&](std::uint64_t at) {
     taken_by = id_in(slot_at(at));
+    if (taken_by != 0 && taken_by != id) return false;
+    state_before = load(slot_at(at).state);
     return (taken_by == 0 && id_in(slot_at(at)).compare_exchange_strong(taken_by, id)) ||
            taken_by == id;
   });
-  if (!index || taken_by == id) return std::nullopt;
+  // A slot that has this id and no state is from an owner that was killed or frozen just here.
+  if (!index || (taken_by == id && state_before != Cell{})) return std::nullopt;
   RecordSlot& slot = slot_at(*index);
   const RecordSlot made = slot_of(record);
   // Others read the id while they search, so it is not written again.
@@ -247,8 +251,26 @@ std::optional<HeldRecord> RecordMap::make(const Record& record) const {
   std::memcpy(reinterpret_cast<std::byte*>(&slot) + kAfterId,
               reinterpret_cast<const std::byte*>(&made) + kAfterId, sizeof made - kAfterId);
   exchange(slot.progress, made.progress);
-  exchange(slot.state, made.state);
+  if (compare_and_swap(slot.state, state_before, made.state) != state_before) return std::nullopt;
   return HeldRecord(*this, slot, record);
+}
+
+bool RecordMap::make_room(std::uint64_t id,
+                          const std::function<bool(const Origin&)>& is_forgotten) const {
+  const auto frees = [&](std::uint64_t at) {
+    RecordSlot& slot = slot_at(at);
+    const Cell seen = load(slot.state);
+    const Origin origin = slot.origin;
+    const auto state = state_in(origin.facts.id, seen);
+    // Of the owners that want this place, one wins the swap.
+    if (!state || state->ended == protocol::Reason::none || !is_forgotten(origin) ||
+        compare_and_swap(slot.state, seen, {}) != seen) {
+      return false;
+    }
+    id_in(slot) = 0;
+    return true;
+  };
+  return header_.search(id, frees).has_value();
 }
 
 std::optional<HeldRecord> RecordMap::find(std::uint64_t id) const {

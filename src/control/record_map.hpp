@@ -89,6 +89,9 @@ class RecordMap {
 
   // Nothing if there is no room, or the session has a record already.
   [[nodiscard]] std::optional<HeldRecord> make(const Record& record) const;
+  // Frees one of that session's places, whose record has ended and `is_forgotten` by the filter.
+  // This is the daemon's work, for as long as there is one.
+  bool make_room(std::uint64_t id, const std::function<bool(const Origin&)>& is_forgotten) const;
   // Nothing if it is missing or damaged.
   [[nodiscard]] std::optional<HeldRecord> find(std::uint64_t id) const;
   // Whether any sound record passes the test. It may have to read the whole file.

@@ -50,9 +50,12 @@ add_library(holdfast_daemon STATIC
   owners/owner_service.cpp
   owners/owners.cpp
   sessions/collector.cpp
+  sessions/ended_outages.cpp
   sessions/handshakes.cpp
   sessions/history.cpp
   sessions/mark_saver.cpp
+  sessions/missed_segments.cpp
+  sessions/neighbours.cpp
   sessions/notice_reader.cpp
   sessions/orphans.cpp
   sessions/pacer.cpp

@@ -23,6 +23,7 @@
 #include "daemon/sessions/collector.hpp"
 #include "daemon/sessions/handshakes.hpp"
 #include "daemon/sessions/mark_saver.hpp"
+#include "daemon/sessions/neighbours.hpp"
 #include "daemon/sessions/sweeper.hpp"
 #include "daemon/sys/files.hpp"
 #include "daemon/sys/log.hpp"
@@ -111,6 +112,8 @@ class Daemon {
   // If it ended with a detach, returns the configuration that was in force.
   std::optional<Config> serve() {
     try {
+      std::vector<protocol::Call> open = sessions_to_guard(*datapath_.setup()->tables);
+      datapath_.call_widely(protocol::Op::guard, open);
       datapath_.finish();
     } catch (const std::exception& error) {
       log("{}", error.what());
@@ -167,6 +170,8 @@ class Daemon {
       fed_watchdog_at_ = now();
       sd_notify(0, "WATCHDOG=1");
     }
+    const auto setup = datapath_.setup();
+    if (recoveries_.is_any_under_way(*setup)) neighbours_.make_room(*setup->tables);
   }
 
   void check_files() {
@@ -275,6 +280,7 @@ class Daemon {
   Sources sources_{datapath_, owners_, history_, recoveries_, self_test_problem_};
   Sweeper sweeper_{datapath_, owners_, history_, recoveries_, nudges_};
   Collector collector_{datapath_};
+  Neighbours neighbours_;
   MarkSaver mark_saver_{datapath_};
 
   std::mutex changing_;  // One change of the datapath at a time. Guards the next two as well.

@@ -108,23 +108,25 @@ HOLDFAST_INLINE int send_probe(Packet* packet, Scratch& x) {
   return kPass;
 }
 
-// With no rules to hand it to the host, a segment leaves by the interface that the socket last
-// used. So does one for a link-local peer, whom no route can find.
-HOLDFAST_INLINE int send_directly(Packet* packet, Scratch& x) {
-  if (hf_read_ip(packet, kEthernetBytes) == 0 || !read_flow(packet, x, false) ||
-      hf_read_segment(packet) == 0) {
-    return kDrop;
-  }
-  hf_find_path(packet);
-  const u64 ifindex = x.ifindex != 0 ? x.ifindex : x.path.arrives_by;
-  return static_cast<int>(kernel::call<BPF_FUNC_redirect_neigh>(ifindex, u64{0}, u64{0}, u64{0}));
-}
-
 HOLDFAST_INLINE bool is_for_link_local(Packet* packet) {
   constexpr u32 kDestinationAt = kEthernetBytes + kIpv6Bytes - sizeof(Ip);
   u16 prefix = 0;
   return packet->protocol == kEthIpv6 && kernel::load(packet, kDestinationAt, &prefix, 2) &&
          (swap(prefix) & 0xffc0) == 0xfe80;
+}
+
+// With no rules to hand it to the host, a segment leaves by the interface that the socket last
+// used. No route can find a link-local peer, so it is answered where it was last heard.
+HOLDFAST_STEP int hf_send_directly(Packet* packet) {
+  Scratch& x = scratch();
+  if (hf_read_ip(packet, kEthernetBytes) == 0 || !read_flow(packet, x, false) ||
+      hf_read_segment(packet) == 0) {
+    return kDrop;
+  }
+  hf_find_path(packet);
+  const bool goes_back = x.ifindex == 0 || (x.path.arrives_by != 0 && is_for_link_local(packet));
+  const u64 ifindex = goes_back ? x.path.arrives_by : x.ifindex;
+  return static_cast<int>(kernel::call<BPF_FUNC_redirect_neigh>(ifindex, u64{0}, u64{0}, u64{0}));
 }
 
 // On the loopback device's input, for a packet whose tc_index is kForPeer, kBehindProbe or kProbe.
@@ -134,7 +136,7 @@ HOLDFAST_STEP int hf_hand_to_host(Packet* packet) {
   packet->tc_index = 0;
   packet->tstamp = 0;  // The fq discipline would take the time of its arrival for a departure time.
   if (stage == kProbe) return send_probe(packet, x);
-  if (is_for_link_local(packet)) return send_directly(packet, x);
+  if (is_for_link_local(packet)) return hf_send_directly(packet);
   const Millis now = kernel::now();
   Probe& probe = probe_of(packet, x);
   if (now - probe.answered_at < kProbeGapMs) {
@@ -142,7 +144,7 @@ HOLDFAST_STEP int hf_hand_to_host(Packet* packet) {
     packet->mark ^= 1;  // The rules flip it back, and that change makes the kernel route it anew.
     return kPass;
   }
-  if (stage == kBehindProbe) return send_directly(packet, x);
+  if (stage == kBehindProbe) return hf_send_directly(packet);
   // This CPU's queue keeps its order, so the answer is in by the time that the segment comes again.
   keep_on_this_cpu(packet);
   if (probe.sent_at != now) {

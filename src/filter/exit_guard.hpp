@@ -7,17 +7,6 @@
 
 namespace holdfast::filter {
 
-// NOLINTBEGIN(misc-definitions-in-headers): the filter is one translation unit.
-extern "C" {
-// Has a value for each of Holdfast's sockets in such a group. A listener passes its own on.
-HOLDFAST_MAP(hf_own_sockets, BPF_MAP_TYPE_SK_STORAGE, 0, int* key; int* value;
-             int (*map_flags)[BPF_F_NO_PREALLOC | BPF_F_CLONE];);
-// The indexes of the interfaces by which a segment may leave as its socket sent it.
-HOLDFAST_MAP(hf_exits, BPF_MAP_TYPE_HASH, 1 << 14,
-             HOLDFAST_SIZES(u32, u8) int (*map_flags)[BPF_F_NO_PREALLOC];);
-}
-// NOLINTEND(misc-definitions-in-headers)
-
 // Whether it is a TCP segment on which the rules have left no trace. The packet starts with its IP
 // header, and may be a tunnel's.
 HOLDFAST_INLINE bool is_bare_segment(Packet* packet) {
@@ -35,12 +24,14 @@ HOLDFAST_INLINE bool is_bare_segment(Packet* packet) {
 HOLDFAST_INLINE bool may_exit(Packet* packet) {
   const u32 ifindex = packet->ifindex;
   bpf_sock* socket = packet->sk;
-  if (socket == nullptr || kernel::find<u8>(&hf_exits, ifindex) != nullptr) return true;
+  const Exit* exit = kernel::find<Exit>(&hf_exits, ifindex);
+  if (socket == nullptr || (exit != nullptr && *exit == Exit::covered)) return true;
   auto* full = kernel::call<BPF_FUNC_sk_fullsock, bpf_sock*>(socket);
-  if (full == nullptr || kernel::call<BPF_FUNC_sk_storage_get, int*>(&hf_own_sockets, full, u64{0},
-                                                                     u64{0}) == nullptr) {
-    return true;
-  }
+  if (full == nullptr) return true;
+  const auto* own =
+      kernel::call<BPF_FUNC_sk_storage_get, OwnSocket*>(&hf_own_sockets, full, u64{0}, u64{0});
+  // The rules leave no trace on a plain connection's segments for an interface that they know.
+  if (own == nullptr || (exit != nullptr && *own == OwnSocket::may_be_plain)) return true;
   const auto* detached = kernel::find<u64>(&hf_guard, GuardSlot::detached);
   return detached == nullptr || *detached != 0 || !is_bare_segment(packet);
 }

@@ -1,8 +1,7 @@
 // Follows first handshakes, and makes a session of each one that completes.
 #pragma once
 
-#include "filter/sockets.hpp"
-#include "filter/table.hpp"
+#include "filter/room.hpp"
 
 namespace holdfast::filter {
 
@@ -77,9 +76,40 @@ HOLDFAST_INLINE bool note_syn_ack(Packet* packet, Scratch& x) {
 
 enum Completion : int { kNotOpening, kStillOpening, kEstablished, kRefused };
 
+// Makes a session of Scratch::opening.
+HOLDFAST_STEP int hf_establish(Packet* packet) {
+  Scratch& x = scratch();
+  const u64 table_id = settings().table_id;
+  const u64 random = u64{kernel::call<BPF_FUNC_get_prandom_u32, u32>()} << 32 |
+                     kernel::call<BPF_FUNC_get_prandom_u32, u32>();
+  __builtin_memset(&x.fresh, 0, sizeof x.fresh);
+  establish(x.fresh.session, x.opening, max<u64>(random ^ table_id, 1), table_id, x.world.now);
+  const int insertion = insert_making_room(packet, x);
+  if (insertion == kRetry) return kStillOpening;
+  kernel::erase(&hf_openings, x.flow);
+  count(insertion == kNoRoom ? Counter::drop_table_full : Counter::opened);
+  return insertion == kNoRoom ? kRefused : kEstablished;
+}
+
+// Whether a tombstone's SYN has opened a connection that a listener would have taken. If so, this
+// sets Scratch::opening.
+HOLDFAST_STEP int hf_has_crossed(Packet* packet) {
+  Scratch& x = scratch();
+  const Entry* entry = find_entry(x);
+  if (entry == nullptr || !answers_bare_syn(entry->session, x.segment)) return 0;
+  open_simultaneously(x.opening, entry->session, x.segment, x.world.now);
+  if (is_table_incomplete(x) || !is_chosen(x, x.opening.service, false) ||
+      hf_find_socket(packet, 0) != (kListener | kMarked) || hf_has_good_checksum(packet) == 0) {
+    return 0;
+  }
+  prospect_of(x.opening.service).vacant = false;
+  return 1;
+}
+
 // Looks at a segment from the peer that may end a handshake.
 HOLDFAST_STEP int hf_complete(Packet* packet) {
   Scratch& x = scratch();
+  if (x.segment.has(kSyn) && hf_has_crossed(packet) != 0) return hf_establish(packet);
   const Opening* known = kernel::find<Opening>(&hf_openings, x.flow);
   if (known == nullptr) return kNotOpening;
   x.opening = *known;
@@ -90,17 +120,7 @@ HOLDFAST_STEP int hf_complete(Packet* packet) {
     x.opening.theirs = x.segment;
     x.opening.theirs_at = x.world.now;
   }
-  const u64 table_id = settings().table_id;
-  const u64 random = u64{kernel::call<BPF_FUNC_get_prandom_u32, u32>()} << 32 |
-                     kernel::call<BPF_FUNC_get_prandom_u32, u32>();
-  __builtin_memset(&x.fresh, 0, sizeof x.fresh);
-  establish(x.fresh.session, x.opening, max<u64>(random ^ table_id, 1), table_id, x.world.now);
-  const int insertion = hf_insert(packet);
-  if (insertion == kRetry) return kStillOpening;
-  kernel::erase(&hf_openings, x.flow);
-  if (insertion == kNoRoom) return kRefused;
-  count(Counter::opened);
-  return kEstablished;
+  return hf_establish(packet);
 }
 
 }  // namespace holdfast::filter

@@ -13,12 +13,8 @@ enum SocketKind : int {
   kOrdinary = 8,    // It is not.
 };
 
-// Returns the SocketKind for Scratch::flow, and fills in Scratch::world. With `listeners_only`,
-// looks past a connection on the flow.
-HOLDFAST_STEP int hf_find_socket(Packet* packet, int listeners_only) {
-  Scratch& x = scratch();
-  const u32 mark = settings().mark;
-  const u16 peer_port = listeners_only != 0 ? 0 : swap(x.flow.peer_port);
+// The caller must release it. With a `peer_port` of zero it can only be a listener.
+HOLDFAST_INLINE bpf_sock* look_up_socket(Packet* packet, const Scratch& x, u16 peer_port) {
   bpf_sock_tuple tuple{};
   u64 bytes = sizeof tuple.ipv6;
   if (is_v4(x.flow.local)) {
@@ -30,10 +26,35 @@ HOLDFAST_STEP int hf_find_socket(Packet* packet, int listeners_only) {
     tuple.ipv6.sport = peer_port;
     tuple.ipv6.dport = swap(x.flow.local_port);
   }
+  return kernel::call<BPF_FUNC_skc_lookup_tcp, bpf_sock*>(packet, &tuple, bytes,
+                                                          i64{BPF_F_CURRENT_NETNS}, u64{0});
+}
+
+// Tells the guard of exit_guard.hpp that Scratch::flow's socket is a protected session's.
+HOLDFAST_STEP int hf_guard_socket(Packet* packet) {
+  const Scratch& x = scratch();
+  const u32 mark = settings().mark;
+  bpf_sock* socket = look_up_socket(packet, x, swap(x.flow.peer_port));
+  if (socket == nullptr) return 0;
+  auto* full = kernel::call<BPF_FUNC_sk_fullsock, bpf_sock*>(socket);
+  if (full != nullptr && full->state != BPF_TCP_LISTEN && (full->mark & mark) != 0) {
+    auto* own = kernel::call<BPF_FUNC_sk_storage_get, OwnSocket*>(&hf_own_sockets, full, u64{0},
+                                                                  u64{BPF_SK_STORAGE_GET_F_CREATE});
+    if (own != nullptr) *own = OwnSocket::of_session;
+  }
+  kernel::call<BPF_FUNC_sk_release>(socket);
+  return 0;
+}
+
+// Returns the SocketKind for Scratch::flow, and fills in Scratch::world. With `listeners_only`,
+// looks past a connection on the flow.
+HOLDFAST_STEP int hf_find_socket(Packet* packet, int listeners_only) {
+  Scratch& x = scratch();
+  const u32 mark = settings().mark;
+  const u16 peer_port = listeners_only != 0 ? 0 : swap(x.flow.peer_port);
   x.world.socket_exists = x.is_half_open = false;
   x.world.socket_expects = x.segment.seq;
-  auto* socket = kernel::call<BPF_FUNC_skc_lookup_tcp, bpf_sock*>(packet, &tuple, bytes,
-                                                                  i64{BPF_F_CURRENT_NETNS}, u64{0});
+  bpf_sock* socket = look_up_socket(packet, x, peer_port);
   if (socket == nullptr) return kNoSocket;
   x.world.socket_exists = socket->state != BPF_TCP_LISTEN;
   int kind = x.world.socket_exists ? kConnection : kListener;
@@ -66,6 +87,16 @@ HOLDFAST_INLINE bool is_from_marked_socket(Packet* packet) {
     }
   }
   return (mark & settings().mark) != 0;
+}
+
+// Whether the segment has outlived its socket in a queue of the host's, such as a neighbour's. The
+// kernel's own RSTs and the ACKs of TIME_WAIT come from no stream socket.
+HOLDFAST_STEP int hf_is_from_closed_socket(Packet* packet) {
+  constexpr u32 kStream = 1;  // SOCK_STREAM
+  bpf_sock* socket = packet->sk;
+  if (socket == nullptr) return 0;
+  const volatile bpf_sock* full = kernel::call<BPF_FUNC_sk_fullsock, bpf_sock*>(socket);
+  return full != nullptr && full->type == kStream && full->state == BPF_TCP_CLOSE ? 1 : 0;
 }
 
 // Whether the host has applied NAT to an outgoing segment, whose flow is then not its socket's.
@@ -133,6 +164,15 @@ HOLDFAST_INLINE u32 service_either_way(Packet* packet) {
 // While it is being moved or refilled, no connection may open and none is refused.
 HOLDFAST_INLINE bool is_table_incomplete(const Scratch& x) {
   return x.frozen || settings().refilling != 0;
+}
+
+// No session waits for the service's application. The filter's own count needs no daemon, but also
+// has the connections that it has accepted in an outage. An application that is starting may end
+// all its sessions before it listens.
+HOLDFAST_INLINE bool is_vacant(u32 service) {
+  return prospect_of(service).vacant ||
+         (inbound_sessions(service) == 0 && settings().refilling == 0 &&
+          kernel::now() >= element<Millis>(&hf_starting, service % kMaxServices));
 }
 
 // For one hold time after a table was lost, an owner may yet claim a socket that has no entry.

@@ -10,10 +10,11 @@ using namespace protocol;  // NOLINT(google-build-using-namespace)
 
 // Values of the packet's priority. Local delivery has no use for that field, and the kernel clears
 // it at the border of a network namespace.
-constexpr u32 kSeenPriority = 0x4866'0000;     // Has passed the filter. See deliver_syn() too.
-constexpr u32 kUnknownPriority = 0x4867'0000;  // Has met the filter, which has no entry for it.
-constexpr u32 kMadePriority = 0x4867'0001;     // The filter made it, for the host to route.
-constexpr u32 kProbePriority = 0x4867'0002;    // Asks whether the rules for that are in place.
+constexpr u32 kSeenPriority = 0x4866'0000;      // Has passed the filter. See deliver_syn() too.
+constexpr u32 kUnknownPriority = 0x4867'0000;   // Has met the filter, which has no entry for it.
+constexpr u32 kMadePriority = 0x4867'0001;      // The filter made it, for the host to route.
+constexpr u32 kProbePriority = 0x4867'0002;     // Asks whether the rules for that are in place.
+constexpr u32 kRejectedPriority = 0x4867'0003;  // A RST with which the firewall has rejected a SYN.
 
 HOLDFAST_INLINE constexpr bool is_seen(u32 priority) {
   return priority >> 16 == kSeenPriority >> 16;

@@ -42,6 +42,10 @@ enum class Op : u8 {
   // For the owner again, after a resume. If the daemon has gone, it reopens a queued session and
   // runs its timer. Out, with Status::pending: delay_ms, and kTended for the next such call.
   tend,
+  // For the daemon alone: repeats our last ACK, for a peer whose segment the filter had to drop.
+  // One that has aborted answers with its RST again.
+  answer,
+  guard,  // For the daemon alone: names a live session's socket to filter/exit_guard.hpp.
 
   // Entries are a Call and a Detail. A position is input, output_begin, output_end, kInputEnded
   // and kOutputEnded. A description is id, facts, sent_bound, received, acked, promised_window,
@@ -64,7 +68,7 @@ enum class Op : u8 {
                // output_end.
   refill,      // For the daemon alone: makes a held entry from a version record, unless the flow
                // has one. In: facts, input, output_end, kInputEnded, kOutputEnded, ts_now,
-               // store_id, ifindex, mark, seq_bands, kFresh.
+               // store_id, ifindex, mark, seq_bands, hop_limit, kFresh, kVersioned.
 
   // Entries are a Call and kFetchBytes of room.
   fetch = 64,  // Copies what follows `input` in the input copy, as far as splice.input_start.
@@ -155,7 +159,7 @@ struct Detail {
   // The version record keeps these two, for refill.
   u32 mark;       // Of the socket's segments, after the host's rules. It may choose their uplink.
   u16 seq_bands;  // How many bands of SEQs past the output a later table has to skip.
-  u16 unused;
+  u16 hop_limit;  // For refill alone. Zero if it is unknown.
   // Keep what claim or settle returns, for adopt.
   struct Link {
     u64 cookie;

@@ -19,7 +19,8 @@ struct Arrival {
 // Whether from_peer() reads World::socket_exists for this segment.
 HOLDFAST_INLINE bool depends_on_socket(const Session& s, const Segment& segment) {
   const bool may_start_socket = s.owner == 0 && s.phase == Phase::live && !s.facts.agreed.outbound;
-  return segment.has(kRst) || (may_start_socket && !(segment.seq == input_seq(s, 0)));
+  return segment.has(kRst) || (segment.has(kSyn) && s.reset_checks != 0) ||
+         (may_start_socket && !(segment.seq == input_seq(s, 0)));
 }
 
 namespace peer {
@@ -60,6 +61,7 @@ HOLDFAST_INLINE void learn(Session& s, const Segment& segment, Offset start, Off
     s.in.fin = min(s.in.fin, start + segment.length);
   }
   if (ack >= s.out.acked) {
+    if (ack > s.rerouted_at) s.delivers_by = s.splice.ifindex;
     s.out.acked = ack;
     s.out.edge = ack + peer_window(s, segment);
     raise(s.out.sent, ack);
@@ -113,20 +115,31 @@ HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, Millis now, 
   raise(s.in.received, in.start + (segment.partial ? segment.length : segment.span()));
 }
 
+constexpr u8 kSignsOfPersisting = 4;
+
 // The peer's persist timer is not running if it sends more than a probe, or has the open window.
 // An answer to the probe behind a repeat of that window is taken to show it too, since lwIP would
-// have sent its input first.
+// have sent its input first. But the path may have lost that repeat, so a peer that is known to
+// have been probing has to answer four times, or to send the last byte twice.
 HOLDFAST_INLINE void release_last_byte(Session& s, const Segment& segment, Incoming& in) {
-  const bool answers = s.asked_at != 0 && segment.span() == 0 && !in.acks_more;
-  in.frees_ack =
-      s.window == Window::open || answers || (segment.length != 0 && !has_probe_byte(segment));
+  const bool is_told = !is_zero(s.window);
+  const bool answers =
+      is_told && is_waking(s) && s.asked_at != 0 && segment.span() == 0 && !in.acks_more;
+  // A lone byte shows whether the peer has had the ACK for the rest, which came with the window.
+  const bool is_byte = is_told && has_probe_byte(segment);
+  const bool repeats = is_byte && in.start == s.in.last_ack_sent;
+  if (is_byte && in.start < s.in.last_ack_sent) s.persists = kSignsOfPersisting;
+  s.persists -= min<u8>(s.persists, repeats ? 2 : answers ? 1 : 0);
+  in.frees_ack = s.window == Window::open || ((answers || repeats) && s.persists == 0) ||
+                 (segment.length != 0 && !has_probe_byte(segment));
   if (in.frees_ack) s.keeps_last_byte = false;
 }
 
-// See ignores_zero_window().
-HOLDFAST_INLINE void count_zero_retry(Session& s, const Segment& segment, Offset start) {
+// See ignores_zero_window() and release_last_byte().
+HOLDFAST_INLINE void note_reply_to_zero(Session& s, const Segment& segment, Offset start) {
   if (has_probe_byte(segment)) {
     s.zero_retries = 0;
+    if (start >= s.in.last_ack_sent) s.persists = kSignsOfPersisting;
   } else if (segment.length != 0 && start == s.in.last_ack_sent && start < s.in.received &&
              !ignores_zero_window(s)) {
     ++s.zero_retries;
@@ -153,8 +166,13 @@ HOLDFAST_INLINE void take_in(Session& s, const Segment& segment, const World& wo
   if (!is_waking(s) && segment.span() == 0) arrival.asked_at = s.asked_at;
   s.asked_at = 0;  // Even an answer with an old SEQ shows that the path works.
   s.socket_probes = 0;
+  if (in.is_near) s.reset_checks = 0;
   merge_paths();
-  if (in.trusted && is_zero(s.window)) count_zero_retry(s, segment, in.start);
+  if (in.trusted && is_zero(s.window)) {
+    note_reply_to_zero(s, segment, in.start);
+  } else if (!s.keeps_last_byte) {
+    s.persists = 0;
+  }
   merge_paths();
   if (in.in_window && !in.overruns) take_input(s, segment, world.now, arrival);
   merge_paths();
@@ -185,8 +203,8 @@ HOLDFAST_INLINE void stop_retries(Session& s, const Incoming& in, Offset stop, M
 // Returns `pass` if it is for the socket to answer.
 HOLDFAST_INLINE Verdict choose_answerer(Session& s, const Segment& segment, const Incoming& in,
                                         const World& world) {
-  // The socket has to hear of it too if it has output to send again, which waits for any ACK.
-  if (in.owes_window && !(in.finds_socket && has_output_on_its_way(s))) return Verdict::acknowledge;
+  // A socket has to hear of it too, since its output may be waiting for room or for any ACK.
+  if (in.owes_window && !in.finds_socket) return Verdict::acknowledge;
   const Offset stop = in.start + segment.span();
   if (is_retry(s, segment, in)) stop_retries(s, in, stop, world.now);
   merge_paths();
@@ -241,7 +259,7 @@ HOLDFAST_INLINE void deliver(Session& s, Segment& segment, const Incoming& in, c
   if (in.trusted && segment.span() != 0) note_filled_hole(s, in.start, in.start + segment.span());
   merge_paths();
   // A peer that probes an open window with data is ignoring our SEQ, or has crossed the reopening.
-  if (s.updates.lost_wl1 > s.out.acked && has_probe_byte(segment) &&
+  if (s.updates.lost_wl1 > s.out.acked && has_probe_byte(segment) && !in.frees_ack &&
       in.start >= s.in.last_ack_sent && in.start + 1 < s.in.offered && !is_zero(s.window)) {
     pass_lost_wl1_at_once(s);
     raise(s.updates.floor, update_seq(s) + kSeqStep);
@@ -281,9 +299,9 @@ HOLDFAST_INLINE bool is_owed_answer_too(const Session& s, const Segment& segment
   const bool may_be_retry = s.window == Window::zero_retrying && in.in_window &&
                             segment.span() != 0 && in.start <= s.in.committed;
   // The reopening may have left only on a repeat, and the daemon may not be there to send another.
-  const bool lacks_window = s.window == Window::reopened && in.acks_more &&
+  const bool needs_window = s.window == Window::reopened && in.acks_more &&
                             s.out.acked == s.out.sent && world.credit == Credit::unlimited;
-  return in.owes_window || in.frees_ack || may_be_retry || lacks_window ||
+  return in.owes_window || in.frees_ack || may_be_retry || needs_window ||
          (is_zero(s.window) && is_retry(s, segment, in)) ||
          (in.brings_ack && in.start == s.in.last_ack_sent - 1) || outlasts_meter(s, world);
 }
@@ -305,7 +323,7 @@ HOLDFAST_INLINE Verdict receive(Session& s, Segment& segment, const World& world
   // RFC 5961 section 5. The socket cannot apply it, because translate() hides the number.
   const Offset oldest = s.out.acked - largest_peer_window(s);
   if (in.ack > s.out.sent_bound || in.ack < max<Offset>(oldest, 0)) {
-    if (!is_of_later_connection(s, segment, in)) {
+    if (!is_owed_reset(s, segment, in)) {
       return challenge(s, world.now, Verdict::out_of_window);
     }
     make_reset(segment, segment.ack);
@@ -328,6 +346,7 @@ HOLDFAST_INLINE Verdict decide(Session& s, Segment& segment, const World& world,
   const Offset& start = arrival.incoming.start;
   if (s.phase == Phase::ended) return tombstone(s, segment, start, world);
   if (segment.has(kRst)) return reset(s, segment, start, world);
+  if (segment.has(kSyn) && s.reset_checks != 0) return check_reset_at_syn(s, segment, world);
   // RFC 5961 section 4: a terminal that has rebooted answers this with a RST.
   if (segment.has(kSyn)) return challenge(s, world.now, Verdict::absorb);
   if (!segment.has(kAck)) return Verdict::out_of_window;

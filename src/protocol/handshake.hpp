@@ -1,7 +1,7 @@
 // The first handshake, which the kernel makes with the peer while the filter takes notes.
 #pragma once
 
-#include "protocol/clock.hpp"
+#include "protocol/transmit.hpp"
 
 namespace holdfast::protocol {
 
@@ -39,6 +39,27 @@ HOLDFAST_INLINE bool completes(const Opening& opening, const Segment& segment) {
   return opening.outbound || (start >= -1 && start <= opening.ours.window);
 }
 
+// Whether this is the SYN-ACK of a peer that was dialling again from a tombstone's port, and has
+// taken that tombstone's SYN for a simultaneous open. Linux would then scale its window even if
+// that SYN had no such option.
+HOLDFAST_INLINE bool answers_bare_syn(const Session& s, const Segment& segment) {
+  return (segment.flags & (kSyn | kAck | kRst)) == (kSyn | kAck) && s.phase == Phase::ended &&
+         s.in.last_ack_sent < 0 && !s.facts.agreed.outbound &&
+         (s.facts.agreed.scaling || !segment.has_scale) &&
+         segment.ack == output_seq(s, s.out.sent + 1);
+}
+
+// Makes that exchange a handshake. The session has no socket, so it is offered to an owner.
+HOLDFAST_INLINE void open_simultaneously(Opening& opening, const Session& tombstone,
+                                         const Segment& syn_ack, Millis now) {
+  opening = {};
+  make_bare_syn(tombstone, opening.ours, now);
+  opening.theirs = syn_ack;
+  opening.ours_at = opening.theirs_at = now;
+  opening.service = tombstone.service;
+  opening.protect = true;
+}
+
 // REQUIRES: `s` is zero, and the opening has both SYNs.
 HOLDFAST_INLINE void establish(Session& s, const Opening& opening, u64 id, u64 table_id,
                                Millis now) {
@@ -57,7 +78,7 @@ HOLDFAST_INLINE void establish(Session& s, const Opening& opening, u64 id, u64 t
   s.in.fin = s.out.fin = kNever;
   s.out.edge = theirs.window;
   s.updates.open_seq = -1;  // Our SYN's.
-  s.splice.ifindex = opening.ifindex;
+  s.delivers_by = s.splice.ifindex = opening.ifindex;
   s.path = opening.path;
   s.splice.scale = s.facts.agreed.local_scale;
   s.clock.last = ours.tsval;

@@ -29,7 +29,7 @@ inline const char* check_invariants(const Session& s) {
       {!is_refilled(s) || (s.owner == 0 && is_zero(s.window)),
        "a refilled session has no owner, and a zero window"},
       {!ended || !is_zero(s.window), "a tombstone has room for a FIN"},
-      {!has_timer(s) || (s.timer == Timer::keep_alive && s.phase == Phase::held) ||
+      {s.timer == Timer::none || (s.timer == Timer::keep_alive && s.phase == Phase::held) ||
            (s.timer == Timer::reset ? ended
                                     : s.phase == Phase::live || s.reason == Reason::finished),
        "the timer repeats a RST for a tombstone, and an ACK for a live, held or finished session"},

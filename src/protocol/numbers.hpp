@@ -56,11 +56,13 @@ HOLDFAST_INLINE Offset peer_window(const Session& s, const Segment& segment) {
   return Offset{segment.window} << s.facts.agreed.peer_scale;
 }
 
+constexpr Offset kLeastStep = 64;
+
 // A new socket sends again output that the peer may already have. This much of it may leave while
-// the peer's window is unknown or zero. A peer that does not scale its window may have a smaller
-// one than that, and the socket would then wait for its timer before each segment.
+// the peer's window is unknown or zero. If that window turns out smaller, the socket waits for its
+// timer before each segment, so a peer with a small scale gets a small step.
 HOLDFAST_INLINE Offset catch_up_step(u8 scale) {
-  return scale == 0 ? 256 : max<Offset>(1024, Offset{1} << scale);
+  return max(min<Offset>(kLeastStep << scale, 1024), Offset{1} << scale);
 }
 
 // The window to show a socket that has been acknowledged up to `told`, when the peer is at `acked`
@@ -68,7 +70,7 @@ HOLDFAST_INLINE Offset catch_up_step(u8 scale) {
 // steps. It sizes its segments by the largest window that it has seen, and one that is larger than
 // the peer's own can make Linux keep its window shut for good.
 HOLDFAST_INLINE u16 socket_window(Offset told, Offset acked, Offset room, u8 scale) {
-  const Offset most = max(room, catch_up_step(scale));
+  const Offset most = room != 0 ? max(room, kLeastStep) : catch_up_step(scale);
   return window_field(min(acked + room - told, most), scale);
 }
 

@@ -24,7 +24,7 @@ class Pace {
 
   // In packets a second. A queue slows it at once, as it would a window of packets in flight.
   [[nodiscard]] constexpr double rate() const {
-    return max(rate_ * span() / (span() + delay() + silence_), least());
+    return max(rate_ * span() / (span() + queue() + silence_), least());
   }
 
   // The median of the latest delays, so that a minority of slow paths holds up nobody.
@@ -57,7 +57,8 @@ class Pace {
 
   constexpr void answered(Millis delay) {
     delays_[answers_++ % kSamples] = delay;
-    raise(peak_, this->delay());
+    detour_ = min(detour_, this->delay());
+    raise(peak_, queue());
     misses_ <<= 1;
   }
 
@@ -74,9 +75,9 @@ class Pace {
     const double rounds = min(static_cast<double>(elapsed) / round_, 1.0);
     rounds_in_use_ = min(max(rounds_in_use_ + (wanted ? rounds : -rounds), 0.0), 2 * kRoundsToTell);
     // A queue that drops at this delay has no room for a longer one.
-    target_ = is_dropping() ? min(target_, max(delay() / 2, kLeastDelayMs))
+    target_ = is_dropping() ? min(target_, max(queue() / 2, kLeastDelayMs))
                             : min(target_ * (1 + kTargetGain * rounds), span() / 2);
-    const double room = max(1 - delay() / target_, -1.0);
+    const double room = max(1 - queue() / target_, -1.0);
     if (is_dropping()) {
       rate_ *= 1 - kLossGain * misses() * rounds;
     } else if (room < 0) {
@@ -85,6 +86,11 @@ class Pace {
       rate_ *= 1 + kRiseGain * room * rounds;
     }
     rate_ = min(max(rate_, least()), kMostRate);
+    ms_at_least_ = rate_ > least() || is_dropping() ? 0 : ms_at_least_ + rounds * round_;
+    if (ms_at_least_ >= max(kDrainMs, kRoundsToTell * (round_ + delay()))) {
+      detour_ = delay();
+      ms_at_least_ = 0;
+    }
   }
 
  private:
@@ -100,6 +106,8 @@ class Pace {
   static constexpr double kMostRate = 4e6;
   // The recovery has to end even if other traffic keeps the link's queue full.
   static constexpr double kWidestFall = 16;
+  // A delay that outlasts so long a time at the least rate, with no loss, is not of our making.
+  static constexpr double kDrainMs = 1000;
   // The most that the rate changes in a round trip. A quicker rise overshoots by a whole queue, and
   // a quicker fall leaves the link idle after a burst of other traffic.
   static constexpr double kRiseGain = 0.15;
@@ -111,6 +119,7 @@ class Pace {
 
   [[nodiscard]] constexpr double least() const { return first_ / kWidestFall; }
   [[nodiscard]] constexpr double span() const { return max(round_, kShortestSpanMs); }
+  [[nodiscard]] constexpr double queue() const { return delay() - detour_; }
 
   // Of the last twelve probes.
   [[nodiscard]] constexpr int misses() const { return __builtin_popcount(misses_ & 0xfff); }
@@ -119,13 +128,15 @@ class Pace {
   // own, or the peers have died.
   [[nodiscard]] constexpr bool is_dropping() const {
     return misses() >= kTellingMisses &&
-           delay() >= max(misses() >= kManyMisses ? 0 : peak_ / 3, kLeastDelayMs);
+           queue() >= max(misses() >= kManyMisses ? 0 : peak_ / 3, kLeastDelayMs);
   }
 
   double rate_;
   double first_;
   double round_;                // The peers' median round trip.
   double target_ = span() / 2;  // For the delay.
+  double detour_ = 0;           // The part of the delay that no lower rate would remove.
+  double ms_at_least_ = 0;
   double peak_ = 0;
   double silence_ = 0;
   double rounds_in_use_ = 0;  // Lately, less those in which the rate held nothing back.

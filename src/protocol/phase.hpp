@@ -45,7 +45,7 @@ HOLDFAST_INLINE void on(Session& s, PhaseEvent event, const World& world) {
   const Phase phase = next(s.phase, event);
   if (phase == s.phase) return;
   // Only a session that was live starts a new hold, so attempts that keep failing do not prolong
-  // it, but see is_cut_off(). A deadline that an operator has extended stands.
+  // it, but see prolong_if_cut_off(). A deadline that an operator has extended stands.
   if (s.phase == Phase::live) raise(s.deadline, world.now + world.hold_ms);
   if (phase == Phase::ended) s.deadline = world.now + world.hold_ms;
   if (phase == Phase::held && s.store_id == 0) s.owner = 0;  // Any owner may have it.
@@ -60,6 +60,7 @@ HOLDFAST_INLINE void on(Session& s, PhaseEvent event, const World& world) {
 HOLDFAST_INLINE void end(Session& s, Reason reason, const World& world) {
   on(s, PhaseEvent::end, world);
   s.reason = reason;
+  s.reset_checks = 0;
   // Behind a zero window, a peer may not repeat the FIN whose ACK it has missed.
   if (reason == Reason::finished && s.window != Window::open) {
     on(s, TimerEvent::wake);

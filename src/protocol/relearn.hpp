@@ -26,16 +26,27 @@ HOLDFAST_INLINE Offset highest_reported(const Session& s, const Segment& segment
   return ack;
 }
 
-// The record may be that of a session which had just closed, and the lost table alone saw the peer
-// connect again from the same port. Such a segment fits neither stream, and its sender is owed a
-// RST. Until a socket is there, the bounds of the output are too loose to tell.
-HOLDFAST_INLINE bool is_of_later_connection(const Session& s, const Segment& segment,
-                                            const Incoming& in) {
+// The record of a session without versions need not cover its output. And an ACK from 2^31 bytes
+// before the record's end would seem to lie after it.
+HOLDFAST_INLINE bool is_output_bounded(const Session& s) {
+  return !is_refilled(s) || (s.has_versions && s.out.sent_bound < INT32_MAX);
+}
+
+// Our output can never reach this ACK, since it only moves on with ACKs that we accept.
+HOLDFAST_INLINE bool is_out_of_reach(const Session& s, Offset ack) {
+  return is_output_bounded(s) && ack > s.out.sent_bound + kSmallWindow;
+}
+
+// Whether a segment with an unacceptable ACK draws a RST at that number, which leaves the session
+// alone. The record may be that of a session which had just closed, and the lost table alone saw
+// the peer connect again from the same port. Such a segment fits neither stream. Or the peer has
+// far more output than the store, or else the segment is forged and the RST does no harm.
+HOLDFAST_INLINE bool is_owed_reset(const Session& s, const Segment& segment, const Incoming& in) {
   constexpr Offset kOldestDuplicate = Offset{1} << 28;
-  const bool foreign_ack = in.ack < max<Offset>(s.out.acked - kOldestDuplicate, 0) ||
-                           in.ack > s.out.sent_bound + kSmallWindow;
-  return s.tables_lost != 0 && !is_refilled(s) && !segment.partial && foreign_ack &&
-         max(s.in.committed - in.start, in.start - s.in.received) > kSmallWindow;
+  if (s.tables_lost == 0 || !is_output_bounded(s) || segment.partial) return false;
+  const bool foreign_seq = max(s.in.committed - in.start, in.start - s.in.received) > kSmallWindow;
+  if (is_out_of_reach(s, in.ack)) return foreign_seq || (is_unheard(s.window) && !is_refilled(s));
+  return foreign_seq && in.ack < max<Offset>(s.out.acked - kOldestDuplicate, 0);
 }
 
 // Takes the peer's RCV.NXT, window and clock. Our ACK may have been lost with the table, so a
@@ -44,7 +55,9 @@ HOLDFAST_INLINE bool is_of_later_connection(const Session& s, const Segment& seg
 HOLDFAST_INLINE Verdict locate_peer(Session& s, Segment& segment, Offset start, Offset ack,
                                     const World& world) {
   const Offset distance = max(s.in.committed - start, start - s.in.received);
-  if (ack < 0 || distance > largest_local_window(s)) return Verdict::pass;
+  if (ack < 0 || is_out_of_reach(s, ack) || distance > largest_local_window(s)) {
+    return Verdict::pass;
+  }
   if (segment.partial) {
     // Its checksum is unknown, so it only shows where to answer, until a whole segment has come.
     if (s.out.highest_ack < 0 && ack <= s.out.sent_bound) {
@@ -59,7 +72,6 @@ HOLDFAST_INLINE Verdict locate_peer(Session& s, Segment& segment, Offset start, 
       make_reset(segment, segment.ack);
       return Verdict::answer;
     }
-    // The record of a session without versions need not cover its output.
     s.out.sent_bound = highest;
     bound_lost_wl1(s);
   }

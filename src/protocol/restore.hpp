@@ -47,9 +47,11 @@ HOLDFAST_INLINE void refill(Session& s, u8 service, const Call& call, const Deta
   s.deadline = world.now + world.hold_ms;
   s.splice.ifindex = call.ifindex;
   s.path.mark = detail.mark;
+  s.path.hop_limit = detail.hop_limit;
   s.service = service;
   s.store_id = detail.store_id;
   s.phase = has_flag(call, kFresh) ? Phase::refilled_unsaved : Phase::refilled;
+  s.has_versions = has_flag(call, kVersioned);
   s.window = Window::zero_unheard;
   s.zero_at = world.now - kReorderMs;  // The lost table may just have sent one.
   s.may_hide_input = true;
@@ -115,6 +117,7 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, co
   s.out.sent = socket.sent;
   s.out.sent_bound = max(socket.sent_bound, socket.sent);
   s.out.edge = max(socket.acked + socket.peer_window, socket.sent);
+  s.lacks_window = socket.peer_window == 0;
   bound_lost_wl1(s);
   s.splice = {.input_start = link.input_start,
               .output_start = link.output_start,

@@ -115,11 +115,12 @@ HOLDFAST_INLINE bool may_arm(const Session& s, const Claimant& who, const Call& 
 }
 
 // The record's offsets may lag behind the store's, and only served to answer the peer. If that has
-// not spoken, the socket simply sends all the stored output again, and the peer's ACK corrects it.
+// not spoken, the socket starts at the oldest stored output, and waits for the peer's ACK and
+// window. What it sent into a shut window would be sent again only on its backed-off timer.
 HOLDFAST_INLINE void take_stored_output(Session& s, const Call& call, const Detail& stored) {
   if (s.out.highest_ack < stored.output_begin) {
-    s.out.acked = s.out.sent = s.out.highest_ack = stored.output_begin;
-    s.out.edge = stored.output_begin + catch_up_step(s.facts.agreed.peer_scale);
+    s.out.acked = s.out.sent = s.out.edge = s.out.highest_ack = stored.output_begin;
+    s.lacks_window = true;
   }
   raise(s.out.sent_bound, stored.output_end + (has_flag(call, kOutputEnded) ? 1 : 0));
 }
@@ -127,13 +128,20 @@ HOLDFAST_INLINE void take_stored_output(Session& s, const Call& call, const Deta
 // About as long as Linux keeps a connection whose peer does not acknowledge its output.
 constexpr Millis kUnreachableMs = 900'000;
 
-// The owner tries again, and no SYN of its attempts has got as far as the filter: the host has no
-// route to the peer, or no next hop. A RST would get no further, as it does if only our own address
-// has gone. An upstream is left out, since the application can connect to it again once it is told
-// of the end.
-HOLDFAST_INLINE bool is_cut_off(const Session& s, const World& world) {
-  return s.phase == Phase::armed && s.splice_syns == 0 && !s.facts.agreed.outbound &&
-         !world.lacks_address && world.now - s.changed_at < kUnreachableMs;
+// Attempts come 2 s apart, and a successor needs a few before they prolong anything.
+constexpr Millis kAttemptsMs = 5000;
+
+// The owner tries again, and no SYN of its attempts has got as far as the filter. A probe shows
+// why. If that does not leave by the session's link either, the host has no route to the peer or no
+// next hop, and a RST would get no further. Otherwise the fault is our own end's, and the hold ends
+// as usual.
+HOLDFAST_INLINE void prolong_if_cut_off(Session& s, const World& world, Made& made) {
+  const bool is_stuck = s.phase == Phase::armed && s.splice_syns == 0;
+  if (is_stuck && s.awaits_way_out && world.now - s.changed_at < kUnreachableMs) {
+    raise(s.deadline, world.now + min(world.hold_ms, kPromisedOutageMs) + kAttemptsMs);
+  }
+  s.awaits_way_out = is_stuck;
+  if (is_stuck) make_idle_probe(s, made.add(), world.now);
 }
 
 HOLDFAST_INLINE Status arm(Session& s, const Claimant& who, Call& call, Detail& stored,
@@ -150,9 +158,8 @@ HOLDFAST_INLINE Status arm(Session& s, const Claimant& who, Call& call, Detail& 
     announce_reset(s, made);
     return Status::ended;
   }
-  if (!fresh && is_cut_off(s, world)) {
-    raise(s.deadline, world.now + min(world.hold_ms, kPromisedOutageMs));
-  }
+  prolong_if_cut_off(s, world, made);
+  merge_paths();
   if (is_refilled(s)) take_stored_output(s, call, stored);
   if (has_flag(call, kInputEnded)) s.in.fin = call.input;
   set_committed(s, stored_input(s, call));
@@ -168,6 +175,11 @@ HOLDFAST_INLINE Status arm(Session& s, const Claimant& who, Call& call, Detail& 
   return Status::ok;
 }
 
+// There is stored output, and as far as we know no room for it.
+HOLDFAST_INLINE bool awaits_peers_window(const Session& s) {
+  return s.out.edge <= s.out.acked && s.out.acked < s.out.sent_bound;
+}
+
 // The session has a socket again. Wakes the peer, if it may be waiting for anything.
 HOLDFAST_INLINE void wake_peer(Session& s, const World& world, Made& made) {
   const Millis now = world.now;
@@ -179,6 +191,7 @@ HOLDFAST_INLINE void wake_peer(Session& s, const World& world, Made& made) {
     on(s, WindowEvent::peer_retrying);
   }
   if (s.window == Window::zero_retrying && commit_follows) return on(s, WindowEvent::peer_idle);
+  if (s.window == Window::zero_unheard && awaits_peers_window(s)) make_probe(s, made.add(), now);
   if (may_postpone(s, world)) {
     on(s, QueueEvent::postponed);
     if (!commit_follows && s.window == Window::zero) on(s, QueueEvent::no_reply);

@@ -64,7 +64,6 @@ struct World {
   // The kernel's socket on this flow. Needed only for a tick, a RST, the settling of an armed
   // session, and if depends_on_socket().
   bool socket_exists;
-  bool lacks_address;  // The host no longer has the session's. Needed only to arm it.
   Seq socket_expects;
   Credit credit;  // Not needed for a live session that has an open window and is in no queue.
 };

@@ -176,13 +176,26 @@ HOLDFAST_INLINE Status probe(Session& s, const World& world, Made& made) {
   return Status::ok;
 }
 
+// Input that came before the refill may have been a retry, and its sender may take a zero window
+// only from a new SEQ. The last that the lost table could have used is new, and needs no note in
+// the version record. It becomes the peer's SND.WL1, so the reopening has to come from further on.
+HOLDFAST_INLINE Status answer(Session& s, const Call& call, const World& world, Made& made) {
+  make_ack(s, made.add(), s.in.last_ack_sent, world.now);
+  if (has_flag(call, kIfHeld) && is_refilled(s) && s.out.highest_ack < 0 &&
+      s.in.committed <= s.in.fin) {
+    make_ack_at(s, made.add(), s.updates.lost_wl1 - 1, s.in.last_ack_sent, world.now);
+    s.answered_late = true;
+  }
+  return Status::ok;
+}
+
 HOLDFAST_INLINE Status by_daemon(Session& s, Op op, Call& call, const World& world, Made& made) {
   if (op == Op::tick) {
     const Status status = tick(s, world, made);
     call.delay_ms = static_cast<u32>(next_gap(s, world));
     return status;
   }
-  if (op == Op::refill) return Status::ok;
+  if (op == Op::refill || op == Op::guard) return Status::ok;
   if (s.phase == Phase::ended) return Status::ended;
   if (op == Op::reset && call.reason == Reason::finished && is_refilled(s)) {
     refill_as_finished(s, world);
@@ -190,6 +203,7 @@ HOLDFAST_INLINE Status by_daemon(Session& s, Op op, Call& call, const World& wor
   }
   if (op == Op::reset) return reset(s, call.reason, world, made);
   if (op == Op::probe) return probe(s, world, made);
+  if (op == Op::answer) return answer(s, call, world, made);
   if (op == Op::release) return release(s, world, made);
   if (op == Op::reopen) return reopen(s, world, made);
   if (!is_held(s)) return Status::not_yours;
@@ -235,7 +249,8 @@ HOLDFAST_INLINE Status unprotected(Session& s, Op op, const World& world) {
 }  // namespace call
 
 HOLDFAST_INLINE constexpr bool is_daemons(Op op) {
-  return (op >= Op::tick && op <= Op::probe) || op == Op::refill || op == Op::deposit;
+  return (op >= Op::tick && op <= Op::probe) || op == Op::answer || op == Op::guard ||
+         op == Op::refill || op == Op::deposit;
 }
 
 // Returns the call's status. `detail` is used only if the call has one.

@@ -95,14 +95,19 @@ HOLDFAST_INLINE Verdict challenge(Session& s, Millis now, Verdict otherwise) {
   return may_answer_again(s, now) ? Verdict::acknowledge : otherwise;
 }
 
-// RFC 5961 section 3. The peer puts either our last ACK or its own SND.NXT in a RST. Those differ
-// here, and the socket expects a third number.
+// RFC 5961 section 3, with our last ACK as RCV.NXT. A peer that aborts with uncommitted input puts
+// the end of that input in its RST, and then answers the challenge with our ACK. A firewall may
+// have forgotten the connection by then, so such a RST also counts if the peer stays silent. See
+// check_reset().
 HOLDFAST_INLINE Verdict reset(Session& s, Segment& segment, Offset start, const World& world) {
   const bool live = has_socket(s) && world.socket_exists;
-  const bool exact = start == s.in.last_ack_sent || start == s.in.received ||
-                     (live && segment.seq == world.socket_expects);
   if (segment.partial || !is_in_window(s, start, start, 0)) return Verdict::out_of_window;
-  if (!exact) return challenge(s, world.now, Verdict::out_of_window);
+  if (start != s.in.last_ack_sent) {
+    const bool ends_input = start == s.in.received || (live && segment.seq == world.socket_expects);
+    if (!ends_input || s.reset_checks != 0) return challenge(s, world.now, Verdict::out_of_window);
+    s.reset_checks = 1;
+    return Verdict::acknowledge;
+  }
   // Both FINs are acknowledged, so the peer has closed, and has answered a late segment of ours. A
   // new socket may have yet to send its own FIN again.
   if (s.in.last_ack_sent > s.in.fin && min(s.out.acked, s.out.highest_ack) > s.out.fin) {
@@ -114,6 +119,20 @@ HOLDFAST_INLINE Verdict reset(Session& s, Segment& segment, Offset start, const 
   segment.seq = world.socket_expects;
   segment.flags = kRst;
   return live ? Verdict::pass : Verdict::absorb;
+}
+
+// A peer that has aborted may dial again from the same port while the daemon is away. Its SYNs then
+// stand in for the ticks: one draws a probe, and if that is unanswered the next confirms the RST.
+HOLDFAST_INLINE Verdict check_reset_at_syn(Session& s, Segment& segment, const World& world) {
+  constexpr Millis kSynGapMs = 900;
+  if (!may_answer_again(s, world.now, kSynGapMs)) return Verdict::absorb;
+  s.reset_checks += kResetChecks / 2;
+  if (s.reset_checks > kResetChecks) {
+    make_reset(segment, input_seq(s, s.in.last_ack_sent));
+    return reset(s, segment, s.in.last_ack_sent, world);
+  }
+  make_idle_probe(s, segment, world.now);
+  return Verdict::answer;
 }
 
 // No socket will answer, so the filter does. It answers everything but a plain ACK.

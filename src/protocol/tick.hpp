@@ -41,12 +41,14 @@ HOLDFAST_INLINE void expire(Session& s, const World& world) {
   if (s.phase == Phase::live && s.owner == 0 && (neglected || !world.socket_exists)) {
     on(s, PhaseEvent::socket_lost, world);
   }
+  if (s.reset_checks > kResetChecks) end(s, Reason::reset_by_peer, world);
   if (is_overdue(s, now)) end(s, Reason::hold_expired, world);
   if (!is_waking(s) || s.first_tick_at == 0) return;
   // While a peer keeps acknowledging output, its answer to a probe cannot be told from those ACKs.
   // So the wait for an answer then counts from the first tick.
   const Millis asked_at = s.window == Window::zero_unheard ? s.first_tick_at : s.asked_at;
   const bool too_long = now - s.first_tick_at >= world.hold_ms;
+  if (too_long) s.keeps_last_byte = false;
   if (is_pulsed(s.window) && (too_long || (asked_at != 0 && now - asked_at >= kLongRetryMs))) {
     on(s, WindowEvent::no_answer);
     on(s, TimerEvent::wake);
@@ -64,15 +66,13 @@ HOLDFAST_INLINE void repeat_reset(Session& s, Made& made, const World& world) {
   const Millis now = world.now;
   const Seq reset_at = output_seq(s, (s.repeats & 1) == 0 ? s.out.sent : s.out.acked);
   if (s.in.last_ack_sent < 0) {
-    // No number is safe to acknowledge, and only a SYN draws an answer without one. It would spoil
-    // a new connection in SYN-SENT, so it never follows a RST closely. Unless the host has
-    // rebooted, it also waits until a peer that was dialling again has got through.
+    // No number is safe to acknowledge, and only a SYN draws an answer without one. It is a poor
+    // start for a new connection, so it never follows a RST closely. Unless the host has rebooted,
+    // it also waits until a peer that was dialling again has got through. The RSTs lie before the
+    // window of a connection that it opens.
     const bool is_late = 3 * (now - s.changed_at) >= world.hold_ms;
     if (s.repeats != 0 && (s.reason == Reason::rebooted || is_late)) {
-      Segment& probe = made.add();
-      start_empty(s, probe, now);
-      probe.seq = output_seq(s, s.out.acked - 1);
-      probe.flags = kSyn;
+      make_bare_syn(s, made.add(), now);
     }
     return make_reset(made.add(), reset_at);
   }
@@ -85,14 +85,16 @@ HOLDFAST_INLINE void repeat_reset(Session& s, Made& made, const World& world) {
 }
 
 HOLDFAST_INLINE void repeat_ack(Session& s, Made& made, Millis now) {
-  if (s.repeats >= kRepeatsWithoutLastByte) s.keeps_last_byte = false;
+  if (s.repeats >= kRepeatsWithoutLastByte && s.persists == 0) s.keeps_last_byte = false;
   if (is_pulsed(s.window)) return pulse_window(s, made, now);
   // Output carries the ACK and the window itself, and the probe's answer sets it off. But a peer
   // ignores its window if we have used a higher SEQ.
   if (!has_output_on_its_way(s) || s.out.acked < s.updates.zero_end ||
       ack_point(s) > s.in.last_ack_sent)
     send_ack(s, made, now);
-  if (s.timer == Timer::probe || has_output_on_its_way(s)) make_probe(s, made.add(), now);
+  if (s.timer == Timer::probe || has_output_on_its_way(s) || s.keeps_last_byte) {
+    make_probe(s, made.add(), now);
+  }
 }
 
 HOLDFAST_INLINE void keep_alive(Session& s, Made& made, const World& world) {
@@ -117,23 +119,34 @@ HOLDFAST_INLINE void vary_repeat(const Session& s, Made& made) {
   if (made.count == 1 && (s.repeats & 1) != 0 && made.first.window > 1) --made.first.window;
 }
 
+HOLDFAST_INLINE void run_timer(Session& s, Made& made, const World& world) {
+  const bool first = s.first_tick_at == 0;
+  if (first) s.first_tick_at = world.now;
+  if (s.timer == Timer::keep_alive) {
+    keep_alive(s, made, world);
+  } else if (s.timer != Timer::reset) {
+    repeat_ack(s, made, world.now);
+  } else if (!first || s.reason != Reason::rebooted) {
+    repeat_reset(s, made, world);
+  }
+  vary_repeat(s, made);
+  if (made.count != 0 && s.repeats != UINT8_MAX) ++s.repeats;
+}
+
+// A peer that has aborted answers this probe with a RST at our ACK, and any other with an ACK.
+HOLDFAST_INLINE void check_reset(Session& s, Made& made, Millis now) {
+  ++s.reset_checks;
+  if (made.count < 3) make_idle_probe(s, made.add(), now);  // A pulse has a probe of its own.
+}
+
 }  // namespace ticks
 
 // Returns `pending` if another tick is due after next_gap(). REQUIRES: notice_lost_owner() has run.
 HOLDFAST_INLINE Status tick(Session& s, const World& world, Made& made) {
   ticks::expire(s, world);
-  if (!has_timer(s)) return Status::ok;
-  const bool first = s.first_tick_at == 0;
-  if (first) s.first_tick_at = world.now;
-  if (s.timer == Timer::keep_alive) {
-    ticks::keep_alive(s, made, world);
-  } else if (s.timer != Timer::reset) {
-    ticks::repeat_ack(s, made, world.now);
-  } else if (!first || s.reason != Reason::rebooted) {
-    ticks::repeat_reset(s, made, world);
-  }
-  ticks::vary_repeat(s, made);
-  if (made.count != 0 && s.repeats != UINT8_MAX) ++s.repeats;
+  if (s.timer != Timer::none) ticks::run_timer(s, made, world);
+  merge_paths();
+  if (s.reset_checks != 0) ticks::check_reset(s, made, world.now);
   return has_timer(s) ? Status::pending : Status::ok;
 }
 

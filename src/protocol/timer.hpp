@@ -67,6 +67,9 @@ constexpr Millis kNatGapMs = 100'000;
 // a late zero window. A lossy path needs enough tries of each, so they are about this far apart.
 constexpr Millis kSlowGapMs = 4000;
 constexpr u8 kResetTries = 16;
+// A RST that is in doubt counts after this many unanswered probes, which take 2 to 4 s.
+constexpr u8 kResetChecks = 8;
+constexpr Millis kResetCheckGapMs = 250;
 
 HOLDFAST_INLINE void note_peer_probe(Session& s, Millis now) {
   const Millis gap = now - s.peer_probed_at;
@@ -131,6 +134,7 @@ HOLDFAST_INLINE Millis next_gap(const Session& s, const World& world) {
     }
     if (s.timer == Timer::probe && now - s.first_tick_at < kEagerMs) gap = min(gap, kEagerGapMs);
     if (needs_acks_unasked(s, now)) gap = min(gap, kBacklogGapMs);
+    if (s.reset_checks != 0) gap = min(gap, kResetCheckGapMs);
     if (s.timer == Timer::probe && has_probed_lately(s, now) && now - s.changed_at < kBacklogMs) {
       gap = min(gap, 2 * kFirstGapMs);  // Its keep-alives may be running out.
     }

@@ -75,6 +75,28 @@ HOLDFAST_INLINE void make_probe(Session& s, Segment& segment, Millis now, bool p
   if (s.asked_at == 0) s.asked_at = now;
 }
 
+// A probe whose answer is to say nothing about any window.
+HOLDFAST_INLINE void make_idle_probe(Session& s, Segment& segment, Millis now) {
+  const Millis asked_at = s.asked_at;
+  make_probe(s, segment, now);
+  s.asked_at = asked_at;
+}
+
+// It acknowledges nothing, and a connected peer answers it with an ACK (RFC 5961 section 4). A peer
+// in SYN-SENT takes it for a simultaneous open, so it has the options that this peer last agreed.
+HOLDFAST_INLINE void make_bare_syn(const Session& s, Segment& segment, Millis now) {
+  const Agreed& agreed = s.facts.agreed;
+  segment = {};
+  segment.seq = output_seq(s, s.out.sent);
+  segment.flags = kSyn;
+  segment.window = kSmallWindow;
+  segment.has_timestamps = agreed.timestamps;
+  segment.tsval = read_clock(s.clock, now);
+  segment.has_scale = agreed.scaling;
+  segment.scale = agreed.local_scale;
+  segment.permits_sack = agreed.sack;
+}
+
 // It has no ACK flag, so it acknowledges nothing. Only the exact number works (RFC 5961 section 3).
 HOLDFAST_INLINE void make_reset(Segment& segment, Seq expected) {
   segment = {};

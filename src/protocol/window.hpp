@@ -85,13 +85,17 @@ HOLDFAST_INLINE void on(Session& s, WindowEvent event) {
 HOLDFAST_INLINE constexpr bool ignores_zero_window(const Session& s) { return s.zero_retries >= 2; }
 
 // Moves the commit point. A peer that may be lwIP, as that is usually built, may be waiting behind
-// our zero window with all of that input. Any other needs an ACK that moves.
+// our zero window with all of that input. Any other needs an ACK that moves. One that has probed
+// with a byte is not Linux, whatever its options.
 HOLDFAST_INLINE void set_committed(Session& s, Offset offset) {
   constexpr u8 kSmallScale = 3;  // BSD, Linux and Windows offer 6 or more.
-  const bool is_small = !s.facts.agreed.timestamps && s.facts.agreed.peer_scale <= kSmallScale;
+  const bool may_persist = s.persists != 0
+                               ? offset > s.in.last_ack_sent
+                               : !s.facts.agreed.timestamps && offset > s.in.last_ack_sent + 1;
   s.in.committed = offset;
   raise(s.in.received, offset);
-  if (is_small && is_zero(s.window) && !ignores_zero_window(s) && offset > s.in.last_ack_sent + 1) {
+  if (may_persist && s.facts.agreed.peer_scale <= kSmallScale && is_zero(s.window) &&
+      !ignores_zero_window(s)) {
     s.keeps_last_byte = true;
   }
   if (offset > s.in.fin) s.keeps_last_byte = false;
@@ -181,7 +185,10 @@ HOLDFAST_INLINE bool may_be_behind_wl1(const Session& s) {
 }
 
 // The record says that a table went past the output, or else one was lost before it could say so.
-HOLDFAST_INLINE bool is_likely_behind_wl1(const Session& s) { return s.tables_lost > 1; }
+// Or this table has itself used a SEQ of the lost one's band.
+HOLDFAST_INLINE bool is_likely_behind_wl1(const Session& s) {
+  return s.tables_lost > 1 || s.answered_late;
+}
 
 // Moves our SEQ into this table's band, unless the stored output reaches the edge of the peer's
 // window. That output will pass SND.WL1 by itself, and the SEQs in the window are better kept.

@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 #include <unordered_map>
+#include <unordered_set>
 #include <utility>
 #include <vector>
 
@@ -89,6 +90,7 @@ struct Context {
   Poller poller;
   Agenda agenda;
   std::unordered_map<std::uint64_t, std::unique_ptr<Link>> links;
+  std::unordered_set<std::uint64_t> left_alone;  // The links that this server cannot resume.
   std::vector<char> read_buffer;
   Clock::time_point now;
   Clock::time_point upstream_backlog_at;  // When a large read from an upstream was last handled.

@@ -48,9 +48,9 @@ class CrashGuard {
   [[nodiscard]] Verdict verdict(const store::SavedSession& session) const {
     return verdict(session.id, session.input.begin());
   }
+  [[nodiscard]] Verdict verdict(std::uint64_t session, std::uint64_t input_begin) const;
 
  private:
-  [[nodiscard]] Verdict verdict(std::uint64_t session, std::uint64_t input_begin) const;
   void mark(std::uint64_t session) {
     // The fences keep the compiler from moving the callback's work across the mark.
     std::atomic_signal_fence(std::memory_order_seq_cst);

@@ -28,18 +28,22 @@ std::uint64_t progress_of(const store::SavedSession& session) {
 
 // Returns how many sessions are out of reach because of these options or this process's limits.
 std::size_t count_store(const ServerOptions& options, const std::filesystem::path& path,
-                        DryRun& counts) {
+                        DryRun& counts, bool takes_steps = true) {
   const UniqueFd directory = open_directory(path);
   const Keys keys = server::keys_of(options);
   const auto store_id = store::read_store_id(directory.get(), keys);
   if (!store_id) return 0;
-  OwnerOptions looking = server::owner_options(options, *store_id, IfTaken::stand_by);
-  looking.observer = true;
-  Owner owner(looking);
-  const server::Milestones milestones{StoreMarks(owner, *store_id)};
+  Owner owner = server::observe(options, *store_id);
+  const server::Milestones milestones{StoreMarks(owner, *store_id), options};
   store::Recovered found = read_store(directory.get(), *store_id, keys);
   if (const std::string_view remark = milestones.remark_on(found); !remark.empty()) {
     server::Log({}, path)("{}", remark);
+  }
+  const auto is_message = [](const store::SavedSession& each) {
+    return server::stored_key_of(each).starts_with(stored_key(server::KeySpace::message));
+  };
+  if (!takes_steps && std::ranges::any_of(found.sessions, is_message)) {
+    throw store::Unusable(server::kMessagesWaitForSteps);
   }
   std::erase_if(found.sessions, [](const auto& each) { return each.has(store::kRow); });
   // An operator may now destroy a key that this has not needed.
@@ -80,9 +84,17 @@ std::size_t count_store(const ServerOptions& options, const std::filesystem::pat
 
 }  // namespace
 
-void server::rehearse_store(const ServerOptions& options, const std::filesystem::path& path) {
+bool server::is_old_copy(const ServerOptions& options, const std::filesystem::path& path,
+                         std::uint64_t store_id) {
+  Owner owner = observe(options, store_id);
+  const Milestones marks{StoreMarks(owner, store_id), options};
+  return marks.refute(holdfast::read_store(open_directory(path).get(), store_id, keys_of(options)));
+}
+
+void server::rehearse_store(const ServerOptions& options, const std::filesystem::path& path,
+                            bool takes_steps) {
   DryRun counts;
-  if (const std::size_t lost = count_store(options, path, counts); lost != 0) {
+  if (const std::size_t lost = count_store(options, path, counts, takes_steps); lost != 0) {
     throw store::Unusable(fmt::format(
         "this server could not resume {} of the {} sessions in {}: check its service, its option "
         "`plain`, and its limit on open files, which allows {} sessions",
@@ -102,7 +114,7 @@ DryRun dry_run(const ServerOptions& options) {
 DryRun dry_run_serve(const ServerOptions& options) {
   server::rehearse_start(options);
   DryRun counts;
-  for (const unsigned number : server::check_stores(options, true)) {
+  for (const auto& [number, id] : server::check_stores(options, true)) {
     count_store(options, server::store_path(options.directory, number), counts);
   }
   // Success is taken as leave to drop an old key, so a mistyped path must not have it.

@@ -93,6 +93,7 @@ Link& Link::load(Context& context, store::SavedSession& saved) {
   const Ticket ticket = Ticket::parse(saved.origin.ticket);
   Link& link = add(context, std::move(saved), ticket);
   link.standing_ = Standing::inherited;
+  link.loaded_output_end_ = link.saved_.output.end();
   context.probation.note_loaded(link.outbound_);
   return link;
 }
@@ -100,6 +101,7 @@ Link& Link::load(Context& context, store::SavedSession& saved) {
 void Link::judged(Judged verdict) {
   core_.judged(std::move(verdict));
   unoffered_ = !saved_.input.empty();
+  if (!core_.is(Phase::loaded)) context_.left_alone.erase(id());
   if (!core_.admitted()) return;
   if (ending()) return abandon(context_.owner, saved_);
   if (!StreamCore::is_version(saved_.version)) changed();
@@ -133,6 +135,7 @@ void Link::resumed(const ResumeRequest& request, Resumed result) {
     watch_socket();
     note_room();
     if (timer_ == Timer::off) start_timer();
+    loaded_output_end_ = 0;
   }
   wake();
 }
@@ -188,6 +191,12 @@ std::uint64_t Link::may_drop(std::uint64_t offset) {
   return core_.may_be_refused() ? saved_.output.begin() : keeper_->acknowledged(offset);
 }
 
+// Until it resumes, a session that was loaded also has output that its peer has acknowledged.
+std::uint64_t Link::output_in_budget() const {
+  if (core_.is(Phase::ended)) return 0;
+  return saved_.output.end() - std::max(saved_.output.begin(), loaded_output_end_);
+}
+
 void Link::on_closed() {
   --context_.sockets;
   if (core_.is(Phase::held)) context_.agenda.detached.push_back(id());
@@ -198,6 +207,11 @@ void Link::end(std::error_code reason) {
   if (core_.is(Phase::loaded) || core_.is(Phase::held)) abandon(context_.owner, saved_);
   core_.abort(reason);
   wake();
+}
+
+void Link::end_for_exception() {
+  threw_while_input_waited_ = saved_.has(store::kInputWaits);
+  end(in_framing_ ? Errc::bad_message : Errc::aborted);
 }
 
 void Link::end_for_memory() {
@@ -233,10 +247,7 @@ void Link::keep_input_as_row() {
   if (input.empty() || saved_.has(store::kDiscardsInput)) return;
   context_.log("{} bytes from {} were not handled, and are kept under {}", input.size(),
                peer().to_string(), undelivered_prefix(id()));
-  const auto lock = context_.companion != nullptr ? context_.companion->lock_table()
-                                                  : std::unique_lock<std::mutex>();
-  context_.table.insert(undelivered_input_key(id()), input);
-  context_.table.keep_changes();
+  keep_undelivered(context_, undelivered_input_key(id()), input);
 }
 
 void Link::discard() {
@@ -245,6 +256,7 @@ void Link::discard() {
   }
   run_timer_until(Timer::off, kNever);
   context_.store.forget(saved_);
+  context_.left_alone.erase(id());
   context_.links.erase(id());
 }
 
@@ -310,10 +322,11 @@ void Link::deliver_close() {
       delivered = true;
     });
   }
-  if (!delivered && has_stranded_input()) keep_input_as_row();
+  if (!delivered && (has_stranded_input() || threw_while_input_waited_)) keep_input_as_row();
 }
 
-// A handler that has asked for the end, or has thrown, wants no more of the input.
+// A handler that has asked for the end wants no more of the input. What it throws on as it arrives
+// has not been acknowledged.
 bool Link::has_stranded_input() const {
   return unoffered_ && core_.error() != Errc::aborted && core_.error() != Errc::bad_message;
 }
@@ -335,6 +348,7 @@ void Link::drain() {
 void Link::synced(const store::Durable& durable, client::Release& release) {
   if (!core_.admitted() || ending()) return;
   durable_flags_ = durable.flags;
+  saved_.flags |= store::kConfirmed;  // It is by the time of the next entry, which saves this.
   if (timer_batch_ == context_.synced_batch) timer_is_durable();
   release.add(core_, {durable.version,
                       {.input = durable.input_end,
@@ -349,7 +363,7 @@ void Link::flush() {
   if (can_drain()) queue_for_bulk();
   const bool input_over = (durable_flags_ & (store::kEndDelivered | store::kDiscardsInput)) != 0;
   if (input_over && !can_read()) core_.close_if_finished();
-  if (core_.awaits_acknowledgment() && enlist(kTrims)) {
+  if ((core_.awaits_acknowledgment() || core_.reset_at()) && enlist(kTrims)) {
     context_.agenda.trims.emplace_back(context_.now + kTrimDelay, id());
   }
   if (core_.error() == Errc::fenced) throw std::system_error(Errc::fenced);
@@ -370,6 +384,7 @@ void Link::write() {
 
 void Link::trim_when_due() {
   listed_ &= ~kTrims;
+  core_.reset_if_due();
   trim();
   flush();
 }

@@ -66,10 +66,11 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   // Resets the session now. The handler hears of it on the link's next turn.
   void end(std::error_code reason);
   // The same, for the exception that had it set aside.
-  void end_for_exception() { end(in_framing_ ? Errc::bad_message : Errc::aborted); }
+  void end_for_exception();
   // The same, to free its memory. Its input then no longer waits for the reader of records.
   void end_for_memory();
   [[nodiscard]] bool last_input_waits_for_records() const;
+  [[nodiscard]] std::uint64_t output_in_budget() const;
   // Destroys the link without a word to the handler. Input that was waiting for it is kept
   // as a row.
   void discard();
@@ -110,10 +111,17 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   // link_unjudged.cpp: of a session that is still as it was loaded.
   // This server cannot resume it. Gives the time when a server first found that.
   Clock::time_point leave_alone();
+  [[nodiscard]] Clock::time_point rollback_ends() const;
   [[nodiscard]] bool awaits_rollback() const;
+  // It is an upstream's, and the handler must get its on_close before that is dialled again.
+  [[nodiscard]] bool bars_next_connection() const {
+    return outbound_ && context_.companion == nullptr && context_.handler.on_close;
+  }
   // The application has looked for it in vain, and so may have left out some of its output.
   void note_missed();
   void note_stale_store() { flag_unjudged(store::kFoundStale); }
+  // With no new version, so also for a session that has ended.
+  void save_flag(std::uint32_t flag);
 
   // link_tls.cpp: brings the saved session up to date, ahead of a batch.
   void seal();
@@ -207,7 +215,6 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   // link_unjudged.cpp
   void flag_unjudged(std::uint32_t flag);
   void settle_notes();
-  [[nodiscard]] Clock::time_point rollback_ends() const;
 
   // link_tls.cpp
   [[nodiscard]] const Tls* tls_to_begin() const;
@@ -216,6 +223,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   // link_timer.cpp
   void start_timer();
   void run_timer(const Deadline& deadline);
+  void save_timer(const Deadline& deadline);
   void timer_is_durable();
   void run_timer_until(Timer state, Clock::time_point deadline);
   void fire_timer();
@@ -232,6 +240,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   std::uint32_t durable_flags_;
   std::uint64_t version_batch_ = 0;      // The batch for which saved_.version was drawn.
   std::uint64_t late_record_bytes_ = 0;  // Appended since the backlog was last low.
+  std::uint64_t loaded_output_end_ = 0;  // Until it has a socket.
   Keeper* keeper_ = nullptr;
   std::uint32_t undo_hint_ = 0;
   std::uint32_t searched_ = 0;  // How much of the input the framing has found no message in.
@@ -259,6 +268,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   bool offering_late_ = false;  // The running callback has input of a session that has ended.
   bool paused_ = false;
   bool frees_memory_ = false;
+  bool threw_while_input_waited_ = false;
 };
 
 template <typename Body>

@@ -26,10 +26,13 @@ milliseconds time_until(std::uint64_t stored) {
 void Link::set_timer(milliseconds delay) {
   will_change();
   const Clock::time_point now = Clock::now();
-  const Clock::time_point deadline = now + std::clamp(delay, {}, kLongestTimer);
-  saved_.timer_ms = kMonotonic | ceil<milliseconds>(deadline.time_since_epoch()).count();
-  run_timer({.due = deadline, .set_at = now});
+  save_timer({.due = now + std::clamp(delay, {}, kLongestTimer), .set_at = now});
   timer_batch_ = context_.next_batch;
+}
+
+void Link::save_timer(const Deadline& deadline) {
+  saved_.timer_ms = kMonotonic | ceil<milliseconds>(deadline.due.time_since_epoch()).count();
+  run_timer(deadline);
   changed();
 }
 
@@ -59,7 +62,7 @@ void Link::run_timer(const Deadline& deadline) {
 void Link::timer_is_durable() {
   const Clock::duration waited = context_.now - deadline_.set_at;
   if (timer_ != Timer::running || waited <= kAway) return;
-  run_timer({.due = deadline_.due + waited, .set_at = context_.now});
+  save_timer({.due = deadline_.due + waited, .set_at = context_.now});
 }
 
 void Link::run_timer_until(Timer state, Clock::time_point deadline) {

@@ -11,6 +11,7 @@ LeftAlone LeftAlone::of(const store::SavedSession& saved) {
 }
 
 Clock::time_point Link::leave_alone() {
+  context_.left_alone.insert(id());
   LeftAlone note = LeftAlone::of(saved_);
   if (note.opening == context_.store.opening()) return note.since.time();
   if (note.opening == 0 || note.version != saved_.version) {
@@ -42,7 +43,11 @@ void Link::note_missed() {
 }
 
 void Link::flag_unjudged(std::uint32_t flag) {
-  if (!core_.is(Phase::loaded) || saved_.has(flag)) return;
+  if (core_.is(Phase::loaded)) save_flag(flag);
+}
+
+void Link::save_flag(std::uint32_t flag) {
+  if (saved_.has(flag)) return;
   saved_.flags |= flag;
   context_.store.changed(saved_);
 }

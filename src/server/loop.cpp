@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "server/due_rows.hpp"
 #include "server/server_impl.hpp"
@@ -19,8 +18,6 @@ constexpr std::size_t kReadBuffer = std::size_t{256} << 10;
 constexpr std::size_t kAcceptStep = 32;
 constexpr std::size_t kSmallOutput = std::size_t{16} << 10;
 constexpr auto kAcceptRetry = 100ms;
-constexpr auto kRecordsRetry = 5ms;
-constexpr auto kLastRecords = 100ms;
 
 // Bulk sessions may add to a batch what they would move at this rate during one sync. A fast disk
 // thus gets small batches, which keeps small requests quick, and a slow one still gets its volume.
@@ -35,11 +32,11 @@ constexpr std::size_t kFullBatch = std::size_t{64} << 20;
 Loop::Loop(Server& server, const ServerOptions& options, const Handler& handler, const Log& log,
            Tenure tenure)
     : tenure_(std::move(tenure)),
-      memory_(memory_budget(options), Server::Impl::of(server).undivided_memory),
+      memory_(memory_budget(options), Server::Impl::of(server).role.undivided_memory),
       store_(std::in_place, *tenure_.lease, found_, keys_of(options),
              store::Limits{.most_log_bytes = memory_.bytes() / 2}, tenure_.follower.get()),
       table_(*store_, found_),
-      lineage_(tenure_.owner, *store_, table_, found_.is_damaged(), log),
+      lineage_(options, tenure_.owner, *store_, table_, found_, log),
       context_{.server = server,
                .options = options,
                .handler = handler,
@@ -73,10 +70,10 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
   if (context_.companion != nullptr) {
     context_.companion->attach(context_);
   } else if (!table_.list(stored_key(KeySpace::message)).empty()) {
-    throw store::Unusable("the store has messages that wait for steps, which a handler would skip");
+    throw store::Unusable(kMessagesWaitForSteps);
   }
   resumer_.emplace(context_, std::move(found_), started_, tenure_.handed_over,
-                   Server::Impl::of(context_.server).siblings);
+                   Server::Impl::of(context_.server).role);
   upstreams_.emplace(context_);
   resumer_->announce();  // Now that find() and upstream() know every session.
   if (context_.handler.on_start) {
@@ -192,24 +189,6 @@ void Loop::sync_last_changes() {
   release_batch();
 }
 
-// The peers have been answered for them, and the store may never be opened again. A successor that
-// is waiting must not wait for a slow back end, though.
-void Loop::offer_last_records() {
-  store::RecordQueue& queue = store_->records();
-  const std::uint64_t released = queue.released();
-  const Clock::time_point until = Clock::now() + kLastRecords;
-  records_at_ = kAtOnce;
-  while (records_at_ < until && Clock::now() < until && !tenure_.lease->asked_to_leave()) {
-    std::this_thread::sleep_until(records_at_);
-    context_.now = Clock::now();
-    read_records();
-  }
-  if (queue.released() != released || store_->has_changes()) sync_last_changes();
-  if (const std::uint64_t left = queue.end() - queue.released(); left > 0) {
-    context_.log("{} records stay in the store, since the back end has not taken them", left);
-  }
-}
-
 // New connections, and those that were never stored, do not wait for the idle sessions' splices.
 // Every stored session has been judged, and cannot pass for a new one.
 void Loop::start_accepting() {
@@ -286,7 +265,7 @@ void Loop::accept_on(const Address& address) {
 }
 
 Link* Loop::open(Session session) {
-  if (context_.links.size() < context_.most_sockets)
+  if (context_.links.size() - context_.left_alone.size() < context_.most_sockets)
     return &Link::open(context_, std::move(session));
   complain_of_accept("the descriptor limit is reached");
   session.abort();
@@ -346,46 +325,6 @@ void Loop::run_bulk() {
     bulk.pop_front();
     if (link != nullptr) link->take_bulk_turn();
   }
-}
-
-void Loop::read_records() {
-  store::RecordQueue& queue = store_->records();
-  records_at_ = kNever;
-  const std::span<const Record> records = queue.peek();
-  if (!records.empty() && context_.handler.on_records) {
-    std::size_t released = 0;
-    const auto failure = context_.undo.attempt(nullptr, [&] {
-      const std::size_t claimed = context_.handler.on_records(records);
-      if (claimed > records.size()) throw std::logic_error("on_records released more than it got");
-      released = claimed;
-    });
-    if (failure) context_.log("records will be offered again: the handler threw: {}", *failure);
-    queue.release(released, !failure && context_.undo.had_effects());
-    lineage_.note_backlog();
-    if (released < records.size()) {
-      records_at_ = context_.now + (failure ? kAfterFailure : kRecordsRetry);
-    } else if (!queue.peek().empty()) {
-      records_at_ = kAtOnce;
-    }
-  }
-  review_backlog(queue.backlog_bytes());
-}
-
-void Loop::review_backlog(std::uint64_t bytes) {
-  const std::uint64_t limit = context_.options.max_record_backlog;
-  Backlog backlog = context_.backlog;
-  if (bytes > limit) {
-    backlog = Backlog::full;
-    if (context_.backlog != backlog) context_.log("input waits for the record reader");
-  } else if (bytes > limit - (limit / 8) && backlog == Backlog::low) {
-    backlog = Backlog::high;
-    context_.log("the largest senders wait for the record reader");
-  } else if (bytes <= limit - (limit / 4) && backlog != Backlog::low) {
-    backlog = Backlog::low;
-    context_.log("input goes on");
-  }
-  if (backlog == std::exchange(context_.backlog, backlog)) return;
-  for (const auto& [id, link] : context_.links) link->backlog_changed();
 }
 
 void Loop::finish_batch() {

@@ -48,7 +48,6 @@ class Loop {
   void turn();
   void wind_down();
   void sync_last_changes();
-  void offer_last_records();
 
   void start_accepting();
   void start_serving();
@@ -68,7 +67,12 @@ class Loop {
   void run_quick();
   void run_bulk();
   [[nodiscard]] bool batch_is_full() const;
+
+  // loop_records.cpp
   void read_records();
+  bool reader_must_pause();
+  void offer_last_records();
+  [[nodiscard]] std::uint64_t backlog_limit(std::uint64_t bytes) const;
   void review_backlog(std::uint64_t bytes);
 
   void finish_batch();
@@ -99,6 +103,7 @@ class Loop {
   Clock::time_point next_complaint_ = kAtOnce;
   Clock::time_point records_at_ = kAtOnce;
   bool told_disk_full_ = false;
+  bool told_reader_paused_ = false;
   Clock::time_point batch_started_;
   Clock::duration usual_sync_{};
 

@@ -50,9 +50,8 @@ void MemoryBudget::count(Context& context) {
     // What waits for an upstream has been acknowledged to others, who would never hear of its loss.
     if (link->outbound() || (link->ending() && !link->last_input_waits_for_records())) continue;
     const store::SavedSession& saved = link->saved();
-    // Until it resumes, a session also has output that its peer has acknowledged.
-    const std::uint64_t output = link->core().is(Link::Phase::open) ? saved.output.size() : 0;
-    sizes.emplace_back(saved.state.size() + saved.input.size() + output, link.get());
+    sizes.emplace_back(saved.state.size() + saved.input.size() + link->output_in_budget(),
+                       link.get());
     held += sizes.back().first;
     stored += saved.state.size() + saved.input.size() + saved.output.size();
   }

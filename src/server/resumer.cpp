@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "server/link.hpp"
+#include "server/undelivered.hpp"
 
 namespace holdfast::server {
 namespace {
@@ -43,12 +44,13 @@ auto urgency(const store::SavedSession* session) {
 }  // namespace
 
 Resumer::Resumer(Context& context, store::Recovered found, Clock::time_point started,
-                 bool handed_over, Siblings siblings)
+                 bool handed_over, const Role& role)
     : context_(context),
       started_(started),
       handed_over_(handed_over),
-      siblings_(std::move(siblings)),
-      store_is_stale_(context.lineage.is_stale()) {
+      siblings_(role.siblings),
+      store_is_stale_(context.lineage.is_stale()),
+      silent_in_a_step_(kSilentInAStep) {
   std::vector<store::SavedSession*> order;
   order.reserve(found.sessions.size());
   for (store::SavedSession& session : found.sessions) order.push_back(&session);
@@ -67,22 +69,23 @@ Resumer::Resumer(Context& context, store::Recovered found, Clock::time_point sta
   Findings findings = judge(round_);
   if (store_is_stale_) distrust_store();
   if (lacks_marks_) doubt_records();
-  reset_lost(found);
+  if (found.last || !role.store_may_return) reset_lost(found);
   // The last holder may have been frozen, or the daemon away, for as long as an outage.
   if (findings.unanswered.size() > std::max(kStep, round_.size() / 4)) handed_over_ = false;
   first_ = std::move(handed_over_ ? findings.unanswered : findings.waiting);
 }
 
 void Resumer::leave_protected_alone() {
-  const auto is_protected = [&](std::uint64_t id) {
-    return context_.find(id)->core().ticket().is_protected();
+  const auto leave_if_protected = [&](std::uint64_t id) {
+    Link& link = *context_.find(id);
+    if (!link.core().ticket().is_protected()) return false;
+    link.leave_alone();
+    left_alone_.emplace(link.bars_next_connection() ? link.rollback_ends() : context_.now + 1h, id);
+    return true;
   };
-  std::ranges::copy_if(round_, std::back_inserter(left_alone_), is_protected);
-  if (std::erase_if(round_, is_protected) == 0) return;
+  if (std::erase_if(round_, leave_if_protected) == 0) return;
   context_.log("a plain server cannot resume {} protected sessions, and keeps them for an hour",
                left_alone_.size());
-  for (const std::uint64_t id : left_alone_) context_.find(id)->leave_alone();
-  left_until_ = context_.now + 1h;
   lacks_marks_ = true;
 }
 
@@ -111,7 +114,7 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
     const std::error_code error = verdicts[i].error;
     const bool inherited =
         verdicts[i].lost_by_another_copy || (session_ended(error) && !shows_stale_store(error) &&
-                                             context_.lineage.inherits(requests[i]));
+                                             context_.lineage.inherits(links[i]->saved()));
     if (verdicts[i].lost_by_another_copy) context_.lineage.claim(links[i]->id());
     if (error == Errc::fenced) throw std::system_error(error);
     if (verdicts[i].unanswered) findings.unanswered.push_back(links[i]->id());
@@ -119,10 +122,11 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
     links[i]->judged(std::move(verdicts[i]));
     if (session_ended(error)) ++setbacks_[error.message()];
     const bool stale = store_is_stale_ || links[i]->saved().has(store::kFoundStale);
+    if (inherited) links[i]->save_flag(store::kEndClaimed);
     if (session_ended(error) && stale && !inherited) {
       links[i]->discard();
     } else if (!links[i]->core().is(Link::Phase::loaded)) {
-      context_.lineage.note_kept();
+      context_.lineage.note_kept(links[i]->saved());
       unannounced_.push_back(links[i]->id());
     }
   }
@@ -166,7 +170,7 @@ void Resumer::distrust_store() {
   if (std::exchange(distrusted_, true)) return;
   context_.table.mark_stale();
   for (const auto& [id, link] : context_.links) {
-    if (!context_.lineage.inherits(link->core().request())) link->note_stale_store();
+    if (!context_.lineage.inherits(link->saved())) link->note_stale_store();
   }
 }
 
@@ -204,24 +208,34 @@ void Resumer::reset_lost(const store::Recovered& found) {
   }
   const std::size_t lost_rows =
       rows + found.vanished.size() - std::min(missing, found.vanished.size());
+  report_lost_rows(found, lost_rows);
+}
+
+// A log line alone would be gone with the next start. Nothing lists the rows of a lost batch.
+void Resumer::report_lost_rows(const store::Recovered& found, std::size_t lost_rows) {
   if (lost_rows > 0) context_.log("up to {} rows of the table are lost", lost_rows);
+  if (lost_rows > 0 || found.lost_batches > 0) {
+    keep_undelivered(context_, damage_key(context_.store.opening()), "");
+  }
 }
 
 Clock::time_point Resumer::due() const {
-  return std::min({step_due(), priority_until_, left_until_, reset_at_});
+  return std::min({step_due(), priority_until_, reset_at_,
+                   left_alone_.empty() ? kNever : left_alone_.begin()->first});
 }
 
 Clock::time_point Resumer::step_due() const {
-  return round_.empty() && !context_.agenda.detached.empty() ? kAtOnce : round_at_;
+  return (round_.empty() || all_presented_) && !context_.agenda.detached.empty() ? kAtOnce
+                                                                                 : round_at_;
 }
 
 void Resumer::step() {
   if (context_.now >= priority_until_) end_priority();
   if (context_.now >= reset_at_) reset_former_upstreams();
-  if (context_.now >= left_until_) {
-    left_until_ = kNever;
-    std::ranges::copy(left_alone_, std::back_inserter(context_.agenda.detached));
+  while (!left_alone_.empty() && left_alone_.begin()->first <= context_.now) {
+    context_.agenda.detached.push_back(left_alone_.extract(left_alone_.begin()).mapped());
   }
+  if (all_presented_ && !round_.empty()) resume_detached();
   if (context_.now < step_due()) return;
   if (context_.now < pause_until_ && siblings_.any_behind()) {
     round_at_ = context_.now + kPause;
@@ -244,12 +258,31 @@ void Resumer::step() {
     round_at_ = context_.now + kFirstRetry;
     return;
   }
+  // A step with an unreachable peer blocks for long whatever its size, so there must be few such.
+  silent_in_a_step_ = std::clamp(again.empty() ? silent_in_a_step_ / 2 : 4 * silent_in_a_step_,
+                                 kSilentInAStep, kStep);
   std::ranges::copy(again, ids.last(again.size()).begin());
   next_ += ids.size() - again.size();
   if (next_ >= waiting_end_) finish_waiting();
   if (waiting_end_ == kNone && !std::exchange(waiting_presented_, true))
     siblings_.set_behind(false);
   if (next_ == round_.size()) end_round();
+}
+
+// They do not wait for the next round of those that have failed before.
+void Resumer::resume_detached() {
+  const std::vector<std::uint64_t> detached = std::exchange(context_.agenda.detached, {});
+  for (auto rest = std::span(detached); !rest.empty();) {
+    const auto ids = rest.first(std::min(kStep, rest.size()));
+    try {
+      resume(ids);
+    } catch (const std::system_error& error) {
+      if (error.code() != Errc::no_daemon) throw;
+      retries_.insert(retries_.end(), rest.begin(), rest.end());
+      return;
+    }
+    rest = rest.subspan(ids.size());
+  }
 }
 
 // The longer the splices took, the longer the queues that the last exchanges have to pass, and the
@@ -306,7 +339,7 @@ std::size_t Resumer::put_speakers_first() {
     asked_up_to_ += count;
   }
   move_up(speakers);
-  return speakers.size() + (next_ == 0 && !speakers.empty() ? 0 : kSilentInAStep);
+  return speakers.size() + (next_ == 0 && !speakers.empty() ? 0 : silent_in_a_step_);
 }
 
 void Resumer::put_waiting_first() {

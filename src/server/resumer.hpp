@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "server/context.hpp"
-#include "server/siblings.hpp"
+#include "server/worker.hpp"
 #include "store/recovery.hpp"
 
 namespace holdfast::server {
@@ -19,7 +19,7 @@ class Resumer {
   // Makes a link for each sound session and judges it as it was loaded. Resets the lost.
   // If the store was `handed_over`, few peers are waiting yet, and none has a backlog.
   Resumer(Context& context, store::Recovered found, Clock::time_point started, bool handed_over,
-          Siblings siblings);
+          const Role& role);
   // Tells the handler of the sessions that have been judged.
   void announce();
 
@@ -45,6 +45,7 @@ class Resumer {
   void distrust_store();
   void doubt_records();
   void reset_lost(const store::Recovered& found);
+  void report_lost_rows(const store::Recovered& found, std::size_t lost_rows);
   void leave_protected_alone();
   Findings judge(std::span<const std::uint64_t> ids);
   std::vector<std::uint64_t> waiting_among(std::span<const std::uint64_t> ids);
@@ -56,6 +57,7 @@ class Resumer {
   // Gives those that have failed, and keep their place in the round.
   std::vector<std::uint64_t> resume(std::span<const std::uint64_t> ids);
   void retry(std::uint64_t id, const std::string& cause);
+  void resume_detached();
   void end_round();
 
   Context& context_;
@@ -65,8 +67,7 @@ class Resumer {
   std::vector<std::uint64_t> round_;
   std::vector<std::uint64_t> unannounced_;
   // Protected sessions that a plain server has found, and leaves in the store for a rollback.
-  std::vector<std::uint64_t> left_alone_;
-  Clock::time_point left_until_ = kNever;
+  std::multimap<Clock::time_point, std::uint64_t> left_alone_;  // By when they end.
   std::vector<ResumeRequest> to_reset_;  // Upstreams' sessions from an address that the host lacks.
   Clock::time_point reset_at_ = kNever;
   bool store_is_stale_;
@@ -80,6 +81,7 @@ class Resumer {
   std::vector<std::uint64_t> first_;       // Those that judging has found to be wanted first.
   std::map<std::uint64_t, int> failures_;  // By session, in the first round.
   std::size_t asked_up_to_ = 0;
+  std::size_t silent_in_a_step_;
   std::vector<std::uint64_t> retries_;
   Clock::time_point round_at_ = kAtOnce;
   Clock::duration retry_delay_{};

@@ -30,6 +30,16 @@ Clock::time_point due_time_of(const store::SavedSession& saved) {
   return Moment{time.boot, time.monotonic_ms, static_cast<std::int64_t>(saved.timer_ms)}.time();
 }
 
+// In place, since other threads may be reading the key.
+void set_due_time(StoredRow& row, Clock::time_point due) {
+  const Moment moment = Moment::of(due);
+  row.due = due;
+  row.saved.timer_ms = moment.wall_ms;
+  const DueTime time{moment.boot, moment.monotonic_ms};
+  std::ranges::copy(store::bytes_of(time), row.saved.extras.at(store::kRowSection).begin());
+  row.saved.extras_changed = true;
+}
+
 bool is_in_store(const StoredRow& row) { return row.saved.index != store::SavedSession::kNowhere; }
 
 }  // namespace
@@ -97,15 +107,11 @@ StoredRow& RowTable::insert(std::string key, std::string_view value, Delay due) 
   saved.id = next_id_++;
   saved.flags = store::kRow;
   saved.state.assign(value);
-  DueTime time;
+  saved.extras[store::kRowSection].append(store::bytes_of(DueTime{})).append(key);
   if (due) {
     row->put_at = Clock::now();
-    row->due = row->put_at + std::clamp(*due, {}, kLongestTimer);
-    const Moment moment = Moment::of(row->due);
-    time = {moment.boot, moment.monotonic_ms};
-    saved.timer_ms = moment.wall_ms;
+    set_due_time(*row, row->put_at + std::clamp(*due, {}, kLongestTimer));
   }
-  saved.extras[store::kRowSection].append(store::bytes_of(time)).append(key);
   StoredRow& made = *row;
   auto old = exchange(key, std::move(row));
   replaced_.emplace_back(std::move(key), std::move(old));
@@ -139,7 +145,10 @@ void RowTable::batch_is_durable(Clock::time_point now) {
   while (!unsynced_.empty() && unsynced_.begin()->first < unsynced_from_) {
     StoredRow* const row = unsynced_.extract(unsynced_.begin()).mapped();
     // What was sent when it was put leaves only now. After a stall, the peer gets its whole time.
-    if (now - row->put_at > kAway) row->due += now - row->put_at;
+    if (now - row->put_at > kAway) {
+      set_due_time(*row, row->due + (now - row->put_at));
+      store_.changed(row->saved);
+    }
     schedule_.emplace(std::pair(row->due, row->id()), row);
   }
 }

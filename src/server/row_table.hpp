@@ -24,6 +24,9 @@ enum class KeySpace : char {
   sent = 's'
 };
 
+constexpr const char* kMessagesWaitForSteps =
+    "the store has messages that wait for steps, which a handler would skip";
+
 inline std::string stored_key(KeySpace space, std::string_view key = {}) {
   return std::string(1, static_cast<char>(space)).append(key);
 }

@@ -81,7 +81,7 @@ void Server::run() try {
   const server::Log log(impl_->handler, impl_->options.directory);
   grow_descriptor_table();  // Now, since a standby has time to spare.
   server::check_store(impl_->options);
-  auto tenure = server::Tenure::acquire(impl_->options, log, impl_->mailbox, impl_->on_standing_by);
+  auto tenure = server::Tenure::acquire(impl_->options, log, impl_->mailbox, impl_->role);
   if (!tenure) return;
   {
     server::Loop loop(*this, impl_->options, impl_->handler, log, std::move(*tenure));
@@ -89,10 +89,10 @@ void Server::run() try {
                                                        [](Impl* impl) { impl->loop = nullptr; });
     impl_->loop = &loop;
     const auto on_serving = [this] {
-      if (impl_->on_serving) impl_->on_serving();
-      if (!impl_->on_standing_by) server::report_ready();
+      if (impl_->role.on_serving) impl_->role.on_serving();
+      if (!impl_->role.on_standing_by) server::report_ready();
     };
-    loop.run(impl_->mailbox, on_serving, impl_->spare);
+    loop.run(impl_->mailbox, on_serving, impl_->role.spare);
   }
   server::erase_after_stop(impl_->options, log);
 } catch (const store::Fenced&) {

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <functional>
-
 #include "holdfast/server.hpp"
 #include "server/mailbox.hpp"
-#include "server/siblings.hpp"
+#include "server/worker.hpp"
 
 namespace holdfast {
 namespace server {
@@ -23,11 +21,7 @@ class Server::Impl {
 
   ServerOptions options;
   Handler handler;
-  std::function<void()> on_standing_by;  // Set only in a worker of serve().
-  std::function<void()> on_serving;
-  bool spare = false;                  // run() also returns once the store is empty.
-  std::uint64_t undivided_memory = 0;  // What options.max_memory is a share of, if anything.
-  server::Siblings siblings;
+  server::Role role;
   server::Companion* companion = nullptr;
   server::Mailbox mailbox;
   server::Loop* loop = nullptr;  // Set while run() is serving.

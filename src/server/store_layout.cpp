@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
-#include <map>
+#include <set>
 
 #include "base/file.hpp"
 #include "store/directory.hpp"
@@ -42,6 +42,12 @@ bool is_store(const std::filesystem::path& directory) {
   return exists(directory / store::kFileNames[0]) || exists(directory / store::kFileNames[1]);
 }
 
+bool has_history(const std::filesystem::path& store) {
+  std::error_code error;
+  const std::uintmax_t size = file_size(store / store::kFileNames[0], error);
+  return !error && size > 0;
+}
+
 void check_store(const ServerOptions& options) {
   if (!exists(options.directory)) return;
   for (const unsigned number : stores_in(options.directory)) {
@@ -53,18 +59,19 @@ void check_store(const ServerOptions& options) {
   store::read_store_id(open_directory(options.directory).get(), keys_of(options));
 }
 
-std::set<unsigned> check_stores(const ServerOptions& options, bool all_must_open) {
+std::map<unsigned, std::optional<std::uint64_t>> check_stores(const ServerOptions& options,
+                                                              bool all_must_open) {
   if (is_store(options.directory)) {
     throw store::Unusable(
         fmt::format("{} is the store of a single Server; for serve(), move its files into {}",
                     options.directory.string(), store_path(options.directory, 0).string()));
   }
   const Keys keys = keys_of(options);
-  std::set<unsigned> numbers = stores_in(options.directory);
+  std::map<unsigned, std::optional<std::uint64_t>> ids;
   std::map<std::uint64_t, std::string> path_by_id;
-  for (const unsigned number : numbers) {
+  for (const unsigned number : stores_in(options.directory)) {
     const std::string path = store_path(options.directory, number);
-    std::optional<std::uint64_t> id;
+    std::optional<std::uint64_t>& id = ids[number];
     try {
       id = store::read_store_id(open_directory(path).get(), keys);
     } catch (const std::runtime_error& error) {
@@ -77,7 +84,7 @@ std::set<unsigned> check_stores(const ServerOptions& options, bool all_must_open
                                         path_by_id[*id], path));
     }
   }
-  return numbers;
+  return ids;
 }
 
 }  // namespace holdfast::server

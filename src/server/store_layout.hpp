@@ -2,8 +2,10 @@
 // of its folders store-0, store-1 and so on.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
-#include <set>
+#include <map>
+#include <optional>
 
 #include "base/cipher.hpp"
 #include "holdfast/server.hpp"
@@ -14,12 +16,14 @@ Keys keys_of(const ServerOptions& options);
 
 std::filesystem::path store_path(const std::filesystem::path& directory, unsigned number);
 bool is_store(const std::filesystem::path& directory);
+bool has_history(const std::filesystem::path& store);
 
 // These two change nothing, and throw, naming the folder, what would cost sessions later.
 // For a Server: a directory of serve()'s, a missing key, or a store that cannot be used.
 void check_store(const ServerOptions& options);
 // For serve(): a Server's directory, a missing key, or a copy of a store among the stores. A store
-// that cannot be used counts only if `all_must_open`. Gives the stores' numbers.
-std::set<unsigned> check_stores(const ServerOptions& options, bool all_must_open);
+// that cannot be used counts only if `all_must_open`. Gives the stores' ids, by number.
+std::map<unsigned, std::optional<std::uint64_t>> check_stores(const ServerOptions& options,
+                                                              bool all_must_open);
 
 }  // namespace holdfast::server

@@ -15,6 +15,7 @@
 #include "server/poller.hpp"
 #include "server/server_impl.hpp"
 #include "server/signals.hpp"
+#include "server/store_family.hpp"
 #include "server/store_layout.hpp"
 #include "server/tenure.hpp"
 #include "server/worker.hpp"
@@ -25,7 +26,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr unsigned kMostWorkers = 1024;
 constexpr auto kLockCheck = 200ms;
 constexpr auto kStandbyCheck = 50ms;
 // A standby that was asked to leave a store takes it again if nobody has it after this long.
@@ -85,6 +85,7 @@ class Supervisor {
     standing_by,
     serving,
     fenced,   // It is ending, which says nothing against its store.
+    refused,  // It is ending, since another copy of its store is being served.
     retired,  // It is ending, since its store is a spare one and is now empty.
   };
 
@@ -107,8 +108,13 @@ class Supervisor {
 
   // A standby goes on without the lock.
   bool lock_directory() {
-    check_stores(options_, false);
+    // A start that the daemon refuses must leave no files that the right user cannot open.
+    if (check_stores(options_, false).empty()) observe(options_, random_id());
     lock_ = store::Lease::try_acquire(options_.directory);
+    if (lock_ && options_.if_taken == IfTaken::take_over &&
+        StoreFamily(options_).is_behind_a_running_server(options_)) {
+      throw std::runtime_error(kOldCopyTakesNothing);
+    }
     if (lock_) return true;
     if (options_.if_taken != IfTaken::refuse) rehearse();
     if (options_.if_taken == IfTaken::stand_by) return true;
@@ -144,7 +150,10 @@ class Supervisor {
   // Stores left by a run with more workers keep a process each until they are empty. Sharing one
   // could put more sessions in it than it may open descriptors.
   void plan_workers() {
-    std::set<unsigned> stores = check_stores(options_, false);
+    family_.emplace(options_);
+    auto [stores, restored] = lock_ ? family_->losses(options_) : StoreFamily::Losses{};
+    restored_ = restored;
+    stores.insert(family_->present().begin(), family_->present().end());
     for (unsigned store = 0; store < workers_; ++store) stores.insert(store);
     for (const Slot& slot : slots_) stores.erase(slot.store);
     for (const unsigned store : stores) {
@@ -161,6 +170,12 @@ class Supervisor {
     if (started_ || !std::ranges::all_of(slots_, settled)) return;
     const auto serving = std::ranges::count(slots_, Stage::serving, &Slot::stage);
     if (serving == 0) throw std::runtime_error("no worker could start");
+    const auto resumes = [&](const Slot& slot) {
+      return slot.stage == Stage::serving && family_->present().contains(slot.store);
+    };
+    if (was_refused_ && std::ranges::none_of(slots_, resumes)) {
+      throw std::runtime_error("another copy of this directory is being served");
+    }
     log_("serving with {} of {} workers", serving, slots_.size());
     started_ = true;
   }
@@ -214,8 +229,8 @@ class Supervisor {
   // A successor that cannot serve must fail now, while its predecessor still does.
   void rehearse() const {
     rehearse_start(options_);
-    for (const unsigned store : check_stores(options_, true)) {
-      rehearse_store(options_, store_path(options_.directory, store));
+    for (const auto& [store, id] : check_stores(options_, true)) {
+      rehearse_store(options_, store_path(options_.directory, store), false);
     }
   }
 
@@ -259,16 +274,21 @@ class Supervisor {
     try {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       if (getppid() != parent) _exit(status);
-      const bool retired = run_worker(
-          options, handler_, slot.store >= workers_, memory_budget(options_),
-          siblings_.seen_by(slot.store), [&] { tell(News::standing_by); },
-          [&] { tell(News::serving); });
+      const bool retired = run_worker(options, handler_,
+                                      {.on_standing_by = [&] { tell(News::standing_by); },
+                                       .on_serving = [&] { tell(News::serving); },
+                                       .spare = slot.store >= workers_,
+                                       .undivided_memory = memory_budget(options_),
+                                       .siblings = siblings_.seen_by(slot.store),
+                                       .new_store_id = family_->id_of(slot.store),
+                                       .store_may_return = !restored_});
       if (retired) tell(News::retired);
       status = 0;
     } catch (const std::exception& error) {
       log("{}", error.what());
       const auto* const failure = dynamic_cast<const std::system_error*>(&error);
       if (failure != nullptr && failure->code() == Errc::fenced) tell(News::fenced);
+      if (failure != nullptr && failure->code() == Errc::store_taken) tell(News::refused);
     } catch (...) {
       log("a callback threw something that is not a std::exception");
     }
@@ -302,6 +322,11 @@ class Supervisor {
         continue;
       }
       read_reports();  // Its last may have come just now.
+      if (slot.news == News::refused && slot.takes_over && !started_) {
+        slot.pid = 0;
+        throw std::runtime_error("the takeover is refused");
+      }
+      was_refused_ |= slot.news == News::refused;
       if (slot.news == News::retired) {
         log_("store {} is empty, and needs no worker", slot.store);
         slot.pid = 0;
@@ -336,7 +361,7 @@ class Supervisor {
     return false;
   }
 
-  // False if one that was serving has failed to save its last changes.
+  // False if one had to be killed, or was serving and has failed to save its last changes.
   bool stop_workers() {
     for (const Slot& slot : slots_) {
       if (slot.pid == 0) continue;
@@ -360,6 +385,7 @@ class Supervisor {
       read_reports();
       if (WIFSIGNALED(status) && Clock::now() > patience) {
         log_("store {} was not given up in time, which is like a crash", slot.store);
+        clean = false;
       }
       clean &= !WIFEXITED(status) || WEXITSTATUS(status) == 0 || slot.news != News::serving;
     }
@@ -371,11 +397,14 @@ class Supervisor {
   const Handler& handler_;
   const Log& log_;
   unsigned workers_;
+  std::optional<StoreFamily> family_;
+  bool restored_ = false;  // See StoreFamily::Losses.
   std::vector<Slot> slots_;
   std::vector<pid_t> dumping_;  // Workers that have been replaced, and are still dumping core.
   bool told_standing_by_ = false;
   bool told_ready_ = false;
   bool started_ = false;
+  bool was_refused_ = false;  // Some store of this directory is served from another.
   Siblings siblings_ = Siblings::share();
   Signals signals_;
   Poller poller_;

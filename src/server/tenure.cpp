@@ -26,12 +26,6 @@ constexpr std::chrono::milliseconds kTimeToLeave{50};
 // Time for a standby to take the store, which it then erases without holding up the sessions.
 constexpr std::chrono::milliseconds kStandbyGrace{100};
 
-bool has_history(const std::filesystem::path& store) {
-  std::error_code error;
-  const std::uintmax_t size = file_size(store / store::kFileNames[0], error);
-  return !error && size > 0;
-}
-
 // Any port will do to show that the address is this host's, and takes nobody's connections.
 void try_address(const Address& listen) {
   sockaddr_storage address{};
@@ -47,17 +41,20 @@ void try_address(const Address& listen) {
 class Acquisition {
  public:
   Acquisition(const ServerOptions& options, const Log& log, const Mailbox& mailbox,
-              const std::function<void()>& on_standing_by)
-      : options_(options), log_(log), mailbox_(mailbox), on_standing_by_(on_standing_by) {}
+              const Role& role)
+      : options_(options), log_(log), mailbox_(mailbox), role_(role) {}
 
   std::optional<Tenure> run() {
+    // A start that the daemon refuses must leave no files that the right user cannot open.
+    if (!is_store(options_.directory)) observe(options_, role_.new_store_id);
     lease_ = store::Lease::try_acquire(options_.directory);
     const bool waited = !lease_;
     if (waited && !await_lease()) return std::nullopt;
     // An older store keeps its format until we have the sessions, so that its release can return.
     const auto known = store::read_store_id(lease_->directory(), keys_of(options_));
-    prepare_for(known ? *known : store::prepare_directory(*lease_, keys_of(options_)));
-    if (!await_sessions()) return std::nullopt;
+    prepare_for(known ? *known
+                      : store::prepare_directory(*lease_, keys_of(options_), role_.new_store_id));
+    if (!await_sessions(waited)) return std::nullopt;
     spare_heap_.release();
     return Tenure{std::move(lease_),      std::move(*owner_),      std::move(follower_),
                   std::move(spare_heap_), std::move(predecessor_), waited};
@@ -83,7 +80,7 @@ class Acquisition {
       if (mailbox_.stopped()) break;
       if (!watch_->is_held()) {
         // A worker ends when it gives its store up. Another program may have more to do.
-        const pid_t ending = on_standing_by_ ? holder : watch_->dying_process();
+        const pid_t ending = role_.on_standing_by ? holder : watch_->dying_process();
         if (ending != 0) predecessor_ = std::make_unique<Confinement>(ending);
         lease_ = store::Lease::try_acquire(options_.directory);
         if (!lease_) {
@@ -101,14 +98,14 @@ class Acquisition {
   // A worker that replaces a crashed one has no time to read its store twice.
   void rehearse() const {
     rehearse_start(options_);
-    if (!on_standing_by_) rehearse_store(options_, options_.directory);
+    if (!role_.on_standing_by) rehearse_store(options_, options_.directory, role_.takes_steps);
   }
 
   // A worker leaves the checks and the announcement to its supervisor. Without the daemon, both
   // wait: the holder may be a predecessor that is just dying.
   bool stand_by() {
-    if (on_standing_by_) {
-      on_standing_by_();
+    if (role_.on_standing_by) {
+      role_.on_standing_by();
       return true;
     }
     try {
@@ -163,14 +160,28 @@ class Acquisition {
     lease_ = store::Lease::take_over(options_.directory, [&] { owner().take_over(); });
   }
 
+  // If the store had no holder, an owner that lives is serving from another copy.
+  void take_sessions(bool had_holder) {
+    if (had_holder && options_.if_taken == IfTaken::take_over) return owner().take_over();
+    try {
+      owner().take_if_free();
+    } catch (const std::system_error& error) {
+      if (error.code() != Errc::store_taken || options_.if_taken != IfTaken::take_over) throw;
+      if (is_old_copy(options_, options_.directory, follower_->store_id())) {
+        throw std::system_error(Errc::store_taken, kOldCopyTakesNothing);
+      }
+      owner().take_over();
+    }
+  }
+
   // The lease shows that the store's last writer has gone, but the daemon may not know yet. An
   // owner that stays is serving from a copy of this store, and is left alone unless we take over.
   // Sessions may be waiting, so a store that has been used outwaits a daemon that is restarting.
-  bool await_sessions() {
+  bool await_sessions(bool had_holder) {
     Clock::time_point patience = Clock::now() + kDyingRival;
     for (bool told = false; !mailbox_.stopped();) {
       try {
-        options_.if_taken == IfTaken::take_over ? owner().take_over() : owner().take_if_free();
+        take_sessions(had_holder);
         return true;
       } catch (const std::system_error& error) {
         if (error.code() == Errc::store_taken && Clock::now() < patience) {
@@ -189,7 +200,7 @@ class Acquisition {
   const ServerOptions& options_;
   const Log& log_;
   const Mailbox& mailbox_;
-  const std::function<void()>& on_standing_by_;
+  const Role& role_;
   std::optional<store::Lease::Watch> watch_;
   std::unique_ptr<store::Follower> follower_;
   std::unique_ptr<store::Lease> lease_;
@@ -208,6 +219,12 @@ OwnerOptions owner_options(const ServerOptions& options, std::uint64_t store_id,
           .socket_path = options.socket_path,
           .plain = options.plain,
           .address = options.listen};
+}
+
+Owner observe(const ServerOptions& options, std::uint64_t store_id) {
+  OwnerOptions looking = owner_options(options, store_id, IfTaken::stand_by);
+  looking.observer = true;
+  return Owner(looking);
 }
 
 void rehearse_start(const ServerOptions& options) {
@@ -230,9 +247,8 @@ void erase_after_stop(const ServerOptions& options, const Log& log) {
 }
 
 std::optional<Tenure> Tenure::acquire(const ServerOptions& options, const Log& log,
-                                      const Mailbox& mailbox,
-                                      const std::function<void()>& on_standing_by) {
-  return Acquisition(options, log, mailbox, on_standing_by).run();
+                                      const Mailbox& mailbox, const Role& role) {
+  return Acquisition(options, log, mailbox, role).run();
 }
 
 }  // namespace holdfast::server

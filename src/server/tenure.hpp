@@ -12,6 +12,7 @@
 #include "server/log.hpp"
 #include "server/mailbox.hpp"
 #include "server/spare_heap.hpp"
+#include "server/worker.hpp"
 #include "store/follower.hpp"
 #include "store/lease.hpp"
 
@@ -21,13 +22,21 @@ namespace holdfast::server {
 // to wait for a rival waits this long.
 constexpr std::chrono::seconds kDyingRival{2};
 constexpr std::chrono::milliseconds kLockPoll{1};
+constexpr const char* kOldCopyTakesNothing =
+    "this is an old copy, and takes over from no running server";
 
 OwnerOptions owner_options(const ServerOptions& options, std::uint64_t store_id, IfTaken if_taken);
+// An owner that only looks. Throws if the daemon does not admit this process.
+Owner observe(const ServerOptions& options, std::uint64_t store_id);
 
 // Throws what would stop a server with these options from serving, and disturbs no running one.
 void rehearse_start(const ServerOptions& options);
 // The same for a successor that could not resume the sessions of that store.
-void rehearse_store(const ServerOptions& options, const std::filesystem::path& path);
+void rehearse_store(const ServerOptions& options, const std::filesystem::path& path,
+                    bool takes_steps);
+// Whether the marks show that another copy of that store has served since.
+bool is_old_copy(const ServerOptions& options, const std::filesystem::path& path,
+                 std::uint64_t store_id);
 
 // Tells systemd, if that has started the process, that it serves or stands by.
 void report_ready();
@@ -38,10 +47,9 @@ void erase_after_stop(const ServerOptions& options, const Log& log);
 // The two rights that a server needs: to write a store, and to own that store's sessions.
 struct Tenure {
   // Gives nothing if the mailbox is stopped first. Once a standby has caught up with the store, it
-  // calls `on_standing_by`, or else rehearses its start and says that it stands by.
+  // calls the role's `on_standing_by`, or else rehearses its start and says that it stands by.
   static std::optional<Tenure> acquire(const ServerOptions& options, const Log& log,
-                                       const Mailbox& mailbox,
-                                       const std::function<void()>& on_standing_by);
+                                       const Mailbox& mailbox, const Role& role);
 
   std::unique_ptr<store::Lease> lease;
   Owner owner;

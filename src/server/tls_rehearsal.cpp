@@ -29,7 +29,7 @@ void rehearse_tls(const ServerOptions& options) {
   std::vector<std::filesystem::path> stores{options.directory};
   if (!is_store(options.directory)) {
     stores.clear();
-    for (const unsigned number : check_stores(options, false)) {
+    for (const auto& [number, id] : check_stores(options, false)) {
       stores.push_back(store_path(options.directory, number));
     }
   }

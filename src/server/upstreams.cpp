@@ -64,7 +64,8 @@ bool Upstreams::is_free(const Slot& slot) const { return !can_serve(context_.fin
 // A handler hears of the old session's end before the new one. A closed step may wait for the new.
 bool Upstreams::needs_dial(const Slot& slot) const {
   const Link* const link = context_.find(slot.session);
-  const bool owes_on_close = link != nullptr && link->ending() && context_.companion == nullptr;
+  const bool owes_on_close = link != nullptr && context_.companion == nullptr &&
+                             (link->ending() || link->bars_next_connection());
   return wanted_ && is_free(slot) && !owes_on_close;
 }
 

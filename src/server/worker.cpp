@@ -29,15 +29,9 @@ class StopOnSignal {
 
 }  // namespace
 
-bool run_worker(ServerOptions options, const Handler& handler, bool spare,
-                std::uint64_t undivided_memory, Siblings siblings,
-                std::function<void()> on_standing_by, std::function<void()> on_serving) {
+bool run_worker(ServerOptions options, const Handler& handler, Role role) {
   Server server(std::move(options), handler);
-  Server::Impl::of(server).on_standing_by = std::move(on_standing_by);
-  Server::Impl::of(server).on_serving = std::move(on_serving);
-  Server::Impl::of(server).spare = spare;
-  Server::Impl::of(server).undivided_memory = undivided_memory;
-  Server::Impl::of(server).siblings = std::move(siblings);
+  Server::Impl::of(server).role = std::move(role);
   const StopOnSignal stop_on_signal(server);
   server.run();
   return !Server::Impl::of(server).mailbox.stopped();

@@ -85,10 +85,10 @@ std::optional<std::uint64_t> read_store_id(int directory, const Keys& keys) {
   return id;
 }
 
-std::uint64_t prepare_directory(const Lease& lease, const Keys& keys) {
+std::uint64_t prepare_directory(const Lease& lease, const Keys& keys, std::uint64_t new_id) {
   const int directory = lease.directory();
   const std::optional<std::uint64_t> known = read_store_id(directory, keys);
-  const Identity identity = identity_for(known ? *known : random_id());
+  const Identity identity = identity_for(known.value_or(new_id));
   bool whole = head_of(directory, kIdentityName) == bytes_of(identity);
   for (const char* name : kFileNames) {
     if (faccessat(directory, name, F_OK, 0) == 0) continue;

@@ -6,6 +6,7 @@
 #include <string>
 #include <system_error>
 
+#include "base/random.hpp"
 #include "holdfast/unique_fd.hpp"
 #include "store/format.hpp"
 #include "store/ranges.hpp"
@@ -20,7 +21,8 @@ class Lease;
 std::optional<std::uint64_t> read_store_id(int directory, const Keys& keys);
 
 // Creates what is missing, brings the identity file up to date, and returns the id.
-std::uint64_t prepare_directory(const Lease& lease, const Keys& keys);
+std::uint64_t prepare_directory(const Lease& lease, const Keys& keys,
+                                std::uint64_t new_id = random_id());
 
 // Opens it for reading. Gives no descriptor if there is no such file.
 UniqueFd open_if_present(int directory, const std::string& name);

@@ -51,6 +51,8 @@ struct Identity {
 
 // A batch's flag: some unreleased records were written before the store had a key.
 constexpr std::uint16_t kClearRecords = 1;
+// The last server to open the store was a plain one. Release 0.3.0 clears this.
+constexpr std::uint16_t kServedPlain = 2;
 
 struct BatchHeader {
   [[nodiscard]] std::uint64_t length() const {
@@ -102,6 +104,10 @@ constexpr std::uint32_t kFoundStale = 1U << 17;
 constexpr std::uint32_t kInputWaits = 1U << 18;
 // The application was told that it is gone, by a server that could not resume it.
 constexpr std::uint32_t kGivenUp = 1U << 19;
+// A version of it has been confirmed, so it is never offered to another owner as new.
+constexpr std::uint32_t kConfirmed = 1U << 20;
+// It has ended, and this copy of the store is the one to give its last callbacks.
+constexpr std::uint32_t kEndClaimed = 1U << 21;
 
 struct Entry {
   std::uint32_t checksum = 0;

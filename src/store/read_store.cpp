@@ -127,6 +127,7 @@ Recovered read_store(int directory, std::uint64_t store_id, Cipher& cipher, Foll
   if (found.records.last_opening == 0) found.records.last_opening = store_id;
   if (found.last && found.last->header.key == kNoKey) admit_clear_store(cipher.keys());
   add_records_files(directory, cipher.keys(), found);
+  found.births = birth_time(directory, kFileNames[0]) + birth_time(directory, kFileNames[1]);
   return found;
 }
 

@@ -39,7 +39,8 @@ struct Recovered {
   std::vector<std::uint64_t> last_ids;
   std::optional<PlacedBatch> torn;
 
-  bool followed = false;  // A Follower had read it.
+  std::uint64_t births = 0;  // The sum of the logs' birth times, which a copy does not keep.
+  bool followed = false;     // A Follower had read it.
   std::uint64_t lost_batches = 0;
   std::uint64_t damaged_entries = 0;
 };

@@ -195,7 +195,7 @@ void Store::start_job(Clock::time_point now) {
   space_.free(std::exchange(freeing_, {}));  // Only now, so that this batch overwrites none.
   job_.records = records_->seal();
   unsealed_ = !encoder_->empty() || job_.records || retiring_ || !job_.spills.empty();
-  header_.flags = records_->has_clear_runs() ? kClearRecords : 0;
+  header_.flags = (header_.flags & kServedPlain) | (records_->has_clear_runs() ? kClearRecords : 0);
   header_.records_end = records_->end();
   header_.records_released = job_.released = records_->released();
   encoder_->encode(header_, job_.records ? std::string_view(*job_.records) : "", job_.head);

@@ -68,6 +68,8 @@ class Store {
   void trimmed() { has_garbage_ = true; }
   // Before a stop: the next batch notes what was dropped, so that it can be erased afterwards.
   void save_trims() { saves_trims_ = true; }
+  // From the next batch on. Until it is called, batches say what the last one did.
+  void set_plain(bool plain) { header_.flags = plain ? kServedPlain : 0; }
   RecordQueue& records() { return *records_; }
 
   // When commit() next has something to write. Never while a batch is in flight.

@@ -63,6 +63,9 @@ bool Channel::attempt(Step step) {
   try {
     if (failure_.empty()) step();
   } catch (const std::runtime_error& error) {
+    if (const auto* const leaky = dynamic_cast<const LeakyFailure*>(&error)) {
+      silent_until_ = Clock::now() + leaky->delay;
+    }
     failure_ = error.what();
     handshake_.reset();
   }

@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,6 +29,10 @@ class Channel {
   [[nodiscard]] bool established() const { return !received_.points.empty(); }
   // Why receive() or seal() returned false. After that they always do.
   [[nodiscard]] const std::string& failure() const { return failure_; }
+  // Set if the peer must see no sign of that failure before this time.
+  [[nodiscard]] std::optional<std::chrono::steady_clock::time_point> silent_until() const {
+    return silent_until_;
+  }
 
   // A TLS 1.3 client finishes its handshake first, and is refused by the server's first record.
   // This is true until another record comes, or a time has passed. A refusal leaves it true.
@@ -108,6 +113,7 @@ class Channel {
   Role role_ = Role::server;
   bool ending_ = false;
   std::string failure_;
+  std::optional<Clock::time_point> silent_until_;
 };
 
 }  // namespace holdfast::tls

@@ -3,9 +3,12 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <cstring>
 #include <memory>
+#include <stdexcept>
+#include <string>
 #include <string_view>
 
 #include "base/stream_window.hpp"
@@ -28,6 +31,14 @@ struct State {
 
   std::array<std::uint8_t, 175> bytes{};
   std::uint8_t size = 0;
+};
+
+// A failure whose exact moment could tell the peer something about a secret, as with CBC padding.
+struct LeakyFailure : std::runtime_error {
+  LeakyFailure(const std::string& what, std::chrono::nanoseconds its_delay)
+      : std::runtime_error(what), delay(its_delay) {}
+
+  std::chrono::nanoseconds delay;  // Random. The peer must see no sign of the failure until then.
 };
 
 class Handshake {

@@ -1,6 +1,7 @@
 """Short runs of the independent check, and proof that it can fail."""
 import dataclasses
 import json
+import time
 
 import pytest
 
@@ -50,9 +51,19 @@ def test_a_payment_that_is_posted_twice_or_never_is_caught(tmp_path):
     assert "promise 2: a reply without its payment" in findings_with(payments[:-16])
 
 
+def test_a_restore_of_a_copy_that_may_still_be_current_has_no_finding(tmp_path):
+    trial = Trial([[harm.old_store]], habits=["ping-pong"], hold_seconds=5)
+    assert not new_findings(run_trial(trial, "1", tmp_path, terminals=30, seconds=6))
+
+
 def test_a_reset_is_a_finding_without_the_fault_that_excuses_it(tmp_path):
     """The same run is judged three times, with its schedule changed."""
-    trial = Trial([[harm.old_store]], habits=["ping-pong"], hold_seconds=5)
+    def stale_store(faults):
+        copied = harm.copy_store(faults)
+        time.sleep(3)  # So that sessions have moved on, and the restore costs them.
+        harm.restore_store(faults, copied, drop_state=False)
+
+    trial = Trial([[stale_store]], habits=["ping-pong"], hold_seconds=5)
     assert not new_findings(run_trial(trial, "1", tmp_path, terminals=30, seconds=6))
     spans = json.loads((tmp_path / "spans.json").read_text())
 

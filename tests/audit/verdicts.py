@@ -1,15 +1,16 @@
 """What the short trials assert."""
 import pytest
 
-from audit.open_bugs import OPEN_BUGS
+from audit.waits import LONG_WAIT
 
 
 def new_findings(checker):
-    return {name: cases for name, cases in checker.findings.items() if name not in OPEN_BUGS}
+    return {name: cases for name, cases in checker.findings.items() if name != LONG_WAIT}
 
 
 def assert_no_finding(checker):
-    """One that an open bug causes now and then is an expected failure."""
+    """Open bugs cause a long wait now and then, so that alone is an expected failure."""
     assert not new_findings(checker)
     if checker.findings:
         pytest.xfail(checker.summary())
+    assert not checker.findings  # With --runxfail, that call returns.

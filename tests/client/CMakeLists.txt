@@ -6,8 +6,8 @@ gtest_discover_tests(client_test)
 
 # Needs a daemon and namespaces, which test_kernel.py gives to each of its cases.
 add_executable(client_kernel_test
-  asio_test.cpp concurrency_test.cpp forwarding_test.cpp misuse_test.cpp session_test.cpp stage.cpp
-  stream_rules_test.cpp stream_test.cpp version_test.cpp)
+  asio_test.cpp claim_test.cpp concurrency_test.cpp forwarding_test.cpp misuse_test.cpp
+  session_test.cpp stage.cpp stream_rules_test.cpp stream_test.cpp version_test.cpp)
 target_link_libraries(client_kernel_test PRIVATE holdfast holdfast_base PkgConfig::isal GTest::gtest_main)
 
 holdfast_add_pytest(FILES test_kernel.py JOBS 8 LABELS tsan)

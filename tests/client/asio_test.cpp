@@ -40,11 +40,14 @@ class AsioEcho {
   explicit AsioEcho(Rows& rows) : rows_(rows) {
     for (const auto& [id, row] : rows) streams_.emplace_back(Snapshot::decode(row));
     for (Stream& stream : streams_) {
-      Stream::resume(owner_, std::array{&stream});
+      wait_until([&] {
+        Stream::resume(owner_, std::array{&stream});
+        return stream.error() != Errc::try_again;
+      });
       watch(stream);
     }
     owner_.finish_recovery();
-    listener_ = owner_.listen(Address::parse(kGateway));
+    listener_ = patiently([&] { return owner_.listen(Address::parse(kGateway)); });
     watches_.emplace_back(loop_, listener_.get(),
                           [this] { return add(owner_.accept(listener_.get())); });
     watches_.emplace_back(loop_, owner_.event_fd(),

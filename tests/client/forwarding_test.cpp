@@ -127,6 +127,23 @@ TEST_F(StreamRules, AReplyDoesNotWaitForItsOwnStreamsNextSnapshot) {
   EXPECT_EQ(peer_.receive(1), "1");
 }
 
+TEST_P(Forwarding, AReplyLeavesOnceTheEarlierSnapshotsAreConfirmed) {
+  forward("pay;");
+  const Peer third;
+  Stream its(accept());
+  third.send("ask");
+  wait_until([&] { return its.pump(), its.input() == "ask"; });
+  its.consume(3);
+  its.send("answer");
+  save(its);
+  receive("later");
+  stream_.consume(5);
+  static_cast<void>(stream_.snapshot());
+  stream_.confirm(consumed_);
+  its.pump();
+  EXPECT_EQ(third.receive(6), "answer");
+}
+
 // The predecessor stored that transaction, and confirmed none of it.
 class Unconfirmed : public StreamRules {
  protected:

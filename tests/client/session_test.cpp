@@ -176,7 +176,8 @@ TEST_F(Protected, AnIdleUpstreamIsResumedBeforeTheTerminalsThatWait) {
   terminal.send(std::string(20'000, 'x'));
   read_from(inbound, 1);
   UniqueFd socket;
-  const Peer far([&] { socket = owner_.connect(Address::parse(kUpstream)); });
+  const auto connect = [&] { return owner_.connect(Address::parse(kUpstream)); };
+  const Peer far([&] { socket = patiently(connect); });
   const Session upstream = owner_.claim(std::move(socket));
   const std::vector<ResumeRequest> requests{{inbound.ticket(), {}}, {upstream.ticket(), {}}};
   restart();

@@ -42,6 +42,19 @@ void wait_until(const std::function<bool()>& done) {
   }
 }
 
+UniqueFd patiently(const std::function<UniqueFd()>& call) {
+  UniqueFd made;
+  wait_until([&] {
+    try {
+      made = call();
+    } catch (const std::system_error& error) {
+      if (error.code() != Errc::no_daemon) throw;
+    }
+    return static_cast<bool>(made);
+  });
+  return made;
+}
+
 void run_holdfast(const std::string& arguments) {
   const std::string command = setting("HOLDFAST_PROGRAM") + " " + arguments;
   // NOLINTNEXTLINE(cert-env33-c, concurrency-mt-unsafe)

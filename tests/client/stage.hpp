@@ -18,6 +18,10 @@ constexpr const char* kUpstream = "198.18.0.2:9000";
 // Throws if it takes too long.
 void wait_until(const std::function<bool()>& done);
 
+// Repeats a call after Errc::no_daemon. An Owner that serves sessions waits only 0.1 s for the
+// daemon, which a busy machine can exceed.
+UniqueFd patiently(const std::function<UniqueFd()>& call);
+
 // Runs the command-line tool, which must succeed.
 void run_holdfast(const std::string& arguments);
 

@@ -106,11 +106,28 @@ TEST_F(StreamRules, ItsDescriptorsCanOnlyBePolled) {
     ASSERT_EQ(poll(&source, 1, 20'000), 1);
     std::array<char, 8> bytes{};
     EXPECT_EQ(write(fd, "HB", 2), -1);
-    EXPECT_EQ(read(fd, bytes.data(), bytes.size()), -1);
-    EXPECT_EQ(shutdown(fd, SHUT_RDWR), -1);
+    EXPECT_LE(read(fd, bytes.data(), bytes.size()), fd == stream_.event_fd() ? -1 : 0);
   }
+  EXPECT_EQ(shutdown(stream_.event_fd(), SHUT_RDWR), -1);
   receive("!");
   EXPECT_EQ(stream_.input(), "ask!");
+  stream_.send("answer");
+  save(stream_);
+  EXPECT_EQ(peer_.receive(6), "answer");
+}
+
+TEST_F(StreamRules, ShuttingDownItsDescriptorIsReportedAndEndsNothing) {
+  save(stream_);
+  for (const int how : {SHUT_RD, SHUT_WR, SHUT_RDWR}) {
+    const Watcher watcher(stream_);
+    ASSERT_EQ(shutdown(stream_.session()->fd(), how), 0);
+    peer_.send("ask");
+    watcher.run(owner_, stream_);
+    EXPECT_EQ(stream_.error(), Errc::socket_closed);
+    ASSERT_EQ(resume_stream(), std::error_code());
+  }
+  receive("!");
+  EXPECT_EQ(stream_.input(), "askaskask!");
   stream_.send("answer");
   save(stream_);
   EXPECT_EQ(peer_.receive(6), "answer");
@@ -320,6 +337,16 @@ TEST_F(StreamRules, AMessageThatKeepsEndingTheApplicationCostsItsSession) {
   int deaths = 0;
   for (crash_and_load(row); deaths < 20 && !stream_.input().empty(); ++deaths) crash_and_load(row);
   EXPECT_EQ(deaths, 12);
+  EXPECT_EQ(stream_.error(), std::error_code());  // Every message may be failing, so it only waits.
+  const Peer bystander;
+  Stream its(accept());
+  bystander.send("ask");
+  wait_until([&] { return its.pump(), its.input() == "ask"; });
+  its.consume(3);
+  save(its);
+  ASSERT_EQ(stream_.input(), "poison");
+  crash_and_load(row);
+  EXPECT_EQ(stream_.input(), "");
   EXPECT_EQ(stream_.error(), Errc::crashes_application);
   expect_reset();  // With no call of resume(), since the row may now be deleted.
 }

@@ -33,11 +33,15 @@ class Streams : public Stage {
     stream_ = Stream(Snapshot::decode(row_));
   }
 
-  void resume_stream() {
+  void await_verdict() {
     wait_until([&] {
       Stream::resume(owner_, std::array{&stream_});
       return stream_.error() != Errc::try_again;
     });
+  }
+
+  void resume_stream() {
+    await_verdict();
     ASSERT_EQ(stream_.error(), std::error_code());
     stream_.pump();
   }
@@ -216,9 +220,13 @@ TEST_F(Streams, AnEchoIsExactThroughCrashesAtEveryStep) {
     if (step == 1) row_ = stream_.snapshot().encode();
     if (step >= 2) save();
     if (step >= 3 || stream_.error()) continue;
+    const bool has_ended = stream_.input_ended();
     crash();
-    resume_stream();
-    if (!stream_.error()) watch();  // The first pump may finish it.
+    await_verdict();
+    // Once both sides have ended, the close can complete across the crash or in the first pump.
+    ASSERT_TRUE(!stream_.error() || has_ended) << stream_.error().message();
+    stream_.pump();
+    if (!stream_.error()) watch();
     ++crashes;
   }
   EXPECT_EQ(stream_.error(), Errc::finished);

@@ -115,6 +115,26 @@ def test_after_a_loss_only_a_session_that_is_known_to_be_unsaved_is_offered(rig,
         assert app.try_accept() is None
 
 
+def test_a_session_whose_record_was_half_made_is_offered_as_new(rig):
+    """A kill has come after the slot was taken, and before its first cell was written."""
+    rig.start_daemon()
+    app = rig.start_puppet()
+    peer, session = rig.connect(), app.accept()
+    peer.sendall(b"debit;")
+    app.kill()
+    [at] = [at for at, held in slots(rig) if held == session.id]
+    overwrite(rig, (at, bytes(ID_AT)), (at + ID_AT + 8, bytes(SLOT - ID_AT - 8)))
+    app = rig.start_puppet()
+    app.finish_recovery()
+    session = app.accept()
+    assert session.read(6) == b"debit;"
+    session.commit(6)
+    app.kill()
+    rig.drop_state()
+    rig.start_puppet().resume(session.ticket, input=6, output_end=2).write(b"ok")
+    assert receive(peer, 2) == b"ok"
+
+
 def test_a_saved_session_that_the_store_has_lost_is_not_offered_as_new(rig):
     """The save may have released something that no offset shows, such as a payment."""
     rig.start_daemon()

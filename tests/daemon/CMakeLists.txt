@@ -21,6 +21,7 @@ target_compile_options(daemon-faults PRIVATE -fno-sanitize=all)
 target_link_options(daemon-faults PRIVATE -fno-sanitize=all)
 
 holdfast_add_pytest(JOBS 6 FILES
+  test_absence.py
   test_commands.py
   test_config.py
   test_containers.py
@@ -32,6 +33,7 @@ holdfast_add_pytest(JOBS 6 FILES
   test_input_copy.py
   test_listeners.py
   test_metrics.py
+  test_missed_segments.py
   test_moves.py
   test_owners.py
   test_ports.py
@@ -39,6 +41,7 @@ holdfast_add_pytest(JOBS 6 FILES
   test_restart.py
   test_rollout.py
   test_security.py
+  test_switch.py
   test_unclaimed.py
   test_upgrade.py
   test_upkeep.py)

@@ -4,6 +4,9 @@
 //   disk       A write to the history of resets waits for as long as this is on.
 //   marks      So does one to the copy of the stores' marks, which first makes the file `stalled`.
 //   detach     No program can be taken off a hook.
+//   count      The file grows by a byte for each key of a map that the daemon asks for.
+//   sweep      The sweeper's next reading of a map takes 1.8 s. This one removes itself.
+//   patrol     The same for the main thread.
 //   routes     The kernel refuses to list routes.
 //   interrupt  The next list of interfaces is interrupted, and lacks eth0. This one removes itself.
 #include <dlfcn.h>
@@ -11,6 +14,7 @@
 #include <libmnl/libmnl.h>
 #include <linux/bpf.h>
 #include <linux/rtnetlink.h>
+#include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -21,6 +25,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <filesystem>
+#include <fstream>
 #include <string>
 
 namespace {
@@ -31,6 +36,14 @@ std::string path_of(const char* fault) {
 }
 
 bool is_on(const char* fault) { return access(path_of(fault).c_str(), F_OK) == 0; }
+
+// The fault that delays this thread's reading of a map, if there is one.
+const char* delay_of_thread() {
+  if (gettid() == getpid()) return "patrol";
+  std::array<char, 16> name{};
+  pthread_getname_np(pthread_self(), name.data(), name.size());
+  return std::strcmp(name.data(), "hf-sweeper") == 0 ? "sweep" : nullptr;
+}
 
 template <typename Function>
 Function* next(Function* /*ours*/, const char* name) {
@@ -51,6 +64,11 @@ extern "C" long syscall(long number, ...) noexcept {
     errno = ENOMEM;
     return -1;
   }
+  if (command == BPF_MAP_GET_NEXT_KEY && is_on("count")) {
+    std::ofstream(path_of("count"), std::ios::app) << '.';
+  }
+  const char* const delay = command == BPF_MAP_LOOKUP_BATCH ? delay_of_thread() : nullptr;
+  if (delay != nullptr && unlink(path_of(delay).c_str()) == 0) usleep(1'800'000);
   const long result =
       next(syscall, "syscall")(number, words[0], words[1], words[2], words[3], words[4], words[5]);
   const int cause = errno;

@@ -55,5 +55,41 @@ TEST(HostRules, EachDirectionAndUpstreamNeedsItsOwnRule) {
   EXPECT_EQ(missing("forward", ""), "");
 }
 
+std::string limit(const char* input, const char* flood = "counter") {
+  Config config;
+  config.services.push_back({.ports = {7000}});
+  return find_syn_limit(fmt::format(R"(table inet f {{
+	chain input {{
+		type filter hook input priority filter; policy accept;
+		{}
+	}}
+	chain flood {{
+		{}
+	}}
+}}
+)",
+                                    input, flood),
+                        config);
+}
+
+TEST(HostRules, ALimitOnSynsIsNamed) {
+  for (const char* rule : {"tcp dport 7000 tcp flags == syn limit rate over 10/second drop",
+                           "ct state new limit rate 10/second accept"}) {
+    EXPECT_THAT(limit(rule), HasSubstr(rule));
+  }
+  EXPECT_THAT(limit("tcp flags syn / fin,syn,rst,ack jump flood\n\t\ttcp dport 7000 accept",
+                    "limit rate 25/second return"),
+              HasSubstr("chain flood"));
+}
+
+TEST(HostRules, ALimitThatTheServicesSynsDoNotMeetIsNot) {
+  for (const char* rules : {"tcp dport 22 ct state new limit rate 3/minute accept",
+                            "udp dport 53 ct state new limit rate 3/minute accept",
+                            "tcp flags syn limit rate 3/minute log",
+                            "tcp dport 7000 accept\n\t\ttcp flags syn jump flood"}) {
+    EXPECT_EQ(limit(rules, "limit rate over 25/second drop"), "") << rules;
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::daemon

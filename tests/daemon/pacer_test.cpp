@@ -2,6 +2,7 @@
 // Time is the model's own, so the machine's load moves nothing.
 #include "daemon/sessions/pacer.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -25,6 +26,7 @@ struct Path {
   double packets_per_ms = 5;
   double queue = 200;
   Millis round_trip = 30;
+  Millis detour = 0;  // Added to the round trip from just before the return.
   // In between it delivers nothing, and loses nothing, as when the host is short of CPU.
   Millis stalls_at = 0;
   Millis stalls_until = 0;
@@ -34,7 +36,8 @@ struct Path {
 
 struct Outcome {
   Millis resumed_after = 0;  // Until the last live peer had its first reply.
-  u32 dropped = 0;           // First replies, and their repeats.
+  Millis reopened_after = 0;
+  u32 dropped = 0;  // First replies, and their repeats.
   u32 repeats = 0;
   u32 early_reopenings = 0;  // Those that left ahead of some first reply.
   u32 reopenings = 0;
@@ -82,6 +85,7 @@ class Recovery {
     if ((free_at_ - time) * path_.packets_per_ms >= path_.queue) return false;
     free_at_ = std::max(free_at_, time) + 1 / path_.packets_per_ms;
     Millis at = static_cast<Millis>(free_at_) + path_.round_trip;
+    if (now_ > kReturn - 100) at += path_.detour;
     if (at >= path_.stalls_at) at = std::max(at, path_.stalls_until);
     if (!is_dead(id)) events_.emplace(at, std::move(on_answer));
     return true;
@@ -109,6 +113,7 @@ class Recovery {
       return;
     }
     ++outcome_.reopenings;
+    outcome_.reopened_after = now_ - kReturn;
     if (tries_.size() < kSessions) ++outcome_.early_reopenings;
     for (int i = 0; i < kWeight; ++i) send(call.id, [] {});
   }
@@ -147,6 +152,22 @@ TEST(Pacer, AStallCostsLittleMoreThanItsLength) {
 TEST(Pacer, ALongRoundTripIsNoReasonToRepeat) {
   const Path path{.queue = 2000, .round_trip = 400};
   EXPECT_EQ(Recovery(path).run().repeats, 0);
+}
+
+TEST(Pacer, ALongerRouteIsNotTakenForAQueueForLong) {
+  const Millis usual = Recovery({}).run().reopened_after;
+  for (const Millis detour : {10, 30, 50, 100}) {
+    const Outcome outcome = Recovery({.detour = detour}).run();
+    EXPECT_LT(outcome.reopened_after, usual + 3000) << detour;
+    EXPECT_EQ(outcome.dropped, 0) << detour;
+  }
+}
+
+// Expected to fail, because of the known issues Q83 and Z82.
+TEST(Pacer, NorIsOneThatAddsJustOverHalfARoundTrip) {
+  const Millis limit = Recovery({}).run().reopened_after + 3000;
+  const Outcome outcome = Recovery({.detour = 16}).run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outcome.reopened_after, limit), "");
 }
 
 TEST(Pacer, AShortQueueIsFoundByItsLosses) {

@@ -1,5 +1,6 @@
 """The operator's commands."""
 import json
+import os
 import subprocess
 import time
 
@@ -207,3 +208,14 @@ def test_a_slow_reset_of_held_sessions_spares_those_that_are_live_again(rig, sta
     stage.app = app
     stage.suffer()
     spared.verify()
+
+
+def test_check_names_a_file_that_the_packaged_daemon_could_not_read(rig):
+    def subjects():
+        done = rig.cli("check", "--config", rig.config_path, "--json", check=False)
+        return [each["subject"] for each in json.loads(done.stdout) if each["level"] != "ok"]
+
+    rig.write_config().chmod(0o600)
+    assert "config" not in subjects()
+    os.chown(rig.config_path, 1000, 1000)
+    assert "config" in subjects()

@@ -274,8 +274,22 @@ def test_damage_that_follows_a_repair_at_once_is_repaired_too(rig, stage):
     whole = rules()
     vandal = rig.spawn("nft", "--interactive", stdin=subprocess.PIPE)
     vandal.popen.communicate(b"flush chain inet holdfast hide\n" * 300, timeout=60)
-    assert "restored the nftables table" in wait_until(
-        lambda: rules() == whole and stage.daemon.output(), "the rules")
+    wait_until(lambda: "restored the nftables table" in stage.daemon.output() and rules() == whole,
+               "the rules")
+
+
+def test_changes_to_anothers_table_do_not_repeat_a_repair(rig, stage):
+    rig.net.host.nft("table inet other { set peers { type inet_service; }; }")
+    busy = rig.spawn("nft", "--interactive", stdin=subprocess.PIPE)
+    for port in range(600):
+        if port == 100:
+            busy.popen.stdin.write(b"flush chain inet holdfast hide\n")
+        busy.popen.stdin.write(b"add element inet other peers { %d }\n" % port)
+        busy.popen.stdin.flush()
+        time.sleep(0.003)
+    busy.popen.communicate(timeout=60)
+    wait_until(lambda: "restored the nftables table" in stage.daemon.output(), "the repair")
+    assert stage.daemon.output().count("restored the nftables table") == 1
 
 
 def test_an_earlier_versions_rules_go_and_a_detach_leaves_none(rig):

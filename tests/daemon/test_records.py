@@ -349,6 +349,27 @@ def test_a_deleted_file_is_closed_once_its_records_have_moved(rig):
     wait_until(is_closed, "the daemon to close the old one")
 
 
+def test_no_session_is_offered_whose_fenced_owner_has_yet_to_move_its_record(rig, stage):
+    talk = stage.open()
+    talk.peer_sends(10)
+    talk.app_reads(10)
+    stage.app.process.freeze()
+    stage.daemon.terminate()
+    file_of(rig).unlink()
+    daemon = rig.start_daemon()
+    daemon.freeze()
+    stage.app.process.thaw()
+    wait_until(lambda: int(rig.net.host.run("ss", "-Hxl", "src", rig.socket_path).split()[2]),
+               "its connection")
+    time.sleep(0.1)  # For its hello.
+    stage.app.process.freeze()
+    daemon.thaw()
+    heir = rig.start_puppet(if_taken="take_over")
+    heir.finish_recovery()
+    wait_until(lambda: rig.status()["resets"] == {"no_record": 1}, "the reset")
+    assert heir.try_accept() is None
+
+
 @pytest.mark.parametrize("owner, file", [("hangs", "lost"), ("hangs", "kept"), ("dies", "lost")])
 def test_no_session_is_offered_as_new_that_a_fenced_owner_could_confirm(rig, stage, owner, file):
     talk = stage.open()

@@ -10,7 +10,6 @@ import time
 import pytest
 
 from harness import PORT, Stage, expect_reset, wait_until
-from harness.process import PATIENCE
 from harness.rig import program
 from operating import (EGRESS, INGRESS, SMALL, Hook, ask, reasons, refusal, start_other_daemon,
                        traffic, with_faults)
@@ -147,9 +146,9 @@ def test_the_daemons_absence_does_not_use_up_the_hold_time(rig, how):
     time.sleep(6)
     stage.daemon = bring_back(rig, stage.daemon, how)
     time.sleep(1)
+    assert max(each["deadline_seconds"] for each in ask(rig, "sessions", "--state", "held")) <= 4
     stage.restart()
     talk.verify()
-    forgotten.settimeout(20 + PATIENCE)  # A daemon that returns gives each held session 20 s.
     expect_reset(forgotten)
     assert reasons(rig, forgotten) == ["hold_expired"]
 

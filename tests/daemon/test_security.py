@@ -13,7 +13,8 @@ import pytest
 from harness import HOST, PORT, PuppetError, wait_until
 from harness.network import TERMINAL
 from harness.rig import program
-from operating import SMALL, as_user, ask, copy_programs, refusal, reload
+from operating import (SMALL, as_user, ask, copy_programs, refusal, reload, start_other_daemon,
+                       with_faults)
 
 OWNER, STRANGER = as_user("daemon"), as_user("nobody")
 OWNED = 'user = "daemon"\n'
@@ -281,6 +282,20 @@ def request(connection, packet, *sockets):
     kind, code = struct.unpack_from("=HI", reply, 6)
     assert kind == REPLY
     return code, reply[16:]
+
+
+def test_the_search_for_unused_commit_pages_grows_no_faster_than_the_owners(rig):
+    rig.write_config(top=SMALL)
+    start_other_daemon(rig, program("holdfast"), env=with_faults(rig))
+    keys_read = rig.dir / "count"
+    keys_read.touch()
+    owners = 100
+    for store_id in range(1, owners + 1):
+        calls = rig.net.host.open_socket(kind=socket.SOCK_DGRAM)
+        calls.bind(("127.0.0.1", 0))
+        assert request(control(rig), hello(store_id=store_id), calls)[0] == 0
+        time.sleep(0.03)  # Lets the daemon enter each page by itself.
+    assert 0 < keys_read.stat().st_size < 10 * owners
 
 
 def test_bad_messages_are_refused_while_sessions_carry_on(rig, stage):

@@ -14,7 +14,7 @@ from harness import HOST6, LEGACY, PORT, TERMINAL, Stage, expect_reset, receive,
 from harness.hooks import EGRESS, Hook
 from harness.rig import program
 from harness.stage import Conversation
-from operating import SMALL, ask, is_stopped, refusal, with_faults
+from operating import SMALL, ask, is_stopped, refusal, start_other_daemon, with_faults
 
 
 def test_a_deleted_control_socket_is_made_again(rig, stage):
@@ -247,12 +247,10 @@ def test_a_window_reopens_after_table_losses_that_were_not_counted(rig):
     wl1 = peer.expect(window=0).seq
     lose_table_and_daemon()
     stage.replace(session, input=6)
-
-    def probe():
-        peer.send(seq=5)  # An empty one.
-        return any(each.window and each.seq >= wl1 for each in peer.listen())
-
-    wait_until(probe, "a window from above SND.WL1")
+    for _ in range(3):
+        peer.send(seq=5)  # An empty window probe.
+        time.sleep(1)
+    peer.expect(seq=lambda at: at >= wl1, window=bool)
 
 
 def test_a_daemon_starts_with_an_input_copy_too_small_for_what_is_held(rig, stage):
@@ -314,6 +312,9 @@ def test_another_service_does_not_keep_a_hold_from_ending(rig):
 
     wait_until(commit_and_look, "a RST for the peer's retries", 60)
     expect_reset(talk.peer)
+    # By the capture's clock, since the filter answers at once however busy the machine is.
+    stalls = [each.time for each in talk.trace().to_peer if each.flags == "." and not each.window]
+    assert all(each - stalls[0] < 8 for each in stalls)
 
 
 def test_without_the_daemon_a_gateway_that_never_had_a_session_leaves_a_closed_port(rig):
@@ -332,3 +333,29 @@ def test_without_the_daemon_a_gateway_that_never_had_a_session_leaves_a_closed_p
     app.kill()
     with pytest.raises(ConnectionRefusedError):
         rig.connect()
+
+
+def test_a_sweep_that_was_kept_waiting_does_not_put_off_the_end_of_a_hold(rig):
+    rig.write_config(top=SMALL, hold_seconds=4)
+    start_other_daemon(rig, program("holdfast"), env=with_faults(rig))
+    app, peer = rig.start_puppet(), rig.connect()
+    app.accept()
+    app.kill()
+    (rig.dir / "sweep").touch()
+    assert select.select([peer], [], [], 15)[0], "the peer has been told nothing"
+    expect_reset(peer)
+
+
+def test_a_pause_in_the_daemon_does_not_put_off_the_repeat_of_a_syn_ack(rig):
+    rig.write_config(top=SMALL, hold_seconds=600)
+    start_other_daemon(rig, program("holdfast"), env=with_faults(rig))
+    app = rig.start_puppet()
+    rig.connect()
+    app.accept().save()
+    app.kill()
+    rig.wait_status(held=1)
+    (rig.dir / "patrol").touch()
+    wait_until(lambda: not (rig.dir / "patrol").exists(), "the pause")
+    with rig.net.dropping("tcp sport 5555 tcp flags == ack"):
+        rig.connect(source_port=5555)
+    rig.wait_status(held=2)

@@ -76,6 +76,10 @@ def require_the_resume_time(outage: Result, rtt_s: float) -> None:
     require_below("the worst resume time", outage["resume_max_s"], 3)
 
 
+def require_no_long_wait(result: Result) -> None:
+    require_below("waits of over 3 s with no fault in progress", result["long_waits"], 1)
+
+
 class Drill:
     def __init__(self, folder: Path) -> None:
         self.folder = folder

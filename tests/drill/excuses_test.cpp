@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "judge/long_waits.hpp"
 #include "mapping.hpp"
 
 namespace drill {
@@ -28,6 +29,11 @@ class Schedule : public testing::Test {
   bool excused(Ending how, double at_s, double opened_s = 0) {
     return Excuses(scenario_, incidents_, &wire_).charge(loss(how, at_s, opened_s));
   }
+  // How much of a wait counts against the product.
+  double unexplained_s(double from_s, double until_s) {
+    const Wait wait{.began = from_seconds(from_s), .ended = from_seconds(until_s)};
+    return to_seconds(find_long_waits(scenario_, incidents_, 0, {&wait, 1}).longest);
+  }
   void advertise(std::uint16_t window, double at_s) {
     wire_.zero_windows.see({from_seconds(at_s), {}, {.flags = kAck, .window = window}, true});
   }
@@ -38,6 +44,23 @@ class Schedule : public testing::Test {
   std::deque<Incident> incidents_;
   WireFindings wire_;
 };
+
+TEST_F(Schedule, AnOutageExplainsAWaitOnlyWhileItLasts) {
+  strike({.for_s = 20, .drop_state = true});
+  EXPECT_EQ(unexplained_s(10, 33), 0);
+  EXPECT_EQ(unexplained_s(10, 34), 4);
+  EXPECT_EQ(unexplained_s(5, 31), 5);
+  EXPECT_EQ(unexplained_s(40, 52), 12);
+}
+
+TEST_F(Schedule, ADeadLinkAlsoExplainsTheBackedOffTimerOfItsOwnClasses) {
+  strike({.kind = FaultKind::blackout, .for_s = 8});
+  EXPECT_EQ(unexplained_s(12, 27), 0);
+  EXPECT_EQ(unexplained_s(12, 28), 4);
+  EXPECT_EQ(unexplained_s(20, 24), 4);
+  incidents_[0].fault.classes = {"another"};
+  EXPECT_EQ(unexplained_s(12, 27), 15);
+}
 
 TEST_F(Schedule, FaultsThatDestroyNothingExcuseNoReset) {
   strike({.for_s = 20, .power_loss = true, .drop_state = true});

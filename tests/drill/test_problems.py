@@ -60,6 +60,15 @@ def test_a_daemon_that_fails_as_it_stops(drill, tmp_path):
     assert_fails_only_with(result, "the daemon did not end well")
 
 
+def test_a_long_wait_that_no_fault_explains(drill, tmp_path):
+    script = """setsid sh -c "until ss -Htn state established | grep -q .; do sleep 0.1; done
+        sleep 3; kill -STOP -$$; sleep 12; kill -CONT -$$" &"""
+    result = drill.run(CARDS.replace("duration_s = 1", "duration_s = 10"),
+                       *programs_with(tmp_path, "holdfast-gateway", script))
+    assert_fails_only_with(result, "with no fault in progress")
+    assert result["long_waits"] == 10 and result["longest_wait_s"] > 10
+
+
 def test_damaged_records(drill):
     result = drill.run(CARDS, "--gateway", BIN / "holdfast-gateway-damaged-record")
     assert_fails_only_with(result, "damaged records")

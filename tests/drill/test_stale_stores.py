@@ -25,9 +25,13 @@ def assert_all_are_reset(result):
 
 @pytest.mark.parametrize("drop_state", [False, True])
 def test_an_old_store_pushes_nothing(drill, drop_state):
-    """Its timers are overdue, and one push each would cover all that the terminals have had."""
-    assert_all_are_reset(drill.run(DOOMED + TICKER + fault(0.3, "copy-store")
-                                   + fault(1.4, "kill", store="old-copy", drop_state=drop_state)))
+    """Its timers are overdue, and one push each would cover all that the terminals have had.
+
+    A session that has had no push since the copy rightly goes on, so the kill comes long after.
+    """
+    ticker = TICKER.replace("push_ms = 1000", "push_ms = 4000").replace("_s = 5", "_s = 10")
+    assert_all_are_reset(drill.run(DOOMED + ticker + fault(0.3, "copy-store")
+                                   + fault(6.8, "kill", store="old-copy", drop_state=drop_state)))
 
 
 @pytest.mark.parametrize("drop_state", [False, True])
@@ -49,7 +53,7 @@ def test_an_old_store_with_the_same_offsets_pays_nothing_twice(drill):
     assert result["payments"] == result["sessions"]
 
 
-@may_miss("K62")
+@may_miss("K67")
 @pytest.mark.parametrize("records", ["deleted", "other-boot"])
 def test_a_reboot_resets_every_session_at_once(drill, records):
     """Even the quiet ones, before they next speak."""

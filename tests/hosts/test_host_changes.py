@@ -130,11 +130,26 @@ def test_calls_reach_the_filter_on_any_loopback_device(rig, change):
         each.receive_all()
 
 
+def test_a_limit_on_syns_is_named(rig):
+    add_chain(rig.net.host, "input",
+              f"tcp dport {PORT} tcp flags == syn limit rate over 1/hour burst 3 packets drop")
+    rig.write_config()
+    [warning] = warnings(rig, "firewall")
+    assert "table inet site limits the SYNs" in warning
+
+
 def test_a_syn_proxy_is_named(rig):
     add_chain(rig.net.host, "input", f"tcp dport {PORT} ct state untracked synproxy mss 1460")
     rig.start_daemon()
     [warning] = warnings(rig, "synproxy")
     assert "no session can resume" in warning and "synproxy" in rig.cli("status").stdout
+
+
+def test_a_standby_link_is_covered_before_it_comes_up(rig):
+    """It may take over while the daemon is away."""
+    rig.net.host.ip("link add standby link eth0 type macvlan")
+    rig.start_daemon()
+    assert Hook(rig, EGRESS, "standby").names() == ["hf_out_eth"]
 
 
 def test_a_containers_daemon_leaves_the_hosts_tables_alone(rig, stage):

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import Stage, Terminal, receive
+from harness import Stage, Terminal, receive, wait_until
 from harness.network import HOST, HOST6, PORT, TERMINAL, TERMINAL6
 from hosting import IMPATIENT, add_chain, marked_socket, outlast_an_outage
 
@@ -94,6 +94,25 @@ def test_a_least_hop_limit_at_either_end_lets_the_filters_segments_in(rig, addre
     talk.exchange()
     talk.verify()
     assert {each[2] for each in tap.headers()} == {255}
+
+
+@pytest.mark.parametrize("set_by", ["socket", "host"])
+def test_the_hop_limit_of_a_held_session_outlasts_a_table_loss(rig, address, set_by):
+    if set_by == "host":
+        rig.net.host.sysctl("ipv4.ip_default_ttl", 255)
+        rig.net.host.sysctl("ipv6.conf.all.hop_limit", 255)
+        rig.net.host.sysctl("ipv6.conf.eth0.hop_limit", 255)
+    stage = Stage(rig, address)
+    talk = stage.open()
+    if set_by == "socket":
+        talk.session.keep_option(*((socket.IPPROTO_IP, socket.IP_TTL) if address == HOST else
+                                   (socket.IPPROTO_IPV6, socket.IPV6_UNICAST_HOPS)), 255)
+    talk.exchange()
+    stage.crash()
+    rig.drop_state()
+    tap = Tap(rig)
+    talk.peer_sends(100)
+    assert {each[2] for each in wait_until(lambda: list(tap.headers()), "an answer")} == {255}
 
 
 @pytest.mark.parametrize("port", [0x4866, 0x4867])

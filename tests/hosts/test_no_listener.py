@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import wait_until
+from harness import PuppetError, expect_reset, wait_until
 from harness.network import HOST, PORT, TERMINAL, family_of
 from harness.terminal import Terminal
 from hosting import add_chain
@@ -81,6 +81,18 @@ def test_a_firewall_still_keeps_a_peer_out(rig):
     rig.wait_status(held=1)
 
 
+@pytest.mark.parametrize("dscp", ["cs0", "af21"])
+def test_a_peer_that_the_firewall_rejects_is_refused_in_an_outage(rig, address, dscp):
+    """Rules that set the DSCP, on the way in or out, must not make TCP's refusal look like that."""
+    hold_one(rig, address)
+    mark = f"ip dscp set {dscp}; ip6 dscp set {dscp}"
+    add_chain(rig.net.host, "input", f"{mark}; tcp sport 5555 reject with tcp reset")
+    add_chain(rig.net.host, "output", mark)
+    with pytest.raises(ConnectionRefusedError):
+        rig.connect(address, source_port=5555)
+    assert check_health(rig, address) == 0
+
+
 def test_a_rule_that_rejects_syns_for_a_moment_costs_no_new_session(rig, stage):
     talk = stage.open()
     stage.crash()
@@ -140,3 +152,66 @@ def test_a_link_local_peer_that_dials_in_an_outage_is_served(rig):
         gateway = rig.start_gateway(address="::")
         terminal.receive_all()
         gateway.kill()
+
+
+def test_a_connection_from_the_outage_is_reset_when_the_sessions_hold_expires(rig):
+    rig.start_daemon(hold_seconds=12)
+    gateway = rig.start_gateway(workers=1)
+    old = rig.terminal()
+    old.exchange()
+    gateway.kill()
+    rig.wait_status(held=1)
+    rig.set_hold(600)  # For connections that open from now on.
+    late = rig.connect()
+    expect_reset(old.socket)
+    expect_reset(late)
+
+
+def test_a_handshake_that_is_under_way_at_the_operators_reset_is_not_held(rig):
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    rig.terminal().exchange()
+    gateway.kill()
+    rig.wait_status(held=1)
+    with rig.net.dropping("iifname to-terminal tcp flags & syn == 0"):
+        late = rig.connect()
+        rig.cli("reset", "--service", "gateway")
+    late.sendall(b"hello")
+    expect_reset(late)
+
+
+def test_the_last_stored_sessions_reset_closes_the_port_and_spares_other_connections(rig):
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    old = rig.terminal()
+    old.exchange()
+    gateway.kill()
+    rig.wait_status(held=1)
+    newcomer = rig.terminal()
+    rig.wait_status(held=2)
+    with ThreadPoolExecutor() as pool:
+        redial = pool.submit(lambda: (expect_reset(old.socket), rig.connect()))
+        rig.cli("reset", "--peer", "%s:%d" % old.socket.getsockname())
+        with pytest.raises(ConnectionRefusedError):
+            redial.result()
+    time.sleep(1.5)  # Some sweeps.
+    rig.start_gateway(workers=1)
+    newcomer.exchange()
+
+
+@pytest.mark.parametrize("daemon", ["frozen", "sweeping"])
+def test_a_gateway_that_resets_every_session_before_it_listens_gets_the_redials(rig, stage, daemon):
+    talk = stage.open()
+    older = talk.session.save()
+    talk.session.save()
+    stage.crash()
+    app = rig.start_puppet(listen=None)
+    rig.start_puppet(listen=None, store_id=2).call("release")  # Another worker gives up.
+    if daemon == "frozen":
+        stage.daemon.freeze()  # Only the filter's own count is at issue.
+    with pytest.raises(PuppetError, match="stale_store"):
+        app.resume(talk.session.ticket, **talk.position(), version=older)
+    expect_reset(talk.peer)
+    if daemon == "sweeping":
+        time.sleep(1.2)
+    rig.connect()

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.network import HOST, HOST6, PORT, TERMINAL, TERMINAL6
+from harness.network import HOST, HOST6, PORT, TERMINAL, TERMINAL6, family_of
 from hosting import add_chain, outlast_an_outage, send_in_halves
 
 BOTH = [HOST, HOST6]
@@ -124,6 +124,18 @@ def test_an_mss_clamp_before_a_black_hole(rig, hook, flags):
     add_chain(rig.net.router, "forward", "oifname to-terminal meta length > 1300 drop")
     add_chain(rig.net.host, hook, f"tcp flags {flags} tcp option maxseg size set 1200")
     outlast(rig, reply=30_000)
+
+
+def test_a_loopback_device_with_a_link_layer_address(rig):
+    rig.net.host.ip("link set lo address 02:00:00:00:00:99")
+    rig.start_daemon()
+    for address in "127.0.0.1", "::1":
+        listener, client = (rig.net.host.open_socket(family_of(address)) for _ in range(2))
+        listener.bind((address, 0))
+        listener.listen()
+        client.connect(listener.getsockname())
+    entries = rig.net.host.run("ip", "neighbour", "show", "dev", "lo", "nud", "permanent")
+    assert len(entries.splitlines()) == 2
 
 
 def test_a_macvlan_with_strict_reverse_path_filtering(rig):

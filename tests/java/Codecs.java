@@ -5,8 +5,10 @@ import holdfast.netty.CurrentStep;
 import holdfast.netty.HoldfastEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
@@ -21,6 +23,7 @@ import io.netty.handler.codec.compression.JdkZlibEncoder;
 import io.netty.handler.codec.string.StringDecoder;
 import io.netty.handler.codec.string.StringEncoder;
 import io.netty.handler.stream.ChunkedWriteHandler;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,8 +37,14 @@ final class Codecs {
   static void ring() { hasRung = true; }
 
   static void addTo(ChannelPipeline pipeline, List<String> variants, boolean isUpstream) {
+    Idlers.addTo(pipeline, variants);
     if (isUpstream && variants.contains("zlib")) pipeline.addLast(new JdkZlibEncoder());
     if (variants.contains("chunked")) pipeline.addLast(new ChunkedWriteHandler());
+    if (variants.contains("skips") || variants.contains("sums") || variants.contains("json")) {
+      pipeline.addLast(new StringEncoder());
+      Keepers.addDecodersOfBytesTo(pipeline, variants);
+      return;
+    }
     if (variants.contains("codec")) {
       pipeline.addLast(new Records());
     } else if (variants.contains("combined")) {
@@ -47,6 +56,8 @@ final class Codecs {
     }
     pipeline.addLast(new StringDecoder(), new StringEncoder(), new FirstOfList());
     addOwnTo(pipeline, variants, isUpstream);
+    Keepers.addTo(pipeline, variants);
+    Loaders.addTo(pipeline, variants);
   }
 
   private static void addOwnTo(
@@ -56,7 +67,7 @@ final class Codecs {
     if (variants.contains("eager")) pipeline.addLast(new EagerQueue());
     if (variants.contains("batches")) pipeline.addLast(new Batches());
     if (variants.contains("last")) pipeline.addLast(new AnsweredBatches());
-    if (variants.contains("saves")) pipeline.addLast(new SavedBatches(variants.contains("timed")));
+    if (variants.contains("saves")) pipeline.addLast(new SavedBatches(variants), new Relay());
     if (variants.contains("filter")) pipeline.addLast(new Payments(), new Filter());
     if (variants.contains("shared-filter")) pipeline.addLast(new Payments(), new SharedFilter());
   }
@@ -84,10 +95,20 @@ final class Codecs {
   }
 
   /** It throws for an empty list. */
-  private static final class FirstOfList extends MessageToMessageEncoder<List<String>> {
+  static final class FirstOfList extends MessageToMessageEncoder<List<String>> {
     @Override
     protected void encode(ChannelHandlerContext context, List<String> list, List<Object> out) {
       out.add(list.get(0));
+    }
+  }
+
+  /** It throws for a list, as a library for JSON may. */
+  static final class Unwritable extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
+        throws IOException {
+      if (message instanceof List) throw new IOException("no list can be written");
+      context.write(message, promise);
     }
   }
 
@@ -107,9 +128,15 @@ final class Codecs {
     }
   }
 
-  /** It keeps writes until a flush, and says at once that they have succeeded. */
-  private static final class EagerQueue extends ChannelOutboundHandlerAdapter {
+  /** It keeps writes until a flush or a read, and says at once that they have succeeded. */
+  private static final class EagerQueue extends ChannelDuplexHandler {
     private final List<Object> queue = new ArrayList<>();
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      flush(context);
+      System.out.println("emptied");
+    }
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
@@ -165,13 +192,25 @@ final class Codecs {
   /** As {@link Batches}, with a copy of its field in the state. */
   private static final class SavedBatches extends MessageToMessageDecoder<String> {
     private final boolean isTimed;
+    /** Whether its timer goes round the handlers beside it, as if it booked the batch itself. */
+    private final boolean books;
+    private final boolean loadsWhenAdded;
     private String batch;
 
-    SavedBatches(boolean isTimed) { this.isTimed = isTimed; }
+    SavedBatches(List<String> variants) {
+      isTimed = variants.contains("timed");
+      books = variants.contains("books");
+      loadsWhenAdded = variants.contains("loads-when-added");
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      if (loadsWhenAdded) batch = new String(CurrentStep.get().state(), UTF_8);
+    }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      batch = new String(CurrentStep.get().state(), UTF_8);
+      if (!loadsWhenAdded) batch = new String(CurrentStep.get().state(), UTF_8);
       Runnable timer = () -> finishIfRung(context);
       if (isTimed) context.executor().scheduleWithFixedDelay(timer, 50, 50, MILLISECONDS);
       context.fireChannelActive();
@@ -180,7 +219,7 @@ final class Codecs {
     private void finishIfRung(ChannelHandlerContext context) {
       if (!hasRung || batch.isEmpty()) return;
       CurrentStep.get().setState(new byte[0]);
-      context.fireChannelRead(batch);
+      (books ? context.pipeline().context(Relay.class) : context).fireChannelRead(batch);
       batch = "";
     }
 
@@ -197,6 +236,8 @@ final class Codecs {
       CurrentStep.get().setState(batch.getBytes(UTF_8));
     }
   }
+
+  private static final class Relay extends ChannelInboundHandlerAdapter {}
 
   /** As {@link Batches}, for the end of a pipeline. It echoes each batch. */
   private static final class AnsweredBatches extends MessageToMessageDecoder<String> {

@@ -1,6 +1,5 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 
 import holdfast.Framing;
 import holdfast.Options;
@@ -19,24 +18,21 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.util.concurrent.EventExecutor;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutorGroup;
-import io.netty.util.concurrent.Future;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
@@ -59,6 +55,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
 
   private int seen;
   private volatile boolean loaded;
+  private boolean hasRead;
+  private Future<?> watchdog;
 
   private Tills() {}
 
@@ -68,6 +66,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     Options options = new Options().directory(folder.resolve("store")).framing(Framing.lines());
     if (variants.contains("upstream")) options = options.upstream("198.18.0.2:7100");
     if (variants.contains("concurrent")) options = options.stepsPerConnection(4);
+    options =
+        options.halfClose(variants.contains("half-close")).plain(variants.contains("plain-trial"));
     if (variants.contains("plain-steps"))
       forward(options.listen(arguments[0] + ":" + arguments[1]));
     loop = new HoldfastEventLoop(options);
@@ -83,11 +83,12 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
             ChannelPipeline pipeline = channel.pipeline();
             Codecs.addTo(pipeline, variants, channel.upstream() >= 0);
             if (variants.contains("inactive-counts")) System.out.println("building");
-            if (variants.contains("last")) return;
+            if (variants.contains("last") || variants.contains("sums")) return;
             pipeline.addLast(group, channel.upstream() >= 0 ? new SignOn() : new Tills());
           }
         })
-        .bind(arguments[0], Integer.parseInt(arguments[1]))
+        .bind(variants.contains("wildcard") ? "0.0.0.0" : arguments[0],
+            Integer.parseInt(arguments[1]))
         .sync();
     if (variants.contains("announce")) loop.begin(() -> everyone.writeAndFlush("back\n"));
     System.out.println("started");
@@ -116,22 +117,31 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
         context.writeAndFlush("no\n").addListener(ChannelFutureListener.CLOSE);
       step.put(key, new byte[0], null);
     }
+    if (variants.contains("bad-active")) obey(context, "nonsense");
     if (variants.contains("staggered")) stagger(context);
     if (name().equals("paused")) context.channel().config().setAutoRead(false);
-    if (Files.exists(folder.resolve("slow-active"))) waitAt("active");
+    if (variants.contains("late-encoder"))
+      context.pipeline().addBefore(context.name(), null, new Codecs.Unwritable());
     loadOrFail(context);
+    setTimers(context);
     everyone.add(context.channel());
     context.writeAndFlush("hello\n");
     context.channel().closeFuture().addListener(done -> tellUpstream("gone " + name()));
-    if (variants.contains("timer")) context.executor().execute(() -> tick(context));
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    System.out.println("inactive " + name());
     if (variants.contains("inactive-throws")) throw new IllegalStateException("a bad handler");
     if (variants.contains("loads") && !loaded) System.out.println("not loaded");
     if (variants.contains("inactive-counts")) obey(context, "count+wait inactive");
     tellUpstream("logoff " + name());
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof String text) context.writeAndFlush(text);
+    if (event instanceof ChannelInputShutdownEvent) context.close();
   }
 
   @Override
@@ -145,7 +155,12 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, String line) {
+    if (variants.contains("gated") && !loaded) System.out.println("not loaded");
     if (variants.contains("bad-release")) throw new IllegalStateException("a bad release");
+    if (variants.contains("slow-read")) waitAt("read");
+    hasRead = true;
+    if (variants.contains("cancels") || variants.contains("asks-first") && !watchdog.isDone())
+      watchdog.cancel(false);
     for (String command : line.split(",")) {
       String[] words = command.split(" ", 2);
       write(context, words[0], words.length > 1 ? words[1] : "");
@@ -157,12 +172,38 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     if (variants.contains("bad-timer") && !name().isEmpty())
       context.executor().schedule(fail, 1, MILLISECONDS);
     if (variants.contains("bad-load")) context.executor().submit(() -> obey(context, "nonsense"));
+    if (variants.contains("bad-name") && !name().isEmpty()) obey(context, "nonsense");
     if (!variants.contains("loads")) return;
     CurrentStep.execute(THREADS, () -> {
       LockSupport.parkNanos(300_000_000);
+      if (variants.contains("gated")) waitAt("load");
       loaded = true;
     });
   }
+
+  private void setTimers(ChannelHandlerContext context) {
+    var executor = variants.contains("on-loop") ? loop : context.executor();
+    if (variants.contains("timer")) executor.execute(() -> tick(context));
+    if (variants.contains("watchdog")) watchdog = executor.schedule(this::bark, 1, MILLISECONDS);
+    if (variants.contains("releases")) executor.schedule(Tasks::release, 1, MILLISECONDS);
+    if (variants.contains("beats"))
+      executor.scheduleWithFixedDelay(Tills::beat, 20, 20, MILLISECONDS);
+    if (variants.contains("hangs-up")) {
+      executor.scheduleWithFixedDelay(() -> {
+        if (Files.exists(folder.resolve("hang-up"))) context.close();
+      }, 20, 20, MILLISECONDS);
+    }
+    if (variants.contains("early-timer") && Files.exists(folder.resolve("early"))) {
+      executor.schedule(() -> obey(context, "count+pool wait timer"), 1, MILLISECONDS);
+      obey(context, "pool wait opened");
+    }
+  }
+
+  private static void beat() {
+    CurrentStep.get().setState(Long.toString(CurrentStep.get().number()).getBytes(UTF_8));
+  }
+
+  private void bark() { System.out.println("the peer was " + (hasRead ? "heard" : "silent")); }
 
   private static void write(ChannelHandlerContext context, String verb, String text) {
     switch (verb) {
@@ -173,8 +214,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "forward" -> context.writeAndFlush(tellUpstream(text) ? "sent\n" : "declined\n");
       case "tell" -> tellUpstream(text);
       case "end" -> context.write(LINE_END);
-      case "unencodable" -> context.writeAndFlush(List.of());
-
+      case "unencodable" -> withPortOr(text, context).writeAndFlush(List.of());
       case "close" -> context.close();
       case "kick" -> BY_NAME.get(text).close();
       default -> change(context, verb, text);
@@ -190,7 +230,9 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       }
       case "count" -> context.write("count " + count() + "\n");
       case "remember" -> context.write("remembered " + ++((Tills) context.handler()).seen + "\n");
+      case "address" -> context.write(context.channel().localAddress() + "\n");
       case "rows" -> context.write("rows " + step.rows("").size() + "\n");
+      case "undelivered" -> context.write(undelivered() + "\n");
       case "notes" -> context.write("notes " + step.rows("\0holdfast\0").size() + "\n");
       case "listener" -> context.writeAndFlush("sent\n").addListener(done -> obey(context, text));
       case "queue" -> SERVER.upstream(0).write(text + "\n");
@@ -204,12 +246,11 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     switch (verb) {
       case "unpause" -> withPort(text).config().setAutoRead(true);
       case "abort" -> CurrentStep.get().abort(withPort(text).connection());
-      case "notify" -> {
-        Channel found = withPort(text);
-        waitAt("notify");
-        ChannelOutboundInvoker to = variants.contains("by-pipeline") ? found.pipeline() : found;
-        to.writeAndFlush("notice\n");
-      }
+      case "notify" -> notifyLater(withPort(text));
+      case "id" -> context.write(((HoldfastChannel) context.channel()).connection() + "\n");
+      case "find" -> context.write((SERVER.channel(Long.parseLong(text)) != null) + "\n");
+      case "add" -> context.pipeline().addLast(new Codecs.Unwritable());
+      case "remove" -> context.pipeline().remove(Codecs.FirstOfList.class);
       case "pool" -> CurrentStep.execute(THREADS, () -> obey(context, text));
       case "refire" -> context.pipeline().fireChannelRead(text);
       case "ring" -> Codecs.ring();
@@ -218,70 +259,35 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     }
   }
 
+  private static void notifyLater(Channel found) {
+    waitAt("notify");
+    if (variants.contains("by-event")) {
+      found.pipeline().fireUserEventTriggered("notice\n");
+    } else {
+      (variants.contains("by-pipeline") ? found.pipeline() : found).writeAndFlush("notice\n");
+    }
+  }
+
   private static void defer(ChannelHandlerContext context, String verb, String text) {
     switch (verb) {
+      case "unwatch" -> context.pipeline().remove(IdleStateHandler.class);
       case "pause" -> context.channel().config().setAutoRead(false);
+      case "dawdle" -> LockSupport.parkNanos(1_000_000_000);
       case "wait" -> waitAt(text);
-      case "later" -> finishLater(context, text, CompletableFuture.completedFuture(0));
-      case "failed" -> finishLater(context, text, CompletableFuture.failedFuture(new Exception()));
-      case "chain" -> chain(context, text);
+      case "later" -> Tasks.finishLater(context, text, CompletableFuture.completedFuture(0));
+      case "failed" ->
+        Tasks.finishLater(context, text, CompletableFuture.failedFuture(new Exception()));
+      case "chain" -> Tasks.chain(context, text);
       case "timer" ->
         loop.begin(() -> context.executor().schedule(() -> obey(context, text), 1, MILLISECONDS));
-      case "submit" -> submit(context, text);
-      case "full-pool" -> useFullPool(context, text);
       case "finish-batch" -> Codecs.finishBatchLater(loop);
-      default -> throw new IllegalArgumentException(verb);
-    }
-  }
-
-  /** A callback throws. If the chain is "early", it does so before the later stages are added. */
-  private static void chain(ChannelHandlerContext context, String how) {
-    CompletableFuture<String> card = new CompletableFuture<>();
-    if (how.equals("early")) card.complete("blocked");
-    CompletableFuture<String> answer =
-        card.thenApplyAsync(Integer::parseInt, CurrentStep.hold()).thenApply(number -> "approved");
-    if (!how.equals("unhandled")) answer = answer.exceptionally(failure -> "declined");
-    answer.thenAccept(text -> context.writeAndFlush(text + "\n"));
-    if (how.equals("no-source")) {
-      new Thread(() -> card.completeExceptionally(new Exception())).start();
-    } else {
-      card.complete("blocked");
-    }
-  }
-
-  /** A task books something and throws. */
-  private static void submit(ChannelHandlerContext context, String how) {
-    EventExecutor executor = how.equals("wait") ? loop : context.executor();
-    Future<?> future = executor.submit(() -> obey(context, "count+nonsense"));
-    if (how.equals("listen")) future.addListener(done -> context.writeAndFlush("declined\n"));
-    if (!how.equals("wait")) return;
-    try {
-      future.get(1, MINUTES);
-    } catch (InterruptedException | ExecutionException | TimeoutException failure) {
-      context.writeAndFlush("declined\n");
-    }
-  }
-
-  private static void useFullPool(ChannelHandlerContext context, String how) {
-    Executor full = task -> { throw new RejectedExecutionException(); };
-    Runnable work = () -> context.writeAndFlush("done\n");
-    if (how.equals("carry")) full.execute(CurrentStep.carry(work));
-    try {
-      if (how.equals("carry-and-catch")) full.execute(CurrentStep.carry(work));
-      CurrentStep.execute(full, work);
-    } catch (RejectedExecutionException refusal) {
-      context.writeAndFlush("busy\n");
+      default -> Tasks.obey(context, verb, text);
     }
   }
 
   /** These commands have plus signs between them. */
-  private static void obey(ChannelHandlerContext context, String commands) {
+  static void obey(ChannelHandlerContext context, String commands) {
     new Tills().channelRead0(context, commands.replace('+', ','));
-  }
-
-  private static void finishLater(
-      ChannelHandlerContext context, String commands, CompletableFuture<Integer> answer) {
-    answer.whenCompleteAsync((value, failure) -> obey(context, commands), CurrentStep.hold());
   }
 
   /** One session's timer broadcasts while another's channelActive is still at work. */
@@ -309,7 +315,19 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
         .orElseThrow();
   }
 
+  private static Channel withPortOr(String port, ChannelHandlerContext own) {
+    return port.isEmpty() ? own.channel() : withPort(port);
+  }
+
   private static String name() { return new String(CurrentStep.get().state(), UTF_8); }
+
+  private static String undelivered() {
+    return CurrentStep.get()
+        .rows("holdfast/undelivered/")
+        .stream()
+        .map(row -> new String(row.value(), UTF_8).replace('\n', '|'))
+        .collect(Collectors.joining());
+  }
 
   private static int count() {
     byte[] before = CurrentStep.get().get("count");
@@ -320,6 +338,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
 
   private static boolean tellUpstream(String text) {
     Channel upstream = SERVER.upstream(0);
+    if (upstream != null && variants.contains("bad-codec"))
+      throw new IllegalStateException("a bad request");
     if (upstream != null) upstream.writeAndFlush(text + "\n");
     return upstream != null;
   }
@@ -335,6 +355,12 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     public void channelActive(ChannelHandlerContext context) {
       if (variants.contains("slow-sign-on")) waitAt("sign-on");
       context.writeAndFlush("sign-on\n");
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object line) {
+      if (line.equals("nonsense") || variants.contains("bad-release"))
+        throw new IllegalStateException("a bad answer");
     }
   }
 

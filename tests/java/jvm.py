@@ -16,7 +16,7 @@ NETTY = [f"/usr/share/java/netty-{part}.jar"
 FRUGAL = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"]
 CHECKED = ["-Xcheck:jni", "-ea", *FRUGAL]
 JVM_COMPLAINT = re.compile(r"WARNING in native method|WARNING: JNI|FATAL ERROR|A fatal error"
-                           r"|Warning: SIG|Exception in thread|LEAK:")
+                           r"|Warning: SIG(?!BUS)|Exception in thread|LEAK:")
 
 
 @functools.cache

@@ -62,6 +62,21 @@ def test_a_stop_leaves_no_write_for_a_successor_that_does_not_know_its_row(rig):
     expect(upstream, "b", "c")
 
 
+def test_a_trial_without_protection_leaves_the_notes_and_writes_of_held_sessions(rig):
+    site = Tills(rig, "group", "upstream", "batches")
+    upstream, halfway, first, second = site.accept(), *(site.connect() for _ in range(3))
+    expect(upstream, "sign-on")
+    send(halfway, "say one,ack,")
+    expect(halfway, "ack")
+    overtake(site, first, second)
+    expect(second, "done")
+    site.crash("plain-trial")
+    site.sync()
+    site.crash()
+    expect_reset(halfway)
+    expect(upstream, "b")
+
+
 def test_writes_whose_turn_never_came_are_listed_in_the_closed_step(rig):
     site = Tills(rig, "group", "upstream")
     upstream, first, second = site.accept(), site.connect(), site.connect()
@@ -148,6 +163,35 @@ def test_a_queued_write_stays_with_its_step_when_another_step_flushes(rig, queue
     expect(upstream, *("bac" if then == "crash" else "abc"), "last")
 
 
+def test_a_queued_write_stays_with_its_step_when_a_read_empties_the_queue(rig):
+    site = Tills(rig, "group", "upstream", "eager")
+    upstream, peer = site.accept(), site.connect()
+    expect(upstream, "sign-on")
+    send(peer, "queue a,wait gate")
+    site.wait("at gate")
+    send(upstream, "ping")
+    site.wait("emptied", 2)
+    site.sync()
+    site.server.kill()
+    site.open("gate")
+    site.start()
+    send(peer, "tell last")
+    expect(upstream, "a", "last")
+
+
+def test_an_io_exception_of_an_encoder_that_channel_active_added_undoes_the_writers_step(rig):
+    site = Tills(rig, "late-encoder")
+    culprit = site.connect()
+    send(culprit, "count,unencodable")
+    expect_reset(culprit)
+    site.wait("closed, and lost")
+    culprit, peer = site.connect(), site.connect()
+    send(culprit, f"count,unencodable {peer.getsockname()[1]}")
+    expect_reset(culprit)
+    send(peer, "rows")
+    expect(peer, "rows 0")
+
+
 @threads
 def test_an_exception_in_a_submitted_task_undoes_its_step_unless_it_is_handled(rig, variant):
     site = Tills(rig, variant)
@@ -159,6 +203,51 @@ def test_an_exception_in_a_submitted_task_undoes_its_step_unless_it_is_handled(r
     if variant == "group":
         send(peer, "submit wait")
         assert {read_line(peer), read_line(peer)} == {"count 2", "declined"}
+
+
+def test_an_exception_of_run_async_on_a_group_undoes_its_step_unless_a_stage_is_given_it(rig):
+    site = Tills(rig)
+    culprit, peer = site.connect(), site.connect()
+    send(culprit, "supply")
+    expect_reset(culprit)
+    send(peer, "rows", "supply listen")
+    expect(peer, "rows 0", "count 1", "nonsense")
+
+
+def test_so_does_that_of_any_later_stage_on_a_group(rig):
+    site = Tills(rig)
+    peer = site.connect()
+    kinds = ["run", "apply", "accept", "handle", "when", "combine", "compose", "minimal", "supply"]
+    for number, kind in enumerate(kinds):
+        culprit = site.connect()
+        send(culprit, f"stage {kind}")
+        expect_reset(culprit)
+        send(peer, f"stage {kind} listen", f"stage {kind} sound")
+        expect(peer, f"count {2 * number + 1}", "nonsense", f"count {2 * number + 2}", "approved")
+
+
+@pytest.mark.parametrize("where", ["same", "later"])
+def test_a_stage_that_throws_after_a_time_out_has_answered_undoes_nothing(rig, where):
+    peer = Tills(rig).connect()
+    send(peer, f"too-late {where}")
+    expect(peer, "declined")
+
+
+@pytest.mark.parametrize("command", ["too-late same saves", "too-late later saves",
+                                     "too-late skipped saves", "supply timed"])
+def test_a_time_out_does_not_commit_half_the_work_of_a_stage_that_throws(rig, command):
+    site = Tills(rig)
+    culprit, peer = site.connect(), site.connect()
+    send(culprit, command)
+    assert expect_reset(culprit) == b""
+    send(peer, "rows")
+    expect(peer, "rows 0")
+
+
+def test_a_stage_that_only_throws_its_given_failure_again_undoes_nothing(rig):
+    peer = Tills(rig).connect()
+    send(peer, "rethrow")
+    expect(peer, "count 1", "declined")
 
 
 @threads
@@ -238,11 +327,8 @@ def test_a_payment_that_follows_a_dropped_heartbeat_is_not_handled_again(rig, va
     send(peer, "till 7", "say first", "ping", "pay")
     expect(peer, "welcome", "first", "paid")
     site.crash()
-    if variant == "filter":
-        expect_reset(peer)
-    else:
-        send(peer, "say next")
-        expect(peer, "next")
+    send(peer, "say next")
+    expect(peer, "next")
     site.sync()
     assert "booked" not in site.server.output()
 

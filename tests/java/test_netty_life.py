@@ -1,13 +1,14 @@
 """When a Netty channel opens and closes, and who is blamed. Tills.java has the commands."""
+import contextlib
 import os
 import select
 import time
 
 import pytest
-from harness import HOST, PORT, expect_reset
+from harness import HOST, PORT, expect_reset, wait_until
 
 from jvm import java, wait_for
-from tills import Tills, expect, read_line, reset, send
+from tills import Tills, expect, read_line, reset, seems_silent_during, send, unacknowledged
 
 threads = pytest.mark.parametrize("variant", ["inline", "group"])
 
@@ -34,6 +35,114 @@ def test_a_timer_on_another_thread_waits_for_the_slowest_channel_active(rig):
     site.open("late")
     expect(early, "news")
     expect(late, "news")
+
+
+def test_timers_do_not_take_the_wait_for_pipelines_for_the_silence_of_peers(rig):
+    site = Tills(rig, "loads")
+    peers = [rig.connect(timeout=60) for _ in range(100)]
+    for peer in peers:
+        expect(peer, "hello")
+    site.crash("gated", "watchdog")
+    for peer in peers:
+        send(peer, "say here")
+    wait_until(lambda: not any(map(unacknowledged, peers)), "the acknowledgments", 60)
+    site.open("load")
+    site.wait("the peer was", len(peers))
+    if "the peer was silent" in site.server.output():
+        # Only on a machine so busy that the server has stopped waiting for the pipelines.
+        wait_until(lambda: "channelActive has not finished" in site.server.output(), "a reason")
+
+
+@pytest.mark.parametrize("how", ["cancels", "asks-first"])
+def test_a_timer_that_has_waited_for_the_input_does_not_run_if_that_cancels_it(rig, how):
+    site = Tills(rig, "loads")
+    peer = site.connect()
+    site.crash("gated", "watchdog", how)
+    send(peer, "say here")
+    wait_until(lambda: not unacknowledged(peer), "the acknowledgment", 60)
+    site.open("load")
+    expect(peer, "here")
+    send(peer, "say again")
+    expect(peer, "again")
+    assert "the peer was heard" not in site.server.output()
+
+
+@pytest.mark.parametrize("how", ["cancels", "leaves-it"])
+def test_such_a_timer_also_waits_for_a_handler_on_another_thread(rig, how):
+    site = Tills(rig, "group", "loads")
+    peer = site.connect()
+    start = time.monotonic()
+    site.crash("gated", "watchdog", "on-loop", "slow-read", how)
+    send(peer, "say here")
+    wait_until(lambda: not unacknowledged(peer), "the acknowledgment", 60)
+    site.open("load")
+    site.wait("at read")
+    assert select.select([peer], [], [], 0.5)[0] == []
+    site.open("read")
+    expect(peer, "here")
+    if how == "leaves-it":
+        site.wait("the peer was")
+    has_run_out = time.monotonic() - start > 8  # The server waits no longer than that.
+    assert "the peer was silent" not in site.server.output() or has_run_out
+
+
+def test_such_a_timer_does_not_wait_for_a_step_that_waits_for_it(rig):
+    """If it did, the second timer would run first, since that is due after 4 s."""
+    site = Tills(rig, "loads")
+    peer = site.connect()
+    site.crash("gated", "releases")
+    send(peer, "await-timer")
+    wait_until(lambda: not unacknowledged(peer), "the acknowledgment", 60)
+    site.open("load")
+    expect(peer, "released in time")
+
+
+@pytest.mark.parametrize("check", ["reader-idle", "all-idle"])
+def test_a_peer_is_silent_only_if_no_message_waits_behind_its_slow_step(rig, check):
+    site = Tills(rig, "group", check)
+    peer = site.connect()
+    send(peer, "wait first", "wait second")
+    site.wait("at first")
+    assert not seems_silent_during(site, peer, 2)
+    site.open("first")
+    site.wait("at second")
+    site.wait("silent", site.server.output().count("silent") + 1)
+
+
+def test_an_idle_check_ends_its_wait_if_the_step_is_stuck_and_nothing_more_comes(rig):
+    site = Tills(rig, "group", "reader-idle")
+    peer = site.connect()
+    send(peer, "wait gate", "say again")
+    site.wait("at gate")
+    before = site.server.output().count("silent")
+    wait_until(lambda: site.server.output().count("silent") > before, "the idle event", 55)
+
+
+def test_an_idle_check_that_has_waited_ends_with_its_handler(rig):
+    site = Tills(rig, "group", "reader-idle")
+    peer = site.connect()
+    send(peer, "wait gate", "unwatch", "say done")
+    site.wait("at gate")
+    assert not seems_silent_during(site, peer, 1)
+    site.open("gate")
+    expect(peer, "done")
+    assert not seems_silent_during(site, peer, 2)
+
+
+def test_a_channel_has_the_address_that_its_terminal_dialled(rig):
+    site = Tills(rig, "wildcard")
+    peer = site.connect()
+    send(peer, "address")
+    expect(peer, f"/{HOST}:{PORT}")
+    site.crash()
+    send(peer, "address")
+    expect(peer, f"/{HOST}:{PORT}")
+
+
+def test_a_timer_that_sets_the_state_does_not_starve_a_slower_message(rig):
+    peer = Tills(rig, "beats").connect()
+    send(peer, "name slow,pool dawdle,say done")
+    expect(peer, "done")
 
 
 def test_kills_do_not_count_against_the_message_of_a_paused_channel(rig):
@@ -67,6 +176,22 @@ def test_a_close_is_told_once_through_a_crash_and_with_the_state_of_its_session(
     site.crash()
     send(boss, "tell last")
     expect(upstream, "last")
+
+
+def test_closing_an_unreachable_terminal_brings_channel_inactive_once(rig):
+    site = Tills(rig, "upstream")
+    upstream, gone, other = site.accept(), site.connect(), site.connect()
+    send(gone, "name gone,say named")
+    expect(gone, "named")
+    with rig.net.dropping(f"tcp dport {gone.getsockname()[1]} tcp sport {PORT}"):
+        send(other, "kick gone")
+        expect(upstream, "sign-on", "gone gone", "logoff gone")
+        site.crash()
+    reset(gone)
+    site.wait("closed, and lost")
+    send(other, "tell last,notes")
+    expect(upstream, "last")
+    expect(other, "notes 0")
 
 
 def test_an_upstream_is_not_given_out_before_its_sign_on(rig):
@@ -139,6 +264,20 @@ def test_a_timer_that_loses_a_race_runs_again(rig):
     expect(slow, "count 2")
 
 
+def test_a_timer_that_loses_a_race_runs_again_while_its_connection_is_opening(rig):
+    site = Tills(rig, "early-timer")
+    quick = site.connect()
+    site.open("early")
+    slow = rig.connect(timeout=60)
+    site.wait("at timer")
+    send(quick, "count")
+    expect(quick, "count 1")
+    site.open("timer")
+    site.wait("past timer", 2)
+    site.open("opened")
+    expect(slow, "hello", "count 2")
+
+
 def test_a_channel_inactive_that_throws_does_not_hold_up_the_closed_step(rig):
     site = Tills(rig, "inactive-throws")
     site.connect().close()
@@ -186,6 +325,63 @@ def test_a_bad_release_that_gets_few_requests_loses_no_session_old_or_new(rig):
     site.crash()
     for peer in peers:
         expect(peer, "served")
+
+
+def test_hang_ups_do_not_speak_for_a_release_that_allows_a_half_close(rig):
+    site = Tills(rig, "half-close")
+    peers = [site.connect() for _ in range(4)]
+    site.crash("bad-release")
+    for _ in peers:
+        site.connect().close()
+    site.wait("closed, and lost", len(peers))
+    for peer in peers:
+        send(peer, "say served")
+    site.wait("a bad release", len(peers))
+    site.crash()
+    for peer in peers:
+        expect(peer, "served")
+
+
+def test_new_connections_do_not_speak_for_a_release_whose_channel_active_throws(rig):
+    site = Tills(rig)
+    peers = [site.connect() for _ in range(4)]
+    site.crash("bad-active")
+    with contextlib.suppress(OSError):  # A slow test may come after the server has stopped.
+        for _ in peers:
+            rig.cleanup.enter_context(rig.connect(timeout=5))
+    site.wait("seems unfit")
+    site.crash()
+    for peer in peers:
+        send(peer, "say served")
+        expect(peer, "served")
+
+
+def test_timers_do_not_close_the_sessions_that_are_held_for_a_rollback(rig):
+    site = Tills(rig)
+    peers = [site.connect(), site.connect()]
+    site.crash("bad-release", "hangs-up")
+    for peer in peers:
+        send(peer, "say served")
+    site.wait("a bad release", len(peers))
+    site.open("hang-up")
+    assert select.select(peers, [], [], 1)[0] == []
+    site.crash()
+    for peer in peers:
+        expect(peer, "served")
+
+
+def test_a_session_that_is_held_for_a_rollback_does_not_seem_to_have_ended(rig):
+    site = Tills(rig)
+    asker, *peers = [site.connect() for _ in range(5)]
+    for peer in peers:
+        send(peer, "name till,id")
+    connections = [read_line(peer) for peer in peers]
+    site.server.kill()
+    send(asker, f"find {connections[0]}")
+    site.start("bad-name")
+    site.wait("seems unfit")
+    site.crash()
+    expect(asker, "true")
 
 
 def test_a_few_bad_messages_stop_one_process_and_not_the_next(rig):

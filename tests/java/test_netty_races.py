@@ -2,6 +2,7 @@
 import select
 import socket
 
+import pytest
 from harness import expect_reset, wait_until
 
 from tills import Tills, expect, send
@@ -13,6 +14,13 @@ def port(peer):
     return peer.getsockname()[1]
 
 
+def assert_nobody_waited(site, peer):
+    """The log has a thread of its own, so only a later warning shows that it is up to date."""
+    send(peer, "nonsense")
+    site.wait("IllegalArgumentException: nonsense")
+    assert "channelActive has not finished" not in site.server.output()
+
+
 def end_a_batch_and_lose_a_race(site, loser, winner):
     """Its step is undone once the gate is opened."""
     send(loser, "count,wait gate,say end")
@@ -21,8 +29,9 @@ def end_a_batch_and_lose_a_race(site, loser, winner):
     expect(winner, "count 1")
 
 
-def test_a_batch_that_was_loaded_and_not_yet_saved_again_is_whole_after_a_lost_race(rig):
-    site = Tills(rig, "group", "saves")
+@pytest.mark.parametrize("loads", ["loads-when-active", "loads-when-added"])
+def test_a_batch_that_was_loaded_and_not_yet_saved_again_is_whole_after_a_lost_race(rig, loads):
+    site = Tills(rig, "group", "saves", loads)
     loser, winner = site.connect(), site.connect()
     send(loser, "say one,")
     site.wait("saved say one,")
@@ -33,8 +42,9 @@ def test_a_batch_that_was_loaded_and_not_yet_saved_again_is_whole_after_a_lost_r
     expect(loser, "one", "count 2", "end")
 
 
-def test_a_write_reaches_a_terminal_whose_channel_was_replaced_after_it_was_found(rig):
-    site = Tills(rig, "group", "saves")
+@pytest.mark.parametrize("how", ["by-channel", "by-pipeline", "by-event"])
+def test_a_write_reaches_a_terminal_that_lost_a_race_after_it_was_found(rig, how):
+    site = Tills(rig, "group", "saves", how)
     loser, winner, writer = (site.connect() for _ in range(3))
     send(writer, f"notify {port(loser)},say done")
     site.wait("at notify")
@@ -49,18 +59,48 @@ def test_a_write_reaches_a_terminal_whose_channel_was_replaced_after_it_was_foun
     assert site.server.output().count("at notify") == 1  # Or two such steps could undo each other.
 
 
-def test_a_message_waits_for_its_new_pipeline_however_long_the_old_one_takes(rig):
+def test_a_loser_whose_thread_is_blocked_holds_up_nobody_and_misses_no_broadcast(rig):
     site = Tills(rig, "group", "saves")
-    loser, winner, *_, neighbour = (site.connect() for _ in range(THREADS + 1))
+    loser, winner, sender, *_, neighbour = (site.connect() for _ in range(THREADS + 1))
+    send(sender, "wait news,all news")
+    site.wait("at news")
     send(loser, "say one,")
     end_a_batch_and_lose_a_race(site, loser, winner)
     send(neighbour, "wait neighbour")
     site.wait("passed wait neighbour")
     site.open("gate")
-    site.wait("channelActive has not finished")
-    site.sync()
+    site.wait("passed say one,count", 2)
+    site.open("news")
+    expect(winner, "news")
     site.open("neighbour")
-    expect(loser, "one", "count 2", "end")
+    expect(loser, "news", "one", "count 2", "end")
+    assert "inactive" not in site.server.output()
+    assert_nobody_waited(site, winner)
+
+
+def test_a_message_waits_for_its_own_channel_active_however_long_that_takes(rig):
+    site = Tills(rig, "loads")
+    peer = site.connect()
+    site.crash("gated")
+    send(peer, "say served")
+    site.wait("channelActive has not finished")
+    assert select.select([peer], [], [], 1)[0] == []
+    site.open("load")
+    expect(peer, "served")
+    assert "not loaded" not in site.server.output()
+
+
+def test_a_step_that_removes_a_handler_and_loses_a_race_is_not_read_without_it(rig):
+    site = Tills(rig, "group", "ignores")
+    loser, winner = site.connect(), site.connect()
+    send(winner, "remove,say removed")
+    expect(winner, "removed")
+    send(loser, "count,remove,wait gate")
+    site.wait("at gate")
+    send(winner, "count")
+    expect(winner, "count 1")
+    site.open("gate")
+    expect_reset(loser)
 
 
 def test_a_closed_step_that_loses_a_race_holds_up_no_other_session(rig):
@@ -76,9 +116,9 @@ def test_a_closed_step_that_loses_a_race_holds_up_no_other_session(rig):
     site.wait("building", THREADS + 1)
     send(winner, "say served")
     expect(winner, "served")
-    assert "channelActive has not finished" not in site.server.output()
     site.open("blocked")
     site.wait("past inactive", 2)
+    assert_nobody_waited(site, winner)
     assert "could not be built" not in site.server.output()
 
 
@@ -168,8 +208,9 @@ def test_a_message_that_is_between_two_handlers_outlasts_their_replacement(rig):
     expect(loser, "passed")
 
 
-def test_a_saved_batch_that_a_timer_ends_is_whole_after_a_lost_race(rig):
-    site = Tills(rig, "group", "saves", "timed")
+@pytest.mark.parametrize("how", ["passes", "books"])
+def test_a_saved_batch_that_a_timer_ends_is_whole_after_a_lost_race(rig, how):
+    site = Tills(rig, "group", "saves", "timed", how)
     loser, winner = site.connect(), site.connect()
     send(loser, "say timed,count,wait gate,")
     site.wait("saved say timed")
@@ -180,6 +221,33 @@ def test_a_saved_batch_that_a_timer_ends_is_whole_after_a_lost_race(rig):
     expect(winner, "count 1")
     site.open("gate")
     expect(loser, "timed", "count 2")
+
+
+@pytest.mark.parametrize("line, seen", [("say second,", "saved"), ("say second", "passed")])
+def test_an_item_is_not_saved_over_a_batch_whose_step_is_still_open(rig, line, seen):
+    site = Tills(rig, "saves", "timed")
+    peer, other = site.connect(), site.connect()
+    send(peer, "say first,pool wait gate,")
+    site.wait("saved say first")
+    send(other, "ring")
+    site.wait("at gate")
+    send(peer, line)
+    site.wait(f"{seen} say second")
+    site.sync()
+    site.server.kill()
+    site.open("gate")
+    site.start()
+    send(peer, "say end")
+    expect(peer, "first", "second", "end")
+
+
+def test_pipelined_items_stay_in_their_batches_although_their_steps_are_undone(rig):
+    """Each step that is given out beside an earlier one loses the race for the state."""
+    peer = Tills(rig, "group", "concurrent", "saves").connect()
+    for batch in range(5):
+        send(peer, *(f"say {batch}.{item}," for item in range(6)), "say end")
+    for batch in range(5):
+        expect(peer, *(f"{batch}.{item}" for item in range(6)), "end")
 
 
 def test_a_closed_step_that_comes_again_waits_for_its_pipeline_to_load(rig):

@@ -1,8 +1,11 @@
 """Runs Tills.java, and plays its terminals and its upstream."""
+import fcntl
+import select
 import socket
 import struct
+import termios
 
-from harness import HOST, PORT, Process, Rig, receive
+from harness import HOST, PORT, Process, Rig, receive, wait_until
 
 from jvm import CHECKED, java, wait_for
 from switching import ISSUER, ISSUER_PORT, UPSTREAMS
@@ -24,6 +27,10 @@ def send(peer: socket.socket, *lines: str) -> None:
     peer.sendall("".join(f"{line}\n" for line in lines).encode())
 
 
+def unacknowledged(peer: socket.socket) -> int:
+    return int(struct.unpack("i", fcntl.ioctl(peer, termios.TIOCOUTQ, bytes(4)))[0])
+
+
 def reset(peer: socket.socket) -> None:
     peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     peer.close()
@@ -32,7 +39,7 @@ def reset(peer: socket.socket) -> None:
 class Tills:
     def __init__(self, rig: Rig, *variants: str) -> None:
         self.rig, self.variants = rig, variants
-        rig.start_daemon(service=UPSTREAMS)
+        self.daemon = rig.start_daemon(service=UPSTREAMS)
         self.listener = rig.net.terminal.open_socket()
         self.listener.bind((ISSUER, ISSUER_PORT))
         self.listener.settimeout(60)
@@ -68,5 +75,29 @@ class Tills:
         (self.rig.dir / gate).touch()
 
     def sync(self) -> None:
-        """Returns once all that has been committed is durable."""
+        """Returns once all that has been committed is durable. A step with a task may be open."""
         self.connect()
+
+    def undelivered(self) -> list[str]:
+        """The lines that are kept as rows, once a connection has closed."""
+        self.wait("closed, and lost")
+        asker = self.connect()
+        send(asker, "undelivered")
+        return read_line(asker).split("|")[:-1]
+
+    def wait_until_held(self) -> None:
+        """Returns once a step has committed that left its message in a decoder."""
+        asker = self.connect()
+
+        def is_noted() -> bool:
+            send(asker, "notes")
+            return read_line(asker) == "notes 1"
+
+        wait_until(is_noted, "the note that a decoder holds input", 60)
+
+
+def seems_silent_during(site: Tills, peer: socket.socket, seconds: float) -> bool:
+    """Whether a handler of Idlers.java says so, while the peer waits for a reply."""
+    before = site.server.output().count("silent")
+    assert select.select([peer], [], [], seconds)[0] == []
+    return site.server.output().count("silent") > before

@@ -4,6 +4,7 @@ endif()
 
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES
+  test_absence.py
   test_daemon.py
   test_endings.py
   test_handlers.py
@@ -11,7 +12,7 @@ holdfast_add_pytest(JOBS 4 LABELS nosan FILES
   test_openings.py
   test_peers.py
   test_procedures.py
+  test_server_fixes.py
   test_stores.py
-  test_table_losses.py
   test_waits.py)
 set_tests_properties(known.test_procedures PROPERTIES FIXTURES_REQUIRED release_0_2_0)

@@ -1,20 +1,32 @@
 """What the daemon leaves behind, or makes others wait for."""
+import json
+import re
 import socket
-
-import pytest
+from pathlib import Path
 
 from harness import wait_until
 from harness.hooks import EGRESS, Hook
 from harness.network import Namespace
 from harness.rig import MODEST_TABLES, program
-from known import PROMPTLY, known_issue, served
+from known import PROMPTLY, ROOT, known_issue, served, start_python, wait_for_line
+
+THROWING = """
+import holdfast, sys
+class Throwing(holdfast.Handler):
+    def on_resume(self, connection):
+        raise RuntimeError("a bad release")
+    def on_input(self, connection, data):
+        raise RuntimeError("a bad release")
+options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1])
+sys.exit(holdfast.serve(options, Throwing(), 1))
+"""
 
 
-@known_issue("D2", "an interface that leaves for a container keeps the host's tables in memory",
-             timing=True)
+@known_issue("D2", "an interface that leaves for a container keeps the host's tables in memory")
 def test_an_interface_that_leaves_the_host_loses_the_filter(rig):
     rig.net.host.ip("link add outer type veth peer inner")
     rig.start_daemon()
+    wait_until(lambda: Hook(rig, EGRESS, "inner").ids(), "the filter")
     container = Namespace()
     rig.cleanup.callback(container.close)
     rig.net.host.ip(f"link set inner netns {container.path}")
@@ -37,20 +49,46 @@ def test_a_daemon_that_moves_the_table_admits_gateways_meanwhile(rig):
     assert "moved the sessions" not in daemon.output()
 
 
-@known_issue("Q10", "with the daemon away, SYNs are accepted after the last session and gateway")
-def test_without_the_daemon_a_gateway_whose_sessions_have_ended_leaves_a_closed_port(rig):
-    daemon, gateway = rig.start_daemon(), rig.start_gateway(workers=1)
-    served(rig, 1)[0].finish()
-    rig.wait_status(live=0)
-    daemon.kill()
-    gateway.kill()
-    with pytest.raises(ConnectionRefusedError):
-        rig.connect()
+@known_issue("V82", "gateway-switch takes sessions that are set aside for resumed", timing=True)
+def test_a_release_that_throws_for_every_session_leaves_them_held(rig):
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    served(rig, 1)
+    assert gateway.terminate() == 0
+    wait_for_line(start_python(rig, THROWING), "aside")
+    wait_until(lambda: rig.status()["held"] == 1, "a held session", PROMPTLY)
 
 
-@known_issue("G14", "a start that the daemon refuses leaves a store that belongs to its user")
-def test_a_refused_gateway_makes_no_store(rig):
-    rig.start_daemon(service='user = "daemon"')
-    refused = rig.start_gateway(wait=False)
-    assert refused.wait() != 0 and "may not own" in refused.output()
-    assert not [each for each in (rig.dir / "store").rglob("*") if each.is_file()]
+@known_issue("V85", "an owner that joined under 0.3.0 loses new connections to a takeover",
+             timing=True)
+def test_a_takeover_after_an_upgrade_gets_a_connection_that_was_being_accepted(rig, stage):
+    header, slot = 4096, 160
+    stage.open()
+    stage.app.process.freeze()
+    stage.daemon.terminate()
+    # As if the owner had frozen between its claim and its record.
+    with open(f"{rig.socket_path}.gateway.records", "r+b") as records:
+        size = records.seek(0, 2)
+        records.seek(header)
+        records.write(bytes((size - header) // slot * slot))
+    for path in Path(f"{rig.socket_path}.owners").iterdir():
+        owner = json.loads(path.read_text())
+        del owner["first_records_id"]  # 0.3.0 does not write it.
+        path.write_text(json.dumps(owner))
+    rig.start_daemon()
+    heir = rig.start_puppet(if_taken="take_over")
+    heir.finish_recovery()
+    wait_until(heir.try_accept, "the offer", 2 * PROMPTLY)
+
+
+@known_issue("V86", "the unit's reload looks for the daemon only at the default path", timing=True)
+def test_the_units_reload_finds_a_socket_that_has_been_moved(rig):
+    rig.start_daemon()
+    unit = (ROOT / "packaging/holdfast.service").read_text()
+    command = re.search(r"(?m)^ExecReload=(.*)", unit)[1]
+    # In a /run of its own, where no other daemon can be.
+    script = "mount -t tmpfs none /run; unset HOLDFAST_SOCKET; " + command.replace(
+        "/etc/holdfast/holdfast.toml", str(rig.config_path))
+    reload = rig.spawn("unshare", "--mount", "sh", "-ec", script,
+                       env={"PATH": program(".") + ":/usr/bin:/bin"})
+    assert reload.wait() == 0

@@ -1,44 +1,20 @@
-"""What a bad release or a frozen gateway still costs."""
-import os
-import signal
-
-from harness import HOST, receive
-from harness.network import endpoint
+"""What a frozen gateway and a silent upstream still cost."""
+from harness import TERMINAL, receive
 from known import PROMPTLY, known_issue, served, start_python, wait_for_line
 
-ECHO = """
+WATCHDOG = """
 import holdfast, sys
-class Echo(holdfast.Handler):
-    def on_open(self, peer):
-        if sys.argv[3] == "bad":
-            raise RuntimeError("a flaw of this release")
-    def on_input(self, peer, data):
-        peer.send(data)
+class Watchdog(holdfast.Handler):
+    def on_input(self, upstream, data):
+        upstream.send(data)
+        upstream.set_timer(2)
         return len(data)
-options = holdfast.ServerOptions(listen=sys.argv[2], directory=sys.argv[1])
-sys.exit(holdfast.serve(options, Echo()))
+    def on_timer(self, upstream):
+        upstream.close()
+options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1],
+                                 upstreams=[sys.argv[2]])
+sys.exit(holdfast.serve(options, Watchdog()))
 """
-
-
-def start(rig, release="good"):
-    server = start_python(rig, ECHO, endpoint(HOST), release)
-    wait_for_line(server, "serving with")
-    return server
-
-
-def ask(peer, request):
-    peer.sendall(request)
-    return receive(peer, len(request))
-
-
-@known_issue("K40", "a release whose on_open throws resets each new session")
-def test_a_session_that_opens_under_a_bad_release_is_there_after_the_rollback(rig):
-    rig.start_daemon()
-    bad, peer = start(rig, "bad"), rig.connect()
-    wait_for_line(bad, "the handler threw")
-    bad.kill()
-    start(rig)
-    assert ask(peer, b"ping") == b"ping"
 
 
 @known_issue("K29", "a standby never replaces a frozen gateway")
@@ -52,9 +28,19 @@ def test_a_standby_serves_the_sessions_of_a_frozen_gateway(rig):
     terminal.exchange()
 
 
-@known_issue("X8", "a stop exits with 0 although a worker had to be killed")
-def test_a_stop_that_has_to_kill_a_worker_fails(rig):
-    rig.start_daemon()
-    server = start(rig)
-    os.kill(server.children()[0], signal.SIGSTOP)
-    assert server.terminate() == 1
+@known_issue("U83", "a closed upstream keeps its place until TCP gives up", timing=True)
+def test_a_silent_upstream_that_was_closed_is_dialled_again(rig):
+    listener = rig.net.terminal.open_socket()
+    listener.bind((TERMINAL, 9000))
+    listener.listen()
+    listener.settimeout(20)
+    rig.start_daemon(service=f'upstreams = ["{TERMINAL}:9000"]')
+    start_python(rig, WATCHDOG, f"{TERMINAL}:9000")
+    first, (_, port) = listener.accept()
+    first.sendall(b"e")
+    receive(first, 1)
+    rig.net.router.run("nft", "add table ip wall;"
+                       " add chain ip wall c { type filter hook forward priority 0; };"
+                       f" add rule ip wall c tcp sport {port} drop")
+    listener.settimeout(2 + 2 * PROMPTLY)
+    listener.accept()

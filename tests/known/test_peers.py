@@ -2,26 +2,11 @@
 import socket
 import time
 
-from harness import LEGACY, wait_until
+import pytest
+
+from harness import LEGACY, Stage, wait_until
 from harness.model import ModelPeer
-from harness.rig import program
-from known import PROMPTLY, known_issue, say
-
-
-@known_issue("K36", "nothing answers between a table loss and the rebuild", timing=True)
-def test_every_retry_is_answered_while_the_table_is_rebuilt(rig, link, stage):
-    peer, session = stage.script(link)
-    say(peer, session, b"pay")
-    session.save()
-    stage.crash()
-    rig.wait_status(held=1)
-    for _ in range(10):
-        drop = rig.spawn(program("holdfast"), "drop-state", "--yes")
-        while drop.running():
-            peer.listen(0)
-            peer.send(b"pay", seq=0)
-            peer.expect(window=0, timeout=PROMPTLY)
-        assert drop.wait() == 0
+from known import known_issue
 
 
 @known_issue("K45", "a strict peer whose own window is shut ignores our zero window", timing=True)
@@ -54,3 +39,16 @@ def test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outage(rig, stage):
         time.sleep(5)
     assert talk.peer.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
     talk.verify()
+
+
+@known_issue("K18", "with tcp_reflect_tos, a rejected peer completes its handshake")
+def test_a_rejected_peer_is_refused_in_an_outage_on_a_host_that_reflects_the_dscp(rig):
+    rig.net.host.sysctl("ipv4.tcp_reflect_tos", 1)
+    rig.net.host.nft("table inet site { chain input { type filter hook input priority 0;"
+                     " tcp sport 5555 reject with tcp reset; }; }")
+    stage = Stage(rig)
+    stage.open().exchange()
+    stage.crash()
+    rig.wait_status(held=1)
+    with pytest.raises(ConnectionRefusedError):
+        rig.connect(source_port=5555)

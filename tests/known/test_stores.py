@@ -1,9 +1,12 @@
 """What a store cannot yet tell or erase."""
 import shutil
 import struct
+import time
 
-from harness import receive, wait_until
-from known import known_issue, start_python, wait_for_line
+from harness import HOST, receive, wait_until
+from harness.network import endpoint
+from harness.rig import program
+from known import known_issue, served, start_python, wait_for_line
 
 CARD = b"4111111111111111"
 PAYMENTS = """
@@ -23,8 +26,8 @@ sys.exit(holdfast.serve(options, Switch()))
 """
 
 
-@known_issue("K2", "a store that is restored with the rest of its host passes for current")
-def test_a_restore_of_the_whole_host_is_detected(rig):
+@known_issue("K2", "a store whose disk is rolled back with the rest of its host passes for current")
+def test_a_rollback_of_the_whole_hosts_disks_is_detected(rig):
     daemon = rig.start_daemon()
     switch = start_python(rig, PAYMENTS)
     wait_for_line(switch, "serving")
@@ -40,8 +43,8 @@ def test_a_restore_of_the_whole_host_is_detected(rig):
     daemon.kill()
     for file in [*rig.socket_path.parent.glob("*.records"), *rig.dir.glob("*/*.marks")]:
         file.unlink()
-    shutil.rmtree(rig.dir / "store")
-    (rig.dir / "backup").rename(rig.dir / "store")
+    # In place, so that each file is still the same file, as after a rollback of its blocks.
+    shutil.copytree(rig.dir / "backup", rig.dir / "store", dirs_exist_ok=True)
     rig.start_daemon()
     switch = start_python(rig, PAYMENTS)
     wait_for_line(switch, "due and")
@@ -61,3 +64,53 @@ def test_an_answered_request_is_erased_after_a_crash(rig):
     receive(peer, 16)
     gateway.kill()
     wait_until(lambda: not on_disk(), "the request to be erased", 4)
+
+
+@known_issue("P4", "a write to the mapped lease raises SIGBUS on a full btrfs disk", timing=True)
+def test_no_worker_dies_on_a_full_btrfs_disk(rig):
+    rig.start_daemon()
+    store, image = rig.dir / "store", rig.dir / "image"
+    store.mkdir()
+    gateway = rig.spawn(
+        "unshare", "--mount", "sh", "-ec",
+        f'truncate -s 128M {image}; mkfs.btrfs -q {image}; mount -o loop {image} {store};'
+        ' exec "$@"', "sh", program("holdfast-gateway"), "--listen", endpoint(HOST), "--dir", store,
+        "--workers", "1")
+    wait_for_line(gateway, "serving with")
+    terminal, = served(rig, 1)
+    gateway.freeze()
+    # After a snapshot, even a file that is marked to be written in place is copied once.
+    rig.net.host.run("sh", "-c", f"cd /proc/{gateway.pid}/root{store} &&"
+                     " btrfs subvolume snapshot -r . snapshot &&"
+                     " for i in 1 2 3; do dd if=/dev/zero bs=4k >>other; sync -f .; done")
+    gateway.thaw()
+    terminal.send()
+    wait_until(lambda: "disk is full" in gateway.output() or "signal" in gateway.output(), "news")
+    assert "killed by signal" not in gateway.output()
+
+
+@known_issue("V83", "the store that its first start made passes for its own", timing=True)
+def test_a_copy_with_more_workers_is_refused_at_its_second_start_too(rig):
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    served(rig, 5)
+    assert gateway.terminate() == 0
+    shutil.copytree(rig.dir / "store", rig.dir / "old")
+    rig.start_gateway(workers=1)
+    for _ in range(2):
+        wrong = rig.start_gateway(workers=2, store="old", wait=False)
+        wait_until(lambda it=wrong: not it.running() or "serving with" in it.output(), "its start")
+        assert not wrong.running()
+
+
+@known_issue("X85", "the stores that it has are judged, and not the one that it lacks", timing=True)
+def test_a_takeover_on_a_copy_that_lacks_a_store_takes_nothing(rig):
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=2)
+    wait_for_line(gateway, "serving with")
+    served(rig, 20)
+    time.sleep(2)  # So that the copy has each store's last change.
+    shutil.copytree(rig.dir / "store", rig.dir / "old", ignore=shutil.ignore_patterns("store-1"))
+    wrong = rig.start_gateway("--take-over", workers=2, store="old", wait=False)
+    assert wrong.wait() == 1
+    assert "resumed" not in wrong.output()

@@ -5,8 +5,11 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import LEGACY, ScriptedPeer, Stage, packet, pattern, wait_until
+from harness import Stage, packet, pattern, wait_until
+from harness.rig import MODEST_TABLES
 from known import PROMPTLY, known_issue, served
+
+SO_MAX_PACING_RATE = 47
 
 
 @known_issue("W6", "fragments that arrive in an outage are dropped, and wait for the peer's timer")
@@ -77,7 +80,7 @@ def test_a_corked_request_comes_promptly_after_an_outage(rig):
     talk.session.read(100, timeout=PROMPTLY)
 
 
-@known_issue("A7", "a new socket takes its own repeats for loss, and slows down", timing=True)
+@known_issue("A7", "a new socket takes the round trip to be zero, and slows down", timing=True)
 def test_a_download_without_timestamps_keeps_its_pace_through_a_crash(rig):
     rig.net.terminal.sysctl("ipv4.tcp_timestamps", 0)
     rig.detour().delay = 0.15
@@ -112,25 +115,31 @@ def test_an_upload_without_sack_recovers_from_a_hole_at_a_crash(rig):
     talk.exchange(0, 0, timeout=PROMPTLY)
 
 
-class NarrowPeer(ScriptedPeer):
-    """It reads at once, and has room for 200 bytes."""
-
-    def segment(self, *arguments, **fields):
-        self.room_until = self.rcv_nxt + 200
-        return super().segment(*arguments, **fields)
-
-
-@known_issue("K46", "after a table loss, a new socket's segments exceed a window of 200 bytes",
+@known_issue("A6", "without SACK, what a resize drops comes again one segment a round trip",
              timing=True)
-def test_a_download_to_a_tinier_window_keeps_its_pace_after_a_table_loss(link, stage):
-    peer = NarrowPeer(link, offer=LEGACY)
-    peer.room_until = 200
-    talk = stage.accept(peer.connect(), peer.trace)
-    talk.app_writes(200)
-    peer.expect_stream(pattern(0, 200))
-    stage.suffer("crash-then-table-lost")
-    talk.app_writes(10_000)
-    wait_until(lambda: len(peer.stream) == 10_200, "the output", PROMPTLY)
+def test_an_upload_without_sack_keeps_its_pace_through_a_resize(rig):
+    """The upload is paced, so that some of it is likely to meet the frozen table."""
+    rig.net.terminal.sysctl("ipv4.tcp_sack", 0)
+    rig.detour().delay = 0.1
+    rig.start_daemon()
+    rig.start_gateway(workers=1)
+    terminal, = served(rig, 1, options=[(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno"),
+                                        (socket.SOL_SOCKET, SO_MAX_PACING_RATE, 5_000_000)])
+    terminal.exchange(1_000_000)
+
+    def resize():
+        for size in ("40000", "32768"):
+            rig.write_config(top=MODEST_TABLES.replace("32768", size))
+            rig.cli("reload")
+
+    with ThreadPoolExecutor() as pool:
+        resizing = pool.submit(resize)
+        while not resizing.done():
+            started = time.monotonic()
+            terminal.socket.settimeout(1 + PROMPTLY)
+            terminal.exchange(1_000_000)
+            assert time.monotonic() - started < 1 + PROMPTLY
+        resizing.result()
 
 
 @known_issue("N13", "the peer takes a late commit for a round trip, and sets its timer by it",

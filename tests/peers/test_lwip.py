@@ -10,8 +10,9 @@ from harness.rig import program
 
 
 @pytest.fixture
-def lwip(rig, stage):
-    """lwIP's process and its conversation. It probes a zero window, with 100 bytes outstanding."""
+def lwip(rig, stage, request):
+    """lwIP's process and its conversation. It probes a zero window, with a request outstanding."""
+    size = getattr(request, "param", 100)
     tun = open_tun(rig.net.router, "peers")
     route_peers_to(rig.net.router, "peers")
     stack = rig.spawn(program("holdfast-peer-lwip"), str(tun), namespace=rig.net.terminal,
@@ -21,10 +22,11 @@ def lwip(rig, stage):
     talk = stage.accept(rig.connect("127.0.0.1"),
                         lambda: stage.capture.trace(stage.capture.segments()[0].source[1]))
     talk.exchange(100, 100)
-    talk.peer_sends(100)
-    talk.app_reads(100)
+    talk.peer_sends(size)
+    talk.app_reads(size)
     stage.crash()
-    wait_until(lambda: talk.trace().from_peer[-1].length == 1, "a window probe")
+    wait_until(lambda: (last := talk.trace().from_peer[-1]).length == 1 and "P" not in last.flags,
+               "a window probe")
     return stack, talk
 
 
@@ -42,6 +44,7 @@ def test_lwip_outlasts_a_reply_that_was_stored_before_a_table_loss(rig, stage, l
     assert_lwip_carries_on(stack, talk)
 
 
+@pytest.mark.parametrize("lwip", [100, 1], indirect=True)
 def test_lwip_outlasts_the_loss_of_one_window_update(rig, stage, lwip):
     stack, talk = lwip
     with rig.net.dropping(f"tcp sport {PORT} tcp window != 0 numgen inc mod 1000000 0"):
@@ -50,18 +53,25 @@ def test_lwip_outlasts_the_loss_of_one_window_update(rig, stage, lwip):
         assert_lwip_carries_on(stack, talk)
 
 
-@pytest.mark.xfail(reason="K21, K22: the last byte's ACK waits only for two repeats, and only "
-                          "while the table lasts", strict=False)
-@pytest.mark.parametrize("table_lost", [False, True], ids=["live", "table-lost"])
-def test_lwip_outlasts_the_loss_of_every_early_window_update(rig, stage, lwip, table_lost):
+def test_lwip_outlasts_the_loss_of_every_early_window_update(rig, stage, lwip):
     stack, talk = lwip
     with rig.net.dropping(f"tcp sport {PORT}"):
         stage.restart()
         talk.app_reads(100)
         talk.app_commits()
-        if table_lost:
-            rig.drop_state()
-        else:
-            time.sleep(2)
+        time.sleep(2)
+    time.sleep(3)
+    assert_lwip_carries_on(stack, talk)
+
+
+@pytest.mark.xfail(reason="K21: a new table does not know that the last byte's ACK was waiting",
+                   strict=False)
+def test_lwip_outlasts_a_table_loss_just_after_its_commit(rig, stage, lwip):
+    stack, talk = lwip
+    with rig.net.dropping(f"tcp sport {PORT}"):
+        stage.restart()
+        talk.app_reads(100)
+        talk.app_commits()
+        rig.drop_state()
     time.sleep(3)
     assert_lwip_carries_on(stack, talk)

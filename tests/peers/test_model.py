@@ -102,8 +102,9 @@ def test_only_an_early_ack_saves_a_strict_peer_whose_own_window_is_shut(rig):
     wait_until(lambda: peer.gave_up, "its last retry", 30)
     tries = [each for each in talk.trace().from_peer if each.length and each.seq == 100]
     assert len(tries) == 4
-    wait_until(lambda: len([each for each in talk.trace().to_peer if each.time >= tries[0].time
-                            and (each.ack, each.window) == (100, 0)]) == 4, "an answer to each")
+    reset = wait_until(lambda: [each for each in talk.trace().from_peer if "R" in each.flags])[0]
+    answers = [each for each in talk.trace().to_peer if tries[0].time <= each.time < reset.time]
+    assert [(each.ack, each.window) for each in answers] == [(100, 0)] * 4
     talk.trace().assert_no_flags("RFS")
     rig.wait_status(held=0)
 

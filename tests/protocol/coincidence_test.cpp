@@ -65,7 +65,7 @@ TEST(Coincidence, ANewSocketProbesWithOutputThatThePeerMayAlreadyHave) {
   for (int unanswered = 0; unanswered < 2; ++unanswered) {
     EXPECT_TRUE(t.socket_sends({.seq = 99}).starts_with("peer: seq 99 "));
   }
-  EXPECT_EQ(t.socket_sends({.seq = 99}), "socket: seq 0 ack 100 win 256");
+  EXPECT_EQ(t.socket_sends({.seq = 99}), "socket: seq 0 ack 100 win 64");
 }
 
 // The new table has heard only an old ACK, and some stacks answer no probe but at RCV.NXT - 1.
@@ -79,7 +79,7 @@ TEST(Coincidence, ItDoesSoAfterATableLossEvenIfACommitHasReopenedOurWindow) {
   t.resume(kStore);
   t.commit(7);
   for (int unanswered = 0; unanswered < 2; ++unanswered) t.socket_sends({.seq = 99, .ack = 7});
-  EXPECT_EQ(t.socket_sends({.seq = 99, .ack = 7}), "socket: seq 7 ack 100 win 256");
+  EXPECT_EQ(t.socket_sends({.seq = 99, .ack = 7}), "socket: seq 7 ack 100 win 64");
 }
 
 // The new socket may die before it has answered.

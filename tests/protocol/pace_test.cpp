@@ -88,9 +88,21 @@ TEST(Pace, OtherTrafficCannotStopTheRecovery) {
   Pace pace(32'000, 30);
   for (int i = 0; i < 10'000; ++i) {
     pace.answered(500);
+    if (i % 2 == 0) pace.missed();
     pace.pass_time(1, true);
   }
   EXPECT_EQ(pace.rate(), 4000);
+}
+
+TEST(Pace, ADelayWithoutLossHoldsTheLeastRateOnlyForAWhile) {
+  Pace pace(32'000, 30);
+  for (int ms = 0; ms < 4000; ++ms) {
+    pace.answered(500);
+    pace.pass_time(1, true);
+    if (ms < 10 || ms > 2000) continue;
+    ASSERT_EQ(pace.rate(), 4000) << ms;
+  }
+  EXPECT_GT(pace.rate(), 64'000);
 }
 
 TEST(Meter, ItAllowsOneBurstAndThenItsRate) {

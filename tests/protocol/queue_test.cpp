@@ -181,7 +181,20 @@ TEST(Queue, APeerThatProbesWithAByteGetsItsWindowBeforeItsAck) {
   EXPECT_EQ(t.peer_sends(kProbe), "peer: seq 20 ack 0 win 0");
   t.set_credit(Credit::unlimited);
   EXPECT_EQ(t.resume({.input = 7, .output_begin = 20, .output_end = 20}),
-            "peer: seq 20 ack 1 win 1006; peer: seq 20 ack 7 win 1000");
+            "peer: seq 20 ack 1 win 1006; peer: seq 20 ack 6 win 1001");
+  EXPECT_TRUE(t.peer_sends({.length = 7, .ack = 20}).ends_with("peer: seq 20 ack 7 win 1000"));
+}
+
+TEST(Queue, AnswersToThePacersProbesDoNotReleaseTheLastByte) {
+  Trace t = resumed(Credit::spent);
+  t.peer_sends({.length = 1, .ack = 20});
+  t.commit(7, kReplyFollows);
+  t.wait(3000);
+  for (int i = 0; i < 8; ++i) {
+    EXPECT_NE(t.call(Op::probe), "");
+    t.peer_sends({.seq = 7, .ack = 20});
+  }
+  EXPECT_EQ(t.call(Op::reopen), "peer: seq 20 ack 1 win 1006; peer: seq 20 ack 6 win 1001");
 }
 
 TEST(Queue, AWindowProbeReopensOnlyOnceTheDaemonHasGone) {

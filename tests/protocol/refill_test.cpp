@@ -69,14 +69,24 @@ TEST(Refill, EvenASilentPeerIsResetOnTime) {
   EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 12}), "peer: RST 12");
 }
 
-TEST(Refill, StoredOutputLeavesAtOnceAndThePeersAckSaysWhereItIs) {
+TEST(Refill, StoredOutputWaitsForTheAnswerThatSaysWhereThePeerIs) {
   Trace t = refilled();
-  EXPECT_EQ(t.resume(kStore), "");
+  EXPECT_EQ(t.resume(kStore), "peer: seq 9 ack 100 win 0");
   EXPECT_EQ(t.detail().splice.output_start, 10);
-  EXPECT_EQ(t.socket_sends({.seq = 10, .length = 5, .ack = 100}), "peer: seq 10+5 ack 100 win 0");
-  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30, .window = 100}), "socket: seq 100 ack 15 win 115");
-  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}), "socket: seq 100 ack 15 win 1000");
+  EXPECT_EQ(t.syn_ack().window, 0);
+  const std::string answer = t.peer_sends({.seq = 100, .ack = 30, .window = 100});
+  EXPECT_TRUE(answer.starts_with("socket: seq 100 ack 10 win 100")) << answer;
   EXPECT_EQ(t.session().out.acked, 30);
+}
+
+TEST(Refill, APeerThatAnswersNoProbeIsSentStoredOutputAtTheThird) {
+  Trace t = refilled();
+  t.resume(kStore);
+  EXPECT_EQ(t.socket_sends({.seq = 9, .ack = 100}), "peer: seq 9 ack 100 win 0");
+  EXPECT_EQ(t.socket_sends({.seq = 9, .ack = 100}), "peer: seq 9 ack 100 win 0");
+  EXPECT_EQ(t.socket_sends({.seq = 9, .ack = 100}), "socket: seq 100 ack 10 win 64");
+  EXPECT_EQ(t.socket_sends({.seq = 10, .length = 5, .ack = 100}), "peer: seq 10+5 ack 100 win 0");
+  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}), "socket: seq 100 ack 15 win 1000");
 }
 
 TEST(Refill, InputThatCameMeanwhileIsCarriedAndItsCommitReopens) {
@@ -184,7 +194,8 @@ constexpr const char* kPulse =
 TEST(Unheard, AnIdlePeersAnswerOpensTheWindowAndLeavesTheSeqAlone) {
   Trace t = refilled();
   EXPECT_EQ(t.resume(kTrimmed), kPulse);
-  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}), "peer: seq 30 ack 100 win 1000");
+  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}),
+            "socket: seq 100 ack 30 win 1000; peer: seq 30 ack 100 win 1000");
   EXPECT_TRUE(t.tick().starts_with("peer: seq 30 ack 100 win 1000"));
 }
 
@@ -256,7 +267,8 @@ TEST(LostWl1, ADuplicateAckThatNobodyAskedForIsAWindowProbe) {
   t.resume(kTrimmed);
   t.peer_sends({.seq = 100, .ack = 30});
   t.wait(kLongRetryMs);
-  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}), "peer: seq 94 ack 100 win 1000");
+  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}),
+            "socket: seq 100 ack 30 win 1000; peer: seq 94 ack 100 win 1000");
   EXPECT_TRUE(t.peer_sends({.seq = 100, .ack = 30}).starts_with("socket:"));
 }
 
@@ -281,7 +293,8 @@ TEST(LostWl1, OutputThatMayPassItOpensNoWindowBeforeAPulseFromThere) {
             "peer: seq 130 ack 100 win 1000; peer: seq 129 ack 100 win 1000; "
             "peer: seq 130 ack 100 win 0");
   Trace idle = t;
-  EXPECT_EQ(idle.peer_sends({.seq = 100, .ack = 130}), "peer: seq 130 ack 100 win 1000");
+  EXPECT_EQ(idle.peer_sends({.seq = 100, .ack = 130}),
+            "socket: seq 100 ack 130 win 1000; peer: seq 130 ack 100 win 1000");
   EXPECT_EQ(idle.socket_sends({.seq = 130, .length = 5, .ack = 100}),
             "peer: seq 130+5 ack 100 win 1000");
   t.peer_sends({.seq = 110, .ack = 130});
@@ -320,7 +333,8 @@ TEST(LostWl1, APeerThatOnlyAcknowledgesIsPulsedFromTheNewBandIfTheRecordSaysSo) 
   EXPECT_EQ(t.tick(),
             "peer: seq 158 ack 100 win 1000; peer: seq 29 ack 100 win 1000; "
             "peer: seq 158 ack 100 win 0");
-  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}), "peer: seq 158 ack 100 win 1000");
+  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}),
+            "socket: seq 100 ack 30 win 1000; peer: seq 158 ack 100 win 1000");
 }
 
 TEST(LostWl1, SoIsAnyPeerAtItsSecondTableLoss) {
@@ -329,6 +343,18 @@ TEST(LostWl1, SoIsAnyPeerAtItsSecondTableLoss) {
   t.resume(kTrimmed);
   t.peer_sends({.seq = 100, .ack = 30});
   EXPECT_TRUE(t.tick().starts_with("peer: seq 158 ack 100 win 1000"));
+}
+
+// The late answer has become its SND.WL1, and its next window probe may be a minute away.
+TEST(LostWl1, SoIsAPeerWhoseInputCameBeforeTheRefill) {
+  Trace t = refilled(kTrimmed);
+  EXPECT_EQ(t.call(Op::answer, 0, kIfHeld),
+            "peer: seq 30 ack 100 win 0; peer: seq 93 ack 100 win 0");
+  t.resume(kTrimmed);
+  t.peer_sends({.seq = 100, .ack = 30});
+  EXPECT_TRUE(t.tick().starts_with("peer: seq 94 ack 100 win 1000"));
+  EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}),
+            "socket: seq 100 ack 30 win 1000; peer: seq 94 ack 100 win 1000");
 }
 
 // 13 bytes received and 6 committed; 20 bytes sent and acknowledged.

@@ -97,7 +97,7 @@ TEST(Crash, AttemptsThatCannotReachThePeerProlongTheHoldForAWhile) {
     t.call(Op::tick);
   }
   EXPECT_EQ(t.session().reason, Reason::hold_expired);
-  EXPECT_EQ(t.now() - began_at, 919'000);
+  EXPECT_EQ(t.now() - began_at, 924'000);
 }
 
 TEST(Crash, TheHoldEndsWithAResetAtThePeersOwnNumber) {
@@ -199,7 +199,7 @@ TEST(Splice, AcksAndSackBlocksAreClampedToWhatTheNewSocketHasSent) {
   t.socket_sends({.seq = 8, .length = 6, .ack = 13});
   EXPECT_EQ(t.peer_sends({.seq = 13, .ack = 8, .sack = {{12, 20}}}),
             "socket: seq 13 ack 8 win 1000 sack 12-14");
-  EXPECT_EQ(t.peer_sends({.seq = 13, .ack = 20, .window = 100}), "socket: seq 13 ack 14 win 106");
+  EXPECT_EQ(t.peer_sends({.seq = 13, .ack = 20, .window = 100}), "socket: seq 13 ack 14 win 100");
   EXPECT_EQ(t.peer_sends({.seq = 13, .ack = 20}), "socket: seq 13 ack 14 win 1000");
   EXPECT_EQ(t.socket_sends({.seq = 14, .length = 6, .ack = 13}), "socket: seq 13 ack 20 win 1000");
 }
@@ -323,6 +323,31 @@ TEST(Splice, TheStoreMustLieBetweenWhatWasPromisedAndWhatIsKnown) {
     const bool resets = t.resume(stored) == "peer: RST 8; peer: RST 20";
     EXPECT_EQ(t.session().reason, reason) << stored.input;
     EXPECT_EQ(resets, reason != Reason::none) << stored.input;
+  }
+}
+
+TEST(Splice, AProlongedHoldOutlastsAnOutageThatBeginsJustBeforeTheNextAttempt) {
+  Trace t;
+  t.kill_application();
+  for (Millis waited = 0; waited < 2 * Trace::kHoldMs; waited += 2000) {
+    t.arm({});
+    t.wait(2000);
+  }
+  t.kill_application();
+  t.wait(kPromisedOutageMs);
+  t.call(Op::tick);
+  EXPECT_EQ(t.session().phase, Phase::held);
+}
+
+TEST(Splice, TheLastByteWaitsForAPeerWithTimestampsOnlyIfItHasProbedWithAByte) {
+  for (const u32 length : {1U, 7U}) {
+    Trace t;
+    t.peer_sends({.length = 7});
+    t.kill_application();
+    t.peer_sends({.length = 7});
+    t.peer_sends({.length = length});
+    t.resume({.input = 7});
+    EXPECT_EQ(t.session().in.last_ack_sent, length == 1 ? 6 : 7);
   }
 }
 

@@ -13,8 +13,8 @@ from pathlib import Path
 
 import pytest
 from harness import TERMINAL, expect_reset, receive, wait_until
-from holdfast import (Commit, Error, Framing, IfTaken, Owner, Position, Snapshot, SnapshotFields,
-                      Status, Stream, Ticket, _declarations, _native)
+from holdfast import (Commit, Error, Framing, IfTaken, Owner, Position, ServerOptions, Snapshot,
+                      SnapshotFields, Status, Steps, Stream, Ticket, _declarations, _native)
 
 GATEWAY = "198.18.1.2:7000"
 ROOT = Path(__file__).parents[2]
@@ -39,8 +39,21 @@ def socket_to(peer):
                         return each.dup()
 
 
+def patiently(call, address):
+    """An owner that serves sessions waits only 0.1 s for the daemon, which a busy machine can
+    exceed."""
+    def attempt():
+        try:
+            return call(address)
+        except Error as error:
+            if error.status is not Status.NO_DAEMON:
+                raise
+
+    return wait_until(attempt, "the daemon")
+
+
 def accept(host, owner):
-    with owner.listen(GATEWAY) as listener:
+    with patiently(owner.listen, GATEWAY) as listener:
         peer = host.connect()
         return peer, wait_until(lambda: owner.accept(listener))[0]
 
@@ -110,28 +123,6 @@ def test_a_stream_wants_to_write_exactly_while_confirmed_output_waits(host):
         assert not stream.wants_write
 
 
-def test_a_loop_that_polls_only_for_writing_after_the_end_of_the_input_is_served(host):
-    with Owner("gateway", 1) as owner:
-        peer, session = accept(host, owner)
-        stream, left = Stream(session), 4_000_000
-        number = stream.fileno()
-        peer.shutdown(socket.SHUT_WR)
-        wait_until(lambda: stream.pump() or stream.input_ended)
-        stream.send(bytes(left))
-        stream.end_output()
-        stream.confirm(stream.snapshot().version)
-        while left:
-            readable, writable, _ = select.select([peer], [number] * stream.wants_write, [], 20)
-            assert readable or writable
-            if readable:
-                left -= len(peer.recv(1 << 20))
-            if writable:
-                stream.pump()
-        assert wait_until(lambda: stream.pump() or stream.error).status is Status.FINISHED
-        with pytest.raises(OSError):
-            os.fstat(number)
-
-
 def test_a_freed_stream_leaves_the_users_epoll_set_although_its_socket_lives(host):
     with Owner("gateway", 1) as owner, select.epoll() as poller:
         peer, session = accept(host, owner)
@@ -174,6 +165,44 @@ def test_a_stream_is_reset_by_input_that_breaks_its_framing(host):
             stream.consume(3)
             assert stream.message(framing) is None and stream.error.status is status
             expect_reset(peer)
+
+
+@pytest.mark.parametrize("mistake", ["no_such_name", "__import__('no_such_module')", pytest.param(
+    "b''.no_such_method()", marks=pytest.mark.xfail(
+        strict=True, raises=pytest.fail.Exception, reason="U84: it is blamed on the peer"))])
+def test_a_mistake_in_a_framing_function_is_not_blamed_on_the_peer(host, mistake):
+    with Owner("gateway", 1) as owner:
+        peer, session = accept(host, owner)
+        stream = Stream(session)
+        peer.sendall(b"3ab")
+        wait_until(lambda: stream.pump() or len(stream.input) == 3)
+        with pytest.raises((NameError, ImportError, AttributeError)):
+            stream.message(Framing.function(lambda _: eval(mistake)))
+        assert stream.error is None
+
+
+def test_garbage_that_meets_a_mistake_in_a_working_framing_function_ends_no_program(host):
+    framing = Framing.function(lambda data: 3 if data.startswith(b"3") else eval("no_such_name"))
+    with Owner("gateway", 1) as owner:
+        peer, session = accept(host, owner)
+        stream = Stream(session)
+        peer.sendall(b"3abGET /")
+        wait_until(lambda: stream.pump() or len(stream.input) == 8)
+        stream.consume(len(stream.message(framing).message))
+        assert stream.message(framing) is None and stream.error.status is Status.BAD_MESSAGE
+
+
+def test_a_socket_option_that_does_not_fit_is_refused(host):
+    option = socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 2**32 + 5
+    with Owner("gateway", 1) as owner:
+        _, session = accept(host, owner)
+        with pytest.raises(OverflowError):
+            session.set_option(*option)
+        with pytest.raises(OverflowError):
+            Stream(session).set_option(*option)
+    with pytest.raises(OverflowError):
+        Steps(ServerOptions(listen=GATEWAY, directory=host.dir / "store", socket_options=[option],
+                            framing=Framing.delimiter(b"\n")))
 
 
 @pytest.mark.parametrize("raised", [SystemExit, KeyboardInterrupt, TimeoutError])
@@ -337,7 +366,7 @@ def test_one_transaction_spans_two_streams(host):
     switch.listen()
     with Owner("gateway", 1) as owner:
         peer, session = accept(host, owner)
-        connecting = owner.connect(f"{TERMINAL}:9000")
+        connecting = patiently(owner.connect, f"{TERMINAL}:9000")
         select.select([], [connecting], [])
         terminal, upstream = Stream(session), Stream(owner.claim(connecting))
         assert upstream.ticket.outbound

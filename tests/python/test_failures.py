@@ -6,7 +6,7 @@ import sys
 
 import holdfast
 import pytest
-from harness import PORT, receive, wait_until
+from harness import PORT, expect_reset, receive, wait_until
 
 PROGRAM = """
 import holdfast, os, signal, sys
@@ -74,6 +74,28 @@ def test_a_forked_child_can_exit_while_its_parent_waits_for_a_step(host):
     assert parent.wait(20) == 0 and "the child gave 5" in parent.output()
 
 
+FORKS_IN_A_STEP = """
+import holdfast, os, sys, threading
+steps = holdfast.Steps(holdfast.ServerOptions(
+    listen="198.18.1.2:7000", directory=sys.argv[1], framing=holdfast.Framing.delimiter(b"x")))
+def keep_busy():
+    while not steps.stopped:
+        steps.next(0.0001)
+for _ in range(3):
+    threading.Thread(target=keep_busy, daemon=True).start()
+for turn in range(40):
+    with steps.begin() as step:
+        if (child := os.fork()) == 0:
+            sys.exit(5 if turn % 2 or not step.commit() else 6)
+        assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == 5
+"""
+
+
+def test_a_step_of_the_parents_does_nothing_in_a_forked_child(host):
+    parent = host.spawn(sys.executable, "-c", FORKS_IN_A_STEP, host.dir / "store")
+    assert parent.wait(60) == 0, parent.output()
+
+
 def test_a_handler_whose_call_would_run_nothing_is_refused(host):
     class Awaited(holdfast.Handler):
         async def on_message(self, connection, frame):
@@ -83,6 +105,27 @@ def test_a_handler_whose_call_would_run_nothing_is_refused(host):
                                      framing=holdfast.Framing.delimiter(b"\n"))
     with pytest.raises(TypeError, match="plain function"):
         holdfast.Server(options, Awaited())
+
+
+DECORATED = """
+import holdfast, sys
+class Deferred(holdfast.Handler):
+    async def answer(self, connection, frame):
+        connection.send(frame.message)
+    def on_message(self, connection, frame):
+        return self.answer(connection, frame)
+sys.exit(holdfast.serve(holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1],
+                        framing=holdfast.Framing.delimiter(b"\\n")), Deferred()))
+"""
+
+
+def test_a_callback_that_returns_its_work_undone_has_failed(host):
+    server = host.spawn(sys.executable, "-c", DECORATED, host.dir / "store")
+    wait_until(lambda: host.net.host.run("ss", "-Hltn", f"sport = {PORT}"), "the listener")
+    peer = host.connect()
+    peer.sendall(b"pay\n")
+    wait_until(lambda: "must be a plain function" in server.output(), "the complaint")
+    expect_reset(peer)
 
 
 def test_a_block_whose_begun_step_takes_no_effect_raises(host):

@@ -22,7 +22,9 @@ foreach(series 6.1 6.12)
   set_tests_properties(qemu.fetch_${series} PROPERTIES FIXTURES_SETUP linux-${series}
                        RESOURCE_LOCK apt)
   add_guest(kernel_${series} ${series} tests/qemu/test_features.py tests/qemu/test_kernel.py
-            tests/qemu/test_exit_guard.py)
+            tests/qemu/test_exit_guard.py
+            tests/qemu/test_neighbours.py::test_a_full_table_cuts_nobody_off_from_the_filter)
+  set_property(TEST qemu.kernel_${series} APPEND PROPERTY FIXTURES_REQUIRED release_0_3_0)
   add_guest(wire_${series} ${series} -n4 --share-networks --first-cases ${wire})
   # Their peers' timers run in real time, and the processor is emulated.
   set_tests_properties(qemu.wire_${series} PROPERTIES LABELS "qemu;timed" ENVIRONMENT GUEST_CPUS=4)

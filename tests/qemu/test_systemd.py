@@ -87,6 +87,18 @@ def test_the_session_survives_a_kill_of_the_unprivileged_gateway(terminal):
     assert counts() == (1, 0)
 
 
+def test_the_session_resumes_although_its_options_have_been_turned_off(terminal):
+    settings = [Path("/proc/sys/net/ipv4", each)
+                for each in ("tcp_timestamps", "tcp_window_scaling")]
+    for each in settings:
+        each.write_text("0")
+    run("systemctl", "restart", "gateway")
+    terminal.exchange()
+    wait_until(lambda: all(each.read_text() == "0\n" for each in settings), "the settings", 60)
+    for each in settings:
+        each.write_text("1")
+
+
 def test_a_reload_takes_effect(terminal):
     config = Path("/etc/holdfast/holdfast.toml")
     config.write_text(config.read_text().replace("hold_seconds = 60", "hold_seconds = 600"))

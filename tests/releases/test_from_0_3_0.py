@@ -201,3 +201,71 @@ def test_a_trial_with_plain_leaves_nothing_that_misleads_a_later_start(rig):
     gateway = serving()
     terminal.exchange()
     assert "old copy" not in gateway.output()
+
+
+def visit(rig, release, store, *flags, steps=1):
+    """Gives the output of a start that has had so many steps."""
+    process = start_python(rig, release, ROOT / "tests/server/ledger_steps.py", endpoint(HOST),
+                           rig.dir / store, *flags)
+    with rig.connect() as peer, peer.makefile("rb") as lines:
+        for _ in range(steps):
+            peer.sendall(b"hello\n")
+            assert lines.readline()
+        process.kill()
+    return process.output()
+
+
+def test_a_trial_with_plain_does_not_hide_the_restore_of_its_store(rig):
+    rig.start_daemon()
+    visit(rig, OLD, "store")
+    shutil.copytree(rig.dir / "store", rig.dir / "backup")
+    visit(rig, OLD, "store", steps=5)
+    visit(rig, OLD, "store")
+    visit(rig, ROOT, "backup", "plain", steps=60)
+    assert "old copy" in visit(rig, ROOT, "backup")
+
+
+def test_a_trial_with_plain_after_a_failed_upgrade_leaves_the_store_current(rig):
+    rig.start_daemon()
+    visit(rig, OLD, "store")
+    shutil.copytree(rig.dir / "store", rig.dir / "kept")
+    visit(rig, ROOT, "store")
+    visit(rig, OLD, "kept", steps=30)
+    visit(rig, ROOT, "kept", "plain")
+    for _ in range(2):
+        visit(rig, OLD, "kept", steps=5)
+    assert "old copy" not in visit(rig, ROOT, "kept")
+
+
+@pytest.mark.xfail(reason="V31: release 0.3.0 does not note what it cannot resume", strict=True)
+def test_a_stray_session_bars_no_upgrade_by_standby(rig):
+    def gateway(build, port, *flags):
+        process = rig.spawn(build / "bin/holdfast-gateway", "--listen", endpoint(HOST, port),
+                            "--dir", rig.dir / "store", "--workers", "1", *flags)
+        wait_until(lambda: not process.running() or any(
+            line in process.output() for line in ("serving with", "standing by")), "the gateway")
+        return process
+
+    rig.write_config()
+    with rig.config_path.open("a") as config:
+        config.write(f'\n[[service]]\nname = "other"\nport = {PORT + 1}\nuser = "root"\n')
+    rig.start_daemon()
+    wrong = gateway(OLD / "build", PORT + 1)
+    rig.terminal(port=PORT + 1).exchange()
+    wrong.kill()
+    gateway(OLD / "build", PORT)
+    rig.terminal().exchange()
+    assert "standing by" in gateway(BUILD, PORT, "--standby").output()
+
+
+def test_a_store_that_was_moved_after_a_rollback_is_current_at_the_next_upgrade(rig):
+    daemon = rig.start_daemon()
+    visit(rig, ROOT, "store")
+    shutil.copytree(rig.dir / "store", rig.dir / "moved")
+    daemon.kill()  # A reboot, under a release that saves no marks.
+    for file in [*rig.socket_path.parent.glob("*.records"), *rig.dir.glob("*/*.marks")]:
+        file.unlink()
+    rig.start_daemon()
+    for _ in range(2):
+        visit(rig, OLD, "moved", steps=5)
+    assert "copy" not in visit(rig, ROOT, "moved")

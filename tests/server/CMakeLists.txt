@@ -31,6 +31,9 @@ target_link_libraries(holdfast-testbed PRIVATE server_testbed)
 add_executable(holdfast-testbed-faulty faults.cpp)
 target_link_libraries(holdfast-testbed-faulty PRIVATE server_testbed ${CMAKE_DL_LIBS})
 
+add_library(synced-marks MODULE synced_marks.cpp)
+target_link_libraries(synced-marks PRIVATE ${CMAKE_DL_LIBS})
+
 add_executable(holdfast-record-echo record_echo.cpp)
 target_link_libraries(holdfast-record-echo PRIVATE holdfast)
 
@@ -43,6 +46,8 @@ holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_lap.py)
 # An ordinary interpreter cannot load a sanitized library.
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_supervision.py test_upstreams.py)
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_lineage.py test_truncated_records.py test_unjudged.py)
-holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_lost_bytes.py test_orphaned_records.py)
-holdfast_add_pytest(JOBS 4 FILES test_lost_records.py)
+holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_host_restores.py test_lost_bytes.py test_orphaned_records.py)
+holdfast_add_pytest(JOBS 4 FILES test_lost_records.py test_missing_stores.py)
+holdfast_add_pytest(JOBS 3 FILES test_absent_peers.py test_small_disks.py)
+holdfast_add_pytest(JOBS 3 LABELS nosan FILES test_unfit_successors.py)
 set_tests_properties(server.test_crashes PROPERTIES COST 100)

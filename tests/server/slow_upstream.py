@@ -1,6 +1,6 @@
 """Logs its upstream's life, and makes records of its lines, which nobody takes.
 
-Usage: slow_upstream.py ADDR:PORT DIR UPSTREAM.
+Usage: slow_upstream.py ADDR:PORT DIR UPSTREAM [plain].
 """
 import sys
 import time
@@ -24,4 +24,5 @@ class Slow(Handler):
 
 
 sys.exit(serve(ServerOptions(listen=sys.argv[1], directory=sys.argv[2], upstreams=[sys.argv[3]],
+                             plain="plain" in sys.argv,
                              framing=Framing.delimiter(b"\n"), max_record_backlog=1 << 14), Slow()))

@@ -1,4 +1,5 @@
 """A session that fails the handler costs only itself, and a bad release costs none."""
+import contextlib
 import time
 
 import pytest
@@ -114,3 +115,57 @@ def test_an_upstream_that_throws_after_a_restart_gets_nothing_more_and_is_dialle
     client.say("forward payment")
     assert Client(listener.accept()[0]).hear().endswith(" payment")
     assert expect_reset(far.socket) == b""
+
+
+def test_a_record_that_keeps_crashing_its_reader_stops_no_session(rig):
+    bed = Bed(rig)
+    client, = stored_clients(bed, 1)
+    bed.process.kill()
+    bed.start(env={"FLAW": "crashes on records"})
+    client.say("record poison")
+    wait_until(lambda: "waits a minute" in bed.process.output(), "the verdict")
+    assert client.ask("count") == "2"
+
+
+def open_under_a_bad_release(rig):
+    bed = Bed(rig)
+    stored = stored_clients(bed, 2)
+    assert bed.process.terminate() == 0
+    bed.start(env={"FLAW": "on_open"})
+    with contextlib.suppress(ConnectionResetError):  # The reset may overtake connect().
+        stored.append(bed.client())
+    wait_until(lambda: "the handler threw" in bed.process.output(), "the exception")
+    return bed, stored
+
+
+@pytest.mark.xfail(reason="K40: a release whose on_open throws resets each new session",
+                   strict=True)
+def test_a_session_that_opens_under_a_bad_release_is_there_after_the_rollback(rig):
+    bed, (_first, _second, new) = open_under_a_bad_release(rig)
+    bed.crash()
+    assert new.ask("count") == "1"  # Only on_open can have given it a count.
+
+
+def test_a_session_whose_on_open_fails_is_not_left_waiting(rig):
+    bed, clients = open_under_a_bad_release(rig)
+    assert "resetting" in bed.process.output() and "aside" not in bed.process.output()
+    rig.wait_status(live=2, held=0)
+    for new in clients[2:]:
+        assert expect_reset(new.socket) == b""
+    assert [each.ask("count") for each in clients[:2]] == ["2"] * 2
+
+
+def test_acknowledged_input_behind_an_exception_is_kept_if_there_is_no_on_close(rig):
+    bed = Bed(rig)
+    bed.process.kill()
+    bed.start(env={"FLAW": "has no on_close"})
+    at_once, waiting, other = stored_clients(bed, 3)
+    at_once.say("throw", "record never acknowledged")
+    expect_reset(at_once.socket)
+    session = waiting.ask("id", "pause")
+    waiting.say("throw", "record payment")
+    wait_acknowledged(waiting)
+    other.say(f"unpause {session}")
+    expect_reset(waiting.socket)
+    wait_until(lambda: other.ask(f"undelivered {session}/") == "1", "the row")
+    assert other.ask("undelivered") == "1"

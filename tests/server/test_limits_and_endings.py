@@ -1,5 +1,6 @@
 """What has been acknowledged is handled, and limits cost only those who pass them."""
 import fcntl
+import os
 import shutil
 import select
 import signal
@@ -157,7 +158,7 @@ def test_a_left_over_store_keeps_its_worker_while_it_has_undelivered_input(rig):
     bed.process.kill()
     bed.start(env={"TWO_WORKERS": "1"})
     clients = [bed.client() for _ in range(30)]
-    assert [each.ask("keep one", "count") for each in clients] == ["1"] * 30
+    assert [each.ask(f"keep {row}", "count") for row, each in enumerate(clients)] == ["1"] * 30
     bed.process.kill()
     for each in clients:
         each.reset()
@@ -170,11 +171,14 @@ def test_a_left_over_store_keeps_its_worker_while_it_has_undelivered_input(rig):
 
     def settle():
         client = bed.client()
-        taken.extend({client.ask("settle one")} - {"none"})
+        if client.ask("undelivered") != "0":
+            client.say(*(f"settle {row}" for row in range(30)))
+            taken.extend([row for row in range(30) if client.hear() == "taken"])
         client.reset()
-        return len(taken) == 2
+        return len(taken) >= 30
 
     wait_until(settle, "a session with each worker")
+    assert sorted(taken) == list(range(30))
     wait_until(lambda: len(bed.process.children()) == 1, "the left-over worker to go")
     assert [bed.client().ask("count") for _ in range(10)] == ["1"] * 10
 
@@ -229,3 +233,10 @@ def test_a_stop_on_a_full_disk_fails(rig):
     (rig.dir / "full").unlink()
     bed.start()
     assert client.hear() == "2"
+
+
+def test_a_stop_that_has_to_kill_a_worker_fails(rig):
+    bed = Bed(rig)
+    os.kill(bed.process.children()[0], signal.SIGSTOP)
+    assert bed.process.terminate() == 1
+    assert "not given up in time" in bed.process.output()

@@ -42,8 +42,8 @@ def lose_records_file(rig, daemon):
     return rig.start_daemon()
 
 
-def leave_a_message(rig):
-    client = Client(rig.connect())
+def leave_a_message(rig, client=None):
+    client = client or Client(rig.connect())
     client.ask("hello")
     client.say("slow")
     wait_acknowledged(client)
@@ -166,16 +166,19 @@ def test_one_copy_closes_a_session_that_both_have(rig, ends):
     assert "MESSAGE slow" in serve("store", closes=1 + (ends == "after it"))
 
 
-@pytest.mark.parametrize("session", ["closed by the old copy", pytest.param(
-    "only in the real store", marks=pytest.mark.xfail(
-        reason="H3: with its record freed, nothing shows which copy has a session", strict=True))])
+@pytest.mark.parametrize("session", [
+    "closed by the old copy", "only in the real store",
+    pytest.param("older than the copy", marks=pytest.mark.xfail(
+        reason="H3: with its record freed, nothing shows which copy closed it", strict=True))])
 def test_going_back_after_an_ended_sessions_record_has_gone(rig, session):
     daemon = rig.start_daemon()
     steps = start(rig, "store", "stall")
+    early = Client(rig.connect()) if session == "older than the copy" else None
+    assert early is None or early.ask("hello")
     shared = Client(rig.connect())
     shared.ask("hello")
     copy_store(rig, steps, "old")
-    own = leave_a_message(rig)
+    own = leave_a_message(rig, early)
     steps.kill()
     reset(own)
     wrong = start(rig, "old")
@@ -191,8 +194,8 @@ def test_going_back_after_an_ended_sessions_record_has_gone(rig, session):
     real = start(rig)
     last = Client(rig.connect())
     assert last.ask("hello") and last.ask("hello")
-    if session == "only in the real store":
-        assert "MESSAGE slow" in real.output()
+    if session != "closed by the old copy":
+        wait_until(lambda: "MESSAGE slow" in real.output(), "the message", 5 if early else 20)
     else:
         assert real.output().count("CLOSED") == real.output().count("MESSAGE slow")
 
@@ -481,3 +484,19 @@ def test_a_record_is_offered_again_if_what_on_records_did_was_lost(rig):
     assert echo("fail").wait() == 3
     echo("take")
     assert [client.hear(), client.hear()] == ["payment", "second"]
+
+
+def test_inherited_steps_survive_a_second_mistake(rig):
+    rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    idle = Client(rig.connect())
+    idle.ask("hello")
+    early = Client(rig.connect())
+    early.ask("hello")
+    copy_store(rig, steps, "old")
+    leave_a_message(rig, early)
+    steps.kill()
+    for store in ("old", "store", "old"):
+        serve_once(rig, store, "stall")
+    real = start(rig)
+    wait_until(lambda: "MESSAGE slow" in real.output(), "the message")

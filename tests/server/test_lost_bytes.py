@@ -1,5 +1,4 @@
-"""Bytes that have no second copy. These tests ask for more than a store can give today."""
-import re
+"""Bytes that have no second copy. The marked tests ask for more than a store can give today."""
 import shutil
 
 import pytest
@@ -22,8 +21,7 @@ def test_the_bytes_of_a_record_that_a_restore_loses_reach_the_back_end(rig):
     assert wait_until(bed.records, "a record") == ["payment"]
 
 
-@pytest.mark.xfail(reason="K10: a row is stored once", strict=True)
-def test_a_row_survives_damage_to_its_bytes(rig):
+def damage_a_row(rig):
     bed = Bed(rig)
     client = bed.client()
     assert client.ask("keep this-one-row", "undelivered") == "1"
@@ -31,20 +29,16 @@ def test_a_row_survives_damage_to_its_bytes(rig):
     for log in rig.dir.glob("store/store-0/log-*"):
         log.write_bytes(log.read_bytes().replace(b"this-one-row", b"that-one-row"))
     bed.start()
-    assert bed.client().ask("undelivered") == "1"
+    return bed
 
 
-@pytest.mark.xfail(reason="V8: nothing names the stores that a directory has had", strict=True)
-def test_the_records_of_a_store_that_a_backup_lacks_are_reported(rig):
-    bed = Bed(rig)
-    (rig.dir / "store.hold").touch()
-    copy_store(rig, bed.process, "old")
-    bed.process.kill()
-    bed.start(env={"TWO_WORKERS": "1"})
-    clients = [bed.client() for _ in range(40)]
-    assert [each.ask("record payment", "echo ok") for each in clients] == ["ok"] * 40
-    bed.process.kill()
-    shutil.rmtree(rig.dir / "store")
-    (rig.dir / "old").rename(rig.dir / "store")
-    bed.start(env={"TWO_WORKERS": "1"})
-    assert sum(map(int, re.findall(r"lacks up to (\d+)", bed.process.output()))) == 40
+def test_the_application_is_told_of_a_row_that_damage_has_taken(rig):
+    bed = damage_a_row(rig)
+    assert bed.client().ask("undelivered 0/damage-") == "1"
+    bed.crash()
+    assert bed.client().ask("undelivered 0/damage-") == "1"
+
+
+@pytest.mark.xfail(reason="K10: a row is stored once", strict=True)
+def test_a_row_survives_damage_to_its_bytes(rig):
+    assert damage_a_row(rig).client().ask("settle this-one-row") == "taken"

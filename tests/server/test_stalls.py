@@ -70,3 +70,20 @@ def test_timers_run_although_every_sync_is_a_stall(rig):
         return waiter.hear() == "tick"
 
     wait_until(has_ticked, "the timer")
+
+
+@pytest.mark.parametrize("command,expiry", DEADLINES)
+def test_a_deadline_keeps_what_a_stall_gave_it_across_a_restart(rig, command, expiry):
+    bed = Bed(rig, faulty=True)
+    waiter = bed.client()
+    assert waiter.ask("count") == "1"
+    (rig.dir / "stalled").touch()
+    waiter.say(command.format(4000), "echo question")
+    time.sleep(4)
+    released = time.monotonic()
+    (rig.dir / "stalled").unlink()
+    assert waiter.hear() == "question"
+    assert bed.process.terminate() == 0
+    bed.start()
+    assert waiter.hear() == expiry
+    assert time.monotonic() - released >= 4

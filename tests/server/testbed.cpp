@@ -74,10 +74,12 @@ void evict(Connection& from, const std::string& id) {
   raise(SIGTERM);
 }
 
-void crash(Connection& /*connection*/, const std::string& /*argument*/) {
+void crash_process() {
   prctl(PR_SET_DUMPABLE, 0);
   std::abort();
 }
+
+void crash(Connection& /*connection*/, const std::string& /*argument*/) { crash_process(); }
 
 // Takes as long as that file exists, and makes another to show that it has begun.
 void linger(Connection& connection, const std::string& path) {
@@ -136,8 +138,8 @@ const std::map<std::string, Command> kCommands{
                               std::chrono::milliseconds(std::stoi(ms)));
      }},
     {"undelivered",
-     [](Connection& c, const std::string&) {
-       say(c, std::to_string(c.server().table().rows("holdfast/undelivered/").size()));
+     [](Connection& c, const std::string& prefix) {
+       say(c, std::to_string(c.server().table().rows("holdfast/undelivered/" + prefix).size()));
      }},
     {"keep",
      [](Connection& c, const std::string& id) {
@@ -183,6 +185,7 @@ std::size_t on_input(Connection& connection, std::string_view input) {
 }
 
 void on_open(Connection& connection) {
+  throw_if_flawed("on_open");
   if (connection.outbound() && has_flaw("dies on connecting")) {
     kill(getppid(), SIGSTOP);  // So that no second worker starts.
     raise(SIGKILL);
@@ -210,6 +213,7 @@ void on_resume(Connection& connection) {
 }
 
 void on_timer(Connection& connection) {
+  if (has_flaw("records its timers")) connection.append_record("timer");
   if (has_flaw("crashes on timers")) crash(connection, "");
   if (connection.input().starts_with("forward")) {
     connection.pause_input(false);
@@ -260,6 +264,8 @@ int main(int argc, char** argv) {
   if (has_flaw("has little memory")) options.max_memory = 1 << 20;
   options.plain = has_flaw("plain");
   options.socket_options = {{IPPROTO_IP, IP_TOS, 0xb8}};
+  holdfast::Server* the_server = nullptr;
+  if (has_flaw("notes its records")) options.max_record_backlog = 1 << 30;
   const holdfast::Handler handler{
       .on_input = on_input,
       .on_open = on_open,
@@ -267,11 +273,14 @@ int main(int argc, char** argv) {
       .on_drain = on_drain,
       .on_timer = on_timer,
       .on_end = on_end,
-      .on_close = on_close,
+      .on_close = has_flaw("has no on_close") ? nullptr : on_close,
       .on_due = on_due,
       .on_records = [&](std::span<const holdfast::Record> records) -> std::size_t {
         throw_if_flawed("on_records");
         if (std::filesystem::exists(directory + ".hold")) return 0;
+        if (has_flaw("crashes on records")) crash_process();
+        if (has_flaw("notes its records"))
+          the_server->table().put("last", std::to_string(records.back().number));
         std::ofstream out(directory + ".records", std::ios::app);
         for (const auto& record : records)
           out << record.number << ' ' << (record.damaged && !record.bytes.empty() ? "doubted " : "")
@@ -279,6 +288,7 @@ int main(int argc, char** argv) {
               << std::flush;
         return records.size();
       },
+      .on_start = [&](holdfast::Server& server) { the_server = &server; },
   };
   return holdfast::serve(options, handler, std::getenv("TWO_WORKERS") != nullptr ? 2 : 1);
 }

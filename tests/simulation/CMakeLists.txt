@@ -17,7 +17,8 @@ endforeach()
 
 add_executable(simulation)
 target_link_libraries(simulation PRIVATE simulation_models simulation_filter simulation_records)
-add_test(NAME simulation.schedules COMMAND simulation --schedules 100000)
+set(open_bugs --expect K41,K44,K45)
+add_test(NAME simulation.schedules COMMAND simulation --schedules 100000 ${open_bugs})
 set_tests_properties(simulation.schedules PROPERTIES PROCESSORS 4)
 
 # Situations that once failed, and are too rare for the batch above. Each runs with many seeds, so
@@ -28,16 +29,21 @@ file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.json scenarios/*/*.json)
 foreach(scenario IN LISTS scenarios)
   cmake_path(GET scenario STEM name)
   set(run NAME simulation.${name} COMMAND simulation --scenario ${scenario} --threads 1)
-  if(scenario MATCHES "/open/[^/]*$")
-    add_test(${run} --schedules 100000)
+  if(scenario MATCHES "/open/gives_up_[^/]*$")
+    add_test(${run} --schedules 100000 ${open_bugs} --until "promise 3: the peer gave up")
     set_tests_properties(simulation.${name} PROPERTIES LABELS nosan
-                         PASS_REGULAR_EXPRESSION "--seed [0-9]+: (liveness|pace)"
-                         FAIL_REGULAR_EXPRESSION "--seed [0-9]+: (promise|invariant|calls)")
+                         PASS_REGULAR_EXPRESSION "--seed [0-9]+: promise 3: the peer gave up"
+                         FAIL_REGULAR_EXPRESSION "--seed [0-9]+: (promise [124]|invariant|calls)")
+  elseif(scenario MATCHES "/open/[^/]*$")
+    add_test(${run} --schedules 2000)
+    set_tests_properties(simulation.${name} PROPERTIES LABELS nosan
+                         PASS_REGULAR_EXPRESSION "--seed [0-9]+: open bug"
+                         FAIL_REGULAR_EXPRESSION "--seed [0-9]+: (promise|invariant|calls|liveness|pace)")
   elseif(scenario MATCHES "/rare/[^/]*$")
-    add_test(${run} --schedules 50000)
+    add_test(${run} --schedules 50000 ${open_bugs})
     set_tests_properties(simulation.${name} PROPERTIES LABELS nosan)
   else()
-    add_test(${run} --schedules 2000)
+    add_test(${run} --schedules 2000 ${open_bugs})
   endif()
 endforeach()
 

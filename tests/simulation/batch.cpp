@@ -12,6 +12,13 @@ std::string kind_of(const std::string& message) {
   return std::regex_replace(message, number, "");
 }
 
+void check_for_open_bug(const Batch& batch, Ending ending) {
+  const Budget& budget = kBudgets.at(static_cast<std::size_t>(ending));
+  if (!budget.open_bug.empty() && std::ranges::count(batch.expected, budget.open_bug) == 0) {
+    throw Violation("open bug {}: {}", budget.open_bug, budget.name);
+  }
+}
+
 Tally run(const Batch& batch) {
   Tally tally;
   std::mutex mutex;
@@ -20,6 +27,7 @@ Tally run(const Batch& batch) {
     Simulation simulation(batch.scenario ? *batch.scenario : Scenario::draw(seed), seed, false);
     try {
       const Outcome outcome = simulation.run();
+      check_for_open_bug(batch, outcome.ending);
       const std::scoped_lock lock(mutex);
       ++tally.endings.at(static_cast<std::size_t>(outcome.ending));
       tally.faults += outcome.faults;

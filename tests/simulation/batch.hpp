@@ -12,8 +12,9 @@ struct Batch {
   std::uint64_t first = 1;
   std::uint64_t schedules = 100'000;
   unsigned threads = 4;
-  std::optional<std::string> until;  // Stops at a failure whose kind starts with this.
-  bool lists = false;                // Prints every failure.
+  std::optional<std::string> until;   // Stops at a failure whose kind starts with this.
+  std::vector<std::string> expected;  // The open bugs that are counted, and are no failures.
+  bool lists = false;                 // Prints every failure.
 };
 
 struct Failures {
@@ -30,6 +31,8 @@ struct Tally {
   std::map<std::string, Failures> failures;  // By kind.
 };
 
+// Throws a Violation if the ending is an open bug that the batch does not expect.
+void check_for_open_bug(const Batch& batch, Ending ending);
 // A failure's message without its numbers.
 std::string kind_of(const std::string& message);
 Tally run(const Batch& batch);

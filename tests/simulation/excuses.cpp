@@ -38,12 +38,15 @@ void Excuses::allow_reset(Ending ending, Time grace) {
 
 std::optional<Ending> Excuses::excuse_for_reset() const {
   const Time now = scheduler_.now();
+  std::optional<Ending> open_bug;
   for (const Reset& reset : resets_) {
-    if (now <= reset.until) return reset.ending;
+    if (now > reset.until) continue;
+    if (reset.ending != Ending::silent_peer_hangs) return reset.ending;
+    open_bug = reset.ending;
   }
   const bool was_away_too_long = away_for_ > kPromisedOutage && now - served_at_ >= kHold - kSecond;
   if (was_away_too_long && now <= faults_end_at_ + 3 * kSecond) return Ending::hold_expired;
-  return std::nullopt;
+  return open_bug;
 }
 
 void Excuses::on_wire(const Packet& packet) {
@@ -74,9 +77,9 @@ void Excuses::note_tries(Tries& tries, int count) {
     } else if (tries.hindrance) {
       tries.any_hindrance = tries.hindrance;
     }
-    if (!tries.hindrance && !tries.was_too_early) ++tries.fair;
+    if (!tries.hindrance) ++tries.fair;
     giving_up_ = tries.fair > 1 ? std::nullopt : tries.any_hindrance;
-    tries.was_too_early = false;
+    lacks_one_answer_ = tries.fair == 2 && tries.any_hindrance;
     if (lost_at_ != scheduler_.now()) tries.hindrance.reset();
   }
   tries.count = count;
@@ -88,7 +91,7 @@ std::optional<Ending> Excuses::hindrance() const {
   // It takes a zero window only from a new SEQ, and our output has filled its own window.
   const bool is_deaf = scenario_.peer.window_rule == WindowRule::by_wl1 &&
                        output_sent_ >= peer_.received() + peer_.window();
-  return is_deaf ? std::optional(Ending::own_window_shut) : std::nullopt;
+  return is_deaf ? std::optional(Ending::strict_peer_gives_up) : std::nullopt;
 }
 
 Ending Excuses::judge_peer_failure() const {
@@ -107,6 +110,12 @@ Ending Excuses::judge_peer_failure() const {
   }
   const bool is_impatient = stack.retries <= 5 || stack.keep_alive != 0;
   if (is_impatient && giving_up_) return *giving_up_;
+  // A table took its entry, and with it the answer to one try. No record is there to make up for
+  // it.
+  if (is_impatient && lacks_one_answer_ &&
+      std::ranges::count(resets_, Ending::silent_peer_hangs, &Reset::ending) != 0) {
+    return Ending::unaccepted_peer_gives_up;
+  }
   throw Violation("promise 3: the peer gave up{}", allows_any_reset() ? " before its reset" : "");
 }
 

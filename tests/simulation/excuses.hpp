@@ -20,20 +20,23 @@ enum class Ending : std::uint8_t {
   store_replaced,
   record_lost,
   table_lost_without_version,
-  unknown_to_host,
   hold_expired,
   late_fin,
   // The peer gives up.
   packets_lost,
   nobody_running,
-  own_window_shut,
   fin_limit,
+  // These are no excuses. Each is an open bug, and fails the run unless that expects it.
+  silent_peer_hangs,
+  strict_peer_gives_up,
+  unaccepted_peer_gives_up,
 };
 
 struct Budget {
   std::string_view name;
   int per_million;  // Of the drawn schedules. Without it, a filter that resets everything would
                     // pass.
+  std::string_view open_bug = {};
 };
 
 constexpr auto kBudgets = std::to_array<Budget>({
@@ -44,14 +47,15 @@ constexpr auto kBudgets = std::to_array<Budget>({
     {"rebooted", 15'000},
     {"store_replaced", 57'000},
     {"record_lost", 15'000},
-    {"table_lost_without_version", 30'000},
-    {"unknown_to_host", 50'000},
+    {"table_lost_without_version", 74'000},
     {"hold_expired", 4200},
     {"late_fin", 60},
     {"packets_lost", 2900},
     {"nobody_running", 1000},
-    {"own_window_shut", 30},
     {"fin_limit", 250},
+    {"silent_peer_hangs", 750, "K44"},
+    {"strict_peer_gives_up", 20, "K45"},
+    {"unaccepted_peer_gives_up", 2, "K41"},
 });
 
 class Excuses {
@@ -64,8 +68,6 @@ class Excuses {
   void application_away(Time duration);
   void nobody_runs_until(Time time) { nobody_until_ = std::max(nobody_until_, time); }
   void packet_lost();  // Or it will come so late that it might as well be.
-  // That excuses nothing, but no answer was possible either.
-  void arrives_before_refill() { strikes_.was_too_early = unanswered_.was_too_early = true; }
   // A first RST may come until `grace` after the faults have passed.
   void allow_reset(Ending ending, Time grace);
   // The session has come through its faults, so they excuse no reset from now on.
@@ -95,7 +97,6 @@ class Excuses {
   struct Tries {
     int count = 0;
     std::optional<Ending> hindrance;  // Since the last one.
-    bool was_too_early = false;
     std::optional<Ending> any_hindrance;
     int fair = 0;  // Those that got through, the first transmission included.
   };
@@ -124,6 +125,7 @@ class Excuses {
   Tries strikes_;     // Retransmissions into an open window.
   Tries unanswered_;  // Those behind a shut one, probes and keep-alives.
   std::optional<Ending> giving_up_;
+  bool lacks_one_answer_ = false;  // With one more of its tries hindered, it could give up.
 };
 
 }  // namespace holdfast::simulation

@@ -83,11 +83,18 @@ void Simulation::reboot(Time duration) {
   ++outcome_.tables_lost;
 }
 
-// With no entry, no record and no ticket, the host cannot know of a peer until that speaks.
+// With no entry, no record and no ticket, the host cannot know of a peer until that speaks. It
+// is owed its RST when the hold would have ended. A silent one gets none, which is an open bug, and
+// it is made to speak so that the rest of the run is still checked.
 void Simulation::note_unknown_session() {
   const bool has_ticket = application_.saved().ticket && application_.state() != State::done;
   if (outcome_.tables_lost == 0 || host_.filter().entry() || host_.record() || has_ticket) return;
-  excuses_.allow_reset(Ending::unknown_to_host, 3 * kHold);
+  if (host_.has_rebooted()) {
+    excuses_.allow_reset(Ending::rebooted, kAfterHold);
+  } else if (application_.state() != State::done) {
+    excuses_.allow_reset(Ending::table_lost_without_version, kAfterHold);
+  }
+  excuses_.allow_reset(Ending::silent_peer_hangs, 3 * kHold);
   speaks_at_ = scheduler_.now() + 2 * kHold;
 }
 

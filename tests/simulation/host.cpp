@@ -147,13 +147,19 @@ void Host::reboot(Time duration) {
   lose_table(daemon_back_at_);
 }
 
+void Host::note_missed(const Packet& packet) {
+  if (!has_daemon()) return;
+  if (packet.rst) missed_ = 0;
+  if (packet.span() != 0 && !missed_) missed_ = protocol::kIfHeld;
+}
+
 void Host::refill() {
   const Reason ended = record_ ? record_->state.ended : Reason::none;
   if (ended == Reason::reset_by_peer) record_.reset();
   if (record_) {
-    Request request =
-        request_for(record_->ticket, record_->progress,
-                    control::is_unsaved(record_->state) ? protocol::kFresh : 0, scheduler_.now());
+    const int flags = (record_->state.versioned ? protocol::kVersioned : 0) |
+                      (control::is_unsaved(record_->state) ? protocol::kFresh : 0);
+    Request request = request_for(record_->ticket, record_->progress, flags, scheduler_.now());
     request.detail.seq_bands = record_->seq_bands;
     filter_.call(Filter::kDaemon, Op::refill, request);
     if (ended == Reason::none) filter_.deposit_lost_copy();
@@ -161,6 +167,11 @@ void Host::refill() {
     if (ended != Reason::none) filter_.call(Filter::kDaemon, Op::reset, request);
   }
   filter_.end_refill();
+  const std::optional<Entry> entry = filter_.entry();
+  if (const auto flags = std::exchange(missed_, std::nullopt); flags && entry) {
+    Request request{.call = {.flags = *flags, .id = entry->facts.id}};
+    filter_.call(Filter::kDaemon, Op::answer, request);
+  }
   wiring_.wake_application();
 }
 

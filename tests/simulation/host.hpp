@@ -41,6 +41,9 @@ class Host final : private Hooks {
   std::optional<Record>& record() { return record_; }
   void end_record(Reason reason);
 
+  // The peer's segment has come before the refill, and the daemon answers it afterwards.
+  void note_missed(const Packet& packet);
+
   // Faults.
   void stop_daemon(Time duration);
   void lose_table(Time refilled_at);
@@ -78,6 +81,7 @@ class Host final : private Hooks {
   std::uint64_t owner_ = 0;
   Bytes output_sent_ = 0;
   Bytes socket_sent_ = 0;  // The end of what the filter has taken from the present socket.
+  std::optional<std::uint16_t> missed_;  // The flags of the call that answers such a segment.
   bool listening_ = false;
   bool has_rebooted_ = false;
   Time daemon_back_at_ = 0;

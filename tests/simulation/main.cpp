@@ -19,9 +19,10 @@ bool report(const Batch& batch, const Tally& tally) {
     const auto count = static_cast<double>(tally.endings.at(i));
     const double budget = kBudgets.at(i).per_million * 1e-6 * static_cast<double>(batch.schedules);
     const bool is_over = !batch.scenario && count > budget + 4 * std::sqrt(budget) + 2;
+    const std::string_view bug = kBudgets.at(i).open_bug;
     if (count != 0)
-      fmt::print("{:>10} {}{}\n", count, kBudgets.at(i).name,
-                 is_over ? ": FAILED, over budget" : "");
+      fmt::print("{:>10} {}{}{}{}\n", count, kBudgets.at(i).name, bug.empty() ? "" : ": open bug ",
+                 bug, is_over ? ": FAILED, over budget" : "");
     is_good = is_good && !is_over;
   }
   for (const auto& [_, failures] : tally.failures) {
@@ -42,6 +43,7 @@ bool replay(Batch batch, bool shrinks) {
   fmt::print("{}with seed {}\n", scenario.text(), batch.first);
   try {
     const Ending ending = Simulation(scenario, batch.first, true).run().ending;
+    check_for_open_bug(batch, ending);
     fmt::print("{}\n", kBudgets.at(static_cast<std::size_t>(ending)).name);
     return true;
   } catch (const Violation& violation) {
@@ -67,6 +69,8 @@ int run_command(int argc, char** argv) {
   app.add_option("--threads", batch.threads)->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--until", batch.until,
                  "Stop at the first failure whose message starts with this");
+  app.add_option("--expect", batch.expected, "Open bugs to count, and not to fail on")
+      ->delimiter(',');
   app.add_flag("--list", batch.lists, "Print every failure, not one of each kind");
   CLI11_PARSE(app, argc, argv);
 

@@ -19,7 +19,8 @@ function(plant name message header from to)
   target_link_libraries(mutant_${name} PRIVATE simulation_models)
   set_target_properties(mutant_${name} PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${folder} EXPORT_COMPILE_COMMANDS OFF)
-  add_test(NAME simulation.catches_${name} COMMAND mutant_${name} --threads 1 --until ${message})
+  add_test(NAME simulation.catches_${name} COMMAND mutant_${name} --threads 1 ${open_bugs}
+           --until ${message})
   set_tests_properties(simulation.catches_${name} PROPERTIES
     PASS_REGULAR_EXPRESSION "--seed [0-9]+: ${message}" LABELS nosan TIMEOUT 120)
 endfunction()

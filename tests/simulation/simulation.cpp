@@ -82,7 +82,7 @@ void Simulation::flush_peer() {
     travel([this, packet] {
       if (packet.data.length != 0) storms_.data_arrives();
       if (!host_.filter().is_refilled()) {
-        excuses_.arrives_before_refill();
+        host_.note_missed(packet);
         waits_for_peers_timers_ = true;
       }
       host_.filter().ingress(packet);

@@ -198,3 +198,15 @@ def test_an_old_copy_of_the_store_reverses_no_payment_that_was_approved_since(ri
     (rig.dir / "copy").rename(rig.dir / "store")
     switch = start_switch(rig)
     wait_until(lambda: "payment good is open in an old copy" in switch.output(), "the report")
+
+
+def test_an_id_that_is_under_way_is_declined_to_another_terminal(rig):
+    issuer, _, [first, second] = open_switch(rig, 2)
+    issuer.answers.clear()
+    first.say("pay same")
+    wait_until(lambda: issuer.seen["debit"]["same"], "the debit")
+    second.say("pay same")
+    assert second.hear() == "declined same"
+    issuer.answers.set()
+    assert first.hear() == "approved same"
+    assert debits_of(issuer) == {"same": 1}

@@ -18,7 +18,7 @@ add_library(holdfast-test-slow-exit MODULE slow_exit.cpp)
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 holdfast_add_pytest(FILES test_callbacks.py)
 holdfast_add_pytest(JOBS 4 FILES test_clients.py test_gateway.py test_nonces.py test_trust.py
-                               test_upstreams.py)
+                               test_upstreams.py test_blinding.py)
 # An ordinary interpreter cannot load a sanitized library.
 holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_endings.py test_python.py)
 if(HOLDFAST_JAVA)

@@ -24,12 +24,13 @@ def _alternative(text):
 
 
 class Authority:
-    def __init__(self, folder, name="authority"):
+    def __init__(self, folder, name="authority", above=None):
         self._folder, self._name = folder, name
         self._key = ec.generate_private_key(ec.SECP256R1())
         self._issued = 0
         self.file = folder / f"{name}.pem"
-        self.file.write_bytes(self._sign(name, self._key, x509.BasicConstraints(True, None), DAY))
+        self.file.write_bytes(
+            (above or self)._sign(name, self._key, x509.BasicConstraints(True, None), DAY))
 
     def _sign(self, subject, key, extension, lifetime, purpose=None):
         now = datetime.datetime.now(datetime.timezone.utc)
@@ -50,14 +51,15 @@ class Authority:
         return (x509.CertificateRevocationListBuilder(_name(self._name), now - DAY, now + DAY)
                 .add_revoked_certificate(entry).sign(self._key, hashes.SHA256()).public_bytes(PEM))
 
-    def issue(self, *names, kind="ec", lifetime=DAY, purpose=None):
+    def issue(self, *names, kind="ec", lifetime=DAY, purpose=None, subject="subject"):
         """The files of a certificate for those DNS names or IP addresses, and of its key."""
         key = (ec.generate_private_key(ec.SECP256R1()) if kind == "ec"
                else rsa.generate_private_key(65537, 2048))
         self._issued += 1
         files = [self._folder / f"{self._name}-{self._issued}.{end}" for end in ("pem", "key")]
-        alternatives = x509.SubjectAlternativeName(list(map(_alternative, names)))
-        files[0].write_bytes(self._sign("subject", key, alternatives, lifetime, purpose))
+        extension = (x509.SubjectAlternativeName(list(map(_alternative, names))) if names
+                     else x509.BasicConstraints(False, None))
+        files[0].write_bytes(self._sign(subject, key, extension, lifetime, purpose))
         files[1].write_bytes(key.private_bytes(PEM, serialization.PrivateFormat.PKCS8,
                                                serialization.NoEncryption()))
         return tuple(map(str, files))

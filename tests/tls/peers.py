@@ -82,9 +82,11 @@ class Peer:
         self.close_notify()
         self.tcp.shutdown(how)
 
+    def unacknowledged(self):
+        return fcntl.ioctl(self.tcp, termios.TIOCOUTQ, bytes(4)) != bytes(4)
+
     def wait_acknowledged(self):
-        wait_until(lambda: fcntl.ioctl(self.tcp, termios.TIOCOUTQ, bytes(4)) == bytes(4),
-                   "the acknowledgment")
+        wait_until(lambda: not self.unacknowledged(), "the acknowledgment")
 
     def say(self, line):
         self.sendall(line.encode() + b"\n")

@@ -70,7 +70,7 @@ def test_sessions_in_every_state_survive_kills(rig, site, version):
 @pytest.mark.parametrize("kind", ["ec", "rsa"])
 def test_each_cipher_of_tls_1_2_survives(site, kind):
     site.identity = site.authority.issue(HOST, kind=kind)
-    gateway = site.start_gateway("--tls-policy", "default_tls13")
+    gateway = site.start_gateway("--tls-policy", "20240503")
     terminals = [site.terminal("1.2", ciphers=each) for each in ("AES128+AESGCM", "AES256+AESGCM",
                  "CHACHA20", "AES128+SHA256:!AESGCM", "AES256+SHA384:!AESGCM")]
     assert len({each.socket.tls.cipher()[0] for each in terminals}) == 5

@@ -1,10 +1,15 @@
 """TLS through the C interface, from Python: Streams, and a server's options."""
 import ctypes
+import hashlib
 import os
+import re
 import select
 import socket
+import ssl
 import struct
+import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -44,11 +49,15 @@ def pump_until(stream, condition):
     wait_until(turn)
 
 
+def accept_from(site, owner, listener, version="1.3"):
+    peer = site.peer(version)
+    session = wait_until(lambda: owner.accept(listener))[0]
+    return peer, holdfast.Stream(session, tls=holdfast.Tls.server(*site.identity), tls_keys=[KEY])
+
+
 def accept(site, owner, version="1.3"):
     with owner.listen(endpoint(HOST)) as listener:
-        peer = site.peer(version)
-        session = wait_until(lambda: owner.accept(listener))[0]
-    return peer, holdfast.Stream(session, tls=holdfast.Tls.server(*site.identity), tls_keys=[KEY])
+        return accept_from(site, owner, listener, version)
 
 
 def shake_hands(peer, stream):
@@ -90,8 +99,9 @@ def test_a_stream_survives_with_no_nonce_used_twice(rig, site, version):
 
 
 def test_forwarded_output_waits_for_the_snapshot_that_has_close_notify(site):
-    with holdfast.Owner("gateway", 1) as owner:
-        (peer, source), (far, onward) = pairs = [accept(site, owner) for _ in range(2)]
+    with holdfast.Owner("gateway", 1) as owner, owner.listen(endpoint(HOST)) as listener:
+        pairs = [accept_from(site, owner, listener) for _ in range(2)]
+        (peer, source), (far, onward) = pairs
         for pair in pairs:
             shake_hands(*pair)
         peer.close_notify()
@@ -103,6 +113,23 @@ def test_forwarded_output_waits_for_the_snapshot_that_has_close_notify(site):
         source.confirm(ended.version)
         onward.pump()
         assert far.hear() == "batch complete"
+
+
+def test_a_waiting_message_is_given_although_a_later_record_is_bad(site, version):
+    lines = holdfast.Framing.delimiter(b"\n")
+    with holdfast.Owner("gateway", 1) as owner:
+        peer, stream = accept(site, owner, version)
+        shake_hands(peer, stream)
+        peer.say("pay")
+        pump_until(stream, lambda: stream.message(lines))
+        peer.tcp.sendall(peer.records(b"forged payment\n")[:-16] + bytes(16))
+        pump_until(stream, lambda: stream.error)
+        assert stream.error.status is holdfast.Status.TLS_FAILED
+        assert stream.message(lines).body == b"pay"
+        stream.send(b"ok\n")
+        stream.consume(4)
+        save(stream)
+        assert stream.input == b""
 
 
 def test_a_row_needs_its_key_and_its_own_tls_state(site):
@@ -195,3 +222,118 @@ def test_steps_are_in_clear_text_and_so_is_what_was_never_acknowledged(rig, site
             peer.tcp.close()
         with take(steps, holdfast.StepKind.CLOSED) as step:
             assert list(step.unacknowledged) == [b"lost\n"]
+
+
+def test_a_stream_delays_the_reset_for_a_bad_cbc_record_and_is_woken_for_it(site):
+    tls = holdfast.Tls.server(*site.identity, policy="20240503")
+    with holdfast.Owner("gateway", 1) as owner, owner.listen(endpoint(HOST)) as listener:
+        peer = site.peer("1.2", ciphers="ECDHE-ECDSA-AES128-SHA256")
+        [session] = wait_until(lambda: owner.accept(listener))
+        stream = holdfast.Stream(session, tls=tls, tls_keys=[KEY])
+        shake_hands(peer, stream)
+        start = time.monotonic()
+        peer.tcp.sendall(peer.records(b"pay") + peer.records(b"payment")[:-16] + bytes(16))
+        while not stream.error:
+            assert select.select([stream.event_fd()], [], [], 45)[0]
+            stream.pump()
+            if request := stream.input:
+                stream.consume(len(request))
+                stream.send(b"ok")
+            if stream.changed:
+                save(stream)
+        assert time.monotonic() - start >= 9
+        assert stream.error.status is holdfast.Status.TLS_FAILED
+        expect_reset(peer.tcp)
+
+
+def test_a_peer_that_resets_during_that_delay_ends_it(site):
+    tls = holdfast.Tls.server(*site.identity, policy="20240503")
+    with holdfast.Owner("gateway", 1) as owner, owner.listen(endpoint(HOST)) as listener:
+        peer = site.peer("1.2", ciphers="ECDHE-ECDSA-AES128-SHA256")
+        [session] = wait_until(lambda: owner.accept(listener))
+        with holdfast.Stream(session, tls=tls, tls_keys=[KEY]) as stream:
+            shake_hands(peer, stream)
+            peer.tcp.sendall(peer.records(b"pay") + peer.records(b"payment")[:-16] + bytes(16))
+            pump_until(stream, lambda: stream.input)
+            peer.tcp.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            peer.tcp.close()
+            for _ in range(20):
+                if not stream.error:
+                    assert select.select([stream], [], [], 20)[0]
+                    stream.pump()
+            assert stream.error.status is holdfast.Status.TLS_FAILED
+
+
+def test_a_closed_step_lists_what_was_sent_during_that_delay(rig, site):
+    options = holdfast.ServerOptions(
+        listen=endpoint(HOST), directory=rig.dir / "store", store_key=site.store_key,
+        tls=holdfast.Tls.server(*site.identity, policy="20240503"),
+        framing=holdfast.Framing.delimiter(b"\n"))
+    with holdfast.Steps(options) as steps:
+        peer = site.peer("1.2", ciphers="ECDHE-ECDSA-AES128-SHA256").shake_hands()
+        assert steps.next(20).commit()
+        peer.tcp.sendall(peer.records(b"pay\n") + peer.records(b"payment\n")[:-16] + bytes(16))
+        assert steps.next(20).reply(b"approved\n")
+        peer.tcp.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        assert not select.select([peer.tcp], [], [], 1)[0]
+        peer.tcp.close()
+        with steps.next(45) as closed:
+            assert closed.unacknowledged == [b"approved\n"]
+
+
+DUMPS = """
+import ctypes, sys
+ctypes.CDLL(sys.argv[1])
+import holdfast
+PR_GET_DUMPABLE = 3
+before = ctypes.CDLL(None).prctl(PR_GET_DUMPABLE)
+holdfast.Tls.server(*sys.argv[2:])
+print(before, ctypes.CDLL(None).prctl(PR_GET_DUMPABLE))
+"""
+
+
+def test_a_process_that_has_tls_secrets_dumps_no_core(site):
+    said = subprocess.check_output(
+        [sys.executable, "-B", "-c", DUMPS, Path(program("../lib"), "libholdfast.so.0"),
+         *site.identity], cwd=Path(holdfast.__file__).parents[1], text=True)
+    assert said == "1 0\n"
+
+
+def flags_of_mappings_with(secret, pid):
+    mappings = re.findall(r"^(\w+)-(\w+) (....) .*?^Anonymous: +(\d+).*?^VmFlags: (.*?)$",
+                          Path(f"/proc/{pid}/smaps").read_text(), re.M | re.S)
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        for start, end, access, anonymous_kib, flags in mappings:
+            if access == "rw-p" and int(anonymous_kib):
+                at = int(start, 16)
+                if secret in os.pread(memory.fileno(), int(end, 16) - at, at):
+                    yield flags.split()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="K17: TLS secrets lie in memory that can be swapped")
+def test_a_sessions_secrets_cannot_be_swapped(site):
+    gateway = site.start_gateway()
+    site.terminal("1.3")
+    secret = re.search(r"^SERVER_TRAFFIC_SECRET_0 \w+ (\w+)", site.key_log.read_text(), re.M)[1]
+    [worker] = gateway.children()
+    gateway.freeze()  # So that its mappings stay as they are.
+    found = list(flags_of_mappings_with(bytes.fromhex(secret), worker))
+    assert found
+    if not all("lo" in flags for flags in found):
+        pytest.fail("the secret is in a mapping that is not locked")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="K14: the application is not told which certificate came")
+def test_the_application_can_tell_which_client_it_has(site):
+    tls = holdfast.Tls.server(*site.identity, authorities=site.authority.file)
+    identity = site.authority.issue("till-7.example")
+    certificate = ssl.PEM_cert_to_DER_cert(Path(identity[0]).read_text())
+    with holdfast.Owner("gateway", 1) as owner, owner.listen(endpoint(HOST)) as listener:
+        peer = site.peer(identity=identity)
+        [session] = wait_until(lambda: owner.accept(listener))
+        with holdfast.Stream(session, tls=tls, tls_keys=[KEY]) as stream:
+            shake_hands(peer, stream)
+            shown = [getattr(stream, name) for name in dir(stream) if not name.startswith("_")]
+    assert hashlib.sha256(certificate).digest() in shown or "till-7.example" in repr(shown)

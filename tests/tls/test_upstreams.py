@@ -69,7 +69,7 @@ def test_the_certificate_is_verified(rig, site, listener, name, right, wrong):
     refused = [*map(site.authority.issue, wrong), site.authority.issue(right, lifetime=-DAY),
                Authority(rig.dir, "stranger").issue(right),
                site.authority.issue(right, purpose=x509.ExtendedKeyUsageOID.CLIENT_AUTH),
-               site.authority.issue(right)]
+               site.authority.issue(subject=TERMINAL), site.authority.issue(right)]
     trusted = rig.dir / "trusted.pem"
     trusted.write_bytes(site.authority.file.read_bytes() + site.authority.revoke(refused[-1][0]))
     site.start_testbed(site.UPSTREAM, client_authorities=trusted, client_server_name=name)
@@ -77,6 +77,15 @@ def test_the_certificate_is_verified(rig, site, listener, name, right, wrong):
         with pytest.raises(ConnectionResetError):
             accept(listener, identity).shake_hands()
     assert accept(listener, site.authority.issue(right)).shake_hands().ask("count") == "1"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="U41: a certificate with no alternative names passes by its common name")
+def test_a_common_name_alone_is_not_the_servers_name(site, listener):
+    site.start_testbed(site.UPSTREAM, client_authorities=site.authority.file,
+                       client_server_name="issuer.example")
+    with pytest.raises(ConnectionResetError):
+        accept(listener, site.authority.issue(subject="issuer.example")).shake_hands().ask("count")
 
 
 def test_by_default_only_the_systems_authorities_are_trusted(site, listener):

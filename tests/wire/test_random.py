@@ -119,6 +119,7 @@ def verify_unless_timer_is_inflated(talk):
         if not (only_input_is_late and (was_inflated or has_inflated_timer(talk.peer))):
             raise
         take_lost_input(talk)
+        wait_until(lambda: talk.trace().acknowledged() >= talk.committed, "the last commit's ACK")
         talk.trace().assert_no_ack_past(talk.session.progress()[0])
         talk.trace().assert_only_stalled()
         return False
@@ -155,3 +156,4 @@ def test_a_random_walk_keeps_the_promises(rig, seed):
             in_time.append(verify_unless_timer_is_inflated(talk))
     if not all(in_time):
         pytest.xfail("N13: the peer takes a late commit for a round trip, and sets its timer by it")
+    assert all(in_time)  # With --runxfail, that call returns.

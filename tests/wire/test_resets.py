@@ -1,8 +1,13 @@
 """Only an exact reset ends a session, and a session that is lost gets an exact one."""
+import select
+import socket
+
 import pytest
 
-from harness import LEGACY, Offer, PuppetError, ScriptedPeer, Stage, pattern, wait_until
-from support import answer, carries_on, say, spliced
+from harness import (HOST, LEGACY, PORT, TERMINAL, Offer, PuppetError, ScriptedPeer, Stage, pattern,
+                     wait_until)
+from harness.stage import Conversation
+from support import answer, carries_on, reset_by, say, spliced
 
 WHEN = pytest.mark.parametrize("held", [False, True], ids=["live", "held"])
 
@@ -31,10 +36,80 @@ def test_an_exact_reset_ends_the_session(tun, stage, held, waiting):
     if held:
         stage.crash()
         stage.rig.wait_status(held=1)
+    peer.attentive = False  # As behind a firewall that forgets the connection at this RST.
     peer.send(flags="R", timestamps=False)
     stage.rig.wait_status(live=0, held=0)
     with pytest.raises(PuppetError, match="reset_by_peer"):
         stage.replace(session, input=100, output_end=100)
+
+
+@WHEN
+def test_a_rst_counts_only_at_the_last_ack_while_the_peer_answers(tun, stage, held):
+    """RFC 5961 section 3. Whoever can inject data past a hole knows where the input ends."""
+    peer, session = stage.script(tun)
+    say(peer, session, 100, commit=False)
+    if held:
+        stage.crash()
+        stage.rig.wait_status(held=1)
+    peer.listen()
+    peer.inject(peer.segment(seq=100, flags="R"))
+    peer.expect(ack=0)
+    peer.inject(peer.segment(b"x", seq=5000))
+    peer.inject(peer.segment(seq=5001, flags="R"))
+    peer.listen(5)  # A silent peer would be given up by then.
+    assert stage.rig.status()["held" if held else "live"] == 1
+    session = stage.replace(session)
+    assert session.read(100) == pattern(0, 100)
+    carries_on(peer, session)
+
+
+@WHEN
+def test_an_abort_with_uncommitted_input_ends_the_session(rig, stage, held):
+    talk = stage.open()
+    talk.peer_sends(100)
+    talk.app_reads(100)
+    stage.daemon.freeze()  # The challenge ACK alone has to do it.
+    if held:
+        stage.crash()
+    reset_by(talk.peer)
+    wait_until(lambda: [each.seq for each in talk.trace().from_peer if "R" in each.flags]
+               == [100, 0], "a RST at our ACK")
+    stage.daemon.thaw()
+    rig.wait_status(live=0, held=0)
+
+
+@pytest.mark.parametrize("when", ["refilled", "resumed"])
+def test_a_blind_ack_after_a_table_loss_is_survived(rig, tun, stage, when):
+    peer, session = stage.script(tun)
+    carries_on(peer, session)
+    stage.crash()
+    peer.attentive = False
+    rig.drop_state()
+    if when == "resumed":
+        session = stage.replace(session, input=100, output_begin=100, output_end=100)
+    peer.inject(peer.segment(seq=30_000, ack=2**30))
+    peer.listen()
+    peer.attentive = True
+    if when == "refilled":
+        session = stage.replace(session, input=100, output_begin=100, output_end=100)
+    say(peer, session, 100)
+    answer(peer, session, 100)
+
+
+def test_a_lost_connection_from_an_earlier_sessions_port_is_reset_in_the_outage(rig, stage):
+    other, earlier = stage.open(), stage.open(source_port=5000)
+    for each in (other, earlier):
+        each.exchange()
+    stage.crash()
+    rig.wait_status(held=2)
+    stage.daemon.kill()  # So that the record does not learn of the peer's RST.
+    reset_by(earlier.peer)
+    peer = rig.connect(source_port=5000)
+    rig.net.replace_host()
+    rig.start_daemon()
+    rig.net.host_up()
+    peer.sendall(b"hello")
+    assert select.select([peer], [], [], 3)[0], "no RST"
 
 
 @WHEN
@@ -141,7 +216,7 @@ def test_a_lost_session_is_reset_even_if_the_first_reset_is_lost(rig, tap, activ
     if loss == "daemon-dead":  # Nobody waits for the session, so the filter ends its hold alone.
         peer.listen(3)
         peer.send(seq=99)
-    if loss in ("hold-expired", "daemon-dead"):
+    if loss != "abandoned":
         peer.expect("R")
     peer.listen(4)  # The timer's own repeats of the reset end with the hold time.
 
@@ -165,3 +240,55 @@ def test_a_silent_peer_is_reset_wherever_its_ack_stands(rig, tun, acknowledged):
     peer.stream += pattern(100, acknowledged)
     peer.rcv_nxt, peer.attentive = acknowledged, True
     wait_until(lambda: peer.was_reset, "an exact reset")
+
+
+@pytest.mark.parametrize("timestamps", [1, 0], ids=["modern", "legacy"])
+def test_a_peer_that_is_dialling_from_its_old_port_connects_after_a_reboot(rig, timestamps):
+    """The SYN that looks for the old peer makes a simultaneous open with the new one."""
+    rig.net.terminal.sysctl("ipv4.tcp_timestamps", timestamps)
+    stage = Stage(rig)
+    talk = stage.open(source_port=5000)
+    talk.exchange()
+    stage.daemon.kill()
+    stage.crash()
+    rig.net.replace_host()
+    reset_by(talk.peer)
+    (rig.dir / "control.sock.gateway.records").unlink()
+    rig.start_daemon()
+    rig.net.host_up()
+    stage.app, peer = rig.start_puppet(), rig.net.terminal.open_socket()
+    peer.bind((TERMINAL, 5000))
+    peer.setblocking(False)
+    with rig.net.dropping("iifname to-terminal tcp flags == syn"):
+        peer.connect_ex((HOST, PORT))
+        with pytest.raises(PuppetError, match="rebooted"):
+            talk.resume(stage.app)
+        assert select.select([], [peer], [], 10)[1]
+    assert peer.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
+    talk = Conversation(peer, stage.app.accept(), None)
+    talk.exchange(100_000, 100_000, timeout=5)
+    stage.crash()
+    talk.resume(rig.start_puppet())
+    talk.exchange()
+
+
+@pytest.mark.parametrize("aborted", [True, False], ids=["aborted", "forged"])
+def test_syns_check_a_doubtful_reset_while_the_daemon_is_away(tun, stage, aborted):
+    """The peer's firewall has forgotten the old connection, and passes only a SYN-ACK."""
+    old_peer, old = stage.script(tun)
+    say(old_peer, old, 100, commit=False)
+    stage.daemon.kill()
+    if aborted:
+        old_peer.power_off()
+    old_peer.inject(old_peer.segment(seq=100, flags="R", timestamps=False))
+    peer = ScriptedPeer(tun, stage.address, Offer(isn=2**30, first_timestamp=5000))
+    if aborted:
+        wait_until(lambda: peer.send_syn() or (peer.listen(0.5) and peer.syn_ack), "a SYN-ACK", 10)
+        peer.send(b"hello")
+        assert stage.app.accept().read(5) == b"hello"
+        return
+    for _ in range(6):
+        peer.send_syn()
+        old_peer.listen(0.5)
+    old.commit(100)
+    old_peer.expect(ack=100)

@@ -6,7 +6,6 @@
 namespace drill {
 namespace {
 
-constexpr Nanos kResumeLimit = 3 * kSecond;
 constexpr Nanos kResetMargin = 5 * kSecond;   // For resets that are paced.
 constexpr Nanos kSavingMargin = 5 * kSecond;  // For the store to note that a reply has arrived.
 constexpr Nanos kLongestRto = 120 * kSecond;
@@ -22,12 +21,6 @@ std::string_view state_lost_to(const Fault& fault, const Scenario& scenario) {
   if (fault.store == StoreOnReturn::old_copy) return "a stale store";
   const bool late = !fault.returns || fault.for_s + 1 > scenario.daemon.hold_seconds;
   return late ? "no gateway within the hold time" : "";
-}
-
-// The drill's own doing ends the fault, however long the gateway then takes.
-Nanos end_of(const Incident& incident) {
-  const bool returned = incident.mark != nullptr && incident.mark->back != 0;
-  return returned ? incident.mark->back.load() : incident.ended;
 }
 
 // How a terminal that gives up by a rule of its own behaves when nothing answers it.
@@ -57,18 +50,18 @@ Excuses::Excuses(const Scenario& scenario, const std::deque<Incident>& incidents
   using enum Excuse::For;
   for (const Incident& incident : incidents) {
     const Fault& fault = incident.fault;
-    const Nanos over = fault.returns ? end_of(incident) : kNever;
+    const Nanos over = fault.returns ? incident.over() : kNever;
     const std::string_view lost = state_lost_to(fault, scenario);
     if (scenario.resets_expected && !lost.empty()) add(lost_state, lost, incident, over);
     if (fault.kind == FaultKind::reboot) {
-      add(lost_packets, "a time-out while the host was down", incident, end_of(incident));
+      add(lost_packets, "a time-out while the host was down", incident, incident.over());
     } else if (fault.kind == FaultKind::blackout || fault.link.loss_percent >= 100) {
       add(lost_packets, "a time-out on a dead link", incident, over);
     }
     if (incident.mark != nullptr && scenario.gateway.tls != TlsVersion::none) {
       // The predecessor begins handshakes until it has gone, which can be after the new one's exec.
       add(handshake, "an unfinished TLS handshake", incident,
-          std::max(end_of(incident), incident.replaced));
+          std::max(incident.over(), incident.replaced));
     }
     if (incident.mark != nullptr || fault.stalls_disk()) {
       add(zero_window, "a user time-out behind a zero window", incident, over);
@@ -109,11 +102,11 @@ bool Excuses::charge(const Loss& loss) {
 // time again.
 Nanos Excuses::reset_deadline(const Excuse& excuse) const {
   const Nanos hold = scenario_.daemon.hold_seconds * kSecond + kResetMargin;
-  Nanos deadline = end_of(*excuse.incident) + hold;
+  Nanos deadline = excuse.incident->over() + hold;
   for (const Incident& later : incidents_) {
     if (later.began <= excuse.incident->began || later.began > deadline) continue;
     const bool anew = later.fault.loses_table || later.fault.kind == FaultKind::drop_state;
-    deadline = std::max(deadline, end_of(later) + (anew ? hold : kResetMargin));
+    deadline = std::max(deadline, later.over() + (anew ? hold : kResetMargin));
   }
   return deadline;
 }
@@ -131,7 +124,7 @@ bool Excuses::is_unchanged(const Incident& restore, const Loss& loss) const {
     const bool copies = each.fault.kind == FaultKind::copy_store || each.fault.fork;
     if (copies && each.began < restore.began) copied = each.began;
   }
-  const bool asked = loss.owed_since != 0 && loss.owed_since <= end_of(restore);
+  const bool asked = loss.owed_since != 0 && loss.owed_since <= restore.over();
   return !asked && std::max(loss.opened, loss.last_progress) + kSavingMargin < copied;
 }
 

@@ -19,6 +19,11 @@ struct Incident {
   Nanos replaced = 0;  // From when only the new gateway takes connections.
   std::optional<Nanos> all_spliced;
   std::string problem;  // Fails the run, although it breaks no promise.
+
+  // The drill's own doing ends the fault, however long the gateway then takes.
+  [[nodiscard]] Nanos over() const {
+    return mark != nullptr && mark->back != 0 ? mark->back.load() : ended;
+  }
 };
 
 }  // namespace drill

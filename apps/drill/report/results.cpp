@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "judge/long_waits.hpp"
 #include "judge/verdicts.hpp"
 #include "report/recovery.hpp"
 
@@ -76,6 +77,19 @@ void add_verdicts(Json& result, const Observations& seen) {
   }
 }
 
+void add_long_waits(Json& result, const Observations& seen) {
+  const Board& board = seen.board;
+  const LongWaits found =
+      find_long_waits(seen.scenario, seen.incidents, board.start, board.waits.listed());
+  result["long_waits"] = found.count;
+  result["longest_wait_s"] = to_seconds(found.longest);
+  if (found.longest <= LongWaits::kIntolerable) return;
+  result["problems"].push_back(
+      fmt::format("{} waited {:.1f} s with no fault in progress, for its reply at {:.1f} s",
+                  name_of(found.worst.flow, seen.scenario), to_seconds(found.longest),
+                  to_seconds(found.worst.ended - board.start)));
+}
+
 Json describe_timeline(const Observations& seen) {
   Json columns;
   for (std::size_t i = 1; i < seen.samples.size(); ++i) {
@@ -126,6 +140,7 @@ Json describe_run(const Observations& seen) {
   result["classes"] = classes;
   result["rig"]["timer_lag_p99_ms"] = to_millis(lag.quantile(0.99));
   if (seen.wire != nullptr) {
+    add_long_waits(result, seen);  // Elsewhere the drill knows neither the link nor every fault.
     result["rig"]["acks_checked"] = seen.wire->segments_checked.load();
     if (seen.wire->segments_checked == 0) {
       result["problems"].push_back("the router saw no acknowledgment to judge");

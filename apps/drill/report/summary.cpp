@@ -77,6 +77,11 @@ void print_verdicts(const Json& result) {
                     number(excuse, "at_s"), with_commas(excuse["used"]),
                     with_commas(excuse["budget"]), text(excuse, "excuse")));
   }
+  if (result.value("long_waits", 0) != 0) {
+    say(fmt::format("  {} replies took over 3 s with no fault in progress, and one took {:.1f} s",
+                    with_commas(result["long_waits"]), number(result, "longest_wait_s")),
+        kBad);
+  }
   for (const Json& problem : result["problems"]) say("  " + problem.get<std::string>(), kBad);
 }
 

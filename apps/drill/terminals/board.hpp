@@ -65,13 +65,24 @@ struct Loss {
   Nanos last_progress = 0;
 };
 
-class Losses {
+// The longest wait for a reply that is allowed once the gateway is back.
+inline constexpr Nanos kResumeLimit = 3 * kSecond;
+
+// A wait for a reply that lasted longer than that.
+struct Wait {
+  Flow flow;
+  Nanos began = 0;
+  Nanos ended = 0;
+};
+
+template <typename Entry>
+class SharedList {
  public:
-  void add(const Loss& loss) {
-    if (const std::size_t slot = count_++; slot < kRoom) list_.at(slot) = loss;
+  void add(const Entry& entry) {
+    if (const std::size_t slot = count_++; slot < kRoom) list_.at(slot) = entry;
   }
   // For when nobody adds any more.
-  [[nodiscard]] std::span<const Loss> listed() const {
+  [[nodiscard]] std::span<const Entry> listed() const {
     return std::span(list_).first(std::min<std::size_t>(count_, kRoom));
   }
   [[nodiscard]] std::int64_t unlisted() const {
@@ -81,7 +92,7 @@ class Losses {
  private:
   static constexpr std::size_t kRoom = 1 << 21;
   std::atomic<std::size_t> count_;
-  std::array<Loss, kRoom> list_;
+  std::array<Entry, kRoom> list_;
 };
 
 struct alignas(64) ClassTally {
@@ -132,7 +143,8 @@ struct Board {
   std::array<ClassTally, kMaxClasses> classes;
   std::atomic<std::size_t> mark_count;
   std::array<Mark, kMaxFaults> marks;
-  Losses losses;
+  SharedList<Loss> losses;
+  SharedList<Wait> waits;
   Counter payments;
   Examples wrong_payments;
 

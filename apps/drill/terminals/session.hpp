@@ -53,6 +53,7 @@ class Session {
   Nanos advance(Nanos time);
 
   [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] Flow flow() const { return flow_; }
   [[nodiscard]] int fd() const { return socket_.get(); }
   // When the oldest unanswered request fell, or will fall, due. kNever while the terminal is
   // between two sessions by its own choice.

@@ -22,6 +22,9 @@ Mark::Result& Stopwatch::result(const Lap& lap) const {
 void Stopwatch::update(std::size_t index) {
   const Session& session = sessions_[index];
   if (session.last_progress() > waiting_since_[index]) {
+    if (session.last_progress() - waiting_since_[index] > kResumeLimit) {
+      setting_.board.waits.add({session.flow(), waiting_since_[index], session.last_progress()});
+    }
     for (Lap& lap : laps_) {
       progressed(lap, index, session.last_progress());
       catch_up(lap, index, session.last_progress());

@@ -188,6 +188,7 @@ std::uint64_t StoreMarks::get(Mark /*kind*/) const {
   return observed_ == 0 ? owner_.store_mark() : 0;
 }
 void StoreMarks::set(Mark /*kind*/, std::uint64_t /*value*/) const {}
+std::uint64_t StoreMarks::made_at(const Ticket& /*ticket*/) { return 0; }
 std::uint64_t StoreMarks::file_id() const { return 0; }
 std::chrono::seconds StoreMarks::hold_time() const { return {}; }
 std::chrono::seconds StoreMarks::longest_hold(const Ticket& /*ticket*/) const { return {}; }

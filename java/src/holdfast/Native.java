@@ -44,7 +44,9 @@ final class Native {
   static native Step next(long steps, int timeoutMillis);
   static native Step begin(long steps, long connection);
   static native long upstream(long steps, int index);
-  static native byte[] peer(long steps, long connection);
+  static native byte[] address(long steps, long connection, boolean own);
+
+  static native long uncommitted(long steps, long connection);
   static native long[] connections(long steps);
 
   static native boolean send(long step, long connection, byte[] bytes, boolean framed);
@@ -52,6 +54,8 @@ final class Native {
   static native void endOutput(long step, long connection);
   static native void close(long step, long connection);
   static native void abort(long step, long connection);
+
+  static native void breakOff(long step, long connection);
   static native void put(long step, byte[] key, byte[] value, long dueMillis);
   static native byte[] get(long step, byte[] key, boolean take);
   /** Keys and values in turn. */

@@ -43,7 +43,7 @@ public final class Step implements AutoCloseable {
   private static final Kind[] KINDS = Kind.values();
   private static final byte[] NOTHING = {};
 
-  static { Closes.readWith(Step::closed); }
+  static { Closes.connect(Step::closed, Step::breakOff); }
 
   private final Kind kind;
   private final int status;
@@ -232,6 +232,8 @@ public final class Step implements AutoCloseable {
   public void close() {
     rollBack();
   }
+
+  private synchronized void breakOff(long of) { Native.breakOff(live(), of); }
 
   private synchronized List<Long> closed() { return List.copyOf(closed); }
 

@@ -3,6 +3,7 @@ package holdfast;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import holdfast.internal.Log;
+import holdfast.internal.Lookups;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.function.LongFunction;
 public final class Steps implements AutoCloseable {
   /** A thread that waits in native code does not see an interrupt, so it looks this often. */
   private static final int LOOK_FOR_INTERRUPT_MILLIS = 200;
+
+  static { Lookups.connect(Steps::local, Steps::uncommitted); }
 
   private final List<Long> retained = new ArrayList<>();
   /** Calls share it, and close() has it alone while it takes the handle. */
@@ -92,14 +95,7 @@ public final class Steps implements AutoCloseable {
   public long upstream(int index) { return call(0L, steps -> Native.upstream(steps, index)); }
 
   /** Null once the connection's CLOSED step is committed. */
-  public InetSocketAddress peer(long connection) {
-    byte[] bytes = call(null, steps -> Native.peer(steps, connection));
-    if (bytes == null) return null;
-    String text = new String(bytes, UTF_8);
-    int colon = text.lastIndexOf(':');
-    int port = Integer.parseInt(text.substring(colon + 1));
-    return new InetSocketAddress(text.substring(0, colon), port);  // A literal, so no look-up.
-  }
+  public InetSocketAddress peer(long connection) { return address(connection, false); }
 
   /**
    * The connections whose OPENED step is committed and whose CLOSED step is not. Null while this
@@ -130,6 +126,21 @@ public final class Steps implements AutoCloseable {
     Native.free(steps);
     retained.forEach(Native::release);
     Log.drain();
+  }
+
+  private InetSocketAddress local(long connection) { return address(connection, true); }
+
+  private long uncommitted(long connection) {
+    return call(0L, steps -> Native.uncommitted(steps, connection));
+  }
+
+  private InetSocketAddress address(long connection, boolean own) {
+    byte[] bytes = call(null, steps -> Native.address(steps, connection, own));
+    if (bytes == null) return null;
+    String text = new String(bytes, UTF_8);
+    int colon = text.lastIndexOf(':');
+    int port = Integer.parseInt(text.substring(colon + 1));
+    return new InetSocketAddress(text.substring(0, colon), port);  // A literal, so no look-up.
   }
 
   private Step nextWithin(int millis) { return call(null, steps -> Native.next(steps, millis)); }

@@ -27,6 +27,11 @@ std::string describe(const Selected& selected, const Setup& setup) {
   if (protocol::is_held(s)) {
     fmt::format_to(out, R"(,"deadline_seconds":{})", seconds(s.deadline - now()));
   }
+  if (selected.state == State::held) {
+    const bool resuming = (s.phase == Phase::armed || s.phase == Phase::connecting) &&
+                          setup.tables->is_active_owner(s.owner);
+    fmt::format_to(out, R"(,"resuming":{})", resuming);
+  }
   if (s.phase == Phase::ended) fmt::format_to(out, R"(,"reason":"{}")", name_of(s.reason));
   return line + "}\n";
 }

@@ -67,6 +67,16 @@ bool has_fallback(const Setup& setup, u8 index, const std::vector<SocketInfo>& l
   return found;
 }
 
+// The services with a new owner that has yet to listen. It may end all their sessions first.
+ServiceSet find_starting(const Setup& setup) {
+  ServiceSet starting;
+  if (!setup.tables->has("hf_starting")) return starting;
+  for (const auto& [index, service] : setup.services) {
+    starting[index] = (*setup.tables)["hf_starting"].find<Millis>(u32{index}) > now();
+  }
+  return starting;
+}
+
 }  // namespace
 
 State state_of(const Session& session, bool owner_alive) {
@@ -112,13 +122,14 @@ Census take_census(const Tables& tables, const ByService& since, const SessionVi
 void write_prospects(const Setup& setup, const Census& census, const ServiceSet& listened,
                      const std::vector<std::string>& sysctls_off) {
   const bool no_timestamps = std::ranges::count(sysctls_off, "net.ipv4.tcp_timestamps") != 0;
+  const ServiceSet starting = find_starting(setup);  // First, since a listener ends that.
   const std::vector<SocketInfo> listeners = Sockets().listeners();
   for (const auto& [index, service] : setup.services) {
     const Map& prospects = (*setup.tables)["hf_prospects"];
     const auto last = prospects.find<filter::Prospect>(u32{index}).value_or(filter::Prospect{});
     // While connections can open, only the filter knows that none has. So that is left as it is.
-    const bool may_open =
-        listened.test(index) || is_listening(service, listeners, setup.settings.mark);
+    const bool may_open = listened.test(index) || starting.test(index) ||
+                          is_listening(service, listeners, setup.settings.mark);
     const filter::Prospect next{
         census.services.at(index).awaited == 0 && (last.vacant || !may_open), !sysctls_off.empty(),
         true, has_fallback(setup, index, listeners), no_timestamps};

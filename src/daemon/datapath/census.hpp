@@ -55,6 +55,7 @@ Census take_census(const Tables& tables, const ByService& since, const SessionVi
 
 // Tells the filter which services should refuse a SYN that finds no listener. One that listened
 // before the census or listens now is not among them, since the census may have missed a session.
+// Nor is one whose new owner is about to listen.
 void write_prospects(const Setup& setup, const Census& census, const ServiceSet& listened,
                      const std::vector<std::string>& sysctls_off);
 

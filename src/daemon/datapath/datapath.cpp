@@ -111,7 +111,9 @@ void thaw(const Tables& tables) { tables.turn().write(filter::turn_of(tables.gen
 
 control::CallSocket open_call_socket() {
   for (const Link& link : list_links()) {
-    if (link.loopback && !link.up) bring_up(link);  // Calls travel over it.
+    if (!link.loopback) continue;
+    if (!link.up) bring_up(link);  // Calls travel over it.
+    set_permanent_neighbours(link, true);
   }
   return {};
 }
@@ -304,7 +306,11 @@ void Datapath::remove() {
   // Unprotected connections go on, so both guards stand down before the filter leaves.
   firewall_.remove();
   if (setup_) (*setup_->tables)["hf_guard"].put(filter::GuardSlot::detached, u64{1});
-  for (const Link& link : list_links()) uncover(link);
+  ExitGuard::leave_shared_groups();
+  for (const Link& link : list_links()) {
+    uncover(link);
+    if (link.loopback) set_permanent_neighbours(link, false);
+  }
 }
 
 }  // namespace holdfast::daemon

@@ -94,9 +94,9 @@ void Datapath::cover(Survey& found, Tidying tidying) {
   firewall_.apply(setup_->config, ignored);
   tables["hf_guard"].put(filter::GuardSlot::detached, u64{0});  // A detach may have been cut short.
   attach(found, tidying);
-  // Connections that are served unprotected may leave by the interfaces without a filter.
-  std::set<u32> exits = firewall_.serves_plain() ? ignored : std::set<u32>();
-  for (const Link& link : found.wanted) exits.insert(link.index);
+  std::map<u32, filter::Exit> exits;
+  for (const Link& link : found.ignored) exits[link.index] = filter::Exit::uncovered;
+  for (const Link& link : found.wanted) exits[link.index] = filter::Exit::covered;
   write_exits(tables, exits);
   for (const Link& link : found.ignored) uncover(link);
   covered_.clear();

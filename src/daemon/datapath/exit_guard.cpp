@@ -1,6 +1,7 @@
 #include "daemon/datapath/exit_guard.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -35,6 +36,29 @@ std::vector<u32> programs_on(int group) {
   return ids;
 }
 
+UniqueFd open_group(const std::string& group) {
+  return open_file(AT_FDCWD, "/sys/fs/cgroup" + group, O_RDONLY | O_DIRECTORY);
+}
+
+// Those of this network namespace's daemons.
+void detach_guards(int group, const std::vector<u32>& present) {
+  for (const u32 id : present) {
+    const auto earlier = Program::by_id(id);
+    if (earlier && earlier->name() == kProgram && !is_from_elsewhere(*earlier)) {
+      bpf_prog_detach2(earlier->fd(), group, BPF_CGROUP_INET_EGRESS);
+    }
+  }
+}
+
+// Whether this is the network namespace of the machine's or the container's first process. Unlike
+// that process's /proc/1/ns, these files need no privilege, and each namespace has its own.
+bool is_in_first_namespace() {
+  struct stat first{};
+  struct stat own{};
+  return stat("/proc/1/net/dev", &first) == 0 && stat("/proc/self/net/dev", &own) == 0 &&
+         first.st_ino == own.st_ino;
+}
+
 }  // namespace
 
 bool ExitGuard::cover(const Tables& tables, pid_t process) {
@@ -42,8 +66,8 @@ bool ExitGuard::cover(const Tables& tables, pid_t process) {
   const std::lock_guard lock(mutex_);
   try {
     const std::string group = group_of(std::to_string(process));
-    // The second is outside the daemon's cgroup namespace.
-    if (group_of("self").starts_with(group) || group.starts_with("/../")) return false;
+    if (group.starts_with("/../")) return false;  // It is outside the daemon's cgroup namespace.
+    if (group_of("self").starts_with(group) && !is_in_first_namespace()) return false;
     attach(tables, group);
     return true;
   } catch (const std::exception& error) {
@@ -55,32 +79,51 @@ bool ExitGuard::cover(const Tables& tables, pid_t process) {
 }
 
 void ExitGuard::attach(const Tables& tables, const std::string& group) {
-  const UniqueFd folder = open_file(AT_FDCWD, "/sys/fs/cgroup" + group, O_RDONLY | O_DIRECTORY);
+  const UniqueFd folder = open_group(group);
   const std::vector<u32> present = programs_on(folder.get());
   if (!program_) program_ = tables.load_guard(kProgram);
   if (std::ranges::count(present, program_->id()) > 0) return;
   check(bpf_prog_attach(program_->fd(), folder.get(), BPF_CGROUP_INET_EGRESS, BPF_F_ALLOW_MULTI),
         "attaching to {}", group);
-  for (const u32 id : present) {
-    const auto earlier = Program::by_id(id);
-    if (earlier && earlier->name() == kProgram && !is_from_elsewhere(*earlier)) {
-      bpf_prog_detach2(earlier->fd(), folder.get(), BPF_CGROUP_INET_EGRESS);
+  detach_guards(folder.get(), present);
+}
+
+void ExitGuard::add(const Tables& tables, int socket, filter::OwnSocket kind) {
+  tables["hf_own_sockets"].put(socket, kind);
+}
+
+void ExitGuard::leave_shared_groups() {
+  if (!is_in_first_namespace()) return;
+  try {
+    for (std::string group = group_of("self"); !group.empty();
+         group.resize(group.substr(0, group.size() - 1).rfind('/') + 1)) {
+      const UniqueFd folder = open_group(group);
+      detach_guards(folder.get(), programs_on(folder.get()));
     }
+  } catch (const std::system_error&) {
+    return;  // Then it cannot have guarded them either.
   }
 }
 
-void ExitGuard::add(const Tables& tables, int socket) { tables["hf_own_sockets"].put(socket, 1); }
+std::vector<protocol::Call> sessions_to_guard(const Tables& tables) {
+  std::vector<protocol::Call> calls;
+  tables.for_each_session([&](const filter::Entry& entry) {
+    if (!protocol::has_socket(entry.session)) return;
+    calls.push_back({.flow = entry.flow, .id = entry.session.facts.id});
+  });
+  return calls;
+}
 
-void write_exits(const Tables& tables, const std::set<u32>& interfaces) {
+void write_exits(const Tables& tables, const std::map<u32, filter::Exit>& interfaces) {
   if (!tables.has("hf_exits")) return;
   const Map& map = tables["hf_exits"];
-  std::set<u32> present;
-  map.for_each<u32, u8>([&](u32 index, u8 /*unused*/) { present.insert(index); });
-  for (const u32 index : present) {
+  std::map<u32, filter::Exit> present;
+  map.for_each<u32, filter::Exit>([&](u32 index, filter::Exit exit) { present[index] = exit; });
+  for (const auto& [index, exit] : present) {
     if (!interfaces.contains(index)) map.erase(index);
   }
-  for (const u32 index : interfaces) {
-    if (!present.contains(index)) map.put(index, u8{1});
+  for (const auto& [index, exit] : interfaces) {
+    if (present[index] != exit) map.put(index, exit);
   }
 }
 

@@ -3,21 +3,25 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <mutex>
-#include <set>
 
 #include "daemon/datapath/tables.hpp"
+#include "protocol/calls.hpp"
 
 namespace holdfast::daemon {
 
 // Safe from any thread. The maps that it uses are shared by all generations of tables.
 class ExitGuard {
  public:
-  // Says whether the process's group has the guard now. A group that holds the daemon too is left
-  // alone: it is the whole machine's or a login's, and does not end with the application.
+  // Says whether the process's group has the guard now. A group that holds the daemon too may be
+  // the whole machine's, where the guards of short-lived network namespaces would pile up. So only
+  // the daemon of the first namespace guards such a group.
   bool cover(const Tables& tables, pid_t process);
   // The guard acts only on the sockets that it has been given.
-  static void add(const Tables& tables, int socket);
+  static void add(const Tables& tables, int socket, filter::OwnSocket kind);
+  // The other groups end with their applications.
+  static void leave_shared_groups();
 
  private:
   void attach(const Tables& tables, const std::string& group);
@@ -27,6 +31,8 @@ class ExitGuard {
   std::string last_problem_;
 };
 
-void write_exits(const Tables& tables, const std::set<u32>& interfaces);
+// The calls for the sockets that are open already, which an earlier release may have let in.
+std::vector<protocol::Call> sessions_to_guard(const Tables& tables);
+void write_exits(const Tables& tables, const std::map<u32, filter::Exit>& interfaces);
 
 }  // namespace holdfast::daemon

@@ -1,10 +1,14 @@
 #include "daemon/datapath/firewall.hpp"
 
 #include <absl/strings/str_split.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <nftables/libnftables.h>
 
 #include <fstream>
 #include <thread>
+
+#include "daemon/sys/netlink.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -41,9 +45,27 @@ bool is_nonzero(const char* sysctl) {
 }
 
 HostTraits with_settings(HostTraits host) {
+  host.reflects_tos = is_nonzero("ipv4/tcp_reflect_tos");
   host.inherits_marks = is_nonzero("ipv4/tcp_fwmark_accept");
   host.tracks_connections = host.tracks_connections || is_nonzero("netfilter/nf_conntrack_count");
   return host;
+}
+
+// Whether a transaction after ours has changed our tables. Only ours names the owned one.
+bool may_show_damage(Netlink& changes) {
+  bool has_seen_ours = false;
+  bool is_after_ours = false;
+  return changes.drain([&](const nlmsghdr& message) {
+    if (NFNL_MSG_TYPE(message.nlmsg_type) == NFT_MSG_NEWGEN) {
+      is_after_ours = has_seen_ours;
+      return false;
+    }
+    // Every other kind of message gives its table the same number.
+    const nlattr* const table = find_attribute(message, sizeof(nfgenmsg), NFTA_TABLE_NAME);
+    const std::string_view name = table != nullptr ? mnl_attr_get_str(table) : "";
+    has_seen_ours |= name == "holdfast_daemon";
+    return is_after_ours && name == "holdfast";
+  });
 }
 
 }  // namespace
@@ -122,13 +144,17 @@ void Firewall::refresh() {
   std::string wanted = lasting_tables(*config_, host_, {});
   host_.has_served_plain = has_plain_chains(wanted);
   if (wanted == installed_) return;
+  Netlink changes(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1));
+  const int room =
+      16 << 20;  // Each notification takes a page or two, and a busy host may stall us.
+  setsockopt(changes.fd(), SOL_SOCKET, SO_RCVBUFFORCE, &room, sizeof room);
   const u32 generation = ruleset_generation();
   run(deletions() + lasting_tables(*config_, host_, read_guard_drops()) +
       owned_table(spare_guard(*config_, host_)));
   installed_ = std::move(wanted);
   listing_ = list();
   // It may show another's damage already. That transaction also calls for a repair.
-  if (ruleset_generation() != generation + 1) listing_.reset();
+  if (ruleset_generation() != generation + 1 && may_show_damage(changes)) listing_.reset();
 }
 
 void Firewall::apply(const Config& config, const std::set<u32>& ignored) {

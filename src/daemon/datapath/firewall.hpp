@@ -26,7 +26,6 @@ class Firewall {
 
   // Whether it found no output guard of a predecessor's.
   [[nodiscard]] bool was_absent() const { return was_absent_; }
-  [[nodiscard]] bool serves_plain() const { return host_.has_served_plain; }
 
   void apply(const Config& config, const std::set<u32>& ignored);
   void untrack_calls(bool untracked);

@@ -73,7 +73,10 @@ class Column {
   std::vector<std::byte> converted_;
 };
 
-void copy_map(const Tables& from, const Tables& to, const std::string& name, Lease& lease) {
+using ValuesVisitor = std::function<void(const std::byte* converted, u32 count)>;
+
+void copy_map(const Tables& from, const Tables& to, const std::string& name, Lease& lease,
+              const ValuesVisitor& visit = {}) {
   const Map& source = from[name];
   const Map& target = to[name];
   Column keys(from, to, name + "_key", source.info().key_size, target.info().key_size);
@@ -81,13 +84,35 @@ void copy_map(const Tables& from, const Tables& to, const std::string& name, Lea
   try {
     source.scan([&](const std::byte* old_keys, const std::byte* old_values, u32 count) {
       lease.renew();
-      target.write_batch(keys.convert(old_keys, count), values.convert(old_values, count), count);
+      const std::byte* const converted = values.convert(old_values, count);
+      target.write_batch(keys.convert(old_keys, count), converted, count);
+      if (visit) visit(converted, count);
     });
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::argument_list_too_long) throw;
     fail("{} is too small for what the filter holds now",
          name == "hf_chunks" || name == "hf_blocks" ? "input_copy_mib" : "max_sessions");
   }
+}
+
+void copy_sessions(const Tables& from, const Tables& to, Lease& lease) {
+  std::map<u32, protocol::i64> inbound;
+  copy_map(from, to, "hf_sessions", lease, [&](const std::byte* values, u32 count) {
+    for (const auto& entry : std::span(reinterpret_cast<const filter::Entry*>(values), count)) {
+      const protocol::Session& s = entry.session;
+      if (!filter::is_leftover(s.phase) && !s.facts.agreed.outbound) ++inbound[s.service];
+    }
+  });
+  for (const auto& [service, count] : inbound) to["hf_inbound"].put(service, count);
+}
+
+// The queue need not be exact, so no session has to wait for this.
+void queue_leftovers(const Tables& from, const Tables& to) {
+  from.for_each_converted([&](const filter::Entry& entry) {
+    if (!filter::is_leftover(entry.session.phase)) return;
+    const filter::Leftover leftover{entry.flow, entry.session.deadline};
+    bpf_map_update_elem(to["hf_leftovers"].fd(), nullptr, &leftover, BPF_EXIST);
+  });
 }
 
 // A smaller array lacks the last slots, and 0.2.0 has none.
@@ -119,6 +144,7 @@ void copy_counters(const Tables& from, const Tables& to) {
 }  // namespace
 
 void move_sessions(const Tables& from, const Tables& to) {
+  queue_leftovers(from, to);
   Lease lease(from);
   try {
     lease.renew();
@@ -131,7 +157,7 @@ void move_sessions(const Tables& from, const Tables& to) {
       copy_slots(from, to, lease);
       copy_counters(from, to);
     });
-    copy_map(from, to, "hf_sessions", lease);
+    copy_sessions(from, to, lease);
     others.get();
     // Or a hold that is overdue would seem to have nobody waiting for it.
     if (from.has("hf_called_at")) copy_map(from, to, "hf_called_at", lease);

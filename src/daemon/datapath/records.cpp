@@ -104,6 +104,10 @@ fs::path marks_path(const Config& config, const ServiceConfig& service) {
   return config.state_dir / (service.name + ".marks");
 }
 
+std::string marks_stamp(const fs::path& path) {
+  return fmt::format("{:016x}", birth_time(AT_FDCWD, path));
+}
+
 RecordFile Records::open_or_create(const Config& config, const ServiceConfig& service) {
   const fs::path path = records_path(config, service);
   const auto known = files_.find(service.name);
@@ -120,9 +124,16 @@ RecordFile Records::open_or_create(const Config& config, const ServiceConfig& se
   }
   if (file) return std::move(*file);
   return create(path, config.sizes.sessions, [&](const RecordFile& made) {
-    std::string marks(control::RecordHeader::kBytes, '\0');
-    std::ifstream(marks_path(config, service)).read(marks.data(), std::ssize(marks));
-    made.set_marks(marks);
+    const fs::path saved_path = marks_path(config, service);
+    std::ifstream saved(saved_path);
+    std::string marks(control::RecordHeader::kBytes - control::RecordHeader::kMarksAt, '\0');
+    std::string stamp;
+    saved.read(marks.data(), std::ssize(marks)) >> stamp;
+    if (stamp.empty() || stamp == marks_stamp(saved_path)) {
+      made.set_marks(marks);
+    } else {
+      log("ignoring {}, which is a copy and may be out of date", saved_path.native());
+    }
     write_stamp(made, table_stamp_);
   });
 }

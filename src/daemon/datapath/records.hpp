@@ -18,6 +18,8 @@ using control::RecordFile;
 std::filesystem::path records_path(const Config& config, const ServiceConfig& service);
 // A copy of the stores' marks, with which the next boot's file begins.
 std::filesystem::path marks_path(const Config& config, const ServiceConfig& service);
+// What follows the marks in that file. A file that comes from a backup has another's.
+std::string marks_stamp(const std::filesystem::path& path);
 // A symbolic link, which needs no room, to the number of the user who has been given that file.
 std::filesystem::path user_path(const Config& config, const ServiceConfig& service);
 std::optional<uid_t> last_user(const Config& config, const ServiceConfig& service);

@@ -1,11 +1,13 @@
 #include "daemon/datapath/refill.hpp"
 
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 
 #include <algorithm>
 #include <atomic>
 #include <future>
 
+#include "control/convert.hpp"
 #include "daemon/sys/sockets.hpp"
 
 namespace holdfast::daemon {
@@ -67,11 +69,22 @@ bool needs_tombstone(const Record& record, Sockets& sockets) {
   return !socket || socket->state == TCP_TIME_WAIT;
 }
 
-DetailedCall refill_of(const Record& record) {
-  const auto& [origin, state, progress, seq_bands] = record;
+// That of a socket which has none of its own.
+u16 default_hop_limit(int family) {
+  const UniqueFd fresh(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  int limit = 0;
+  socklen_t size = sizeof limit;
+  getsockopt(fresh.get(), family == AF_INET ? IPPROTO_IP : IPPROTO_IPV6,
+             family == AF_INET ? IP_TTL : IPV6_UNICAST_HOPS, &limit, &size);
+  return static_cast<u16>(limit);
+}
+
+DetailedCall refill_of(const Record& record, u16 usual_hop_limit) {
+  const auto& [origin, state, progress, seq_bands, hop_limit] = record;
   const auto age_ms = static_cast<u32>((control::monotonic_ns() - origin.made_at_ns) / 1'000'000);
   const auto flags = static_cast<u16>((progress.input_ended ? protocol::kInputEnded : 0) |
                                       (progress.output_ended ? protocol::kOutputEnded : 0) |
+                                      (state.versioned ? protocol::kVersioned : 0) |
                                       (control::is_unsaved(state) ? protocol::kFresh : 0));
   return {{.flow = origin.flow,
            .flags = flags,
@@ -83,7 +96,8 @@ DetailedCall refill_of(const Record& record) {
            .output_end = static_cast<protocol::Offset>(progress.output_end),
            .ts_now = {origin.timestamp.raw + age_ms},
            .mark = origin.mark,
-           .seq_bands = seq_bands}};
+           .seq_bands = seq_bands,
+           .hop_limit = hop_limit != 0 ? u16{hop_limit} : usual_hop_limit}};
 }
 
 template <typename Entry>
@@ -97,25 +111,31 @@ bool is_open(const Record& record) { return record.state.ended == Reason::none; 
 
 // Returns the number that are held again.
 u64 refill_from(std::span<const Record> records, const LostCopy* copy, control::CallSocket& calls) {
+  const u16 ttl = default_hop_limit(AF_INET);
+  const u16 hop_limit = default_hop_limit(AF_INET6);
   u64 held = 0;
   // In small batches, because each entry carries a reading of the clock.
   for (std::span<const Record> rest = records; !rest.empty();) {
     const auto batch = rest.first(std::min<std::size_t>(rest.size(), protocol::kMaxEntries));
     rest = rest.subspan(batch.size());
     std::vector<DetailedCall> refills;
-    std::ranges::transform(batch, std::back_inserter(refills), refill_of);
+    for (const Record& each : batch) {
+      const bool is_v4 = control::peer_of(each.origin.flow).family() == AF_INET;
+      refills.push_back(refill_of(each, is_v4 ? ttl : hop_limit));
+    }
     make_calls(calls, Op::refill, refills);
     if (copy) copy->deposit(refills, calls);
     std::vector<Call> resets;
     for (std::size_t i = 0; i < batch.size(); ++i) {
-      const auto& [origin, state, progress, seq_bands] = batch[i];
+      const control::Origin& origin = batch[i].origin;
+      const Reason ended = batch[i].state.ended;
       if (is_open(batch[i])) {
         held += refills[i].call.status == Status::ok ? 1 : 0;
         continue;
       }
-      const bool is_known = static_cast<std::size_t>(state.ended) < kReasonCount;
+      const bool is_known = static_cast<std::size_t>(ended) < kReasonCount;
       resets.push_back({.flow = origin.flow,
-                        .reason = is_known ? state.ended : Reason::no_record,
+                        .reason = is_known ? ended : Reason::no_record,
                         .id = origin.facts.id});
     }
     make_calls(calls, Op::reset, resets);

@@ -228,6 +228,43 @@ tcp urgptr {3} ct label {0} meta mark set ct mark
                      kMarkedLabel, kLast, listeners, filter::kOwnSegment);
 }
 
+// In an outage the filter answers a SYN that TCP has refused, and must not answer one that a rule
+// has rejected. TCP's RST copies the SYN's DSCP, and a rule's has none. So each SYN that has passed
+// all the rules gets one. With tcp_reflect_tos, its whole connection would keep that.
+std::string rejection_chains(const Config& config, const HostTraits& host) {
+  if (host.reflects_tos) return "";
+  std::string syns;
+  std::string resets;
+  for (const ServiceConfig& service : config.services) {
+    if (service.ports.empty()) continue;
+    syns += listener_of(service, 'd') + " goto admitted\n";
+    resets += listener_of(service, 's') + " goto refused\n";
+  }
+  return fmt::format(R"(chain admitted {{
+ip dscp cs0 ip dscp set cs1
+ip6 dscp cs0 ip6 dscp set cs1
+}}
+chain syn_input {{
+type filter hook input priority {last};
+@th,104,8 & 0x16 != 0x02 accept
+{syns}}}
+chain refused {{
+ip dscp cs0 meta priority set {rejected}
+ip6 dscp cs0 meta priority set {rejected}
+ip dscp cs1 ip dscp set cs0
+ip6 dscp cs1 ip6 dscp set cs0
+}}
+chain reset_output {{
+type filter hook output priority {first};
+@th,104,8 != 0x14 accept
+tcp sequence != 0 accept
+{resets}}}
+)",
+                     fmt::arg("syns", syns), fmt::arg("resets", resets), fmt::arg("first", kFirst),
+                     fmt::arg("last", kLast),
+                     fmt::arg("rejected", priority(filter::kRejectedPriority)));
+}
+
 }  // namespace
 
 std::string lasting_tables(const Config& config, const HostTraits& host, const GuardDrops& drops) {
@@ -246,11 +283,12 @@ std::string lasting_tables(const Config& config, const HostTraits& host, const G
       R"(table inet holdfast {{
 counter over_ipsec {{ packets {} bytes 0; }}
 counter uncovered {{ packets {} bytes 0; }}
-{}{}{}}}
+{}{}{}{}}}
 {}{})",
       drops.ipsec, drops.uncovered, !serves_plain ? "" : plain_chains(choosing, host),
       guard(config, host, variant), host.inherits_marks ? inheriting_chains(config) : "",
-      sending_table("ip", "127.0.0.1", "ttl"), sending_table("ip6", "::1", "hoplimit"));
+      rejection_chains(config, host), sending_table("ip", "127.0.0.1", "ttl"),
+      sending_table("ip6", "::1", "hoplimit"));
 }
 
 std::string spare_guard(const Config& config, const HostTraits& host) {

@@ -15,6 +15,7 @@ constexpr const char* kSelfTestIp = "127.72.70.1";
 struct HostTraits {
   std::set<u32> ignored;            // The interfaces that are left without the filter on purpose.
   bool inherits_marks = false;      // net.ipv4.tcp_fwmark_accept is on.
+  bool reflects_tos = false;        // net.ipv4.tcp_reflect_tos is on.
   bool tracks_connections = false;  // Some rule has turned conntrack on.
   bool has_served_plain = false;    // Connections that were served unprotected may still be open.
   bool passes_untracked = false;    // On the loopback device, as the self-test has found.

@@ -11,6 +11,7 @@ struct Client {
   UniqueFd socket;
   uid_t uid = 0;
   Process process;
+  u64 owner = 0;  // The cookie with which it has joined. Only Owners uses it.
 };
 
 // Those of that user's services that the hello may be asking for.

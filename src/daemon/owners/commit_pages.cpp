@@ -23,8 +23,9 @@ void CommitPages::run(const std::stop_token& stop) {
       return;
     }
     try {
-      while (!stop.stop_requested() && (enter_next() || drop_one())) {
+      while (!stop.stop_requested() && enter_next()) {
       }
+      drop_unused(stop);
     } catch (const std::exception& error) {
       log("giving an owner its commit page: {}", error.what());
     }
@@ -37,6 +38,7 @@ bool CommitPages::enter_next() {
   const auto [owner, page] = std::move(waiting_.front());
   waiting_.pop_front();
   lock.unlock();
+  ++entered_;
   const auto tables = datapath_.setup()->tables;
   if ((*tables)["hf_callers"].find<filter::Caller>(owner)) {
     (*tables)["hf_pages"].put(owner, page->fd());
@@ -45,16 +47,27 @@ bool CommitPages::enter_next() {
 }
 
 // Owners that have gone are found here, so it does not matter how they went, or under which daemon.
-bool CommitPages::drop_one() {
+// Each search reads all pages, so it waits until a quarter as many as it last kept have been
+// entered.
+void CommitPages::drop_unused(const std::stop_token& stop) {
+  if (entered_ < kept_ / 4) return;
+  entered_ = kept_ = 0;
   const auto tables = datapath_.setup()->tables;
   const Map& pages = (*tables)["hf_pages"];
-  u64 owner = 0;
-  while (bpf_map_get_next_key(pages.fd(), &owner, &owner) == 0) {
-    if ((*tables)["hf_callers"].find<filter::Caller>(owner)) continue;
-    pages.erase(owner);
-    return true;
+  std::vector<u64> owners;
+  for (u64 owner = 0; bpf_map_get_next_key(pages.fd(), &owner, &owner) == 0;) {
+    owners.push_back(owner);
   }
-  return false;
+  for (const u64 owner : owners) {
+    if (stop.stop_requested()) return;
+    // The table may be replaced meanwhile, and the owner have its page again.
+    if ((*datapath_.setup()->tables)["hf_callers"].find<filter::Caller>(owner)) {
+      ++kept_;
+    } else {
+      pages.erase(owner);
+    }
+    enter_next();  // Owners wait for that.
+  }
 }
 
 }  // namespace holdfast::daemon

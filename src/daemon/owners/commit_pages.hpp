@@ -23,9 +23,11 @@ class CommitPages {
  private:
   void run(const std::stop_token& stop);
   bool enter_next();
-  bool drop_one();
+  void drop_unused(const std::stop_token& stop);
 
   Datapath& datapath_;
+  std::size_t kept_ = 0;     // By the last search for unused pages.
+  std::size_t entered_ = 0;  // Since then.
   std::mutex mutex_;
   std::condition_variable_any wake_;
   std::deque<std::pair<u64, std::shared_ptr<const Map>>> waiting_;

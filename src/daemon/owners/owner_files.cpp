@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/file.hpp"
@@ -16,7 +17,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Standing, {{Standing::fenced, "fenced"},
                                         {Standing::active, "active"},
                                         {Standing::away, "away"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OwnerRecord, cookie, store_id, service, uid, pid,
-                                                started, standing, recovered)
+                                                started, standing, recovered, first_records_id)
 
 OwnerFiles::OwnerFiles(std::filesystem::path folder) : folder_(std::move(folder)) {
   make_directory(folder_);
@@ -41,11 +42,14 @@ std::vector<OwnerRecord> OwnerFiles::load() const {
 
 void OwnerFiles::save(const OwnerRecord& record) const {
   try {
+    const std::string text = nlohmann::json(record).dump();
+    // Owners rejoin all at once, and some file systems are slow to replace so many files.
+    if (std::string kept; getline(std::ifstream(path_of(record.cookie)), kept) && kept == text)
+      return;
     if (!std::filesystem::exists(folder_)) make_directory(folder_);
     // Not synced: a record has to outlive the daemon, and no owner outlives a power cut.
     const std::string draft = path_of(record.cookie).native() + ".new";
-    write_at(open_file(AT_FDCWD, draft, O_WRONLY | O_CREAT | O_TRUNC).get(),
-             nlohmann::json(record).dump(), 0);
+    write_at(open_file(AT_FDCWD, draft, O_WRONLY | O_CREAT | O_TRUNC).get(), text, 0);
     std::filesystem::rename(draft, path_of(record.cookie));
   } catch (const std::system_error& error) {
     log("cannot record an owner for the next daemon: {}", error.what());

@@ -28,6 +28,9 @@ struct OwnerRecord {
   u64 started = 0;
   Standing standing = Standing::standby;
   bool recovered = false;
+  // The id of the file of version records that it began with, or zero if that is not known. Nothing
+  // shows when it has moved all of them to a later one.
+  u64 first_records_id = 0;
 };
 
 // Failures to write are logged, not thrown: a full disk must not stop a recovery.

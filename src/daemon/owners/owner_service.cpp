@@ -13,6 +13,7 @@ namespace {
 
 using control::Kind;
 using control::Purpose;
+using filter::OwnSocket;
 
 template <typename Value>
 std::optional<Value> option(int socket, int level, int name) {
@@ -81,9 +82,9 @@ void OwnerService::hello(const control::Message& message) {
     throw Refusal(Errc::no_daemon, "the daemon on this socket serves another network namespace");
   }
   require_still_waiting(*client_);
-  owners_.join(client_,
-               control::read_first<control::Hello>(message.body).value_or(control::Hello{}),
-               control::cookie_of(calls));
+  const auto hello = control::read_first<control::Hello>(message.body).value_or(control::Hello{});
+  owners_.join(client_, hello, control::cookie_of(calls));
+  if (hello.rejoin_table_id != 0) cover(*datapath_.setup());  // It may have sockets already.
 }
 
 void OwnerService::handle(const control::Message& message) {
@@ -106,13 +107,17 @@ void OwnerService::handle(const control::Message& message) {
   }
 }
 
-void OwnerService::guard(int socket, const Setup& setup) {
-  mark_socket(socket, setup.settings.mark);
-  datapath_.guard_input(socket);
+bool OwnerService::cover(const Setup& setup) {
   if (!has_exit_guard_) {
     has_exit_guard_ = datapath_.exit_guard().cover(*setup.tables, client_->process.pid());
   }
-  if (*has_exit_guard_) ExitGuard::add(*setup.tables, socket);
+  return *has_exit_guard_;
+}
+
+void OwnerService::guard(int socket, const Setup& setup, OwnSocket kind) {
+  mark_socket(socket, setup.settings.mark);
+  datapath_.guard_input(socket);
+  if (cover(setup)) ExitGuard::add(*setup.tables, socket, kind);
 }
 
 void OwnerService::protect(const control::Message& message) {
@@ -135,7 +140,8 @@ void OwnerService::protect(const control::Message& message) {
       throw Refusal(Errc::not_permitted,
                     "only a TCP socket that is not yet in use can be protected");
     }
-    guard(socket.get(), *setup);
+    guard(socket.get(), *setup,
+          purpose == Purpose::splice ? OwnSocket::of_session : OwnSocket::may_be_plain);
     if (purpose == Purpose::splice) avoid_bbr(socket.get());
     if (purpose == Purpose::connect)
       owners_.note_dialler(*client_, control::cookie_of(socket.get()));
@@ -154,7 +160,7 @@ void OwnerService::listens(const control::Message& message) {
     if (option<u8>(socket.get(), IPPROTO_TCP, TCP_INFO) != TCP_LISTEN ||
         !is_in_our_namespace(socket.get()))
       continue;
-    guard(socket.get(), *datapath_.setup());
+    guard(socket.get(), *datapath_.setup(), OwnSocket::may_be_plain);
   }
   if (!sockets_) sockets_.emplace();
   sockets_->destroy_listeners(owners_.note_listeners(*client_, std::move(listeners)));

@@ -20,7 +20,9 @@ class OwnerService {
   void handle(const control::Message& message);
 
  private:
-  void guard(int socket, const Setup& setup);
+  // Whether the client's control group has the exit guard.
+  bool cover(const Setup& setup);
+  void guard(int socket, const Setup& setup, filter::OwnSocket kind);
   void protect(const control::Message& message);
   void listens(const control::Message& message);
   void recovered();

@@ -24,6 +24,13 @@ void hang_up(std::shared_ptr<Client>& client) {
   client.reset();
 }
 
+void expect_listener(const Setup& setup, u8 service, bool expected) {
+  const auto found = setup.services.find(service);
+  if (found == setup.services.end() || !setup.tables->has("hf_starting")) return;
+  const Millis until = now() + Millis{found->second.hold_seconds} * 1000;
+  (*setup.tables)["hf_starting"].put(u32{service}, expected ? until : Millis{0});
+}
+
 // A frozen process keeps them open, and another user cannot bind beside them.
 void close_former_users_listeners(const Setup& setup, const ServiceConfig& service) {
   const std::optional<uid_t> former = last_user(setup.config, service);
@@ -56,7 +63,7 @@ Owners::Owners(Datapath& datapath, Listeners listeners)
 
 void Owners::adopt() {
   for (const OwnerRecord& record : files_.load()) {
-    owners_.push_back({record, Process(record.pid, record.started), nullptr});
+    add({record, Process(record.pid, record.started), nullptr});
     if (record.standing == Standing::fenced) fenced_with_other_file_.insert(record.cookie);
   }
   const auto setup = datapath_.setup();
@@ -64,14 +71,14 @@ void Owners::adopt() {
   const auto udp_cookies = Sockets().udp_cookies();
   std::vector<u64> stale;
   callers.for_each<u64, filter::Caller>([&](u64 cookie, const filter::Caller& caller) {
-    const Owner* known = find([&](const Owner& owner) { return owner.cookie == cookie; });
+    const Owner* known = find(cookie);
     const auto service = setup->services.find(caller.service);
     if (caller.role == filter::Role::daemon) {
       if (!udp_cookies.contains(cookie)) stale.push_back(cookie);
     } else if (!known && caller.role == filter::Role::owner && service != setup->services.end()) {
       // Its file is lost. It counts as alive for as long as its call socket is open.
-      owners_.push_back({{cookie, caller.store_id, service->second.name, service->second.uid, 0, 0,
-                          Standing::active}});
+      add({{cookie, caller.store_id, service->second.name, service->second.uid, 0, 0,
+            Standing::active}});
     } else if (!known || known->standing != Standing::active) {
       stale.push_back(cookie);
     }
@@ -79,18 +86,39 @@ void Owners::adopt() {
   for (const u64 cookie : stale) callers.erase(cookie);
 }
 
-Owners::Owner* Owners::find(const std::function<bool(const Owner&)>& matches) {
-  const auto found = std::ranges::find_if(owners_, matches);
-  return found == owners_.end() ? nullptr : &*found;
+Owners::Owner& Owners::add(Owner owner) {
+  Owner& added = owners_.emplace_back(std::move(owner));
+  by_cookie_[added.cookie] = &added;
+  by_store_id_.emplace(added.store_id, &added);
+  return added;
+}
+
+Owners::Owner* Owners::find(u64 cookie) {
+  const auto found = by_cookie_.find(cookie);
+  return found == by_cookie_.end() ? nullptr : found->second;
+}
+
+Owners::Owner* Owners::find(const Client& client) {
+  Owner* owner = find(client.owner);
+  return owner && owner->client.get() == &client ? owner : nullptr;
+}
+
+std::vector<Owners::Owner*> Owners::owners_of(const OwnerRecord& store) {
+  std::vector<Owner*> found;
+  for (auto [each, end] = by_store_id_.equal_range(store.store_id); each != end; ++each) {
+    if (same_store(*each->second, store)) found.push_back(each->second);
+  }
+  return found;
 }
 
 Owners::Owner* Owners::holder_of(const OwnerRecord& store) {
-  return find(
-      [&](const Owner& o) { return o.standing == Standing::active && same_store(o, store); });
+  const std::vector<Owner*> all = owners_of(store);
+  const auto found = std::ranges::find(all, Standing::active, &Owner::standing);
+  return found == all.end() ? nullptr : *found;
 }
 
 Owners::Owner& Owners::owner_of(const Client& client) {
-  Owner* owner = find([&](const Owner& each) { return each.client.get() == &client; });
+  Owner* owner = find(client);
   if (!owner) throw Refusal(Errc::no_daemon, "this connection has ended: rejoin");
   if (owner->standing == Standing::fenced) {
     throw Refusal(Errc::fenced, "this owner no longer has the store");
@@ -126,7 +154,8 @@ void Owners::fence(Owner& owner) {
   retire(owner, Standing::fenced);
   if (had_store) datapath_.records().rescue(owner.service, owner.store_id);
   const auto records = datapath_.records().of(owner.service);
-  if (!records || records->id() != owner.records_id) fenced_with_other_file_.insert(owner.cookie);
+  if (!records || records->id() != owner.first_records_id)
+    fenced_with_other_file_.insert(owner.cookie);
   if (owner.client) notify(*owner.client, Kind::fenced);
   end_dials(owner);
 }
@@ -153,35 +182,45 @@ void Owners::end_dials(const Owner& owner) {
 }
 
 void Owners::activate(Owner& owner) {
-  for (Owner& other : owners_) {
-    if (&other == &owner || !same_store(other, owner)) continue;
+  for (Owner* const each : owners_of(owner)) {
+    Owner& other = *each;
+    if (&other == &owner) continue;
     if (other.standing == Standing::active) {
       log("service {}: process {} takes store {:016x} from process {}", owner.service, owner.pid,
           owner.store_id, other.pid);
     }
     if (other.standing == Standing::active || other.standing == Standing::away) fence(other);
   }
-  owner.standing = Standing::active;
+  if (std::exchange(owner.standing, Standing::active) != Standing::active) {
+    const auto setup = datapath_.setup();
+    expect_listener(*setup, setup->index_of(owner.service), true);
+  }
   publish(owner);
 }
 
 void Owners::promote_standby(const OwnerRecord& store) {
   if (holder_of(store)) return;
-  Owner* next = find([&](const Owner& owner) {
-    return owner.standing == Standing::standby && owner.client &&
-           owner.hello.if_taken != control::kPassive && same_store(owner, store) &&
-           !owner.process.is_doomed();
-  });
-  if (!next) return;
-  activate(*next);
-  notify(*next->client, Kind::activated);
+  for (Owner* const next : owners_of(store)) {
+    if (next->standing != Standing::standby || !next->client ||
+        next->hello.if_taken == control::kPassive || next->process.is_doomed()) {
+      continue;
+    }
+    activate(*next);
+    notify(*next->client, Kind::activated);
+    return;
+  }
 }
 
 void Owners::forget_if(const std::function<bool(const Owner&)>& is_gone) {
   std::list<Owner> gone;
   for (auto each = owners_.begin(); each != owners_.end();) {
     const auto owner = each++;
-    if (is_gone(*owner)) gone.splice(gone.end(), owners_, owner);
+    if (!is_gone(*owner)) continue;
+    by_cookie_.erase(owner->cookie);
+    auto entry = by_store_id_.lower_bound(owner->store_id);
+    while (entry->second != &*owner) ++entry;
+    by_store_id_.erase(entry);
+    gone.splice(gone.end(), owners_, owner);
   }
   const auto setup = datapath_.setup();
   for (Owner& owner : gone) {
@@ -199,7 +238,7 @@ void Owners::forget_if(const std::function<bool(const Owner&)>& is_gone) {
 // An owner is its call socket, so one that has closed it is gone, though its process lives on.
 void Owners::forget_closed() {
   sockets_checked_at_ = now();
-  if (!find([](const Owner& owner) { return !owner.client; })) return;
+  if (std::ranges::none_of(owners_, [](const Owner& owner) { return !owner.client; })) return;
   const auto open = Sockets().udp_cookies();
   forget_if([&](const Owner& owner) { return !owner.client && !open.contains(owner.cookie); });
 }
@@ -214,23 +253,28 @@ void Owners::check_rejoin(const OwnerRecord& joiner, const Owner* known) {
   if (known && (!same_store(*known, joiner) || known->standing == Standing::fenced)) {
     throw Refusal(Errc::fenced, "another owner has had store {:016x} since", joiner.store_id);
   }
+  if (known) return;
   const auto peers = std::ranges::count(owners_, joiner.service, &Owner::service);
-  if (!known && static_cast<std::size_t>(peers) >= kMaxOwnersOfService) {
+  if (static_cast<std::size_t>(peers) >= kMaxOwnersOfService) {
     throw Refusal(Errc::table_full, "a service has at most {} owners", kMaxOwnersOfService);
   }
-  if (!known && owners_.size() >= filter::kMaxOwners) {
+  if (owners_.size() >= filter::kMaxOwners) {
     throw Refusal(Errc::table_full, "a host has at most {} owners", filter::kMaxOwners);
   }
 }
 
 const Owners::Owner* Owners::live_rival(const OwnerRecord& joiner) {
-  const auto is_rival = [&](const Owner& owner) {
-    return owner.standing == Standing::active && same_store(owner, joiner) &&
-           owner.cookie != joiner.cookie;
+  const auto rival = [&]() -> const Owner* {
+    for (const Owner* each : owners_of(joiner)) {
+      if (each->standing == Standing::active && each->cookie != joiner.cookie) return each;
+    }
+    return nullptr;
   };
-  if (const Owner* rival = find(is_rival); rival && !rival->client) forget_closed();
-  forget_if([&](const Owner& owner) { return is_rival(owner) && owner.process.is_doomed(); });
-  return find(is_rival);
+  if (const Owner* away = rival(); away && !away->client) forget_closed();
+  if (const Owner* dying = rival(); dying && dying->process.is_doomed()) {
+    forget_if([&](const Owner& each) { return &each == dying; });
+  }
+  return rival();
 }
 
 Standing Owners::standing_for(const OwnerRecord& joiner, const control::Hello& hello) {
@@ -250,8 +294,7 @@ void Owners::join(const std::shared_ptr<Client>& client, const control::Hello& h
   const std::lock_guard lock(mutex_);
   if (stopping_) throw Refusal(Errc::no_daemon, "the daemon is stopping");
   const auto setup = datapath_.setup();
-  const auto is_joiner = [&](const Owner& owner) { return owner.cookie == cookie; };
-  const Owner* const known = find(is_joiner);
+  const Owner* const known = find(cookie);
   const ServiceConfig& service = authorise(*setup, hello, client->uid, known ? known->service : "");
   if (hello.store_id == 0) throw Refusal(Errc::not_permitted, "a store id cannot be zero");
   datapath_.records().provide(setup->config, service);
@@ -261,14 +304,16 @@ void Owners::join(const std::shared_ptr<Client>& client, const control::Hello& h
   check_rejoin(joiner, known);
   const Standing standing = standing_for(joiner, hello);
 
-  Owner* owner = find(is_joiner);
+  Owner* owner = find(cookie);
   if (owner && owner->standing == Standing::active)
     datapath_.records().leave_to_owner(service.name, hello.store_id);
-  if (!owner) owner = &owners_.emplace_back(Owner{joiner});
+  if (!owner) owner = &add({joiner});
   hang_up(owner->client);
   owner->client = client;
+  client->owner = cookie;
   owner->hello = hello;
   owner->records_id = records->id();
+  if (hello.rejoin_table_id == 0) owner->first_records_id = records->id();
   owner->process = Process(client->process.pid(), client->process.started());
   owner->uid = client->uid;
   owner->pid = owner->process.pid();
@@ -286,7 +331,7 @@ void Owners::join(const std::shared_ptr<Client>& client, const control::Hello& h
 
 void Owners::disconnected(const Client& client) {
   const std::lock_guard lock(mutex_);
-  Owner* owner = find([&](const Owner& each) { return each.client.get() == &client; });
+  Owner* owner = find(client);
   if (!owner) return;
   if (owner->standing == Standing::standby || owner->process.is_doomed()) {
     forget_if([&](const Owner& each) { return &each == owner; });
@@ -330,6 +375,7 @@ std::vector<ListenerId> Owners::note_listeners(const Client& client,
     return !setup->services.at(service).has_port(each.address.port);
   });
   for (const ListenerId& each : listeners) addresses_.add(service, each.address);
+  if (!listeners.empty()) expect_listener(*setup, service, false);
   owner.listeners = std::move(listeners);
   listeners_.taker_ready();
   return std::exchange(abandoned_listeners_, {});

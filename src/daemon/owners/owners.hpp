@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <mutex>
 
 #include "daemon/datapath/datapath.hpp"
@@ -75,7 +76,11 @@ class Owners {
 
   void adopt();
   Owner& owner_of(const Client& client);
-  Owner* find(const std::function<bool(const Owner&)>& matches);
+  Owner& add(Owner owner);
+  Owner* find(u64 cookie);
+  Owner* find(const Client& client);
+  // In order of arrival, which is the order of succession.
+  std::vector<Owner*> owners_of(const OwnerRecord& store);
   Owner* holder_of(const OwnerRecord& store);
   void check_rejoin(const OwnerRecord& joiner, const Owner* known);
   const Owner* live_rival(const OwnerRecord& joiner);
@@ -96,7 +101,9 @@ class Owners {
   Listeners listeners_;
   OwnerFiles files_;
   mutable std::mutex mutex_;
-  std::list<Owner> owners_;  // In order of arrival, which is the order of succession.
+  std::list<Owner> owners_;
+  std::map<u64, Owner*> by_cookie_;
+  std::multimap<u64, Owner*> by_store_id_;
   std::vector<ListenerId> abandoned_listeners_;
   std::set<u64> fenced_with_other_file_;  // Their cookies, even after their ends.
   bool stopping_ = false;

@@ -13,7 +13,7 @@ constexpr std::array<Millis, 5> kRepeatsMs{1000, 3000, 7000, 15'000, 31'000};
 constexpr Millis kHalfOpenMs = 63'000;
 // A listener may outlive its owner's connection to us by a moment.
 constexpr Millis kLingerMs = 1000;
-constexpr Millis kRestFactor = 20;  // A multiple of the time that a look has taken.
+constexpr Millis kRestFactor = 20;  // A multiple of the CPU time that a look has taken.
 
 }  // namespace
 
@@ -33,6 +33,7 @@ void Handshakes::repeat_due(Millis outage_ended_at) {
   if (std::exchange(handled_loss_at_, lost_at) != lost_at) looked_at_ = 0;
   const Millis last_answer_at = std::min(std::max(lost_at + kLingerMs, outage_ended_at), time);
   if (looked_at_ > last_answer_at + kRepeatsMs.back()) return;
+  const Millis cpu_time = thread_cpu_time();
   std::vector<protocol::Call> calls;
   const auto setup = datapath_.setup();
   (*setup->tables)["hf_openings"].for_each<Flow, protocol::Opening>(
@@ -44,7 +45,7 @@ void Handshakes::repeat_due(Millis outage_ended_at) {
       });
   looked_at_ = time;
   datapath_.call(protocol::Op::tick, calls);
-  rests_until_ = time + kRestFactor * (now() - time);
+  rests_until_ = time + kRestFactor * (thread_cpu_time() - cpu_time);
 }
 
 }  // namespace holdfast::daemon

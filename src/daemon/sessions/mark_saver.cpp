@@ -26,7 +26,7 @@ void MarkSaver::run(const std::stop_token& stop) {
     const auto setup = datapath_.setup();
     for (const auto& [index, service] : setup->services) {
       try {
-        save(setup->config, service);
+        save(setup->config, service, !is_last);
       } catch (const std::exception&) {
         continue;  // The disk may be full. The next round tries again.
       }
@@ -34,15 +34,17 @@ void MarkSaver::run(const std::stop_token& stop) {
   }
 }
 
-// It is not synced. A mark that is behind misses a restore, but never condemns the true store.
-void MarkSaver::save(const Config& config, const ServiceConfig& service) {
+// A mark that is behind misses a restore, but never condemns the true store.
+void MarkSaver::save(const Config& config, const ServiceConfig& service, bool sync) {
   const auto file = datapath_.records().of(service.name);
   if (!file) return;
   std::string marks = file->marks();
   const auto header = control::RecordHeader::of(file->fd());
   if (!header || header->id != file->id() || marks == saved_[service.name]) return;
   const std::filesystem::path path = marks_path(config, service);
-  write_at(open_file(AT_FDCWD, path, O_WRONLY | O_CREAT | O_NOFOLLOW).get(), marks, 0);
+  const UniqueFd copy = open_file(AT_FDCWD, path, O_WRONLY | O_CREAT | O_NOFOLLOW);
+  write_at(copy.get(), marks + marks_stamp(path), 0);
+  if (sync) sync_data(copy.get(), path.native());
   saved_[service.name] = std::move(marks);
   if (!datapath_.records().of(service.name)) unlink(path.c_str());  // A reload has just removed it.
 }

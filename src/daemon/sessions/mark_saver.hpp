@@ -9,14 +9,14 @@
 
 namespace holdfast::daemon {
 
-// It saves them once more when it is destroyed.
+// It saves them once more when it is destroyed, without waiting for a sync.
 class MarkSaver {
  public:
   explicit MarkSaver(Datapath& datapath);
 
  private:
   void run(const std::stop_token& stop);
-  void save(const Config& config, const ServiceConfig& service);
+  void save(const Config& config, const ServiceConfig& service, bool sync);
 
   Datapath& datapath_;
   std::map<std::string, std::string> saved_;  // By service.

@@ -73,6 +73,7 @@ void Sweeper::round() {
   const Millis timer_lag = reader_.pacing().timer_lag;
   for (const filter::Notice& notice : reader_.take_notices()) on_notice(notice, timer_lag);
   history_.record(std::exchange(resets_, {}));
+  missed_.answer();
   ticker_.run_due();
   if (nudges_.offer_.exchange(false)) {
     orphans_.retry_waiting();
@@ -85,7 +86,7 @@ void Sweeper::round() {
 
 void Sweeper::wait() {
   std::this_thread::sleep_for(std::chrono::milliseconds(kRestMs));
-  const Millis longest = nudges_.sweep_ ? kNudged.gap : kLongestWaitMs;
+  const Millis longest = nudges_.sweep_ || !missed_.empty() ? kNudged.gap : kLongestWaitMs;
   pollfd nudged{nudges_.event_.get(), POLLIN, 0};
   poll(&nudged, 1, static_cast<int>(std::clamp<Millis>(ticker_.next_due() - now(), 0, longest)));
   eventfd_t ignored = 0;
@@ -102,6 +103,7 @@ void Sweeper::follow_tables() {
 }
 
 void Sweeper::on_notice(const filter::Notice& notice, Millis timer_lag) {
+  if (missed_.take(notice)) return;
   if (notice.kind == filter::NoticeKind::orphan) {
     orphans_.add({{notice.flow, 0, notice.id}, notice.service, notice.store_id, notice.owner});
     return;
@@ -170,9 +172,11 @@ void Sweeper::sweep() {
   orphans_.forget_waiting();
   counters_at_sweep_ = setup_->tables->counters();
   const Millis time = now();
+  const Millis cpu_time = thread_cpu_time();
   std::vector<Call> due;
   std::vector<std::pair<u8, u64>> spent;  // The tombstones that this sweep removes.
   Pacer::Survey survey;
+  bool is_any_held = false;
   auto listeners =
       find_listeners();  // First, so that an owner that dies meanwhile counts somewhere.
   const ByService since = recoveries_.since();
@@ -182,6 +186,7 @@ void Sweeper::sweep() {
     if (protocol::tick_due(s, alive, time)) due.push_back({.flow = entry.flow, .id = s.facts.id});
     if (protocol::has_timer(s) && !ticker_.follows(s.facts.id))
       ticker_.follow(entry.flow, s.facts.id);
+    ended_outages_.add(entry);
     survey.add(entry.flow, s, state_of(s, alive) == State::held, time);
     const auto its = listeners.find(s.service);
     if (its != listeners.end() && state_of(s, alive) == State::held && s.store_id != 0) {
@@ -208,10 +213,11 @@ void Sweeper::sweep() {
                 .cookie = s.splice.cookie,
                 .at = s.changed_at});
     }
-    unsettled_ |= state_of(s, alive) == State::held || protocol::is_waking(s) ||
-                  s.queue != protocol::Queue::none || (s.phase == Phase::live && s.owner == 0);
+    is_any_held |= state_of(s, alive) == State::held;
+    unsettled_ |= protocol::is_waking(s) || s.queue != protocol::Queue::none ||
+                  (s.phase == Phase::live && s.owner == 0);
   });
-  sweep_cost_ = now() - time;
+  sweep_cost_ = thread_cpu_time() - cpu_time;
   first_expiry_ = std::min(first_expiry_, owners_.addresses().update(listeners, time));
   ServiceSet listened;
   for (const auto& [index, found] : listeners) listened[index] = !found.listening.empty();
@@ -219,6 +225,8 @@ void Sweeper::sweep() {
   prospects_lock.unlock();
   reader_.pass_on(std::move(survey));
   ticker_.tick(due);
+  std::vector<Call> unwanted = ended_outages_.take_resets(census, listened);
+  datapath_.call_widely(protocol::Op::reset, unwanted);
   orphans_.report_socketless();
   for (const auto& tombstone : spent) {
     datapath_.records().change(setup_->name_at(tombstone.first),
@@ -226,8 +234,9 @@ void Sweeper::sweep() {
   }
   history_.record(std::exchange(resets_, {}));
   history_.forget_unasked(time);
-  if (!unsettled_ && nudges_.resuming_at_ < time - kResumeQuietMs)
-    datapath_.tcp_options().restore();
+  const bool is_resuming = is_any_held || nudges_.resuming_at_ >= time - kResumeQuietMs;
+  if (!is_resuming) datapath_.tcp_options().restore();
+  unsettled_ |= is_resuming;
   // A table that has just been dropped still shows its sessions as live.
   if (setup_ == datapath_.setup()) recoveries_.update(*setup_, census, since);
   unsettled_ |= recoveries_.is_any_under_way(*setup_);

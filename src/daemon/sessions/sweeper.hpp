@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "daemon/owners/nudges.hpp"
+#include "daemon/sessions/ended_outages.hpp"
+#include "daemon/sessions/missed_segments.hpp"
 #include "daemon/sessions/notice_reader.hpp"
 #include "daemon/sessions/orphans.hpp"
 #include "daemon/sessions/recoveries.hpp"
@@ -43,6 +45,8 @@ class Sweeper {
   Nudges& nudges_;
 
   std::shared_ptr<const Setup> setup_;
+  EndedOutages ended_outages_;
+  MissedSegments missed_{datapath_};
   Ticker ticker_{datapath_};
   NoticeReader reader_{datapath_, nudges_};
   Sockets sockets_;

@@ -1,7 +1,6 @@
 #include "daemon/sessions/ticker.hpp"
 
 #include <algorithm>
-#include <ctime>
 
 #include "protocol/phase.hpp"
 
@@ -15,18 +14,12 @@ namespace {
 // The thread comes round at least twice a second, so a longer gap means that it was stopped.
 constexpr Millis kAbsenceMs = 2000;
 
-// A clock that runs only while this thread does not, so that a long sweep is no absence.
-Millis time_not_running() {
-  timespec used{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return now() - (used.tv_sec * 1000 + used.tv_nsec / 1'000'000);
-}
-
 }  // namespace
 
 // No application can resume without the daemon, so its absence must not use up their time.
 void Ticker::make_up_for_absence() {
-  const Millis time = time_not_running();
+  // A clock that runs only while this thread does not, so that a long sweep is no absence.
+  const Millis time = now() - thread_cpu_time();
   if (!last_seen_at_ || time - *last_seen_at_ >= kAbsenceMs) {
     const auto setup = datapath_.setup();
     std::vector<Call> calls;

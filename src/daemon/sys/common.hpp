@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstring>
+#include <ctime>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -30,6 +31,13 @@ inline Millis now() {
 
 inline Millis wall_clock() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
+// Measures what a task costs. By now(), a pause of the daemon would count too.
+inline Millis thread_cpu_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return used.tv_sec * 1000 + used.tv_nsec / 1'000'000;
 }
 
 // For people and JSON. A negative duration, such as the time left to a past deadline, gives zero.

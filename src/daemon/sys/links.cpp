@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 // The kernel's headers must follow libc's.
 #include <linux/if_arp.h>
+#include <linux/neighbour.h>
 #include <linux/rtnetlink.h>
 
 #include <optional>
@@ -145,6 +146,23 @@ void bring_up(const Link& link) {
   if (const int error = netlink.exchange([](const nlmsghdr&) {})) {
     throw std::system_error(error, std::generic_category(), "bringing up " + link.name);
   }
+}
+
+void set_permanent_neighbours(const Link& loopback, bool wanted) {
+  Netlink netlink(NETLINK_ROUTE);
+  const auto set = [&](u8 family, const auto& address) {
+    nlmsghdr* const request =
+        netlink.request(wanted ? RTM_NEWNEIGH : RTM_DELNEIGH,
+                        wanted ? NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE : NLM_F_ACK,
+                        ndmsg{.ndm_family = family,
+                              .ndm_ifindex = static_cast<int>(loopback.index),
+                              .ndm_state = NUD_PERMANENT});
+    // With no link-layer address given, the entry keeps the device's own.
+    mnl_attr_put(request, NDA_DST, sizeof address, &address);
+    netlink.exchange([](const nlmsghdr&) {});  // The host may have no IPv6, or the entry be gone.
+  };
+  set(AF_INET, in_addr{INADDR_ANY});  // One entry stands for all of this device's addresses.
+  set(AF_INET6, in6addr_loopback);
 }
 
 }  // namespace holdfast::daemon

@@ -35,5 +35,8 @@ bool concerns_coverage(const nlmsghdr& message);
 // A deleted interface has no hooks, but no packet can have gone round them either.
 bool exists(const Link& link);
 void bring_up(const Link& link);
+// Linux 6.1 evicts the loopback device's neighbour entries from a full table, and then sends
+// nothing over it. Permanent ones are exempt.
+void set_permanent_neighbours(const Link& loopback, bool wanted);
 
 }  // namespace holdfast::daemon

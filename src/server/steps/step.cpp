@@ -94,8 +94,14 @@ std::vector<Row> Step::Impl::rows(std::string_view prefix) {
 }
 
 // The queue may be the last thing that keeps this step in existence.
-server::Outcome Step::Impl::commit() { return std::exchange(queue, nullptr)->commit(*this); }
+server::Outcome Step::Impl::commit() {
+  const auto from = std::exchange(queue, nullptr);
+  return from->is_inherited() ? server::Outcome::stopped : from->commit(*this);
+}
 
-void Step::Impl::roll_back() noexcept { std::exchange(queue, nullptr)->roll_back(*this); }
+void Step::Impl::roll_back() noexcept {
+  const auto from = std::exchange(queue, nullptr);
+  if (!from->is_inherited()) from->roll_back(*this);
+}
 
 }  // namespace holdfast

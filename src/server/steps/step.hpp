@@ -25,7 +25,7 @@ struct StepPeer;
 using StepList = std::list<Step::Impl>;
 
 struct Action {
-  enum What : std::uint8_t { kSend, kEndOutput, kClose, kAbort };
+  enum What : std::uint8_t { kSend, kEndOutput, kClose, kAbort, kBreakOff };
   What what;
   std::uint64_t connection;
   std::size_t size = 0;  // What is sent is the next stretch of Effects::output.

@@ -234,6 +234,8 @@ void StepHandler::apply_actions(const Step::Impl& step) {
     peer->phase = std::max(peer->phase, StepPeer::Phase::silent);
     if (action.what == Action::kEndOutput) {
       link.end_output();
+    } else if (action.what == Action::kBreakOff) {
+      break_off(*peer, Errc::aborted, "the application cannot go on with it");
     } else {
       link.close();
       if (!link.saved().has(store::kEndDelivered)) peer->notes.reach(ConnectionNotes::kEnded);

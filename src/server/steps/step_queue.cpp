@@ -204,7 +204,8 @@ Outcome StepQueue::commit(Step::Impl& step) {
     if (found == peers_.end()) continue;
     StepPeer& target = found->second;
     target.phase = std::max(target.phase, StepPeer::Phase::silent);
-    target.discards |= action.what != Action::kEndOutput;
+    target.discards |= action.what == Action::kClose || action.what == Action::kAbort;
+    target.broken |= action.what == Action::kBreakOff;
     admit(target);  // Drops what waits, in the same batch.
   }
   if (step.effects.sets_state) {

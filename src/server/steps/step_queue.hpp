@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "client/fork_guard.hpp"
 #include "server/mailbox.hpp"
 #include "server/row_table.hpp"
 #include "server/steps/arrivals.hpp"
@@ -32,9 +33,13 @@ struct StepPeer {
   };
 
   StepPeer(Link& link, const RowTable& table)
-      : address(link.peer()), notes(link, table), arrivals(link) {}
+      : address(link.peer()),
+        local(link.core().ticket().local()),
+        notes(link, table),
+        arrivals(link) {}
 
   const Address address;
+  const Address local;
   int upstream = -1;
   const Framing* framing = nullptr;
 
@@ -82,6 +87,8 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   [[nodiscard]] const Framing* prepare_to_send(Step::Impl& step, std::uint64_t connection);
   [[nodiscard]] std::uint64_t upstream(std::size_t index) const;
   [[nodiscard]] std::optional<Address> peer(std::uint64_t connection) const;
+  [[nodiscard]] std::optional<Address> local(std::uint64_t connection) const;
+  [[nodiscard]] std::size_t uncommitted(std::uint64_t connection) const;
   [[nodiscard]] std::vector<std::uint64_t> connections() const;
   [[nodiscard]] std::optional<std::string> read_row(std::string_view key) const;
   [[nodiscard]] std::vector<Row> list_rows(std::string_view prefix, const Effects& own) const;
@@ -91,6 +98,9 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   void note_listening();
   // Waits until there is something to serve, and throws the failure if there was one instead.
   void await_start();
+
+  // In a forked child its lock may be held for good, and its notes are the parent's.
+  [[nodiscard]] bool is_inherited() const { return fork_guard_.forked(); }
 
  private:
   friend class StepHandler;
@@ -136,6 +146,7 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   const ServerOptions options_;
   const StepOptions step_options_;
 
+  const client::ForkGuard fork_guard_;
   mutable std::mutex mutex_;
   std::condition_variable has_steps_;
   std::condition_variable has_commits_;

@@ -51,6 +51,19 @@ std::optional<Address> StepQueue::peer(std::uint64_t connection) const {
   return peer->address;
 }
 
+std::optional<Address> StepQueue::local(std::uint64_t connection) const {
+  const Lock lock(mutex_);
+  const StepPeer* const peer = find_peer(connection);
+  if (peer == nullptr) return {};
+  return peer->local;
+}
+
+std::size_t StepQueue::uncommitted(std::uint64_t connection) const {
+  const Lock lock(mutex_);
+  const StepPeer* const peer = find_peer(connection);
+  return peer == nullptr ? 0 : peer->admitted + peer->waiting.size();
+}
+
 std::vector<std::uint64_t> StepQueue::connections() const {
   const Lock lock(mutex_);
   require_serving();

@@ -49,7 +49,8 @@ Steps::Impl::Impl(ServerOptions options, StepOptions step_options)
       handler_(*queue_),
       server_(std::move(options), handler_.handler()) {
   Server::Impl::of(server_).companion = &handler_;
-  Server::Impl::of(server_).on_serving = [this] { queue_->note_listening(); };
+  Server::Impl::of(server_).role.takes_steps = true;
+  Server::Impl::of(server_).role.on_serving = [this] { queue_->note_listening(); };
   const bool stands_by = Server::Impl::of(server_).options.if_taken == IfTaken::stand_by;
   thread_ = std::jthread([this] {
     block_signals();

@@ -4,6 +4,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <memory>
 #include <stdexcept>
 #include <vector>
@@ -13,7 +14,6 @@
 namespace holdfast::tls {
 namespace {
 
-using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
 using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
 
 // The peer's own comes first.
@@ -48,16 +48,53 @@ bool met_the_end() {
   return at_end;
 }
 
-}  // namespace
-
-std::optional<std::string> certificates_in(const std::string& pem) {
+// Nothing if any is damaged.
+std::optional<std::vector<Certificate>> read_certificates(const std::string& pem) {
   const Bio source = source_of(pem);
-  const Bio copy(BIO_new(BIO_s_mem()), BIO_free);
-  while (const Certificate each{PEM_read_bio_X509(source.get(), nullptr, nullptr, nullptr),
-                                X509_free}) {
-    PEM_write_bio_X509(copy.get(), each.get());
+  std::vector<Certificate> certificates;
+  while (X509* const each = PEM_read_bio_X509(source.get(), nullptr, nullptr, nullptr)) {
+    certificates.emplace_back(each, X509_free);
   }
   if (!met_the_end()) return std::nullopt;
+  return certificates;
+}
+
+bool has_issuer_in(const std::vector<Certificate>& authorities, X509* subject) {
+  return std::ranges::any_of(authorities, [&](const Certificate& each) {
+    return X509_check_issued(each.get(), subject) == X509_V_OK;
+  });
+}
+
+// An issuer may have a second certificate that is not revoked, and then its subjects stand.
+void take_revoked(std::vector<Certificate>& trusted, Revocations& revocations) {
+  const auto is_revoked = [&](const Certificate& each) {
+    return revocations.cover(each.get()) || (has_issuer_in(revocations.authorities, each.get()) &&
+                                             !has_issuer_in(trusted, each.get()));
+  };
+  for (auto found = std::ranges::find_if(trusted, is_revoked); found != trusted.end();
+       found = std::ranges::find_if(trusted, is_revoked)) {
+    revocations.authorities.push_back(std::move(*found));
+    trusted.erase(found);
+  }
+}
+
+}  // namespace
+
+bool Revocations::cover(X509* certificate) const {
+  const auto names_it = [&](const auto& list) {
+    return X509_CRL_get0_by_cert(list.get(), nullptr, certificate) == 1;
+  };
+  const auto is_it = [&](const Certificate& each) {
+    return X509_cmp(each.get(), certificate) == 0;
+  };
+  return std::ranges::any_of(lists, names_it) || std::ranges::any_of(authorities, is_it);
+}
+
+std::optional<std::string> certificates_in(const std::string& pem) {
+  const auto certificates = read_certificates(pem);
+  if (!certificates) return std::nullopt;
+  const Bio copy(BIO_new(BIO_s_mem()), BIO_free);
+  for (const Certificate& each : *certificates) PEM_write_bio_X509(copy.get(), each.get());
   std::string text(BIO_ctrl_pending(copy.get()), 0);
   BIO_read(copy.get(), text.data(), static_cast<int>(text.size()));
   return text;
@@ -65,12 +102,13 @@ std::optional<std::string> certificates_in(const std::string& pem) {
 
 std::optional<Revocations> revocations_in(const std::string& pem) {
   const Bio source = source_of(pem);
-  Revocations lists;
+  Revocations revocations;
   while (X509_CRL* const each = PEM_read_bio_X509_CRL(source.get(), nullptr, nullptr, nullptr)) {
-    lists.emplace_back(each, X509_CRL_free);
+    revocations.lists.emplace_back(each, X509_CRL_free);
   }
   if (!met_the_end()) return std::nullopt;
-  return lists;
+  if (auto trusted = read_certificates(pem)) take_revoked(*trusted, revocations);
+  return revocations;
 }
 
 void check_chain(s2n_connection* connection, Role own_role, const Revocations& revocations) {
@@ -81,10 +119,8 @@ void check_chain(s2n_connection* connection, Role own_role, const Revocations& r
     if (X509_check_purpose(each.get(), purpose, &each == chain.data() ? 0 : 1) <= 0) {
       throw std::runtime_error("the peer's certificate is for another purpose");
     }
-    for (const auto& list : revocations) {
-      if (X509_CRL_get0_by_cert(list.get(), nullptr, each.get()) == 1) {
-        throw std::runtime_error("the peer's certificate has been revoked");
-      }
+    if (revocations.cover(each.get())) {
+      throw std::runtime_error("the peer's certificate has been revoked");
     }
   }
 }

@@ -30,18 +30,20 @@ int send_to(void* context, const std::uint8_t* bytes, std::uint32_t size) try {
   return -1;
 }
 
+// The names are OpenSSL's. Those of TLS 1.3, and the one for no suite yet, begin with "TLS_".
+bool has_cbc_or_rsa_key_exchange(std::string_view suite) {
+  const auto has = [&](std::string_view part) {
+    return suite.find(part) != std::string_view::npos;
+  };
+  return !suite.starts_with("TLS_") && (!has("DHE") || (!has("GCM") && !has("CHACHA20")));
+}
+
 }  // namespace
 
 std::string s2n_failure() { return s2n_strerror(s2n_errno, "EN"); }
 
 void require(ssize_t result) {
   if (result < 0) throw std::runtime_error(s2n_failure());
-}
-
-bool completed(ssize_t result) {
-  if (result < 0 && s2n_error_get_type(s2n_errno) == S2N_ERR_T_BLOCKED) return false;
-  require(result);
-  return true;
 }
 
 S2nConfig new_config() {
@@ -65,6 +67,18 @@ void S2nConnection::attach(std::string_view& input, StreamWindow* output) const 
   require(s2n_connection_set_recv_ctx(get(), &input));
   require(s2n_connection_set_send_cb(get(), send_to));
   require(s2n_connection_set_send_ctx(get(), output));
+}
+
+bool S2nConnection::completed(ssize_t result) const {
+  if (result >= 0) return true;
+  const int kind = s2n_error_get_type(s2n_errno);
+  if (kind == S2N_ERR_T_BLOCKED) return false;
+  const std::string failure = s2n_failure();
+  const char* const suite = s2n_connection_get_cipher(get());
+  if (kind != S2N_ERR_T_ALERT && suite != nullptr && has_cbc_or_rsa_key_exchange(suite)) {
+    throw LeakyFailure(failure, std::chrono::nanoseconds(s2n_connection_get_delay(get())));
+  }
+  throw std::runtime_error(failure);
 }
 
 void S2nConnection::deserialize(State& state) const {

@@ -14,8 +14,6 @@ namespace holdfast::tls {
 std::string s2n_failure();
 // Throws that as a std::runtime_error if `result` is negative.
 void require(ssize_t result);
-// The same, but false if the call only needs more input.
-bool completed(ssize_t result);
 
 using S2nConfig = std::unique_ptr<s2n_config, decltype(&s2n_config_free)>;
 // It has no certificate, trusts nobody, and lets its connections be serialized.
@@ -29,6 +27,8 @@ class S2nConnection {
   [[nodiscard]] s2n_connection* get() const { return connection_.get(); }
   // Call it before each use. With no `output`, nothing can be sent.
   void attach(std::string_view& input, StreamWindow* output) const;
+  // As require(), for a call that read input, but false if it only needs more.
+  [[nodiscard]] bool completed(ssize_t result) const;
   void deserialize(State& state) const;
   // This ends the connection, until it is wiped.
   void serialize(State& state) const;

@@ -3,12 +3,14 @@
 // again.
 #include <openssl/engine.h>
 #include <s2n.h>
+#include <sys/prctl.h>
 #include <sys/single_threaded.h>
 
 #include <cstdlib>
 #include <optional>
 #include <stdexcept>
 
+#include "base/check.hpp"
 #include "tls/records.hpp"
 #include "tls/s2n/connection.hpp"
 
@@ -116,6 +118,8 @@ bool owes_key_update(const S2nConnection& connection) {
 class S2nEngine final : public Engine {
  public:
   S2nEngine() {
+    // Secrets pass through stacks, registers and libcrypto's heap, so no part of a dump is safe.
+    check(prctl(PR_SET_DUMPABLE, 0), "turn core dumps off");
     initialize();
     config_ = new_config().release();
   }
@@ -142,7 +146,7 @@ class S2nEngine final : public Engine {
     while (count != 0 && (!records.empty() || s2n_peek(connection->get()) > 0)) {
       s2n_blocked_status blocked{};
       count = s2n_recv(connection->get(), buffer.data(), buffer.size(), &blocked);
-      if (!completed(count)) break;
+      if (!connection->completed(count)) break;
       clear.append({buffer.data(), static_cast<std::size_t>(count)});
       explicit_bzero(buffer.data(), count);
     }

@@ -77,7 +77,7 @@ class S2nHandshake final : public Handshake {
   bool advance(std::string_view& input, StreamWindow& output, State& established) override {
     connection_.attach(input, &output);
     s2n_blocked_status blocked{};
-    if (!completed(s2n_negotiate(connection_.get(), &blocked))) return false;
+    if (!connection_.completed(s2n_negotiate(connection_.get(), &blocked))) return false;
     // Earlier versions chain their records through state that is not serialized.
     if (s2n_connection_get_actual_protocol_version(connection_.get()) < S2N_TLS12) {
       throw std::runtime_error("the peer has no version from TLS 1.2 on");

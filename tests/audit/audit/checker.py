@@ -11,9 +11,8 @@ from .books import Books
 from .excuses import Excuse, Excuses, is_refused
 from .habits import HABITS
 from .history import History, Story, distance, terminal_of
-from .open_bugs import LONG_WAIT, open_bug_in
 from .recorder import ACK, ECE, FIN, SYN, Segment, Terminal, segments
-from .waits import Waits
+from .waits import LONG_WAIT, Waits
 
 _CRASH = (r"^.*(?:killed by signal (?!9\b|15\b)|Traceback|Exception in thread|A fatal error"
           r"|in native method).*")
@@ -156,8 +155,6 @@ class Checker:
 
     def charge(self, excuse: Excuse | None, story: Story, what: str) -> str | None:
         if excuse is None:
-            if bug := open_bug_in(story, self.excuses):
-                return bug
             lost = any(self.excuses.losses(story))
             return f"promise 4: {what}, but not in time" if lost else f"promise 3: {what}"
         name, key = excuse.reason.name, (excuse.reason.name, excuse.span["start"])

@@ -76,7 +76,6 @@ class Story:
     dialled: list[float] = field(default_factory=list)  # Its SYNs.
     resets: list[float] = field(default_factory=list)  # Each time that it did.
     follows_another: bool = False  # On the same pair of addresses.
-    crossed: bool = False  # The host has sent it a bare SYN.
     delivered: int = 0  # How much output it has acknowledged.
     own_reset: float = math.inf  # When it first sent one itself, having connected.
     unanswered: list[float] = field(default_factory=list)  # Its segments since the host's last.
@@ -117,7 +116,6 @@ class Story:
         if self.reset == math.inf:
             self.ignored = self.unanswered.copy()
         self.unanswered.clear()
-        self.crossed |= segment.flags & (SYN | ACK) == SYN
         self.closed |= bool(segment.flags & FIN)
         if segment.flags & (ACK | RST) == ACK and self.isn is not None:
             if (offset := distance(segment.ack, self.isn + 1)) <= self.record.sent + 1:

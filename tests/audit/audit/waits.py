@@ -6,6 +6,7 @@ from .channel import Record
 from .excuses import RESUME_SECONDS, Excuses
 from .habits import HABITS
 
+LONG_WAIT = "main job: a long wait with everything up (K65)"
 OWN_SECONDS = 7  # The longest that a terminal takes to send its requests, if it is not prompt.
 
 

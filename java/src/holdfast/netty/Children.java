@@ -1,43 +1,36 @@
 package holdfast.netty;
 
 import holdfast.Step;
-import holdfast.internal.Log;
+import holdfast.internal.Closes;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The channels of a store, whose life cycle its steps alone drive: OPENED or a replay makes one,
- * and CLOSED closes it. For the event loop alone, but where it says otherwise.
- *
- * <p>No step is taken while a pipeline is being built again, since a broadcast would miss it,
- * unless its connection has ended.
+ * and CLOSED closes it, or a step of its own if the peer is slow to answer a close.
+ * For the event loop alone, but where it says otherwise.
  */
 final class Children {
-  /** A replay's writes are dropped, so one that waits for an answer would wait for ever. */
-  private static final int PATIENCE_SECONDS = 10;
+  /** A peer that can be reached has usually closed its side by then. */
+  private static final int SECONDS_FOR_A_CLOSE = 2;
 
   private final HoldfastServerChannel server;
   private final Map<Long, HoldfastChannel> channels = new HashMap<>();
   /** Those that are registered, and whose OPENED step is committed. */
   private final Map<Long, HoldfastChannel> published = new ConcurrentHashMap<>();
   private final Map<Long, Output> outputs = new HashMap<>();
-  private final Set<Scope> replays = ConcurrentHashMap.newKeySet();
-  private final Queue<Runnable> postponed = new ArrayDeque<>();
   /** The stored sessions that restore() has yet to come to. */
   private final Set<Long> lacking = new HashSet<>();
-  /** When the replays of ended connections began. Only their own steps wait for those. */
-  private final Map<Long, Long> loadingSince = new HashMap<>();
-  private Future<?> patience;
+  /** Those that the channel has reset, although the application had not closed them. */
+  private final Set<Long> brokenOff = new HashSet<>();
   private boolean restored;
 
   Children(HoldfastServerChannel server) { this.server = server; }
@@ -54,7 +47,11 @@ final class Children {
     if (!channels.containsKey(connection) && isStored(connection)) build(connection);
     Scope scope = Scope.current();
     boolean isOwn = scope != null && scope.connection() == connection;
-    return (isOwn ? channels : published).get(connection);
+    HoldfastChannel child = (isOwn ? channels : published).get(connection);
+    // It has not ended, and a rollback may yet give it a pipeline.
+    boolean isHeld = child == null && server.probation().isSetAside(connection);
+    if (isHeld && scope != null && scope.cause().isConsumed()) scope.refuse();
+    return child;
   }
 
   /** Builds every stored session's channel, once. Returns false while standing by. */
@@ -75,16 +72,9 @@ final class Children {
     return true;
   }
 
-  /** Safe from any thread. */
-  boolean isReady() { return replays.isEmpty(); }
-
   void whenReady(Runnable task) {
     if (server.isActive()) restore();
-    if (isReady()) {
-      task.run();
-    } else {
-      postponed.add(task);
-    }
+    server.replays().whenReady(task);
   }
 
   void dispatch(Step step) {
@@ -92,6 +82,8 @@ final class Children {
     HoldfastChannel child = channels.get(connection);
     if (mustWait(connection, child)) {
       step.rollBack();
+    } else if (step.kind() == Step.Kind.MESSAGE && brokenOff.contains(connection)) {
+      keepUndelivered(step, child);
     } else if (server.probation().hasNoPipeline(connection)) {
       serveWithNoPipeline(step);
     } else if (step.kind() == Step.Kind.OPENED) {
@@ -111,38 +103,21 @@ final class Children {
     }
   }
 
-  /** Gives a connection a new pipeline, as a restart would. */
-  void rebuild(HoldfastChannel child) {
-    child.markReplaced();
-    replay(child.connection(), () -> {
-      child.flush();  // Open steps may have writes in a handler's queue.
-      retire(child);
-      Scope.current().whenOver(committed -> build(child.connection()));
-    });
-  }
-
-  void replay(long connection, Runnable task) {
-    Scope scope = new Scope(server, Scope.Cause.REPLAY, connection);
-    if (output(connection).hasEnded()) {
-      Long since = System.nanoTime();
-      loadingSince.put(connection, since);
-      scope.whenOver(committed -> loadingSince.remove(connection, since));
-    } else {
-      replays.add(scope);
-    }
-    scope.run(() -> {
-      scope.whenOver(committed -> server.loop().executeOutsideSteps(() -> endReplay(scope)));
-      task.run();
-    });
-  }
-
-  /** Resets the connection. Its channel closes with the CLOSED step. */
-  void abort(long connection) {
+  /**
+   * Resets the connection, and may keep as rows the messages that it has not handled. Its channel
+   * closes with the CLOSED step.
+   */
+  void abort(long connection, boolean keepsInput) {
     if (!server.isActive() || server.steps().peer(connection) == null) return;
     try (Step step = server.steps().begin()) {
-      step.abort(connection);
+      if (keepsInput) {
+        Closes.breakOff(step, connection);
+      } else {
+        step.abort(connection);
+      }
       step.commit();
     }
+    if (keepsInput && !output(connection).isClosedFor(null)) brokenOff.add(connection);
     output(connection).abandon();
     discardInput(connection);
   }
@@ -151,6 +126,12 @@ final class Children {
   void abandon(long connection) {
     if (outputs.containsKey(connection)) outputs.get(connection).abandon();
     discardInput(connection);
+  }
+
+  /** A close is committed. Its CLOSED step may not come until TCP gives up. */
+  void retireIfSlowToClose(long connection) {
+    server.loop().schedule(
+        () -> whenReady(() -> retireEarly(connection)), SECONDS_FOR_A_CLOSE, TimeUnit.SECONDS);
   }
 
   void discardInput(long connection) {
@@ -173,11 +154,15 @@ final class Children {
   void stop() { channels.values().forEach(child -> child.input().rollBackUnread()); }
 
   private boolean mustWait(long connection, HoldfastChannel child) {
-    Long since = loadingSince.get(connection);
-    boolean isLoading =
-        since != null && System.nanoTime() - since < TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
-    return isLoading || server.probation().isSetAside(connection)
-        || child != null && child.isRetired();
+    return server.replays().holds(connection) || child != null && child.isRetired();
+  }
+
+  /** The key is like the library's for the messages behind this one. The child may be null. */
+  private static void keepUndelivered(Step step, HoldfastChannel child) {
+    String key = String.format(Locale.ROOT, "holdfast/undelivered/%s/%020d",
+        Long.toUnsignedString(step.connection()), step.sequence());
+    if (child == null || !child.input().hasFailedOn(step)) step.put(key, step.bytes(), null);
+    step.commit();
   }
 
   private Output output(long connection) {
@@ -191,21 +176,12 @@ final class Children {
     return stored != null && Arrays.stream(stored).anyMatch(each -> each == connection);
   }
 
-  /** A session that a stale store has lost gets no CLOSED step, which would remove its notes. */
+  /** Those of sessions that this process does not serve stay, since a later one may serve them. */
   private void loadNotes() {
     try (Step step = server.steps().begin()) {
-      for (Notes kind : Notes.values()) {
-        for (long connection : kind.connections(step)) {
-          if (server.steps().peer(connection) == null) {
-            kind.takeAll(step, connection);
-          } else if (kind == Notes.QUEUED) {
-            output(connection).load(step);
-          } else if (kind == Notes.FAILED) {
-            server.probation().addKnownToFail(connection);
-          }
-        }
-      }
-      step.commit();
+      Notes.QUEUED.connections(step).forEach(connection -> output(connection).load(step));
+      Notes.FAILED.connections(step).forEach(server.probation()::addKnownToFail);
+      Notes.INACTIVE.connections(step).forEach(server.probation()::addWithNoPipeline);
     }
   }
 
@@ -222,17 +198,24 @@ final class Children {
         if (committed) {
           published.put(child.connection(), child);
         } else if (server.isActive()) {
-          replay(child.connection(), () -> retire(child));
+          discard(child);
         }
       });
     });
   }
 
+  /** Closes a channel with no effect in the store. */
+  private void discard(HoldfastChannel child) {
+    new Scope(server, Scope.Cause.REPLAY, child.connection()).run(() -> retire(child));
+  }
+
   private void build(long connection) {
     if (!server.isActive() || channels.containsKey(connection)) return;
     if (server.probation().hasNoPipeline(connection)) return;
-    replay(connection, () -> {
-      Scope scope = Scope.current();
+    Scope scope = new Scope(server, Scope.Cause.REPLAY, connection);
+    Output output = output(connection);
+    server.replays().add(scope, !output.hasEnded() && !output.isClosedFor(null));
+    scope.run(() -> {
       HoldfastChannel child = accept(connection, scope.step().upstream());
       if (child == null) return;
       if (child.isRegistered()) published.put(connection, child);
@@ -243,6 +226,8 @@ final class Children {
   private void finishBuilding(HoldfastChannel child, boolean succeeded) {
     long connection = child.connection();
     if (child.isRetired()) return;
+    if (succeeded && child.isRegistered())
+      server.probation().passed(Scope.Cause.REPLAY, connection);
     if (!succeeded || !child.isRegistered()) {
       published.remove(connection, child);
       server.probation().failed(Scope.Cause.REPLAY, connection,
@@ -252,6 +237,7 @@ final class Children {
       try (Step step = server.steps().begin()) {
         child.input().load(step);
       }
+      if (output(connection).hasRows()) whenReady(output(connection)::sendRows);
     }
   }
 
@@ -260,15 +246,14 @@ final class Children {
     if (peer == null) return null;
     var child = new HoldfastChannel(server, connection, upstream, peer, output(connection));
     channels.put(connection, child);
-
+    Scope.current().whenOver(committed -> child.placeProbes());  // For what channelActive adds.
     server.pipeline().fireChannelRead(child).fireChannelReadComplete();
-
     return child;
   }
 
   private void serveWithNoPipeline(Step step) {
     HoldfastChannel child = channels.get(step.connection());
-    if (child != null) replay(step.connection(), () -> retire(child));
+    if (child != null) discard(child);
     if (step.kind() == Step.Kind.CLOSED) {
       close(step, null);
     } else {
@@ -286,6 +271,7 @@ final class Children {
       scope.whenOver(committed -> {
         if (committed) {
           outputs.remove(connection);
+          brokenOff.remove(connection);
           server.probation().forget(connection);
         } else {
           build(connection);
@@ -294,7 +280,31 @@ final class Children {
       output(connection).listUnsent(step);
       Notes.HOLDING.takeAll(step, connection);
       Notes.FAILED.takeAll(step, connection);
+      Notes.INACTIVE.takeAll(step, connection);
       server.pipeline().fireUserEventTriggered(step);
+    });
+  }
+
+  private void retireEarly(long connection) {
+    HoldfastChannel child = channels.get(connection);
+    if (child == null || !server.isActive() || output(connection).hasEnded()) return;
+    if (mustWait(connection, child) || child.input().hasOpenSteps()
+        || output(connection).hasRows()) {
+      retireIfSlowToClose(connection);
+      return;
+    }
+    Scope scope = new Scope(server, Scope.Cause.CLOSED, connection);
+    scope.run(() -> {
+      retire(child);
+      Notes.INACTIVE.put(scope.step(), connection, 0, new byte[0]);
+      scope.whenOver(committed -> {
+        if (committed) {
+          server.probation().addWithNoPipeline(connection);
+        } else {
+          build(connection);
+          retireIfSlowToClose(connection);
+        }
+      });
     });
   }
 
@@ -305,35 +315,5 @@ final class Children {
       published.remove(child.connection(), child);
     });
     child.retire();
-  }
-
-  private void endReplay(Scope scope) {
-    if (!replays.remove(scope)) return;
-    if (isReady()) goOn();
-  }
-
-  /** For as long as replays keep ending, it waits for the rest. */
-  void watchReplays() {
-    if (patience != null || isReady()) return;
-    int waiting = replays.size();
-    patience = server.loop().schedule(() -> {
-      patience = null;
-      if (replays.size() != waiting) return;
-      Log.warn("channelActive has not finished for " + waiting + " stored sessions", null);
-      replays.clear();
-      goOn();
-    }, PATIENCE_SECONDS, TimeUnit.SECONDS);
-  }
-
-  private void goOn() {
-    if (patience != null) patience.cancel(false);
-    patience = null;
-    while (isReady() && !postponed.isEmpty()) {
-      try {
-        postponed.poll().run();
-      } catch (RuntimeException failure) {
-        Log.warn("A task has failed", failure);
-      }
-    }
   }
 }

@@ -1,6 +1,7 @@
 package holdfast.netty;
 
 import holdfast.internal.Log;
+import holdfast.internal.Lookups;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AbstractChannel;
@@ -16,6 +17,8 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelConfig;
 import io.netty.channel.DefaultChannelPipeline;
 import io.netty.channel.EventLoop;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -30,7 +33,8 @@ import java.nio.channels.ClosedChannelException;
  * What it writes, puts, sets or closes is dropped, since that was done when the connection opened.
  *
  * <p>close() is part of the current step too, and its future completes at once. closeFuture() and
- * channelInactive follow in the connection's CLOSED step.
+ * channelInactive follow in the connection's CLOSED step, or in a step of their own if that has not
+ * come after 2 s.
  */
 public final class HoldfastChannel extends AbstractChannel {
   private static final ChannelMetadata METADATA = new ChannelMetadata(false);
@@ -39,6 +43,7 @@ public final class HoldfastChannel extends AbstractChannel {
   private final long connection;
   private final int upstream;
   private final InetSocketAddress peer;
+  private final InetSocketAddress local;
   private final ChannelConfig config = new Config();
   private final Output output;
   private final Input input;
@@ -46,8 +51,6 @@ public final class HoldfastChannel extends AbstractChannel {
   private volatile boolean open = true;
   /** Netty fires channelInactive only for a channel that was active until it closed it. */
   private volatile boolean retiring;
-  /** The last scope that may have found this channel before another took its place. */
-  private volatile long lastMisled;
   private boolean flushesForClose;
 
   HoldfastChannel(HoldfastServerChannel server, long connection, int upstream,
@@ -57,6 +60,7 @@ public final class HoldfastChannel extends AbstractChannel {
     this.connection = connection;
     this.upstream = upstream;
     this.peer = peer;
+    this.local = Lookups.local(server.steps(), connection);
     this.output = output;
     this.input = new Input(this);
   }
@@ -85,9 +89,6 @@ public final class HoldfastChannel extends AbstractChannel {
   @Override
   public boolean isOpen() {
     Scope scope = Scope.current();
-    HoldfastChannel next = successor();
-    if (next != null) return next.isOpen();
-    refuseIfMisled();
     // Netty registers only an open channel, and a closed connection needs one for its CLOSED step.
     boolean isBeingBuilt = Scope.isReplaying() && scope.connection() == connection;
     return open && (retiring || isBeingBuilt || !output.isClosedFor(scope));
@@ -99,15 +100,15 @@ public final class HoldfastChannel extends AbstractChannel {
   }
 
   @Override
-  public ChannelFuture write(Object message) {
-    HoldfastChannel next = successor();
-    return next == null ? super.write(message) : next.write(message);
+  public <T> Attribute<T> attr(AttributeKey<T> key) {
+    Decoder.noteHidingPlace();
+    return super.attr(key);
   }
 
+  /** A decoder that loads its fields again has added its listeners already. */
   @Override
-  public ChannelFuture writeAndFlush(Object message) {
-    HoldfastChannel next = successor();
-    return next == null ? super.writeAndFlush(message) : next.writeAndFlush(message);
+  public ChannelFuture closeFuture() {
+    return Scope.isReloading() ? newPromise() : super.closeFuture();
   }
 
   /** A pipeline asks this for each event, so the current step learns whose it must flush. */
@@ -116,7 +117,6 @@ public final class HoldfastChannel extends AbstractChannel {
     EventLoop loop = super.eventLoop();
     Scope scope = Scope.current();
     if (scope != null) scope.touch(this);
-    if (scope != null && scope.connection() == connection) refuseIfMisled();
     return loop;
   }
 
@@ -135,7 +135,7 @@ public final class HoldfastChannel extends AbstractChannel {
 
   @Override
   protected SocketAddress localAddress0() {
-    return upstream < 0 ? server.localAddress() : null;
+    return local;
   }
 
   @Override
@@ -144,7 +144,7 @@ public final class HoldfastChannel extends AbstractChannel {
   }
 
   @Override
-  protected void doBind(SocketAddress local) {
+  protected void doBind(SocketAddress unused) {
     throw new UnsupportedOperationException();
   }
 
@@ -186,7 +186,7 @@ public final class HoldfastChannel extends AbstractChannel {
   Input input() { return input; }
 
   void placeProbes() {
-    if (isRegistered()) input.probes().place();
+    if (isRegistered() && !retiring) input.probes().place();
   }
 
   /** Undoes the current step, if there is one, for a fault of this pipeline's. For any thread. */
@@ -203,7 +203,7 @@ public final class HoldfastChannel extends AbstractChannel {
   void reset(String why) {
     if (!isActive()) return;
     Log.warn("Resetting " + peer + ": " + why, null);
-    server.children().abort(connection);
+    server.children().abort(connection, true);
   }
 
   /** For a pipeline that is no longer in step with its connection's bytes. */
@@ -211,12 +211,6 @@ public final class HoldfastChannel extends AbstractChannel {
     ChannelHandler codec = input.probes().streamCodec();
     if (codec != null) reset(codec.getClass().getName() + " has lost its place in the stream");
     return codec != null;
-  }
-
-  /** Another channel is about to serve its connection. */
-  void markReplaced() {
-    lastMisled = Scope.lastNumber();
-    input.refuseOpenSteps();
   }
 
   /** Whether that scope was made before this channel was. */
@@ -252,7 +246,7 @@ public final class HoldfastChannel extends AbstractChannel {
 
   void closeInStep() {
     Scope scope = Scope.current();
-    if (refuseIfMisled() || !isActive()) return;
+    if (!isActive()) return;
     if (scope == null) {
       new Scope(server, Scope.Cause.CLOSING, connection).run(this::closeInStep);
       return;
@@ -272,27 +266,6 @@ public final class HoldfastChannel extends AbstractChannel {
     }
   }
 
-  /** Whether the current step may have found this channel before it was replaced. */
-  private boolean misleads() {
-    return Scope.current() != null && Scope.current().number() <= lastMisled;
-  }
-
-  /**
-   * The connection lives on, so such a step must not take it for closed, nor lose a write to it.
-   */
-  private boolean refuseIfMisled() {
-    if (!misleads()) return false;
-    Scope.current().refuse();
-    return true;
-  }
-
-  /** For another connection's misled step, the channel that has taken over, if it is there yet. */
-  private HoldfastChannel successor() {
-    if (!misleads() || Scope.current().connection() == connection) return null;
-    HoldfastChannel next = server.children().published(connection);
-    return next == this ? null : next;
-  }
-
   /** Makes the handlers give up the writes that they have queued. One of them may close again. */
   private void flushBeforeClose() {
     if (flushesForClose) return;
@@ -304,7 +277,7 @@ public final class HoldfastChannel extends AbstractChannel {
   /** Returns why it could not, or null. */
   private Throwable tryWrite(Object message) {
     Scope scope = Scope.current();
-    if (refuseIfMisled() || !isActive()) return new Closed();
+    if (!isActive()) return new Closed();
     if (scope == null) return refuseWrite();
     if (!(message instanceof ByteBuf bytes)) {
       var refusal = new UnsupportedOperationException("a pipeline must turn each message into a"

@@ -1,15 +1,10 @@
 package holdfast.netty;
 
 import holdfast.Options;
-import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.ScheduledFuture;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The one thread on which a store's channels run, in place of NioEventLoopGroup. It waits for steps
@@ -19,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * was set in channelActive, in {@link #begin}, or by such a timer. Any other timer cannot write: a
  * crash would lose it, and the event that set it would not come again.
  */
-public final class HoldfastEventLoop extends SingleThreadEventLoop {
+public final class HoldfastEventLoop extends StepExecutor {
   private static final long TASKS_AT_A_TIME_NANOS = 1_000_000;
 
   private final Options options;
@@ -27,7 +22,8 @@ public final class HoldfastEventLoop extends SingleThreadEventLoop {
 
   /** The address to listen on is the one that the server channel is bound to. */
   public HoldfastEventLoop(Options options) {
-    super(null, new DefaultThreadFactory(HoldfastEventLoop.class), false);
+    super(
+        null, new ThreadPerTaskExecutor(new DefaultThreadFactory(HoldfastEventLoop.class)), false);
     this.options = Objects.requireNonNull(options);
   }
 
@@ -41,62 +37,14 @@ public final class HoldfastEventLoop extends SingleThreadEventLoop {
   }
 
   @Override
-  public void execute(Runnable task) {
-    Scope.submit(super::execute, Objects.requireNonNull(task));
-  }
-
-  /** A task that holds a step must not wait for something else to wake the loop. */
-  @Override
-  public void lazyExecute(Runnable task) {
-    execute(task);
-  }
-
-  @Override
-  public Future<?> submit(Runnable task) {
-    return submit(task, null);
-  }
-
-  @Override
-  public <V> Future<V> submit(Runnable task, V result) {
-    return submit(Executors.callable(task, result));
-  }
-
-  @Override
-  public <V> Future<V> submit(Callable<V> task) {
-    return Submitted.to(this, task);
-  }
-
-  @Override
-  public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-    return Timers.set(this, task, timer -> super.schedule(timer, delay, unit));
-  }
-
-  @Override
-  public <V> ScheduledFuture<V> schedule(Callable<V> task, long delay, TimeUnit unit) {
-    return Timers.setCall(this, task, timer -> super.schedule(timer, delay, unit));
-  }
-
-  @Override
-  public ScheduledFuture<?> scheduleAtFixedRate(
-      Runnable task, long delay, long period, TimeUnit unit) {
-    return Timers.set(this, task, timer -> super.scheduleAtFixedRate(timer, delay, period, unit));
-  }
-
-  @Override
-  public ScheduledFuture<?> scheduleWithFixedDelay(
-      Runnable task, long delay, long pause, TimeUnit unit) {
-    return Timers.set(this, task, timer -> super.scheduleWithFixedDelay(timer, delay, pause, unit));
-  }
-
-  @Override
   protected void run() {
     try {
       while (!isShuttingDown()) {
-        if (server != null && server.isActive() && server.children().isReady()) {
+        if (server != null && server.isActive() && server.replays().isReady()) {
           server.serve(Duration.ofNanos(hasTasks() ? 0 : delayNanos(System.nanoTime())));
           runAllTasks(TASKS_AT_A_TIME_NANOS);
         } else {
-          if (server != null) server.children().watchReplays();
+          if (server != null) server.replays().watch();
           Runnable task = takeTask();
           if (task != null) safeExecute(task);
         }
@@ -120,6 +68,4 @@ public final class HoldfastEventLoop extends SingleThreadEventLoop {
     server = binding;
     return options;
   }
-
-  void executeOutsideSteps(Runnable task) { super.execute(task); }
 }

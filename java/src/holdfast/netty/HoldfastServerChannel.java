@@ -28,6 +28,7 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
 
   private final ChannelConfig config = new DefaultChannelConfig(this);
   private final Children children = new Children(this);
+  private final Replays replays = new Replays(this);
   private final Probation probation = new Probation(this);
   private volatile Steps steps;
   private volatile boolean open = true;
@@ -49,9 +50,15 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
     return child != null && child.isActive() ? child : null;
   }
 
-  /** The channel to that upstream, or null while there is none. Safe from any thread. */
+  /**
+   * The channel to that upstream. Null while there is none, or its pipeline has failed so that its
+   * answers are not read. Safe from any thread.
+   */
   public HoldfastChannel upstream(int index) {
-    return isActive() ? channel(steps.upstream(index)) : null;
+    HoldfastChannel child = isActive() ? channel(steps.upstream(index)) : null;
+    if (child != null && !probation.isSetAside(child.connection())) return child;
+    if (probation.hasFailedAnUpstream() && Scope.current() != null) Scope.current().discount();
+    return null;
   }
 
   @Override
@@ -129,6 +136,8 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
 
   Children children() { return children; }
 
+  Replays replays() { return replays; }
+
   Probation probation() { return probation; }
 
   HoldfastEventLoop loop() { return (HoldfastEventLoop) eventLoop(); }
@@ -148,10 +157,11 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
     try {
       boolean mayLook = !children.restore() && patience.compareTo(LOOK_FOR_SESSIONS) > 0;
       Duration wait = mayLook ? LOOK_FOR_SESSIONS : patience;
-      for (int count = 0; count < STEPS_AT_A_TIME && children.isReady(); count++) {
-        Step step = steps.next(count > 0 ? Duration.ZERO : wait);
+      for (int count = 0; count < STEPS_AT_A_TIME && replays.isReady(); count++) {
+        Step step = steps.next(count > 0 || replays.isCatchingUp() ? Duration.ZERO : wait);
+        if (step != null) children.whenReady(() -> dispatch(step));
+        if (replays.isReady()) replays.noteStep(step != null);
         if (step == null) break;
-        children.whenReady(() -> dispatch(step));
       }
     } catch (HoldfastException ended) {
       fail(ended);

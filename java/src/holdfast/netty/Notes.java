@@ -22,7 +22,9 @@ enum Notes {
   HOLDING('g', 1),
   QUEUED('q', 1 << 20),
   /** It is empty, and says that the connection's input has made a process give up. */
-  FAILED('f', 1);
+  FAILED('f', 1),
+  /** It is empty, and says that channelInactive has taken effect before the CLOSED step. */
+  INACTIVE('i', 1);
 
   private static final byte[] PREFIX = Step.RESERVED.getBytes(UTF_8);
   private static final int CONNECTION_AT = PREFIX.length + 1;

@@ -115,7 +115,7 @@ final class Output {
 
   /** Sends the rows whose turn has come. */
   void sendRows() {
-    while (isNext(null) && server.isActive()) {
+    while (isNext(null) && server.isActive() && server.steps().peer(connection) != null) {
       Piece piece = queue.peek();
       try (Step step = server.steps().begin()) {
         Notes.QUEUED.take(step, connection, piece.number, piece.bytes);
@@ -172,7 +172,10 @@ final class Output {
 
   private void settle(Scope scope, boolean committed) {
     Deque<Piece> own = writers.remove(scope);
-    closed |= committed && closers.contains(scope);
+    if (closers.contains(scope) && committed) {
+      closed = true;
+      server.children().retireIfSlowToClose(connection);
+    }
     closers.remove(scope);
     if (leader == scope) leader = null;
     if (committed) {

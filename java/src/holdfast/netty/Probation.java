@@ -4,16 +4,16 @@ import holdfast.Step;
 import holdfast.internal.Log;
 import java.time.Duration;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a session that makes its pipeline fail from a release whose pipelines fail for everyone, by
- * the rule of the server layer. For the event loop alone, but for {@link #doubtsInput}.
+ * the rule of the server layer. For the event loop alone, but where it says otherwise.
  *
  * <p>A kind of step is on probation, for terminals and for upstreams apart, until as many sessions
  * have passed it as the store had. Meanwhile a session that fails it is set aside and not reset, so
@@ -54,17 +54,19 @@ final class Probation {
     }
   }
 
-  private record Suspect(Tally tally, Scope.Cause cause, boolean wasCaught, long sinceNanos) {}
+  private record Suspect(
+      Side side, Tally tally, Scope.Cause cause, boolean wasCaught, long sinceNanos) {}
 
   private final HoldfastServerChannel server;
   private final Side terminals = new Side();
   private final Side upstreams = new Side();
-  private final Map<Long, Suspect> setAside = new HashMap<>();
+  private final Map<Long, Suspect> setAside = new ConcurrentHashMap<>();
   /** Those whose input has already made a process give up. */
   private final Set<Long> knownToFail = new HashSet<>();
   private final Set<Long> mayClose = new HashSet<>();
   private final Set<Long> withNoPipeline = new HashSet<>();
   private volatile boolean doubtsInput;
+  private volatile boolean hasFailedAnUpstream;
 
   Probation(HoldfastServerChannel server) { this.server = server; }
 
@@ -78,15 +80,23 @@ final class Probation {
   /** Safe from any thread. */
   boolean doubtsInput() { return doubtsInput; }
 
+  /** Whether this process has ever set one aside. Safe from any thread. */
+  boolean hasFailedAnUpstream() { return hasFailedAnUpstream; }
+
   /** Whether a close that an exception prompted must wait, like a reset. */
   boolean doubtsClose(HoldfastChannel child) {
     return !side(child.upstream()).tally(Scope.Cause.INPUT).proven
         && !mayClose.contains(child.connection());
   }
 
+  /** Safe from any thread. */
   boolean isSetAside(long connection) { return setAside.containsKey(connection); }
 
-  /** Whether its pipeline cannot be opened or closed, so that its steps pass it by. */
+  void addWithNoPipeline(long connection) { withNoPipeline.add(connection); }
+
+  /**
+   * Whether its pipeline is closed, or cannot be opened or closed, so that its steps pass it by.
+   */
   boolean hasNoPipeline(long connection) { return withNoPipeline.contains(connection); }
 
   /** Its CLOSED step is committed. */
@@ -121,8 +131,9 @@ final class Probation {
     Tally tally = side.tally(cause);
     boolean mustWait = cause == Scope.Cause.REPLAY || !tally.proven && cause != Scope.Cause.OPENED;
     if (mustWait && !isTimeOut(fault)) {
-      putAside(connection, side,
-          new Suspect(tally, cause, fault instanceof ClosedAfterException, System.nanoTime()));
+      putAside(connection,
+          new Suspect(
+              side, tally, cause, fault instanceof ClosedAfterException, System.nanoTime()));
     } else {
       convict(connection, cause);
     }
@@ -140,13 +151,14 @@ final class Probation {
     return fault.getClass().getName().startsWith("io.netty.handler.timeout.");
   }
 
-  private void putAside(long connection, Side side, Suspect suspect) {
+  private void putAside(long connection, Suspect suspect) {
     suspect.tally.passed.remove(connection);
     // Closed steps and timers that fail are no reason to stop serving, and would be at each start.
     boolean isNews = suspect.tally.failed.add(connection) && !suspect.wasCaught
         && (suspect.cause == Scope.Cause.INPUT || suspect.cause == Scope.Cause.REPLAY)
         && !(suspect.cause == Scope.Cause.INPUT && knownToFail.contains(connection));
-    if (isNews && side.stored.contains(connection)) suspect.tally.alarms++;
+    if (isNews && suspect.side.stored.contains(connection)) suspect.tally.alarms++;
+    if (suspect.side == upstreams) hasFailedAnUpstream = true;
     setAside.put(connection, suspect);
     if (setAside.size() == 1) reviewLater();
   }
@@ -167,9 +179,21 @@ final class Probation {
       Suspect suspect = setAside.get(connection);
       Duration wait = suspect.tally.failed.size() > FEW ? WAIT_IF_MANY : WAIT_IF_FEW;
       boolean hasWaited = System.nanoTime() - suspect.sinceNanos >= wait.toNanos();
-      if (isOutvoted(suspect.tally) || hasWaited) decide(connection, setAside.remove(connection));
+      if (mayBeInnocent(suspect) && !hasWaited) continue;
+      decide(connection, setAside.remove(connection));
+      server.replays().release(connection);
     }
     if (!setAside.isEmpty()) reviewLater();
+  }
+
+  /**
+   * An upstream has few or none to be compared with, and every terminal may be waiting for it. So
+   * it waits only while that kind of step serves no terminal either.
+   */
+  private boolean mayBeInnocent(Suspect suspect) {
+    Tally others = terminals.tally(suspect.cause);
+    boolean failsAll = others.passed.isEmpty() && !others.failed.isEmpty();
+    return !isOutvoted(suspect.tally) && (suspect.side == terminals || failsAll);
   }
 
   private static boolean isOutvoted(Tally tally) {
@@ -188,7 +212,11 @@ final class Probation {
 
   private void convict(long connection, Scope.Cause cause) {
     if (cause == Scope.Cause.OPENED || cause == Scope.Cause.CLOSED) withNoPipeline.add(connection);
-    server.children().abort(connection);
+    HoldfastChannel child = server.children().get(connection);
+    // Or anyone who can connect could fill the store with junk.
+    boolean isStranger = cause == Scope.Cause.INPUT && child != null && child.upstream() < 0
+        && child.input().isAtFirstMessage();
+    server.children().abort(connection, !isStranger);
   }
 
   /** The notes keep a few bad messages from stopping every later process too. */

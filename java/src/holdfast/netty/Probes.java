@@ -1,10 +1,7 @@
 package holdfast.netty;
 
-import holdfast.internal.Saves;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -12,13 +9,9 @@ import io.netty.channel.ChannelOutboundHandler;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.CombinedChannelDuplexHandler;
-import io.netty.handler.codec.ByteToMessageCodec;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.MessageToMessageCodec;
-import io.netty.handler.codec.MessageToMessageDecoder;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -47,41 +40,33 @@ final class Probes {
   };
 
   private final HoldfastChannel channel;
-  private final Runnable onLateOutput;
   private List<ChannelHandler> arrangement = List.of();
   private volatile List<Decoder> decoders = List.of();
-  private volatile boolean hasHeld;
-  private volatile boolean hasSaved;
+  private volatile List<Queueing> queues = List.of();
 
-  /** {@code onLateOutput} runs when a decoder gives up what it held, and no message prompted it. */
-  Probes(HoldfastChannel channel, Runnable onLateOutput) {
-    this.channel = channel;
-    this.onLateOutput = onLateOutput;
-  }
+  Probes(HoldfastChannel channel) { this.channel = channel; }
 
-  /** Puts them in place, again if handlers have come or gone. */
-  void place() {
+  /** Puts them in place, again if handlers have come or gone. Returns the other handlers. */
+  List<ChannelHandler> place() {
     ChannelPipeline pipeline = channel.pipeline();
     synchronized (pipeline) {  // As Netty does while another thread adds or removes a handler.
       if (!handlers().equals(arrangement)) placeIn(pipeline);
+      return arrangement.stream().filter(handler -> !(handler instanceof Probe)).toList();
     }
   }
 
-  /** Whether a decoder has input that it has not passed on, saved or answered. */
-  boolean holding() {
+  /** Runs a timer of this channel's, which may use any handler on the same thread. */
+  void runTimer(Runnable timer) {
+    queues.forEach(Queueing::flushOthers);
+    Runnable watched = timer;
     for (Decoder decoder : decoders) {
-      if (decoder.holding && !decoder.context.isRemoved()) return true;
+      Runnable inner = watched;
+      watched = () -> decoder.watch(inner);
     }
-    return false;
+    watched.run();
   }
 
-  /** Whether that has been so at any time since {@link #forgetHolding}. */
-  boolean hasHeld() { return hasHeld; }
-
-  void forgetHolding() { hasHeld = false; }
-
-  /** Whether a decoder has saved or loaded its fields, which may be ahead of an undone step. */
-  boolean hasSaved() { return hasSaved; }
+  List<Decoder> decoders() { return decoders; }
 
   /** Null, or a handler that cannot go on once it has missed or repeated any part of its stream. */
   ChannelHandler streamCodec() {
@@ -95,26 +80,31 @@ final class Probes {
     handlers().stream().filter(Probe.class ::isInstance).forEach(pipeline::remove);
     List<String> names = new ArrayList<>(pipeline.toMap().keySet());
     List<Decoder> found = new ArrayList<>();
+    List<Queueing> queueing = new ArrayList<>();
     boolean hasTaker = false;
     for (int i = names.size() - 1; i >= 0; i--) {
       ChannelHandlerContext context = pipeline.context(names.get(i));
-
       ChannelHandler handler = context.handler();
       EventExecutor thread = context.executor() == channel.eventLoop() ? null : context.executor();
-      if (handler instanceof ChannelOutboundHandler) {
-        pipeline.addAfter(thread, context.name(), null,
-            AWAITS_FLUSH.get(handler.getClass()) ? new Queueing() : new Encoding());
+      if (handler instanceof ChannelOutboundHandler && AWAITS_FLUSH.get(handler.getClass())) {
+        Queueing queue = new Queueing();
+        pipeline.addBefore(thread, context.name(), null, queue.new Inbound());
+        pipeline.addAfter(thread, context.name(), null, queue);
+        queueing.add(queue);
+      } else if (handler instanceof ChannelOutboundHandler) {
+        pipeline.addAfter(thread, context.name(), null, new Encoding());
       }
-      if (decodesBytes(handler) || mayGather(handler)) {
-        Decoder decoder = watch(context, hasTaker);
-        pipeline.addBefore(thread, context.name(), null, decoder.new Entry());
-        pipeline.addAfter(thread, context.name(), null, decoder.new Exit());
+      if (Decoder.isOne(handler)) {
+        Decoder decoder = watch(context);
+        pipeline.addBefore(thread, context.name(), null, decoder.newEntry(hasTaker));
+        pipeline.addAfter(thread, context.name(), null, decoder.newExit());
         found.add(decoder);
       }
       hasTaker |=
           handler instanceof ChannelInboundHandler && TAKES_MESSAGES.get(handler.getClass());
     }
     decoders = found;
+    queues = queueing;
     arrangement = handlers();
   }
 
@@ -122,10 +112,11 @@ final class Probes {
     return new ArrayList<>(channel.pipeline().toMap().values());
   }
 
-  private Decoder watch(ChannelHandlerContext context, boolean hasTaker) {
-    Decoder decoder = new Decoder(context, hasTaker);
-    decoder.holding = decoders.stream().anyMatch(old -> old.context == context && old.holding);
-    return decoder;
+  private Decoder watch(ChannelHandlerContext context) {
+    return decoders.stream()
+        .filter(known -> known.context() == context)
+        .findAny()
+        .orElseGet(() -> new Decoder(channel, context));
   }
 
   /** Whether a handler does more in that method than Netty's adapters, which pass the event on. */
@@ -144,114 +135,7 @@ final class Probes {
     };
   }
 
-  private static boolean decodesBytes(ChannelHandler handler) {
-    return handler instanceof ByteToMessageDecoder || handler instanceof ByteToMessageCodec
-        || handler instanceof CombinedChannelDuplexHandler;
-  }
-
-  /** A handler that channels may share has nothing of any one of them. */
-  private static boolean mayGather(ChannelHandler handler) {
-    return (handler instanceof MessageToMessageDecoder || handler instanceof MessageToMessageCodec)
-        && !((ChannelHandlerAdapter) handler).isSharable();
-  }
-
-  private interface Probe extends ChannelHandler {}
-
-  /** Its fields belong to the decoder's thread. */
-  private final class Decoder {
-    private final ChannelHandlerContext context;
-    /** With no handler behind it that takes messages, its writes are its output. */
-    private final boolean hasTaker;
-    private volatile boolean holding;
-    private Object input;
-    private boolean gave;
-    private boolean gaveInput;
-    private boolean answered;
-    private long usesBefore;
-
-    Decoder(ChannelHandlerContext context, boolean hasTaker) {
-      this.context = context;
-      this.hasTaker = hasTaker;
-    }
-
-    /** To save or answer this input says nothing of what it held before. */
-    private void noteNoOutput(boolean saved) {
-      if (saved) hasSaved = true;
-      if (!saved && !answered) holding = true;
-      if (holding) hasHeld = true;
-    }
-
-    private void noteOutput() {
-      gave = true;
-      if ((holding || hasSaved) && input == null) onLateOutput.run();
-      holding = false;
-    }
-
-    /** A decoder that uses the step in channelActive is taken to load its fields from it. */
-    private void noteLoading() {
-      if (CurrentStep.uses() != usesBefore) hasSaved = true;
-    }
-
-    private void checkAllWasRead(ByteBuf bytes) {
-      boolean kept = bytes.isReadable() && bytes.refCnt() > 1 && !gaveInput;
-      if (!kept || context.isRemoved() || !channel.isActive()) return;
-      channel.blame(new IllegalStateException("a decoder has kept part of a message, which a crash"
-          + " would lose: give the options the framing that the decoder expects"));
-    }
-
-    private final class Entry extends ChannelDuplexHandler implements Probe {
-      @Override
-      public void write(ChannelHandlerContext here, Object message, ChannelPromise promise) {
-        answered = true;
-        Scope scope = Scope.current();
-        if (!hasTaker && scope != null && scope.connection() == channel.connection()) noteOutput();
-        here.write(message, promise);
-      }
-
-      @Override
-      public void channelActive(ChannelHandlerContext here) {
-        usesBefore = CurrentStep.uses();
-        here.fireChannelActive();
-        noteLoading();
-      }
-
-      @Override
-      public void channelRead(ChannelHandlerContext here, Object message) {
-        ByteBuf bytes = decodesBytes(context.handler()) && message instanceof ByteBuf buffer
-            ? buffer.retain()
-            : null;
-        input = message;
-        gave = false;
-        gaveInput = false;
-        answered = false;
-        long saves = Saves.count();
-        here.fireChannelRead(message);
-        input = null;
-        // A decoder of bytes that is the last handler is the application, and could not be marked.
-        if (!gave && (hasTaker || !decodesBytes(context.handler())))
-          noteNoOutput(Saves.count() != saves);
-        if (bytes == null) return;
-        checkAllWasRead(bytes);
-        bytes.release();
-      }
-    }
-
-    private final class Exit extends ChannelInboundHandlerAdapter implements Probe {
-      @Override
-      public void channelActive(ChannelHandlerContext here) {
-        noteLoading();
-        here.fireChannelActive();
-        usesBefore = CurrentStep.uses();
-      }
-
-      @Override
-      public void channelRead(ChannelHandlerContext here, Object message) {
-        gaveInput |= message == input;
-        noteOutput();
-        here.fireChannelRead(message);
-      }
-    }
-  }
+  interface Probe extends ChannelHandler {}
 
   /** Netty gives an encoder's exception to the write's promise alone, at which few look. */
   private static class Encoding extends ChannelOutboundHandlerAdapter implements Probe {
@@ -261,8 +145,9 @@ final class Probes {
       here.write(message, promise);
       Throwable cause = promise.cause();
       if (scope == null || cause == null) return;
-      if (cause instanceof IOException || cause instanceof CancellationException) return;
-      scope.blame(cause);
+      boolean hasEnded = cause instanceof IOException && !here.channel().isActive();
+      if (hasEnded || cause instanceof ClosedChannelException) return;
+      if (!(cause instanceof CancellationException)) scope.blame(cause);
     }
   }
 
@@ -271,39 +156,63 @@ final class Probes {
    * uses the handler, the step whose writes are there flushes them.
    */
   private static final class Queueing extends Encoding {
-    private Scope writer;
+    private ChannelHandlerContext context;
+    private volatile Scope writer;
 
     @Override
     public void write(ChannelHandlerContext here, Object message, ChannelPromise promise) {
-      flushOthers(here);
+      flushOthers();
       super.write(here, message, promise);
+      context = here;
       writer = Scope.current();
     }
 
     @Override
     public void flush(ChannelHandlerContext here) {
-      flushOthers(here);
+      flushOthers();
       writer = null;
       here.flush();
     }
 
     @Override
     public void close(ChannelHandlerContext here, ChannelPromise promise) {
-      flushOthers(here);
+      flushOthers();
       here.close(promise);
     }
 
     /** The probes are about to be placed anew. */
     @Override
     public void handlerRemoved(ChannelHandlerContext here) {
-      flushOthers(here);
+      flushOthers();
     }
 
-    private void flushOthers(ChannelHandlerContext here) {
+    private void flushOthers() {
       Scope earlier = writer;
       if (earlier == null || earlier == Scope.current()) return;
+      if (!context.executor().inEventLoop()) return;
       writer = null;
-      earlier.runIfOpen(here::flush);
+      earlier.runIfOpen(context::flush);
+    }
+
+    /** The handler may empty its queue at any of these events. */
+    private final class Inbound extends ChannelInboundHandlerAdapter implements Probe {
+      @Override
+      public void channelRead(ChannelHandlerContext here, Object message) {
+        flushOthers();
+        here.fireChannelRead(message);
+      }
+
+      @Override
+      public void channelReadComplete(ChannelHandlerContext here) {
+        flushOthers();
+        here.fireChannelReadComplete();
+      }
+
+      @Override
+      public void userEventTriggered(ChannelHandlerContext here, Object event) {
+        flushOthers();
+        here.fireUserEventTriggered(event);
+      }
     }
   }
 }

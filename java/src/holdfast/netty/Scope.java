@@ -6,6 +6,7 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,8 +29,10 @@ final class Scope {
   /** What prompted the work. */
   enum Cause {
     OPENED,
-    /** A message, or the end of the input. */
+    /** A message. */
     INPUT,
+    /** The end of the input, which says nothing of how the release handles messages. */
+    ENDED,
     CLOSED,
     DUE,
     /** A timer, or the application. */
@@ -40,7 +43,7 @@ final class Scope {
     REPLAY;
 
     /** Whether the commit consumes the event for good, so that no restart repeats it. */
-    boolean isConsumed() { return this == INPUT || this == CLOSED || this == DUE; }
+    boolean isConsumed() { return this == INPUT || this == ENDED || this == CLOSED || this == DUE; }
   }
 
   private final long number = COUNT.incrementAndGet();
@@ -51,7 +54,10 @@ final class Scope {
   private final List<Runnable> beforeCommit = new ArrayList<>(2);
   private final List<Consumer<Boolean>> whenOver = new ArrayList<>(2);
   private final List<Runnable> lastChecks = new ArrayList<>(0);
+  /** Under the lock of the class. */
+  private final Set<Scope> awaited = new HashSet<>(0);
   private Step step;
+  private Reload reload;
   private int holds = 1;
   /** The holds whose tasks have yet to come from the application. */
   private int promised;
@@ -61,6 +67,7 @@ final class Scope {
   private Throwable fault;
   private volatile boolean hasCaught;
   private volatile boolean refused;
+  private volatile boolean provesNothing;
 
   /** The caller holds it, until {@link #run} returns. */
   Scope(HoldfastServerChannel server, Cause cause, Step step) {
@@ -78,8 +85,14 @@ final class Scope {
   /** Null if this thread is working on none. */
   static Scope current() { return CURRENT.get(); }
 
-  /** Scopes are numbered from 1, as they are made. */
-  static long lastNumber() { return COUNT.get(); }
+  /** A replay of one decoder's channelActive, in a pipeline that goes on. */
+  static Scope forReload(HoldfastServerChannel server, long connection, Reload reload) {
+    Scope scope = new Scope(server, Cause.REPLAY, connection);
+    scope.reload = reload;
+    return scope;
+  }
+
+  static boolean isReloading() { return current() != null && current().reload != null; }
 
   static boolean isReplaying() { return current() != null && current().cause == Cause.REPLAY; }
 
@@ -91,9 +104,10 @@ final class Scope {
       return;
     }
     scope.lookForExceptionCaught();
+    if (scope.cause == Cause.INPUT) Decoder.noteHidingPlace();
     synchronized (scope) { scope.holds++; }
     try {
-      executor.execute(() -> scope.run(task));
+      executor.execute(() -> scope.run(() -> Futures.runSubmitted(task)));
     } catch (RuntimeException refusal) {
       scope.run(scope::fail);
       throw refusal;
@@ -101,6 +115,8 @@ final class Scope {
   }
 
   HoldfastServerChannel server() { return server; }
+
+  Reload reload() { return reload; }
 
   long number() { return number; }
 
@@ -118,6 +134,7 @@ final class Scope {
    * that, so a scope that has failed ends without it, and then does not run it.
    */
   synchronized Executor hold() {
+    if (cause == Cause.INPUT) Decoder.noteHidingPlace();
     holds++;
     promised++;
     return new Hold();
@@ -130,8 +147,31 @@ final class Scope {
     if (promised > 0) blame(exception);
   }
 
-  /** Makes the step end as if it had lost a race. */
+  /**
+   * Keeps the step open until the result is run, which must happen once, when the other has ended.
+   * If the other waits for this one already, it does not wait.
+   */
+  Runnable waitFor(Scope other) {
+    synchronized (Scope.class) {
+      if (other.awaits(this)) return () -> {};
+      awaited.add(other);
+    }
+    synchronized (this) { holds++; }
+    return () -> {
+      synchronized (Scope.class) { awaited.remove(other); }
+      run(() -> {});
+    };
+  }
+
+  private boolean awaits(Scope other) {
+    return this == other || awaited.stream().anyMatch(each -> each.awaits(other));
+  }
+
+  /** Makes the step end as if it had lost a race. It was misled, so it is blamed for nothing. */
   void refuse() { refused = true; }
+
+  /** It has been spared some of its work, so its commit does not speak for the release. */
+  void discount() { provesNothing = true; }
 
   /** Runs the task in this scope, unless the scope has ended. For any thread. */
   void runIfOpen(Runnable task) {
@@ -150,6 +190,11 @@ final class Scope {
     failed = true;
     if (fault == null) fault = exception;
   }
+
+  synchronized boolean hasOneTask() { return holds == 1; }
+
+  /** False once it has ended, and while it only waits for the application to give it a task. */
+  synchronized boolean isAtWork() { return holds > promised; }
 
   synchronized boolean failed() { return failed; }
 
@@ -181,7 +226,7 @@ final class Scope {
   /** The action runs if the work succeeded and the store refused the commit. */
   void whenRefused(Runnable action) {
     whenOver(committed -> {
-      if (!committed && !failed() && cause != Cause.REPLAY) action.run();
+      if (!committed && (refused || !failed()) && cause != Cause.REPLAY) action.run();
     });
   }
 
@@ -277,9 +322,9 @@ final class Scope {
   }
 
   private void judge(boolean committed) {
-    if (fault != null) {
+    if (fault != null && !refused) {
       server.probation().failed(cause, connection, fault);
-    } else if (committed || cause == Cause.REPLAY && !failed) {
+    } else if (committed && !provesNothing) {
       server.probation().passed(cause, connection);
     }
   }

@@ -1,0 +1,28 @@
+/* What a layer on steps needs to stand in for a framework's own sockets, as Netty's channel does.
+ * A program that takes steps itself needs only steps.h, whose conventions hold here too.
+ */
+#ifndef HOLDFAST_STEPS_LAYER_H
+#define HOLDFAST_STEPS_LAYER_H
+
+/* NOLINTBEGIN(modernize-*, readability-identifier-naming): this is C. */
+#include "holdfast/steps.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* As holdfast_steps_peer(), for our own end, which is the address that a terminal has dialled. */
+int holdfast_steps_local(holdfast_steps* steps, uint64_t connection, char* local);
+/* How many of the connection's steps are out or wait for their turn. Begun steps do not count. */
+size_t holdfast_steps_uncommitted(holdfast_steps* steps, uint64_t connection);
+/* For a layer that resets a connection without the application's word. It is an abort, but the
+ * messages that wait are kept as rows under holdfast/undelivered/. One that has been given out or
+ * is about to be still comes as a step, unless the process ends first. */
+int holdfast_step_break_off(holdfast_step* step, uint64_t connection);
+
+#ifdef __cplusplus
+}
+#endif
+/* NOLINTEND(modernize-*, readability-identifier-naming) */
+
+#endif

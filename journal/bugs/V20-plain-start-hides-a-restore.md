@@ -1,0 +1,24 @@
+# V20. A start with `plain`, or for another service, hid a restore
+
+Status: partly fixed
+
+**Found by** an independent test of the operator's tools and the store, by a model that had not written them.
+
+**How it showed.** A row that had been taken and paid fell due from a backup without `stale()`, in three ways. The backup was of a 0.3.0 store and was first served with `plain`. It was first
+started for another service. Or the real store had been served only with `plain` since the backup.
+
+**Cause.** The fix of [X2](X2-plain-trial-makes-store-stale.md) had dropped the comparison that the first needs. In the second, the copy drew a new base without having seen its own service's marks. In the third, nothing had moved the mark.
+
+**Fix.** The first has the fix of [V30](V30-plain-trial-after-failed-upgrade.md). For the second, the store notes what it had reached when the options that choose its service last changed. A start that changes
+them again, and finds a mark from before the store's last opening, judges it by that note.
+
+A second mistaken service replaced that note. So the store also keeps the range of marks that it skipped at each of its last eight changes of service. Only another copy can have set a mark in such a range.
+A note for each service would be simpler, but the store knows only a checksum of its options, and two sets of options can choose the same service. The real store would then be called a copy.
+
+**What is left.** The third. A plain server runs without the daemon, so it writes nothing outside its store. After the restore, every byte on the host is as it was when the backup was made, and the store
+is a copy just like one that was moved while stopped. A mistaken service also still hides the restore of a store that only 0.3.0 has served. Two of them do so if the real store went on serving after the first.
+
+**Test.** `test_a_trial_with_plain_does_not_hide_the_restore_of_its_store` in `tests/releases/test_from_0_3_0.py` and `test_a_start_for_another_service_does_not_hide_a_restore` and
+`test_starts_for_two_other_services_change_no_verdict` in `tests/server/test_unjudged.py` failed without their fixes. `test_a_backup_from_before_a_plain_start_is_an_old_copy`, in the latter file, is expected to fail.
+
+**Cost.** One row has 144 more bytes.

@@ -1,0 +1,15 @@
+# V25. One record that crashed `on_records` lost every session of its store
+
+Status: fixed
+
+**Found by** an independent test of the operator's tools and the store, by a model that had not written them.
+
+**How it showed.** The worker died about 165 times in 20 s, and the other terminals were reset when their hold time ended.
+
+**Cause.** Crashes were counted for sessions and due rows, but not for records, which are offered in the first turn.
+
+**Fix.** They are counted for the position in the records. After three, the reader waits a minute after each start, as a due row does. The record is never skipped.
+
+**Test.** `test_a_record_that_keeps_crashing_its_reader_stops_no_session` in `tests/server/test_blame.py`, which failed without the fix.
+
+**Cost.** The worker still dies once a minute until the program is mended, and the mended one gets its records a minute late.

@@ -1,0 +1,20 @@
+# X21. A store that had been moved counted as an old copy
+
+Status: partly fixed
+
+**Found by** an independent test of the fixes in the server layer, by a model that had not written them.
+
+**How it showed.** After a rollback to 0.3.0, a move and a reboot, the next upgrade called the only store a copy. Its waiting messages were kept as rows, with no step. The same followed a move at a reboot
+under the daemon of 0.3.0, and a move before the first start for a new service.
+
+**Cause.** The fix of [K2](K2-restore-undetected.md) takes a copy that has no mark for stale, and overlooked the mark that 0.3.0 keeps.
+
+**Fix.** That mark counts too.
+
+**What is left.** In the other two cases there is no mark, so the move cannot be told from a restore. Undoing the fix of K2 would be worse: a restore would then repeat payments in silence, while this keeps the
+messages and says so. Start the store once between the move and the reboot or the change of service.
+
+**Test.** `test_a_store_that_was_moved_after_a_rollback_is_current_at_the_next_upgrade` in `tests/releases/test_from_0_3_0.py`, which failed without the fix.
+`test_a_store_that_is_moved_with_no_mark_is_current` in `tests/server/test_host_restores.py` is expected to fail.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# Y111. What an earlier stage has saved is committed if a later one throws after a time-out
+
+Status: open
+
+**Found by** an independent test of the last fixes, by a model that had not written them.
+
+**How it shows.** One stage, or the handler, debits a row. The next throws before its credit, after `orTimeout()` has completed the chain. The debit is committed, and nothing is logged.
+
+**Cause.** The fix of [Y101](Y101-time-out-hides-half-a-step.md) counts only the saves of the function that throws.
+
+**Why it is open.** Counting every save of the step would undo a decline that records itself, and reset its terminal, whenever the slow call fails late. That is [Y81](Y81-failure-after-a-time-out.md) again. Counting the saves made before the time-out might tell the two apart, and was not tried.
+
+**Test.** `test_a_time_out_does_not_commit_what_was_saved_before_a_stage_that_throws` in `tests/java/test_netty_known.py` is expected to fail.

@@ -1,0 +1,15 @@
+# Y112. Old declines kept a release that failed every payment from stopping
+
+Status: fixed
+
+**Found by** an independent test of the last fixes, by a model that had not written them.
+
+**How it showed.** Twelve terminals were declined while the issuer was being dialled again, and then hung up. The other ten paid, failed and heard nothing, and the gateway did not stop itself. No release had it.
+
+**Cause.** The attempt at [Y102](Y102-good-release-stops-itself.md) counted those declines for the life of the process.
+
+**Fix.** That attempt is undone.
+
+**Test.** There is none of its own, since the code is gone. The finder's case held on the code as it is again.
+
+**Cost.** Y102 is open.

@@ -1,0 +1,147 @@
+"""gateway-switch, with real gateways. The test plays systemctl; tests/qemu has the real one."""
+import os
+import select
+from pathlib import Path
+
+import pytest
+
+from harness import HOST6, TERMINAL6, wait_until
+from harness.rig import program
+
+SCRIPT = Path(__file__).parents[2] / "packaging/gateway-switch"
+
+
+class Host:
+    def __init__(self, rig):
+        self.rig, self.running, self.enabled = rig, {}, set()
+        for name in "asked", "answer":
+            os.mkfifo(rig.dir / name)
+        self.asked = os.open(rig.dir / "asked", os.O_RDWR)
+        rig.cleanup.callback(os.close, self.asked)
+        self.write("systemctl", f'echo "$*" >{rig.dir}/asked; exit "$(cat {rig.dir}/answer)"')
+        self.write("sound", f'exec {program("holdfast-gateway")} "$@"')
+        self.write("idle", "echo standing by; exec sleep 600")
+
+    def write(self, name, commands):
+        (self.rig.dir / name).write_text(f"#!/bin/sh\n{commands}\n")
+        (self.rig.dir / name).chmod(0o755)
+
+    def start(self, unit):
+        if unit == "gateway":
+            self.running[unit] = self.rig.start_gateway(address="::", workers=1)
+            return
+        gateway = self.running[unit] = self.rig.spawn(
+            self.rig.dir / "links" / unit / "gateway", "--standby", "--listen", "[::]:7000",
+            "--dir", self.rig.dir / "store", "--workers", "1")
+        wait_until(lambda: "serving with" in gateway.output() or "standing by" in gateway.output())
+
+    def systemctl(self, verb, *units):
+        if verb == "is-enabled":
+            return int(not self.enabled.issuperset(units))
+        if verb == "is-active":
+            return int(not self.running.keys() >= set(units))
+        if verb == "enable":
+            self.enabled.update(units)
+        if verb == "disable":
+            self.enabled.difference_update(units)
+        for unit in units:
+            if verb in ("stop", "restart", "disable") and unit in self.running:
+                self.running.pop(unit).terminate()
+            if verb in ("start", "restart") and unit not in self.running:
+                self.start(unit)
+        return 0
+
+    def switch(self, name, patience=30, interrupt_when=lambda: False):
+        self.write("switch", SCRIPT.read_text().replace("/etc/gateway", f"{self.rig.dir}/links")
+                   .replace("patience=30", f"patience={patience}"))
+        path = f"{self.rig.dir}:{Path(program('holdfast')).parent}:{os.environ['PATH']}"
+        argument = name if name == "--back" else self.rig.dir / name
+        script = self.rig.spawn(self.rig.dir / "switch", argument, env={"PATH": path})
+        while script.running():
+            if select.select([self.asked], [], [], 0.05)[0]:
+                words = os.read(self.asked, 4096).decode().replace("gateway@", "").split()
+                status = self.systemctl(*(each for each in words if not each.startswith("--")))
+                (self.rig.dir / "answer").write_text(str(status))
+                if interrupt_when():
+                    script.kill()
+        return script.wait()
+
+    def programs(self):
+        return {(self.rig.dir / "links" / each / "gateway").resolve().name for each in self.running}
+
+
+@pytest.fixture
+def host(rig):
+    return Host(rig)
+
+
+def test_a_terminal_that_cannot_be_reached_does_not_undo_a_switch(rig, host):
+    rig.start_daemon()
+    assert host.switch("sound") == 0
+    present, absent = rig.terminal(), rig.terminal(HOST6)
+    for each in present, absent:
+        each.exchange()
+    rig.net.host.ip(f"route add throw {TERMINAL6}")
+    assert host.switch("sound") == 0
+    present.exchange()
+
+
+def test_a_bad_release_is_taken_back_if_the_daemon_does_not_say_what_is_being_resumed(rig, host):
+    """As that of 0.3.0 does not."""
+    host.write("holdfast", f'{program("holdfast")} "$@" | sed s/resuming/other/g')
+    rig.start_daemon()
+    assert host.switch("sound") == 0
+    terminal = rig.terminal()
+    terminal.exchange()
+    assert host.switch("idle", patience=1) == 1
+    terminal.exchange()
+
+
+def test_a_short_hold_lasts_until_a_bad_release_has_been_taken_back(rig, host):
+    rig.start_daemon(hold_seconds=10)
+    assert host.switch("sound") == 0
+    terminal = rig.terminal()
+    terminal.exchange()
+    assert host.switch("idle", patience=13) == 1
+    terminal.exchange()
+
+
+def test_an_interrupted_switch_can_be_taken_back(rig, host):
+    rig.start_daemon()
+    assert host.switch("sound") == 0
+    terminal = rig.terminal()
+    terminal.exchange()
+    assert host.switch("idle", interrupt_when=lambda: host.programs() == {"idle"}) < 0
+    assert host.switch("--back", interrupt_when=lambda: host.programs() == {"sound"}) < 0
+    assert host.switch("--back") == 0
+    assert host.programs() == {"sound"}
+    terminal.exchange()
+
+
+def test_an_interrupted_first_switch_can_be_taken_back_to_the_single_unit(rig, host):
+    rig.start_daemon()
+    host.systemctl("enable", "gateway")
+    host.systemctl("start", "gateway")
+    terminal = rig.terminal()
+    terminal.exchange()
+    assert host.switch("idle", interrupt_when=lambda: "gateway" not in host.running) < 0
+    assert "gateway" not in host.enabled
+    assert host.switch("--back") == 0
+    assert host.running.keys() == host.enabled == {"gateway"}
+    terminal.exchange()
+
+
+def test_a_single_unit_is_replaced_only_by_a_release_that_resumes_its_sessions(rig, host):
+    rig.start_daemon()
+    host.systemctl("enable", "gateway")
+    host.systemctl("start", "gateway")
+    terminal = rig.terminal()
+    terminal.exchange()
+    assert host.switch("idle", patience=1) == 1
+    assert host.running.keys() == host.enabled == {"gateway"}
+    terminal.exchange()
+    assert host.switch("sound") == 0
+    assert host.running.keys() == host.enabled == {"blue-1", "blue-2"}
+    terminal.exchange()
+    assert host.switch("--back") == 1  # The unit may have been removed since.
+    assert host.running.keys() == {"blue-1", "blue-2"}

@@ -1,0 +1,49 @@
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.util.List;
+
+/** Handlers that log "silent" for a peer that seems so, by variant of {@link Tills}. */
+final class Idlers {
+  private static final int MILLIS = 300;
+
+  private Idlers() {}
+
+  static void addTo(ChannelPipeline pipeline, List<String> variants) {
+    if (variants.contains("reader-idle")) pipeline.addLast(new Stock(MILLIS, 0));
+    if (variants.contains("all-idle")) pipeline.addLast(new Stock(0, MILLIS));
+    if (variants.contains("own-idle")) pipeline.addLast(new Own());
+  }
+
+  private static final class Stock extends IdleStateHandler {
+    Stock(int reader, int all) { super(reader, 0, all, MILLISECONDS); }
+
+    @Override
+    protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
+      System.out.println("silent");
+    }
+  }
+
+  private static final class Own extends ChannelInboundHandlerAdapter {
+    private boolean hasRead;
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      context.executor().scheduleWithFixedDelay(() -> {
+        if (!hasRead) System.out.println("silent");
+        hasRead = false;
+      }, MILLIS, MILLIS, MILLISECONDS);
+      context.fireChannelActive();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      hasRead = true;
+      context.fireChannelRead(message);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+"""What the channel's own resets do to input and to upstreams. Tills.java has the commands."""
+import select
+
+import pytest
+from harness import expect_reset, wait_until
+
+from tills import Tills, expect, read_line, send, unacknowledged
+
+
+@pytest.mark.parametrize("variant, count", [("group", 5), ("concurrent", 9), ("group", 1000)])
+def test_the_messages_behind_one_that_throws_are_kept_as_rows(rig, variant, count):
+    """Of those beyond 256, some have yet to be framed."""
+    site = Tills(rig, variant)
+    peer, behind = site.connect(), [f"say {number}" for number in range(count)]
+    send(peer, "say known")
+    expect(peer, "known")
+    send(peer, "wait gate,nonsense", *behind)
+    wait_until(lambda: not unacknowledged(peer), "the acknowledgment", 60)
+    site.open("gate")
+    expect_reset(peer)
+    assert site.undelivered() == behind
+
+
+@pytest.mark.parametrize("variant", ["group", "concurrent"])
+def test_a_stranger_whose_first_message_throws_leaves_nothing_in_the_store(rig, variant):
+    site = Tills(rig, variant)
+    stranger = site.connect()
+    send(stranger, "wait gate,junk", *["junk"] * 9)
+    wait_until(lambda: not unacknowledged(stranger), "the acknowledgment", 60)
+    site.open("gate")
+    expect_reset(stranger)
+    assert site.undelivered() == []
+
+
+def test_a_message_whose_lost_race_resets_its_session_is_kept_with_those_behind_it(rig):
+    site = Tills(rig, "group", "bits")
+    loser, winner = site.connect(), site.connect()
+    send(loser, "count,wait gate", "say next")
+    site.wait("at gate")
+    send(winner, "count")
+    expect(winner, "count 1")
+    site.open("gate")
+    expect_reset(loser)
+    assert site.undelivered() == ["count,wait gate", "say next"]
+
+
+def test_an_upstream_that_throws_after_a_restart_gets_nothing_more_and_is_dialled_again(rig):
+    site = Tills(rig, "upstream")
+    upstream, till = site.accept(), site.connect()
+    expect(upstream, "sign-on")
+    site.crash()
+    send(upstream, "nonsense", "approved")
+    site.wait("a bad answer")
+    send(till, "forward pay")
+    answer = read_line(till)
+    upstream.settimeout(30)
+    assert expect_reset(upstream) == b""
+    upstream = site.accept()
+    expect(upstream, "sign-on")
+    if answer != "declined":  # A slow test may come after the new connection.
+        expect(upstream, "pay")
+    assert site.undelivered() == ["approved"]
+
+
+def test_an_upstream_is_held_for_a_rollback_if_the_release_fails_the_terminals_too(rig):
+    site = Tills(rig, "upstream")
+    upstream, till = site.accept(), site.connect()
+    expect(upstream, "sign-on")
+    site.crash("bad-release")
+    send(till, "forward pay")
+    site.wait("a bad release")
+    send(upstream, "approved")
+    site.wait("a bad answer")
+    assert select.select([upstream], [], [], 3)[0] == []  # Its fate is first weighed after 2 s.
+    site.crash()
+    expect(upstream, "pay")
+
+
+def test_declines_for_want_of_such_an_upstream_do_not_speak_for_the_release(rig):
+    site = Tills(rig, "upstream")
+    upstream, tills = site.accept(), [site.connect(), site.connect()]
+    expect(upstream, "sign-on")
+    site.crash("bad-codec")
+    send(upstream, "nonsense")
+    site.wait("a bad answer")
+    for till in tills:
+        send(till, "forward early")
+    expect(site.accept(), "sign-on")
+    for till in tills:
+        send(till, "forward late")
+    site.wait("a bad request", len(tills))
+    site.crash()
+    for till in tills:
+        read_line(till)
+        assert read_line(till) in ("sent", "declined")

@@ -1,0 +1,104 @@
+"""Moved stores, late routes and small disks."""
+import contextlib
+import sys
+import time
+
+from harness import HOST, TERMINAL, receive, wait_until
+from harness.network import endpoint
+from harness.rig import program
+from known import PROMPTLY, PYTHON, exchange_all, known_issue, served, start_python, wait_for_line
+
+ECHO = """
+import holdfast, sys
+class Echo(holdfast.Handler):
+    def on_input(self, connection, data):
+        if data == b"r":
+            connection.append_record(bytes(50_000))
+        else:
+            connection.set_timer(2)
+        connection.send(data)
+        return len(data)
+    def on_timer(self, connection):
+        connection.close()
+    def on_records(self, records):
+        return 0
+options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1])
+sys.exit(holdfast.serve(options, Echo()))
+"""
+
+
+def start_on_tmpfs(rig, size, *command, env):
+    """The command's last argument is the store's directory."""
+    store = rig.dir / "store"
+    store.mkdir()
+    script = f'mount -t tmpfs -o size={size} none "$0"; exec "$@" "$0"'
+    server = rig.spawn("unshare", "--mount", "sh", "-ec", script, store, *command, env=env)
+    wait_for_line(server, "serving")
+    return server
+
+
+@known_issue("X40", "a store that is made in place of a moved one takes its id")
+def test_a_store_can_be_moved_to_a_second_gateway(rig):
+    rig.start_daemon()
+    first = rig.start_gateway(workers=2)
+    terminals = served(rig, 20)
+    assert first.terminate() == 0
+    (rig.dir / "second").mkdir()
+    (rig.dir / "store/store-1").rename(rig.dir / "second/store-0")
+    wait_for_line(rig.start_gateway(workers=2), "serving with 2 of 2")
+    second = rig.spawn(program("holdfast-gateway"), "--listen", endpoint(HOST),
+                       "--dir", rig.dir / "second", "--workers", "1")
+    wait_until(lambda: "serving" in second.output() or "no worker" in second.output(), "its start")
+    assert "already has this store" not in second.output()
+    exchange_all(terminals)
+
+
+def test_a_request_from_the_outage_comes_before_the_timer_although_the_route_is_late(rig):
+    rig.start_daemon()
+    server = start_python(rig, ECHO)
+    wait_for_line(server, "serving")
+    peer = rig.connect()
+    peer.sendall(b"a")
+    receive(peer, 1)
+    server.kill()
+    peer.sendall(b"b")
+    time.sleep(2)
+    rig.net.host.ip(f"route add throw {TERMINAL}")
+    wait_for_line(start_python(rig, ECHO), "serving")
+    time.sleep(2)
+    rig.net.host.ip(f"route del throw {TERMINAL}")
+    peer.settimeout(PROMPTLY)
+    assert peer.recv(1) == b"b"
+
+
+def test_records_can_wait_on_a_file_system_without_a_size(rig):
+    rig.start_daemon()
+    start_on_tmpfs(rig, 0, sys.executable, "-uc", ECHO, env=PYTHON)
+    peer = rig.connect()
+    peer.settimeout(PROMPTLY)
+    for _ in range(400):
+        peer.sendall(b"r")
+        assert peer.recv(1) == b"r"
+
+
+@known_issue("X43", "many senders of records still fill a very small disk for good", timing=True)
+def test_many_senders_leave_room_for_a_reader_that_keeps_rows(rig):
+    rig.start_daemon()
+    (rig.dir / "store.hold").touch()
+    start_on_tmpfs(rig, "100m", program("holdfast-testbed"), endpoint(HOST),
+                   env={"FLAW": "notes its records"})
+    unsent = {rig.connect(): b"" for _ in range(100)}
+    for peer in unsent:
+        peer.setblocking(False)
+    until = time.monotonic() + 3
+    while time.monotonic() < until:
+        for peer, left in unsent.items():
+            data = left or b"record " + b"x" * 50_000 + b"\n"
+            with contextlib.suppress(BlockingIOError):
+                unsent[peer] = data[peer.send(data):]
+        time.sleep(0.002)
+    (rig.dir / "store.hold").unlink()
+    newcomer = rig.connect()
+    newcomer.settimeout(8)
+    newcomer.sendall(b"echo k\n")
+    assert newcomer.recv(1) == b"k"

@@ -1,0 +1,43 @@
+"""A store on a file system of its own, which only the server's mount namespace has."""
+import select
+import shutil
+
+from harness import HOST, wait_until
+from harness.network import endpoint
+from harness.rig import program
+from testbed import Client
+
+
+def fill_backlog(rig, disk_size, record_bytes, until):
+    """Gives the server once it has logged `until`, and a client with one request under way."""
+    def is_held_up():
+        return until in server.output() or "disk is full" in server.output()
+
+    rig.start_daemon()
+    (rig.dir / "store").mkdir()
+    (rig.dir / "store.hold").touch()
+    server = rig.spawn("unshare", "--mount", "sh", "-ec",
+                       f'mount -t tmpfs -o size={disk_size} none "$2"; exec "$0" "$@"',
+                       program("holdfast-testbed"), endpoint(HOST), rig.dir / "store",
+                       env={"FLAW": "notes its records"})
+    wait_until(lambda: "serving" in server.output(), "the testbed")
+    client = Client(rig.connect())
+    while True:
+        client.say("record " + "x" * record_bytes, "echo ok")
+        wait_until(lambda: select.select([client.socket], [], [], 0.05)[0] or is_held_up(),
+                   "an answer")
+        if is_held_up():
+            return server, client
+        assert client.hear() == "ok"
+
+
+def test_records_leave_room_for_a_reader_that_keeps_rows(rig):
+    _, client = fill_backlog(rig, "24m", 50_000, "input waits")
+    (rig.dir / "store.hold").unlink()
+    assert client.hear() == client.ask("echo ok") == "ok"
+
+
+def test_records_leave_room_for_the_batches_of_many_senders(rig):
+    """A hundred senders have been seen to add over 100 MiB after the limit was reached."""
+    server, _ = fill_backlog(rig, "300m", 200_000, "for the record reader")
+    assert shutil.disk_usage(f"/proc/{server.pid}/root{rig.dir}/store").free > 110 << 20
