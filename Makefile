@@ -6,15 +6,24 @@ TEST_JOBS ?= $(shell echo $$(($(JOBS) * 3 + 4)))
 FUZZ_SECONDS ?= 20
 # More arguments for ctest, such as TESTS='-R wire'.
 TESTS ?=
-# The groups that `make test` runs, in turn. The set-up of the ordinary tests can make a timed
-# test's one-second reboot take fifteen.
-TEST_GROUPS ?= ordinary timed soak heavy
-PICK_ordinary = --label-exclude 'timed|heavy'
-PICK_timed = --label-regex timed --label-exclude soak
-PICK_soak = --label-regex soak
-PICK_heavy = --label-regex heavy
-# The labels of the tests that `make asan` leaves out.
-ASAN_SKIPS ?= heavy|timed|nosan
+# The groups that `make test` and `make asan` run, in turn. docs/development.md describes them.
+TEST_GROUPS ?= logic guests namespaces ordinary timed soak heavy
+ASAN_GROUPS ?= logic namespaces ordinary
+# Each group's label, the labels that it leaves out, and how many cases it runs at a time.
+NOT_logic = kernel|qemu|heavy
+SLOTS_logic = $(JOBS)
+HAS_guests = qemu
+SLOTS_guests = $(JOBS)
+HAS_namespaces = namespaces
+NOT_namespaces = timed|heavy
+SLOTS_namespaces = $(shell echo $$(($(TEST_JOBS) < 36 ? $(TEST_JOBS) : 36)))
+HAS_ordinary = kernel
+NOT_ordinary = namespaces|timed|heavy
+HAS_timed = timed
+NOT_timed = soak|qemu
+SLOTS_timed = 8
+HAS_soak = soak
+HAS_heavy = heavy
 export JOBS
 
 ifneq ($(filter test demo sanitize asan tsan,$(MAKECMDGOALS)),)
@@ -24,11 +33,15 @@ endif
 
 CONFIGURE = cmake -G Ninja --log-level=WARNING
 BUILD = cmake --build $@ --parallel $(JOBS)
-CTEST = ctest --parallel $(TEST_JOBS) --output-on-failure --no-tests=error
+CTEST = tools/run-ctest --no-tests=$(if $(TESTS),ignore,error)
+# $(call run_groups,BUILD,GROUPS,LABEL) runs those groups, without the tests that have LABEL.
+run_groups = status=0; $(foreach group,$2,$(CTEST) --test-dir $1 \
+  --parallel $(or $(SLOTS_$(group)),$(TEST_JOBS)) $(addprefix --label-regex ,$(HAS_$(group))) \
+  --label-exclude '$3$(addprefix |,$(NOT_$(group)))' $(TESTS) || status=1;) exit $$status
 CHECKED = -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS='-O1 -g1'
 CLANG = -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
 
-.PHONY: all product test demo package lint sanitize asan tsan fuzz clean dependencies \
+.PHONY: all product test demo package lint sanitize asan tsan fuzz clean dependencies releases \
         build build-asan build-tsan build-clang
 
 all: build
@@ -48,8 +61,11 @@ product:
 	cmake --build build --parallel $(JOBS)
 
 test: build
-	status=0; $(foreach group,$(TEST_GROUPS),$(CTEST) --no-tests=$(if $(TESTS),ignore,error) \
-	  --test-dir build $(PICK_$(group)) $(TESTS) || status=1;) exit $$status
+	$(call run_groups,build,$(TEST_GROUPS),none)
+
+# The earlier releases that the tests upgrade from. A test that needs one builds it too.
+releases: dependencies
+	$(foreach version,0.2.0 0.3.0 0.4.0,tests/daemon/build-release $(version) build/release-$(version) &&) true
 
 demo: product
 	build/bin/holdfast-drill run scenarios/tollgate.toml --fit
@@ -68,24 +84,25 @@ build-tsan: dependencies
 	$(CONFIGURE) -B $@ $(CHECKED) $(CLANG) -DHOLDFAST_SANITIZE=thread
 	$(BUILD)
 
-# The fuzzers, and the compile commands and generated headers that clang-tidy reads.
+# The fuzzers' build, with the compile commands and generated headers that clang-tidy reads.
 build-clang: dependencies
 	$(CONFIGURE) -B $@ $(CHECKED) $(CLANG) -DHOLDFAST_SANITIZE=address,undefined -DHOLDFAST_FUZZ=ON
-	$(BUILD) --target fuzzers generated
+	$(BUILD) --target generated
 
 sanitize: asan tsan
 
 asan: build-asan
-	$(CTEST) --test-dir $< --label-exclude '$(ASAN_SKIPS)' $(TESTS)
+	$(call run_groups,$<,$(ASAN_GROUPS),nosan)
 
 tsan: build-tsan
-	$(CTEST) --test-dir $< --label-regex tsan $(TESTS)
+	$(CTEST) --test-dir $< --parallel $(TEST_JOBS) --label-regex tsan $(TESTS)
 
 fuzz: build-clang
+	cmake --build $< --parallel $(JOBS) --target fuzzers
 	tools/fuzz $< $(FUZZ_SECONDS)
 
 lint: build-clang
-	tools/lint
+	tools/lint $(LINT_PATHS)
 
 clean:
 	rm -rf build build-asan build-tsan build-clang
