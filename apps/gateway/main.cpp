@@ -65,6 +65,8 @@ int main(int argc, char** argv) try {
       ->type_name("NAME")
       ->needs(tls_cert);
   app.add_flag("--plain", options.plain, "Run without the shim: no session survives");
+  app.add_flag("--accept-loss", options.accept_loss,
+               "For one start: serve from a store that would be refused, such as an old copy");
   auto* standby =
       app.add_flag("--standby")->description("Start now, and serve when the gateway on DIR ends");
   auto* take_over =

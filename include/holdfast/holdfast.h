@@ -125,6 +125,7 @@ enum holdfast_number_option {
   HOLDFAST_OPTION_STEPS_PER_CONNECTION, /* Out at one time. The default is 1, which keeps order. */
   HOLDFAST_OPTION_HALF_CLOSE,
   HOLDFAST_OPTION_ENCRYPT_CLEAR_STORE = 56, /* For a server, in the start with its first key. */
+  HOLDFAST_OPTION_ACCEPT_LOSS = 57,         /* For a server, in one start on a refused store. */
   HOLDFAST_OPTION_TLS_HANDSHAKE_MS = 64,    /* For a server. */
   HOLDFAST_OPTION_WITHOUT_VERSIONS = 96     /* For an owner. */
 };

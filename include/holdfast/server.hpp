@@ -133,6 +133,11 @@ struct ServerOptions {
   // second. It starts again once a session has lasted well over the second.
   std::chrono::milliseconds first_retry{250};
   std::chrono::milliseconds longest_retry{2000};
+
+  // Lets this start serve from a store that would be refused: an old copy, another service's, or
+  // one with protected sessions under `plain`. That is final. It never applies to a worker's
+  // restart, nor beside a running server, and each start that does not need it logs a warning.
+  bool accept_loss = false;
 };
 
 // One event loop on one store, which is `directory` itself.

@@ -95,6 +95,7 @@ class ServerOptions:
     upstream_source: str | None = None  # An address with port 0.
     first_retry_ms: int | None = None
     longest_retry_ms: int | None = None
+    accept_loss: bool = False  # For the one start that is to serve from a refused store.
 
 
 class DryRun(NamedTuple):

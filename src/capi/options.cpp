@@ -74,6 +74,9 @@ int holdfast_options_set_number(holdfast_options* options, int option, uint64_t 
       case HOLDFAST_OPTION_ENCRYPT_CLEAR_STORE:
         server.encrypt_clear_store = number != 0;
         break;
+      case HOLDFAST_OPTION_ACCEPT_LOSS:
+        server.accept_loss = number != 0;
+        break;
       case HOLDFAST_OPTION_STORE_ID:
         options->store_id = number;
         break;

@@ -196,6 +196,7 @@ int main(int argc, char** argv) try {
   app.add_option("--dir", options.directory)->required();
   app.add_option("--workers", workers);
   app.add_flag("--plain", options.plain);
+  app.add_flag("--accept-loss", options.accept_loss);
   app.add_flag_callback("--standby", [&] { options.if_taken = holdfast::IfTaken::stand_by; });
   app.add_flag_callback("--take-over", [&] { options.if_taken = holdfast::IfTaken::take_over; });
   app.add_flag("--speak-first", application.speaks_first);

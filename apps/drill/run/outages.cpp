@@ -119,7 +119,8 @@ void Outage::come_back() {
   gateway_.swap_store(fault_.store);
   if (!fault_.returns) return;
   gateway_.stay_away_until(incident_.began + from_seconds(fault_.for_s));
-  restart();
+  const bool loses_state = fault_.store != StoreOnReturn::kept || fault_.fork;
+  loses_state ? restart({"--accept-loss"}) : restart();
   await_sessions();
 }
 

@@ -36,6 +36,7 @@ public final class Options {
   private static final int STEPS_PER_CONNECTION = 42;
   private static final int HALF_CLOSE = 43;
   private static final int ENCRYPT_CLEAR_STORE = 56;
+  private static final int ACCEPT_LOSS = 57;
   private static final int TLS_HANDSHAKE_MS = 64;
 
   private interface Setting {
@@ -111,6 +112,9 @@ public final class Options {
 
   /** For the one start that gives a used store its first key. Otherwise it is refused. */
   public Options encryptClearStore(boolean on) { return number(ENCRYPT_CLEAR_STORE, on ? 1 : 0); }
+
+  /** For the one start that is to serve from a refused store, such as an old copy. It is final. */
+  public Options acceptLoss(boolean on) { return number(ACCEPT_LOSS, on ? 1 : 0); }
 
   /** Serves terminals inside TLS, which needs a store key. Steps carry clear text. */
   public Options tls(Tls server) {
