@@ -9,7 +9,7 @@ from harness.network import PORT
 
 from .books import Books
 from .excuses import Excuse, Excuses, is_refused
-from .habits import HABITS
+from .habits import HABITS, NO_MULTIPATH
 from .history import History, Story, distance, terminal_of
 from .recorder import ACK, ECE, FIN, SYN, Segment, Terminal, segments
 from .waits import LONG_WAIT, Waits
@@ -31,6 +31,7 @@ class Checker:
         self.fins: dict[tuple[Terminal, int], float] = {}  # When each was last sent, by its number.
         self.heads: dict[tuple[Terminal, int], bytes] = {}
         self.is_encrypted = (folder / "tls.pem").exists()
+        self.lacks_multipath = NO_MULTIPATH in (folder / "events").read_text()
 
     def run(self) -> None:
         every_isn: defaultdict[Terminal, list[int]] = defaultdict(list)
@@ -74,6 +75,7 @@ class Checker:
         verdict = f"see {self.folder}" if self.findings else "clean"
         lines = [f"{verdict} {dict(self.counts)}"]
         lines += [f"  allowed, {excuse}: {count}" for excuse, count in sorted(self.allowed.items())]
+        lines += [f"  {NO_MULTIPATH}"] * self.lacks_multipath
         for finding, cases in self.findings.items():
             lines += [f"  {finding}: {len(cases)}", *(f"    {case}" for case in cases[:3])]
         return "\n".join(lines)

@@ -71,6 +71,7 @@ ODD = {
 DISMISSED = {"dismissed": Habit(8, reply=20_000, requests=1, nap=1, reuses_port=True,
                                 endings=("dismissed",))}
 # Their bytes go through another stack's program, which makes one connection and never closes it.
+NO_MULTIPATH = "left out: terminals on Multipath TCP, which is off in their namespace"
 RELAYED = {
     "stack, idle": Habit(1, think=40, endings=("stay",)),
     "stack, chatty": Habit(2, think=1, endings=("stay",)),

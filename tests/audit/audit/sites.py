@@ -8,8 +8,8 @@ from harness.link import PEER, open_tun, route_peers_to
 from harness.network import HOST, HOST_MAC, ROUTER_MAC, Namespace
 from harness.process import wait_until
 
-from .habits import RELAYED
-from .terminals import FIRST_PORT
+from .habits import NO_MULTIPATH, RELAYED
+from .terminals import FIRST_PORT, has_multipath
 from .world import BUILD, RELAYS_TO, World
 
 STACKS = ("lwip", "slirp", "gvisor")
@@ -51,6 +51,9 @@ def add_site(world: World, rng: random.Random, count: int, sysctls: dict[str, in
     world.note(f"site {len(world.sites) + 1}: {sysctls}")
     for name, value in sysctls.items():
         site.sysctl(f"ipv4.{name}", value)
+    with site.entered():
+        if "modern" in habits and not has_multipath():
+            world.note(NO_MULTIPATH)
     if rng.random() < 0.5:
         site.ip("link set eth0 gso_max_segs 1")
     if world.relays and RELAYS_TO[0] in addresses:

@@ -26,7 +26,7 @@ from .habits import HABITS, MIB, RELAYED
 
 FIRST_PORT = 10_000
 _TCP_REPAIR, _TCP_FASTOPEN_CONNECT, _PORTS_EACH = 19, 30, 50
-_HAS_MULTIPATH = Path("/proc/sys/net/mptcp").exists()
+_MULTIPATH_SETTING = Path("/proc/sys/net/mptcp/enabled")
 _NOISE = random.randbytes(2 << 20)
 
 
@@ -193,8 +193,13 @@ class Session:
             await asyncio.gather(*tasks, return_exceptions=True)
 
 
+def has_multipath() -> bool:
+    """In this thread's network namespace. Some kernels start each new one with it off."""
+    return _MULTIPATH_SETTING.exists() and _MULTIPATH_SETTING.read_text() == "1\n"
+
+
 def open_link(record: Record, rng: random.Random, keepalive: list[int]) -> socket.socket:
-    multipath = record.habit == "modern" and rng.random() < 0.5 and _HAS_MULTIPATH
+    multipath = record.habit == "modern" and rng.random() < 0.5 and has_multipath()
     link = socket.socket(family_of(record.address), proto=socket.IPPROTO_MPTCP * multipath)
     link = socket.socket(link.family, link.type, 0, link.detach())  # asyncio knows only TCP.
     if record.habit == "modern" and not multipath:
