@@ -3,13 +3,27 @@ if(HOLDFAST_SANITIZE OR NOT CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   return()
 endif()
 
-# Adds the test qemu.NAME, which passes the remaining arguments to pytest on that series of Linux.
-function(add_guest name series)
-  add_test(NAME qemu.${name}
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/boot ${CMAKE_CURRENT_BINARY_DIR}/linux-${series}
-                   ${PROJECT_BINARY_DIR} ${ARGN})
-  set_tests_properties(qemu.${name} PROPERTIES FIXTURES_REQUIRED linux-${series}
-                       LABELS qemu PROCESSORS 2 COST 200 TIMEOUT 1500)
+# add_guests(NAME LINUX series [COUNT n] PYTEST arguments... [FIXTURES ...] [ENVIRONMENT K=V ...])
+#
+# Adds the test qemu.NAME, which runs pytest on that series of Linux. With COUNT the cases are dealt
+# out to the tests qemu.NAME.1 to qemu.NAME.n. A guest keeps one core busy, for about 20 s a case.
+function(add_guests name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "LINUX;COUNT" "PYTEST;FIXTURES;ENVIRONMENT")
+  if(NOT arg_COUNT)
+    set(arg_COUNT 1)
+  endif()
+  list(APPEND arg_FIXTURES linux-${arg_LINUX})
+  foreach(guest RANGE 1 ${arg_COUNT})
+    set(test qemu.${name})
+    if(arg_COUNT GREATER 1)
+      string(APPEND test .${guest})
+    endif()
+    add_test(NAME ${test}
+             COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/boot ${CMAKE_CURRENT_BINARY_DIR}/linux-${arg_LINUX}
+                     ${PROJECT_BINARY_DIR} --guests=${arg_COUNT} --guest=${guest} ${arg_PYTEST})
+    set_tests_properties(${test} PROPERTIES FIXTURES_REQUIRED "${arg_FIXTURES}" LABELS qemu
+                         ENVIRONMENT "${arg_ENVIRONMENT}" PROCESSORS 1 COST 200 TIMEOUT 1500)
+  endforeach()
 endfunction()
 
 set(wire acknowledgments close handshake options rebuild resets stale_store windows)
@@ -21,27 +35,24 @@ foreach(series 6.1 6.12)
                    ${CMAKE_CURRENT_BINARY_DIR}/linux-${series})
   set_tests_properties(qemu.fetch_${series} PROPERTIES FIXTURES_SETUP linux-${series}
                        RESOURCE_LOCK apt)
-  add_guest(kernel_${series} ${series} tests/qemu/test_features.py tests/qemu/test_kernel.py
-            tests/qemu/test_exit_guard.py
-            tests/qemu/test_neighbours.py::test_a_full_table_cuts_nobody_off_from_the_filter)
-  set_property(TEST qemu.kernel_${series} APPEND PROPERTY FIXTURES_REQUIRED release_0_3_0)
-  add_guest(wire_${series} ${series} -n4 --share-networks --first-cases ${wire})
-  # Their peers' timers run in real time, and the processor is emulated.
-  set_tests_properties(qemu.wire_${series} PROPERTIES LABELS "qemu;timed" ENVIRONMENT GUEST_CPUS=4)
+  add_guests(kernel_${series} LINUX ${series} COUNT 3 FIXTURES release_0_3_0
+             PYTEST tests/qemu/test_features.py tests/qemu/test_kernel.py
+                    tests/qemu/test_exit_guard.py
+                    tests/qemu/test_neighbours.py::test_a_full_table_cuts_nobody_off_from_the_filter)
+  add_guests(wire_${series} LINUX ${series} COUNT 8 PYTEST --share-networks --first-cases ${wire})
 endforeach()
 
-add_guest(clsact 6.1 -n2 --first-cases tests/qemu/test_clsact.py tests/daemon/test_hooks.py)
+add_guests(clsact LINUX 6.1 COUNT 3
+           PYTEST --first-cases tests/qemu/test_clsact.py tests/daemon/test_hooks.py)
 # The build machine's kernel need not have IPsec, WireGuard, IP tunnels or fq.
-add_guest(tunnels 6.12 tests/hosts/test_tunnels.py tests/qemu/test_queueing.py
-          tests/qemu/test_neighbours.py)
+add_guests(tunnels LINUX 6.12 COUNT 2
+           PYTEST tests/hosts/test_tunnels.py tests/qemu/test_queueing.py tests/qemu/test_neighbours.py)
 
 # 0.2.0 does not start on 6.1. The upgrade from it begins where the removal of the packages ends.
 set(systemd tests/qemu/test_systemd.py)
 set(removal ${systemd}::test_removal_waits_for_the_sessions_and_leaves_nothing)
 set(upgrade
     ${systemd}::test_the_upgrade_from_0_2_0_waits_for_the_gateway_to_stop_and_loses_no_session)
-add_guest(systemd 6.1 ${systemd} --deselect=${upgrade})
-add_guest(upgrade 6.12 ${removal} ${upgrade})
-set_tests_properties(qemu.systemd qemu.upgrade
-                     PROPERTIES ENVIRONMENT PACKAGES=${PROJECT_BINARY_DIR}/packages)
-set_property(TEST qemu.systemd qemu.upgrade APPEND PROPERTY FIXTURES_REQUIRED packages release_0_2_0)
+set(installed FIXTURES packages release_0_2_0 ENVIRONMENT PACKAGES=${PROJECT_BINARY_DIR}/packages)
+add_guests(systemd LINUX 6.1 ${installed} PYTEST ${systemd} --deselect=${upgrade})
+add_guests(upgrade LINUX 6.12 ${installed} PYTEST ${removal} ${upgrade})

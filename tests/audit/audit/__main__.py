@@ -25,6 +25,7 @@ def report_from_guest(name: str, options: argparse.Namespace) -> bool:
     done = subprocess.run(
         [Path(__file__).parents[2] / "qemu/boot", BUILD / "tests/qemu" / name, BUILD,
          "tests/audit/in_a_guest.py", "-rA", f"--audit-seed={options.seed}"],
+        env=os.environ | {"REAL_TIME_CPUS": "2"},
         stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace")
     verdicts = [line for line in done.stdout.splitlines() if line.startswith(("clean", "  allow"))]
     print(f"{name}:", *[done.stdout] if done.returncode else verdicts, sep="\n  ", flush=True)
