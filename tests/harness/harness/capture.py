@@ -5,6 +5,7 @@ import struct
 import threading
 from collections.abc import Iterable
 from dataclasses import replace
+from itertools import dropwhile
 
 from . import detour
 from .host_clock import HostClock
@@ -138,15 +139,16 @@ class Capture:
         self._segments += filter(None, (parse(*each) for each in packets))
         return self._segments
 
-    def trace(self, peer: socket.socket | int, port: int = PORT) -> Trace:
-        """The connection of a peer's socket, or of its port."""
+    def trace(self, peer: socket.socket | int, port: int = PORT, reused: bool = False) -> Trace:
+        """The connection of a peer's socket, or of its port. If the ports are `reused`, what
+        precedes the SYN belongs to the last connection on them, and is left out."""
         segments = self.segments()
         statistics = self._socket.getsockopt(_SOL_PACKET, _PACKET_STATISTICS, 8)
         assert struct.unpack("II", statistics)[1] == 0, "the capture lost packets"
         peer_port = peer if isinstance(peer, int) else peer.getsockname()[1]
         ports = {peer_port, port}
-        return Trace((each for each in segments
-                      if {each.source[1], each.destination[1]} == ports), peer_port)
+        own = (each for each in segments if {each.source[1], each.destination[1]} == ports)
+        return Trace(dropwhile(lambda each: reused and "S" not in each.flags, own), peer_port)
 
     def stop(self) -> None:
         self._stopped = True

@@ -58,6 +58,11 @@ class Process:
     def output(self) -> str:
         return self.log.read_text(errors="replace")
 
+    def wait_for(self, text: str) -> str:
+        """Returns the output once it has that text. A log line can follow what it reports."""
+        return wait_until(lambda: output if text in (output := self.output()) else None,
+                          f"{text!r} from {self.log.stem}")
+
     def has_sanitizer_report(self) -> bool:
         return _SANITIZER_REPORT.search(self.output()) is not None
 
