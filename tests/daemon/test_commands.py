@@ -112,12 +112,12 @@ def test_watch_follows_a_recovery_that_the_log_sums_up_in_one_line(rig):
         each.exchange()
     watch = rig.spawn(program("holdfast"), "watch", "--interval", "0.05")
     wait_until(lambda: "200 live, 0 held" in watch.output())
-    quiet = daemon.output()
+    quiet = daemon.wait_for("is serving")
     gateway.kill()
     wait_until(lambda: "0 live, 200 held, 0 unprotected  [....." in watch.output())
     rig.start_gateway(workers=4)
     wait_until(lambda: "last recovery: 200 resumed and 0 reset" in watch.output())
-    [summary] = daemon.output().removeprefix(quiet).splitlines()
+    [summary] = daemon.wait_for("recovery over").removeprefix(quiet).splitlines()
     assert "200 sessions resumed, 0 reset" in summary
     lines = rig.cli("watch", "--json", "--count", "2", "--interval", "0.01").stdout.splitlines()
     assert [json.loads(line)["services"][0]["live"] for line in lines] == [200, 200]

@@ -73,7 +73,7 @@ def test_a_taken_metrics_port_does_not_stop_the_daemon(rig):
     taken = rig.net.host.open_socket()
     taken.bind(("127.0.0.1", 9747))
     taken.listen()
-    assert "cannot listen for metrics" in rig.start_daemon(top=SMALL).output()
+    rig.start_daemon(top=SMALL).wait_for("cannot listen for metrics")
     taken.close()
     rig.cli("reload")
     assert scrape(rig)

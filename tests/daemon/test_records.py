@@ -51,7 +51,8 @@ def test_records_outlive_the_daemon_and_the_table_together(rig):
     daemon.kill()
     rig.net.replace_host()
     daemon = rig.start_daemon()
-    assert rig.status()["held"] == 5 and "refilled the table with 5" in daemon.output()
+    assert rig.status()["held"] == 5
+    daemon.wait_for("refilled the table with 5")
     rig.net.host_up()
     rig.start_gateway()
     for each in terminals:

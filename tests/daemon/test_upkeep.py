@@ -262,7 +262,7 @@ def test_a_daemon_starts_with_an_input_copy_too_small_for_what_is_held(rig, stag
     assert "input_copy_mib is too small" in refusal(rig, "reload")
     rig.cli("check", "--config", rig.config_path)
     stage.daemon.terminate()
-    assert "it stays 8 until a reload" in rig.start_daemon().output()
+    rig.start_daemon().wait_for("it stays 8 until a reload")
     for talk in talks:
         talk.app_commits()
     rig.cli("reload")

@@ -46,7 +46,7 @@ def test_the_interface_by_which_sessions_arrive_stays_covered(rig, by):
         assert "sessions are using eth0" in rig.cli("reload", check=False).stderr
     else:
         stage.daemon.kill()
-        assert "eth0, so it stays covered" in rig.start_daemon().output()
+        rig.start_daemon().wait_for("eth0, so it stays covered")
     stage.suffer()
     talk.exchange()
 

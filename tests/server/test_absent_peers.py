@@ -50,7 +50,7 @@ def test_output_for_a_terminal_that_is_away_counts_against_the_budget(rig):
     feed = bed.client()
     for _ in range(40):
         assert feed.ask(f"tell {session} {'x' * 50_000}", "echo ok") == "ok"
-    assert f"resetting {ABSENT}" in bed.process.output()
+    bed.process.wait_for(f"resetting {ABSENT}")
 
 
 def test_a_session_that_loses_its_socket_waits_for_no_round_of_retries(rig):

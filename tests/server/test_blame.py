@@ -148,7 +148,7 @@ def test_a_session_that_opens_under_a_bad_release_is_there_after_the_rollback(ri
 
 def test_a_session_whose_on_open_fails_is_not_left_waiting(rig):
     bed, clients = open_under_a_bad_release(rig)
-    assert "resetting" in bed.process.output() and "aside" not in bed.process.output()
+    assert "aside" not in bed.process.wait_for("resetting")
     rig.wait_status(live=2, held=0)
     for new in clients[2:]:
         assert expect_reset(new.socket) == b""

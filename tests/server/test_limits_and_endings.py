@@ -165,7 +165,7 @@ def test_a_left_over_store_keeps_its_worker_while_it_has_undelivered_input(rig):
     bed.start()
     time.sleep(3)  # An empty store is let go at its second check, after a second.
     assert len(bed.process.children()) == 2
-    assert "store-1: rows under holdfast/undelivered/ wait" in bed.process.output()
+    bed.process.wait_for("store-1: rows under holdfast/undelivered/ wait")
 
     taken = []
 

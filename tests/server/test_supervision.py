@@ -54,7 +54,7 @@ def test_a_gateway_and_its_standby_let_an_empty_store_rest(rig, daemon):
     wait_until(lambda: gateway.output().count("needs no worker") == 2, "the second retirement")
     time.sleep(3)
     assert (len(gateway.children()), len(standby.children())) == (1, 1)
-    assert standby.output().count("needs no worker") == 1
+    assert standby.wait_for("needs no worker").count("needs no worker") == 1
 
 
 def test_a_standby_takes_back_a_store_that_its_successor_cannot_serve(rig, daemon):

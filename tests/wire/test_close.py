@@ -196,7 +196,8 @@ def test_a_peer_may_reconnect_from_the_same_port_at_once(stage):
     reuse = (socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     for _ in range(3):
         stage.capture = stage.rig.capture()
-        talk = stage.open(source_port=40000, options=[reuse])
+        talk = stage.accept(stage.rig.connect(source_port=40000, options=[reuse]),
+                            lambda: stage.capture.trace(40000, reused=True))
         talk.exchange()
         stage.suffer()
         for step in ORDERS["app-first"]:

@@ -39,10 +39,12 @@ bool Session::send_records() {
 }
 
 // In TLS 1.3 the terminal has finished before the gateway has. It knows that the gateway has saved
-// the handshake when the last byte of it is acknowledged.
+// the handshake when the last byte of it is acknowledged. A terminal that first looks at its socket
+// after the RST has not even begun its handshake, and has no client yet.
 bool Session::in_handshake() const {
-  return tls_ && (state_ == State::connecting ||
-                  written_ - std::min(written_, queued_bytes(fd(), SIOCOUTQ)) < handshake_end_);
+  if (setting_.scenario.gateway.tls == TlsVersion::none) return false;
+  return state_ == State::connecting ||
+         written_ - std::min(written_, queued_bytes(fd(), SIOCOUTQ)) < handshake_end_;
 }
 
 }  // namespace drill
