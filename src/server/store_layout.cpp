@@ -34,6 +34,13 @@ Keys keys_of(const ServerOptions& options) {
   return keys;
 }
 
+store::Places places_of(const ServerOptions& options) { return {options.directory}; }
+
+ServerOptions options_of_store(ServerOptions options, unsigned number) {
+  options.directory = store_path(options.directory, number);
+  return options;
+}
+
 std::filesystem::path store_path(const std::filesystem::path& directory, unsigned number) {
   return directory / fmt::format("{}{}", kStorePrefix, number);
 }

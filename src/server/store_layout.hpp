@@ -9,10 +9,15 @@
 
 #include "base/cipher.hpp"
 #include "holdfast/server.hpp"
+#include "store/copies.hpp"
 
 namespace holdfast::server {
 
 Keys keys_of(const ServerOptions& options);
+// Of a Server's store, or of one worker's.
+store::Places places_of(const ServerOptions& options);
+// serve()'s options, with the directory and the mirror of one of its stores.
+ServerOptions options_of_store(ServerOptions options, unsigned number);
 
 std::filesystem::path store_path(const std::filesystem::path& directory, unsigned number);
 bool is_store(const std::filesystem::path& directory);

@@ -59,36 +59,55 @@ std::array<std::uint64_t, 3> numbers_in(std::string_view name) {
 
 }  // namespace
 
-std::optional<std::uint64_t> read_store_id(int directory, const Keys& keys) {
-  std::optional<std::uint64_t> id = id_in_identity(head_of(directory, kIdentityName));
-  std::optional<bool> has_key;
+Heads read_heads(int directory) {
+  Heads heads{.store_id = id_in_identity(head_of(directory, kIdentityName))};
   for (const unsigned log : {0, 1}) {
     // Only a log's first block is sure not to hold bytes that a peer chose.
-    const auto header = parse_header(head_of(directory, kFileNames[log]));
+    const std::string head = head_of(directory, kFileNames[log]);
+    heads.used |= !head.empty();
+    const auto header = parse_header(head);
     if (!header) continue;
     require_format(header->format);
-    id = id.value_or(header->store_id);
-    if (header->store_id != id) continue;
-    require_key(keys, header->key);
-    has_key = has_key.value_or(false) || header->key != kNoKey;
+    heads.store_id = heads.store_id.value_or(header->store_id);
+    if (header->store_id != heads.store_id) continue;
+    heads.keys.push_back(header->key);
+    heads.sequence = std::max(heads.sequence, header->sequence);
   }
-  if (has_key == false) admit_clear_store(keys);
+  return heads;
+}
+
+std::optional<std::uint64_t> read_store_id(int directory, const Keys& keys) {
+  const Heads heads = read_heads(directory);
+  require_usable(directory, heads, keys);
+  return heads.store_id;
+}
+
+void require_usable(int directory, const Heads& heads, const Keys& keys) {
+  for (const KeyId key : heads.keys) require_key(keys, key);
+  if (!heads.keys.empty() && std::ranges::count(heads.keys, kNoKey) == std::ssize(heads.keys)) {
+    admit_clear_store(keys);
+  }
   for (const std::string& name : list_directory(directory)) {
     if (const auto run = parse_records_name(name)) require_key(keys, run->key);
   }
   for (const unsigned log : {0, 1}) {
-    if (!id && head_of(directory, kFileNames[log], UINT64_MAX).find_first_not_of('\0') !=
-                   std::string::npos) {
+    if (!heads.store_id &&
+        head_of(directory, kFileNames[log], UINT64_MAX).find_first_not_of('\0') !=
+            std::string::npos) {
       throw Unusable("the store's identity file and the heads of its logs are damaged");
     }
   }
-  return id;
 }
 
 std::uint64_t prepare_directory(const Lease& lease, const Keys& keys, std::uint64_t new_id) {
+  const std::uint64_t store_id = read_store_id(lease.directory(), keys).value_or(new_id);
+  give_identity(lease, store_id);
+  return store_id;
+}
+
+void give_identity(const Lease& lease, std::uint64_t store_id) {
   const int directory = lease.directory();
-  const std::optional<std::uint64_t> known = read_store_id(directory, keys);
-  const Identity identity = identity_for(known.value_or(new_id));
+  const Identity identity = identity_for(store_id);
   bool whole = head_of(directory, kIdentityName) == bytes_of(identity);
   for (const char* name : kFileNames) {
     if (faccessat(directory, name, F_OK, 0) == 0) continue;
@@ -96,7 +115,10 @@ std::uint64_t prepare_directory(const Lease& lease, const Keys& keys, std::uint6
     whole = false;
   }
   if (!whole) lease.publish(kIdentityName, std::array{bytes_of(identity)});
-  return identity.store_id;
+}
+
+std::uint64_t births_of(int directory) {
+  return birth_time(directory, kFileNames[0]) + birth_time(directory, kFileNames[1]);
 }
 
 UniqueFd open_if_present(int directory, const std::string& name) {
@@ -148,5 +170,10 @@ void rename_as_spent(int directory, const std::string& name, const std::string& 
 std::string draft_name(std::uint64_t holder) { return fmt::format("draft-{:016x}", holder); }
 
 bool is_draft_name(const std::string& name) { return name == draft_name(numbers_in(name)[0]); }
+
+bool is_data_file(const std::string& name) {
+  return name == kIdentityName || std::ranges::count(kFileNames, name) > 0 ||
+         parse_records_name(name) || parse_spent_name(name) || is_draft_name(name);
+}
 
 }  // namespace holdfast::store

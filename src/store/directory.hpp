@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <system_error>
+#include <vector>
 
 #include "base/random.hpp"
 #include "holdfast/unique_fd.hpp"
@@ -16,6 +17,18 @@ namespace holdfast::store {
 
 class Lease;
 
+// What the first blocks of a store's files say, which needs no key.
+struct Heads {
+  std::optional<std::uint64_t> store_id;
+  std::vector<KeyId> keys;     // Of each log's first batch.
+  std::uint64_t sequence = 0;  // Of the later of those.
+  bool used = false;           // A log is not empty.
+};
+// Throws Unusable for a later format.
+Heads read_heads(int directory);
+// Throws Unusable if the store needs a key that is not among `keys`, or has lost its id.
+void require_usable(int directory, const Heads& heads, const Keys& keys);
+
 // Gives nothing for a store that has not been created. Changes nothing. Throws Unusable, also for
 // a store that needs a key that is not among `keys`.
 std::optional<std::uint64_t> read_store_id(int directory, const Keys& keys);
@@ -23,6 +36,12 @@ std::optional<std::uint64_t> read_store_id(int directory, const Keys& keys);
 // Creates what is missing, brings the identity file up to date, and returns the id.
 std::uint64_t prepare_directory(const Lease& lease, const Keys& keys,
                                 std::uint64_t new_id = random_id());
+
+// The same, whatever store the directory has held.
+void give_identity(const Lease& lease, std::uint64_t store_id);
+
+// The sum of the logs' birth times, which no copy of their bytes keeps.
+std::uint64_t births_of(int directory);
 
 // Opens it for reading. Gives no descriptor if there is no such file.
 UniqueFd open_if_present(int directory, const std::string& name);
@@ -46,5 +65,8 @@ void rename_as_spent(int directory, const std::string& name, const std::string& 
 // A file is written under a name of this form, and renamed once it is whole.
 std::string draft_name(std::uint64_t holder);
 bool is_draft_name(const std::string& name);
+
+// Whether it is one of the files above, which a store writes and syncs.
+bool is_data_file(const std::string& name);
 
 }  // namespace holdfast::store

@@ -97,4 +97,16 @@ bool DiskReader::disk_answers() const {
   return false;
 }
 
+void CopyReaders::prefer(int directory) {
+  disks_.splice(disks_.begin(), disks_,
+                std::ranges::find(disks_, directory, &DiskReader::directory));
+}
+
+std::vector<DiskReader*> CopyReaders::in_order() {
+  std::vector<DiskReader*> disks;
+  disks.reserve(disks_.size());
+  for (DiskReader& disk : disks_) disks.push_back(&disk);
+  return disks;
+}
+
 }  // namespace holdfast::store

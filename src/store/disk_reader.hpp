@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <set>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -30,6 +32,21 @@ class DiskReader {
 
   int directory_;
   std::set<std::pair<std::uint64_t, std::uint64_t>> bad_blocks_;  // By inode and number.
+};
+
+// A DiskReader for each copy of a store.
+class CopyReaders {
+ public:
+  explicit CopyReaders(std::span<const int> directories)
+      : disks_(directories.begin(), directories.end()) {}
+
+  // Puts that copy first.
+  void prefer(int directory);
+  // They stay valid whatever is preferred later.
+  std::vector<DiskReader*> in_order();
+
+ private:
+  std::list<DiskReader> disks_;
 };
 
 }  // namespace holdfast::store

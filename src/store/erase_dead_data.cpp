@@ -4,11 +4,13 @@
 
 namespace holdfast::store {
 
-void erase_dead_data(const std::filesystem::path& path, const Keys& keys) {
+void erase_dead_data(const std::filesystem::path& path, const Keys& keys,
+                     const std::filesystem::path& mirror) {
   const auto lease = is_directory(path) ? Lease::try_acquire(path) : nullptr;
   if (!lease) return;
   Recovered found;
-  Store store(*lease, found, keys, {.log_age{}, .checkpoint_time{}, .encryption_pause{}});
+  Store store(*lease, found, keys, {.log_age{}, .checkpoint_time{}, .encryption_pause{}}, nullptr,
+              {}, mirror);
   // A server must reset these, and would not hear of them once they were forgotten.
   if (!found.doubted.empty() || !found.vanished.empty()) return;
   for (SavedSession& session : found.sessions) store.add(session);

@@ -39,6 +39,7 @@ class Eraser {
   // Renames the files now, and erases them soon.
   void discard(std::span<const Discard> files);
   void cursor_is_durable(std::uint64_t released);
+  [[nodiscard]] std::uint64_t durable_cursor() const { return durable_cursor_; }
 
   [[nodiscard]] Clock::time_point due() const {
     return spent_.empty() ? due_ : Clock::time_point();

@@ -77,8 +77,7 @@ bool Follower::read_until(const Logs& logs, std::uint64_t synced) {
 // A batch comes right after its predecessor, or else begins the other log.
 bool Follower::read_next(const Logs& logs) {
   const FoundBatch last = batches_.back();
-  for (const auto& [log, offset] : {std::pair(last.log, last.offset + last.header.length()),
-                                    std::pair(1 - last.log, std::uint64_t{0})}) {
+  for (const auto& [log, offset] : PlacedBatch{last.header, last.log, last.offset}.next_places()) {
     const std::string head = header_at(logs[log], offset);
     // Beside the last batch, so that a clear batch cannot pass for an encrypted one's successor.
     const auto found = find_batches(store_id_, {bytes_of(last.header), head}, cipher_);

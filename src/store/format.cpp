@@ -32,6 +32,10 @@ std::uint32_t checksum_of(const SyncNote& note) {
   return checksum(bytes_of(note).substr(0, offsetof(SyncNote, checksum)));
 }
 
+bool is_piece(const Place& place, std::string_view bytes) {
+  return bytes.size() == place.length && checksum(bytes) == place.checksum;
+}
+
 // Starting from the store's id keeps a peer's bytes from passing for a record after damage.
 std::uint32_t record_checksum(std::string_view record, std::uint64_t store_id) {
   return checksum(record.substr(sizeof(std::uint32_t)), static_cast<std::uint32_t>(store_id));

@@ -53,6 +53,8 @@ struct Identity {
 constexpr std::uint16_t kClearRecords = 1;
 // The last server to open the store was a plain one. Release 0.3.0 clears this.
 constexpr std::uint16_t kServedPlain = 2;
+// The batch was given to two copies of the store. Releases up to 0.4.0 clear this.
+constexpr std::uint16_t kMirrored = 4;
 
 struct BatchHeader {
   [[nodiscard]] std::uint64_t length() const {
@@ -206,6 +208,7 @@ std::uint32_t checksum(std::string_view bytes, std::uint32_t so_far = 0);
 std::uint32_t checksum_of(const BatchHeader& header);
 std::uint32_t checksum_of(const Entry& entry, std::string_view payload);
 std::uint32_t checksum_of(const SyncNote& note);
+bool is_piece(const Place& place, std::string_view bytes);
 // Of a whole record, header and all.
 std::uint32_t record_checksum(std::string_view record, std::uint64_t store_id);
 

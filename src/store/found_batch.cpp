@@ -158,6 +158,26 @@ bool FoundBatch::whole() const {
   return summary == header.summary_checksum;
 }
 
+void FoundBatch::copy_intact_parts(std::string& out) const {
+  const auto copy = [&](std::string_view part) {
+    if (!part.empty()) part.copy(&out[part.data() - bytes.data()], part.size());
+  };
+  const auto slot_of = [](std::size_t index) {
+    return sizeof(BatchHeader) + (index * sizeof(Entry));
+  };
+  for (std::size_t i = 0; i < header.entry_count; ++i) {
+    const auto stored = stored_entry(*this, i);
+    if (!stored) continue;
+    copy(slice(bytes, slot_of(i), sizeof(Entry)));
+    copy(stored->payload);
+  }
+  if (previous_ids()) {
+    copy(slice(bytes, slot_of(header.entry_count), header.previous_count * sizeof(std::uint64_t)));
+  }
+  RunReader reader(run_of(header), header.store_id, records());
+  while (const auto record = reader.next()) copy(record->whole);
+}
+
 // Every block is tried, so that no damage can hide the batches after it. Leftovers from a log's
 // earlier use are found too, and sort ahead of where replay starts.
 std::vector<FoundBatch> find_batches(std::uint64_t store_id,

@@ -37,6 +37,8 @@ struct FoundBatch {
   [[nodiscard]] std::optional<RecordRun> run() const;
   [[nodiscard]] std::string_view records() const;
   [[nodiscard]] bool whole() const;
+  // Puts each part that passes its own checksum in its place in `out`, which has the full length.
+  void copy_intact_parts(std::string& out) const;
 
   BatchHeader header;
   unsigned log = 0;

@@ -93,13 +93,55 @@ std::unique_ptr<Lease> Lease::take_over(const std::filesystem::path& path,
                                         const std::function<void()>& once_fenced) {
   std::unique_ptr<Lease> lease(new Lease(path));
   if (!lease->take_number()) return nullptr;
+  lease->displace_holder([](std::uint64_t) { return true; }, once_fenced);
+  return lease;
+}
+
+std::unique_ptr<Lease> Lease::take_for(const Lease& principal, const std::filesystem::path& path) {
+  std::unique_ptr<Lease> lease(new Lease(path));
+  const auto refuse = [&] {
+    throw Unusable(
+        fmt::format("the mirror {} is in use by the server of another directory", path.string()));
+  };
+  if (!lease->take_number()) refuse();
+  const std::uint64_t ours = principal.file_id();
+  const auto patience = std::chrono::steady_clock::now() + kSettlingPatience;
+  const auto may_fence = [&](std::uint64_t word) {
+    principal.check_fence();  // After `word` was read, so that it cannot be a successor's.
+    if (!lease->holder_lives(word)) lease->page().principal = ours;
+    if (lease->page().principal == ours) return true;
+    if (std::chrono::steady_clock::now() > patience) refuse();
+    return false;
+  };
+  lease->displace_holder(may_fence, [&] { lease->page().principal = ours; });
+  return lease;
+}
+
+bool Lease::has_had_holder(const std::filesystem::path& path) {
+  std::error_code unreachable;
+  return exists(path / kLeaseName, unreachable);
+}
+
+void Lease::remove_directory() const {
+  check(unlinkat(directory(), kLeaseName, 0), "remove a lease");
+  rmdir(path_.c_str());  // It may be a mount point, or hold files of somebody else's.
+}
+
+std::uint64_t Lease::file_id() const {
+  struct stat status{};
+  check(fstat(file_.fd(), &status), "examine a store's lease");
+  return std::rotl<std::uint64_t>(status.st_dev, 32) ^ status.st_ino;
+}
+
+void Lease::displace_holder(const std::function<bool(std::uint64_t)>& may_fence,
+                            const std::function<void()>& once_fenced) {
   for (const auto began = std::chrono::steady_clock::now();; std::this_thread::sleep_for(100us)) {
-    const std::uint64_t word = lease->page().word;
+    const std::uint64_t word = page().word;
     const auto waited = std::chrono::steady_clock::now() - began;
     const bool busy = ((word & kSettling) != 0 && waited < kSettlingPatience) ||
                       ((word & kFileBits) != 0 && waited < kWritePatience);
-    if (busy && lease->holder_lives(word)) continue;
-    if (lease->replace_holder(word, once_fenced)) return lease;
+    if (busy && holder_lives(word)) continue;
+    if (may_fence(word) && replace_holder(word, once_fenced)) return;
   }
 }
 

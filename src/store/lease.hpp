@@ -56,6 +56,10 @@ class Lease {
   // Gives null only for a holder of format 1, which cannot be fenced.
   static std::unique_ptr<Lease> take_over(const std::filesystem::path& path,
                                           const std::function<void()>& once_fenced);
+  // Takes the lease of the mirror in `path`, for the holder of its store's. Earlier holders of that
+  // same lease are fenced. Throws Unusable if the server of another directory keeps the mirror.
+  static std::unique_ptr<Lease> take_for(const Lease& principal, const std::filesystem::path& path);
+  static bool has_had_holder(const std::filesystem::path& path);
   // Without taking the lease. All zeros if there is none.
   static SyncNote read_note(int directory);
 
@@ -90,6 +94,9 @@ class Lease {
 
   [[nodiscard]] CrashNotes& crash_notes() const { return page().crash_notes; }
   void note_sync(const BatchHeader& header) const;
+  void set_note(const SyncNote& note) const { page().note = note; }
+  // Removes the lease's file, and the directory if it is then empty.
+  void remove_directory() const;
 
  private:
   // Below the holder, the word has a bit for each file that is being changed, and kSettling.
@@ -106,6 +113,7 @@ class Lease {
     std::atomic<std::uint64_t> asked_to_leave;
     std::atomic<std::chrono::steady_clock::time_point> watched_at;
     std::array<DeathNotice, kNotices> notices;
+    std::atomic<std::uint64_t> principal;  // In a mirror's, the file_id() of its store's lease.
   };
 
   class Announcement {
@@ -127,7 +135,11 @@ class Lease {
     return page().notices[holder % kNotices];
   }
   [[nodiscard]] bool is_in_place() const;
+  [[nodiscard]] std::uint64_t file_id() const;
   bool take_number();
+  // Fences the holder, as soon as `may_fence` has allowed that for the word in the page.
+  void displace_holder(const std::function<bool(std::uint64_t word)>& may_fence,
+                       const std::function<void()>& once_fenced);
   [[nodiscard]] bool holder_lives(std::uint64_t word) const;
   bool replace_holder(std::uint64_t word, const std::function<void()>& once_fenced);
   void require_room_to_copy(std::uint64_t files) const;

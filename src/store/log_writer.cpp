@@ -36,11 +36,12 @@ LogWriter::File::File(const Lease& lease, const char* name)
       fd(open_file(lease.directory(), name, O_RDWR)),
       identity(identity_of(fd.get(), "")) {}
 
-LogWriter::LogWriter(const Lease& lease)
+LogWriter::LogWriter(const Lease& lease, int event, std::unique_ptr<Scrubber> scrubber)
     : lease_(lease),
       files_{File(lease, kFileNames[0]), File(lease, kFileNames[1]), File(lease, kFileNames[2])},
-      event_(check(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create an eventfd")),
+      event_(event),
       eraser_(lease, {fd(0), fd(1), fd(2)}),
+      scrubber_(std::move(scrubber)),
       thread_([this] { run(); }) {}
 
 LogWriter::~LogWriter() {
@@ -69,8 +70,6 @@ void LogWriter::discard(std::string file, std::uint64_t released) {
 }
 
 bool LogWriter::poll() {
-  eventfd_t ignored = 0;
-  eventfd_read(event_.get(), &ignored);
   const std::scoped_lock guard(mutex_);
   if (failure_) std::rethrow_exception(failure_);
   return std::exchange(done_, false);
@@ -82,8 +81,9 @@ void LogWriter::run() try {
   pthread_sigmask(SIG_BLOCK, &all, nullptr);  // Signals belong to the application's threads.
   const DeathNotice::Arming arming(lease_.death_notice());
   for (;;) {
+    scrubber_->step(eraser_.durable_cursor());
     std::unique_lock lock(mutex_);
-    wake_.wait_until(lock, eraser_.due(),
+    wake_.wait_until(lock, std::min(eraser_.due(), scrubber_->due()),
                      [this] { return job_ != nullptr || !discards_.empty() || stopping_; });
     const WriteJob* const job = std::exchange(job_, nullptr);
     if (job == nullptr && stopping_) return;
@@ -95,7 +95,7 @@ void LogWriter::run() try {
       lock.lock();
       done_ = true;
       lock.unlock();
-      eventfd_write(event_.get(), 1);
+      eventfd_write(event_, 1);
     }
     // All that is due, ahead of the next job: on a disk that is too slow, the sessions wait.
     eraser_.erase(Clock::now());
@@ -103,7 +103,7 @@ void LogWriter::run() try {
 } catch (...) {
   const std::scoped_lock guard(mutex_);
   failure_ = std::current_exception();
-  eventfd_write(event_.get(), 1);
+  eventfd_write(event_, 1);
 }
 
 void LogWriter::take_discards() {
@@ -192,7 +192,7 @@ void LogWriter::sync(unsigned file) {
 
 template <typename Attempt>
 void LogWriter::until_there_is_room(const Attempt& attempt) {
-  for (;;) {
+  for (std::optional<Clock::time_point> full_since;;) {
     try {
       if (disk_full_) {
         take_discards();
@@ -204,7 +204,9 @@ void LogWriter::until_there_is_room(const Attempt& attempt) {
       return;
     } catch (const std::system_error& error) {
       if (!means_full(error)) throw;
-      if (!disk_full_.exchange(true)) eventfd_write(event_.get(), 1);
+      if (!full_since) full_since = Clock::now();
+      if (Clock::now() - *full_since > patience_.load()) throw;
+      if (!disk_full_.exchange(true)) eventfd_write(event_, 1);
       std::unique_lock lock(mutex_);
       if (wake_.wait_for(lock, kFullDiskRetry, [this] { return stopping_; })) throw;
     }

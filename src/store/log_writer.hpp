@@ -16,6 +16,7 @@
 #include "store/lease.hpp"
 #include "store/pieces.hpp"
 #include "store/record_queue.hpp"
+#include "store/scrubber.hpp"
 
 namespace holdfast::store {
 
@@ -43,19 +44,21 @@ struct WriteJob {
   bool last = false;
 };
 
-// The thread that writes and syncs, one job at a time, and erases in between.
+// The thread that writes and syncs one copy, one job at a time, and erases in between.
 // A full disk is waited out. Any other failure is final: after a failed sync, nobody knows what
 // the disk holds.
-class LogWriter final : public RecordQueue::Listener {
+class LogWriter {
  public:
-  explicit LogWriter(const Lease& lease);
+  // It adds to the eventfd `event` once a job is done or has failed, and when the disk is found
+  // full.
+  LogWriter(const Lease& lease, int event, std::unique_ptr<Scrubber> scrubber);
   // Finishes the job in hand, unless the disk is full.
-  ~LogWriter() override;
+  ~LogWriter();
 
   [[nodiscard]] int fd(unsigned file) const { return files_[file].fd.get(); }
-  // Readable once the job is done or has failed, and when the disk is found full.
-  [[nodiscard]] int event_fd() const { return event_.get(); }
   [[nodiscard]] bool disk_full() const { return disk_full_; }
+  // A disk that has been full for longer than this has failed.
+  void set_patience(Clock::duration patience) { patience_ = patience; }
 
   // The caller leaves `job` alone until poll() gives true.
   void start(const WriteJob& job);
@@ -63,8 +66,8 @@ class LogWriter final : public RecordQueue::Listener {
   bool poll();
 
   // Both act also while a job waits for room, which they may bring.
-  void discard(std::string file, std::uint64_t released) override;
-  void reader_has_reached(std::uint64_t released) override { released_ = released; }
+  void discard(std::string file, std::uint64_t released);
+  void reader_has_reached(std::uint64_t released) { released_ = released; }
 
  private:
   struct File {
@@ -87,10 +90,12 @@ class LogWriter final : public RecordQueue::Listener {
 
   const Lease& lease_;
   std::array<File, kFileNames.size()> files_;
-  UniqueFd event_;
+  int event_;
+  std::atomic<Clock::duration> patience_ = Clock::duration::max();
   std::atomic<bool> disk_full_ = false;
   std::atomic<std::uint64_t> released_ = 0;
-  Eraser eraser_;  // The thread's own.
+  Eraser eraser_;  // The thread's own, as is the next.
+  std::unique_ptr<Scrubber> scrubber_;
 
   std::mutex mutex_;
   std::condition_variable wake_;

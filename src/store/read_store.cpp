@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/file.hpp"
 #include "store/directory.hpp"
@@ -78,9 +79,14 @@ Recovered read_logs(DiskReader& disk, Evidence evidence, Cipher& cipher) {
   return recover(evidence, cipher);
 }
 
+}  // namespace
+
 void add_records_files(int directory, const Keys& keys, Recovered& found) {
   const bool clear_allowed = !found.last || found.last->header.key == kNoKey ||
                              (found.last->header.flags & kClearRecords) != 0;
+  std::vector<RecordRun>& runs = found.records.runs;
+  std::map<std::string, std::size_t> known;
+  for (std::size_t i = 0; i < runs.size(); ++i) known[runs[i].file] = i;
   std::uint64_t spent = 0;
   for (const std::string& name : list_directory(directory)) {
     spent = std::max(spent, parse_spent_name(name).value_or(0));
@@ -92,18 +98,25 @@ void add_records_files(int directory, const Keys& keys, Recovered& found) {
       throw Unusable(fmt::format("the store is encrypted, and {} is not: move it away", name));
     }
     if (run->key == kNoKey && !found.last) admit_clear_store(keys);
-    run->size = file_size(file.get());
-    found.records.runs.push_back(std::move(*run));
+    const auto [place, is_new] = known.emplace(name, runs.size());
+    if (is_new) runs.push_back(std::move(*run));
+    runs[place->second].size = std::max(runs[place->second].size, file_size(file.get()));
   }
   // A spent file's name may be another copy's, so it only explains records that are missing.
   spent = std::min(spent, found.records.end);
-  for (const RecordRun& run : found.records.runs) {
+  for (const RecordRun& run : runs) {
     if (run.end > found.records.released) spent = std::min(spent, run.first);
   }
   found.records.released = std::max(found.records.released, spent);
 }
 
-}  // namespace
+void complete_from_directory(int directory, std::uint64_t store_id, const Keys& keys,
+                             Recovered& found) {
+  if (found.records.last_opening == 0) found.records.last_opening = store_id;
+  if (found.last && found.last->header.key == kNoKey) admit_clear_store(keys);
+  add_records_files(directory, keys, found);
+  found.births = births_of(directory);
+}
 
 Recovered read_store(int directory, std::uint64_t store_id, Cipher& cipher, Follower* follower) {
   // Nearly all of the pieces will be wanted, in no order. They can come in while the logs are read.
@@ -115,7 +128,8 @@ Recovered read_store(int directory, std::uint64_t store_id, Cipher& cipher, Foll
   DiskReader disk(directory);
   Evidence evidence{.store_id = store_id,
                     .read_pieces =
-                        [&](Range range, std::string& out) {
+                        [&](const Place& place, std::string& out) {
+                          const Range range{place.offset, place.offset + place.length};
                           if (pieces) disk.read(pieces.get(), range, out);
                         },
                     .note = Lease::read_note(directory)};
@@ -124,10 +138,7 @@ Recovered read_store(int directory, std::uint64_t store_id, Cipher& cipher, Foll
   if (followed) followed->followed = accounts_for_all(*followed, evidence.note);
   Recovered found =
       followed && followed->followed ? std::move(*followed) : read_logs(disk, evidence, cipher);
-  if (found.records.last_opening == 0) found.records.last_opening = store_id;
-  if (found.last && found.last->header.key == kNoKey) admit_clear_store(cipher.keys());
-  add_records_files(directory, cipher.keys(), found);
-  found.births = birth_time(directory, kFileNames[0]) + birth_time(directory, kFileNames[1]);
+  complete_from_directory(directory, store_id, cipher.keys(), found);
   return found;
 }
 

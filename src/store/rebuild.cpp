@@ -71,8 +71,8 @@ class Builder {
     if (!image_ || reference.size() != sizeof(Place)) return false;
     Piece piece{.part = section.tag - kInPiece, .place = load<Place>(reference)};
     std::string bytes;
-    read_pieces_(piece.in_file(), bytes);
-    if (bytes.size() != piece.place.length || checksum(bytes) != piece.place.checksum) return false;
+    read_pieces_(piece.place, bytes);
+    if (!is_piece(piece.place, bytes)) return false;
     if (session_.image.key != kNoKey) {
       const PieceContext context{session_.id, piece.part, section.offset};
       const std::string encrypted = std::exchange(bytes, {});

@@ -9,8 +9,8 @@
 
 namespace holdfast::store {
 
-// Appends what the pieces file has of a range.
-using PieceReader = std::function<void(Range range, std::string& out)>;
+// Puts what the pieces file has in that place into `out`, which is empty.
+using PieceReader = std::function<void(const Place& place, std::string& out)>;
 
 // Fills a `session` that has only its id and origin from an image and the entries that follow it.
 // False if a piece is damaged, or they do not join up.

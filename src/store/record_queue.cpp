@@ -19,9 +19,9 @@ constexpr std::uint64_t kJoinedBytes = std::uint64_t{8} << 20;
 
 }  // namespace
 
-RecordQueue::RecordQueue(int directory, std::uint64_t store_id, Cipher& cipher, FoundRecords found,
-                         Listener& listener)
-    : disk_(directory),
+RecordQueue::RecordQueue(std::span<const int> directories, std::uint64_t store_id, Cipher& cipher,
+                         FoundRecords found, Listener& listener)
+    : disks_(directories),
       store_id_(store_id),
       cipher_(cipher),
       listener_(listener),
@@ -63,7 +63,7 @@ RecordQueue::RecordQueue(int directory, std::uint64_t store_id, Cipher& cipher, 
 void RecordQueue::require_same_records(const RecordRun& kept, const RecordRun& other) {
   const auto names_in = [&](const RecordRun& run) {
     std::map<std::uint64_t, std::uint64_t> openings;
-    RunReader reader(run, store_id_, disk_);
+    TwinReader reader(run, store_id_, disks_.in_order());
     while (const auto record = reader.next()) {
       const std::uint64_t number = record->header.number;
       if (number >= std::min(kept.end, other.end)) break;
@@ -151,7 +151,7 @@ std::span<const Record> RecordQueue::peek() {
 
 void RecordQueue::read_front_run() {
   if (!reader_) {
-    reader_.emplace(runs_.front(), store_id_, disk_);
+    reader_.emplace(runs_.front(), store_id_, disks_.in_order(), released_);
     upcoming_ = reader_->next();
   }
   const RecordRun& run = reader_->run();
@@ -219,7 +219,7 @@ std::string RecordQueue::recode(const RecordRun& run,
                                 const std::function<void(RecordHeader&)>& change) {
   std::string bytes;
   std::string clear;
-  RunReader reader(run, store_id_, disk_);
+  TwinReader reader(run, store_id_, disks_.in_order());
   while (auto record = reader.next()) {
     clear.clear();
     if (!decode_record(*record, run.key, cipher_, clear)) continue;

@@ -12,7 +12,7 @@
 
 #include "holdfast/record.hpp"
 #include "store/ranges.hpp"
-#include "store/run_reader.hpp"
+#include "store/twin_reader.hpp"
 
 namespace holdfast::store {
 
@@ -49,9 +49,12 @@ class RecordQueue {
     virtual void reader_has_reached(std::uint64_t released) = 0;
   };
 
-  // Throws Unusable.
-  RecordQueue(int directory, std::uint64_t store_id, Cipher& cipher, FoundRecords found,
-              Listener& listener);
+  // `directories` are those of the store's copies. Throws Unusable.
+  RecordQueue(std::span<const int> directories, std::uint64_t store_id, Cipher& cipher,
+              FoundRecords found, Listener& listener);
+
+  // Its files are read from that copy first.
+  void prefer(int directory) { disks_.prefer(directory); }
 
   void append(std::uint64_t session, std::string_view bytes);
   // roll_back() takes back what was appended since mark(). REQUIRES: no commit in between.
@@ -118,7 +121,7 @@ class RecordQueue {
   std::string recode(const RecordRun& run, const std::function<void(RecordHeader&)>& change);
   void add_to(Spill& spill, const RecordRun& run);
 
-  DiskReader disk_;
+  CopyReaders disks_;
   std::uint64_t store_id_;
   Cipher& cipher_;
   Listener& listener_;
@@ -141,7 +144,7 @@ class RecordQueue {
   std::size_t clear_runs_ = 0;
 
   // Of the front run.
-  std::optional<RunReader> reader_;
+  std::optional<TwinReader> reader_;
   std::optional<StoredRecord> upcoming_;
   std::uint64_t opening_;  // The best guess for a damaged record.
   Range released_bytes_;

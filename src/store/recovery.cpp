@@ -134,6 +134,7 @@ void conclude_replay(std::span<const FoundBatch> batches, const std::optional<Fo
 
   for (const FoundBatch& batch : batches) {
     if (batch.header.sequence < last.header.replay_from) continue;
+    result.log_ends[batch.log] = batch.offset + batch.header.length();
     if (batch.header.records_end <= result.records.released) continue;
     if (auto run = batch.run()) {
       // A batch's sessions are confirmed before the sync of the next is noted.

@@ -17,6 +17,11 @@
 namespace holdfast::store {
 
 struct PlacedBatch {
+  // The logs and offsets where its successor may be: right after it, or at the head of the other.
+  [[nodiscard]] std::array<std::pair<unsigned, std::uint64_t>, 2> next_places() const {
+    return {{{log, offset + header.length()}, {1 - log, 0}}};
+  }
+
   BatchHeader header;
   unsigned log = 0;
   std::uint64_t offset = 0;
@@ -38,9 +43,11 @@ struct Recovered {
   std::string last_bytes;
   std::vector<std::uint64_t> last_ids;
   std::optional<PlacedBatch> torn;
+  std::array<std::uint64_t, 2> log_ends{};  // Of the batches that were replayed.
 
-  std::uint64_t births = 0;  // The sum of the logs' birth times, which a copy does not keep.
-  bool followed = false;     // A Follower had read it.
+  std::uint64_t births = 0;       // The sum of the logs' birth times, which a copy does not keep.
+  std::uint64_t twin_births = 0;  // The same of the store's other copy, if that has as much.
+  bool followed = false;          // A Follower had read it.
   std::uint64_t lost_batches = 0;
   std::uint64_t damaged_entries = 0;
 };
@@ -84,5 +91,10 @@ class Follower;
 // called beside a writer, which can make a sound store look damaged.
 Recovered read_store(int directory, std::uint64_t store_id, Cipher& cipher,
                      Follower* follower = nullptr);
+// The last part of that: adds what the directory has beside its logs and pieces.
+void complete_from_directory(int directory, std::uint64_t store_id, const Keys& keys,
+                             Recovered& found);
+// Adds the records files of that copy of the store, unless `found` has them from another.
+void add_records_files(int directory, const Keys& keys, Recovered& found);
 
 }  // namespace holdfast::store

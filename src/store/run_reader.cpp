@@ -40,16 +40,16 @@ RunReader::RunReader(RecordRun run, std::uint64_t store_id, std::string_view byt
 }
 
 RunReader::RunReader(RecordRun run, std::uint64_t store_id, DiskReader& disk)
-    : run_(std::move(run)), store_id_(store_id), disk_(&disk) {
-  if (run_.bytes) {
-    window_ = *run_.bytes;
-  } else {
-    file_ = open_if_present(disk.directory(), run_.file);
-  }
+    : run_(std::move(run)), store_id_(store_id), disk_(run_.bytes ? nullptr : &disk) {
+  if (run_.bytes) window_ = *run_.bytes;
 }
 
 std::string_view RunReader::ahead(std::size_t length) {
-  if (file_ && offset_ + length > window_offset_ + window_.size()) {
+  if (disk_ != nullptr && !opened_) {
+    file_ = open_if_present(disk_->directory(), run_.file);
+    opened_ = true;
+  }
+  if (disk_ != nullptr && file_ && offset_ + length > window_offset_ + window_.size()) {
     buffer_.clear();
     disk_->read(file_.get(), {offset_, offset_ + std::max(length, kWindow)}, buffer_);
     window_ = buffer_;
@@ -91,8 +91,8 @@ std::optional<StoredRecord> RunReader::next_in_place() {
     return std::nullopt;
   }
   least_number_ = header.number + 1;
-  return StoredRecord{header, bytes.substr(header_size()),
-                      std::exchange(offset_, offset_ + length)};
+  return StoredRecord{header, bytes.substr(header_size()), std::exchange(offset_, offset_ + length),
+                      bytes};
 }
 
 }  // namespace holdfast::store

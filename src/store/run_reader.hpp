@@ -29,6 +29,7 @@ struct StoredRecord {
   RecordHeader header;
   std::string_view bytes;  // Encrypted, if its run is.
   std::uint64_t offset = 0;
+  std::string_view whole;  // As it is stored, header and all.
 };
 
 // Appends a record to `run`, under the cipher's current key.
@@ -60,6 +61,7 @@ class RunReader {
   RecordRun run_;
   std::uint64_t store_id_;
   DiskReader* disk_ = nullptr;
+  bool opened_ = false;
   UniqueFd file_;
   std::string buffer_;
   std::string_view window_;

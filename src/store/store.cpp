@@ -1,13 +1,9 @@
 #include "store/store.hpp"
 
-#include <fcntl.h>
 #include <poll.h>
 
 #include <algorithm>
-
-#include "base/check.hpp"
-#include "base/file.hpp"
-#include "store/directory.hpp"
+#include <system_error>
 
 namespace holdfast::store {
 namespace {
@@ -37,40 +33,20 @@ void unlist(std::vector<SavedSession*>& list, SavedSession& session,
 }  // namespace
 
 Store::Store(const Lease& lease, Recovered& found, const Keys& keys, Limits limits,
-             Follower* follower)
-    : lease_(lease),
+             Follower* follower, const Gate& gate, const std::filesystem::path& mirror)
+    : writer_(lease, mirror, keys, gate, follower, found),
       limits_(limits),
-      header_{.store_id = prepare_directory(lease, keys), .log_first = 1, .replay_from = 1},
+      header_{.store_id = writer_.store_id(), .log_first = 1, .replay_from = 1},
       cipher_(cipher_for(keys, id())),
-      log_started_at_(Clock::now()),
-      writer_(read(found, follower)) {
-  // The last writer may have been killed between naming a file and syncing that name.
-  if (std::ranges::any_of(found.records.runs, [](const RecordRun& run) { return !run.bytes; })) {
-    check(fsync(lease.directory()), "sync the store's directory");
-  }
-  space_ = PieceSpace(file_size(writer_.fd(kPiecesFile)));
+      log_started_at_(Clock::now()) {
+  space_ = PieceSpace(writer_.length(kPiecesFile));
   continue_from(found);
   last_change_ = header_.sequence;
   encoder_.emplace(cipher_, space_, std::move(found.last_ids));
-  records_.emplace(lease.directory(), id(), cipher_, std::move(found.records), writer_);
+  records_.emplace(writer_.directories(), id(), cipher_, std::move(found.records), writer_);
   old_records_end_ = records_->end();
   forgotten_ = found.vanished;
   for (const SavedSession& session : found.doubted) forgotten_.push_back(session.id);
-}
-
-// Ahead of the writer's thread, which must then be the only one to change a file.
-const Lease& Store::read(Recovered& found, Follower* follower) {
-  found = read_store(lease_.directory(), id(), cipher_, follower);
-  lease_.check_fence();
-  if (found.torn) {
-    // Its sequence number is about to be used again, perhaps in the other log.
-    const UniqueFd log = open_file(lease_.directory(), kFileNames[found.torn->log], O_RDWR);
-    lease_.change(found.torn->log, [&] {
-      write_at(log.get(), std::string(sizeof(BatchHeader), '\0'), found.torn->offset);
-    });
-    sync_data(log.get(), "the store");
-  }
-  return lease_;
 }
 
 void Store::continue_from(Recovered& found) {
@@ -83,7 +59,7 @@ void Store::continue_from(Recovered& found) {
   // Nobody knows how old the logs' bytes are. They get the time that a busy store needs to
   // overwrite them.
   const Clock::time_point written = log_started_at_ - limits_.log_age;
-  const std::array sizes{file_size(writer_.fd(0)), file_size(writer_.fd(1))};
+  const std::array sizes{writer_.length(0), writer_.length(1)};
   written_[job_.log] = {{{0, log_end_}, written}};
   written_[1 - job_.log] = {{{0, sizes[1 - job_.log]}, written}};
   erase_in(limits_.log_erasure - limits_.log_age, kFileNames[job_.log],
@@ -93,12 +69,12 @@ void Store::continue_from(Recovered& found) {
   // A store shows that it has a key from its first batch on.
   unsealed_ = has_garbage_ || cipher_.keys().current() != kNoKey;
   if (!found.last) return;
-  const bool noted = Lease::read_note(lease_.directory()).header_checksum == header_.checksum;
+  const bool noted = writer_.has_noted(header_);
   if (found.followed && noted) return;  // Its writer was seen to sync it.
 
   // The page cache may show a batch that never reached the disk: its writer was killed ahead of
   // the sync, or the sync failed and left the pages clean. Only writing it again settles both.
-  if (!noted) drop_cached_pages(writer_.fd(job_.log));
+  if (!noted) writer_.drop_cached_pages(job_.log);
   job_.needed_lengths.fill(UINT64_MAX);
   writer_.start(job_);
   while (!writer_.poll()) {
@@ -109,7 +85,7 @@ void Store::continue_from(Recovered& found) {
     ::poll(&event, 1, -1);
   }
   job_.erasures.clear();
-  if (found.lost_batches == 0) lease_.note_sync(header_);
+  if (found.lost_batches == 0) writer_.note_sync(header_);
 }
 
 void Store::add(SavedSession& session) {
@@ -195,7 +171,9 @@ void Store::start_job(Clock::time_point now) {
   space_.free(std::exchange(freeing_, {}));  // Only now, so that this batch overwrites none.
   job_.records = records_->seal();
   unsealed_ = !encoder_->empty() || job_.records || retiring_ || !job_.spills.empty();
-  header_.flags = (header_.flags & kServedPlain) | (records_->has_clear_runs() ? kClearRecords : 0);
+  header_.flags = (header_.flags & kServedPlain) |
+                  (records_->has_clear_runs() ? kClearRecords : 0) |
+                  (writer_.is_mirrored() ? kMirrored : 0);
   header_.records_end = records_->end();
   header_.records_released = job_.released = records_->released();
   encoder_->encode(header_, job_.records ? std::string_view(*job_.records) : "", job_.head);
@@ -219,7 +197,8 @@ void Store::start_job(Clock::time_point now) {
 bool Store::finish(std::vector<Durable>& durable) {
   if (!writer_.poll()) return false;
   syncing_ = false;
-  lease_.note_sync(header_);
+  writer_.note_sync(header_);
+  records_->prefer(writer_.working_directory());
   if (batch_changes_) last_change_ = header_.sequence;
   for (const Spill& spill : job_.spills) records_->spilled(spill);
   records_->synced();

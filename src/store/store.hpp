@@ -9,7 +9,7 @@
 
 #include "store/batch.hpp"
 #include "store/lease.hpp"
-#include "store/log_writer.hpp"
+#include "store/mirrored_writer.hpp"
 #include "store/record_queue.hpp"
 #include "store/recovery.hpp"
 #include "store/saved_session.hpp"
@@ -52,9 +52,11 @@ class Store {
  public:
   // Recovers the store into `found`. Ahead of the first commit(), the caller then add()s each of
   // found.sessions. All that are doubted or vanished are forgotten with the first batch.
-  // Throws Unusable, Fenced and std::system_error.
+  // It keeps a second copy in `mirror`, unless that is empty, and changes neither before `gate` has
+  // admitted the better. Throws Unusable, Fenced, std::system_error and whatever the gate does.
   Store(const Lease& lease, Recovered& found, const Keys& keys = {}, Limits limits = {},
-        Follower* follower = nullptr);
+        Follower* follower = nullptr, const Gate& gate = {},
+        const std::filesystem::path& mirror = {});
 
   [[nodiscard]] std::uint64_t id() const { return header_.store_id; }
   // As in this process's batches.
@@ -91,6 +93,13 @@ class Store {
   [[nodiscard]] std::uint64_t last_change() const { return last_change_; }
   [[nodiscard]] bool disk_full() const { return writer_.disk_full(); }
 
+  // Whether one of its two copies has failed, so that batches are durable without it.
+  [[nodiscard]] bool lacks_copy() const { return writer_.lacks_copy(); }
+  // Lines for the operator, about the copies that were repaired or have failed since the last call.
+  std::vector<std::string> take_notices() { return writer_.take_notices(); }
+  // As in Recovered, of the directory and the mirror. Zero for a copy that is not written.
+  [[nodiscard]] std::array<std::uint64_t, 2> births() const { return writer_.births(); }
+
  private:
   // When the bytes of a log were written.
   struct Stretch {
@@ -98,7 +107,6 @@ class Store {
     Clock::time_point began;
   };
 
-  const Lease& read(Recovered& found, Follower* follower);
   void continue_from(Recovered& found);
   [[nodiscard]] bool log_is_full() const;
   void start_checkpoint(Clock::time_point now);
@@ -110,7 +118,8 @@ class Store {
   [[nodiscard]] bool needs_image(const SavedSession& session) const;
   void start_job(Clock::time_point now);
 
-  const Lease& lease_;
+  WriteJob job_;
+  MirroredWriter writer_;  // After the job, so that its threads end before that does.
   Limits limits_;
   BatchHeader header_;  // Of the latest batch.
   Cipher cipher_;
@@ -140,13 +149,11 @@ class Store {
   std::uint64_t image_bytes_ = 0;
   std::uint64_t old_records_end_ = 0;  // Records below this are in the other log.
   bool retiring_ = false;              // The next batch lets the other log be erased.
-
-  WriteJob job_;
-  LogWriter writer_;  // Last, so that its thread ends before the job does.
 };
 
 // Erases all that is dead in a store that nobody has, and moves it to the current key. It stops
 // early if another process asks for the store, since that one will do the same.
-void erase_dead_data(const std::filesystem::path& path, const Keys& keys);
+void erase_dead_data(const std::filesystem::path& path, const Keys& keys,
+                     const std::filesystem::path& mirror = {});
 
 }  // namespace holdfast::store

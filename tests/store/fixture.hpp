@@ -58,7 +58,7 @@ class StoreTest : public testing::Test {
   void open(Follower* follower = nullptr) {
     close();
     lease = Lease::try_acquire(path);
-    store.emplace(*lease, found, keys, limits, follower);
+    store.emplace(*lease, found, keys, limits, follower, gate, mirror);
     for (SavedSession& saved : found.sessions) store->add(sessions[saved.id] = saved);
     now = Clock::now();
   }
@@ -196,6 +196,8 @@ class StoreTest : public testing::Test {
 
   std::filesystem::path root;
   std::filesystem::path path;
+  std::filesystem::path mirror;  // None, unless the test sets it.
+  Gate gate;
   Keys keys;
   Limits limits;
   Clock::time_point now;

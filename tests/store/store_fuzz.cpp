@@ -97,7 +97,7 @@ void require(bool holds) {
 void read_records(FoundRecords found, Cipher& cipher) {
   for (RecordRun& run : found.runs) run.verify = run.end % 2 == 0;
   NoWriter writer;
-  RecordQueue queue(-1, kStoreId, cipher, std::move(found), writer);
+  RecordQueue queue(std::array{-1}, kStoreId, cipher, std::move(found), writer);
   for (int round = 0; round < 3; ++round) {
     const auto records = queue.peek();
     require(records.empty() == (queue.released() == queue.end()));
@@ -119,8 +119,8 @@ void fuzz(std::string_view input) {
     logs[log] += block;
   }
   logs[1].resize(logs[1].size() - std::min(logs[1].size(), input.size() % kSlice * 6));
-  const auto read_pieces = [](Range range, std::string& out) {
-    out.append(kPieces.substr(std::min(range.begin, kPieces.size()), range.size()));
+  const auto read_pieces = [](const Place& place, std::string& out) {
+    out.append(kPieces.substr(std::min(place.offset, kPieces.size()), place.length));
   };
   const auto head = load<BatchHeader>(logs[0] + std::string(sizeof(BatchHeader), '\0'));
   const SyncNote note{head.tag[2], head.sequence, 1, head.opening, 0, head.checksum};

@@ -1,0 +1,43 @@
+// A store and its mirror hold the same bytes in the same places. This reads them as one.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "store/recovery.hpp"
+
+namespace holdfast::store {
+
+// Unless it is put elsewhere, the mirror is this folder of the store's directory.
+constexpr const char* kInnerMirror = "mirror";
+
+// Where a store's copies are. Either may be missing.
+struct Places {
+  std::filesystem::path directory;
+  std::filesystem::path mirror;  // Empty if none is kept.
+};
+
+// How a caller that knows more than the files judges them. An empty function objects to nothing.
+struct Gate {
+  // Whether another copy is known to have served since this one did. A copy that merely has nothing
+  // to vouch for it is not refuted, or an older one could be chosen and overwrite it.
+  std::function<bool(const Recovered&)> refutes;
+  // Called once, with the chosen copy, before anything is written. It throws to refuse.
+  std::function<void(const Recovered&)> admit;
+};
+
+// The id of the store that the copies hold, if any. Changes nothing. Throws Unusable if they are
+// different stores, if a key is missing, or if neither can be used.
+std::optional<std::uint64_t> read_store_id(const Places& places, const Keys& keys);
+
+// What an opening would now recover. Changes nothing, and may be called beside a writer, which can
+// make a sound store look damaged.
+Recovered read_best(const Places& places, std::uint64_t store_id, const Keys& keys,
+                    const Gate& gate = {});
+
+// Makes durable whatever a reader has seen of either copy, erasures included.
+void sync_copies(const Places& places, const Keys& keys);
+
+}  // namespace holdfast::store

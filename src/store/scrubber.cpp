@@ -1,0 +1,64 @@
+#include "store/scrubber.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/check.hpp"
+
+namespace holdfast::store {
+namespace {
+
+// A batch waits for one step at most.
+constexpr std::uint64_t kStep = std::uint64_t{512} << 10;
+constexpr std::uint64_t kCostOfFile = std::uint64_t{16} << 10;
+constexpr std::chrono::milliseconds kPause{10};
+
+// It may be the twin's disk that is away, which must not fail this copy.
+std::optional<StoredRecord> next_if_readable(TwinReader& reader) try {
+  return reader.next();
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+Scrubber::Scrubber(const Lease& lease, std::uint64_t store_id, std::span<const int> directories,
+                   const FoundRecords& records)
+    : lease_(lease), store_id_(store_id), released_(records.released), disks_(directories) {
+  if (directories.size() < 2) return;
+  disks_.prefer(lease.directory());
+  for (const RecordRun& run : records.runs) {
+    if (!run.bytes && run.end > released_) runs_.push_back(run);
+  }
+}
+
+void Scrubber::step(std::uint64_t erasable) {
+  if (runs_.empty() || Clock::now() < due_) return;
+  for (std::uint64_t cost = 0; cost < kStep && !runs_.empty();) {
+    cost += check_next_record(std::max(erasable, released_));
+  }
+  due_ = Clock::now() + kPause;
+}
+
+std::uint64_t Scrubber::check_next_record(std::uint64_t erasable) {
+  const std::string& name = runs_.front().file;
+  if (!reader_) reader_.emplace(runs_.front(), store_id_, disks_.in_order(), erasable);
+  const std::optional<StoredRecord> record = next_if_readable(*reader_);
+  if (!record) {
+    if (const UniqueFd file = std::exchange(mended_, {})) sync_data(file.get(), name);
+    reader_.reset();
+    runs_.pop_front();
+    return kCostOfFile;
+  }
+  if (reader_->borrowed() && record->header.number >= erasable) {
+    lease_.check_fence();
+    if (!mended_) mended_.reset(openat(lease_.directory(), name.c_str(), O_RDWR | O_CLOEXEC));
+    if (mended_ || errno != ENOENT) {
+      write_at(check(mended_.get(), "open {}", name), record->whole, record->offset);
+    }
+  }
+  return record->whole.size();
+}
+
+}  // namespace holdfast::store

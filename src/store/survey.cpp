@@ -1,0 +1,200 @@
+#include "store/survey.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "store/copy_choice.hpp"
+#include "store/directory.hpp"
+#include "store/disk_reader.hpp"
+
+namespace holdfast::store {
+namespace {
+
+constexpr std::uint64_t kCompareStep = std::uint64_t{128} << 10;
+
+std::uint64_t damage_in(const Recovered& found) {
+  return found.lost_batches + found.damaged_entries + found.doubted.size() + found.vanished.size();
+}
+
+bool have_same_bytes(const Copy& one, const Copy& other, unsigned file, std::uint64_t length) {
+  const std::array files{open_if_present(one.directory.get(), kFileNames[file]),
+                         open_if_present(other.directory.get(), kFileNames[file])};
+  if (!files[0] || !files[1]) return false;
+  std::array<std::string, 2> bytes;
+  for (std::uint64_t at = 0; at < length; at += kCompareStep) {
+    const Range range{at, std::min(length, at + kCompareStep)};
+    for (const unsigned i : {0, 1}) {
+      bytes[i].clear();
+      if (!try_to_read(files[i].get(), range, bytes[i]).empty()) return false;
+    }
+    if (bytes[0] != bytes[1]) return false;
+  }
+  return true;
+}
+
+bool goes_beyond(const Copy& copy, const PlacedBatch& last) {
+  return std::ranges::any_of(last.next_places(), [&](const auto& place) {
+    const auto [log, offset] = place;
+    const UniqueFd file = open_if_present(copy.directory.get(), kFileNames[log]);
+    std::string bytes;
+    if (!try_to_read(file.get(), {offset, offset + kBlock}, bytes).empty()) return true;
+    const auto header = parse_header(bytes);
+    return header && header->sequence > last.header.sequence;
+  });
+}
+
+// Whether `twin` has the very bytes of every batch that `own` is known to have synced, and nothing
+// further that can have been acknowledged.
+bool adds_nothing(const Copy& twin, const Copy& own, const Recovered& found) {
+  if (!twin.is_readable() || !found.last) return false;
+  const PlacedBatch& last = *found.last;
+  const bool noted = twin.note.header_checksum == last.header.checksum;
+  if (!noted && twin.note.header_checksum != last.header.predecessor) return false;
+  std::array ends = found.log_ends;
+  // Recovery has checked all of a last batch that was not noted.
+  if (own.note.header_checksum != last.header.checksum) ends[last.log] = last.offset;
+  // Only a power failure leaves a note behind an acknowledged batch, and no standby outlives one.
+  return have_same_bytes(own, twin, 0, ends[0]) && have_same_bytes(own, twin, 1, ends[1]) &&
+         (found.followed || !goes_beyond(twin, last));
+}
+
+// For a store that has one copy, or two as a stop or a crash leaves them. It recovers only one.
+std::optional<Survey> survey_quickly(Copies& copies, std::uint64_t store_id, Cipher& cipher,
+                                     Follower* follower) {
+  Copy& own = copies.all.front();
+  const auto twins = std::span(copies.all).subspan(1);
+  const bool alone = std::ranges::none_of(twins, &Copy::is_readable);
+  Survey result;
+  const auto read = [&] {
+    result.found = read_store(own.directory.get(), store_id, cipher, follower);
+  };
+  if (alone) {
+    if (own.directory) read();
+    own.in_step = own.sound = true;
+    return result;
+  }
+  if (own.is_readable()) Copies::attempt(own, read);
+  if (!own.is_readable() || damage_in(result.found) > 0) return std::nullopt;
+  for (Copy& twin : twins) {
+    bool needless = false;
+    Copies::attempt(twin, [&] { needless = adds_nothing(twin, own, result.found); });
+    if (!needless) return std::nullopt;
+  }
+  for (Copy& copy : copies.all) copy.in_step = copy.sound = true;
+  result.same_up_to_last_batch = true;
+  return result;
+}
+
+// A copy whose logs are in memory, whole.
+class LoadedCopy {
+ public:
+  LoadedCopy(Copy& copy, std::uint64_t store_id, Cipher& cipher)
+      : copy_(copy),
+        store_id_(store_id),
+        cipher_(cipher),
+        disk_(copy.directory.get()),
+        pieces_(open_if_present(disk_.directory(), kFileNames[kPiecesFile])) {
+    for (const unsigned log : {0, 1}) {
+      const UniqueFd file = open_if_present(disk_.directory(), kFileNames[log]);
+      if (file) disk_.read(file.get(), {0, UINT64_MAX}, bytes_[log]);
+      logs_.bytes[log] = bytes_[log];
+    }
+    logs_.batches = find_batches(store_id, logs_.bytes, cipher);
+  }
+
+  [[nodiscard]] Copy& copy() const { return copy_; }
+
+  // Recovers it into `result`, with whatever `all` can supply of what damage has taken.
+  Candidate recover(const std::deque<LoadedCopy>& all, Survey& result) {
+    FoundLogs logs = logs_;
+    for (const LoadedCopy& twin : all) {
+      if (&twin != this) mend_batches(logs, twin.logs_, result.patches);
+    }
+    const auto read_pieces = [&](const Place& place, std::string& out) {
+      read_piece(place, all, out, result.patches);
+    };
+    result.found = Recovery(cipher_).finish(
+        logs.batches, {.store_id = store_id_, .read_pieces = read_pieces, .note = copy_.note});
+    complete_from_directory(disk_.directory(), store_id_, cipher_.keys(), result.found);
+
+    Candidate candidate{.damage = damage_in(result.found)};
+    if (result.found.last) candidate.last = result.found.last->header;
+    for (const FoundBatch& batch : logs.batches) candidate.history.push_back(batch.header);
+    return candidate;
+  }
+
+ private:
+  void read_piece(const Place& place, const std::deque<LoadedCopy>& all, std::string& out,
+                  std::deque<Patch>& patches) {
+    const Range range{place.offset, place.offset + place.length};
+    if (pieces_) disk_.read(pieces_.get(), range, out);
+    if (is_piece(place, out)) return;
+    for (const LoadedCopy& twin : all) {
+      if (&twin == this || !twin.pieces_) continue;
+      out.clear();
+      try_to_read(twin.pieces_.get(), range, out);
+      if (is_piece(place, out)) return patches.push_back({kPiecesFile, place.offset, out});
+    }
+  }
+
+  Copy& copy_;
+  std::uint64_t store_id_;
+  Cipher& cipher_;
+  DiskReader disk_;
+  UniqueFd pieces_;
+  std::array<std::string, 2> bytes_;
+  FoundLogs logs_;
+};
+
+Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher, const Gate& gate) {
+  std::deque<LoadedCopy> loaded;
+  for (Copy& copy : copies.all) {
+    if (!copy.is_readable()) continue;
+    Copies::attempt(copy, [&] { loaded.emplace_back(copy, store_id, cipher); });
+  }
+  std::deque<Survey> results;
+  std::vector<Candidate> candidates;
+  for (LoadedCopy& each : loaded) {
+    Survey result{.chosen = static_cast<std::size_t>(&each.copy() - copies.all.data())};
+    Copies::attempt(each.copy(), [&] { candidates.push_back(each.recover(loaded, result)); });
+    if (!each.copy().is_readable()) continue;
+    candidates.back().refuted = gate.refutes && gate.refutes(result.found);
+    results.push_back(std::move(result));
+  }
+  copies.require_cover();
+
+  const auto best = choose_copy(candidates);
+  if (!best) {
+    throw Unusable(fmt::format(
+        "{} and {} have each served without the other, and nothing shows which did so last. "
+        "Nothing was changed. Move away the one that is not wanted",
+        copies.all[results[0].chosen].path.string(), copies.all[results[1].chosen].path.string()));
+  }
+  for (std::size_t i = 0; i < results.size(); ++i) {
+    Copy& copy = copies.all[results[i].chosen];
+    copy.in_step = i == best || candidates[*best].continues(candidates[i]);
+    const bool lacks_nothing =
+        candidates[i].damage == 0 && candidates[i].sequence() + 1 >= candidates[*best].sequence() &&
+        candidates[i].sequence() >= copies.all[results[*best].chosen].note.sequence;
+    copy.sound = copy.in_step && results[i].patches.empty() && (i == best || lacks_nothing);
+  }
+  return std::move(results[*best]);
+}
+
+}  // namespace
+
+Survey survey(Copies& copies, std::uint64_t store_id, const Keys& keys, const Gate& gate,
+              Follower* follower) {
+  Cipher cipher = cipher_for(keys, store_id);
+  std::optional<Survey> quick = survey_quickly(copies, store_id, cipher, follower);
+  Survey result = quick ? std::move(*quick) : survey_fully(copies, store_id, cipher, gate);
+  for (Copy& twin : copies.all) {
+    if (!twin.in_step || &twin == &copies.all[result.chosen]) continue;
+    Copies::attempt(twin, [&] { add_records_files(twin.directory.get(), keys, result.found); });
+    if (twin.sound) result.found.twin_births = births_of(twin.directory.get());
+  }
+  return result;
+}
+
+}  // namespace holdfast::store
