@@ -115,9 +115,6 @@ void StepHandler::exchange(bool batch_follows) {
   }
   publish();
   std::erase_if(unsaved_, [](const Step::Impl* step) { return step->finished; });
-  for (const std::uint64_t id : std::exchange(queue_.missed_, {})) {
-    if (Link* const link = context_->find(id)) link->note_missed();
-  }
   queue_.changes_.clear();
   for (StepList& finished = queue_.finished_; !finished.empty();) {
     apply(finished.front());

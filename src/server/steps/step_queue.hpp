@@ -162,7 +162,6 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   std::optional<DeliveryNotes> notes_;
   std::unordered_map<std::uint64_t, StepPeer> peers_;
   std::vector<std::uint64_t> upstreams_;
-  mutable std::vector<std::uint64_t> missed_;  // Connections that were asked for in vain.
   std::uint64_t next_number_ = 1;
   // A step that was never durable leaves nothing to count on from, so each process starts at
   // random.

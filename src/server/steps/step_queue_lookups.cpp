@@ -24,7 +24,6 @@ StepPeer* StepQueue::own_peer(const Step::Impl& step) {
 const Framing* StepQueue::prepare_to_send(Step::Impl& step, std::uint64_t connection) {
   const Lock lock(mutex_);
   const auto found = peers_.find(connection);
-  if (found == peers_.end() && serving()) missed_.push_back(connection);
   if (found == peers_.end() || found->second.phase != StepPeer::Phase::open) return nullptr;
   StepPeer& peer = found->second;
   if (&peer != step.peer) {
@@ -46,7 +45,6 @@ std::uint64_t StepQueue::upstream(std::size_t index) const {
 std::optional<Address> StepQueue::peer(std::uint64_t connection) const {
   const Lock lock(mutex_);
   const StepPeer* const peer = find_peer(connection);
-  if (peer == nullptr && serving()) missed_.push_back(connection);
   if (peer == nullptr || (peer->phase == StepPeer::Phase::sealed && !peer->known)) return {};
   return peer->address;
 }
