@@ -54,6 +54,8 @@ independent tests by models that had not written the code. The scripts that they
 |---|---|
 | [The client library](client-library.md) | It repeats missed calls itself, and does not wait for the daemon while it serves. |
 | [One core for streams](stream-core.md) | `Stream` and the server layer share one implementation. |
+| [A Stream's descriptor](stream-descriptor.md) | A loop polls a stand-in, and no call of a Stream gives its socket. |
+| [Messages of an ended Stream](ended-streams.md) | An ended version record goes on vouching for a row, until more is consumed than the row says. |
 | [Your own database](own-database.md) | How the PostgreSQL gateway fences, settles an unanswered COMMIT, and recovers. |
 | [Steps](steps.md) | Applications get whole messages and one atomic commit, and never the socket. |
 | [Java](java.md) | Netty gets a channel that cannot read ahead. |

@@ -352,6 +352,7 @@ int holdfast_stream_set_patience(holdfast_stream* stream, unsigned seconds);
 int holdfast_stream_pump(holdfast_stream* stream);
 /* Returns the size. The bytes last until the next call that changes the stream, send apart. */
 ssize_t holdfast_stream_input(const holdfast_stream* stream, const void** bytes);
+ssize_t holdfast_stream_undelivered(const holdfast_stream* stream, const void** bytes);
 /* Points `out` at the whole message that the input starts with, and returns 1. Returns 0 if there
  * is none. The bytes last as the input's do. */
 int holdfast_stream_message(holdfast_stream* stream, const holdfast_framing* framing,

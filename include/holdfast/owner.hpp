@@ -66,6 +66,7 @@ struct Judged {
   bool waiting = false;     // What waiting() would have said of it.
   // It was reset because an old copy of the store was presented. This copy has its last state.
   bool lost_by_another_copy = false;
+  VersionRecord ended_record;  // For Stream: the record, if it has outlasted its session.
 };
 
 // A session, or the reason for none. Delete the ticket only if session_ended(error).

@@ -125,6 +125,7 @@ class Stream {
 
   // Owner::resume() for those that have no session(). Poll and pump() each one that gets one, and
   // look at its input() too. The others have an error(); unless session_ended(), try them again.
+  // One that has ended may still have messages, and undelivered() input.
   static void resume(Owner& owner, std::span<Stream* const> streams);
   // Judges those rows now. What a predecessor had yet to send waits until every loaded row has been
   // judged, and until Owner::finish_recovery() is called or the store's every session is resumed.
@@ -177,8 +178,13 @@ class Stream {
   // The whole message that input() starts with, if there is one. It is not consumed. Input that
   // breaks the framing's rule or limit resets the session, with the reason in error(). Messages
   // that were waiting are still given after a reset or a time-out, since the peer may have been
-  // acknowledged for them, but not after abort() or an error that casts doubt on the row.
+  // acknowledged for them, but not after abort() or an error that casts doubt on the row. That
+  // includes a row whose session ended in an outage, while its version record vouches for it.
   [[nodiscard]] Frame message(const Framing& framing);
+  // Empty until the session has ended. Then it is the unconsumed input, even if the row is in doubt
+  // and input() shows nothing, as after a reboot. Whole messages that are here and that message()
+  // does not give may have been handled already, so keep them for a person to settle.
+  [[nodiscard]] std::string_view undelivered() const;
   // Throws std::out_of_range for more than input() has.
   void consume(std::size_t size);
   // Nothing will follow input().

@@ -14,6 +14,8 @@ in place of stored ones.
 thread passes the sockets' events on to all of them. A write to it fails, a read gives no bytes, and a shutdown is reported as `socket_closed`
 with the session held. The checks on the socket's offsets stay, for a program that knew the number before it made the stream.
 
+[A later review](../stream-descriptor.md) kept this design.
+
 **Failed attempts.** The first stand-in was an epoll set. That is never writable, so the level-triggered loops of 0.3.0 hung
 ([L4](L4-level-loop-hangs.md)). Putting the socket under the same number once the input had ended served some of those, but brought this bug back
 in that state, and broke epoll loops ([U11](U11-flags-replace-the-descriptor.md)). An eventfd and a pipe were ruled out on paper. Each is always

@@ -1,6 +1,6 @@
 # N91. A Stream did not give the acknowledged messages of a session that had been reset
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a reading of the manual against the code, by a model that had not written it.
 
@@ -15,17 +15,13 @@ ended, although `input()` still had the bytes.
 gives none after an error that casts doubt on the row, or after `abort()`. That holds even if the session had ended before the `abort()`, since a loop
 that aborts without consuming would otherwise never end.
 
-**What is left.** If the session ends while no process has it, or the process dies before it has saved what it did with those messages, the next
-process's Stream shows no input. The bytes are still in the row, and the manual says to keep it.
-
-Showing the input whenever the version record vouches for the row was ruled out on paper, and not built. An ended record takes no new versions, so it would vouch
-for the same row again after the database was restored, and a payment that had been forwarded would be forwarded twice. Spending the record when the input is
-first shown would prevent that, but a crash before the save would still lose the messages, and 0.3.0 spends no record. The server layer escapes both
-by a flag in its store and by the store's mark. A Stream would need the same from the application's transaction, which is a new interface.
+That first fix left out a session that ends while no process has it. Its Stream now gives the messages too, for as long as the ended version
+record vouches for the row. Where nothing can vouch for it, `undelivered()` has the bytes. [The design](../ended-streams.md) has the rule, and what it leaves
+to a person.
 
 The PostgreSQL example does not forward a request whose terminal has reset while it waited for the upstream. That terminal could never get the answer.
 
-**Tests.** In `tests/python/test_waiting_messages.py`, the case of a reset by the peer failed before, and the case of an outage is expected to fail.
+**Tests.** In `tests/python/test_waiting_messages.py`, the cases of a reset by the peer and of an outage each failed before its fix.
 `test_a_waiting_message_is_given_although_a_later_record_is_bad` in `tests/tls/test_python.py` was written after the fix.
 
 **Cost.** A loop can get a message from a session that has ended, as a handler can. What it sends in answer is dropped.

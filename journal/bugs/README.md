@@ -104,7 +104,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [L8](L8-handled-failure-resets.md). A failure that a chain of futures handled reset the terminal
 - [L10](L10-close-never-completes.md). Closing an unreachable terminal did not bring `channelInactive`
 - [L11](L11-queued-write-lost-in-rollback.md). A rollback to 0.3.0 drops a committed write that awaits its turn
-- [N91](N91-stream-hides-waiting-messages.md). A Stream did not give the acknowledged messages of a session that had been reset
 - [Q83](Q83-longer-route-taken-for-a-queue.md). A round trip that grew during an outage slowed the recovery to its least rate
 - [U3](U3-gathered-input-lost.md). Two kinds of decoder lost the input that they held
 - [U6](U6-failed-future-hangs.md). A future that failed before its held stage kept the step open for ever
@@ -306,6 +305,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [N71](N71-redial-refused-after-a-restore.md). A terminal that dials again at its reset is refused while a restored gateway starts
 - [N85](N85-kill-before-the-commit.md). A test killed the server before the step that it judged had committed
 - [N90](N90-statement-revives-a-deleted-row.md). The manual's statement saved on top of a row that a late COMMIT had deleted
+- [N91](N91-stream-hides-waiting-messages.md). A Stream did not give the acknowledged messages of a session that had been reset
 - [N92](N92-tests-need-a-prompt-daemon.md). Nine tests failed if the daemon took 0.1 s to answer
 - [N95](N95-late-answer-hides-the-reopening.md). After the late answer of a rebuild, a peer ignores the reopened window
 - [N100](N100-pause-delays-syn-acks.md). A pause of the daemon put off the repeats of SYN-ACKs for twenty times as long

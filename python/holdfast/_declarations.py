@@ -198,6 +198,7 @@ SIGNATURES = {
     "stream_snapshot": "Zppp",
     "stream_status": "ip",
     "stream_ticket": "ipp",
+    "stream_undelivered": "Zpp",
     "stream_watch": "ipiq",
     "ticket_describe": "ipzppp",
     "tls_client": "isssssp",

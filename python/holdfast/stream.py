@@ -156,6 +156,12 @@ class Stream(Handle):
         return native.borrow("stream_input", self.handle)
 
     @property
+    def undelivered(self) -> bytes:
+        """The unconsumed input of a session that has ended. What message() does not give of it may
+        have been handled already, so keep that for a person to settle."""
+        return native.borrow("stream_undelivered", self.handle)
+
+    @property
     def input_ended(self) -> bool:
         return bool(call("stream_flags_of", self.handle, declared.INPUT_ENDED))
 

@@ -134,6 +134,10 @@ ssize_t holdfast_stream_input(const holdfast_stream* stream, const void** bytes)
   return guarded([&] { return lend(need(stream).stream.input(), bytes); });
 }
 
+ssize_t holdfast_stream_undelivered(const holdfast_stream* stream, const void** bytes) {
+  return guarded([&] { return lend(need(stream).stream.undelivered(), bytes); });
+}
+
 int holdfast_stream_message(holdfast_stream* stream, const holdfast_framing* framing,
                             holdfast_frame* out) {
   return guarded([&] {

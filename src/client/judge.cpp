@@ -104,6 +104,7 @@ class Judge {
   }
 
   [[nodiscard]] std::span<Case> cases() { return cases_; }
+  [[nodiscard]] VersionRecord view(const HeldRecord& held) { return hold(shim_, map_, held); }
 
   // A record that comes with its request was judged before. It must still be this owner's, and the
   // position must be the one that it was last told of.
@@ -345,6 +346,9 @@ std::vector<Judged> judge(Shim& shim, std::span<const ResumeRequest> requests) {
     each.result.lost_by_another_copy = session_ended(each.result.error) &&
                                        each.ended_before == Reason::stale_store &&
                                        each.is_current() == true;
+    if (each.held && session_ended(each.result.error)) {
+      each.result.ended_record = judge.view(*each.held);
+    }
     results.push_back(std::move(each.result));
   }
   return results;

@@ -23,12 +23,6 @@ std::uint64_t input_begin_of(const Snapshot& saved) {
   return saved.input - saved.partial_input.size();
 }
 
-// Ends that cast no doubt on the row or on its input.
-bool leaves_messages(std::error_code end) {
-  return end == Errc::reset_by_peer || end == Errc::reset_by_operator || end == Errc::timed_out ||
-         end == Errc::hold_expired || end == Errc::tls_failed || end == Errc::message_too_long;
-}
-
 }  // namespace
 
 Stream::Stream(Session session, StreamLimits limits)
@@ -136,7 +130,7 @@ std::string_view Stream::input() const {
 Frame Stream::message(const Framing& framing) {
   Impl& self = *impl_;
   const std::string_view bytes = input();
-  if (self.core.is(Phase::ended) && (self.given_up || !leaves_messages(error()))) return {};
+  if (!self.gives_messages()) return {};
   if (framing.limit() > self.limits.input) {
     throw std::invalid_argument("the framing's limit is over the Stream's limit on input");
   }
@@ -144,6 +138,7 @@ Frame Stream::message(const Framing& framing) {
   const bool goes_on =
       self.searched.begin == begin && self.searched.delimiter == framing.delimiter_;
   const Frame frame = framing.find(bytes, goes_on ? self.searched.size : 0);
+  if (!frame && !frame.error) self.overlooked = false;  // Only part of a message is left.
   self.searched = {begin, frame || frame.error ? 0 : bytes.size(), framing.delimiter_};
   // Without a socket there is nothing to reset yet, and the same input is there after resume().
   if (frame.error && self.core.is(Phase::open)) {
@@ -151,6 +146,12 @@ Frame Stream::message(const Framing& framing) {
     self.settle_if_ended();
   }
   return frame;
+}
+
+std::string_view Stream::undelivered() const {
+  static_cast<void>(impl_->admit());
+  impl_->overlooked = false;
+  return impl_->core.is(Phase::ended) ? impl_->core.stored_input() : std::string_view();
 }
 
 bool Stream::readable() const { return impl_->readable(); }
@@ -181,6 +182,7 @@ void Stream::consume(std::size_t size) {
   if (size > input().size()) throw std::out_of_range("consuming more than the input has");
   impl_->core.consume(size);
   impl_->stuck_since.reset();
+  impl_->vouch_if_ended();
 }
 
 void Stream::send(std::string_view bytes) {
@@ -265,6 +267,7 @@ void Stream::roll_back() {
   impl_->suspect.end_saving();
   impl_->pending.clear();
   impl_->core.roll_back(impl_->core.durable().cut);
+  impl_->vouch_if_ended();
 }
 
 void Stream::abort() noexcept {

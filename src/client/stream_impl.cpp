@@ -1,5 +1,6 @@
 #include "client/stream_impl.hpp"
 
+#include <fmt/format.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
 
@@ -8,6 +9,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/standard_error.hpp"
 #include "client/judge.hpp"
 #include "client/session_impl.hpp"
 #include "client/socket_audit.hpp"
@@ -22,6 +24,12 @@ constexpr std::size_t kReadSize = std::size_t{64} * 1024;
 constexpr int kMostUnsentInSocket = 128 * 1024;
 constexpr std::chrono::years kForEver{10};
 
+// Ends that cast no doubt on the row or on its input.
+bool leaves_messages(std::error_code end) {
+  return end == Errc::reset_by_peer || end == Errc::reset_by_operator || end == Errc::timed_out ||
+         end == Errc::hold_expired || end == Errc::tls_failed || end == Errc::message_too_long;
+}
+
 }  // namespace
 
 Stream::Impl::Impl(Snapshot saved, std::uint64_t input_begin, StreamLimits its_limits,
@@ -35,7 +43,17 @@ Stream::Impl::Impl(Snapshot saved, std::uint64_t input_begin, StreamLimits its_l
             vault.open(saved).bytes},
            this),
       released(core.now().consumed),
-      ordered(core.now()) {}
+      ordered(core.now()),
+      vouched(core.durable().version) {}
+
+// NOLINTNEXTLINE(bugprone-exception-escape): only for want of memory.
+Stream::Impl::~Impl() {
+  if (!overlooked || given_up || core.stored_input().empty()) return;
+  write_to_standard_error(fmt::format(
+      "holdfast: the session with {} ended in an outage with {} bytes of acknowledged input in its "
+      "row, which the program has not taken; use message() and undelivered(), or abort()",
+      core.ticket().peer().to_string(), core.stored_input().size()));
+}
 
 void Stream::Impl::open(Session session, const Tls* tls) {
   core.open(std::move(session), tls);
@@ -45,7 +63,23 @@ void Stream::Impl::open(Session session, const Tls* tls) {
   take_socket();
 }
 
+void Stream::Impl::judged_as_ended(const Judged& verdict) {
+  if (verdict.ended_record && leaves_messages(verdict.error)) {
+    verdict.ended_record.impl().end(protocol::Reason::aborted);  // Only the table may know yet.
+    // A row with no input takes the record too, so that no older one passes after it.
+    const VersionRecord record = verdict.ended_record.impl().take_ended(core.durable().version);
+    if (record && !core.stored_input().empty()) core.judged({.record = record});
+  }
+  core.judged({.error = verdict.error});
+}
+
 void Stream::Impl::judged(Judged verdict) {
+  session_ended(verdict.error) ? judged_as_ended(verdict) : judged_as_held(std::move(verdict));
+  overlooked = core.is(Phase::ended);
+  if (core.error() != Errc::standing_by && core.error() != Errc::try_again) loaded.reset();
+}
+
+void Stream::Impl::judged_as_held(Judged verdict) {
   const VersionRecord record = verdict.record;
   if (!suspect.admit(record, core.durable().version))
     verdict = {.error = Errc::crashes_application};
@@ -63,7 +97,6 @@ void Stream::Impl::judged(Judged verdict) {
     withheld.push_back(
         {*inherited_from, client::Sequence::horizon(client::Sequence::of_loaded_rows(), this)});
   }
-  if (core.error() != Errc::standing_by && core.error() != Errc::try_again) loaded.reset();
 }
 
 void Stream::Impl::resumed(const ResumeRequest& request, Resumed result,
@@ -176,6 +209,7 @@ const Stream::Impl::Pending* Stream::Impl::find_pending(std::uint64_t version) c
 }
 
 void Stream::Impl::forget_confirmed() {
+  vouch_if_ended();
   const Saved& durable = core.durable();
   std::erase_if(pending, [&](const Saved& each) { return each.version <= durable.version; });
   if (last_saved().cut.consumed == durable.cut.consumed || !core.is(Phase::open)) {
@@ -221,8 +255,24 @@ void Stream::Impl::advance() {
   settle_if_ended();
 }
 
+bool Stream::Impl::gives_messages() const {
+  return !core.is(Phase::ended) || (!given_up && leaves_messages(core.error()));
+}
+
+void Stream::Impl::vouch_if_ended() {
+  const Saved& durable = core.durable();
+  if (!core.is(Phase::ended) || !core.admitted()) {
+    vouched = durable.version;  // A confirmation has seen to that.
+    return;
+  }
+  const bool is_saved = durable.cut.consumed == core.now().consumed;
+  const auto row = is_saved ? std::optional(durable.version) : std::nullopt;
+  if (std::exchange(vouched, row) != row) core.record().impl().vouch_for(row);
+}
+
 void Stream::Impl::settle_if_ended() {
   if (!core.is(Phase::ended)) return;
+  vouch_if_ended();
   for (Pending& each : pending) each.place.settle();
   loaded.reset();
 }

@@ -41,7 +41,7 @@ class Stream::Impl final : client::StreamCore::Observer {
        std::span<const Key> keys = {});
   Impl(const Impl&) = delete;
   Impl& operator=(const Impl&) = delete;
-  ~Impl() = default;
+  ~Impl();
 
   void open(Session session, const Tls* tls);
   void judged(Judged verdict);
@@ -80,6 +80,11 @@ class Stream::Impl final : client::StreamCore::Observer {
   void advance();
   // No row can resume a session that has ended, so nothing need wait for its confirmations.
   void settle_if_ended();
+  // False once the session has ended in a way that casts doubt on its waiting messages.
+  [[nodiscard]] bool gives_messages() const;
+  // Keeps an ended session's record in step with what is consumed and saved (ended_rule.hpp). It
+  // must come before any other Stream's output that may follow from that input.
+  void vouch_if_ended();
 
   StreamLimits limits;
   client::TlsVault vault;
@@ -96,19 +101,26 @@ class Stream::Impl final : client::StreamCore::Observer {
   std::vector<Withheld> withheld;       // In the order of their offsets.
   // Where the output begins that the predecessor stored and did not write, until the first resume.
   std::optional<std::uint64_t> inherited_from;
-  std::uint64_t shown_end = 0;  // Of the input that the application has seen or saved.
+  std::optional<std::uint64_t> vouched;  // The version of the row that the record vouches for.
+  std::uint64_t shown_end = 0;           // Of the input that the application has seen or saved.
   Searched searched;
   bool unseen = false;  // It was resumed with input, and has not been pumped since.
   bool paused = false;
-  bool given_up = false;  // The application has aborted it, perhaps after it had ended.
+  bool overlooked = false;  // It had ended when it was loaded, and its input was never asked for.
+  bool given_up = false;    // The application has aborted it, perhaps after it had ended.
   std::optional<Clock::time_point> stuck_since;  // At the limit on input, with nothing consumed.
 
  private:
   void on_closing(int /*fd*/) override { events.detach(); }
-  void on_closed() override { events.detach(); }
+  void on_closed() override {
+    events.detach();
+    vouch_if_ended();
+  }
   [[nodiscard]] bool writes_replies() const override { return false; }
   void on_reply_due() override {}
 
+  void judged_as_held(Judged verdict);
+  void judged_as_ended(const Judged& verdict);
   void take_socket();
   [[nodiscard]] bool is_full() const {
     return core.input().size() >= limits.input || core.is_bloated();

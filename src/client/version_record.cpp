@@ -1,5 +1,7 @@
 #include "holdfast/version_record.hpp"
 
+#include "client/crash_watch.hpp"
+#include "client/ended_rule.hpp"
 #include "client/shim.hpp"
 #include "client/version_record_impl.hpp"
 #include "control/convert.hpp"
@@ -122,6 +124,31 @@ void VersionRecord::Impl::end(Reason reason) {
   VersionState ended = held_->state();
   ended.ended = reason;
   swap(ended);
+}
+
+std::optional<control::HeldRecord> VersionRecord::Impl::find_again() const {
+  if (fork_guard_.forked()) return std::nullopt;
+  const std::scoped_lock lock(mutex_);
+  return held_ ? maps_.back()->find(held_->id()) : std::nullopt;
+}
+
+VersionRecord VersionRecord::Impl::take_ended(std::uint64_t loaded) const {
+  for (auto held = find_again(); held; held = find_again()) {
+    const auto next = client::after_loading_ended(held->state(), loaded);
+    if (!next) break;
+    if (!held->swap(*next)) continue;
+    if (held->crashes() >= client::kStrikesToReset) break;
+    // It is never taken back, since the daemon may give the slot to another session at any time.
+    held->crashes() += client::kStrikesForADeath;
+    return VersionRecord(std::make_shared<Impl>(shim_, maps_.back(), *held));
+  }
+  return {};
+}
+
+void VersionRecord::Impl::vouch_for(std::optional<std::uint64_t> row) const {
+  for (auto held = find_again(); held; held = find_again()) {
+    if (held->swap(client::vouching_for(held->state(), incarnation_, row))) return;
+  }
 }
 
 std::error_code VersionRecord::Impl::loss() const {

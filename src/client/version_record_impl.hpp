@@ -42,6 +42,10 @@ class VersionRecord::Impl {
 
   // Does nothing to a record that has ended already, or that a successor has taken.
   void end(protocol::Reason reason);
+  // These two apply ended_rule.hpp to a record that has ended. The first gives a new hold, unless
+  // the record does not vouch for that row, or too many processes have taken it and died.
+  [[nodiscard]] VersionRecord take_ended(std::uint64_t loaded) const;
+  void vouch_for(std::optional<std::uint64_t> row) const;
   // Why this hold is no longer good. No error while it is. Safe from any thread.
   [[nodiscard]] std::error_code loss() const;
 
@@ -65,6 +69,8 @@ class VersionRecord::Impl {
   template <typename Change>
   bool change(const Change& change);
 
+  // The record as it is now, since the daemon or a judge may have ended it.
+  [[nodiscard]] std::optional<control::HeldRecord> find_again() const;
   // A record whose file is ruined cannot show that a successor has come, so this asks the table.
   [[nodiscard]] std::error_code check_fence() const noexcept;
 

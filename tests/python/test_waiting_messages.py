@@ -1,4 +1,5 @@
 """Whole messages that were acknowledged, and still wait when their Stream's session ends."""
+import contextlib
 import socket
 import struct
 
@@ -69,16 +70,108 @@ def test_an_abort_drops_them(host, has_ended):
         assert stream.message(LINES) is None
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="N91: the row of a session that ended in an outage shows no input")
-def test_they_are_given_after_a_reset_in_an_outage(host):
+def end_in_an_outage(host, reason=Status.RESET_BY_PEER):
+    """Gives the session's row."""
     with Owner("gateway", 1) as owner:
         peer, old, row = leave_waiting(host, owner)
         old.free()
-    reset(peer)
+    if reason is Status.RESET_BY_PEER:
+        reset(peer)
+    else:
+        host.cli("reset", "--service", "gateway")
     host.wait_status(live=0, held=0)
+    return row
+
+
+@contextlib.contextmanager
+def successor(row):
     with Owner("gateway", 1) as owner, Stream(row) as stream:
         Stream.resume(owner, [stream])
-        assert stream.error.status is Status.RESET_BY_PEER
-        if list(handle_all(stream)) != [b"pay 1", b"pay 2"]:
-            pytest.fail("the acknowledged messages are not given")
+        assert stream.error.session_ended
+        yield stream
+
+
+def assert_in_doubt(row, left=SENT):
+    with successor(row) as stream:
+        assert stream.message(LINES) is None and stream.input == b""
+        assert stream.undelivered == left
+
+
+@pytest.mark.parametrize("reason", [Status.RESET_BY_PEER, Status.RESET_BY_OPERATOR])
+def test_they_are_given_after_a_reset_in_an_outage(host, reason):
+    with successor(end_in_an_outage(host, reason)) as stream:
+        assert stream.error.status is reason
+        assert list(handle_all(stream)) == [b"pay 1", b"pay 2"]
+
+
+def test_each_is_given_once_through_further_crashes_and_a_restore(host):
+    first = end_in_an_outage(host)
+    with successor(first) as stream:
+        assert stream.message(LINES).body == b"pay 1"  # Its handler ends the process.
+    with successor(first) as stream:
+        assert list(handle_all(stream)) == [b"pay 1", b"pay 2"]
+        stream.roll_back()
+    with successor(first) as stream:
+        stream.consume(len(stream.message(LINES).message))
+        second = save(stream)
+    assert_in_doubt(first)
+    with successor(second) as stream:
+        assert list(handle_all(stream)) == [b"pay 2"]  # The row is deleted, and never confirmed.
+    assert_in_doubt(second, b"pay 2\npay")
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize("handled_first", [False, True])
+def test_a_restored_row_repeats_nothing_that_was_handled_around_the_reset(host, handled_first,
+                                                                          is_saved):
+    with Owner("gateway", 1) as owner:
+        _peer, stream, row = leave_waiting(host, owner)
+        handled = list(handle_all(stream)) if handled_first else []
+        host.cli("reset", "--service", "gateway")
+        if not (handled_first and is_saved):  # Otherwise the confirmation meets the reset.
+            wait_until(lambda: stream.pump() or stream.error)
+        assert handled + list(handle_all(stream)) == [b"pay 1", b"pay 2"]
+        if is_saved:
+            save(stream)
+        stream.free()
+    assert_in_doubt(row)
+
+
+def test_a_save_that_was_never_confirmed_outdates_the_row_once_it_is_loaded(host):
+    with Owner("gateway", 1) as owner:
+        _peer, old, first = leave_waiting(host, owner)
+        old.consume(len(SENT))
+        second = old.snapshot().blob
+        old.free()
+    host.cli("reset", "--service", "gateway")
+    host.wait_status(live=0, held=0)
+    assert_in_doubt(second, b"")
+    assert_in_doubt(first)
+
+
+def test_one_that_keeps_ending_the_process_is_left_for_a_person(host):
+    row = end_in_an_outage(host)
+    for _ in range(12):
+        with successor(row) as stream:
+            assert stream.message(LINES).body == b"pay 1"
+    assert_in_doubt(row)
+
+
+def test_without_a_record_they_are_undelivered(host):
+    with Owner("gateway", 1, plain=True) as owner:
+        _peer, stream, row = leave_waiting(host, owner)
+        assert stream.undelivered == b""
+        stream.free()
+    assert_in_doubt(row)
+
+
+@pytest.mark.parametrize(("take", "is_named"), [
+    (lambda stream: stream.input, True),
+    (lambda stream: list(handle_all(stream)), False),
+    (lambda stream: stream.undelivered, False),
+    (Stream.abort, False),
+], ids=["judged", "handled", "kept", "dropped"])
+def test_a_program_that_overlooks_them_is_told(host, capfd, take, is_named):
+    with successor(end_in_an_outage(host)) as stream:
+        take(stream)
+    assert ("with 15 bytes of acknowledged input" in capfd.readouterr().err) == is_named

@@ -93,6 +93,7 @@ class Worker {
       Stream& stream = relay_.stream(id);
       held_.insert(&stream);
       if (!holdfast::session_ended(stream.error())) continue;
+      stream.abort();  // A request that still waits is dropped, since no answer could reach it.
       held_.erase(&stream);
       std::erase(unresumed_, &stream);
       table_.erase(id);
