@@ -21,6 +21,11 @@ def harming(faults: Faults, kind: str) -> Iterator[dict[str, Any]]:
     faults.world.supervise(3)
 
 
+def accept_loss(faults: Faults) -> None:
+    """The operator's step, without which the next start may be refused."""
+    (faults.world.store / "accept-loss").touch()
+
+
 def copy_store(faults: Faults, then_stall: bool = False) -> float:
     world = faults.world
     world.gateway.freeze()
@@ -37,6 +42,7 @@ def restore_store(faults: Faults, copied: float, drop_state: bool, forked: bool 
         span.update(copied=copied, forked=forked)
         shutil.rmtree(faults.world.store)
         (faults.world.folder / "backup").rename(faults.world.store)
+        accept_loss(faults)
         if drop_state:
             faults.drop_state()
 
@@ -67,7 +73,9 @@ def old_store_under_a_standby(faults: Faults) -> None:
         shutil.copytree(backup, world.store, dirs_exist_ok=True)
         shutil.rmtree(backup)
     promote(faults, standby.thaw)
-    world.supervise(3)
+    with harming(faults, "old store") as span:  # The standby refuses each store that has moved on.
+        span.update(copied=copied, forked=False)
+        accept_loss(faults)
 
 
 def fork_store(faults: Faults) -> None:
@@ -107,6 +115,7 @@ def flip_bits(faults: Faults) -> None:
         # A relay that loses its upstream resets the terminals that wait for it.
         span["wholly"] = [store for store, number in span["batches"]
                           if (store, number + 1) in span["batches"] or faults.world.relays]
+        accept_loss(faults)  # Without its last batch, a store is an old copy.
 
 
 def lose_store(faults: Faults) -> None:
@@ -114,6 +123,7 @@ def lose_store(faults: Faults) -> None:
         identity = faults.rng.choice(sorted(faults.world.store.glob("store-*/identity")))
         span["store"], = struct.unpack_from("<Q", identity.read_bytes(), 16)
         shutil.rmtree(identity.parent)
+        accept_loss(faults)
 
 
 def return_at_the_deadline(faults: Faults, drop_state: bool = False) -> None:
