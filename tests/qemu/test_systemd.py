@@ -198,6 +198,7 @@ def test_a_port_below_1024_is_resumed_under_each_shipped_unit(terminal, outside)
     run("holdfast", "reload")
     for suffix in (".service", "@.service"):
         unit = Path("/usr/share/holdfast", "gateway" + suffix).read_text()
+        unit = unit.replace("gateway-mirror", "low-mirror")
         unit = unit.replace("7000 --dir /var/lib/gateway --workers 4", "443 --dir /var/lib/low")
         Path("/etc/systemd/system", "low" + suffix).write_text(
             unit.replace("StateDirectory=gateway", "StateDirectory=low"))
@@ -233,6 +234,7 @@ def test_the_upgrade_from_0_2_0_waits_for_the_gateway_to_stop_and_loses_no_sessi
     old = [*Path(os.environ["HOLDFAST_BUILD_DIR"], "release-0.2.0/build/packages").glob("*.deb")]
     new = list(Path("/packages").glob("*.deb"))
     shutil.rmtree("/var/lib/gateway")
+    shutil.rmtree("/var/lib/gateway-mirror", ignore_errors=True)
     run("dpkg", "--install", *old)
     terminal = start_gateway_and_connect(outside)
     daemon = show("holdfast", "MainPID")
