@@ -71,7 +71,7 @@ def test_nothing_is_acknowledged_by_a_new_uplink_without_rules_and_daemon(rig, o
     talk.exchange()
     stage.daemon.kill()
     rig.net.host.nft("flush ruleset")
-    talk.exchange()  # The old uplink goes on working.
+    talk.verify()  # The old uplink goes on working, and has carried the last ACK.
     add_uplink(rig)
     expect_no_early_ack(talk)
     talk.app_reads(100)
