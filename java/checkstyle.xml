@@ -8,9 +8,9 @@
     <module name="IllegalImport">
       <property name="illegalPkgs" value="sun, jdk.internal, java.lang.reflect, io.netty.util.internal"/>
     </module>
-    <!-- Only a decoder's fields show whether it holds input that a crash would lose. -->
+    <!-- The channel checks, saves and sets back the fields of handlers. -->
     <module name="SuppressionXpathSingleFilter">
-      <property name="files" value="netty/Layout\.java$"/>
+      <property name="files" value="netty/(Fields|Layout|PipedChannel|Slot|Snapshot)\.java$"/>
       <property name="message" value="Illegal import - java\.lang\.reflect\."/>
     </module>
     <module name="AvoidStarImport"/>

@@ -5,11 +5,13 @@ include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 
 file(GLOB sources CONFIGURE_DEPENDS *.java)
 add_jar(holdfast-tests ${sources} INCLUDE_JARS holdfast-jar ${HOLDFAST_NETTY_JARS}
-        OUTPUT_DIR ${HOLDFAST_JAR_DIR})
+        /usr/share/java/netty-codec-http.jar OUTPUT_DIR ${HOLDFAST_JAR_DIR})
 add_library(stalled-disk MODULE stalled_disk.cpp)
 
 holdfast_add_pytest(JOBS 3 FILES test_binding.py test_netty.py test_netty_bytes.py
-                    test_netty_fields.py test_netty_life.py test_netty_races.py
-                    test_netty_resets.py test_switch.py)
+                    test_netty_exceptions.py test_netty_fields.py test_netty_life.py
+                    test_netty_races.py test_netty_resets.py test_switch.py)
 holdfast_add_pytest(JOBS 3 LABELS nosan FILES test_netty_known.py)
 holdfast_add_pytest(LABELS nosan FILES test_bus_errors.py test_installed.py)
+holdfast_add_pytest(JOBS 3 LABELS nosan FILES test_netty_upgrade.py)
+set_tests_properties(java.test_netty_upgrade PROPERTIES FIXTURES_REQUIRED release_0_4_0)

@@ -3,6 +3,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import holdfast.netty.CurrentStep;
 import holdfast.netty.HoldfastEventLoop;
+import holdfast.netty.Kept;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
@@ -19,7 +20,6 @@ import io.netty.handler.codec.DelimiterBasedFrameDecoder;
 import io.netty.handler.codec.LineBasedFrameDecoder;
 import io.netty.handler.codec.MessageToMessageDecoder;
 import io.netty.handler.codec.MessageToMessageEncoder;
-import io.netty.handler.codec.compression.JdkZlibEncoder;
 import io.netty.handler.codec.string.StringDecoder;
 import io.netty.handler.codec.string.StringEncoder;
 import io.netty.handler.stream.ChunkedWriteHandler;
@@ -38,9 +38,8 @@ final class Codecs {
 
   static void addTo(ChannelPipeline pipeline, List<String> variants, boolean isUpstream) {
     Idlers.addTo(pipeline, variants);
-    if (isUpstream && variants.contains("zlib")) pipeline.addLast(new JdkZlibEncoder());
     if (variants.contains("chunked")) pipeline.addLast(new ChunkedWriteHandler());
-    if (variants.contains("skips") || variants.contains("sums") || variants.contains("json")) {
+    if (variants.contains("sums") || variants.contains("json")) {
       pipeline.addLast(new StringEncoder());
       Keepers.addDecodersOfBytesTo(pipeline, variants);
       return;
@@ -57,7 +56,6 @@ final class Codecs {
     pipeline.addLast(new StringDecoder(), new StringEncoder(), new FirstOfList());
     addOwnTo(pipeline, variants, isUpstream);
     Keepers.addTo(pipeline, variants);
-    Loaders.addTo(pipeline, variants);
   }
 
   private static void addOwnTo(
@@ -114,7 +112,7 @@ final class Codecs {
 
   /** It loads a field from the state, and saves nothing. */
   private static final class Dialect extends MessageToMessageDecoder<String> {
-    private String prefix;
+    private transient String prefix;
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
@@ -130,7 +128,7 @@ final class Codecs {
 
   /** It keeps writes until a flush or a read, and says at once that they have succeeded. */
   private static final class EagerQueue extends ChannelDuplexHandler {
-    private final List<Object> queue = new ArrayList<>();
+    private final transient List<Object> queue = new ArrayList<>();
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
@@ -153,7 +151,7 @@ final class Codecs {
   }
 
   private static final class Numbers extends MessageToMessageEncoder<String> {
-    private int number;
+    @Kept private int number;
 
     @Override
     protected void encode(ChannelHandlerContext context, String text, List<Object> out) {
@@ -195,7 +193,7 @@ final class Codecs {
     /** Whether its timer goes round the handlers beside it, as if it booked the batch itself. */
     private final boolean books;
     private final boolean loadsWhenAdded;
-    private String batch;
+    @Kept private String batch;
 
     SavedBatches(List<String> variants) {
       isTimed = variants.contains("timed");
@@ -241,7 +239,7 @@ final class Codecs {
 
   /** As {@link Batches}, for the end of a pipeline. It echoes each batch. */
   private static final class AnsweredBatches extends MessageToMessageDecoder<String> {
-    private String batch = "";
+    @Kept private String batch = "";
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
@@ -261,7 +259,7 @@ final class Codecs {
   /** A line that ends with a comma goes on in the next. */
   private static final class Batches extends MessageToMessageDecoder<String> {
     private static ChannelHandlerContext lastToGather;
-    private final List<String> lines = new ArrayList<>();
+    @Kept private final List<String> lines = new ArrayList<>();
 
     @Override
     protected void decode(ChannelHandlerContext context, String line, List<Object> out) {

@@ -29,7 +29,7 @@ final class Idlers {
   }
 
   private static final class Own extends ChannelInboundHandlerAdapter {
-    private boolean hasRead;
+    private transient boolean hasRead;
 
     @Override
     public void channelActive(ChannelHandlerContext context) {

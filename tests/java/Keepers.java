@@ -1,83 +1,64 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import holdfast.netty.CurrentStep;
+import holdfast.netty.Declare;
+import holdfast.netty.Kept;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.MessageToMessageCodec;
 import io.netty.handler.codec.MessageToMessageDecoder;
+import io.netty.handler.codec.compression.JdkZlibEncoder;
 import io.netty.handler.codec.json.JsonObjectDecoder;
 import io.netty.util.AttributeKey;
+import java.io.Serializable;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.function.BiFunction;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
- * Decoders that keep input in various places, or seem to, by variant of {@link Tills}. For most, a
- * line that ends with a comma goes on in the next.
+ * Handlers that keep something, by variant of {@link Tills}. For most, a line that ends with a
+ * comma goes on in the next.
  */
 final class Keepers {
-  private static final Map<Channel, String> SHARED = new HashMap<>();
-  private static final Settings SETTINGS = new Settings("");
+  private static final Map<String, Supplier<ChannelHandler>> BY_VARIANT = new HashMap<>();
 
-  private record Settings(String keepAlive) {}
+  static {
+    BY_VARIANT.put("string", InString::new);
+    BY_VARIANT.put("object", InObject::new);
+    BY_VARIANT.put("attribute", () -> new InAttribute(Declare.keptAttribute("batch")));
+    BY_VARIANT.put("undeclared-attribute", () -> new InAttribute(AttributeKey.valueOf("batch")));
+    BY_VARIANT.put("undeclared", Undeclared::new);
+    BY_VARIANT.put("unstorable", Unstorable::new);
+    BY_VARIANT.put("zlib", JdkZlibEncoder::new);
+    BY_VARIANT.put("shares", Shares::new);
+    BY_VARIANT.put("lags", Lags::new);
+    BY_VARIANT.put("reports", Reports::new);
+    BY_VARIANT.put("numbering", Numbering::new);
+    BY_VARIANT.put("parser", Parses::new);
+  }
 
   private Keepers() {}
 
   /** These take the bytes of whole lines. */
   static void addDecodersOfBytesTo(ChannelPipeline pipeline, List<String> variants) {
-    if (variants.contains("skips")) pipeline.addLast(new Skips());
     if (variants.contains("sums")) pipeline.addLast(new Sums());
     if (variants.contains("json")) pipeline.addLast(new JsonObjectDecoder(), new Acknowledges());
   }
 
   static void addTo(ChannelPipeline pipeline, List<String> variants) {
-    if (variants.contains("attribute")) pipeline.addLast(new InAttribute());
-    if (variants.contains("static-map")) pipeline.addLast(new InStaticMap());
-    if (variants.contains("service")) pipeline.addLast(new InService());
-    if (variants.contains("shared-map")) pipeline.addLast(new InSharedMap());
-    if (variants.contains("writer")) pipeline.addLast(new InWriter());
-    if (variants.contains("delays")) pipeline.addLast(new InTimer());
-    if (variants.contains("holder")) pipeline.addLast(new InHolder());
-    if (variants.contains("task")) pipeline.addLast(new InTask(0));
-    if (variants.contains("slow-task")) pipeline.addLast(new InTask(1000));
-    if (variants.contains("stuck-task")) pipeline.addLast(new InTask(600_000));
-    if (variants.contains("embedded")) pipeline.addLast(new InChannel());
-    addOthersTo(pipeline, variants);
-  }
-
-  private static void addOthersTo(ChannelPipeline pipeline, List<String> variants) {
-    if (variants.contains("halves")) pipeline.addLast(new Halves());
-    if (variants.contains("stale-list")) pipeline.addLast(new EmptiesLate());
-    if (variants.contains("header")) pipeline.addLast(new WithHeader());
-    if (variants.contains("string")) pipeline.addLast(new InString());
-    if (variants.contains("lags")) pipeline.addLast(new Lags());
-    if (variants.contains("list")) pipeline.addLast(new SavedList(variants.contains("adds")));
-  }
-
-  /** It drops empty lines. */
-  private static final class Skips extends ByteToMessageDecoder {
-    private final Settings settings = SETTINGS;
-    private transient int skipped;
-
-    @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-      String line = in.readCharSequence(in.readableBytes(), UTF_8).toString().strip();
-      if (line.equals(settings.keepAlive)) {
-        System.out.println("skipped " + ++skipped);
-      } else {
-        out.add(line);
-      }
+    if (variants.contains("drops-string")) Declare.dropped("Keepers$InString.batch");
+    for (String variant : variants) {
+      if (BY_VARIANT.containsKey(variant)) pipeline.addLast(BY_VARIANT.get(variant).get());
     }
   }
 
@@ -95,7 +76,7 @@ final class Keepers {
 
   /** It is the whole application, and adds up numbers until an empty line. */
   private static final class Sums extends ByteToMessageDecoder {
-    private int sum;
+    @Kept private int sum;
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
@@ -137,63 +118,18 @@ final class Keepers {
   }
 
   private static final class InAttribute extends Gatherer {
-    @Override
-    String swap(ChannelHandlerContext context, String text) {
-      return context.channel().attr(AttributeKey.<String>valueOf("batch")).getAndSet(text);
-    }
-  }
+    private final AttributeKey<String> key;
 
-  private static final class InStaticMap extends Gatherer {
-    private static final Map<Channel, String> BATCHES = new HashMap<>();
+    InAttribute(AttributeKey<String> key) { this.key = key; }
 
     @Override
     String swap(ChannelHandlerContext context, String text) {
-      return BATCHES.put(context.channel(), text);
+      return context.channel().attr(key).getAndSet(text);
     }
   }
 
-  private static final class InService extends Gatherer {
-    private static final BiFunction<Channel, String, String> SERVICE = SHARED::put;
-
-    @Override
-    String swap(ChannelHandlerContext context, String text) {
-      return SERVICE.apply(context.channel(), text);
-    }
-  }
-
-  private static final class InSharedMap extends Gatherer {
-    private final Map<Channel, String> batches = SHARED;
-
-    @Override
-    String swap(ChannelHandlerContext context, String text) {
-      return batches.put(context.channel(), text);
-    }
-  }
-
-  /** The channel cannot look into this class of the JDK. */
-  private static final class InWriter extends Gatherer {
-    private final StringWriter batch = new StringWriter();
-
-    @Override
-    String swap(ChannelHandlerContext context, String text) {
-      String earlier = batch.toString();
-      batch.getBuffer().setLength(0);
-      if (text != null) batch.write(text);
-      return earlier;
-    }
-  }
-
-  private static final class InTimer extends Gatherer {
-    @Override
-    String swap(ChannelHandlerContext context, String text) {
-      if (text != null)
-        context.executor().schedule(() -> context.fireChannelRead(text), 600_000, MILLISECONDS);
-      return null;
-    }
-  }
-
-  private static final class InString extends Gatherer {
-    private String batch;
+  private static class InString extends Gatherer {
+    @Kept private String batch;
 
     @Override
     String swap(ChannelHandlerContext context, String text) {
@@ -203,94 +139,52 @@ final class Keepers {
     }
   }
 
-  /** A keep-alive changes and saves another part of the object that has the batch. */
-  private static final class InHolder extends Gatherer {
-    private final String[] holder = {null, ""};
+  private static final class Undeclared extends InString {
+    private final List<String> forgotten = new ArrayList<>();
+  }
+
+  private static final class Unstorable extends InString {
+    @Kept private final StringWriter writer = new StringWriter();
+  }
+
+  /** Finished batches stay in its list, and the open one is reached in two ways. */
+  private static final class InObject extends Gatherer {
+    private static final class Batch implements Serializable {
+      private static final long serialVersionUID = 1;
+      private final StringBuilder text = new StringBuilder();
+    }
+
+    @Kept private Batch open = new Batch();
+    @Kept private final List<Batch> all = new ArrayList<>(List.of(open));
 
     @Override
     String swap(ChannelHandlerContext context, String text) {
-      String earlier = holder[0];
-      holder[0] = text;
-      return earlier;
-    }
-
-    @Override
-    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
-      if (line.equals("ping")) CurrentStep.get().setState((holder[1] += "+").getBytes(UTF_8));
-      super.decode(context, line, out);
-    }
-  }
-
-  /** Its step stays open until the task has run, which is after that many milliseconds. */
-  private static final class InTask extends Gatherer {
-    private final int delay;
-    private String batch;
-
-    InTask(int delay) { this.delay = delay; }
-
-    @Override
-    String swap(ChannelHandlerContext context, String text) {
-      Executor loop = context.executor();
-      Executor pool = delay == 0 ? loop : delayedExecutor(delay, MILLISECONDS, loop);
-      if (text != null) CurrentStep.execute(pool, () -> batch = text);
-      return batch;
-    }
-  }
-
-  private static final class InChannel extends Gatherer {
-    private final EmbeddedChannel inner = new EmbeddedChannel();
-
-    @Override
-    String swap(ChannelHandlerContext context, String text) {
-      String earlier = inner.readInbound();
-      if (text != null) inner.writeInbound(text);
-      return earlier;
-    }
-  }
-
-  /** Its header stays until the next batch has one. */
-  private static final class WithHeader extends Gatherer {
-    private String header;
-    private String batch;
-
-    @Override
-    String swap(ChannelHandlerContext context, String text) {
-      if (text != null) header = text;
-      String earlier = batch;
-      batch = text;
-      return earlier;
-    }
-  }
-
-  /** It empties its list only when the next batch begins. */
-  private static final class EmptiesLate extends MessageToMessageDecoder<String> {
-    private final List<String> lines = new ArrayList<>();
-    private boolean isOpen;
-
-    @Override
-    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
-      if (!isOpen) lines.clear();
-      isOpen = line.endsWith(",");
-      if (isOpen) {
-        lines.add(line);
+      String earlier = all.get(all.size() - 1).text.toString();
+      if (text == null) {
+        open = new Batch();
+        all.add(open);
       } else {
-        out.add(String.join("", lines) + line);
+        open.text.append(text);
       }
+      return earlier;
     }
   }
 
-  /** It gives the next decoder each line as a batch of two. */
-  private static final class Halves extends MessageToMessageDecoder<String> {
+  /** Every channel's handler claims the same list as its own. */
+  private static final class Shares extends MessageToMessageDecoder<String> {
+    private static final List<String> SHARED = new ArrayList<>();
+    @Kept private final List<String> lines = SHARED;
+
     @Override
     protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
-      out.add("id,");
+      lines.add(line);
       out.add(line);
     }
   }
 
   /** It passes each line on when the next comes. */
   private static final class Lags extends MessageToMessageDecoder<String> {
-    private String last;
+    @Kept private String last;
 
     @Override
     protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
@@ -299,34 +193,61 @@ final class Keepers {
     }
   }
 
-  /** It saves its list. One that "adds" loads the list without emptying it first. */
-  private static final class SavedList extends MessageToMessageDecoder<String> {
-    private final List<String> items = new ArrayList<>();
-    private final boolean adds;
-    private Future<?> timer;
-
-    SavedList(boolean adds) { this.adds = adds; }
+  /** It drops a repeated line. Its timer has the set of lines itself, and not the field. */
+  private static final class Reports extends MessageToMessageDecoder<String> {
+    @Kept private final Set<String> lines = new HashSet<>();
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      if (!adds) items.clear();
-      items.addAll(new String(CurrentStep.get().state(), UTF_8).lines().toList());
-      timer = context.executor().schedule(() -> {}, 600_000, MILLISECONDS);
-      context.channel().closeFuture().addListener(
-          closed -> System.out.println("list closed, with a timer " + !timer.isDone()));
+      Set<String> captured = lines;
+      context.executor().scheduleWithFixedDelay(
+          () -> System.out.println("reports " + captured.size()), 50, 50, MILLISECONDS);
       context.fireChannelActive();
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
-      items.add(line);
-      if (line.startsWith("now ")) {
-        out.add(line.substring("now ".length()));
-      } else if (!line.endsWith(",")) {
-        out.add(String.join("", items));
-        items.clear();
+      if (lines.add(line)) out.add(line);
+    }
+  }
+
+  /** It numbers what it sends after the greeting, and says how many lines it has received. */
+  private static final class Numbering extends MessageToMessageCodec<String, CharSequence> {
+    @Kept private int received;
+    @Kept private int sent;
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      sent = 0;
+      context.fireChannelActive();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      received++;
+      out.add(line);
+    }
+
+    @Override
+    protected void encode(ChannelHandlerContext context, CharSequence text, List<Object> out) {
+      out.add(text.equals("hello\n") ? text : ++sent + "/" + received + " " + text);
+    }
+  }
+
+  /** It keeps no input, although it has a cache and an attribute, and answers from a task. */
+  private static final class Parses extends MessageToMessageDecoder<String> {
+    private static final AttributeKey<Object> TRACE = Declare.transientAttribute("trace");
+    private final transient StringWriter cache = new StringWriter();
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      cache.write(line);
+      context.channel().attr(TRACE).set(cache);
+      if (line.equals("sign-on")) {
+        CurrentStep.execute(context.executor(), () -> context.writeAndFlush("welcome\n"));
+      } else if (!line.equals("ping")) {
+        out.add(line);
       }
-      CurrentStep.get().setState(String.join("\n", items).getBytes(UTF_8));
     }
   }
 }

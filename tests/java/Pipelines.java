@@ -43,7 +43,7 @@ public final class Pipelines extends SimpleChannelInboundHandler<String> {
   private static ChannelGroup everyone;
 
   /** The count that channelActive saw. */
-  private int found;
+  private transient int found;
 
   private Pipelines() {}
 
@@ -125,8 +125,8 @@ public final class Pipelines extends SimpleChannelInboundHandler<String> {
       case "count" -> count.run();
       case "found" -> context.writeAndFlush("found " + found);
       case "block" -> gated.run();
-      case "carry" -> new Thread(CurrentStep.carry(gated)).start();
-      case "hold" -> holdUntilGate(context, count);
+      case "execute" -> CurrentStep.execute(task -> new Thread(task).start(), gated);
+      case "await" -> awaitGate(context, count);
       case "claim" -> claim(context);
       case "stray-thread" -> new Thread(() -> context.writeAndFlush("stray")).start();
       case "stray-timer" -> loop.schedule(() -> context.writeAndFlush("stray"), 1, MILLISECONDS);
@@ -163,10 +163,10 @@ public final class Pipelines extends SimpleChannelInboundHandler<String> {
     context.writeAndFlush("won").addListener(ChannelFutureListener.CLOSE);
   }
 
-  private static void holdUntilGate(ChannelHandlerContext context, Runnable count) {
+  private static void awaitGate(ChannelHandlerContext context, Runnable count) {
     count.run();
-    CompletableFuture.runAsync(Pipelines::waitAtGate)
-        .thenRunAsync(() -> context.writeAndFlush("passed"), CurrentStep.hold());
+    CurrentStep.await(CompletableFuture.runAsync(Pipelines::waitAtGate), Duration.ofMinutes(5),
+        (none, failure) -> context.writeAndFlush("passed"));
   }
 
   private static int countOne() {

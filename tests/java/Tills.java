@@ -9,6 +9,7 @@ import holdfast.netty.CurrentStep;
 import holdfast.netty.HoldfastChannel;
 import holdfast.netty.HoldfastEventLoop;
 import holdfast.netty.HoldfastServerChannel;
+import holdfast.netty.Kept;
 import holdfast.netty.StepExecutorGroup;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -51,12 +52,11 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
   private static List<String> variants;
   private static Path folder;
   private static HoldfastEventLoop loop;
-  private static ChannelGroup everyone;
+  static ChannelGroup everyone;
 
-  private int seen;
-  private volatile boolean loaded;
-  private boolean hasRead;
-  private Future<?> watchdog;
+  private transient volatile boolean loaded;
+  private transient boolean hasRead;
+  private transient Future<?> watchdog;
 
   private Tills() {}
 
@@ -82,6 +82,9 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
           protected void initChannel(HoldfastChannel channel) {
             ChannelPipeline pipeline = channel.pipeline();
             Codecs.addTo(pipeline, variants, channel.upstream() >= 0);
+            if (variants.contains("remembers")) pipeline.addLast(new Memory());
+            if (variants.contains("stays-removed") && !name().isEmpty())
+              pipeline.remove(Codecs.FirstOfList.class);
             if (variants.contains("inactive-counts")) System.out.println("building");
             if (variants.contains("last") || variants.contains("sums")) return;
             pipeline.addLast(group, channel.upstream() >= 0 ? new SignOn() : new Tills());
@@ -148,6 +151,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (variants.contains("catches")) {
       context.writeAndFlush("error\n").addListener(ChannelFutureListener.CLOSE);
+    } else if (variants.contains("apologizes")) {
+      context.writeAndFlush("sorry\n");
     } else if (!variants.contains("ignores")) {
       context.fireExceptionCaught(cause);
     }
@@ -185,7 +190,6 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     var executor = variants.contains("on-loop") ? loop : context.executor();
     if (variants.contains("timer")) executor.execute(() -> tick(context));
     if (variants.contains("watchdog")) watchdog = executor.schedule(this::bark, 1, MILLISECONDS);
-    if (variants.contains("releases")) executor.schedule(Tasks::release, 1, MILLISECONDS);
     if (variants.contains("beats"))
       executor.scheduleWithFixedDelay(Tills::beat, 20, 20, MILLISECONDS);
     if (variants.contains("hangs-up")) {
@@ -229,7 +233,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
         BY_NAME.put(text, context.channel());
       }
       case "count" -> context.write("count " + count() + "\n");
-      case "remember" -> context.write("remembered " + ++((Tills) context.handler()).seen + "\n");
+      case "remember" ->
+        context.write("remembered " + ++context.pipeline().get(Memory.class).seen + "\n");
       case "address" -> context.write(context.channel().localAddress() + "\n");
       case "rows" -> context.write("rows " + step.rows("").size() + "\n");
       case "undelivered" -> context.write(undelivered() + "\n");
@@ -254,7 +259,6 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "pool" -> CurrentStep.execute(THREADS, () -> obey(context, text));
       case "refire" -> context.pipeline().fireChannelRead(text);
       case "ring" -> Codecs.ring();
-      case "collect" -> System.gc();
       default -> defer(context, verb, text);
     }
   }
@@ -277,7 +281,6 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "later" -> Tasks.finishLater(context, text, CompletableFuture.completedFuture(0));
       case "failed" ->
         Tasks.finishLater(context, text, CompletableFuture.failedFuture(new Exception()));
-      case "chain" -> Tasks.chain(context, text);
       case "timer" ->
         loop.begin(() -> context.executor().schedule(() -> obey(context, text), 1, MILLISECONDS));
       case "finish-batch" -> Codecs.finishBatchLater(loop);
@@ -348,6 +351,10 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     System.out.println("at " + gate);
     while (!Files.exists(folder.resolve(gate))) LockSupport.parkNanos(5_000_000);
     System.out.println("past " + gate);
+  }
+
+  private static final class Memory extends ChannelInboundHandlerAdapter {
+    @Kept private int seen;
   }
 
   private static final class SignOn extends ChannelInboundHandlerAdapter {

@@ -11,7 +11,8 @@ from harness.rig import program
 
 JDK = Path("/usr/lib/jvm/default-java/bin")
 NETTY = [f"/usr/share/java/netty-{part}.jar"
-         for part in ("common", "buffer", "transport", "resolver", "codec", "handler")]
+         for part in ("common", "buffer", "transport", "resolver", "codec", "codec-http",
+                      "handler")]
 # For many short lives on a busy machine.
 FRUGAL = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"]
 CHECKED = ["-Xcheck:jni", "-ea", *FRUGAL]
@@ -31,10 +32,15 @@ def sanitizer_environment() -> dict[str, str]:
 
 
 def java(rig: Rig, main: str, *arguments: object, flags: Sequence[str] = CHECKED,
-         native: bool = True, wrapper: Sequence[str] = (), **options: Any) -> Process:
-    jars = [*map(str, Path(program("../share/java")).glob("*.jar")), *NETTY]
+         native: bool = True, wrapper: Sequence[str] = (), release: Path | None = None,
+         **options: Any) -> Process:
+    """With the build of another release, the program runs on that one's jar and library."""
+    build = release or Path(program("../lib")).parent
+    jars = [str(build / "share/java/holdfast.jar"), *NETTY,
+            *(str(jar) for jar in Path(program("../share/java")).glob("*.jar")
+              if jar.name != "holdfast.jar")]
     return rig.spawn(*wrapper, JDK / "java", *flags, f"-XX:ErrorFile={rig.dir}/jvm-%p.txt",
-                     "-XX:-UsePerfData", f"-Djava.library.path={program('../lib')}",
+                     "-XX:-UsePerfData", f"-Djava.library.path={build / 'lib'}",
                      "-cp", ":".join(jars), main, *map(str, arguments),
                      env=sanitizer_environment() if native else {}, **options)
 

@@ -41,7 +41,7 @@ def test_what_a_decoder_would_have_read_ahead_survives_a_crash(rig, variant):
 
 def test_work_on_other_threads_keeps_its_step_open(rig):
     server = start(rig, "group")
-    lines = [b"carry\n", b"hold\n", b"block\n"]
+    lines = [b"execute\n", b"await\n", b"block\n"]
     peers = [connect(rig) for _ in lines]
     for number, (peer, line) in enumerate(zip(peers, lines)):
         peer.sendall(line + b"count\n")

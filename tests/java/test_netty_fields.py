@@ -1,220 +1,204 @@
-"""What the channel learns from a decoder's fields. Keepers.java has most of the decoders."""
-import contextlib
+"""What handlers keep, and what is refused. Keepers.java has most of the handlers."""
+import select
 
 import pytest
 from harness import expect_reset
 
-from tills import Tills, expect, read_line, send
+from jvm import java, wait_for
+from tills import Tills, expect, lose_a_race, read_line, send
+
+places = pytest.mark.parametrize("place", ["string", "batches", "object", "attribute", "saves"])
 
 
-@pytest.mark.parametrize("lines, answer", [(["say one,ack,"], "ack"),
-                                           (["say one,", "say beat"], "beat")])
-def test_a_batch_is_held_although_its_decoder_has_answered_or_passed_on(rig, lines, answer):
-    site = Tills(rig, "batches")
-    whole, halfway = site.connect(), site.connect()
-    send(whole, *lines, "say two")
-    expect(whole, answer, "one", "two")
-    send(halfway, *lines)
-    expect(halfway, answer)
-    site.crash()
-    expect_reset(halfway)
-    send(whole, "say three")
-    expect(whole, "three")
+@pytest.mark.parametrize("rule", ["stock", "declarations", "snapshots", "turns"])
+def test_the_rules_that_need_no_store(rig, rule):
+    wait_for(java(rig, "holdfast.netty.Rules", rule, native=False), "passed")
 
 
-def test_a_decoder_of_bytes_that_is_the_last_handler_can_hold_input(rig):
-    site = Tills(rig, "sums")
-    whole, halfway = site.connect(), site.connect()
-    send(whole, "1", "2", "")
-    expect(whole, 3)
-    send(halfway, "7")
-    site.wait("kept 7")
-    site.sync()
-    site.crash()
-    expect_reset(halfway)
-    send(whole, "4", "")
-    expect(whole, 4)
-
-
-def test_keep_alives_that_a_decoder_of_bytes_skips_cost_no_session(rig):
-    site = Tills(rig, "skips")
-    peers = [site.connect(), site.connect()]
-    for peer in peers:
-        send(peer, "")
-    site.wait("skipped 1", len(peers))
-    site.sync()
-    site.crash()
-    for peer in peers:
-        send(peer, "say next")
-        expect(peer, "next")
-
-
-def test_a_session_does_not_go_on_without_a_sum_that_was_kept_beside_another_batch(rig):
-    site = Tills(rig, "sum-and-note")
-    whole, halfway = site.connect(), site.connect()
-    for peer in (whole, halfway):
-        send(peer, "10", "20", "say one,", "say two")
-        expect(peer, "one", "two")
-    send(whole, "sum")
-    expect(whole, 30)
-    site.crash()
-    expect_reset(halfway)
-    send(whole, "5", "sum")
-    expect(whole, 5)
-
-
-@pytest.mark.parametrize("place", ["attribute", "static-map", "service", "shared-map", "writer",
-                                   "delays", "holder", "task", "slow-task", "embedded"])
-def test_a_decoder_whose_fields_show_no_change_may_hold_input_elsewhere(rig, place):
+@places
+def test_half_a_batch_outlives_crashes_and_leaves_with_its_session(rig, place):
     site = Tills(rig, place)
-    idle, halfway = site.connect(), site.connect()
-    send(halfway, "say one,")
-    site.wait("kept say one,")
-    if place == "holder":
-        send(halfway, "ping")
-        site.wait("dropped")
-    site.wait_until_held()
-    site.crash()
-    expect_reset(halfway)
-    send(idle, "say served")
-    expect(idle, "served")
-
-
-def test_a_message_comes_again_if_a_crash_precedes_the_task_that_would_keep_it(rig):
-    site = Tills(rig, "stuck-task")
     peer = site.connect()
-    send(peer, "say one,")
-    site.wait("kept say one,")
-    site.sync()
-    site.variants = ("task",)
-    site.crash()
-    send(peer, "say two")
-    expect(peer, "one", "two")
-
-
-def test_a_batch_that_a_timer_hands_to_a_second_decoder_is_held_there(rig):
-    site = Tills(rig, "saves", "timed", "string")
-    peer, other = site.connect(), site.connect()
-    send(peer, "say one,")
-    site.wait("saved say one,")
-    send(other, "ring")
-    site.wait("kept say one,")
-    site.wait_until_held()
-    site.crash()
-    expect_reset(peer)
-
-
-def lose_a_race(site, *lines):
-    loser, winner = site.connect(), site.connect()
-    send(loser, *lines)
-    site.wait("at gate")
-    send(winner, "count")
-    expect(winner, "count 1")
-    site.open("gate")
-    return loser
-
-
-def test_a_batch_in_a_string_is_set_back_after_a_lost_race_although_it_is_not_saved(rig):
-    site = Tills(rig, "group", "string")
-    loser = lose_a_race(site, "say one,", "count,wait gate")
-    expect(loser, "one", "count 2")
-
-
-def test_a_list_is_loaded_again_and_its_decoder_keeps_one_timer_and_one_listener(rig):
-    site = Tills(rig, "group", "list")
-    loser = lose_a_race(site, "say one,", "count,wait gate")
-    expect(loser, "one", "count 2")
-    loser.close()
+    for item in ("say one,", "say two,"):
+        send(peer, item)
+        site.wait({"batches": "gathered", "saves": "saved"}.get(place, "kept"))
+        site.sync()
+        site.crash()
+    send(peer, "say three", "notes")
+    expect(peer, "one", "two", "three")
+    notes = read_line(peer)
+    peer.close()
     site.wait("closed, and lost")
-    site.wait("inactive")
-    assert site.server.output().count("list closed") == 1
-    assert "list closed, with a timer true" in site.server.output()
+    successor = site.connect()
+    send(successor, "say four,", "say five", "notes")
+    expect(successor, "four", "five", notes)
 
 
-def test_a_list_that_is_not_the_same_after_it_is_loaded_again_resets_its_session(rig):
-    site = Tills(rig, "group", "list", "adds")
-    expect_reset(lose_a_race(site, "say one,", "now count,wait gate"))
-    site.wait("does not have its earlier [items] again")
+@places
+def test_a_batch_is_whole_after_its_last_step_loses_a_race(rig, place):
+    loser = lose_a_race(Tills(rig, "group", place), "say one,", "count,", "wait gate", "say next")
+    expect(loser, "one", "count 2", "next")
 
 
-def test_a_timer_that_channel_active_restarts_goes_on_after_a_lost_race(rig):
-    site = Tills(rig, "group", "reports")
-    loser = lose_a_race(site, "count,wait gate")
-    expect(loser, "count 2")
-    send(loser, "say more")
-    expect(loser, "more")
-    site.wait("reports 2")
+def test_the_count_of_a_handler_that_is_no_decoder_follows_races_and_crashes(rig):
+    site = Tills(rig, "group", "remembers")
+    peer = lose_a_race(site, "remember,count,wait gate")
+    expect(peer, "remembered 1", "count 2")
+    site.crash()
+    send(peer, "remember")
+    expect(peer, "remembered 2")
 
 
-def test_a_restarted_timer_in_a_transient_field_goes_on_after_a_lost_race(rig):
-    site = Tills(rig, "group", "transient-timer")
-    loser = lose_a_race(site, "count,wait gate")
-    expect(loser, "count 2")
-    send(loser, "say a", "say b", "say c")
-    expect(loser, "a", "b", "c")
-    site.wait("reports 4")
-
-
-def test_a_watchdog_in_a_transient_field_can_be_cancelled_after_a_lost_race(rig):
-    loser = lose_a_race(Tills(rig, "group", "transient-watchdog"), "count,wait gate")
-    expect(loser, "count 2")
-    send(loser, "cancel")
-    expect(loser, "cancelled true")
-
-
-def test_a_session_does_not_go_on_while_a_timer_has_its_decoders_old_list(rig):
-    site = Tills(rig, "group", "reports", "captures")
-    expect_reset(lose_a_race(site, "count,wait gate"))
-    site.wait("may have the old one")
-
-
-def test_a_codec_is_not_set_back_behind_a_number_that_another_step_has_committed(rig):
-    site = Tills(rig, "numbering")
-    loser, winner = site.connect(), site.connect()
-    send(loser, "count,pool wait gate")
-    site.wait("at gate")
-    send(winner, "count,all news")
-    expect(winner, "1 count 1", "2 news")
-    site.open("gate")
-    expect(loser, "2 news", "3 count 2")
-
-
-def test_a_batch_that_came_whole_in_one_step_needs_no_setting_back(rig):
-    site = Tills(rig, "concurrent", "halves", "string")
+@pytest.mark.parametrize("variant, before, answer, after, then", [
+    ("lags", ["say one", "say two"], "one", "say three", "two"),
+    ("sums", ["1", "", "7", "8"], "1", "", "15"),
+    ("parser", ["ping", "sign-on"], "welcome", "say next", "next"),
+    ("json", ['{"a":1}', ""], "ok", '{"a":2}', "ok")])
+def test_a_decoder_goes_on_after_a_crash(rig, variant, before, answer, after, then):
+    site = Tills(rig, variant)
     peer = site.connect()
-    send(peer, "count,pool wait gate")
-    site.wait("at gate")
-    send(peer, "count,pool wait second")
-    site.open("second")
-    site.wait("past second")
+    send(peer, *before)
+    expect(peer, answer)
     site.sync()
-    site.open("gate")
-    counts = [line for line in (read_line(peer) for _ in range(4)) if line.startswith("count")]
-    assert counts == ["count 1", "count 2"]
+    site.crash()
+    send(peer, after)
+    expect(peer, then)
 
 
-def test_a_codec_loads_a_number_again_that_its_step_changed_on_another_thread(rig):
+def test_a_field_may_be_larger_than_a_row_and_then_shrink(rig):
+    site = Tills(rig, "batches")
+    peer, texts = site.connect(), [letter * 900_000 for letter in "abc"]
+    send(peer, *(f"say {text}," for text in texts), "ping")
+    expect(peer, "pong")
+    site.crash()
+    send(peer, "say end", "notes")
+    expect(peer, *texts, "end", "notes 2")
+
+
+def test_a_timer_that_has_the_object_itself_sees_it_set_back(rig):
+    site = Tills(rig, "group", "reports")
+    loser = lose_a_race(site, "count,wait gate", "say a", "say b")
+    expect(loser, "count 2", "a", "b")
+    site.wait("reports 3")
+
+
+def test_a_codec_numbers_each_committed_write_once_whatever_channel_active_does(rig):
     site = Tills(rig, "group", "numbering")
-    loser, winner = site.connect(), site.connect()
-    send(loser, "count,wait gate")
-    site.wait("at gate")
-    send(winner, "count")
-    expect(winner, "1 count 1")
+    peer = lose_a_race(site, "count,wait gate")
+    expect(peer, "1/1 count 2")
+    site.crash()
+    send(peer, "say next,close")
+    expect(peer, "2/2 next")
+    assert peer.recv(1) == b""
+
+
+def test_steps_that_write_to_each_others_codecs_both_commit(rig):
+    site = Tills(rig, "group", "numbering")
+    peers = [site.connect(), site.connect()]
+    for number, peer in enumerate(peers):
+        send(peer, f"all from-{number},wait gate")
+    site.wait("at gate", 2)
     site.open("gate")
-    expect(loser, "1 count 2")
+    for peer in peers:
+        lines = [read_line(peer), read_line(peer)]
+        assert [line[0] for line in lines] == ["1", "2"]
+        assert {line.split()[1] for line in lines} == {"from-0", "from-1"}
 
 
-def test_a_message_that_comes_again_is_not_dropped_as_a_repeat(rig):
-    expect_reset(lose_a_race(Tills(rig, "group", "bits"), "count,wait gate"))
+def test_a_message_that_waits_for_an_encoder_is_as_it_was_written_and_precedes_a_close(rig):
+    site = Tills(rig, "numbering")
+    writer, reader = site.connect(), site.connect()
+    send(reader, "name reader,say ok")
+    expect(reader, "1/1 ok")
+    send(writer, "reuse,kick reader,all late")
+    expect(reader, "2/1 first")
+    assert reader.recv(1) == b""
 
 
-def test_steps_that_pass_two_decoders_in_different_orders_do_not_wait_for_each_other(rig):
-    peer = Tills(rig, "concurrent", "two-counts").connect()
-    send(peer, "say first", "say second")
-    expect(peer, "second", "first")
+def test_contended_payments_are_numbered_without_a_gap_or_a_repeat_through_kills(rig):
+    site = Tills(rig, "group", "upstream", "numbers", "remembers")
+    upstream, peers, each = site.accept(), [site.connect() for _ in range(8)], 60
+    expect(upstream, "1 sign-on")
+    payments = [[f"pay-{till}-{n}" for n in range(each)] for till in range(len(peers))]
+    got = []
+    for start in range(0, each, 20):
+        for peer, own in zip(peers, payments):
+            send(peer, *(f"tell {payment},remember,count" for payment in own[start:start + 20]))
+        while len(got) <= start * len(peers):
+            got.append(read_line(upstream).split())
+        site.crash()
+    while len(got) < each * len(peers):
+        got.append(read_line(upstream).split())
+    assert [int(number) for number, _ in got] == list(range(2, 2 + len(got)))
+    counts = set()
+    for peer, own in zip(peers, payments):
+        assert [payment for _, payment in got if payment in own] == own
+        for number in range(each):
+            expect(peer, f"remembered {number + 1}")
+            counts.add(read_line(peer))
+    assert counts == {f"count {number + 1}" for number in range(len(got))}
 
 
-def test_a_message_that_lost_a_race_is_not_taken_for_a_repeat_by_a_large_set(rig):
-    loser = lose_a_race(Tills(rig, "group", "many-seen"), "count,wait gate")
-    with contextlib.suppress(ConnectionError):
-        assert read_line(loser) == "count 2"
+@pytest.mark.parametrize("variant, message", [
+    ("undeclared", "Keepers$Undeclared.forgotten"), ("zlib", "JdkZlibEncoder.deflater"),
+    ("unstorable", "Keepers$Unstorable.writer cannot be kept")])
+def test_a_release_with_a_refused_handler_stops_and_the_sessions_stay_held(rig, variant, message):
+    site = Tills(rig)
+    peer = site.connect()
+    site.server.kill()
+    send(peer, "say served")
+    site.start(variant)
+    site.wait(message)
+    site.wait("server closed")
+    site.crash()
+    expect(peer, "served")
+
+
+def test_a_refused_handler_is_found_with_no_crash(rig):
+    site = Tills(rig, "undeclared")
+    with pytest.raises(ConnectionResetError):
+        rig.connect(timeout=60).recv(1)
+    site.wait("Keepers$Undeclared.forgotten")
+
+
+def test_an_undeclared_attribute_is_refused_even_if_a_handler_takes_the_exception(rig):
+    site = Tills(rig, "undeclared-attribute", "ignores")
+    peer = site.connect()
+    send(peer, "say one,")
+    expect_reset(peer)
+    site.wait("the attribute batch is refused")
+
+
+def test_a_kept_object_that_channels_share_is_found(rig):
+    site = Tills(rig, "shares")
+    first, second = site.connect(), site.connect()
+    send(first, "say one")
+    expect(first, "one")
+    send(second, "say two")
+    assert expect_reset(second) == b""
+    site.wait("Keepers$Shares.lines was changed outside")
+
+
+def test_a_release_may_discard_a_stored_field_only_if_it_says_so(rig):
+    site = Tills(rig, "string")
+    peer = site.connect()
+    site.variants = ()
+    site.crash()
+    site.wait("no handler keeps [Keepers$InString.batch]")
+    site.wait("server closed")
+    site.crash("drops-string", "remembers")
+    send(peer, "remember")
+    expect(peer, "remembered 1")
+
+
+def test_a_session_is_held_if_its_new_pipeline_has_a_handler_that_a_step_removed(rig):
+    site = Tills(rig)
+    peer = site.connect()
+    send(peer, "name till,remove,say removed")
+    expect(peer, "removed")
+    site.crash()
+    site.wait("this session had 0 of Codecs$FirstOfList")
+    send(peer, "say served")
+    assert select.select([peer], [], [], 0.5)[0] == []
+    site.crash("stays-removed")
+    expect(peer, "served")

@@ -71,7 +71,6 @@ def test_a_timer_that_has_waited_for_the_input_does_not_run_if_that_cancels_it(r
 def test_such_a_timer_also_waits_for_a_handler_on_another_thread(rig, how):
     site = Tills(rig, "group", "loads")
     peer = site.connect()
-    start = time.monotonic()
     site.crash("gated", "watchdog", "on-loop", "slow-read", how)
     send(peer, "say here")
     wait_until(lambda: not unacknowledged(peer), "the acknowledgment", 60)
@@ -82,40 +81,44 @@ def test_such_a_timer_also_waits_for_a_handler_on_another_thread(rig, how):
     expect(peer, "here")
     if how == "leaves-it":
         site.wait("the peer was")
-    has_run_out = time.monotonic() - start > 8  # The server waits no longer than that.
-    assert "the peer was silent" not in site.server.output() or has_run_out
+    assert "the peer was silent" not in site.server.output()
 
 
-def test_such_a_timer_does_not_wait_for_a_step_that_waits_for_it(rig):
-    """If it did, the second timer would run first, since that is due after 4 s."""
-    site = Tills(rig, "loads")
-    peer = site.connect()
-    site.crash("gated", "releases")
-    send(peer, "await-timer")
-    wait_until(lambda: not unacknowledged(peer), "the acknowledgment", 60)
-    site.open("load")
-    expect(peer, "released in time")
+def test_a_timer_does_not_wait_for_the_step_that_set_it_and_waits_for_it(rig):
+    peer = Tills(rig).connect()
+    send(peer, "answer timer", "say next")
+    expect(peer, "rang", "next")
 
 
-@pytest.mark.parametrize("check", ["reader-idle", "all-idle"])
-def test_a_peer_is_silent_only_if_no_message_waits_behind_its_slow_step(rig, check):
+@pytest.mark.parametrize("check", ["reader-idle", "all-idle", "own-idle"])
+def test_a_peer_is_not_silent_while_its_messages_wait_behind_slow_steps(rig, check):
+    """There are so many that the library has stopped reading."""
     site = Tills(rig, "group", check)
     peer = site.connect()
-    send(peer, "wait first", "wait second")
+    send(peer, "wait first", "wait second", *["say more"] * 1000)
     site.wait("at first")
-    assert not seems_silent_during(site, peer, 2)
+    assert not seems_silent_during(site, peer, 1)
+    before = site.server.output().count("silent")
     site.open("first")
     site.wait("at second")
+    assert not seems_silent_during(site, peer, 1)
+    assert site.server.output().count("silent") == before
+    site.open("second")
+    expect(peer, *["more"] * 1000)
     site.wait("silent", site.server.output().count("silent") + 1)
 
 
-def test_an_idle_check_ends_its_wait_if_the_step_is_stuck_and_nothing_more_comes(rig):
-    site = Tills(rig, "group", "reader-idle")
+def test_a_close_outside_any_step_drops_no_message_that_waits(rig):
+    site = Tills(rig, "group")
     peer = site.connect()
-    send(peer, "wait gate", "say again")
-    site.wait("at gate")
-    before = site.server.output().count("silent")
-    wait_until(lambda: site.server.output().count("silent") > before, "the idle event", 55)
+    send(peer, "wait first,stray-close,wait second", "say one", "say two")
+    wait_until(lambda: not unacknowledged(peer), "the acknowledgment", 60)
+    site.open("first")
+    site.wait("at second")
+    site.sync()
+    site.open("second")
+    expect(peer, "one", "two")
+    assert peer.recv(1) == b""
 
 
 def test_an_idle_check_that_has_waited_ends_with_its_handler(rig):
@@ -264,18 +267,21 @@ def test_a_timer_that_loses_a_race_runs_again(rig):
     expect(slow, "count 2")
 
 
-def test_a_timer_that_loses_a_race_runs_again_while_its_connection_is_opening(rig):
+def test_no_timer_or_broadcast_overtakes_the_greeting_of_a_connection_that_is_opening(rig):
     site = Tills(rig, "early-timer")
     quick = site.connect()
     site.open("early")
     slow = rig.connect(timeout=60)
+    site.wait("at opened")
+    send(quick, "all news")
+    assert select.select([slow], [], [], 0.3)[0] == []
+    assert "at timer" not in site.server.output()
+    site.open("opened")
     site.wait("at timer")
     send(quick, "count")
-    expect(quick, "count 1")
+    expect(quick, "news", "count 1")
     site.open("timer")
-    site.wait("past timer", 2)
-    site.open("opened")
-    expect(slow, "hello", "count 2")
+    expect(slow, "hello", "news", "count 2")
 
 
 def test_a_channel_inactive_that_throws_does_not_hold_up_the_closed_step(rig):
@@ -292,9 +298,6 @@ def test_a_task_that_a_pool_refuses_does_not_keep_its_step_open(rig):
     peer = site.connect()
     send(peer, "full-pool", "say next")
     expect(peer, "busy", "next")
-    send(peer, "full-pool carry")
-    expect_reset(peer)
-    site.wait("closed, and lost")
 
 
 @threads

@@ -1,11 +1,10 @@
 """Steps of a Netty server that get in each other's way. Tills.java has the commands."""
 import select
-import socket
 
 import pytest
 from harness import expect_reset, wait_until
 
-from tills import Tills, expect, send
+from tills import Tills, expect, send, unacknowledged
 
 THREADS = 8  # Of the group, which gives them to new pipelines in turn.
 
@@ -122,40 +121,6 @@ def test_a_closed_step_that_loses_a_race_holds_up_no_other_session(rig):
     assert "could not be built" not in site.server.output()
 
 
-def test_a_half_close_does_not_overtake_a_reply_that_awaits_its_turn(rig):
-    site = Tills(rig, "group")
-    peer, other = site.connect(), site.connect()
-    send(other, "all notice,wait gate")
-    site.wait("at gate")
-    send(peer, "say paid")
-    peer.shutdown(socket.SHUT_WR)
-    assert select.select([peer], [], [], 1)[0] == []
-    site.open("gate")
-    expect(peer, "notice", "paid")
-    assert peer.recv(1) == b""
-    site.wait("closed, and lost []")
-
-
-def test_a_chain_that_passes_its_held_stage_by_does_not_hold_up_the_upstream(rig):
-    site = Tills(rig, "upstream", "ignores")
-    upstream, culprit, other = site.accept(), site.connect(), site.connect()
-    expect(upstream, "sign-on")
-    send(culprit, "tell a,chain no-source")
-    expect_reset(culprit)
-    site.wait("closed, and lost")
-    send(other, "tell b")
-    expect(upstream, "gone ", "logoff ", "b")
-
-
-def test_a_step_whose_task_can_no_longer_come_ends_in_a_reset(rig):
-    site = Tills(rig)
-    culprit, other = site.connect(), site.connect()
-    send(culprit, "full-pool carry-and-catch")
-    wait_until(lambda: send(other, "collect,say ok") or expect(other, "ok")
-               or "never given its task" in site.server.output(), "the collector", 60)
-    expect_reset(culprit)
-
-
 def test_an_abort_ends_a_paused_channel_whose_message_waits(rig):
     site = Tills(rig)
     paused, other = site.connect(), site.connect()
@@ -178,20 +143,6 @@ def test_closed_steps_that_throw_after_a_restart_do_not_stop_the_server(rig):
     assert "seems unfit" not in site.server.output()
     send(stays, "say served")
     expect(stays, "served")
-
-
-def test_a_crash_resets_a_session_whose_last_handler_is_a_decoder_that_holds_input(rig):
-    site = Tills(rig, "last")
-    whole, halfway = site.connect(), site.connect()
-    send(whole, "one,", "two")
-    expect(whole, "one,two")
-    send(halfway, "half,")
-    site.wait("has half,")
-    site.sync()
-    site.crash()
-    expect_reset(halfway)
-    send(whole, "three")
-    expect(whole, "three")
 
 
 def test_a_message_that_is_between_two_handlers_outlasts_their_replacement(rig):
@@ -223,8 +174,8 @@ def test_a_saved_batch_that_a_timer_ends_is_whole_after_a_lost_race(rig, how):
     expect(loser, "timed", "count 2")
 
 
-@pytest.mark.parametrize("line, seen", [("say second,", "saved"), ("say second", "passed")])
-def test_an_item_is_not_saved_over_a_batch_whose_step_is_still_open(rig, line, seen):
+@pytest.mark.parametrize("line", ["say second,", "say second"])
+def test_an_item_is_not_saved_over_a_batch_whose_step_is_still_open(rig, line):
     site = Tills(rig, "saves", "timed")
     peer, other = site.connect(), site.connect()
     send(peer, "say first,pool wait gate,")
@@ -232,7 +183,7 @@ def test_an_item_is_not_saved_over_a_batch_whose_step_is_still_open(rig, line, s
     send(other, "ring")
     site.wait("at gate")
     send(peer, line)
-    site.wait(f"{seen} say second")
+    wait_until(lambda: not unacknowledged(peer), "the acknowledgment", 60)
     site.sync()
     site.server.kill()
     site.open("gate")

@@ -4,7 +4,7 @@ import select
 import pytest
 from harness import expect_reset, wait_until
 
-from tills import Tills, expect, read_line, send, unacknowledged
+from tills import Tills, expect, lose_a_race, read_line, send, unacknowledged
 
 
 @pytest.mark.parametrize("variant, count", [("group", 5), ("concurrent", 9), ("group", 1000)])
@@ -18,30 +18,29 @@ def test_the_messages_behind_one_that_throws_are_kept_as_rows(rig, variant, coun
     wait_until(lambda: not unacknowledged(peer), "the acknowledgment", 60)
     site.open("gate")
     expect_reset(peer)
-    assert site.undelivered() == behind
+    assert site.undelivered() == ["wait gate,nonsense", *behind]
 
 
 @pytest.mark.parametrize("variant", ["group", "concurrent"])
-def test_a_stranger_whose_first_message_throws_leaves_nothing_in_the_store(rig, variant):
+def test_what_follows_a_first_message_that_throws_is_kept_while_there_is_room(rig, variant):
     site = Tills(rig, variant)
-    stranger = site.connect()
-    send(stranger, "wait gate,junk", *["junk"] * 9)
-    wait_until(lambda: not unacknowledged(stranger), "the acknowledgment", 60)
-    site.open("gate")
-    expect_reset(stranger)
-    assert site.undelivered() == []
+    behind = ["x" * 200_000]
+    for number in range(23):
+        stranger = site.connect()
+        send(stranger, f"wait {number},junk", *behind)
+        wait_until(lambda peer=stranger: not unacknowledged(peer), "the acknowledgment", 60)
+        site.open(str(number))
+        expect_reset(stranger)
+        site.wait("closed, and lost", number + 1)
+    asker = site.connect()
+    send(asker, "rows")
+    expect(asker, "rows 21")  # The first to make more than 4 MiB.
 
 
 def test_a_message_whose_lost_race_resets_its_session_is_kept_with_those_behind_it(rig):
-    site = Tills(rig, "group", "bits")
-    loser, winner = site.connect(), site.connect()
-    send(loser, "count,wait gate", "say next")
-    site.wait("at gate")
-    send(winner, "count")
-    expect(winner, "count 1")
-    site.open("gate")
-    expect_reset(loser)
-    assert site.undelivered() == ["count,wait gate", "say next"]
+    site = Tills(rig, "group")
+    expect_reset(lose_a_race(site, "count,remove,wait gate", "say next"))
+    assert site.undelivered() == ["count,remove,wait gate", "say next"]
 
 
 def test_an_upstream_that_throws_after_a_restart_gets_nothing_more_and_is_dialled_again(rig):
@@ -59,7 +58,7 @@ def test_an_upstream_that_throws_after_a_restart_gets_nothing_more_and_is_dialle
     expect(upstream, "sign-on")
     if answer != "declined":  # A slow test may come after the new connection.
         expect(upstream, "pay")
-    assert site.undelivered() == ["approved"]
+    assert site.undelivered() == ["nonsense", "approved"]
 
 
 def test_an_upstream_is_held_for_a_rollback_if_the_release_fails_the_terminals_too(rig):
@@ -93,3 +92,21 @@ def test_declines_for_want_of_such_an_upstream_do_not_speak_for_the_release(rig)
     for till in tills:
         read_line(till)
         assert read_line(till) in ("sent", "declined")
+
+
+def test_a_few_bad_messages_do_not_stop_a_gateway_that_only_lacks_its_upstream(rig):
+    site = Tills(rig, "upstream")
+    upstream, tills = site.accept(), [site.connect() for _ in range(10)]
+    expect(upstream, "sign-on")
+    site.crash()
+    site.listener.close()
+    send(upstream, "nonsense")
+    expect_reset(upstream)
+    for till in tills[4:]:
+        send(till, "forward pay")
+        expect(till, "declined")
+    for till in tills[:4]:
+        send(till, "nonsense")
+    assert select.select(tills[4:], [], [], 5)[0] == []  # The release is judged every 2 s.
+    send(tills[-1], "forward pay")
+    expect(tills[-1], "declined")

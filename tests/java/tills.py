@@ -4,8 +4,9 @@ import select
 import socket
 import struct
 import termios
+from pathlib import Path
 
-from harness import HOST, PORT, Process, Rig, receive, wait_until
+from harness import HOST, PORT, Process, Rig, receive
 
 from jvm import CHECKED, java, wait_for
 from switching import ISSUER, ISSUER_PORT, UPSTREAMS
@@ -37,7 +38,7 @@ def reset(peer: socket.socket) -> None:
 
 
 class Tills:
-    def __init__(self, rig: Rig, *variants: str) -> None:
+    def __init__(self, rig: Rig, *variants: str, release: Path | None = None) -> None:
         self.rig, self.variants = rig, variants
         self.daemon = rig.start_daemon(service=UPSTREAMS)
         self.listener = rig.net.terminal.open_socket()
@@ -46,12 +47,12 @@ class Tills:
         rig.cleanup.enter_context(self.listener)
         if "slow-accept" not in variants:
             self.listener.listen()
-        self.server = self.start()
+        self.server = self.start(release=release)
 
-    def start(self, *more: str) -> Process:
+    def start(self, *more: str, release: Path | None = None) -> Process:
         flags = [*CHECKED, "-Dio.netty.leakDetection.level=paranoid"]
         self.server = java(self.rig, "Tills", HOST, PORT, self.rig.dir, *self.variants, *more,
-                           flags=flags)
+                           flags=flags, release=release)
         return wait_for(self.server, "started")
 
     def crash(self, *more: str) -> None:
@@ -85,15 +86,16 @@ class Tills:
         send(asker, "undelivered")
         return read_line(asker).split("|")[:-1]
 
-    def wait_until_held(self) -> None:
-        """Returns once a step has committed that left its message in a decoder."""
-        asker = self.connect()
 
-        def is_noted() -> bool:
-            send(asker, "notes")
-            return read_line(asker) == "notes 1"
-
-        wait_until(is_noted, "the note that a decoder holds input", 60)
+def lose_a_race(site: Tills, *lines: str) -> socket.socket:
+    """The last line must count and then wait at the gate, while another terminal counts too."""
+    loser, winner = site.connect(), site.connect()
+    send(loser, *lines)
+    site.wait("at gate")
+    send(winner, "count")
+    assert read_line(winner).endswith("count 1")
+    site.open("gate")
+    return loser
 
 
 def seems_silent_during(site: Tills, peer: socket.socket, seconds: float) -> bool:

@@ -22,7 +22,7 @@ import java.util.List;
 public final class NettySwitch implements Payments.Links {
   private final HoldfastServerChannel server = new HoldfastServerChannel();
   private final Payments payments;
-  private volatile boolean failed;
+  private transient volatile boolean failed;
 
   private NettySwitch(Settings settings) { payments = new Payments(this, settings.timeout()); }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import holdfast.internal.Closes;
-import holdfast.internal.Saves;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -143,10 +142,7 @@ public final class Step implements AutoCloseable {
   }
 
   /** Of the step's own connection. */
-  public synchronized void setState(byte[] next) {
-    Native.setState(live(), requireNonNull(next));
-    Saves.add();
-  }
+  public synchronized void setState(byte[] next) { Native.setState(live(), requireNonNull(next)); }
 
   /** A FIN follows that connection's output, and its input goes on. */
   public synchronized void endOutput(long of) { Native.endOutput(live(), of); }
@@ -167,7 +163,6 @@ public final class Step implements AutoCloseable {
   public synchronized void put(byte[] name, byte[] value, Duration due) {
     long millis = due == null ? -1 : Math.max(0, due.toMillis());
     Native.put(live(), requireNonNull(name), requireNonNull(value), millis);
-    Saves.add();
   }
 
   public void put(String name, byte[] value, Duration due) { put(utf8(name), value, due); }

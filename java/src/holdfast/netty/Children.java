@@ -4,10 +4,7 @@ import holdfast.Step;
 import holdfast.internal.Closes;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,10 +20,14 @@ final class Children {
   private static final int SECONDS_FOR_A_CLOSE = 2;
 
   private final HoldfastServerChannel server;
-  private final Map<Long, HoldfastChannel> channels = new HashMap<>();
+  private final Map<Long, HoldfastChannel> channels = new ConcurrentHashMap<>();
   /** Those that are registered, and whose OPENED step is committed. */
   private final Map<Long, HoldfastChannel> published = new ConcurrentHashMap<>();
-  private final Map<Long, Output> outputs = new HashMap<>();
+  private final EarlierRelease earlier = new EarlierRelease();
+  /** Those whose close or reset is committed. */
+  private final Set<Long> closed = ConcurrentHashMap.newKeySet();
+  /** Those whose CLOSED step has come. */
+  private final Set<Long> ended = new HashSet<>();
   /** The stored sessions that restore() has yet to come to. */
   private final Set<Long> lacking = new HashSet<>();
   /** Those that the channel has reset, although the application had not closed them. */
@@ -38,8 +39,11 @@ final class Children {
   /** Safe from any thread. */
   HoldfastChannel published(long connection) { return published.get(connection); }
 
-  /** Null if it has none, which includes connection zero. */
+  /** Null if it has none, which includes connection zero. Safe from any thread. */
   HoldfastChannel get(long connection) { return channels.get(connection); }
+
+  /** Safe from any thread. */
+  boolean isClosed(long connection) { return closed.contains(connection); }
 
   /** Null if it has ended, or if it is still opening and this is not the step that opens it. */
   HoldfastChannel find(long connection) {
@@ -68,7 +72,6 @@ final class Children {
     }
     for (long connection : stored) build(connection);
     lacking.clear();
-    whenReady(() -> List.copyOf(outputs.values()).forEach(Output::sendRows));
     return true;
   }
 
@@ -81,7 +84,7 @@ final class Children {
     long connection = step.connection();
     HoldfastChannel child = channels.get(connection);
     if (mustWait(connection, child)) {
-      step.rollBack();
+      handBack(step);
     } else if (step.kind() == Step.Kind.MESSAGE && brokenOff.contains(connection)) {
       keepUndelivered(step, child);
     } else if (server.probation().hasNoPipeline(connection)) {
@@ -90,14 +93,14 @@ final class Children {
       open(step);
     } else if (child == null) {
       build(connection);
-      step.rollBack();
+      handBack(step);
     } else if (step.kind() == Step.Kind.CLOSED) {
       close(step, child);
-    } else if (output(connection).isClosedFor(null)) {
+    } else if (isClosed(connection)) {
       step.commit();  // Input after a close is discarded.
     } else if (step.kind() == Step.Kind.ENDED && !server.allowsHalfClose()) {
       Scope scope = new Scope(server, Scope.Cause.CLOSING, step);
-      scope.run(() -> output(connection).close(scope));
+      scope.run(() -> scope.writesTo(child).close());
     } else {
       child.input().receive(step);
     }
@@ -117,37 +120,22 @@ final class Children {
       }
       step.commit();
     }
-    if (keepsInput && !output(connection).isClosedFor(null)) brokenOff.add(connection);
-    output(connection).abandon();
-    discardInput(connection);
+    if (keepsInput && !isClosed(connection)) brokenOff.add(connection);
+    noteClosed(connection);
   }
 
-  /** A step has closed or reset the connection, and not through its channel. */
-  void abandon(long connection) {
-    if (outputs.containsKey(connection)) outputs.get(connection).abandon();
-    discardInput(connection);
+  /** A step that closes or resets the connection has committed. */
+  void noteClosed(long connection) {
+    HoldfastChannel child = channels.get(connection);
+    if (child == null) return;
+    closed.add(connection);
+    child.input().rollBackUnread();
   }
 
   /** A close is committed. Its CLOSED step may not come until TCP gives up. */
   void retireIfSlowToClose(long connection) {
     server.loop().schedule(
         () -> whenReady(() -> retireEarly(connection)), SECONDS_FOR_A_CLOSE, TimeUnit.SECONDS);
-  }
-
-  void discardInput(long connection) {
-    if (channels.containsKey(connection)) channels.get(connection).input().rollBackUnread();
-  }
-
-  void outputWasUndone(long connection) {
-    if (published.containsKey(connection)) published.get(connection).resetIfStreamCodec();
-  }
-
-  /** Leaves no write in a row, which only a successor with this channel would send. */
-  void prepareToStop() {
-    outputs.forEach((connection, output) -> {
-      HoldfastChannel child = channels.get(connection);
-      if (output.hasRows() && child != null && !child.resetIfStreamCodec()) output.sendRowsAtStop();
-    });
   }
 
   /** Serving has ended. */
@@ -157,16 +145,19 @@ final class Children {
     return server.replays().holds(connection) || child != null && child.isRetired();
   }
 
-  /** The key is like the library's for the messages behind this one. The child may be null. */
-  private static void keepUndelivered(Step step, HoldfastChannel child) {
-    String key = String.format(Locale.ROOT, "holdfast/undelivered/%s/%020d",
-        Long.toUnsignedString(step.connection()), step.sequence());
-    if (child == null || !child.input().hasFailedOn(step)) step.put(key, step.bytes(), null);
-    step.commit();
+  private void handBack(Step step) {
+    HoldfastChannel child = channels.get(step.connection());
+    if (child == null) {
+      step.rollBack();
+    } else {
+      child.input().handBack(step);
+    }
   }
 
-  private Output output(long connection) {
-    return outputs.computeIfAbsent(connection, unused -> new Output(server, connection));
+  /** The child may be null. */
+  private static void keepUndelivered(Step step, HoldfastChannel child) {
+    if (child == null || !child.input().isJunk(step)) Undelivered.keep(step);
+    step.commit();
   }
 
   /** The library may learn of a stored session late, if the daemon was away at the start. */
@@ -179,75 +170,92 @@ final class Children {
   /** Those of sessions that this process does not serve stay, since a later one may serve them. */
   private void loadNotes() {
     try (Step step = server.steps().begin()) {
-      Notes.QUEUED.connections(step).forEach(connection -> output(connection).load(step));
+      earlier.load(step);
       Notes.FAILED.connections(step).forEach(server.probation()::addKnownToFail);
       Notes.INACTIVE.connections(step).forEach(server.probation()::addWithNoPipeline);
+      step.commit();
     }
   }
 
   private void open(Step step) {
+    HoldfastChannel child = make(step.connection(), step.upstream());
+    if (child == null) {
+      step.commit();
+      return;
+    }
     Scope scope = new Scope(server, Scope.Cause.OPENED, step);
-    scope.run(() -> {
-      HoldfastChannel child = accept(step.connection(), step.upstream());
-      if (child == null) return;
-      scope.beforeCommit(() -> {
-        // A handler of the server channel has refused it.
-        if (!child.isRegistered()) output(child.connection()).close(scope);
-      });
-      scope.whenOver(committed -> {
-        if (committed) {
-          published.put(child.connection(), child);
-        } else if (server.isActive()) {
-          discard(child);
-        }
-      });
+    scope.afterwards(committed -> {
+      if (committed) {
+        published.put(child.connection(), child);
+        child.input().noteHandled();
+      } else if (server.isActive()) {
+        discard(child);
+      }
     });
+    scope.run(() -> child.state().inTurn(() -> {
+      server.pipeline().fireChannelRead(child).fireChannelReadComplete();
+      // A handler of the server channel has refused it.
+      if (!child.isRegistered()) scope.writesTo(child).close();
+    }));
   }
 
   /** Closes a channel with no effect in the store. */
   private void discard(HoldfastChannel child) {
-    new Scope(server, Scope.Cause.REPLAY, child.connection()).run(() -> retire(child));
+    retire(new Scope(server, Scope.Cause.REPLAY, child.connection()), child, () -> {});
   }
 
+  /**
+   * Gives a stored session its channel. It needs no other session, so it can be done at any time.
+   */
   private void build(long connection) {
     if (!server.isActive() || channels.containsKey(connection)) return;
     if (server.probation().hasNoPipeline(connection)) return;
     Scope scope = new Scope(server, Scope.Cause.REPLAY, connection);
-    Output output = output(connection);
-    server.replays().add(scope, !output.hasEnded() && !output.isClosedFor(null));
+    server.replays().add(scope, !ended.contains(connection) && !isClosed(connection));
     scope.run(() -> {
-      HoldfastChannel child = accept(connection, scope.step().upstream());
+      HoldfastChannel child = make(connection, scope.step().upstream());
       if (child == null) return;
-      if (child.isRegistered()) published.put(connection, child);
-      scope.whenOver(committed -> finishBuilding(child, !scope.failed()));
+      boolean hasLostInput = Notes.HOLDING.get(scope.step(), connection) != null;
+      scope.afterwards(committed -> finishBuilding(child, scope, hasLostInput));
+      child.state().inTurn(() -> scope.blameIfThrows(() -> replay(child, scope.step())));
     });
   }
 
-  private void finishBuilding(HoldfastChannel child, boolean succeeded) {
+  private void replay(HoldfastChannel child, Step step) {
+    try {
+      child.state().load(step);
+    } catch (Refusal refusal) {
+      throw child.refuse(refusal);
+    }
+    server.pipeline().fireChannelRead(child).fireChannelReadComplete();
+    if (!child.isRegistered() || !server.isActive()) return;
+    if (earlier.sendQueued(server.steps(), child.connection())) noteClosed(child.connection());
+    published.put(child.connection(), child);
+  }
+
+  private void finishBuilding(HoldfastChannel child, Scope replay, boolean hasLostInput) {
     long connection = child.connection();
-    if (child.isRetired()) return;
-    if (succeeded && child.isRegistered())
-      server.probation().passed(Scope.Cause.REPLAY, connection);
-    if (!succeeded || !child.isRegistered()) {
+    if (child.isRetired() || !server.isActive()) return;
+    if (replay.isRefused()) {
+      Scope scope = new Scope(server, Scope.Cause.REPLAY, connection);
+      scope.afterwards(committed -> server.loop().retry(() -> build(connection)));
+      retire(scope, child, () -> {});
+    } else if (replay.failed() || !child.isRegistered()) {
       published.remove(connection, child);
       server.probation().failed(Scope.Cause.REPLAY, connection,
           new IllegalStateException("its pipeline could not be built again"));
-    } else if (server.isActive() && !child.resetIfStreamCodec()) {
-      published.put(connection, child);
-      try (Step step = server.steps().begin()) {
-        child.input().load(step);
-      }
-      if (output(connection).hasRows()) whenReady(output(connection)::sendRows);
+    } else {
+      server.probation().passed(Scope.Cause.REPLAY, connection, true);
+      if (hasLostInput) child.reset("release 0.4.0 had some of its input only in a decoder");
     }
   }
 
-  private HoldfastChannel accept(long connection, int upstream) {
+  /** Null if the connection has ended. */
+  private HoldfastChannel make(long connection, int upstream) {
     InetSocketAddress peer = server.steps().peer(connection);
     if (peer == null) return null;
-    var child = new HoldfastChannel(server, connection, upstream, peer, output(connection));
+    var child = new HoldfastChannel(server, connection, upstream, peer);
     channels.put(connection, child);
-    Scope.current().whenOver(committed -> child.placeProbes());  // For what channelActive adds.
-    server.pipeline().fireChannelRead(child).fireChannelReadComplete();
     return child;
   }
 
@@ -265,55 +273,60 @@ final class Children {
   private void close(Step step, HoldfastChannel child) {
     long connection = step.connection();
     Scope scope = new Scope(server, Scope.Cause.CLOSED, step);
-    scope.run(() -> {
-      if (child != null) retire(child);
-      output(connection).end();
-      scope.whenOver(committed -> {
-        if (committed) {
-          outputs.remove(connection);
-          brokenOff.remove(connection);
-          server.probation().forget(connection);
-        } else {
-          build(connection);
-        }
-      });
-      output(connection).listUnsent(step);
-      Notes.HOLDING.takeAll(step, connection);
-      Notes.FAILED.takeAll(step, connection);
-      Notes.INACTIVE.takeAll(step, connection);
-      server.pipeline().fireUserEventTriggered(step);
+    ended.add(connection);
+    scope.afterwards(committed -> {
+      if (committed) {
+        forget(connection);
+      } else {
+        build(connection);
+      }
     });
+    Runnable tellServer = () -> {
+      earlier.listUnsent(step);
+      for (Notes kind : Notes.values()) kind.remove(step, connection);
+      server.pipeline().fireUserEventTriggered(step);
+    };
+    if (child == null) {
+      scope.run(tellServer);
+    } else {
+      retire(scope, child, tellServer);
+    }
+  }
+
+  private void forget(long connection) {
+    closed.remove(connection);
+    ended.remove(connection);
+    brokenOff.remove(connection);
+    server.probation().forget(connection);
+    server.attempts().forget(connection);
   }
 
   private void retireEarly(long connection) {
     HoldfastChannel child = channels.get(connection);
-    if (child == null || !server.isActive() || output(connection).hasEnded()) return;
-    if (mustWait(connection, child) || child.input().hasOpenSteps()
-        || output(connection).hasRows()) {
+    if (child == null || !server.isActive() || ended.contains(connection)) return;
+    if (mustWait(connection, child) || child.input().hasOpenSteps()) {
       retireIfSlowToClose(connection);
       return;
     }
     Scope scope = new Scope(server, Scope.Cause.CLOSED, connection);
-    scope.run(() -> {
-      retire(child);
-      Notes.INACTIVE.put(scope.step(), connection, 0, new byte[0]);
-      scope.whenOver(committed -> {
-        if (committed) {
-          server.probation().addWithNoPipeline(connection);
-        } else {
-          build(connection);
-          retireIfSlowToClose(connection);
-        }
-      });
+    scope.afterwards(committed -> {
+      if (committed) {
+        server.probation().addWithNoPipeline(connection);
+      } else {
+        build(connection);
+        // Only the CLOSED step remembers an exception for its next attempt.
+        if (scope.thrown().any() == null) retireIfSlowToClose(connection);
+      }
     });
+    retire(scope, child, () -> Notes.INACTIVE.put(scope.step(), connection, new byte[0]));
   }
 
   /** Its connection gets no other channel until the handlers have heard of it. */
-  private void retire(HoldfastChannel child) {
-    Scope.current().whenOver(committed -> {
+  private void retire(Scope scope, HoldfastChannel child, Runnable then) {
+    scope.afterwards(committed -> {
       channels.remove(child.connection(), child);
       published.remove(child.connection(), child);
     });
-    child.retire();
+    child.retire(scope, then);
   }
 }

@@ -2,32 +2,25 @@ package holdfast.netty;
 
 import holdfast.internal.Log;
 import holdfast.internal.Lookups;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.AbstractChannel;
 import io.netty.channel.ChannelConfig;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelId;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelMetadata;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelConfig;
-import io.netty.channel.DefaultChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.nio.channels.ClosedChannelException;
 
 /**
  * A connection that outlives the process. Its pipeline reads one whole message at a time, each in a
- * step, so no decoder has anything left over for a crash to lose. What the handlers write, to any
- * channel of the store, is part of that step.
+ * step. What the handlers write, to any channel of the store, is part of that step, and so are
+ * their
+ * {@link Kept} fields.
  *
  * <p>After a restart the pipeline is built again, and channelActive has the connection's state.
  * What it writes, puts, sets or closes is dropped, since that was done when the connection opened.
@@ -36,32 +29,27 @@ import java.nio.channels.ClosedChannelException;
  * channelInactive follow in the connection's CLOSED step, or in a step of their own if that has not
  * come after 2 s.
  */
-public final class HoldfastChannel extends AbstractChannel {
-  private static final ChannelMetadata METADATA = new ChannelMetadata(false);
-
+public final class HoldfastChannel extends PipedChannel {
   private final HoldfastServerChannel server;
   private final long connection;
   private final int upstream;
   private final InetSocketAddress peer;
   private final InetSocketAddress local;
   private final ChannelConfig config = new Config();
-  private final Output output;
+  private final Attributes attributes = new Attributes(this);
+  private final State state = new State(this);
   private final Input input;
-  private final long builtIn = Scope.current().number();
-  private volatile boolean open = true;
-  /** Netty fires channelInactive only for a channel that was active until it closed it. */
-  private volatile boolean retiring;
-  private boolean flushesForClose;
+  private volatile boolean isRetired;
+  private volatile boolean isReplaced;
 
-  HoldfastChannel(HoldfastServerChannel server, long connection, int upstream,
-      InetSocketAddress peer, Output output) {
-    super(server, new Id(connection));
+  HoldfastChannel(
+      HoldfastServerChannel server, long connection, int upstream, InetSocketAddress peer) {
+    super(new Id(connection));
     this.server = server;
     this.connection = connection;
     this.upstream = upstream;
     this.peer = peer;
     this.local = Lookups.local(server.steps(), connection);
-    this.output = output;
     this.input = new Input(this);
   }
 
@@ -82,16 +70,12 @@ public final class HoldfastChannel extends AbstractChannel {
   }
 
   @Override
-  public ChannelMetadata metadata() {
-    return METADATA;
-  }
-
-  @Override
   public boolean isOpen() {
     Scope scope = Scope.current();
-    // Netty registers only an open channel, and a closed connection needs one for its CLOSED step.
-    boolean isBeingBuilt = Scope.isReplaying() && scope.connection() == connection;
-    return open && (retiring || isBeingBuilt || !output.isClosedFor(scope));
+    if (isRetired) return false;
+    // A closed connection needs an active pipeline for its CLOSED step.
+    if (Scope.isReplaying() && scope.connection() == connection) return true;
+    return !server.children().isClosed(connection) && (scope == null || !scope.closes(this));
   }
 
   @Override
@@ -100,103 +84,112 @@ public final class HoldfastChannel extends AbstractChannel {
   }
 
   @Override
-  public <T> Attribute<T> attr(AttributeKey<T> key) {
-    Decoder.noteHidingPlace();
-    return super.attr(key);
-  }
-
-  /** A decoder that loads its fields again has added its listeners already. */
-  @Override
-  public ChannelFuture closeFuture() {
-    return Scope.isReloading() ? newPromise() : super.closeFuture();
-  }
-
-  /** A pipeline asks this for each event, so the current step learns whose it must flush. */
-  @Override
-  public EventLoop eventLoop() {
-    EventLoop loop = super.eventLoop();
-    Scope scope = Scope.current();
-    if (scope != null) scope.touch(this);
-    return loop;
-  }
-
-  @Override
-  public Unsafe unsafe() {
-    return ((NettyUnsafe) super.unsafe()).head;
-  }
-
-  @Override
-  protected boolean isCompatible(EventLoop loop) {
-    if (loop == server.eventLoop()) return true;
-    // No child could be served, and a wrong release must not end the sessions.
-    server.fail(new IllegalStateException("the child group must be the server's own event loop"));
-    return false;
-  }
-
-  @Override
-  protected SocketAddress localAddress0() {
+  public SocketAddress localAddress() {
     return local;
   }
 
   @Override
-  protected SocketAddress remoteAddress0() {
+  public SocketAddress remoteAddress() {
     return peer;
   }
 
   @Override
-  protected void doBind(SocketAddress unused) {
-    throw new UnsupportedOperationException();
+  public <T> Attribute<T> attr(AttributeKey<T> key) {
+    return attributes.attr(key);
   }
 
   @Override
-  protected void doDisconnect() {
-    doClose();
+  public <T> boolean hasAttr(AttributeKey<T> key) {
+    return attributes.hasAttr(key);
   }
 
   @Override
-  protected void doClose() {
-    open = false;
+  Refusal objectTo(EventLoop offered) {
+    if (offered == server.eventLoop()) return null;
+    // No child could be served, and a wrong release must not end the sessions.
+    Refusal refusal = new Refusal("the child group must be the server's own event loop");
+    server.fail(refusal);
+    return refusal;
   }
 
   @Override
-  protected void doBeginRead() {
-    input.askForRead(true);
+  Fields admit(String name, ChannelHandler handler) {
+    Fields fields = super.admit(name, handler);
+    state.fill(fields.kept());
+    return fields;
+  }
+
+  /** A release that cannot take on a stored session stops, so that all of them stay held. */
+  @Override
+  Refusal refuse(Refusal refusal) {
+    if (Scope.isReplaying()) {
+      server.fail(refusal);
+      Scope.current().fail();
+    } else {
+      blame(refusal);
+    }
+    return refusal;
   }
 
   @Override
-  protected void doWrite(ChannelOutboundBuffer unused) {
-    throw new UnsupportedOperationException("writes go to writeInStep()");
+  void takeTurn(String use) {
+    if (!isRetired) state.takeTurn(use);
   }
 
   @Override
-  protected AbstractUnsafe newUnsafe() {
-    return new NettyUnsafe();
+  void route(Context to, Event event, Object argument, ChannelPromise promise) {
+    Scope scope = Scope.current();
+    if (scope != null && state.isSpoiled() && isActive()) scope.refuse();
+    if (event.isOutput()) {
+      routeOutput(scope, to, event, argument, promise);
+    } else if (scope == null || !event.isInbound() || !to.keeps()) {
+      to.deliver(event, argument, promise);
+    } else if (!state.inTurn(() -> to.deliver(event, argument, promise))) {
+      ReferenceCountUtil.release(argument);
+    }
   }
 
   @Override
-  protected DefaultChannelPipeline newChannelPipeline() {
-    return new DefaultChannelPipeline(this) {
-      @Override
-      protected void onUnhandledInboundException(Throwable cause) {
-        if (!(cause instanceof Closed)) blame(cause);
+  void arrive(Event event, Object argument, ChannelPromise promise) {
+    switch (event) {
+      case WRITE -> Scope.current().writesTo(this).write(argument, promise);
+      case FLUSH -> Scope.current().writesTo(this).flush();
+      case CLOSE -> {
+        closeInStep(Scope.current());
+        promise.trySuccess();
       }
-    };
+      case READ -> input.askForRead(true);
+      case BIND -> promise.tryFailure(new UnsupportedOperationException("it is connected"));
+      case EXCEPTION -> blame((Throwable) argument);
+      default -> ReferenceCountUtil.release(argument);
+    }
+  }
+
+  @Override
+  void blame(Throwable cause) {
+    if (cause instanceof Writes.Closed) return;
+    if (Scope.current() != null) {
+      Scope.current().blame(cause);
+    } else {
+      blameOutsideSteps(cause);
+    }
+  }
+
+  void blameOutsideSteps(Throwable cause) {
+    if (!isActive()) return;
+    server.loop().executeOutsideSteps(
+        () -> server.probation().failed(Scope.Cause.BEGUN, connection, cause));
   }
 
   Input input() { return input; }
 
-  void placeProbes() {
-    if (isRegistered() && !retiring) input.probes().place();
-  }
+  State state() { return state; }
 
-  /** Undoes the current step, if there is one, for a fault of this pipeline's. For any thread. */
-  void blame(Throwable cause) {
-    Scope scope = Scope.current();
-    if (scope != null) {
-      scope.blame(cause);
-    } else if (isActive()) {
-      server.loop().execute(() -> server.probation().failed(Scope.Cause.BEGUN, connection, cause));
-    }
+  Attributes attributes() { return attributes; }
+
+  /** Starts one of this channel's own steps, once no other is using what the channel keeps. */
+  void start(Scope scope, Runnable work) {
+    scope.run(state.needsTurns() ? () -> state.inTurn(work) : work);
   }
 
   /** The pipeline has lost something that it needs, through no fault of its own. */
@@ -206,114 +199,77 @@ public final class HoldfastChannel extends AbstractChannel {
     server.children().abort(connection, true);
   }
 
-  /** For a pipeline that is no longer in step with its connection's bytes. */
-  boolean resetIfStreamCodec() {
-    ChannelHandler codec = input.probes().streamCodec();
-    if (codec != null) reset(codec.getClass().getName() + " has lost its place in the stream");
-    return codec != null;
-  }
+  boolean isRetired() { return isRetired; }
 
-  /** Whether that scope was made before this channel was. */
-  boolean isNewerThan(long scope) { return scope < builtIn; }
+  /** Whether its connection has gone on without it, so that its timers must not run. */
+  boolean isReplaced() { return isReplaced; }
 
-  boolean isRetired() { return retiring; }
-
-  /** Closes the channel and not its connection, in the current scope. */
-  void retire() {
+  /** Closes the channel and not its connection, in that new scope, which then does the task. */
+  void retire(Scope scope, Runnable then) {
+    isRetired = true;
     input.rollBackUnread();
-    if (!isRegistered()) return;
-    retiring = true;
-    super.unsafe().close(voidPromise());
+    scope.afterwards(committed -> {
+      isReplaced = !committed;
+      input.runWhatHasWaited();
+    });
+    start(scope, () -> {
+      if (isRegistered()) announceClose(true);
+      scope.atEnd(this::removeHandlers);
+      then.run();
+    });
   }
 
-  void writeInStep(Object message, ChannelPromise promise) {
-    Throwable refusal;
-    try {
-      refusal = tryWrite(message);
-    } finally {
+  private void routeOutput(
+      Scope scope, Context to, Event event, Object message, ChannelPromise promise) {
+    if (scope != null) {
+      boolean mayWait = to.isEnd() || to.fields().encodesWithState();
+      if (!mayWait || !scope.writesTo(this).holdBack(to, event, message, promise))
+        to.deliver(event, message, promise);
+    } else if (event == Event.WRITE) {
       ReferenceCountUtil.release(message);
-    }
-    if (refusal == null) {
+      promise.tryFailure(isActive() ? refuseWrite() : new Writes.Closed());
+    } else if (event == Event.CLOSE) {
+      if (isActive()) server.loop().executeOutsideSteps(() -> closeAfterInput(to));
       promise.trySuccess();
-    } else {
-      promise.tryFailure(refusal);
     }
   }
 
-  void flushInStep() {
-    if (Scope.current() != null) output.flush(Scope.current());
+  /** A close that no step asked for drops none of the messages that came before it. */
+  private void closeAfterInput(Context from) {
+    input.afterInput(Long.MAX_VALUE, () -> {
+      if (!isActive()) return;
+      Scope scope = new Scope(server, Scope.Cause.CLOSING, connection);
+      scope.whenRefused(() -> server.loop().retry(() -> closeAfterInput(from)));
+      start(scope, () -> from.deliver(Event.CLOSE, null, newPromise()));
+    });
   }
 
-  void closeInStep() {
-    Scope scope = Scope.current();
+  private void closeInStep(Scope scope) {
     if (!isActive()) return;
-    if (scope == null) {
-      new Scope(server, Scope.Cause.CLOSING, connection).run(this::closeInStep);
-      return;
-    }
-    boolean hasFailed = scope.connection() == connection && scope.lookForExceptionCaught();
+    boolean hasFailed = scope.connection() == connection && scope.hasCaught();
     if (scope.cause() == Scope.Cause.REPLAY) {
       // An initializer that closes, for whatever reason, leaves no pipeline that could serve.
-      if (hasFailed || pipeline().context(ChannelInitializer.class) != null) {
+      if (hasFailed || pipeline().context(ChannelInitializer.class) != null)
         blame(
             new IllegalStateException("the channel was closed while its pipeline was built again"));
-      }
-    } else if (hasFailed && server.probation().doubtsClose(this)) {
+    } else if (hasFailed && scope.cause() == Scope.Cause.INPUT
+        && server.probation().doubtsClose(this)) {
       blame(new Probation.ClosedAfterException());
     } else {
-      flushBeforeClose();
-      output.close(scope);
+      scope.writesTo(this).close();
     }
   }
 
-  /** Makes the handlers give up the writes that they have queued. One of them may close again. */
-  private void flushBeforeClose() {
-    if (flushesForClose) return;
-    flushesForClose = true;
-    flush();
-    flushesForClose = false;
-  }
-
-  /** Returns why it could not, or null. */
-  private Throwable tryWrite(Object message) {
-    Scope scope = Scope.current();
-    if (!isActive()) return new Closed();
-    if (scope == null) return refuseWrite();
-    if (!(message instanceof ByteBuf bytes)) {
-      var refusal = new UnsupportedOperationException("a pipeline must turn each message into a"
-          + " ByteBuf, and not leave a " + message.getClass().getName());
-      blame(refusal);
-      return refusal;
-    }
-    scope.touch(this);
-    scope.flushAgain();
-    if (scope.cause() == Scope.Cause.REPLAY) return null;
-    return output.write(scope, ByteBufUtil.getBytes(bytes)) ? null : new Closed();
-  }
-
-  private IllegalStateException refuseWrite() {
-    var refusal = new IllegalStateException("a write outside any step, which a crash would lose:"
+  private Refusal refuseWrite() {
+    var refusal = new Refusal("a write outside any step, which a crash would lose:"
         + " see StepExecutorGroup, CurrentStep and HoldfastEventLoop.begin()");
-    // Few look at the result of a write.
+    // Few look at the result of a write. The handlers get a step, or their answer would come here.
     server.loop().executeOutsideSteps(() -> {
-      input.failHeldSteps(refusal);
-      pipeline().fireExceptionCaught(refusal);
+      if (!isActive()) return;
+      start(new Scope(server, Scope.Cause.BEGUN, connection),
+          () -> pipeline().fireExceptionCaught(refusal));
     });
     return refusal;
-  }
-
-  /** The failure of a write to a connection that has ended, which is no fault of the writer's. */
-  private static final class Closed extends ClosedChannelException {
-    private static final long serialVersionUID = 1;
-  }
-
-  private final class NettyUnsafe extends AbstractUnsafe {
-    private final Head head = new Head(HoldfastChannel.this, this);
-
-    @Override
-    public void connect(SocketAddress remote, SocketAddress local, ChannelPromise promise) {
-      safeSetFailure(promise, new UnsupportedOperationException("list upstreams in the options"));
-    }
   }
 
   private final class Config extends DefaultChannelConfig {

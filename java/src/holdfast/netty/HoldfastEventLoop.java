@@ -5,6 +5,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The one thread on which a store's channels run, in place of NioEventLoopGroup. It waits for steps
@@ -16,6 +17,7 @@ import java.util.Objects;
  */
 public final class HoldfastEventLoop extends StepExecutor {
   private static final long TASKS_AT_A_TIME_NANOS = 1_000_000;
+  private static final long RETRY_MILLIS = 2;
 
   private final Options options;
   private volatile HoldfastServerChannel server;
@@ -31,13 +33,10 @@ public final class HoldfastEventLoop extends StepExecutor {
    * Runs the task on this loop in a new step, to write what no message prompted. It runs again if
    * that step loses a race for a row. A crash before the commit loses it.
    */
-  public void begin(Runnable task) {
-    Runnable inStep = () -> Timers.runInStep(server, this, task);
-    executeOutsideSteps(() -> server.children().whenReady(inStep));
-  }
+  public void begin(Runnable task) { executeOutsideSteps(() -> attempt(task, new Thrown())); }
 
   @Override
-  protected void run() {
+  void work() {
     try {
       while (!isShuttingDown()) {
         if (server != null && server.isActive() && server.replays().isReady()) {
@@ -50,7 +49,7 @@ public final class HoldfastEventLoop extends StepExecutor {
         }
       }
     } finally {
-      if (server != null) server.unsafe().close(server.voidPromise());
+      if (server != null) server.stop();
     }
     confirmShutdown();
   }
@@ -59,6 +58,19 @@ public final class HoldfastEventLoop extends StepExecutor {
   protected void wakeup(boolean inEventLoop) {
     super.wakeup(inEventLoop);
     if (!inEventLoop && server != null) server.wake();
+  }
+
+  /** Pauses first, since what has undone a step may last. For this loop, outside any step. */
+  void retry(Runnable task) {
+    if (server.isActive()) schedule(task, RETRY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void attempt(Runnable task, Thrown thrown) {
+    server.children().whenReady(() -> {
+      Scope scope = new Scope(server, 0, thrown);
+      scope.whenRefused(() -> retry(() -> attempt(task, thrown)));
+      scope.run(task);
+    });
   }
 
   Options optionsFor(HoldfastServerChannel binding) {

@@ -5,11 +5,19 @@ import holdfast.Options;
 import holdfast.Step;
 import holdfast.Steps;
 import holdfast.internal.Log;
-import io.netty.channel.AbstractServerChannel;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelConfig;
-import io.netty.channel.DefaultChannelPipeline;
+import io.netty.channel.DefaultChannelId;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
+import io.netty.util.AttributeMap;
+import io.netty.util.DefaultAttributeMap;
+import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.time.Duration;
@@ -21,7 +29,7 @@ import java.time.Duration;
  * <p>Closing it holds the sessions for a successor, so its children get no channelInactive. If
  * serving ends by itself, as after a takeover, the pipeline gets the exception and then it closes.
  */
-public final class HoldfastServerChannel extends AbstractServerChannel {
+public final class HoldfastServerChannel extends PipedChannel implements ServerChannel {
   private static final int STEPS_AT_A_TIME = 64;
   /** How often a standby with no traffic looks whether the store has become its own. */
   private static final Duration LOOK_FOR_SESSIONS = Duration.ofMillis(100);
@@ -30,10 +38,16 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
   private final Children children = new Children(this);
   private final Replays replays = new Replays(this);
   private final Probation probation = new Probation(this);
+  private final Thrown.Attempts attempts = new Thrown.Attempts();
+  private final AttributeMap attributes = new DefaultAttributeMap();
   private volatile Steps steps;
+  /** Why one of its own handlers was refused, which Netty would only log. */
+  private volatile Refusal refusal;
   private volatile boolean open = true;
-  private InetSocketAddress address;
+  private volatile InetSocketAddress address;
   private boolean allowsHalfClose;
+
+  public HoldfastServerChannel() { super(DefaultChannelId.newInstance()); }
 
   /**
    * The channel of that connection. Null until its OPENED step is committed, and once it has ended.
@@ -77,58 +91,93 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
   }
 
   @Override
-  protected boolean isCompatible(EventLoop loop) {
-    return loop instanceof HoldfastEventLoop;
+  public Channel parent() {
+    return null;
   }
 
   @Override
-  protected SocketAddress localAddress0() {
+  public SocketAddress localAddress() {
     return address;
   }
 
   @Override
-  protected void doBind(SocketAddress local) {
+  public SocketAddress remoteAddress() {
+    return null;
+  }
+
+  @Override
+  public <T> Attribute<T> attr(AttributeKey<T> key) {
+    return attributes.attr(key);
+  }
+
+  @Override
+  public <T> boolean hasAttr(AttributeKey<T> key) {
+    return attributes.hasAttr(key);
+  }
+
+  @Override
+  Refusal objectTo(EventLoop offered) {
+    return offered instanceof HoldfastEventLoop ? null
+                                                : new Refusal("it needs a HoldfastEventLoop");
+  }
+
+  @Override
+  Fields admit(String name, ChannelHandler handler) {
+    Fields fields = super.admit(name, handler);
+    if (fields.kept().isEmpty()) return fields;
+    throw new Refusal(fields.kept().get(0).name() + " has no session to be @Kept with. Use a row");
+  }
+
+  @Override
+  Refusal refuse(Refusal reason) {
+    refusal = reason;
+    return reason;
+  }
+
+  @Override
+  void arrive(Event event, Object argument, ChannelPromise promise) {
+    switch (event) {
+      case BIND -> listen((InetSocketAddress) argument);
+      case CLOSE -> stop();
+      case EXCEPTION -> blame((Throwable) argument);
+      default -> ReferenceCountUtil.release(argument);
+    }
+    if (event == Event.WRITE) throw new UnsupportedOperationException("it has no peer");
+    if (argument instanceof Step step && step.kind() == Step.Kind.DUE)
+      blame(new IllegalStateException("no handler took a due row"));
+    if (promise != null) promise.trySuccess();
+  }
+
+  @Override
+  void blame(Throwable cause) {
+    Log.warn("No handler of the server channel took an exception", cause);
+    if (Scope.current() != null) Scope.current().fail();
+  }
+
+  private void listen(InetSocketAddress local) {
+    if (refusal != null) throw refusal;
+    if (!open) throw new IllegalStateException("the server channel is closed");
     Options options = loop().optionsFor(this);
     allowsHalfClose = options.halfClose();
-    // The library's own close at a peer's FIN would overtake the writes that await their turn.
-    steps = Steps.open(options.halfClose(true).listen((InetSocketAddress) local));
-    address = (InetSocketAddress) local;
+    // The library's own close at a peer's FIN would overtake the writes that 0.4.0 has queued.
+    steps = Steps.open(options.halfClose(true).listen(local));
+    address = local;
+    loop().execute(pipeline()::fireChannelActive);
   }
 
-  @Override
-  protected void doBeginRead() {}  // The library accepts by itself.
-
-  @Override
-  protected void doClose() {
-    try {
-      if (isActive()) children.prepareToStop();
-    } catch (HoldfastException ended) {
-      Log.warn("Writes that await their turn are left for a successor", ended);
-    }
+  /** Holds the sessions for a successor. For the event loop. */
+  void stop() {
+    if (!open) return;
     open = false;
-    if (steps == null) return;
-    steps.close();
-    children.stop();
+    if (steps != null) {
+      steps.close();
+      children.stop();
+    }
+    announceClose(steps != null);
+    removeHandlers();
   }
 
-  @Override
-  protected DefaultChannelPipeline newChannelPipeline() {
-    return new DefaultChannelPipeline(this) {
-      @Override
-      protected void onUnhandledInboundUserEventTriggered(Object event) {
-        if (event instanceof Step step && step.kind() == Step.Kind.DUE) {
-          onUnhandledInboundException(new IllegalStateException("no handler took a due row"));
-        }
-        super.onUnhandledInboundUserEventTriggered(event);
-      }
-
-      @Override
-      protected void onUnhandledInboundException(Throwable cause) {
-        Log.warn("No handler of the server channel took an exception", cause);
-        if (Scope.current() != null) Scope.current().fail();
-      }
-    };
-  }
+  Thrown.Attempts attempts() { return attempts; }
 
   Steps steps() { return steps; }
 
@@ -146,10 +195,14 @@ public final class HoldfastServerChannel extends AbstractServerChannel {
     if (isActive()) steps.wake();
   }
 
-  /** Ends serving. The sessions are held. */
+  /** Ends serving. The sessions are held. For any thread. */
   void fail(RuntimeException cause) {
-    pipeline().fireExceptionCaught(cause);
-    unsafe().close(voidPromise());
+    if (!loop().inEventLoop()) {
+      loop().executeOutsideSteps(() -> fail(cause));
+    } else if (open) {
+      pipeline().fireExceptionCaught(cause);
+      stop();
+    }
   }
 
   /** Waits at most that long for steps, and passes some through the pipelines. */

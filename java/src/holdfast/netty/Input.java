@@ -2,60 +2,43 @@ package holdfast.netty;
 
 import holdfast.Step;
 import holdfast.internal.Lookups;
-import holdfast.internal.Saves;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
- * Gives a channel's steps to its pipeline. For the event loop alone.
- *
- * <p>A decoder that gathers several messages into one has the earlier ones only in its fields,
- * although their steps are committed. So a note says so until it passes something on, and the
- * session is reset if a restart takes them from the decoder. They are never given to
- * it again, since a handler may have acted on them.
+ * Gives a channel's messages to its pipeline, and keeps its timers behind those that came first.
+ * For the event loop alone.
  */
 final class Input {
-  private static final byte[] NOTE = {};
+  /** A task that waits until that many steps have been handled. */
+  private record Later(long handled, long delayNanos, Runnable task) {}
 
   private final HoldfastChannel channel;
   private final HoldfastServerChannel server;
-  private final Probes probes;
-  private final Queue<Step> unread = new ArrayDeque<>(1);
-  private boolean readAsked;
-  /** Whether the table has the note. */
-  private boolean noted;
-  /** Whether a decoder has held input since a step last committed with no note. */
-  private volatile boolean hasHeld;
-  /** Whether handlers came or went during a step that was undone. */
-  private boolean isRearranged;
-  private final List<Scope> open = new ArrayList<>(1);
-  private boolean hasLost;
-  /** The sequence of the last message whose step has failed, or zero. */
-  private long failedOn;
-  private boolean isAtFirstMessage;
-  /** The open steps of messages that followed an undone one. */
-  private final List<Scope> repeated = new ArrayList<>(0);
-  /** The open steps of input, by sequence. */
-  private final NavigableMap<Long, Scope> reading = new TreeMap<>();
-  /** The sequences of undone messages that a decoder must have again before any later one. */
+  /** By their place in the input. */
+  private final NavigableMap<Long, Step> unread = new TreeMap<>();
+  /** The places of the steps that have been rolled back, and have yet to come again. */
   private final NavigableSet<Long> owed = new TreeSet<>();
+  private final List<Later> later = new ArrayList<>(0);
+  private boolean readAsked;
+  private boolean isReading;
+  private int open;
+  private long handled;
+  private long lastReadNanos = System.nanoTime();
+  private boolean isAtFirstMessage;
+  private boolean hasFailed;
 
   Input(HoldfastChannel channel) {
     this.channel = channel;
     this.server = channel.parent();
-    this.probes = new Probes(channel);
   }
-
-  Probes probes() { return probes; }
 
   /**
    * A step that waits here is out, so a crash counts against it. One that has been out before is
@@ -63,108 +46,110 @@ final class Input {
    */
   void receive(Step step) {
     if (step.deliveries() > 1 && !wantsInput()) {
-      step.rollBack();
+      handBack(step);
       return;
     }
-    unread.add(step);
+    owed.remove(placeOf(step));
+    unread.put(placeOf(step), step);
     readWhatWaits();
+  }
+
+  void handBack(Step step) {
+    if (step.kind() == Step.Kind.MESSAGE) owed.add(step.sequence());
+    step.rollBack();
+  }
+
+  void rollBackUnread() {
+    while (!unread.isEmpty()) handBack(unread.pollFirstEntry().getValue());
   }
 
   void askForRead(boolean asked) {
     readAsked = asked;
-    if (asked && !unread.isEmpty()) server.loop().executeOutsideSteps(this::readWhatWaits);
+    if (!unread.isEmpty() || !later.isEmpty()) server.loop().executeOutsideSteps(this::goOn);
   }
 
-  boolean hasOpenSteps() { return !open.isEmpty(); }
-
-  /** The step of the latest message that is still being handled, or null. */
-  Scope lastOpenMessage() { return reading.isEmpty() ? null : reading.lastEntry().getValue(); }
-
-  /** How many steps wait that Netty's own channel would have given the pipeline by now. */
-  long keptBack() {
-    if (!wantsInput()) return 0;
-    return Lookups.uncommitted(server.steps(), channel.connection()) - reading.size();
+  /** The OPENED step has committed. */
+  void noteHandled() {
+    handled++;
+    runWhatHasWaited();
   }
 
-  /** Whether the connection's first message has been read, and is not committed. */
-  boolean isAtFirstMessage() { return isAtFirstMessage; }
+  boolean hasOpenSteps() { return open > 0; }
 
-  boolean hasFailedOn(Step message) { return message.sequence() == failedOn; }
+  /** Whether this is a terminal whose first message has been read, and is not committed. */
+  boolean isStranger() { return isAtFirstMessage && channel.upstream() < 0; }
 
-  void rollBackUnread() {
-    while (!unread.isEmpty()) unread.poll().rollBack();
-  }
+  /** Whether that is a terminal's first message, and its handler has failed. */
+  boolean isJunk(Step message) { return message.sequence() == 1 && isStranger() && hasFailed; }
 
-  /**
-   * Something has answered outside any step. That is how a chain of futures ends if a failure has
-   * passed its held stage by, and that stage will never run.
-   */
-  void failHeldSteps(Throwable cause) {
-    List.copyOf(open).forEach(each -> each.blameIfHeld(cause));
+  /** Runs a timer that was set with that delay, once the input that is here has been handled. */
+  void afterInput(long delayNanos, Runnable task) {
+    later.add(new Later(handled + uncommitted(), delayNanos, task));
+    runWhatHasWaited();
   }
 
   /**
-   * Runs a timer of this channel's, on any thread. One that saves anything gives way to a message
-   * that has come again, since a slow message would lose to it every time.
+   * While further messages wait, the time since the last read is a slow step's and not the peer's.
+   * A timer that could take it for silence stays behind those too.
    */
-  void runTimer(Runnable timer) {
-    Scope scope = Scope.current();
-    long saves = Saves.count();
-    probes.runTimer(timer);
-    if (Saves.count() == saves) return;
-    scope.beforeCommit(() -> {
-      if (!repeated.isEmpty()) scope.refuse();
-    });
+  void runWhatHasWaited() {
+    if (later.isEmpty()) return;
+    boolean isIdle = open == 0 && !wantsInput() || !channel.isActive() || uncommitted() == 0;
+    long sinceRead = System.nanoTime() - lastReadNanos;
+    Predicate<Later> mayRun =
+        each -> isIdle || handled >= each.handled && sinceRead < each.delayNanos / 2;
+    List<Later> due = later.stream().filter(mayRun).toList();
+    later.removeIf(mayRun);
+    due.forEach(each -> Scope.runSafely(each.task));
   }
 
-  void afterRepeatedMessages(Runnable task) {
-    if (repeated.isEmpty()) {
-      task.run();
-    } else {
-      repeated.get(0).whenOver(committed -> task.run());
-    }
-  }
+  private long uncommitted() { return Lookups.uncommitted(server.steps(), channel.connection()); }
 
-  /** For a decoder's thread. */
-  void noteHolding() { hasHeld = true; }
-
-  /** For a pipeline that has been built again. */
-  void load(Step step) {
-    noted = !Notes.HOLDING.list(step, channel.connection()).isEmpty();
-    if (!noted) return;
-    channel.reset("its decoder has lost messages that it had neither passed on nor saved;"
-        + " mark any field that keeps none, such as a count for a log, as transient");
+  private static long placeOf(Step step) {
+    return step.kind() == Step.Kind.MESSAGE ? step.sequence() : Long.MAX_VALUE;
   }
 
   private boolean wantsInput() { return readAsked || channel.config().isAutoRead(); }
 
+  /** Handlers that keep anything get one message at a time. */
+  private boolean mayRead(long place) {
+    return owed.lower(place) == null && (open == 0 || !channel.state().needsTurns());
+  }
+
+  private void goOn() {
+    runWhatHasWaited();
+    readWhatWaits();
+  }
+
   private void readWhatWaits() {
-    while (!unread.isEmpty() && wantsInput()) {
-      readAsked = false;
-      read(unread.poll());
+    if (isReading) return;
+    isReading = true;
+    try {
+      while (!unread.isEmpty() && wantsInput() && mayRead(unread.firstKey())) {
+        readAsked = false;
+        read(unread.pollFirstEntry().getValue());
+      }
+    } finally {
+      isReading = false;
     }
   }
 
   private void read(Step step) {
-    if (isOutOfTurn(step)) {
-      step.rollBack();
-      return;
-    }
-    List<ChannelHandler> handlers = probes.place();
     boolean isMessage = step.kind() == Step.Kind.MESSAGE;
     Scope scope = new Scope(server, isMessage ? Scope.Cause.INPUT : Scope.Cause.ENDED, step);
-    if (isMessage) keepInTurn(step.sequence(), scope);
-    if (hasLost) repeated.add(scope);
-    scope.whenOver(committed -> {
-      repeated.remove(scope);
-      hasLost = !committed;
-      readAsked |= !committed;
-      boolean isSame = !channel.isActive() || probes.place().equals(handlers);
-      isRearranged |= !committed && !isSame;
+    open++;
+    lastReadNanos = System.nanoTime();
+    isAtFirstMessage |= placeOf(step) == 1;
+    scope.beforeCommit(() -> {
+      if (!scope.ends(channel)) requireNoPartOfAMessage();
     });
-    follow(scope);
-    scope.run(() -> {
-      scope.touch(channel);
+    scope.afterwards(committed -> {
+      hasFailed |= scope.failed();
+      // One that may go on failing need not hold up those that can run beside it.
+      if (!committed && (!scope.failed() || channel.state().needsTurns())) owed.add(placeOf(step));
+      finish(placeOf(step), committed);
+    });
+    channel.start(scope, () -> {
       if (isMessage) {
         channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(step.bytes()));
         channel.pipeline().fireChannelReadComplete();
@@ -174,77 +159,22 @@ final class Input {
     });
   }
 
-  private boolean isOutOfTurn(Step step) {
-    if (step.kind() != Step.Kind.MESSAGE || owed.isEmpty()) return false;
-    owed.add(step.sequence());
-    return owed.first() != step.sequence();
-  }
-
-  /** With several steps for a connection, the end of a batch could overtake an undone item. */
-  private void keepInTurn(long sequence, Scope scope) {
-    owed.remove(sequence);
-    reading.put(sequence, scope);
-    if (sequence == 1) isAtFirstMessage = true;
-    scope.whenOver(committed -> {
-      reading.remove(sequence, scope);
-      if (sequence == 1) isAtFirstMessage = !committed;
-      if (scope.failed()) failedOn = sequence;
-      if (committed || probes.decoders().stream().noneMatch(Decoder::gathers)) return;
-      owed.add(sequence);
-      reading.tailMap(sequence).forEach((later, itsScope) -> {
-        owed.add(later);
-        itsScope.refuse();
-      });
-    });
-  }
-
-  /** As when a time-out ends a batch. It runs on the decoder's thread. */
-  void followLateOutput() {
-    Runnable follow = () -> follow(Scope.current());
-    Scope scope = Scope.current();
-    if (scope == null) {
-      server.loop().begin(follow);
-    } else if (scope.cause() == Scope.Cause.BEGUN || scope.connection() != channel.connection()) {
-      server.loop().execute(follow);
-    }
-  }
-
-  /** Makes the scope bring the note up to date. */
-  private void follow(Scope scope) {
-    open.add(scope);
-    boolean[] needed = {noted};
-    scope.beforeCommit(() -> needed[0] = record(scope));
-    scope.whenOver(committed -> {
-      open.remove(scope);
-      if (committed) {
-        noted = needed[0];
-        if (!noted) hasHeld = false;
-      } else {
-        undo();
-      }
-    });
-  }
-
-  private boolean record(Scope scope) {
-    boolean needed =
-        probes.decoders().stream().anyMatch(Decoder::holds) || hasHeld && open.size() > 1;
-    if (needed && !noted) Notes.HOLDING.put(scope.step(), channel.connection(), 0, NOTE);
-    if (noted && !needed) Notes.HOLDING.take(scope.step(), channel.connection(), 0, NOTE);
-    return needed;
-  }
-
-  /** The pipeline has had a message that will come again. */
-  void undo() {
-    if (!mayUndo() || channel.resetIfStreamCodec()) return;
-    if (isRearranged) {
-      channel.reset("a step was undone, and handlers had been added or removed during it");
+  private void finish(long place, boolean committed) {
+    if (committed) {
+      handled++;
+      isAtFirstMessage &= place != 1;
     } else {
-      probes.decoders().forEach(decoder -> decoder.undo().start());
+      readAsked = true;
     }
+    open--;
+    goOn();
   }
 
-  /** A session that is set aside must not be reset, since a rollback may save it. */
-  boolean mayUndo() {
-    return channel.isActive() && !server.probation().isSetAside(channel.connection());
+  /** A decoder on another thread may be in the middle of another step's message. */
+  private void requireNoPartOfAMessage() {
+    for (Context context : channel.contexts()) {
+      if (open == 1 || context.executor() == server.loop())
+        context.fields().requireNoPartOfAMessage();
+    }
   }
 }

@@ -8,77 +8,77 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
- * Numbered strings of bytes that the channel keeps for a connection, in rows of the table.
+ * The strings of bytes that the channel keeps for a connection, in rows of the table.
  *
  * <p>A key is {@link Step#RESERVED}, the kind's letter, the connection, the note's number and the
- * row's index in the note, all big-endian. An empty note has one row.
+ * row's index in the note, all big-endian. A note's last row is the first that is not full.
  */
 enum Notes {
-  /** It is empty, and says that a decoder has committed input only in its fields. */
-  HOLDING('g', 1),
-  QUEUED('q', 1 << 20),
+  /** From release 0.4.0. It is empty, and says that a decoder had input only in its fields. */
+  HOLDING('g', 0),
+  /** The kept fields and attributes. Release 0.4.0 takes this for the note above. */
+  FIELDS('g', 1),
+  /** The handlers that steps have added or removed. */
+  HANDLERS('h', 0),
   /** It is empty, and says that the connection's input has made a process give up. */
-  FAILED('f', 1),
+  FAILED('f', 0),
   /** It is empty, and says that channelInactive has taken effect before the CLOSED step. */
-  INACTIVE('i', 1);
+  INACTIVE('i', 0);
 
-  private static final byte[] PREFIX = Step.RESERVED.getBytes(UTF_8);
-  private static final int CONNECTION_AT = PREFIX.length + 1;
-  private static final int NUMBER_AT = CONNECTION_AT + Long.BYTES;
-  private static final int INDEX_AT = NUMBER_AT + Long.BYTES;
+  static final int CONNECTION_AT = Step.RESERVED.length() + 1;
+  static final int NUMBER_AT = CONNECTION_AT + Long.BYTES;
+  private static final int ROW_SIZE = 1 << 20;
 
-  private final byte letter;
-  private final int rowSize;
+  private final byte[] prefix;
+  private final long number;
 
-  Notes(char letter, int rowSize) {
-    this.letter = (byte) letter;
-    this.rowSize = rowSize;
+  Notes(char letter, long number) {
+    this.prefix = (Step.RESERVED + letter).getBytes(UTF_8);
+    this.number = number;
   }
 
   /** Those that have a note of this kind. */
   Set<Long> connections(Step step) {
     Set<Long> found = new HashSet<>();
-    for (Step.Row row : step.rows(Arrays.copyOf(key(0, 0, 0), CONNECTION_AT))) {
-      found.add(ByteBuffer.wrap(row.key()).getLong(CONNECTION_AT));
+    for (Step.Row row : step.rows(prefix)) {
+      ByteBuffer key = ByteBuffer.wrap(row.key());
+      if (key.getLong(NUMBER_AT) == number) found.add(key.getLong(CONNECTION_AT));
     }
     return found;
   }
 
-  SortedMap<Long, byte[]> list(Step step, long connection) {
-    SortedMap<Long, ByteArrayOutputStream> parts = new TreeMap<>();
-    for (Step.Row row : step.rows(Arrays.copyOf(key(connection, 0, 0), NUMBER_AT))) {
-      long number = ByteBuffer.wrap(row.key()).getLong(NUMBER_AT);
-      parts.computeIfAbsent(number, unused -> new ByteArrayOutputStream()).writeBytes(row.value());
-    }
-    SortedMap<Long, byte[]> notes = new TreeMap<>();
-    parts.forEach((number, bytes) -> notes.put(number, bytes.toByteArray()));
-    return notes;
-  }
-
-  void put(Step step, long connection, long number, byte[] note) {
-    for (int index = 0; index < rowsFor(note); index++) {
-      int from = index * rowSize;
-      byte[] part = Arrays.copyOfRange(note, from, from + Math.min(rowSize, note.length - from));
-      step.put(key(connection, number, index), part, null);
+  /** Null if there is none. */
+  byte[] get(Step step, long connection) {
+    var note = new ByteArrayOutputStream(0);
+    for (int index = 0; true; index++) {
+      byte[] row = step.get(key(connection, index));
+      if (row == null && index == 0) return null;
+      if (row != null) note.writeBytes(row);
+      if (row == null || row.length < ROW_SIZE) return note.toByteArray();
     }
   }
 
-  void take(Step step, long connection, long number, byte[] note) {
-    for (int index = 0; index < rowsFor(note); index++) step.take(key(connection, number, index));
+  void put(Step step, long connection, byte[] note) {
+    int rows = note.length / ROW_SIZE + 1;
+    for (int index = 0; index < rows; index++) {
+      int from = index * ROW_SIZE;
+      byte[] part = Arrays.copyOfRange(note, from, from + Math.min(ROW_SIZE, note.length - from));
+      step.put(key(connection, index), part, null);
+    }
+    removeFrom(step, connection, rows);
   }
 
-  void takeAll(Step step, long connection) {
-    list(step, connection).forEach((number, note) -> take(step, connection, number, note));
+  void remove(Step step, long connection) { removeFrom(step, connection, 0); }
+
+  private void removeFrom(Step step, long connection, int first) {
+    int index = first;
+    while (step.take(key(connection, index)) != null) index++;
   }
 
-  private int rowsFor(byte[] note) { return Math.max(1, -Math.floorDiv(-note.length, rowSize)); }
-
-  private byte[] key(long connection, long number, int index) {
-    ByteBuffer key = ByteBuffer.allocate(INDEX_AT + Integer.BYTES).put(PREFIX).put(letter);
+  private byte[] key(long connection, int index) {
+    ByteBuffer key = ByteBuffer.allocate(NUMBER_AT + Long.BYTES + Integer.BYTES).put(prefix);
     return key.putLong(connection).putLong(number).putInt(index).array();
   }
 }

@@ -2,6 +2,7 @@ package holdfast.netty;
 
 import holdfast.Step;
 import holdfast.internal.Log;
+import io.netty.channel.ChannelException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -38,6 +39,8 @@ final class Probation {
   private static final class Tally {
     private final Set<Long> passed = new HashSet<>();
     private final Set<Long> failed = new HashSet<>();
+    /** Those that passed with no upstream. They prove nothing, but show that it still serves. */
+    private final Set<Long> spared = new HashSet<>();
     /** The failures that can show the release to be unfit. */
     private int alarms;
     private boolean proven;
@@ -65,20 +68,13 @@ final class Probation {
   private final Set<Long> knownToFail = new HashSet<>();
   private final Set<Long> mayClose = new HashSet<>();
   private final Set<Long> withNoPipeline = new HashSet<>();
-  private volatile boolean doubtsInput;
   private volatile boolean hasFailedAnUpstream;
 
   Probation(HoldfastServerChannel server) { this.server = server; }
 
-  void addStored(long connection, int upstream) {
-    side(upstream).stored.add(connection);
-    doubtsInput = true;
-  }
+  void addStored(long connection, int upstream) { side(upstream).stored.add(connection); }
 
   void addKnownToFail(long connection) { knownToFail.add(connection); }
-
-  /** Safe from any thread. */
-  boolean doubtsInput() { return doubtsInput; }
 
   /** Whether this process has ever set one aside. Safe from any thread. */
   boolean hasFailedAnUpstream() { return hasFailedAnUpstream; }
@@ -106,16 +102,16 @@ final class Probation {
     withNoPipeline.remove(connection);
   }
 
-  void passed(Scope.Cause cause, long connection) {
+  void passed(Scope.Cause cause, long connection, boolean isProof) {
     HoldfastChannel child = server.children().get(connection);
     if (child == null) return;
     Tally tally = side(child.upstream()).tally(cause);
-    if (!tally.proven && !tally.failed.contains(connection)) tally.passed.add(connection);
-    if (cause != Scope.Cause.INPUT) return;
-    doubtsInput = !terminals.tally(cause).proven || !upstreams.tally(cause).proven;
+    if (!tally.proven && !tally.failed.contains(connection))
+      (isProof ? tally.passed : tally.spared).add(connection);
+    if (cause != Scope.Cause.INPUT || !isProof) return;
     if (!knownToFail.remove(connection) || !server.isActive()) return;
     try (Step step = server.steps().begin()) {
-      Notes.FAILED.take(step, connection, 0, NOTHING);
+      Notes.FAILED.remove(step, connection);
       step.commit();
     }
   }
@@ -130,7 +126,7 @@ final class Probation {
     Side side = side(child.upstream());
     Tally tally = side.tally(cause);
     boolean mustWait = cause == Scope.Cause.REPLAY || !tally.proven && cause != Scope.Cause.OPENED;
-    if (mustWait && !isTimeOut(fault)) {
+    if (mustWait && !isTimeOut(cause, fault)) {
       putAside(connection,
           new Suspect(
               side, tally, cause, fault instanceof ClosedAfterException, System.nanoTime()));
@@ -142,17 +138,18 @@ final class Probation {
   private Side side(int upstream) { return upstream < 0 ? terminals : upstreams; }
 
   /** A full heap is the process's trouble, whichever step meets it. */
-  private static boolean isOutOfMemory(Throwable fault) {
+  static boolean isOutOfMemory(Throwable fault) {
     return fault instanceof OutOfMemoryError || fault.getCause() instanceof OutOfMemoryError;
   }
 
-  /** A peer's silence says nothing of the release. The jar that has these classes is optional. */
-  private static boolean isTimeOut(Throwable fault) {
-    return fault.getClass().getName().startsWith("io.netty.handler.timeout.");
+  /** ReadTimeoutHandler reports a peer's silence in this way, which says nothing of the release. */
+  private static boolean isTimeOut(Scope.Cause cause, Throwable fault) {
+    return cause == Scope.Cause.BEGUN && fault instanceof ChannelException;
   }
 
   private void putAside(long connection, Suspect suspect) {
     suspect.tally.passed.remove(connection);
+    suspect.tally.spared.remove(connection);
     // Closed steps and timers that fail are no reason to stop serving, and would be at each start.
     boolean isNews = suspect.tally.failed.add(connection) && !suspect.wasCaught
         && (suspect.cause == Scope.Cause.INPUT || suspect.cause == Scope.Cause.REPLAY)
@@ -170,7 +167,8 @@ final class Probation {
   private void review() {
     if (!server.isActive()) return;
     for (Suspect suspect : setAside.values()) {
-      if (suspect.tally.alarms > FEW && !isOutvoted(suspect.tally)) {
+      boolean stillServes = suspect.tally.spared.size() >= suspect.tally.failed.size();
+      if (suspect.tally.alarms > FEW && !isOutvoted(suspect.tally) && !stillServes) {
         giveUp(suspect.tally);
         return;
       }
@@ -201,29 +199,26 @@ final class Probation {
   }
 
   private void decide(long connection, Suspect suspect) {
-    if (!suspect.wasCaught) {
+    HoldfastChannel child = server.children().get(connection);
+    if (suspect.wasCaught && child != null && !child.state().isSpoiled()) {
+      mayClose.add(connection);  // Its message comes again, and the handler has its way.
+    } else {
       convict(connection, suspect.cause);
-      return;
     }
-    // Its message comes again, and the handler has its way.
-    mayClose.add(connection);
-    server.children().get(connection).input().undo();
   }
 
   private void convict(long connection, Scope.Cause cause) {
     if (cause == Scope.Cause.OPENED || cause == Scope.Cause.CLOSED) withNoPipeline.add(connection);
     HoldfastChannel child = server.children().get(connection);
-    // Or anyone who can connect could fill the store with junk.
-    boolean isStranger = cause == Scope.Cause.INPUT && child != null && child.upstream() < 0
-        && child.input().isAtFirstMessage();
-    server.children().abort(connection, !isStranger);
+    boolean isStranger = cause == Scope.Cause.INPUT && child != null && child.input().isStranger();
+    server.children().abort(connection, !isStranger || Undelivered.hasRoomFor(child));
   }
 
   /** The notes keep a few bad messages from stopping every later process too. */
   private void giveUp(Tally tally) {
     try (Step step = server.steps().begin()) {
       setAside.forEach((connection, suspect) -> {
-        if (suspect.cause == Scope.Cause.INPUT) Notes.FAILED.put(step, connection, 0, NOTHING);
+        if (suspect.cause == Scope.Cause.INPUT) Notes.FAILED.put(step, connection, NOTHING);
       });
       step.commit();
     }

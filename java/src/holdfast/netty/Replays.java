@@ -24,8 +24,6 @@ final class Replays {
   private static final int PATIENCE_SECONDS = 10;
   /** Under full load the input never runs out, so timers wait for at most this many steps. */
   private static final int STEPS_FOR_EACH_SESSION = 4;
-  /** Pauses that double up to this come to 8 s. */
-  private static final int LONGEST_PAUSE_MILLIS = 4096;
 
   private final HoldfastServerChannel server;
   private final Set<Scope> holdingUpAll = ConcurrentHashMap.newKeySet();
@@ -46,7 +44,7 @@ final class Replays {
       stepsBeforeTimers += STEPS_FOR_EACH_SESSION;
       holdingUpAll.add(replay);
     }
-    replay.whenOver(committed -> server.loop().executeOutsideSteps(() -> end(replay)));
+    replay.afterwards(committed -> server.loop().executeOutsideSteps(() -> end(replay)));
   }
 
   /** Whether that connection's steps and timers must wait. Safe from any thread. */
@@ -58,11 +56,6 @@ final class Replays {
   boolean isReady() { return holdingUpAll.isEmpty(); }
 
   boolean isCatchingUp() { return stepsBeforeTimers > 0; }
-
-  /** Safe from any thread. */
-  boolean mayRunTimerOf(long connection) {
-    return isReady() && !isCatchingUp() && !holds(connection);
-  }
 
   void whenReady(Runnable task) {
     if (isReady()) {
@@ -76,7 +69,7 @@ final class Replays {
     if (holds(connection)) {
       hold(connection, timer);
     } else {
-      timers.add(() -> runAfterInput(connection, timer));
+      timers.add(() -> runUnlessHeld(connection, timer));
       goOn();
     }
   }
@@ -84,7 +77,7 @@ final class Replays {
   /** Something that held up that connection has ended. */
   void release(long connection) {
     if (!holds(connection) && held.containsKey(connection))
-      held.remove(connection).forEach(timer -> timers.add(() -> runAfterInput(connection, timer)));
+      held.remove(connection).forEach(timer -> timers.add(() -> runUnlessHeld(connection, timer)));
     goOn();
   }
 
@@ -112,22 +105,8 @@ final class Replays {
     held.computeIfAbsent(connection, unused -> new LinkedHashSet<>()).add(timer);
   }
 
-  /**
-   * A message that has been given out may not have reached the handler that cancels the timer. The
-   * wait has a limit, since a task of that step could be blocked until the timer runs.
-   */
-  private void runAfterInput(long connection, Runnable timer) {
-    HoldfastChannel child = server.children().get(connection);
-    Scope reading = child == null ? null : child.input().lastOpenMessage();
-    runAfter(reading, 1, connection, timer);
-  }
-
-  private void runAfter(Scope reading, long pauseMillis, long connection, Runnable timer) {
-    if (reading != null && reading.isAtWork() && pauseMillis <= LONGEST_PAUSE_MILLIS) {
-      server.loop().schedule(()
-                                 -> runAfter(reading, 2 * pauseMillis, connection, timer),
-          pauseMillis, TimeUnit.MILLISECONDS);
-    } else if (holds(connection)) {
+  private void runUnlessHeld(long connection, Runnable timer) {
+    if (holds(connection)) {
       hold(connection, timer);
     } else {
       timer.run();
@@ -144,15 +123,7 @@ final class Replays {
     if (!isReady()) return;
     if (patience != null) patience.cancel(false);
     patience = null;
-    while (isReady() && !postponed.isEmpty()) runSafely(postponed.poll());
-    while (isReady() && !isCatchingUp() && !timers.isEmpty()) runSafely(timers.poll());
-  }
-
-  private static void runSafely(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException failure) {
-      Log.warn("A task has failed", failure);
-    }
+    while (isReady() && !postponed.isEmpty()) Scope.runSafely(postponed.poll());
+    while (isReady() && !isCatchingUp() && !timers.isEmpty()) Scope.runSafely(timers.poll());
   }
 }

@@ -2,29 +2,26 @@ package holdfast.netty;
 
 import holdfast.Step;
 import holdfast.internal.Closes;
+import holdfast.internal.Log;
 import io.netty.util.concurrent.FastThreadLocal;
-import java.lang.ref.Cleaner;
-import java.lang.ref.Reference;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * A step, and a count of the tasks that are still working on it. A task holds the scope from when
  * it is submitted until it has run. When the last has finished, the event loop commits the step.
  */
-final class Scope {
+final class Scope extends Turn.User {
   private static final FastThreadLocal<Scope> CURRENT = new FastThreadLocal<>();
-  private static final int FRAMES_TO_SEARCH = 48;
-  private static final AtomicLong COUNT = new AtomicLong();
-  private static final Cleaner CLEANER = Cleaner.create();
 
   /** What prompted the work. */
   enum Cause {
@@ -46,141 +43,155 @@ final class Scope {
     boolean isConsumed() { return this == INPUT || this == ENDED || this == CLOSED || this == DUE; }
   }
 
-  private final long number = COUNT.incrementAndGet();
   private final HoldfastServerChannel server;
   private final Cause cause;
   private final long connection;
-  private final Set<HoldfastChannel> touched = new LinkedHashSet<>(2);
+  private final Thrown thrown;
+  private final Map<HoldfastChannel, Writes> writes = new HashMap<>(2);
+  private final Queue<Runnable> atEnd = new ArrayDeque<>(0);
   private final List<Runnable> beforeCommit = new ArrayList<>(2);
-  private final List<Consumer<Boolean>> whenOver = new ArrayList<>(2);
-  private final List<Runnable> lastChecks = new ArrayList<>(0);
-  /** Under the lock of the class. */
-  private final Set<Scope> awaited = new HashSet<>(0);
+  private final List<Consumer<Boolean>> afterwards = new ArrayList<>(2);
   private Step step;
-  private Reload reload;
   private int holds = 1;
-  /** The holds whose tasks have yet to come from the application. */
-  private int promised;
+  /** The holds whose tasks have yet to come from a pool or a future. */
+  private int expected;
   private boolean gaveUp;
-  private boolean flushIsDue;
   private boolean failed;
   private Throwable fault;
   private volatile boolean hasCaught;
+  private volatile boolean awaits;
   private volatile boolean refused;
   private volatile boolean provesNothing;
 
   /** The caller holds it, until {@link #run} returns. */
   Scope(HoldfastServerChannel server, Cause cause, Step step) {
-    this(server, cause, step.connection());
+    this(server, cause, step.connection(), server.attempts().resume(step));
     this.step = step;
+    whenRefused(() -> server.attempts().keep(step, thrown));
   }
 
   /** The same, with a step that is begun only if it is needed. The connection may be zero. */
   Scope(HoldfastServerChannel server, Cause cause, long connection) {
+    this(server, cause, connection, new Thrown());
+  }
+
+  /** The same, for one of the attempts at a timer's or the application's task. */
+  Scope(HoldfastServerChannel server, long connection, Thrown thrown) {
+    this(server, Cause.BEGUN, connection, thrown);
+  }
+
+  private Scope(HoldfastServerChannel server, Cause cause, long connection, Thrown thrown) {
     this.server = server;
     this.cause = cause;
     this.connection = connection;
+    this.thrown = thrown;
+    thrown.beginAttempt();
   }
 
   /** Null if this thread is working on none. */
   static Scope current() { return CURRENT.get(); }
 
-  /** A replay of one decoder's channelActive, in a pipeline that goes on. */
-  static Scope forReload(HoldfastServerChannel server, long connection, Reload reload) {
-    Scope scope = new Scope(server, Cause.REPLAY, connection);
-    scope.reload = reload;
-    return scope;
-  }
-
-  static boolean isReloading() { return current() != null && current().reload != null; }
-
   static boolean isReplaying() { return current() != null && current().cause == Cause.REPLAY; }
 
-  /** Submits the task so that it runs in this thread's scope, if there is one. */
+  /**
+   * Submits the task so that it runs in this thread's scope, if there is one. A future's stage
+   * never does, since it would hide its exception and leave the step half done.
+   */
   static void submit(Executor executor, Runnable task) {
     Scope scope = current();
-    if (scope == null) {
+    if (scope == null || task instanceof CompletableFuture.AsynchronousCompletionTask) {
+      if (scope != null) scope.beforeCommit(scope::requireAwait);
       executor.execute(task);
       return;
     }
-    scope.lookForExceptionCaught();
-    if (scope.cause == Cause.INPUT) Decoder.noteHidingPlace();
-    synchronized (scope) { scope.holds++; }
+    scope.hold();
     try {
-      executor.execute(() -> scope.run(() -> Futures.runSubmitted(task)));
+      executor.execute(() -> scope.run(task));
     } catch (RuntimeException refusal) {
       scope.run(scope::fail);
       throw refusal;
     }
   }
 
+  /** For one of several tasks, whose exception must not cost the others their run. */
+  static void runSafely(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException failure) {
+      Log.warn("A task has failed", failure);
+    }
+  }
+
   HoldfastServerChannel server() { return server; }
-
-  Reload reload() { return reload; }
-
-  long number() { return number; }
 
   Cause cause() { return cause; }
 
   long connection() { return connection; }
+
+  Thrown thrown() { return thrown; }
 
   synchronized Step step() {
     if (step == null) step = server.steps().begin(connection);
     return step;
   }
 
+  synchronized Writes writesTo(HoldfastChannel channel) {
+    return writes.computeIfAbsent(channel, unused -> new Writes(this, channel));
+  }
+
+  synchronized boolean closes(HoldfastChannel channel) {
+    return writes.containsKey(channel) && writes.get(channel).closes();
+  }
+
+  /** The same, or by a call on the step itself. */
+  boolean ends(HoldfastChannel channel) {
+    return closes(channel) || Closes.of(step()).contains(channel.connection());
+  }
+
+  /** Keeps the step open for one more call of {@link #run}. The caller must hold it already. */
+  synchronized void hold() { holds++; }
+
   /**
-   * Holds the scope until the executor has been given its one task. The application may never do
-   * that, so a scope that has failed ends without it, and then does not run it.
+   * Holds the scope until the executor is given a task, and ignores any further one. A scope that
+   * cannot commit ends without that task, and then does not run it.
    */
-  synchronized Executor hold() {
-    if (cause == Cause.INPUT) Decoder.noteHidingPlace();
+  synchronized Executor expect() {
     holds++;
-    promised++;
-    return new Hold();
-  }
-
-  /** Fails the step if it waits for a task from the application. For any thread. */
-  void blameIfHeld(Throwable exception) { runIfOpen(() -> blameIfPromised(exception)); }
-
-  private synchronized void blameIfPromised(Throwable exception) {
-    if (promised > 0) blame(exception);
-  }
-
-  /**
-   * Keeps the step open until the result is run, which must happen once, when the other has ended.
-   * If the other waits for this one already, it does not wait.
-   */
-  Runnable waitFor(Scope other) {
-    synchronized (Scope.class) {
-      if (other.awaits(this)) return () -> {};
-      awaited.add(other);
-    }
-    synchronized (this) { holds++; }
-    return () -> {
-      synchronized (Scope.class) { awaited.remove(other); }
-      run(() -> {});
+    expected++;
+    AtomicBoolean used = new AtomicBoolean();
+    return task -> {
+      if (!used.getAndSet(true) && stopExpecting()) run(task);
     };
   }
 
-  private boolean awaits(Scope other) {
-    return this == other || awaited.stream().anyMatch(each -> each.awaits(other));
-  }
+  void noteAwait() { awaits = true; }
+
+  /** A handler's exceptionCaught has been called. */
+  void noteCaught() { hasCaught = true; }
+
+  boolean hasCaught() { return hasCaught; }
 
   /** Makes the step end as if it had lost a race. It was misled, so it is blamed for nothing. */
   void refuse() { refused = true; }
 
+  boolean isRefused() { return refused; }
+
+  /**
+   * Undoes the step for that call's exception, which the handlers hear of in the next attempt.
+   * Returns false in a replay, which has nothing to undo and no next attempt.
+   */
+  synchronized boolean undoFor(Thrown.Call call, Throwable exception) {
+    if (cause == Cause.REPLAY) return refused;
+    if (Probation.isOutOfMemory(exception)) blame(exception);
+    if (mayCommit()) {
+      thrown.add(call, exception);
+      refuse();
+    }
+    return true;
+  }
+
   /** It has been spared some of its work, so its commit does not speak for the release. */
   void discount() { provesNothing = true; }
-
-  /** Runs the task in this scope, unless the scope has ended. For any thread. */
-  void runIfOpen(Runnable task) {
-    synchronized (this) {
-      if (holds == 0) return;
-      holds++;
-    }
-    run(task);
-  }
 
   /** Makes the step roll back in the end, and blames nobody. */
   synchronized void fail() { failed = true; }
@@ -188,53 +199,45 @@ final class Scope {
   /** The same, and blames the step's own connection, in whichever pipeline it has failed. */
   synchronized void blame(Throwable exception) {
     failed = true;
-    if (fault == null) fault = exception;
+    if (fault == null && !refused) fault = exception;
   }
 
-  synchronized boolean hasOneTask() { return holds == 1; }
-
-  /** False once it has ended, and while it only waits for the application to give it a task. */
-  synchronized boolean isAtWork() { return holds > promised; }
+  void blameIfThrows(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error exception) {
+      blame(exception);
+    }
+  }
 
   synchronized boolean failed() { return failed; }
 
-  /**
-   * Whether a handler's exceptionCaught is doing the work, or has passed some on. Netty gives a
-   * handler its own exception directly, so only the stack shows it. It looks only while it matters.
-   */
-  boolean lookForExceptionCaught() {
-    boolean matters =
-        cause == Cause.REPLAY || cause == Cause.INPUT && server.probation().doubtsInput();
-    if (matters && !hasCaught) {
-      boolean found = StackWalker.getInstance().walk(frames
-          -> frames.limit(FRAMES_TO_SEARCH)
-              .anyMatch(frame -> frame.getMethodName().equals("exceptionCaught")));
-      if (found) hasCaught = true;
-    }
-    return hasCaught;
-  }
+  synchronized boolean mayCommit() { return !failed && !refused && cause != Cause.REPLAY; }
 
-  /** The action runs on the event loop once every task has run, unless the work has failed. */
+  /** The task runs in this scope, on the event loop, once no other is left. */
+  synchronized void atEnd(Runnable task) { atEnd.add(task); }
+
+  /** The action runs on the event loop after those, in no scope, unless the work has failed. */
   synchronized void beforeCommit(Runnable action) { beforeCommit.add(action); }
 
-  /** The action runs just before those, and in a replay too. */
-  synchronized void checkLast(Runnable action) { lastChecks.add(action); }
+  /**
+   * The action learns whether the step committed, on the event loop and in no scope. The last to be
+   * added runs first, so whoever began the step finds all that was done in it settled.
+   */
+  synchronized void afterwards(Consumer<Boolean> action) { afterwards.add(action); }
 
-  /** The action learns whether the step committed, on the event loop and in no scope. */
-  synchronized void whenOver(Consumer<Boolean> action) { whenOver.add(action); }
-
-  /** The action runs if the work succeeded and the store refused the commit. */
-  void whenRefused(Runnable action) {
-    whenOver(committed -> {
-      if (!committed && (refused || !failed()) && cause != Cause.REPLAY) action.run();
+  void whenCommitted(Runnable action) {
+    afterwards(committed -> {
+      if (committed) action.run();
     });
   }
 
-  /** A handler of that channel may have queued a write, so it is flushed before the end. */
-  synchronized void touch(HoldfastChannel channel) { flushIsDue |= touched.add(channel); }
-
-  /** A write has completed, and its listener may have made another. */
-  synchronized void flushAgain() { flushIsDue = true; }
+  /** The action runs if the step is undone and deserves another attempt. */
+  void whenRefused(Runnable action) {
+    afterwards(committed -> {
+      if (!committed && fault == null && (refused || !failed())) action.run();
+    });
+  }
 
   /** Runs the task in this scope, and gives up one hold. */
   void run(Runnable task) {
@@ -245,108 +248,70 @@ final class Scope {
       task.run();
       done = true;
     } finally {
-      CURRENT.set(null);
-      try {
-        release(done);
-      } finally {
-        CURRENT.set(outer);
-      }
+      CURRENT.set(outer);
+      if (!done) fail();
+      release();
     }
   }
 
-  private synchronized boolean keepPromise() {
-    if (!gaveUp) promised--;
+  private void requireAwait() {
+    if (!awaits)
+      throw new Refusal("a future's stages run outside the step. Use CurrentStep.await()");
+  }
+
+  private synchronized boolean stopExpecting() {
+    if (!gaveUp) expected--;
     return !gaveUp;
   }
 
-  /**
-   * The last hold passes to the event loop, and to each flush there, so that only the end has
-   * none.
-   */
-  private void release(boolean done) {
-    boolean isOnLoop = server.loop().inEventLoop();
-    List<HoldfastChannel> toFlush = List.of();
+  /** The last hold passes to the event loop, where no step ends in the middle of another's task. */
+  private void release() {
     synchronized (this) {
-      failed |= !done;
-      if (--holds > (failed ? promised : 0)) return;
-      gaveUp |= promised > 0;
-      promised = 0;
-      if (isOnLoop && flushIsDue) toFlush = List.copyOf(touched);
-      flushIsDue &= !isOnLoop;
-      holds = isOnLoop && toFlush.isEmpty() ? 0 : 1;
+      if (--holds > (failed || refused ? expected : 0)) return;
+      gaveUp |= expected > 0;
+      expected = 0;
+      holds = 1;
     }
-    if (isOnLoop) {
-      flushOrFinish(toFlush);
-    } else {
+    if (!server.loop().inEventLoop() || current() != null) {
       releaseOnLoop();
+    } else if (atEnd.isEmpty()) {
+      finish();
+    } else {
+      List<Runnable> tasks = List.copyOf(atEnd);
+      atEnd.clear();
+      run(() -> tasks.forEach(this::blameIfThrows));
     }
   }
 
   private void releaseOnLoop() {
     try {
-      server.loop().executeOutsideSteps(() -> release(true));
+      server.loop().executeOutsideSteps(this::release);
     } catch (RejectedExecutionException stopped) {
       if (step != null) step.rollBack();
     }
   }
 
-  private void flushOrFinish(List<HoldfastChannel> channels) {
-    if (channels.isEmpty()) {
-      finish();
-    } else {
-      run(() -> channels.forEach(HoldfastChannel::flush));
-    }
-  }
-
   private void finish() {
+    for (int i = 0; i < beforeCommit.size() && !failed && !refused; i++)
+      blameIfThrows(beforeCommit.get(i));
     boolean committed = false;
     try {
-      lastChecks.forEach(Runnable::run);
-      committed = cause != Cause.REPLAY && commit();
-    } finally {
-      if (step != null) step.rollBack();
-      judge(committed);
-      if (committed && step != null) Closes.of(step).forEach(server.children()::abandon);
-      for (Consumer<Boolean> action : whenOver) action.accept(committed);
-    }
-  }
-
-  private boolean commit() {
-    try {
-      for (int i = 0; i < beforeCommit.size() && !failed; i++) beforeCommit.get(i).run();
-      return !failed && !refused && (step == null || step.commit());
+      committed = mayCommit() && (step == null || step.commit());
     } catch (RuntimeException exception) {
       blame(exception);
-      return false;
+    } finally {
+      if (step != null) step.rollBack();
+      settle(committed);
     }
   }
 
-  private void judge(boolean committed) {
-    if (fault != null && !refused) {
-      server.probation().failed(cause, connection, fault);
-    } else if (committed && !provesNothing) {
-      server.probation().passed(cause, connection);
+  private void settle(boolean committed) {
+    if (fault != null) server.probation().failed(cause, connection, fault);
+    if (committed) {
+      server.probation().passed(cause, connection, !provesNothing);
+      thrown.logUnheard();
+      if (step != null) Closes.of(step).forEach(server.children()::noteClosed);
     }
-  }
-
-  /** One that is collected unused can never be given its task, so its step fails. */
-  private final class Hold implements Executor {
-    private final AtomicBoolean used = new AtomicBoolean();
-    private final Cleaner.Cleanable watch = CLEANER.register(this, failUnless(used));
-
-    @Override
-    public void execute(Runnable task) {
-      if (used.getAndSet(true)) throw new IllegalStateException("a hold runs only one task");
-      watch.clean();
-      Reference.reachabilityFence(this);
-      if (keepPromise()) run(task);
-    }
-  }
-
-  private Runnable failUnless(AtomicBoolean used) {
-    return () -> {
-      if (!used.get())
-        blameIfHeld(new IllegalStateException("a held step was never given its task"));
-    };
+    for (int i = afterwards.size() - 1; i >= 0; i--) afterwards.get(i).accept(committed);
   }
 }

@@ -24,7 +24,7 @@ public final class StepExecutorGroup extends MultithreadEventLoopGroup {
     Member(EventLoopGroup group, Executor executor) { super(group, executor, true); }
 
     @Override
-    protected void run() {
+    void work() {
       do {
         Runnable task = takeTask();
         if (task == null) continue;

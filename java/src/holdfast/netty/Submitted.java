@@ -1,6 +1,5 @@
 package holdfast.netty;
 
-import io.netty.util.concurrent.DefaultPromise;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GenericFutureListener;
@@ -11,18 +10,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
- * The future of a task from submit(). It takes the task's exception, so the step would be committed
- * half done. The step fails unless by its end someone has listened to the future or been given the
- * exception.
+ * The future of a task from submit(). If the task throws, its step is undone, and in the next
+ * attempt the future fails without it. That attempt fails too, unless by its end someone has
+ * listened to the future or been given the exception.
  */
-final class Submitted<V> extends DefaultPromise<V> {
+final class Submitted<V> extends Listeners.OfTask<V> {
   private volatile boolean isHeeded;
 
   private Submitted(EventExecutor executor) { super(executor); }
 
-  static <V> Future<V> to(EventExecutor executor, Callable<V> task) {
+  static <V> Future<V> to(EventExecutor executor, Class<?> site, Callable<V> task) {
     Submitted<V> future = new Submitted<>(executor);
-    executor.execute(() -> future.run(task));
+    Thrown.Call call = Scope.current() == null ? null : Scope.current().thrown().next(site);
+    executor.execute(() -> future.run(call, task));
     return future;
   }
 
@@ -30,13 +30,6 @@ final class Submitted<V> extends DefaultPromise<V> {
   public Promise<V> addListener(GenericFutureListener<? extends Future<? super V>> listener) {
     isHeeded = true;
     return super.addListener(listener);
-  }
-
-  @Override
-  @SafeVarargs
-  public final Promise<V> addListeners(GenericFutureListener<? extends Future<? super V>>... all) {
-    for (var listener : all) addListener(listener);
-    return this;
   }
 
   /** sync() and its kin ask this too. */
@@ -60,18 +53,28 @@ final class Submitted<V> extends DefaultPromise<V> {
     throw new TimeoutException();
   }
 
-  private void run(Callable<V> task) {
+  private void run(Thrown.Call call, Callable<V> task) {
     if (!setUncancellable()) return;
+    Scope scope = Scope.current();
+    Throwable earlier = scope == null ? null : scope.thrown().by(call);
+    if (earlier != null) {
+      fail(scope, earlier);
+      return;
+    }
     try {
       setSuccess(task.call());
     } catch (Exception | Error failure) {
-      Scope scope = Scope.current();
-      if (scope != null) {
-        scope.checkLast(() -> {
-          if (!isHeeded) scope.blame(failure);
-        });
-      }
-      setFailure(failure);
+      if (scope != null) scope.undoFor(call, failure);
+      fail(scope, failure);
     }
+  }
+
+  private void fail(Scope scope, Throwable failure) {
+    if (scope != null) {
+      scope.beforeCommit(() -> {
+        if (!isHeeded) scope.blame(failure);
+      });
+    }
+    setFailure(failure);
   }
 }

@@ -1,0 +1,110 @@
+package holdfast.netty;
+
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
+import io.netty.util.AttributeMap;
+import io.netty.util.DefaultAttributeMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** A session's attributes, each of which has been declared as kept or as transient. */
+final class Attributes implements AttributeMap {
+  private final transient HoldfastChannel channel;
+  private final transient AttributeMap transients = new DefaultAttributeMap();
+  /** For the step that has the channel's turn. */
+  @Kept private Map<String, Object> values = new HashMap<>(0);
+  private transient volatile Map<String, Object> committed = Map.of();
+
+  Attributes(HoldfastChannel channel) { this.channel = channel; }
+
+  @Override
+  public <T> Attribute<T> attr(AttributeKey<T> key) {
+    Boolean isKept = Declare.isKept(key);
+    if (isKept == null) {
+      throw channel.refuse(new Refusal("the attribute " + key + " is refused, since a crash would"
+          + " lose it. Use Declare.keptAttribute() or Declare.transientAttribute() for its key"));
+    }
+    return isKept ? new KeptAttribute<>(key) : transients.attr(key);
+  }
+
+  @Override
+  public <T> boolean hasAttr(AttributeKey<T> key) {
+    return Boolean.TRUE.equals(Declare.isKept(key)) ? attr(key).get() != null
+                                                    : transients.hasAttr(key);
+  }
+
+  Slot slot() { return new Slot("a kept attribute", this, Layout.of(this).kept.get(0)); }
+
+  boolean isEmpty() { return values.isEmpty(); }
+
+  void publish() { committed = Map.copyOf(values); }
+
+  @SuppressWarnings({"unchecked", "deprecation"})
+  private final class KeptAttribute<T> implements Attribute<T> {
+    private final AttributeKey<T> key;
+
+    KeptAttribute(AttributeKey<T> key) { this.key = key; }
+
+    @Override
+    public AttributeKey<T> key() {
+      return key;
+    }
+
+    /** A search of all channels for a name must not need their turns, so it reads as from a row. */
+    @Override
+    public T get() {
+      Scope scope = Scope.current();
+      T seen = (T) committed.get(key.name());
+      if (scope == null) return seen;
+      if (channel.state().isHeldBy(scope) || !Fields.isConstant(seen))
+        return use(() -> (T) values.get(key.name()));
+      scope.beforeCommit(() -> {
+        if (!Objects.equals(committed.get(key.name()), seen)) scope.refuse();
+      });
+      return seen;
+    }
+
+    @Override
+    public T getAndSet(T value) {
+      return use(
+          () -> (T) (value == null ? values.remove(key.name()) : values.put(key.name(), value)));
+    }
+
+    @Override
+    public void set(T value) {
+      getAndSet(value);
+    }
+
+    @Override
+    public T setIfAbsent(T value) {
+      return use(() -> get() == null ? getAndSet(value) : get());
+    }
+
+    /** A string or a number is another object after a restart, so those are compared by value. */
+    @Override
+    public boolean compareAndSet(T expected, T value) {
+      return use(() -> {
+        boolean matches = Snapshot.isSame(get(), expected);
+        if (matches) set(value);
+        return matches;
+      });
+    }
+
+    @Override
+    public T getAndRemove() {
+      return getAndSet(null);
+    }
+
+    @Override
+    public void remove() {
+      set(null);
+    }
+
+    private <R> R use(Supplier<R> action) {
+      channel.state().takeTurn("a change of the attribute " + key);
+      synchronized (Attributes.this) { return action.get(); }
+    }
+  }
+}

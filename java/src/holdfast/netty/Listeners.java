@@ -1,0 +1,112 @@
+package holdfast.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.util.concurrent.DefaultPromise;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.GenericFutureListener;
+import io.netty.util.concurrent.Promise;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Netty only logs the exception of a listener. With these promises it also undoes the step. */
+final class Listeners {
+  private record Guard<F extends Future<?>>(GenericFutureListener<F> listener)
+      implements GenericFutureListener<F> {
+    @Override
+    public void operationComplete(F future) throws Exception {
+      try {
+        listener.operationComplete(future);
+      } catch (Exception | Error thrown) {
+        if (Scope.current() == null) throw thrown;
+        Scope.current().blame(thrown);
+      }
+    }
+  }
+
+  private final List<Guard<?>> guards = new ArrayList<>(0);
+
+  private Listeners() {}
+
+  private synchronized<F extends Future<?>> GenericFutureListener<F> add(
+      GenericFutureListener<F> listener) {
+    Guard<F> guard = new Guard<>(Objects.requireNonNull(listener));
+    guards.add(guard);
+    return guard;
+  }
+
+  @SuppressWarnings("unchecked")
+  private synchronized<F extends Future<?>> GenericFutureListener<F> remove(
+      GenericFutureListener<F> listener) {
+    int at = guards.indexOf(new Guard<>(listener));
+    return at < 0 ? listener : (Guard<F>) guards.remove(at);
+  }
+
+  static final class OfChannel extends DefaultChannelPromise {
+    private final Listeners guarded = new Listeners();
+
+    OfChannel(Channel channel) { super(channel); }
+
+    @Override
+    public ChannelPromise addListener(GenericFutureListener<? extends Future<? super Void>> one) {
+      return super.addListener(guarded.add(one));
+    }
+
+    @Override
+    public ChannelPromise removeListener(
+        GenericFutureListener<? extends Future<? super Void>> one) {
+      return super.removeListener(guarded.remove(one));
+    }
+
+    @Override
+    @SafeVarargs
+    public final ChannelPromise addListeners(
+        GenericFutureListener<? extends Future<? super Void>>... all) {
+      for (var one : all) addListener(one);
+      return this;
+    }
+
+    @Override
+    @SafeVarargs
+    public final ChannelPromise removeListeners(
+        GenericFutureListener<? extends Future<? super Void>>... all) {
+      for (var one : all) removeListener(one);
+      return this;
+    }
+  }
+
+  static class OfTask<V> extends DefaultPromise<V> {
+    private final Listeners guarded = new Listeners();
+
+    OfTask(EventExecutor executor) { super(executor); }
+
+    @Override
+    public Promise<V> addListener(GenericFutureListener<? extends Future<? super V>> one) {
+      return super.addListener(guarded.add(one));
+    }
+
+    @Override
+    public Promise<V> removeListener(GenericFutureListener<? extends Future<? super V>> one) {
+      return super.removeListener(guarded.remove(one));
+    }
+
+    @Override
+    @SafeVarargs
+    public final Promise<V> addListeners(
+        GenericFutureListener<? extends Future<? super V>>... all) {
+      for (var one : all) addListener(one);
+      return this;
+    }
+
+    @Override
+    @SafeVarargs
+    public final Promise<V> removeListeners(
+        GenericFutureListener<? extends Future<? super V>>... all) {
+      for (var one : all) removeListener(one);
+      return this;
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package holdfast.netty;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelId;
+import io.netty.channel.ChannelMetadata;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
+import java.lang.reflect.Proxy;
+import java.util.List;
+
+/** What the server channel and its children share, and what a {@link Pipeline} asks of them. */
+abstract class PipedChannel extends Outbound<Channel> implements Channel {
+  private static final ChannelMetadata METADATA = new ChannelMetadata(false);
+
+  private final ChannelId id;
+  private final Pipeline pipeline = new Pipeline(this);
+  private final ChannelPromise closed = newPromise();
+  private volatile EventLoop loop;
+
+  PipedChannel(ChannelId id) {
+    this.id = id;
+    closed.setUncancellable();
+  }
+
+  @Override
+  public ChannelId id() {
+    return id;
+  }
+
+  @Override
+  public ChannelPipeline pipeline() {
+    return pipeline;
+  }
+
+  @Override
+  public EventLoop eventLoop() {
+    if (loop == null) throw new IllegalStateException("the channel is not registered");
+    return loop;
+  }
+
+  @Override
+  public boolean isRegistered() {
+    return loop != null;
+  }
+
+  @Override
+  public ChannelMetadata metadata() {
+    return METADATA;
+  }
+
+  @Override
+  public ChannelFuture closeFuture() {
+    return closed;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed.isDone();
+  }
+
+  @Override
+  public long bytesBeforeUnwritable() {
+    return isWritable() ? Long.MAX_VALUE : 0;
+  }
+
+  @Override
+  public long bytesBeforeWritable() {
+    return isWritable() ? 0 : Long.MAX_VALUE;
+  }
+
+  @Override
+  public ByteBufAllocator alloc() {
+    return config().getAllocator();
+  }
+
+  @Override
+  public int compareTo(Channel other) {
+    return id.compareTo(other.id());
+  }
+
+  @Override
+  public String toString() {
+    return "[id: 0x" + id.asShortText() + ", L:" + localAddress() + " - R:" + remoteAddress() + "]";
+  }
+
+  /** Netty's bootstraps and handlers need only these few of its methods. */
+  @Override
+  public Unsafe unsafe() {
+    Class<?>[] types = {Unsafe.class};
+    return (Unsafe) Proxy.newProxyInstance(
+        Unsafe.class.getClassLoader(), types, (self, method, with) -> {
+          switch (method.getName()) {
+            case "register" -> register((EventLoop) with[0], (ChannelPromise) with[1]);
+            case "closeForcibly", "outboundBuffer" -> {
+              return null;
+            }
+            default -> throw new UnsupportedOperationException("Unsafe." + method.getName());
+          }
+          return null;
+        });
+  }
+
+  @Override
+  PipedChannel owner() {
+    return this;
+  }
+
+  @Override
+  Channel pass(Event event, Object argument, ChannelPromise promise) {
+    pipeline.pass(event, argument, promise);
+    return this;
+  }
+
+  /** The list never changes. */
+  List<Context> contexts() { return pipeline.contexts(); }
+
+  /** Returns why the channel cannot run on that loop, or null. */
+  abstract Refusal objectTo(EventLoop offered);
+
+  /** The event has passed every handler. For the event loop. */
+  abstract void arrive(Event event, Object argument, ChannelPromise promise);
+
+  /** No handler will take this exception, so it undoes the current step. */
+  abstract void blame(Throwable cause);
+
+  /** Takes an event to the next handler, now or when it may have it. */
+  void route(Context to, Event event, Object argument, ChannelPromise promise) {
+    to.deliver(event, argument, promise);
+  }
+
+  /** @throws Refusal if the handler may not join the pipeline */
+  Fields admit(String name, ChannelHandler handler) {
+    return new Fields(name, handler, contexts().stream().map(Context::identity).toList());
+  }
+
+  /** Makes a refusal count even if the application catches it. Returns it, to be thrown. */
+  abstract Refusal refuse(Refusal refusal);
+
+  /** As {@link State#takeTurn}. */
+  void takeTurn(String use) {}
+
+  /** Tells the listeners and the handlers that the channel has closed. */
+  void announceClose(boolean wasActive) {
+    closed.trySuccess();
+    if (wasActive) pipeline.fireChannelInactive();
+    pipeline.fireChannelUnregistered();
+  }
+
+  void removeHandlers() {
+    while (!contexts().isEmpty()) pipeline.removeLast();
+  }
+
+  private void register(EventLoop offered, ChannelPromise promise) {
+    Refusal objection = objectTo(offered);
+    if (objection != null) {
+      promise.setFailure(objection);
+      return;
+    }
+    loop = offered;
+    Runnable announce = () -> {
+      contexts().forEach(context -> context.announce(true));
+      promise.trySuccess();
+      pipeline.fireChannelRegistered();
+      if (isActive()) pipeline.fireChannelActive();
+    };
+    if (offered.inEventLoop()) {
+      announce.run();
+    } else {
+      offered.execute(announce);
+    }
+  }
+}

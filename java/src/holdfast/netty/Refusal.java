@@ -1,0 +1,10 @@
+package holdfast.netty;
+
+/** The application has broken a rule of docs/java.md. The message says what to change. */
+final class Refusal extends IllegalStateException {
+  private static final long serialVersionUID = 1;
+
+  Refusal(String message) { super(message); }
+
+  Refusal(String message, Throwable cause) { super(message, cause); }
+}

@@ -1,0 +1,160 @@
+package holdfast.netty;
+
+import java.io.Serializable;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Date;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * What some fields, and all the objects that they lead to, held at one time. It sets each object
+ * back in place, so a timer or another handler that has one of them still has the right one.
+ */
+final class Snapshot {
+  /** One object's contents. They are its own data if it is a leaf, and otherwise references. */
+  private record Part(String name, boolean isLeaf, Object[] held, Supplier<Object[]> read,
+      Consumer<Object[]> write) {
+    boolean hasChanged() {
+      Object[] now = read.get();
+      if (isLeaf) return !Arrays.deepEquals(held, now);
+      return !Arrays.equals(held, now, (one, other) -> isSame(one, other) ? 0 : 1);
+    }
+  }
+
+  /** An object comes after those that it refers to, so a key is set back before it is hashed. */
+  private final List<Part> parts = new ArrayList<>(0);
+
+  /** @throws Refusal if a field leads to an object that cannot be kept */
+  Snapshot add(List<Slot> slots) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    slots.forEach(slot -> addSlot(slot, seen));
+    return this;
+  }
+
+  /** The name of a field that is no longer as it was, or null. */
+  String change() {
+    for (Part part : parts) {
+      if (part.hasChanged()) return part.name;
+    }
+    return null;
+  }
+
+  void setBack() {
+    for (Part part : parts) {
+      if (part.hasChanged()) part.write.accept(part.held);
+    }
+  }
+
+  /** A collection's items, or a map's keys and values in turn. */
+  static Object[] members(Object container) {
+    if (container instanceof Collection<?> items) return items.toArray();
+    List<Object> members = new ArrayList<>();
+    ((Map<?, ?>) container).forEach((key, value) -> Collections.addAll(members, key, value));
+    return members.toArray();
+  }
+
+  static boolean isSame(Object one, Object other) {
+    return one == other || Layout.isValue(one) && Objects.equals(one, other);
+  }
+
+  private void addSlot(Slot slot, Set<Object> seen) {
+    addReferences(slot.name(), () -> new Object[] {slot.get()}, held -> slot.set(held[0]), seen);
+  }
+
+  private void addReferences(
+      String name, Supplier<Object[]> read, Consumer<Object[]> write, Set<Object> seen) {
+    Object[] held = read.get();
+    for (Object each : held) addObject(name, each, seen);
+    parts.add(new Part(name, false, held, read, write));
+  }
+
+  private void addObject(String name, Object object, Set<Object> seen) {
+    if (Layout.isValue(object) || !seen.add(object)) return;
+    Layout layout = Layout.of(object);
+    boolean canBeKept = object instanceof Serializable
+        && (addContainer(name, object, seen) || addLeaf(name, object) || layout.closed.isEmpty());
+    if (!canBeKept) {
+      throw new Refusal(name + " cannot be kept, since it holds a " + object.getClass().getName()
+          + ". Use values, arrays, collections and Serializable classes of your own");
+    }
+    for (Field field : layout.readable) addSlot(new Slot(name, object, field), seen);
+  }
+
+  @SuppressWarnings("unchecked")
+  private boolean addContainer(String name, Object object, Set<Object> seen) {
+    if (object instanceof Object[] array) {
+      addReferences(name, array::clone, held -> copy(held, array), seen);
+    } else if (object instanceof Collection<?> items) {
+      addReferences(name, items::toArray, held -> {
+        items.clear();
+        Collections.addAll((Collection<Object>) items, held);
+      }, seen);
+    } else if (object instanceof Map<?, ?> map) {
+      addReferences(name, () -> members(map), held -> {
+        map.clear();
+        for (int i = 0; i < held.length; i += 2)
+          ((Map<Object, Object>) map).put(held[i], held[i + 1]);
+      }, seen);
+    } else if (object instanceof AtomicReference) {
+      var cell = (AtomicReference<Object>) object;
+      addReferences(name, () -> new Object[] {cell.get()}, held -> cell.set(held[0]), seen);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private boolean addLeaf(String name, Object object) {
+    Class<?> element = object.getClass().getComponentType();
+    if (element != null) {
+      addData(name,
+          ()
+              -> copy(object, Array.newInstance(element, Array.getLength(object))),
+          held -> copy(held, object));
+    } else if (object instanceof StringBuilder text) {
+      addData(name, text::toString, held -> text.replace(0, text.length(), held));
+    } else if (object instanceof AtomicInteger number) {
+      addData(name, number::get, number::set);
+    } else if (object instanceof AtomicLong number) {
+      addData(name, number::get, number::set);
+    } else if (object instanceof AtomicBoolean flag) {
+      addData(name, flag::get, flag::set);
+    } else if (object instanceof Date date) {
+      addData(name, date::getTime, date::setTime);
+    } else if (object instanceof BitSet bits) {
+      addData(name, bits::toLongArray, held -> {
+        bits.clear();
+        bits.or(BitSet.valueOf(held));
+      });
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private <T> void addData(String name, Supplier<T> read, Consumer<T> write) {
+    T data = read.get();
+    parts.add(new Part(name, true, new Object[] {data},
+        () -> new Object[] {read.get()}, unused -> write.accept(data)));
+  }
+
+  private static Object copy(Object from, Object to) {
+    System.arraycopy(from, 0, to, 0, Array.getLength(from));
+    return to;
+  }
+}

@@ -1,0 +1,218 @@
+package holdfast.netty;
+
+import holdfast.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What a channel keeps with its steps: its handlers' kept fields, its kept attributes, and which
+ * handlers it has. One step at a time has the turn to use them. That step saves them as it commits,
+ * and sets them back if it is undone.
+ */
+final class State {
+  private final HoldfastChannel channel;
+  private final Slot attributes;
+  private final Turn turn = new Turn();
+  /** As the last step that had the turn left them. */
+  private Snapshot snapshot = new Snapshot();
+  /** Null until the pipeline has been built. */
+  private List<Context> handlers;
+  /** The stored values that no handler has taken yet. */
+  private Map<String, Object> unclaimed = Map.of();
+  /** How many handlers there are of each class that a step has added or removed. */
+  private Map<String, Object> counts = Map.of();
+  private boolean isStored;
+  private volatile boolean hasKeptFields;
+  private volatile boolean isOpening;
+  private volatile boolean isSpoiled;
+
+  State(HoldfastChannel channel) {
+    this.channel = channel;
+    this.attributes = channel.attributes().slot();
+  }
+
+  /** Whether the channel's own steps must run one at a time. */
+  boolean needsTurns() { return hasKeptFields || Declare.keepsAttributes() || !turn.isFree(); }
+
+  boolean isHeldBy(Scope scope) { return turn.isHeldBy(scope); }
+
+  /** Whether the OPENED step has the turn. */
+  boolean isOpening() { return isOpening; }
+
+  /** Whether an undone step has left something that could not be set back. */
+  boolean isSpoiled() { return isSpoiled; }
+
+  /**
+   * Runs the task in the current step once that has the turn. Returns false, and undoes the step,
+   * if it would wait for ever.
+   */
+  boolean inTurn(Runnable task) {
+    Scope scope = Scope.current();
+    scope.hold();
+    Turn.Answer answer = turn.ask(scope, () -> scope.run(task));
+    if (answer == Turn.Answer.QUEUED) return true;
+    scope.run(() -> {
+      if (answer == Turn.Answer.TAKEN) begin(scope);
+      if (answer == Turn.Answer.REFUSED) {
+        scope.refuse();
+      } else {
+        task.run();
+      }
+    });
+    return answer != Turn.Answer.REFUSED;
+  }
+
+  /** For a use that cannot wait. If another step has the turn, this one ends and comes again. */
+  void takeTurn(String use) {
+    Scope scope = Scope.current();
+    if (scope == null) throw new Refusal(use + " outside any step, which a crash would lose");
+    Turn.Answer answer = turn.ask(scope, null);
+    if (answer == Turn.Answer.TAKEN) begin(scope);
+    if (answer != Turn.Answer.REFUSED) return;
+    scope.refuse();
+    throw new IllegalStateException("another step is using " + channel + ", so this one is undone");
+  }
+
+  /** For a stored session, before it has any handler. It needs only that session's rows. */
+  void load(Step step) {
+    byte[] note = Notes.FIELDS.get(step, channel.connection());
+    isStored = note != null;
+    unclaimed = Stored.read(note);
+    counts = Stored.read(Notes.HANDLERS.get(step, channel.connection()));
+    fill(List.of(attributes));
+  }
+
+  /** Gives a new handler's fields their stored values, to which the replay is then set back. */
+  synchronized void fill(List<Slot> slots) {
+    for (Slot slot : slots) {
+      if (!unclaimed.containsKey(slot.name())) continue;
+      slot.set(unclaimed.remove(slot.name()));
+      snapshot.add(List.of(slot));
+    }
+  }
+
+  private void begin(Scope scope) {
+    isOpening = scope.cause() == Scope.Cause.OPENED;
+    String stray = channel.isRetired() || isSpoiled ? null : snapshot.change();
+    if (stray != null) {
+      scope.refuse();
+      channel.blameOutsideSteps(new Refusal(stray + " was changed outside its channel's steps"));
+    }
+    scope.beforeCommit(() -> {
+      if (channel.isRetired()) return;
+      if (scope.cause() != Scope.Cause.REPLAY) {
+        if (handlers != null || isOpening) save(scope);
+      } else if (handlers == null) {
+        finishLoading();
+      }
+    });
+    scope.afterwards(committed -> end(scope, committed));
+  }
+
+  private void finishLoading() {
+    List<Context> built = channel.contexts();
+    counts.forEach((type, count) -> {
+      if (count.equals(count(built, type))) return;
+      throw new Refusal("this session had " + count + " of " + type + ", since a step added or"
+          + (" removed one. The initializer must build the same pipeline from the session's "
+              + "state"));
+    });
+    try {
+      unclaimed.keySet().removeIf(Declare::isDropped);
+      if (!unclaimed.isEmpty()) {
+        throw new Refusal("no handler keeps " + unclaimed.keySet() + ", which a session has stored."
+            + " Keep the names, or give them to Declare.dropped()");
+      }
+      snapshot.setBack();
+      accept(new Snapshot().add(slots()));
+    } catch (Refusal refusal) {
+      channel.parent().fail(refusal);
+    }
+  }
+
+  private void save(Scope scope) {
+    List<Context> now = channel.contexts();
+    boolean isRearranged = !now.equals(handlers);
+    boolean isNeeded = isStored || hasKeptFields || !channel.attributes().isEmpty();
+    if (!isRearranged && isNeeded == isStored && snapshot.change() == null) return;
+    if (isRearranged && handlers != null) saveCounts(scope, now);
+    List<Slot> slots = slots();
+    Snapshot next = new Snapshot().add(slots);
+    boolean stores = isNeeded || slots.size() > 1;
+    if (stores) saveFields(scope.step(), slots);
+    scope.whenCommitted(() -> {
+      isStored = stores;
+      accept(next);
+    });
+  }
+
+  private void saveFields(Step step, List<Slot> slots) {
+    Map<String, Object> values = new LinkedHashMap<>();
+    for (Slot slot : slots) {
+      if (values.containsKey(slot.name()))
+        throw new Refusal("two fields are kept as " + slot.name() + ". Give the handlers names");
+      values.put(slot.name(), slot.get());
+    }
+    Notes.FIELDS.put(step, channel.connection(), Stored.write(values));
+    if (!isStored) EarlierRelease.keepOut(step);
+  }
+
+  private void saveCounts(Scope scope, List<Context> now) {
+    Map<String, Object> next = new HashMap<>(counts);
+    Stream.concat(handlers.stream(), now.stream())
+        .map(context -> context.type().getName())
+        .filter(type -> count(now, type) != count(handlers, type))
+        .forEach(type -> next.put(type, count(now, type)));
+    Notes.HANDLERS.put(scope.step(), channel.connection(), Stored.write(next));
+    scope.whenCommitted(() -> counts = next);
+  }
+
+  private static long count(List<Context> contexts, String type) {
+    return contexts.stream().filter(each -> each.type().getName().equals(type)).count();
+  }
+
+  private List<Slot> slots() {
+    List<Slot> slots = new ArrayList<>(List.of(attributes));
+    for (Context context : channel.contexts()) slots.addAll(context.fields().kept());
+    return slots;
+  }
+
+  private void accept(Snapshot next) {
+    snapshot = next;
+    handlers = channel.contexts();
+    hasKeptFields = handlers.stream().anyMatch(Context::keeps);
+    channel.attributes().publish();
+  }
+
+  private void end(Scope scope, boolean committed) {
+    isOpening = false;
+    isSpoiled |= handlers == null && isStored;  // Its fields could not be loaded.
+    if (!committed && handlers != null && !channel.isRetired()) undo(scope);
+    if (!(turn.passOn() instanceof Scope next) || !channel.parent().isActive()) return;
+    channel.parent().loop().executeOutsideSteps(() -> {
+      begin(next);
+      turn.collect().forEach(Scope::runSafely);
+    });
+  }
+
+  private void undo(Scope scope) {
+    try {
+      snapshot.setBack();
+      if (!channel.contexts().equals(handlers)) {
+        throw new Refusal("a step was undone, and handlers had been added or removed in it",
+            scope.thrown().any());
+      }
+    } catch (RuntimeException failure) {
+      isSpoiled = true;
+      if (scope.failed() || scope.thrown().any() != null) {
+        channel.parent().probation().failed(scope.cause(), channel.connection(), failure);
+      } else if (!channel.parent().probation().isSetAside(channel.connection())) {
+        channel.reset(failure.toString());
+      }
+    }
+  }
+}

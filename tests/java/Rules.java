@@ -1,0 +1,198 @@
+package holdfast.netty;
+
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.CombinedChannelDuplexHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DelimiterBasedFrameDecoder;
+import io.netty.handler.codec.Delimiters;
+import io.netty.handler.codec.FixedLengthFrameDecoder;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.LengthFieldPrepender;
+import io.netty.handler.codec.base64.Base64Decoder;
+import io.netty.handler.codec.bytes.ByteArrayEncoder;
+import io.netty.handler.codec.compression.JdkZlibDecoder;
+import io.netty.handler.codec.compression.JdkZlibEncoder;
+import io.netty.handler.codec.compression.SnappyFrameEncoder;
+import io.netty.handler.codec.http.HttpContentCompressor;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
+import io.netty.handler.codec.http.websocketx.extensions.WebSocketExtensionData;
+import io.netty.handler.codec.http.websocketx.extensions.compression.PerMessageDeflateServerExtensionHandshaker;
+import io.netty.handler.codec.http.websocketx.extensions.compression.WebSocketServerCompressionHandler;
+import io.netty.handler.codec.string.StringDecoder;
+import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.logging.LoggingHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.handler.timeout.WriteTimeoutHandler;
+import io.netty.handler.traffic.ChannelTrafficShapingHandler;
+import java.io.Serializable;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Date;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+
+/** Checks the channel's rules that need no store. Usage: the name of one. Run it with -ea. */
+public final class Rules {
+  private Rules() {}
+
+  public static void main(String[] arguments) throws Exception {
+    switch (arguments[0]) {
+      case "stock" -> stock();
+      case "declarations" -> declarations();
+      case "snapshots" -> snapshots();
+      case "turns" -> turns();
+      default -> throw new IllegalArgumentException(arguments[0]);
+    }
+    System.out.println("passed");
+  }
+
+  private static void stock() throws Exception {
+    Stream
+        .of(new DelimiterBasedFrameDecoder(9, Delimiters.lineDelimiter()),
+            new FixedLengthFrameDecoder(1), new LengthFieldBasedFrameDecoder(9, 0, 2),
+            new LengthFieldPrepender(2), new Base64Decoder(), new ByteArrayEncoder(),
+            new HttpServerCodec(), new HttpObjectAggregator(9),
+            new WebSocket13FrameDecoder(true, false, 9), new WebSocket13FrameEncoder(false),
+            new FlowControlHandler(), new FlushConsolidationHandler(), new LoggingHandler(),
+            new ReadTimeoutHandler(1), new WriteTimeoutHandler(1))
+        .forEach(Rules::fieldsOf);
+    var deflate = new PerMessageDeflateServerExtensionHandshaker().handshakeExtension(
+        new WebSocketExtensionData("permessage-deflate", Map.of()));
+    assertRefused(deflate.newExtensionEncoder(), "DeflateEncoder.encoder");
+    assertRefused(deflate.newExtensionDecoder(), "DeflateDecoder.decoder");
+    assertRefused(new WebSocketServerCompressionHandler(), "validExtensions");
+    assertRefused(new HttpContentCompressor(), "HttpContentEncoder.encoder");
+    assertRefused(new JdkZlibDecoder(), "inflater");
+    assertRefused(new SnappyFrameEncoder(), "started");
+    assertRefused(new SslHandler(SSLContext.getDefault().createSSLEngine()), "SslHandler.engine");
+    assertRefused(new ChannelTrafficShapingHandler(1), "messagesQueue");
+    assertRefused(
+        new CombinedChannelDuplexHandler<>(new StringDecoder(), new JdkZlibEncoder()), "deflater");
+  }
+
+  private static void declarations() {
+    int[] captured = {0};
+    Stream
+        .of("text", Duration.ZERO, List.of(1, 2, 3), Map.of("a", new Pair("b", 1)),
+            (Runnable) Rules::turns)
+        .forEach(constant -> fieldsOf(new Final(constant)));
+    Stream
+        .of(new ArrayList<>(), new HashSet<>(), captured, new AtomicInteger(), new Date(),
+            new Cell(), List.of(new Cell()), new Pair("b", captured),
+            (Runnable) () -> captured[0]++, new Keeps(0), new EmbeddedChannel())
+        .forEach(mutable -> assertRefused(new Final(mutable), "Final.value"));
+    assertRefused(new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelActive(ChannelHandlerContext context) {
+        captured[0]++;
+      }
+    }, "val$captured");
+    assertRefused(new Shared(), "@Sharable");
+    Keeps neighbour = new Keeps(0);
+    assert new Fields("it", new Final(neighbour), List.of(neighbour)).usesState();
+  }
+
+  private static void snapshots() {
+    assertSetBack(new int[] {1}, array -> array[0]++);
+    assertSetBack(new StringBuilder("a"), text -> text.append('b'));
+    assertSetBack(new AtomicLong(), AtomicLong::incrementAndGet);
+    assertSetBack(new AtomicReference<>(new Cell()), cell -> cell.get().count++);
+    assertSetBack(new BitSet(), bits -> bits.set(99));
+    assertSetBack(new Date(), date -> date.setTime(0));
+    assertSetBack(new ArrayDeque<>(List.of(1, 2)), queue -> queue.add(queue.poll()));
+    assertSetBack(new TreeMap<>(Map.of(1, new Cell())), map -> map.remove(1).count++);
+    assertSetBack(new Pair("a", new Cell()), pair -> ((Cell) pair.value).next = pair);
+
+    Cell shared = new Cell();
+    Map<String, Object> read = Stored.read(Stored.write(Map.of("a", shared, "b", shared)));
+    assert read.get("a") == read.get("b") && read.get("a") != shared;
+  }
+
+  private static void turns() {
+    Turn left = new Turn();
+    Turn right = new Turn();
+    Turn.User[] users = Stream.generate(Turn.User::new).limit(3).toArray(Turn.User[] ::new);
+    Runnable task = () -> {};
+    assert left.ask(users[0], task) == Turn.Answer.TAKEN;
+    assert left.ask(users[0], task) == Turn.Answer.HAD_IT;
+    assert right.ask(users[2], task) == Turn.Answer.TAKEN;
+    assert left.ask(users[1], null) == Turn.Answer.REFUSED;
+    assert left.ask(users[1], task) == Turn.Answer.QUEUED;
+    assert left.ask(users[2], task) == Turn.Answer.QUEUED;
+    assert right.ask(users[0], task) == Turn.Answer.REFUSED : "a circle of owners";
+    assert right.ask(users[1], task) == Turn.Answer.REFUSED : "a circle once the turn passes on";
+    assert left.passOn() == users[1];
+    assert left.ask(users[1], task) == Turn.Answer.QUEUED : "no task overtakes one that waited";
+    assert left.collect().size() == 2 && left.isHeldBy(users[1]);
+    assert left.passOn() == users[2] && left.collect().size() == 1;
+    assert left.passOn() == null && left.isFree();
+  }
+
+  private static Fields fieldsOf(ChannelHandler handler) {
+    return new Fields("it", handler, List.of());
+  }
+
+  private static void assertRefused(ChannelHandler handler, String field) {
+    try {
+      fieldsOf(handler);
+      throw new AssertionError("nothing was said of " + field);
+    } catch (Refusal refusal) {
+      assert refusal.getMessage().contains(field) : refusal;
+    }
+  }
+
+  private static <T> void assertSetBack(T value, Consumer<T> change) {
+    Keeps handler = new Keeps(value);
+    byte[] before = Stored.write(Map.of("", value));
+    Snapshot snapshot = new Snapshot().add(fieldsOf(handler).kept());
+    assert snapshot.change() == null;
+    change.accept(value);
+    assert "it.value".equals(snapshot.change()) : value;
+    handler.value = null;
+    snapshot.setBack();
+    assert handler.value == value && Arrays.equals(before, Stored.write(Map.of("", value))) : value;
+  }
+
+  private record Pair(String name, Object value) implements Serializable {}
+
+  private static final class Cell implements Serializable {
+    private static final long serialVersionUID = 1;
+    private int count;
+    private Object next;
+  }
+
+  private static final class Final extends ChannelInboundHandlerAdapter {
+    private final Object value;
+
+    Final(Object value) { this.value = value; }
+  }
+
+  private static final class Keeps extends ChannelInboundHandlerAdapter {
+    @Kept private Object value;
+
+    Keeps(Object value) { this.value = value; }
+  }
+
+  @ChannelHandler.Sharable
+  private static final class Shared extends ChannelInboundHandlerAdapter {
+    @Kept private int count;
+  }
+}
