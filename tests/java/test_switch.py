@@ -143,6 +143,7 @@ def test_a_row_from_an_old_copy_of_the_store_is_left_to_an_operator(rig):
     site.switch.kill()
     shutil.rmtree(rig.dir / "store-0")
     (rig.dir / "copy").rename(rig.dir / "store-0")
+    (rig.dir / "store-0/accept-loss").touch()
     site.start()
     wait_for(site.switch, "reconcile by hand: 00000007 000001")
 
