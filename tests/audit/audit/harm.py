@@ -95,8 +95,12 @@ def fork_store(faults: Faults) -> None:
     restore_store(faults, copied, drop_state=faults.rng.random() < 0.3, forked=True)
 
 
+def mirror_of(faults: Faults, path: Path) -> Path:
+    return faults.world.store / "mirror" / path.relative_to(faults.world.store)
+
+
 def flip_bits_in(faults: Faults, path: Path) -> Iterator[tuple[int, int]]:
-    """Yields the store id and sequence number of each batch that it damages."""
+    """Yields the store id and sequence number of each batch that it damages, in both copies."""
     rng = faults.rng
     with path.open("r+b") as log:
         data = log.read()
@@ -106,6 +110,8 @@ def flip_bits_in(faults: Faults, path: Path) -> Iterator[tuple[int, int]]:
             log.seek(at)
             log.write(bytes([data[at] ^ 1 << rng.randrange(8)]))
             yield struct.unpack_from("<QQ", data, head + 16)
+    if mirror_of(faults, path).exists():
+        shutil.copyfile(path, mirror_of(faults, path))
 
 
 def flip_bits(faults: Faults) -> None:
@@ -123,6 +129,7 @@ def lose_store(faults: Faults) -> None:
         identity = faults.rng.choice(sorted(faults.world.store.glob("store-*/identity")))
         span["store"], = struct.unpack_from("<Q", identity.read_bytes(), 16)
         shutil.rmtree(identity.parent)
+        shutil.rmtree(mirror_of(faults, identity.parent), ignore_errors=True)
         accept_loss(faults)
 
 
