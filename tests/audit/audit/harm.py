@@ -95,12 +95,8 @@ def fork_store(faults: Faults) -> None:
     restore_store(faults, copied, drop_state=faults.rng.random() < 0.3, forked=True)
 
 
-def mirror_of(faults: Faults, path: Path) -> Path:
-    return faults.world.store / "mirror" / path.relative_to(faults.world.store)
-
-
 def flip_bits_in(faults: Faults, path: Path) -> Iterator[tuple[int, int]]:
-    """Yields the store id and sequence number of each batch that it damages, in both copies."""
+    """Yields the store id and sequence number of each batch that it damages."""
     rng = faults.rng
     with path.open("r+b") as log:
         data = log.read()
@@ -110,8 +106,7 @@ def flip_bits_in(faults: Faults, path: Path) -> Iterator[tuple[int, int]]:
             log.seek(at)
             log.write(bytes([data[at] ^ 1 << rng.randrange(8)]))
             yield struct.unpack_from("<QQ", data, head + 16)
-    if mirror_of(faults, path).exists():
-        shutil.copyfile(path, mirror_of(faults, path))
+    shutil.rmtree(path.parent / "mirror", ignore_errors=True)  # It would repair them all.
 
 
 def flip_bits(faults: Faults) -> None:
@@ -129,7 +124,6 @@ def lose_store(faults: Faults) -> None:
         identity = faults.rng.choice(sorted(faults.world.store.glob("store-*/identity")))
         span["store"], = struct.unpack_from("<Q", identity.read_bytes(), 16)
         shutil.rmtree(identity.parent)
-        shutil.rmtree(mirror_of(faults, identity.parent), ignore_errors=True)
         accept_loss(faults)
 
 
