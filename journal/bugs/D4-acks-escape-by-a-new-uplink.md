@@ -1,6 +1,10 @@
 # D4. ACKs escaped by a new uplink, and the next daemon reset nothing
 
-Status: partly fixed
+Status: fixed
+
+Since 0.5.0 a protected socket sees [shifted numbers](../shifted-numbers.md), so its ACK acknowledges nothing wherever it goes.
+`tests/hosts/test_bypass.py` waits until such an ACK has escaped, and then checks the wire and the peer's send queue. The rest of this
+page tells of the guards that came first. They remain, since they also stop an escaped RST.
 
 An independent test of the daemon and the host, by a model that had not written them, found it. With the
 daemon down, the ruleset was flushed and a new uplink took the route, while input still came by the old
@@ -35,7 +39,7 @@ list of interfaces, and that connections which are served unprotected pass.
 It costs one lookup in a map for each packet that the gateway's group sends, and one system call in the
 daemon for each socket that it protects. Neither was measured.
 
-## What is left
+## What the guard left
 
 - A gateway gets no guard if the daemon cannot reach its group, as from another container or with version 1
   of control groups. Nor does it if both are in one group, and in a network namespace that is not the first.
@@ -43,10 +47,7 @@ daemon for each socket that it protects. Neither was measured.
 - Input that comes with a handshake's last ACK can be acknowledged by an interface that `interfaces` leaves
   out, if the route has moved there since the SYN-ACK.
 
-The first is shown by `test_nothing_uncommitted_is_acknowledged_by_a_new_uplink` in `tests/known`, which is
-expected to fail.
-
-## Why the rest is not fixed
+## Why no guard closes the rest
 
 The application reads from the socket before it commits, so the socket's RCV.NXT is ahead of the commit point,
 and any segment of its own says so. Nothing on the input side can undo that. A guard must therefore stand
@@ -65,7 +66,7 @@ That leaves what the control group could still do, all judged by reading:
   before the filter can see it. If the guard refused all such sockets the uncovered interface, plain connections
   would stall with no fault. If the filter cut that input off, a peer whose bare ACK was lost would wait a time-out more.
 
-So no guard that we know of closes these. The last design below might, and is the one fix that is still untried.
+So no guard that we know of closes these. The last design below does.
 
 ## What failed
 
@@ -92,4 +93,4 @@ that the filter raises would still reach a peer on the link.
 
 One cure would need nothing of the host: the filter could shift both sides' sequence numbers from the first
 SYN on, so that no peer would accept a socket's own. It changes every handshake, SYN cookies and the rebuild
-of a lost table, and could not cover sessions that are open at the upgrade. It was not built.
+of a lost table, and could not cover sessions that are open at the upgrade. Half of it, the shift of the peer's numbers, became the fix.

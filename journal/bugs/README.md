@@ -79,7 +79,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
 - [B12](B12-netty-rejected-task.md). A task that a full pool refused kept its step open for ever
 - [D2](D2-container-takes-the-hosts-tables.md). A container's daemon took over the host's tables
-- [D4](D4-acks-escape-by-a-new-uplink.md). ACKs escaped by a new uplink, and the next daemon reset nothing
 - [G9](G9-synproxy.md). Under SYNPROXY, sessions showed as protected and none resumed
 - [G11](G11-many-interfaces-outlast-the-watchdog.md). A resize on a host with 400 interfaces outlasted the watchdog
 - [H3](H3-old-copy-costs-ended-sessions.md). After one start on an old copy, no copy handles the sessions that ended by themselves
@@ -168,6 +167,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [C10](C10-judged-poison-not-reset.md). A session that was judged `crashes_application` got no RST if its row was then deleted
 - [D1](D1-served-where-nothing-listens.md). A gateway served addresses and ports on which it did not listen
 - [D3](D3-stale-interface-in-a-splice.md). Idle sessions could not be resumed once their interface had changed
+- [D4](D4-acks-escape-by-a-new-uplink.md). ACKs escaped by a new uplink, and the next daemon reset nothing
 - [D5](D5-one-port-two-services.md). With two services on one port, a gateway joined the wrong one
 - [D6](D6-later-nft-set-crashes-the-daemon.md). Another program's nftables set crashed the daemon, and no new daemon started
 - [D7](D7-reload-cuts-sessions-off.md). An accepted reload cut open sessions off

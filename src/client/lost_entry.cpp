@@ -18,8 +18,15 @@ struct Headers {
   }
 };
 
+// What the filter wrote on the SYN that opened a socket.
+struct Opened {
+  bool is_protected;
+  bool is_shifted;
+  protocol::Seq peer_isn;  // As on the wire.
+};
+
 // Nothing if the socket cannot say.
-std::optional<bool> opened_protected(int socket) {
+std::optional<Opened> how_opened(int socket) {
   const Headers syn{take_syn(socket)};
   protocol::IpPacket ip{};
   protocol::TcpHeader tcp{};
@@ -27,7 +34,10 @@ std::optional<bool> opened_protected(int socket) {
       !syn.read(ip.transport_at, &tcp, protocol::kMinTcpBytes)) {
     return std::nullopt;
   }
-  return protocol::swap(tcp.ack) == protocol::kProtectedSyn;
+  const bool is_protected = protocol::swap(tcp.ack) == protocol::kProtectedSyn;
+  const bool is_shifted = is_protected && protocol::swap(tcp.urgent) == protocol::kShiftedSyn;
+  return Opened{is_protected, is_shifted,
+                protocol::Seq{protocol::swap(tcp.seq)} + protocol::peer_shift(is_shifted)};
 }
 
 // The filter reads the socket without its lock, so an answer counts only if no input arrived
@@ -47,28 +57,40 @@ std::optional<control::DetailedCall> ask_again(control::CallSocket& calls, int s
 
 }  // namespace
 
+bool has_lost_shift(const control::DetailedCall& adoption) {
+  return adoption.call.status == protocol::Status::ok && adoption.detail.splice.shifted != 0 &&
+         !has_flag(adoption.call, protocol::kShiftKept);
+}
+
 void adopt_unclaimed(control::CallSocket& calls, int socket, const control::DetailedCall& claim) {
   const auto answer = ask_again(calls, socket, claim);
   const auto agreed = agreed_options(socket);
   if (!answer || !agreed) return;
   const bool chosen = (answer->call.flags & protocol::kUnprotected) == 0;
-  const std::optional<bool> was_protected = opened_protected(socket);
+  const std::optional<Opened> opened = how_opened(socket);
   SessionState state{.fd = socket,
                      .flow = claim.call.flow,
                      .facts = answer->detail.facts,
                      .splice = {.cookie = claim.detail.splice.cookie, .scale = agreed->local_scale},
-                     .is_protected = chosen && was_protected.value_or(true),
+                     .is_protected = chosen,
                      .sent_syn = agreed->outbound};
   state.facts.id = random_id();
   state.facts.agreed = *agreed;
+  if (opened) {
+    // A shifted socket cannot do without the filter.
+    state.is_protected = opened->is_shifted || (chosen && opened->is_protected);
+    state.splice.shifted = opened->is_shifted ? 1 : 0;
+    state.facts.table_id = first_table(state.facts);
+    state.facts.peer_isn = opened->peer_isn;
+  }
   auto adoption = state.adoption();
   if (!adoption || adoption->detail.sent != 0) return;
   // Input that was acknowledged at once would never come again after a crash.
-  const bool in_doubt = chosen && !was_protected.has_value() && adoption->detail.received != 0;
+  const bool in_doubt = chosen && !opened && adoption->detail.received != 0;
   calls.call(protocol::Op::adopt, std::span(&*adoption, 1));
   protocol::Call abort = state.call();
   abort.reason = protocol::Reason::aborted;
-  if (in_doubt) calls.call_one(protocol::Op::abort, abort);
+  if (in_doubt || has_lost_shift(*adoption)) calls.call_one(protocol::Op::abort, abort);
 }
 
 }  // namespace holdfast::client

@@ -10,4 +10,7 @@ namespace holdfast::client {
 // Makes the entry for a socket whose `claim` was not found. Claim it again then.
 void adopt_unclaimed(control::CallSocket& calls, int socket, const control::DetailedCall& claim);
 
+// Whether a filter older than 0.5.0 has adopted a shifted socket, to which it can deliver nothing.
+bool has_lost_shift(const control::DetailedCall& adoption);
+
 }  // namespace holdfast::client

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/lost_entry.hpp"
 #include "control/convert.hpp"
 
 namespace holdfast::client {
@@ -272,7 +273,10 @@ bool Shim::adopt(std::span<SessionState* const> sessions, std::span<Call> result
     adoptions.push_back(*adoption);
   }
   const bool answered = calls_.call(Op::adopt, std::span(adoptions)) == Status::ok;
-  for (std::size_t i = 0; i < asked.size(); ++i) results[asked[i]] = adoptions[i].call;
+  for (std::size_t i = 0; i < asked.size(); ++i) {
+    results[asked[i]] = adoptions[i].call;
+    if (has_lost_shift(adoptions[i])) results[asked[i]].status = Status::held;  // As it will be.
+  }
   for (const control::DetailedCall& adoption : adoptions) tender_.add(adoption.call);
   if (!answered) return false;
   // The socket's next read fails, which is how the application finds out.

@@ -1,6 +1,7 @@
 // Follows first handshakes, and makes a session of each one that completes.
 #pragma once
 
+#include "filter/diverted.hpp"
 #include "filter/room.hpp"
 
 namespace holdfast::filter {
@@ -11,6 +12,13 @@ HOLDFAST_INLINE bool is_chosen(const Scratch& x, u32 index, bool outbound) {
   const Subnet peer = host_subnet(index, x.flow.peer);
   return !service.drain &&
          (outbound || !service.canary || kernel::find<u8>(&hf_canaries, peer) != nullptr);
+}
+
+// For a handshake whose opening has gone with a table: whether its SYN would be shifted now.
+HOLDFAST_STEP int hf_was_shifted(Packet* packet, u32 service) {
+  return is_chosen(scratch(), service, false) && hf_find_socket(packet, 1) == (kListener | kMarked)
+             ? 1
+             : 0;
 }
 
 // Notes the first SYN, ours or theirs, and makes Scratch::segment what the other end is to get.
@@ -32,34 +40,48 @@ HOLDFAST_STEP int hf_note_syn(Packet* packet, u32 service, int outbound) {
   } else {
     opening.theirs = x.segment;
     opening.theirs_at = x.world.now;
+    opening.arrives_by = packet->ifindex;
   }
   // The kernel answers a repeated SYN from what the first one said.
   const Opening* known = kernel::find<Opening>(&hf_openings, x.flow);
   const bool repeated = known != nullptr && !opening.outbound && !known->outbound &&
-                        known->theirs.seq == x.segment.seq && known->ours_at != 0;
-  if (!repeated && !kernel::put(&hf_openings, x.flow, &opening, BPF_ANY)) return 0;
-  if (!opening.outbound) {
-    x.segment.ack = {(repeated ? known->protect : opening.protect) ? kProtectedSyn : 0};
-  }
-  return 1;
+                        known->theirs.seq == x.segment.seq &&
+                        (known->ours_at != 0 || known->diverted);
+  if (repeated) opening.protect = known->protect;
+  opening.shifted = repeated ? known->shifted : opening.protect;
+  return repeated || kernel::put(&hf_openings, x.flow, &opening, BPF_ANY) ? 1 : 0;
 }
 
-// The same, and restricts the options in the packet.
+// REQUIRES: the packet has the header in Scratch::rewritten.
+HOLDFAST_INLINE bool stamp_as_shifted(Packet* packet, const Scratch& x) {
+  u32 was = x.rewritten.urgent;
+  u32 is = swap(kShiftedSyn);
+  const u32 at = x.ip.transport_at;
+  return kernel::store(packet, at + __builtin_offsetof(TcpHeader, urgent), &is, sizeof(u16)) &&
+         kernel::add_to_checksum(packet, at + kChecksumAt, kernel::sum(&was, 4, &is, 4, 0));
+}
+
+// The same, and writes that to the packet.
 HOLDFAST_STEP int hf_open(Packet* packet, u32 service, int outbound) {
   if (hf_note_syn(packet, service, outbound) == 0) return 0;
-  const Scratch& x = scratch();
-  if (outbound == 0 && x.opening.protect && prospect_of(service).vacant)
-    prospect_of(service).vacant = false;
+  if (outbound != 0) return hf_rewrite(packet, 0);
+  Scratch& x = scratch();
+  if (x.opening.protect && prospect_of(service).vacant) prospect_of(service).vacant = false;
+  x.segment.ack = {x.opening.protect ? kProtectedSyn : 0};
+  x.segment.seq = x.segment.seq - peer_shift(x.opening.shifted);
   // Some listeners would acknowledge data on a SYN even without Fast Open. The peer sends it again.
-  return x.segment.length != 0 && outbound == 0 ? hf_replace(packet, 0) : hf_rewrite(packet, 0);
+  const bool written = x.segment.length == 0
+                           ? hf_rewrite(packet, 0) != 0
+                           : hf_replace(packet, 0) != 0 && hf_read_ip(packet, x.link_bytes) != 0;
+  return written && (!x.opening.shifted || stamp_as_shifted(packet, x)) ? 1 : 0;
 }
 
 // Notes our SYN-ACK. It acknowledges the SYN and nothing more, because Fast Open was stripped.
 HOLDFAST_INLINE bool note_syn_ack(Packet* packet, Scratch& x) {
   Opening* opening = kernel::find<Opening>(&hf_openings, x.flow);
-  if (opening == nullptr || opening->outbound || !(x.segment.ack == opening->theirs.seq + 1)) {
-    return false;
-  }
+  if (opening == nullptr || opening->outbound) return false;
+  x.segment.ack = x.segment.ack + peer_shift(opening->shifted);
+  if (!(x.segment.ack == opening->theirs.seq + 1)) return false;
   if (opening->ours_at != 0 && !(opening->ours.seq == x.segment.seq)) {
     // A successor's listener answers a repeated SYN, and the peer may have the first answer by now.
     // So that one stands. Its ACK will find no socket, and reach the successor as an orphan.
@@ -71,7 +93,7 @@ HOLDFAST_INLINE bool note_syn_ack(Packet* packet, Scratch& x) {
   opening->ours_at = x.world.now;
   u32& least = least_mss_of(opening->service);
   if (x.segment.mss != 0 && (least == 0 || x.segment.mss < least)) least = x.segment.mss;
-  return true;
+  return !opening->shifted || hf_rewrite(packet, 0) != 0;
 }
 
 enum Completion : int { kNotOpening, kStillOpening, kEstablished, kRefused };

@@ -53,7 +53,6 @@ HOLDFAST_STEP int hf_find_socket(Packet* packet, int listeners_only) {
   const u32 mark = settings().mark;
   const u16 peer_port = listeners_only != 0 ? 0 : swap(x.flow.peer_port);
   x.world.socket_exists = x.is_half_open = false;
-  x.world.socket_expects = x.segment.seq;
   bpf_sock* socket = look_up_socket(packet, x, peer_port);
   if (socket == nullptr) return kNoSocket;
   x.world.socket_exists = socket->state != BPF_TCP_LISTEN;

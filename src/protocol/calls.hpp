@@ -65,7 +65,7 @@ enum class Op : u8 {
   adopt,       // Gives a socket that outlived the table its entry again, refilled or not.
                // In: input, facts, sent_bound, received, acked, sent, window, peer_window, ts_now,
                // splice, kInputEnded, kFinReceived, kPaused, kUnprotected, kShutDown, and with that
-               // output_end.
+               // output_end. Out: kShiftKept.
   refill,      // For the daemon alone: makes a held entry from a version record, unless the flow
                // has one. In: facts, input, output_end, kInputEnded, kOutputEnded, ts_now,
                // store_id, ifindex, mark, seq_bands, hop_limit, kFresh, kVersioned.
@@ -88,6 +88,7 @@ enum CallFlag : u16 {
   kUnprotected = 1 << 8,   // The session is plain TCP.
   kFinReceived = 1 << 9,   // Detail::received counts the peer's FIN.
   kPeerWaits = 1 << 10,    // For an ACK, for output or for a window.
+  kShiftKept = 1 << 11,    // The filter has read Link::shifted, which none before 0.5.0 does.
   kIfHeld = 1 << 12,       // Reset it only if it is held. Otherwise: Status::out_of_range.
   kIfLive = 1 << 13,       // The same, only if it is live.
   kTended = 1 << 15,       // The owner has taken the session's timer over from the daemon.
@@ -168,7 +169,8 @@ struct Detail {
     u32 seq_shift;
     u32 ts_shift;  // The wire's TSval minus the socket's (TCP_TIMESTAMP).
     u32 ifindex;
-    u32 scale;
+    u16 scale;
+    u16 shifted;  // As Session::shifted. Earlier releases carry it as a part of `scale`.
   } splice;
 };
 

@@ -29,11 +29,24 @@ struct Agreed {
 
 struct Facts {
   u64 id;
-  u64 table_id;  // The table that saw the handshake.
+  u64 table_id;  // The table that saw the handshake, and perhaps kIsnInDoubt.
   Seq local_isn;
   Seq peer_isn;
   Agreed agreed;
 };
+
+// A bit that no table's id has. The table was lost before anyone had claimed the session, so its
+// Facts::peer_isn is the socket's, which may be shifted (shift.hpp). Only the peer can tell. It is
+// kept there because every release carries that field into tickets and version records.
+constexpr u64 kIsnInDoubt = 1 << 8;
+
+HOLDFAST_INLINE constexpr bool is_isn_in_doubt(const Facts& facts) {
+  return (facts.table_id & kIsnInDoubt) != 0;
+}
+
+HOLDFAST_INLINE constexpr u64 first_table(const Facts& facts) {
+  return facts.table_id & ~kIsnInDoubt;
+}
 
 // A table's id holds a count of the host's tables: its low byte in bits 0 to 7, and its high byte
 // in bits 16 to 23.

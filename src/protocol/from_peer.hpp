@@ -367,6 +367,10 @@ HOLDFAST_INLINE Verdict decide(Session& s, Segment& segment, const World& world,
 
 HOLDFAST_INLINE void from_peer(Session& s, Segment& segment, const World& world, Arrival& arrival) {
   arrival = {};
+  if (is_isn_in_doubt(s.facts) && learn_shift(s, segment) && s.phase == Phase::unprotected) {
+    end(s, Reason::unproven, world);  // Its socket cannot do without the filter.
+  }
+  merge_paths();
   if (s.phase == Phase::unprotected) return;
   if (!s.facts.agreed.timestamps) segment.has_timestamps = false;  // RFC 7323 section 3.2.
   notice_lost_owner(s, world);
@@ -379,6 +383,10 @@ HOLDFAST_INLINE void from_peer(Session& s, Segment& segment, const World& world,
   merge_paths();
   if (arrival.verdict == Verdict::acknowledge) {
     arrival.verdict = peer::answer(s, segment, arrival.incoming.start, world);
+  }
+  merge_paths();
+  if (arrival.verdict == Verdict::pass || arrival.verdict == Verdict::pass_and_answer) {
+    segment.seq = segment.seq - peer_shift(s);
   }
   merge_paths();
   if (arrival.freed.count == 0) arrival.freed = release_chunks(s);

@@ -1,6 +1,7 @@
 // The first handshake, which the kernel makes with the peer while the filter takes notes.
 #pragma once
 
+#include "protocol/shift.hpp"
 #include "protocol/transmit.hpp"
 
 namespace holdfast::protocol {
@@ -12,14 +13,19 @@ struct Opening {
   Millis theirs_at;
   Path path;
   u32 ifindex;
+  u32 arrives_by;  // The interface of their SYN.
   u8 service;
   bool outbound;
   bool protect;
+  bool shifted;   // As Session::shifted.
+  bool diverted;  // The host has given their SYN to something else. See filter/diverted.hpp.
 };
 
 // The ACK field of a SYN that is to be protected, as the kernel gets it. The kernel ignores that
 // field but keeps the header, so the socket still says how it opened when the table is lost.
 constexpr u32 kProtectedSyn = 0x4846'5031;
+// Its urgent pointer, likewise, if its number is shifted.
+constexpr u16 kShiftedSyn = 0x4853;
 
 // Leaves a SYN with only what a splice can carry. The header is written again from the Segment,
 // which drops Fast Open, MPTCP and unknown options. Without Fast Open, data on a SYN is ignored.
@@ -57,7 +63,7 @@ HOLDFAST_INLINE void open_simultaneously(Opening& opening, const Session& tombst
   opening.theirs = syn_ack;
   opening.ours_at = opening.theirs_at = now;
   opening.service = tombstone.service;
-  opening.protect = true;
+  opening.protect = opening.shifted = true;
 }
 
 // REQUIRES: `s` is zero, and the opening has both SYNs.
@@ -87,6 +93,8 @@ HOLDFAST_INLINE void establish(Session& s, const Opening& opening, u64 id, u64 t
   s.born_at = s.changed_at = now;
   s.service = opening.service;
   s.phase = opening.protect ? Phase::live : Phase::unprotected;
+  s.shifted = opening.shifted;
+  note_use_of_shift(s);
   s.ack_requested = opening.outbound;  // The ACK that ends the handshake.
 }
 

@@ -1,6 +1,7 @@
 // Who speaks for our end of a session, and how that changes.
 #pragma once
 
+#include "protocol/shift.hpp"
 #include "protocol/transmit.hpp"
 
 namespace holdfast::protocol {
@@ -20,7 +21,9 @@ enum class PhaseEvent : u8 {
 
 // The table in docs/architecture.md.
 HOLDFAST_INLINE constexpr Phase next(Phase phase, PhaseEvent event) {
-  if (phase == Phase::ended || phase == Phase::unprotected) return phase;
+  if (phase == Phase::ended || (phase == Phase::unprotected && event != PhaseEvent::end)) {
+    return phase;
+  }
   const bool refilled = phase >= Phase::refilled;
   switch (event) {
     case PhaseEvent::socket_lost:
@@ -51,6 +54,7 @@ HOLDFAST_INLINE void on(Session& s, PhaseEvent event, const World& world) {
   if (phase == Phase::held && s.store_id == 0) s.owner = 0;  // Any owner may have it.
   s.phase = phase;
   s.changed_at = world.now;
+  note_use_of_shift(s);
   s.filled_hole = false;
   on(s, TimerEvent::stop);
   on(s, QueueEvent::leave);

@@ -15,7 +15,7 @@ HOLDFAST_INLINE constexpr bool makes_entry(Op op) {
 // Whether such a call has what refill() needs. A session of this very table that has no entry has
 // ended, unless its socket says otherwise.
 HOLDFAST_INLINE Status may_refill(Op op, const Call& call, const Detail& detail, u64 table_id) {
-  const bool was_lost = op == Op::adopt || detail.facts.table_id != table_id;
+  const bool was_lost = op == Op::adopt || first_table(detail.facts) != table_id;
   if (!was_lost || call.id == 0 || detail.facts.id != call.id) return Status::not_found;
   return is_position(call, detail) ? Status::ok : Status::out_of_range;
 }
@@ -27,7 +27,7 @@ HOLDFAST_INLINE void refill(Session& s, u8 service, const Call& call, const Deta
   s.facts = detail.facts;
   s.facts.agreed.local_scale = min(s.facts.agreed.local_scale, kMaxScale);
   s.facts.agreed.peer_scale = min(s.facts.agreed.peer_scale, kMaxScale);
-  const u32 bands = u32{tables_between(s.facts.table_id, world.table_id)} + detail.seq_bands;
+  const u32 bands = u32{tables_between(first_table(s.facts), world.table_id)} + detail.seq_bands;
   s.tables_lost = static_cast<u16>(min<u32>(bands, UINT16_MAX));
   const bool input_ended = has_flag(call, kInputEnded);
   s.in.fin = input_ended ? call.input : kNever;
@@ -132,6 +132,8 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, co
               .scale = link.scale};
   if (socket.ts_now - s.clock.last > 0) s.clock.last = socket.ts_now;
   set_clock(s.clock, socket.ts_now, world.now);
+  // The entry may have learnt of the shift from the peer.
+  s.shifted = (link.shifted != 0 || s.shifted) && !has_flag(call, kUnprotected);
   own(s, who, link.cookie, world);
   on(s, has_flag(call, kUnprotected) ? PhaseEvent::adopt_plain : PhaseEvent::adopt, world);
   s.deadline = 0;

@@ -41,7 +41,8 @@ HOLDFAST_INLINE void describe(const Session& s, Call& call, Detail& detail, Mill
                    .seq_shift = splice.seq_shift,
                    .ts_shift = splice.ts_shift,
                    .ifindex = splice.ifindex,
-                   .scale = splice.scale};
+                   .scale = static_cast<u16>(splice.scale),
+                   .shifted = s.shifted};
 }
 
 HOLDFAST_INLINE Status claim(Session& s, const Claimant& who, const Detail& detail,
@@ -169,6 +170,8 @@ HOLDFAST_INLINE Status arm(Session& s, const Claimant& who, Call& call, Detail& 
   s.splice.output_start = min(s.out.acked, stored.output_end);
   s.paused = has_flag(call, kPaused);
   s.shut_down = false;
+  s.shifted = !is_isn_in_doubt(s.facts);  // That number may be shifted already.
+  note_use_of_shift(s);
   own(s, who, stored.splice.cookie, world);
   if (fresh) s.store_id = 0;  // No application sees it before it is settled.
   on(s, PhaseEvent::arm, world);

@@ -64,8 +64,8 @@ struct World {
   // The kernel's socket on this flow. Needed only for a tick, a RST, the settling of an armed
   // session, and if depends_on_socket().
   bool socket_exists;
-  Seq socket_expects;
-  Credit credit;  // Not needed for a live session that has an open window and is in no queue.
+  Seq socket_expects;  // Its RCV.NXT, in its own numbers.
+  Credit credit;       // Not needed for a live session that has an open window and is in no queue.
 };
 
 // Segments for the peer that a call has made. The last one goes out `1 + repeats` times.

@@ -119,9 +119,9 @@ HOLDFAST_INLINE Status by_owner(Session& s, Op op, const Claimant& who, const Ca
 
 // A socket sends what was deferred as soon as any ACK arrives.
 HOLDFAST_INLINE void prompt_socket(const Session& s, Made& made) {
-  made.prompts = true;
   local::speak_as_peer(s, made.prompt, s.in.socket_rcv_nxt, acked_of_socket(s));
   made.prompt.has_timestamps = false;  // Only the socket's own segments show which it would accept.
+  local::send_prompt(s, made);
 }
 
 HOLDFAST_INLINE Status release(Session& s, const World& world, Made& made) {
@@ -296,6 +296,7 @@ HOLDFAST_INLINE void serve(Session& s, Op op, const Claimant& who, Call& call, D
     call.flags |= kSeqAhead;
     call.seq_bands = last_seq_band(s);
   }
+  if (op == Op::adopt) call.flags |= kShiftKept;
   if (op >= Op::claim && op <= Op::settle) describe(s, call, detail, world.now);
 }
 

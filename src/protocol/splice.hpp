@@ -23,6 +23,11 @@ HOLDFAST_INLINE void speak_as_peer(const Session& s, Segment& segment, Offset po
   segment.tsval = tsval;
 }
 
+HOLDFAST_INLINE void send_prompt(const Session& s, Made& made) {
+  made.prompts = true;
+  made.prompt.seq = made.prompt.seq - peer_shift(s);
+}
+
 // The socket starts where the input copy ends. The library hands over what lies before.
 HOLDFAST_INLINE Offset next_input_start(const Session& s) {
   const Offset durable = min(s.in.committed, s.in.fin);
@@ -96,8 +101,8 @@ HOLDFAST_INLINE Verdict finish_open(const Session& s, Segment& segment) {
 // given the peer's SYN unasked, and its SYN-ACK is such a reply.
 HOLDFAST_INLINE void offer_syn(const Session& s, Made& made, const World& world) {
   if (s.facts.agreed.outbound || !world.socket_exists) return;
-  made.prompts = true;
   make_peers_syn(s, made.prompt, next_input_start(s), true, world.now);
+  send_prompt(s, made);
 }
 
 // Only its SYN-ACK says where the socket's input starts. It may have taken a SYN that was made

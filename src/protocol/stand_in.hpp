@@ -101,9 +101,10 @@ HOLDFAST_INLINE Verdict challenge(Session& s, Millis now, Verdict otherwise) {
 // check_reset().
 HOLDFAST_INLINE Verdict reset(Session& s, Segment& segment, Offset start, const World& world) {
   const bool live = has_socket(s) && world.socket_exists;
+  const Seq expected = world.socket_expects + peer_shift(s);
   if (segment.partial || !is_in_window(s, start, start, 0)) return Verdict::out_of_window;
   if (start != s.in.last_ack_sent) {
-    const bool ends_input = start == s.in.received || (live && segment.seq == world.socket_expects);
+    const bool ends_input = start == s.in.received || (live && segment.seq == expected);
     if (!ends_input || s.reset_checks != 0) return challenge(s, world.now, Verdict::out_of_window);
     s.reset_checks = 1;
     return Verdict::acknowledge;
@@ -116,7 +117,7 @@ HOLDFAST_INLINE Verdict reset(Session& s, Segment& segment, Offset start, const 
     return Verdict::absorb;
   }
   end(s, Reason::reset_by_peer, world);
-  segment.seq = world.socket_expects;
+  segment.seq = expected;
   segment.flags = kRst;
   return live ? Verdict::pass : Verdict::absorb;
 }

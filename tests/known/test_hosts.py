@@ -1,7 +1,5 @@
 """Set-ups of the host, and faults of its daemon, that cost sessions."""
-import contextlib
-
-from harness import PORT, wait_until
+from harness import PORT
 from known import PROMPTLY, exchange_all, known_issue, served
 
 
@@ -34,21 +32,3 @@ def test_sessions_resume_behind_a_syn_proxy(rig):
     gateway.kill()
     rig.start_gateway(workers=1)
     exchange_all(terminals)
-
-
-@known_issue("D4", "ACKs escape by a new uplink if the gateway's control group cannot be guarded",
-             timing=True)
-def test_nothing_uncommitted_is_acknowledged_by_a_new_uplink(rig, stage):
-    talk = stage.open()
-    talk.exchange()
-    stage.daemon.kill()
-    rig.net.host.nft("flush ruleset")
-    rig.net.router.ip(f"link add second up type veth peer eth1 netns {rig.net.host.path}",
-                      "addr add 198.18.3.1/24 dev second")
-    rig.net.host.ip("link set eth1 up", "addr add 198.18.3.2/24 dev eth1",
-                    "route replace default via 198.18.3.1")
-    talk.peer_sends(100)
-    talk.app_reads(100)
-    with contextlib.suppress(AssertionError):
-        wait_until(lambda: talk.trace().acknowledged() > talk.committed, timeout=PROMPTLY)
-    talk.assert_only_commits_acknowledged()

@@ -59,6 +59,7 @@ class Driver {
     Opening opening{.ours_at = 1, .theirs_at = 1, .ifindex = 1, .service = 1, .protect = true};
     opening.ours = segment({any<u32>()}, {});
     opening.theirs = segment({any<u32>()}, {});
+    opening.shifted = !any<bool>();
     establish(s_, opening, 1, 1, world_.now);
   }
 
@@ -128,19 +129,23 @@ class Driver {
     Segment arriving = segment(seq, output_seq(s_, near(s_.out.sent)));
     arriving.partial = any<u8>() == 1;
     const u32 length = arriving.length;
+    const bool has_data = length != 0 && !arriving.has(kRst | kSyn);
     Arrival arrival{};
     from_peer(s_, arriving, world_, arrival);
     require(u64{arrival.copy.skip} + arrival.copy.length <= length);
     if (arrival.copy.length != 0) finish_copy(s_, min<u32>(arrival.copy.length, ~any<u16>()));
     const bool does_both = arrival.verdict == Verdict::pass_and_answer;
-    if (arrival.verdict == Verdict::pass || does_both) check_rewrite(arriving, header_);
+    if (arrival.verdict == Verdict::pass || does_both) {
+      check_rewrite(arriving, header_);
+      require(!has_data || seq - arriving.seq == (s_.shifted ? kPeerShift : 0));
+    }
     if (does_both) to_peer(arrival.answer);
     if (arrival.verdict == Verdict::answer) to_peer(arriving);
   }
 
   void leave() {
     const Seq seq = socket_seq(s_, near(s_.splice.sent));
-    Segment leaving = segment(seq, input_seq(s_, near(s_.in.received)));
+    Segment leaving = segment(seq, input_seq(s_, near(s_.in.received)) - peer_shift(s_));
     if (from_socket(s_, leaving, world_) == Verdict::pass) to_peer(leaving);
   }
 
@@ -157,8 +162,11 @@ class Driver {
     detail.received = near(s_.in.received);
     detail.window = detail.peer_window = any<u16>();
     detail.splice.cookie = any<u8>() % 3;
-    if (makes_entry(op) && any<bool>() &&
-        may_refill(op, entry, detail, ++world_.table_id) == Status::ok) {
+    detail.splice.shifted = any<u8>() % 3;
+    const bool lacks_entry = makes_entry(op) && any<bool>();
+    if (lacks_entry) world_.table_id = table_id_of(count_in(world_.table_id) + 1, 0);
+    if (lacks_entry && any<bool>()) detail.facts.table_id = world_.table_id | kIsnInDoubt;
+    if (lacks_entry && may_refill(op, entry, detail, world_.table_id) == Status::ok) {
       s_ = {};
       refill(s_, 1, entry, detail, world_);
       acknowledged_ = s_.in.last_ack_sent;

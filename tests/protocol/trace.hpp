@@ -45,11 +45,14 @@ class Trace {
  public:
   static constexpr Millis kHoldMs = 60'000;
 
-  explicit Trace(bool claimed = true) {
+  // The first socket is not `shifted` if a release before 0.5.0 has opened it.
+  explicit Trace(bool claimed = true, bool shifted = true)
+      : first_peer_isn_(kPeerIsn - peer_shift(shifted)) {
     Opening opening{.ours = syn(kLocalIsn), .theirs = syn(kPeerIsn)};
     opening.ours_at = opening.theirs_at = world_.now;
     opening.ifindex = opening.service = 1;
     opening.protect = true;
+    opening.shifted = shifted;
     establish(session_, opening, 1, 1, world_.now);
     facts_ = session_.facts;
     detail_.splice.cookie = cookie_;
@@ -83,7 +86,7 @@ class Trace {
   }
 
   std::string socket_sends(const Line& line) {
-    last_ = build(line, socket_isn_, kPeerIsn);
+    last_ = build(line, socket_isn_, sockets_peer_isn_);
     return leave(cookie_);
   }
 
@@ -101,7 +104,7 @@ class Trace {
   }
 
   std::string old_socket_sends(const Line& line) {
-    last_ = build(line, kLocalIsn, kPeerIsn);
+    last_ = build(line, kLocalIsn, first_peer_isn_);
     return leave(kFirstCookie);
   }
 
@@ -140,7 +143,7 @@ class Trace {
     world.cookie = cookie_;
     world.owner_alive = owner_alive;
     const bool taken =
-        commit_with_reply(session_, build(reply, socket_isn_, kPeerIsn), input, world);
+        commit_with_reply(session_, build(reply, socket_isn_, sockets_peer_isn_), input, world);
     check();
     return taken;
   }
@@ -160,6 +163,14 @@ class Trace {
   void lose_table() {
     session_ = {};
     ++world_.table_id;
+  }
+
+  // As if the table had been lost before the claim, so that the facts are the socket's own.
+  void take_facts_from_socket() {
+    lose_table();
+    facts_.table_id = world_.table_id | kIsnInDoubt;
+    facts_.peer_isn = first_peer_isn_;
+    detail_.splice.shifted = 0;
   }
 
   // The daemon's answer to a table loss.
@@ -200,7 +211,10 @@ class Trace {
     present(stored);
     detail_.splice.cookie = ++cookie_;
     std::string refusal = call(Op::arm, stored.input, stored.flags);
-    if (status_ == Status::ok) world_.owner_alive = true;
+    if (status_ == Status::ok) {
+      world_.owner_alive = true;
+      if (!is_isn_in_doubt(session_.facts)) sockets_peer_isn_ = kPeerIsn - kPeerShift;
+    }
     return refusal;
   }
 
@@ -287,7 +301,7 @@ class Trace {
   }
 
   [[nodiscard]] std::string spell(const Segment& segment, bool to_peer) const {
-    const Seq own = (to_peer ? kLocalIsn : kPeerIsn) + 1;
+    const Seq own = (to_peer ? kLocalIsn : sockets_peer_isn_) + 1;
     const Seq other = (to_peer ? kPeerIsn : socket_isn_) + 1;
     std::string words = to_peer ? "peer:" : "socket:";
     if (segment.has(kRst)) {
@@ -320,6 +334,8 @@ class Trace {
   u64 owner_ = 1;
   u64 cookie_ = kFirstCookie;
   Seq socket_isn_ = kLocalIsn;
+  Seq first_peer_isn_;  // As the first socket sees it.
+  Seq sockets_peer_isn_ = first_peer_isn_;
 };
 
 }  // namespace holdfast::protocol

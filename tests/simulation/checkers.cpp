@@ -1,17 +1,28 @@
 #include "checkers.hpp"
 
 namespace holdfast::simulation {
+namespace {
 
-void CommitChecker::on_wire(const Packet& packet, const Tcp& peer) {
-  if (!packet.ack || !peer.is_connected()) return;
+Bytes acknowledged_by(const Packet& packet, const Tcp& peer) {
+  if (!packet.ack || !peer.is_connected()) return 0;
   Bytes highest = peer.send_offset(*packet.ack);
   for (std::size_t i = 0; i < packet.sack_count; ++i) {
     highest = std::max(highest, peer.send_offset(packet.sacks.at(i)[1]));
   }
-  if (highest > committed_) {
+  return highest;
+}
+
+}  // namespace
+
+void CommitChecker::check(const Packet& packet, const Tcp& peer) const {
+  if (const Bytes highest = acknowledged_by(packet, peer); highest > committed_) {
     throw Violation("promise 1: acknowledged {}, but only {} is committed", highest, committed_);
   }
-  acknowledged_ = std::max(acknowledged_, highest);
+}
+
+void CommitChecker::on_wire(const Packet& packet, const Tcp& peer) {
+  check(packet, peer);
+  acknowledged_ = std::max(acknowledged_, acknowledged_by(packet, peer));
 }
 
 void CommitChecker::on_resume(const Position& position, std::optional<Bytes> true_end) const {

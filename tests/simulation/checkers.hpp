@@ -15,6 +15,8 @@ class CommitChecker {
  public:
   void committed(Bytes offset) { committed_ = std::max(committed_, offset); }
   [[nodiscard]] Bytes acknowledged() const { return acknowledged_; }
+  // For a segment that could reach the peer, and for one that does.
+  void check(const Packet& packet, const Tcp& peer) const;
   void on_wire(const Packet& packet, const Tcp& peer);
   void on_resume(const Position& position, std::optional<Bytes> true_end) const;
 

@@ -209,6 +209,7 @@ bool Filter::open_from_peer(Segment& segment) {
   }
   if (!completed) return segment.has(kSyn) && !segment.has(kAck);
   table_->session.emplace();
+  opening.shifted = scenario_.opens_shifted;
   establish(*table_->session, opening, ++last_id_, table_->id, scheduler_.now());
   opening = Table{}.opening;
   return true;
@@ -217,6 +218,7 @@ bool Filter::open_from_peer(Segment& segment) {
 bool Filter::open_from_socket(Segment& segment) {
   Opening& opening = table_->opening;
   if (segment.has(kAck) ? opening.theirs_at == 0 : !table_->is_refilled) return false;
+  if (segment.has(kAck)) segment.ack = segment.ack + peer_shift(scenario_.opens_shifted);
   // The peer may have an earlier listener's answer by now, so that one stands.
   if (segment.has(kAck) && opening.ours_at != 0 && !(opening.ours.seq == segment.seq)) {
     segment = opening.ours;
@@ -266,7 +268,10 @@ void Filter::ingress(const Packet& packet) {
       if (refuses && packet.ack && !packet.rst) hooks_.to_peer(refusal(packet));
       return;
     }
-    if (segment.has(kSyn)) return hooks_.to_kernel(to_packet(segment));
+    if (segment.has(kSyn)) {
+      segment.seq = segment.seq - peer_shift(scenario_.opens_shifted);
+      return hooks_.to_kernel(to_packet(segment));
+    }
   }
   Arrival arrival{};
   from_peer(*table_->session, segment, world(0), arrival);

@@ -23,6 +23,7 @@ Tcp& Host::open_socket(std::uint64_t cookie, bool is_accepted) {
   const bool repeats = cookie_ != 0 && (is_accepted || !filter_.entry());
   Dice& dice = scheduler_.dice();
   cookie_ = cookie;
+  is_spliced_ = !is_accepted && filter_.entry();
   socket_sent_ = 0;
   return socket_.emplace(scheduler_, stack,
                          repeats ? static_cast<std::uint32_t>(dice.next()) : dice.near_wrap());
@@ -44,6 +45,7 @@ void Host::flush() {
     scheduler_.trace("  socket sends {} bytes at {}{}{}{}", packet.data.length, packet.data.origin,
                      packet.syn ? " SYN" : "", packet.fin ? " FIN" : "", packet.rst ? " RST" : "");
     if (!packet.syn) output_sent_ = std::max(output_sent_, packet.data.origin + packet.span());
+    if (scenario_.opens_shifted || is_spliced_) wiring_.could_escape(packet);
     const bool refused = !filter_.egress(packet, cookie_);
     is_blocked = refused && is_new;
     if (is_blocked) {

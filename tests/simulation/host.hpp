@@ -12,6 +12,7 @@ class Host final : private Hooks {
  public:
   struct Wiring {
     std::function<void(const Packet&)> transmit;
+    std::function<void(const Packet&)> could_escape;  // A segment as its socket has sent it.
     std::function<void()> wake_application;
   };
 
@@ -77,6 +78,7 @@ class Host final : private Hooks {
   std::optional<Tcp> socket_;
   std::optional<Record> record_;
   std::uint64_t cookie_ = 0;
+  bool is_spliced_ = false;
   std::uint64_t last_cookie_ = Filter::kDaemon;
   std::uint64_t owner_ = 0;
   Bytes output_sent_ = 0;

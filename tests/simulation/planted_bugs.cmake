@@ -47,6 +47,8 @@ plant(refill_acks_ahead "promise 1" protocol/restore.hpp "(input_ended ? 1 : 0)"
 # Acknowledgments and streams.
 plant(early_ack "promise 1" protocol/from_socket.hpp
   "start, due_ack(s)," "start, max(s.in.socket_rcv_nxt, s.in.committed),")
+plant(unshifted_splice "promise 1" protocol/resume.hpp "!is_isn_in_doubt(s.facts)" "false")
+plant(shift_forgotten "liveness" protocol/restore.hpp "link.shifted != 0" "false")
 plant(reply_commits_all "promise 1" protocol/commit_with_reply.hpp
   "call::commit(s, input," "call::commit(s, readable_end(s),")
 plant(two_committers "calls: a fenced owner" protocol/serve.hpp "!owns || op ==" "op ==")

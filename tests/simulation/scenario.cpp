@@ -113,6 +113,7 @@ Scenario Scenario::draw(std::uint64_t seed) {
   for (Fault& fault : s.faults) {
     if (fault.kind == Kind::freeze && dice.percent(50)) fault.kind = Kind::take_over;
   }
+  s.opens_shifted = dice.percent(80);
   return s;
 }
 

@@ -105,6 +105,7 @@ struct Scenario {
   Time queue_wait = 0;
   bool drops_syns =
       false;  // The host's firewall lets no splice of an inbound session send its SYN.
+  bool opens_shifted = true;  // Otherwise the first socket is from a release before 0.5.0.
   std::vector<Fault> faults;
 };
 

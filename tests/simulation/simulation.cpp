@@ -21,6 +21,8 @@ Simulation::Simulation(Scenario scenario, std::uint64_t seed, bool tracing)
       terminal_(scheduler_, scenario_),
       host_(scheduler_, scenario_,
             {.transmit = [this](const Packet& packet) { transmit_to_peer(packet); },
+             .could_escape =
+                 [this](const Packet& packet) { checkers_.commits.check(packet, terminal_.tcp()); },
              .wake_application = [this] { application_.wake(); }}),
       application_(scheduler_, scenario_, host_, terminal_, checkers_),
       excuses_(scheduler_, scenario_, terminal_.tcp()) {}

@@ -39,6 +39,24 @@ Layout with_setting_renamed(Layout layout, const char* from, const char* to) {
   return layout;
 }
 
+// A daemon older than 0.5.0 would drop Session::shifted, and such a socket would then get no input.
+// The label shows it a `seq_shift` that takes in the next field too. So while any socket is
+// shifted, it finds a value that does not fit and changes nothing.
+constexpr const char* kSeqShift = "session.splice.seq_shift";
+static_assert(offsetof(protocol::Splice, shift_in_use) ==
+              offsetof(protocol::Splice, seq_shift) + sizeof(u32));
+
+Layout to_label(Layout layout) {
+  layout.at("hf_sessions").at(kSeqShift).size += sizeof(u32);
+  return with_setting_renamed(std::move(layout), kMark, kMarkInLabel);
+}
+
+Layout from_label(Layout label) {
+  Fields& entry = label.at("hf_sessions");
+  if (entry.contains("session.splice.shift_in_use")) entry.at(kSeqShift).size -= sizeof(u32);
+  return with_setting_renamed(std::move(label), kMarkInLabel, kMark);
+}
+
 u64 own_build() {
   const auto elf = filter::object();
   return std::hash<std::string_view>()({reinterpret_cast<const char*>(elf.data()), elf.size()});
@@ -143,8 +161,7 @@ Tables Tables::create(const Sizes& sizes, const Tables* predecessor) {
     tables.maps_.emplace(kernel_name(map), duplicate(bpf_map__fd(map)));
   }
   tables.layout_ = own_layout();
-  const std::string text =
-      nlohmann::json(with_setting_renamed(tables.layout_, kMark, kMarkInLabel)).dump();
+  const std::string text = nlohmann::json(to_label(tables.layout_)).dump();
   tables.maps_.emplace(kLayoutMap, make_label(kLayoutMap, text.data(), text.size()));
   if (!predecessor) tables.turn().write(filter::turn_of(tables.generation()));
   return tables;
@@ -161,8 +178,7 @@ Tables Tables::of(const Program& program) {
   std::string text(label.info().value_size, '\0');
   const u32 first = 0;
   label.read(&first, text.data());
-  tables.layout_ =
-      with_setting_renamed(nlohmann::json::parse(text).get<Layout>(), kMarkInLabel, kMark);
+  tables.layout_ = from_label(nlohmann::json::parse(text).get<Layout>());
   return tables;
 }
 

@@ -70,7 +70,7 @@ bool Collector::collect(const Setup& setup) {
     file->for_each([&](u64 slot, u64 id, const std::optional<control::Record>& record) {
       ++taken;
       if (may_return && record && record->state.ended == Reason::none &&
-          record->origin.facts.table_id != settings.table_id) {
+          first_table(record->origin.facts) != settings.table_id) {
         return;
       }
       unmatched.emplace(id, Place{&service, slot});
