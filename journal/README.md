@@ -34,6 +34,7 @@ independent tests by models that had not written the code. The scripts that they
 |---|---|
 | [The daemon's lifetime](daemon-lifetime.md) | Nothing is pinned, and each daemon finds the running filter through its hooks. |
 | [An absent daemon](an-absent-daemon.md) | A hold does not run out while the application is waiting for the daemon. |
+| [Prolonged holds](prolonged-holds.md) | A hold does not run out while an admitted store is being recovered. |
 | [The host's IP layer](host-path.md) | The filter stays on the interfaces, and two guards stop any packet that misses it. |
 | [Shifted numbers](shifted-numbers.md) | A protected socket sees the peer's numbers 2^30 too low, so its own ACK means nothing. |
 | [Older kernels](hooks-on-older-kernels.md) | Where there is no tcx, the filter attaches through clsact. |

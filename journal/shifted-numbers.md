@@ -3,7 +3,7 @@
 ## The problem
 A socket's RCV.NXT is ahead of the commit point, so each of its segments would break promise 1 if the filter did not rewrite
 it. Three guards kept a segment from going round the filter, and each was state of the host that root can remove. With the
-daemon down and the ruleset flushed, a new uplink or a detached hook let 40 of 40 early ACKs out
+daemon down and the ruleset flushed, a new uplink let 40 of 40 early ACKs out
 ([D4](bugs/D4-acks-escape-by-a-new-uplink.md)). The manual had to list that as an exception to the promise.
 
 ## Options

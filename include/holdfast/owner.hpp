@@ -160,6 +160,10 @@ class Owner {
   // have returned from resume(). Repeating it is harmless. Output that a Stream's predecessor had
   // stored and not sent waits for it.
   void finish_recovery();
+  // From the first session that passes its judgement until finish_recovery(), the store's other
+  // sessions outlast their hold time, for up to 15 minutes in all. This makes them do so from
+  // keep_held(true) until keep_held(false) as well. Call it only for a store known to be current.
+  void keep_held(bool keep);
 
   // One number that is kept for the store beside the version records, or zero. A session that has
   // ended has no record to judge a store by. So you can mark the last transaction that deleted a

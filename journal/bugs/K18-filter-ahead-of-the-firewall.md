@@ -1,6 +1,6 @@
 # K18. A peer that the firewall rejects completes its handshake in an outage, and hangs
 
-Status: partly fixed
+Status: fixed
 
 The manual admitted it, and an independent test of permissions and limits, by a model that had not
 written them, reproduced it.
@@ -23,6 +23,7 @@ rule tags a refusal that has none, which the filter then lets through. The tag i
 
 **Cost.** Each packet that the host receives or sends meets one more chain, and leaves it at the first rule.
 
-**What is left.** With `net.ipv4.tcp_reflect_tos`, a connection would keep that DSCP, so the rules are left out and the bug remains. So it does if a rule sets the
-RST's priority.
-`test_a_rejected_peer_is_refused_in_an_outage_on_a_host_that_reflects_the_dscp` in `tests/known/test_peers.py` is expected to fail.
+**Where that fails.** With `net.ipv4.tcp_reflect_tos`, a connection would keep that DSCP, so the rules are left out. A rule may also set the RST's priority. The peer then
+still completes its handshake, and none of its bytes reaches the application. Since 0.5.0 the filter resets it once the host has rejected its replayed SYN for 20 s
+in a row. This differs from the attempt that was undone in two ways. It spares every session that an application has seen, and it outwaits any rejection that is no longer than the promised outage.
+`test_a_rejected_peer_that_got_through_is_reset_unserved_long_before_its_hold_ends` shows it, and `Rejection` in `tests/protocol/splice_test.cpp` shows the limits.

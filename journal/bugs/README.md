@@ -89,7 +89,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K11](K11-aggregator.md). What a Netty handler keeps between messages was lost in a crash
 - [K14](K14-any-certificate-passes.md). Any certificate from a trusted authority passed as a client's
 - [K17](K17-card-data-stays-readable.md). Card data stays readable
-- [K18](K18-filter-ahead-of-the-firewall.md). A peer that the firewall rejects completes its handshake in an outage, and hangs
 - [K21](K21-lwip-aborts-after-table-loss.md). lwIP with assertions aborts after a table loss
 - [K28](K28-truncated-records-sigbus.md). Truncating the file of version records kills the gateway
 - [K29](K29-store-stops-as-a-whole.md). A store could stop as a whole
@@ -208,6 +207,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [F10](F10-bound-sockets-not-found.md). `reset --state unprotected` missed sockets that are bound to an interface
 - [F11](F11-store-copied-over-another.md). Copying a store over another's files erases its waiting records
 - [F12](F12-take-over-of-link-local-sessions.md). A takeover from a frozen gateway did not resume link-local sessions
+- [FL1](FL1-hold-ends-in-a-crash-loop.md). The hold ended while the gateway kept coming back (also FL2 to FL5)
 - [G1](G1-dead-peers-pace-another-service.md). One service's dead terminals held another's recovery to a sixteenth of its rate
 - [G2](G2-resets-without-records-stall-the-sweeper.md). Each reset of a session with no record cost the sweeper 128 reads
 - [G3](G3-log-into-a-stream.md). With standard error closed, log lines went into a peer's stream or the store
@@ -253,6 +253,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K12](K12-remote-wrong-bytes.md). Two remote ways to a wrong byte
 - [K15](K15-another-user-gets-new-connections.md). Another user could bind the port in an outage and get its new connections
 - [K16](K16-clear-store-accepted.md). An encrypted store can be replaced by a clear one
+- [K18](K18-filter-ahead-of-the-firewall.md). A peer that the firewall rejects completes its handshake in an outage, and hangs
 - [K19](K19-easier-to-reset.md). A session is easier to reset blindly than on plain TCP
 - [K20](K20-tls-timing-and-split-alert.md). TLS had no delay against timing attacks, and missed a split alert
 - [K22](K22-lwip-aborts-on-lost-update.md). lwIP with assertions aborts if one window update is lost

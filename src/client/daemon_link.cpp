@@ -239,6 +239,8 @@ void DaemonLink::handle_welcome(control::Message& message) {
   }
   if (active) become(Role::active);
   if (recovered_) recovered_ = post_locked({.kind = Kind::recovered}, false);
+  told_to_hold_.reset();
+  tell_of_hold();
   std::vector<int> sockets;
   for (const auto& [cookie, fd] : listener_fds_) {
     if (has_cookie(fd, cookie) && sockets.size() < control::kMaxDescriptors) sockets.push_back(fd);
@@ -354,6 +356,27 @@ std::shared_ptr<Reply> DaemonLink::declare_listener(int socket, const Address& a
 void DaemonLink::declare_recovered() {
   const std::scoped_lock lock(mutex_);
   recovered_ = post_locked({.kind = Kind::recovered}, false);
+  tell_of_hold();
+}
+
+void DaemonLink::keep_held(bool asked) {
+  const std::scoped_lock lock(mutex_);
+  asked_to_hold_ = asked;
+  is_admitted_ = is_admitted_ || asked;
+  tell_of_hold();
+}
+
+void DaemonLink::note_admitted_session() {
+  const std::scoped_lock lock(mutex_);
+  is_admitted_ = true;
+  tell_of_hold();
+}
+
+// A daemon older than 0.5.0 refuses this, which changes nothing.
+void DaemonLink::tell_of_hold() {
+  const bool holds = asked_to_hold_ || !recovered_;
+  if ((holds && !is_admitted_) || std::exchange(told_to_hold_, holds) == holds) return;
+  post_locked({.kind = Kind::keep_held, .value = holds ? 1U : 0U}, false);
 }
 
 std::shared_ptr<const Reply> DaemonLink::recovered_reply() const {

@@ -89,6 +89,11 @@ class DaemonLink {
   // The daemon sends its offers of outbound sessions before it answers that.
   [[nodiscard]] std::shared_ptr<const Reply> recovered_reply() const;
 
+  // The daemon keeps the store's sessions held while the application asks for that, and from the
+  // first session that passes its judgement until declare_recovered().
+  void keep_held(bool asked);
+  void note_admitted_session();
+
   void take_over(control::Force force);
   void release();
 
@@ -103,6 +108,7 @@ class DaemonLink {
   void handle_welcome(control::Message& message);
   std::error_code take_welcome(control::Message& message);
   std::shared_ptr<Reply> post_listener(std::span<const int> sockets);
+  void tell_of_hold();
   void become(Role role);
   void finish(Reply& reply);
   std::shared_ptr<Reply> post_locked(const Request& request, bool wakes);
@@ -135,6 +141,9 @@ class DaemonLink {
   std::vector<control::Ref> listeners_;        // The latest, which may have been closed since.
   std::map<std::uint64_t, int> listener_fds_;  // By cookie.
   std::shared_ptr<Reply> recovered_;           // Null until that is declared.
+  bool asked_to_hold_ = false;
+  bool is_admitted_ = false;
+  std::optional<bool> told_to_hold_;  // What this connection has last said.
   Clock::time_point next_dial_;
   Clock::time_point next_heartbeat_;
   Clock::time_point waiting_since_;

@@ -351,6 +351,9 @@ std::vector<Judged> judge(Shim& shim, std::span<const ResumeRequest> requests) {
     }
     results.push_back(std::move(each.result));
   }
+  if (std::ranges::any_of(results, [](const Judged& each) { return !each.error; })) {
+    shim.link().note_admitted_session();
+  }
   return results;
 }
 

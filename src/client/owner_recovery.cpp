@@ -70,6 +70,11 @@ void Owner::finish_recovery() {
   impl_->shim->recovery().settle();
 }
 
+void Owner::keep_held(bool keep) {
+  impl_->require_active("keep sessions held");
+  if (impl_->shim) impl_->shim->link().keep_held(keep);
+}
+
 std::uint64_t Owner::store_mark() const {
   impl_->require_active("read the store's mark");
   if (!impl_->shim) return 0;

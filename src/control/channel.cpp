@@ -34,6 +34,7 @@ bool is_well_formed(const Header& header, Bytes body) {
     case Kind::held:
       return body.size() % sizeof(Ref) == 0 && body.size() <= kMaxRefs * sizeof(Ref);
     case Kind::recovered:
+    case Kind::keep_held:
     case Kind::take_over:
     case Kind::release:
     case Kind::activated:

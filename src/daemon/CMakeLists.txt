@@ -45,12 +45,14 @@ add_library(holdfast_daemon STATIC
   owners/addresses.cpp
   owners/client.cpp
   owners/commit_pages.cpp
+  owners/hold_rule.cpp
   owners/nudges.cpp
   owners/owner_files.cpp
   owners/owner_service.cpp
   owners/owners.cpp
   sessions/collector.cpp
   sessions/ended_outages.cpp
+  sessions/expiring_holds.cpp
   sessions/handshakes.cpp
   sessions/history.cpp
   sessions/mark_saver.cpp

@@ -8,6 +8,8 @@ namespace holdfast::protocol {
 
 // The outage that every session is promised to survive.
 constexpr Millis kPromisedOutageMs = 20'000;
+// Long enough for a few of an owner's attempts at a splice, which come at most 2 s apart.
+constexpr Millis kAttemptsMs = 5000;
 
 enum class PhaseEvent : u8 {
   socket_lost,  // The socket or its owner has died.
@@ -48,8 +50,11 @@ HOLDFAST_INLINE void on(Session& s, PhaseEvent event, const World& world) {
   const Phase phase = next(s.phase, event);
   if (phase == s.phase) return;
   // Only a session that was live starts a new hold, so attempts that keep failing do not prolong
-  // it, but see prolong_if_cut_off(). A deadline that an operator has extended stands.
-  if (s.phase == Phase::live) raise(s.deadline, world.now + world.hold_ms);
+  // it, but see prolong_if_cut_off(). A deadline that the daemon has extended stands.
+  if (s.phase == Phase::live) {
+    s.held_at = world.now;
+    raise(s.deadline, world.now + world.hold_ms);
+  }
   if (phase == Phase::ended) s.deadline = world.now + world.hold_ms;
   if (phase == Phase::held && s.store_id == 0) s.owner = 0;  // Any owner may have it.
   s.phase = phase;

@@ -43,7 +43,7 @@ HOLDFAST_INLINE void refill(Session& s, u8 service, const Call& call, const Deta
   bound_lost_wl1(s);
   s.clock.last = detail.ts_now;
   set_clock(s.clock, detail.ts_now, world.now);
-  s.born_at = s.changed_at = s.in.waiting_since = world.now;
+  s.born_at = s.changed_at = s.held_at = s.in.waiting_since = world.now;
   s.deadline = world.now + world.hold_ms;
   s.splice.ifindex = call.ifindex;
   s.path.mark = detail.mark;

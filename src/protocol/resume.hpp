@@ -129,9 +129,6 @@ HOLDFAST_INLINE void take_stored_output(Session& s, const Call& call, const Deta
 // About as long as Linux keeps a connection whose peer does not acknowledge its output.
 constexpr Millis kUnreachableMs = 900'000;
 
-// Attempts come 2 s apart, and a successor needs a few before they prolong anything.
-constexpr Millis kAttemptsMs = 5000;
-
 // The owner tries again, and no SYN of its attempts has got as far as the filter. A probe shows
 // why. If that does not leave by the session's link either, the host has no route to the peer or no
 // next hop, and a RST would get no further. Otherwise the fault is our own end's, and the hold ends

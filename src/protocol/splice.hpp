@@ -105,6 +105,17 @@ HOLDFAST_INLINE void offer_syn(const Session& s, Made& made, const World& world)
   send_prompt(s, made);
 }
 
+// The host has answered the peer's SYN with a RST. If it keeps that up for a connection that no
+// application has seen, the filter has accepted a peer in an outage whom the firewall rejects.
+HOLDFAST_INLINE void note_rejection(Session& s, const World& world) {
+  if (world.now - s.rejected_until > kAttemptsMs || s.rejected_from == 0)
+    s.rejected_from = world.now;
+  s.rejected_until = world.now;
+  if (s.store_id == 0 && world.now - s.rejected_from >= kPromisedOutageMs) {
+    end(s, Reason::hold_expired, world);
+  }
+}
+
 // Only its SYN-ACK says where the socket's input starts. It may have taken a SYN that was made
 // before the copy grew, even one for an earlier socket that waited in a queue of the host's.
 HOLDFAST_INLINE Verdict take_syn_ack(Session& s, Segment& segment, const World& world) {

@@ -74,6 +74,7 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
   }
   resumer_.emplace(context_, std::move(found_), started_, tenure_.handed_over,
                    Server::Impl::of(context_.server).role);
+  context_.owner.keep_held(true);
   upstreams_.emplace(context_);
   resumer_->announce();  // Now that find() and upstream() know every session.
   if (context_.handler.on_start) {
@@ -199,6 +200,7 @@ void Loop::start_accepting() {
 }
 
 void Loop::start_serving() {
+  context_.owner.keep_held(false);
   context_.owner.finish_recovery();
   accept();
   process_owner_events();

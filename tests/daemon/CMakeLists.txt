@@ -2,7 +2,7 @@ include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 
 add_executable(daemon_test config_test.cpp history_test.cpp host_rules_test.cpp layout_test.cpp
                            pacer_test.cpp process_test.cpp table_ids_test.cpp handshakes_test.cpp
-                           record_revocation_test.cpp)
+                           hold_rule_test.cpp record_revocation_test.cpp)
 target_link_libraries(daemon_test PRIVATE holdfast_checkup GTest::gmock_main)
 gtest_discover_tests(daemon_test)
 
@@ -37,6 +37,7 @@ holdfast_add_pytest(JOBS 6 FILES
   test_moves.py
   test_owners.py
   test_ports.py
+  test_prolonged_holds.py
   test_records.py
   test_restart.py
   test_rollout.py

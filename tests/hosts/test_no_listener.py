@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import PuppetError, expect_reset, wait_until
+from harness import PuppetError, Stage, expect_reset, wait_until
 from harness.network import HOST, PORT, TERMINAL, family_of
 from harness.terminal import Terminal
 from hosting import add_chain
@@ -91,6 +91,21 @@ def test_a_peer_that_the_firewall_rejects_is_refused_in_an_outage(rig, address, 
     with pytest.raises(ConnectionRefusedError):
         rig.connect(address, source_port=5555)
     assert check_health(rig, address) == 0
+
+
+def test_a_rejected_peer_that_got_through_is_reset_unserved_long_before_its_hold_ends(rig):
+    """On a host that reflects the DSCP, the filter cannot tell a rule's RST from TCP's."""
+    rig.net.host.sysctl("ipv4.tcp_reflect_tos", 1)
+    add_chain(rig.net.host, "input", "tcp sport 5555 reject with tcp reset")
+    stage = Stage(rig, hold_seconds=3600)
+    talk = stage.open()
+    with stage.outage():
+        rig.wait_status(held=1)
+        rejected = rig.connect(source_port=5555, timeout=60)
+        rejected.sendall(b"let me in")
+    wait_until(lambda: stage.app.try_accept() or rig.status()["held"] == 0, "its end", 60)
+    assert expect_reset(rejected) == b""
+    talk.verify()
 
 
 def test_a_rule_that_rejects_syns_for_a_moment_costs_no_new_session(rig, stage):

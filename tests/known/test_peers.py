@@ -2,9 +2,7 @@
 import socket
 import time
 
-import pytest
-
-from harness import LEGACY, Stage, wait_until
+from harness import LEGACY, wait_until
 from harness.model import ModelPeer
 from known import known_issue
 
@@ -39,16 +37,3 @@ def test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outage(rig, stage):
         time.sleep(5)
     assert talk.peer.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
     talk.verify()
-
-
-@known_issue("K18", "with tcp_reflect_tos, a rejected peer completes its handshake")
-def test_a_rejected_peer_is_refused_in_an_outage_on_a_host_that_reflects_the_dscp(rig):
-    rig.net.host.sysctl("ipv4.tcp_reflect_tos", 1)
-    rig.net.host.nft("table inet site { chain input { type filter hook input priority 0;"
-                     " tcp sport 5555 reject with tcp reset; }; }")
-    stage = Stage(rig)
-    stage.open().exchange()
-    stage.crash()
-    rig.wait_status(held=1)
-    with pytest.raises(ConnectionRefusedError):
-        rig.connect(source_port=5555)

@@ -351,5 +351,34 @@ TEST(Splice, TheLastByteWaitsForAPeerWithTimestampsOnlyIfItHasProbedWithAByte) {
   }
 }
 
+// Attempts at a splice, a second apart, whose SYNs the host rejects.
+void reject_for(Trace& t, Millis span, u16 flags) {
+  for (const Millis end = t.now() + span; t.now() <= end; t.wait(1000)) {
+    t.arm({.flags = flags});
+    t.set_socket_exists(true);
+    t.new_socket_sends_syn();
+    t.host_rejects_syn();
+  }
+}
+
+TEST(Rejection, ResetsAConnectionThatNoApplicationHasSeenAfterTwentySecondsInARow) {
+  Trace t(false);
+  t.kill_application();
+  reject_for(t, 19'000, kFresh);
+  t.wait(10'000);
+  reject_for(t, 19'000, kFresh);
+  EXPECT_EQ(t.session().reason, Reason::none);
+  reject_for(t, 0, kFresh);
+  EXPECT_TRUE(t.tick().starts_with("peer: RST 0"));
+}
+
+TEST(Rejection, LeavesAStoredSessionItsWholeHold) {
+  Trace t;
+  t.kill_application();
+  reject_for(t, 50'000, 0);
+  t.resume({});
+  EXPECT_EQ(t.session().phase, Phase::live);
+}
+
 }  // namespace
 }  // namespace holdfast::protocol

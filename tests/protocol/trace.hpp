@@ -103,6 +103,12 @@ class Trace {
     return socket_sends({.seq = seq, .ack = ack, .flags = kSyn | kAck});
   }
 
+  // A rule of the host's answers the peer's SYN with a RST.
+  void host_rejects_syn() {
+    last_ = {.ack = sockets_peer_isn_ + 1, .flags = kRst | kAck};
+    leave(0);
+  }
+
   std::string old_socket_sends(const Line& line) {
     last_ = build(line, kLocalIsn, first_peer_isn_);
     return leave(kFirstCookie);

@@ -199,6 +199,8 @@ std::size_t StoreMarks::reset_missing(
   return 0;
 }
 
+void Owner::keep_held(bool /*keep*/) {}  // The keeper has no hold time.
+
 // The server calls it once it has judged every stored session, and again once it has resumed them.
 void Owner::finish_recovery() {
   const auto judged = std::exchange(impl_->judged, {});

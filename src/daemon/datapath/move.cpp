@@ -47,6 +47,7 @@ class Column {
     const auto wanted = to.layout().find(record);
     if (old != from.layout().end() && wanted != to.layout().end()) {
       converter_.emplace(old->second, wanted->second);
+      lacks_held_at_ = record == "hf_sessions" && !old->second.contains("session.held_at");
       if (record == "hf_sessions" && is_from_0_2(from)) layout_0_2_ = &old->second;
     } else if (from_size != to_size) {
       fail("{} has changed size, and cannot be converted", record);
@@ -58,6 +59,10 @@ class Column {
     converted_.assign(count * to_size_, {});
     for (std::size_t i = 0; i < count; ++i) {
       (*converter_)(items + i * from_size_, &converted_[i * to_size_]);
+      if (lacks_held_at_) {
+        protocol::Session& s = reinterpret_cast<filter::Entry&>(converted_[i * to_size_]).session;
+        s.held_at = s.changed_at;
+      }
       if (!layout_0_2_) continue;
       convert_0_2_entry(*layout_0_2_, items + i * from_size_,
                         reinterpret_cast<filter::Entry&>(converted_[i * to_size_]));
@@ -70,6 +75,7 @@ class Column {
   u32 to_size_;
   std::optional<Converter> converter_;
   const Fields* layout_0_2_ = nullptr;  // If these are the entries of that release.
+  bool lacks_held_at_ = false;          // These are the entries of a release before 0.5.0.
   std::vector<std::byte> converted_;
 };
 

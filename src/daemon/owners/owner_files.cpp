@@ -17,7 +17,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Standing, {{Standing::fenced, "fenced"},
                                         {Standing::active, "active"},
                                         {Standing::away, "away"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OwnerRecord, cookie, store_id, service, uid, pid,
-                                                started, standing, recovered, first_records_id)
+                                                started, standing, recovered, keeps_held,
+                                                first_records_id)
 
 OwnerFiles::OwnerFiles(std::filesystem::path folder) : folder_(std::move(folder)) {
   make_directory(folder_);

@@ -28,6 +28,7 @@ struct OwnerRecord {
   u64 started = 0;
   Standing standing = Standing::standby;
   bool recovered = false;
+  bool keeps_held = false;  // It is in the middle of a recovery. See hold_rule.hpp.
   // The id of the file of version records that it began with, or zero if that is not known. Nothing
   // shows when it has moved all of them to a later one.
   u64 first_records_id = 0;

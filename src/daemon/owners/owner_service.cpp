@@ -97,6 +97,8 @@ void OwnerService::handle(const control::Message& message) {
       return listens(message);
     case Kind::recovered:
       return recovered();
+    case Kind::keep_held:
+      return owners_.keep_held(*client_, message.value != 0);
     case Kind::take_over:
       require_still_waiting(*client_);
       return owners_.take_over(*client_, static_cast<control::Force>(message.value));

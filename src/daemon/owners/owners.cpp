@@ -19,6 +19,8 @@ bool same_store(const OwnerRecord& a, const OwnerRecord& b) {
   return a.store_id == b.store_id && a.service == b.service;
 }
 
+HoldRule::Store store_of(const OwnerRecord& owner) { return {owner.store_id, owner.service}; }
+
 void hang_up(std::shared_ptr<Client>& client) {
   if (client) shutdown(client->socket.get(), SHUT_RDWR);
   client.reset();
@@ -65,6 +67,9 @@ void Owners::adopt() {
   for (const OwnerRecord& record : files_.load()) {
     add({record, Process(record.pid, record.started), nullptr});
     if (record.standing == Standing::fenced) fenced_with_other_file_.insert(record.cookie);
+    if (record.standing == Standing::active && record.keeps_held) {
+      hold_rule_.begin_recovery(store_of(record));
+    }
   }
   const auto setup = datapath_.setup();
   const Map& callers = (*setup->tables)["hf_callers"];
@@ -141,7 +146,9 @@ void Owners::retire(Owner& owner, Standing standing) {
   // The file first: if the daemon dies in between, the next one finishes the job.
   files_.save(owner);
   (*setup->tables)["hf_callers"].erase(owner.cookie);
-  if (was_active) listeners_.owner_lost(setup->index_of(owner.service));
+  if (!was_active) return;
+  hold_rule_.lose_owner(store_of(owner), now());
+  listeners_.owner_lost(setup->index_of(owner.service));
 }
 
 void Owners::abandon_listeners(Owner& owner) {
@@ -230,6 +237,7 @@ void Owners::forget_if(const std::function<bool(const Owner&)>& is_gone) {
     if (owner.standing != Standing::active) continue;
     datapath_.records().rescue(owner.service, owner.store_id);
     abandon_listeners(owner);
+    hold_rule_.lose_owner(store_of(owner), now());
     listeners_.owner_lost(setup->index_of(owner.service));
     promote_standby(owner);
   }
@@ -394,6 +402,23 @@ void Owners::note_recovered(const Client& client) {
   if (owner.standing != Standing::active) throw Refusal(Errc::standing_by, "not the active owner");
   if (!std::exchange(owner.recovered, true)) files_.save(owner);
   listeners_.taker_ready();
+}
+
+void Owners::keep_held(const Client& client, bool keeps) {
+  const std::lock_guard lock(mutex_);
+  Owner& owner = owner_of(client);
+  if (owner.standing != Standing::active) throw Refusal(Errc::standing_by, "not the active owner");
+  if (keeps) {
+    hold_rule_.begin_recovery(store_of(owner));
+  } else {
+    hold_rule_.finish_recovery(store_of(owner));
+  }
+  if (std::exchange(owner.keeps_held, keeps) != keeps) files_.save(owner);
+}
+
+HoldRule Owners::hold_rule() const {
+  const std::lock_guard lock(mutex_);
+  return hold_rule_;
 }
 
 OwnerRecord Owners::record_of(const Client& client) {

@@ -10,6 +10,7 @@
 #include "daemon/owners/addresses.hpp"
 #include "daemon/owners/client.hpp"
 #include "daemon/owners/commit_pages.hpp"
+#include "daemon/owners/hold_rule.hpp"
 #include "daemon/owners/owner_files.hpp"
 #include "daemon/sys/sockets.hpp"
 
@@ -37,6 +38,8 @@ class Owners {
   // The cookie of a socket with which it may dial an upstream.
   void note_dialler(const Client& client, u64 cookie);
   void note_recovered(const Client& client);
+  void keep_held(const Client& client, bool keeps);
+  [[nodiscard]] HoldRule hold_rule() const;
   // The client's record. Refuses a fenced owner.
   [[nodiscard]] OwnerRecord record_of(const Client& client);
   // Whether its owner was fenced with the only record of it, in a file that the daemon has lost.
@@ -106,6 +109,7 @@ class Owners {
   std::multimap<u64, Owner*> by_store_id_;
   std::vector<ListenerId> abandoned_listeners_;
   std::set<u64> fenced_with_other_file_;  // Their cookies, even after their ends.
+  HoldRule hold_rule_;
   bool stopping_ = false;
   Millis sockets_checked_at_ = 0;
 };

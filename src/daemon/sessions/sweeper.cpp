@@ -184,6 +184,7 @@ void Sweeper::sweep() {
   const Census census = take_census(*setup_->tables, since, [&](const auto& entry, bool alive) {
     const protocol::Session& s = entry.session;
     if (protocol::tick_due(s, alive, time)) due.push_back({.flow = entry.flow, .id = s.facts.id});
+    expiring_.add(entry, time);
     if (protocol::has_timer(s) && !ticker_.follows(s.facts.id))
       ticker_.follow(entry.flow, s.facts.id);
     ended_outages_.add(entry);
@@ -224,6 +225,7 @@ void Sweeper::sweep() {
   write_prospects(*setup_, census, listened, datapath_.tcp_options().switched_off());
   prospects_lock.unlock();
   reader_.pass_on(std::move(survey));
+  expiring_.prolong(owners_.hold_rule(), datapath_);
   ticker_.tick(due);
   std::vector<Call> unwanted = ended_outages_.take_resets(census, listened);
   datapath_.call_widely(protocol::Op::reset, unwanted);

@@ -7,6 +7,7 @@
 
 #include "daemon/owners/nudges.hpp"
 #include "daemon/sessions/ended_outages.hpp"
+#include "daemon/sessions/expiring_holds.hpp"
 #include "daemon/sessions/missed_segments.hpp"
 #include "daemon/sessions/notice_reader.hpp"
 #include "daemon/sessions/orphans.hpp"
@@ -46,6 +47,7 @@ class Sweeper {
 
   std::shared_ptr<const Setup> setup_;
   EndedOutages ended_outages_;
+  ExpiringHolds expiring_;
   MissedSegments missed_{datapath_};
   Ticker ticker_{datapath_};
   NoticeReader reader_{datapath_, nudges_};

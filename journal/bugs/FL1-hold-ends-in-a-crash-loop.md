@@ -1,0 +1,17 @@
+# FL1 to FL5. The hold ended while the gateway kept coming back
+
+Status: fixed
+
+**Found by** a study of the failures that a fleet meets, by a model that had not written the code.
+
+**How it showed.** One request that crashed a steps program cost 14,999 of 15,000 other terminals their sessions, although the program was back
+within 10 s each time (FL1). So did a record that crashed its reader (FL2), a request that hung (FL3), a release that crashed on 5% of requests (FL4), and a
+disk that stalled or failed across a restart (FL5).
+
+**Cause.** Only a splice started a new hold. A replacement that died or hung early never reached most of its sessions.
+
+**Fix.** The daemon [prolongs the holds](../prolonged-holds.md) of a store whose recovery is under way or was cut short.
+
+**Tests.** `tests/daemon/test_prolonged_holds.py` and `tests/daemon/hold_rule_test.cpp`.
+
+**Cost.** The terminals keep their sessions, but still wait for as long as the crashes last, which was 127 s in FL1's case.
