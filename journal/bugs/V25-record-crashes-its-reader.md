@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Crashes were counted for sessions and due rows, but not for records, which are offered in the first turn.
 
-**Fix.** They are counted for the position in the records. After three, the reader waits a minute after each start, as a due row does. The record is never skipped.
+**Fix.** They are counted for the position in the records. After three, the reader waits a minute. Since 0.5.0 the next start tries once more at once, because a mended release got its records a minute late. The record is never skipped.
 
 **Test.** `test_a_record_that_keeps_crashing_its_reader_stops_no_session` in `tests/server/test_blame.py`, which failed without the fix.
 
-**Cost.** The worker still dies once a minute until the program is mended, and the mended one gets its records a minute late.
+**Cost.** The worker still dies once a minute until the program is mended, and once more at each restart.

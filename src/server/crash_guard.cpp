@@ -61,6 +61,12 @@ void CrashGuard::passed(std::uint64_t session, Event event) {
   }
 }
 
+void CrashGuard::allow_one_more_try(std::uint64_t session) {
+  for (Suspect& suspect : notes_.suspects) {
+    if (suspect.session == session) suspect.strikes = client::kStrikesToReset - 1;
+  }
+}
+
 CrashGuard::Verdict CrashGuard::verdict(std::uint64_t session, std::uint64_t input_begin) const {
   std::uint64_t strikes = 0;
   for (const Suspect& suspect : notes_.suspects) {

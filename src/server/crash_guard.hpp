@@ -45,6 +45,8 @@ class CrashGuard {
   }
   // That callback has returned.
   void passed(std::uint64_t session, Event event);
+  // It counts as innocent until its next death.
+  void allow_one_more_try(std::uint64_t session);
   [[nodiscard]] Verdict verdict(const store::SavedSession& session) const {
     return verdict(session.id, session.input.begin());
   }

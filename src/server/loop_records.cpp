@@ -53,13 +53,14 @@ void Loop::read_records() {
 }
 
 bool Loop::reader_must_pause() {
-  const bool pauses =
-      context_.now < context_.started + kPauseForDeadlyRow &&
-      context_.guard.verdict(next_call(store_->records()), 0) != CrashGuard::kInnocent;
-  if (pauses && !std::exchange(told_reader_paused_, true)) {
+  if (context_.now >= context_.started + kPauseForDeadlyRow) return false;
+  const std::uint64_t call = next_call(store_->records());
+  if (context_.guard.verdict(call, 0) != CrashGuard::kInnocent) {
+    told_reader_paused_ = true;
+    context_.guard.allow_one_more_try(call);  // The next start may be a mended release.
     context_.log("on_records keeps taking the process down, and waits a minute");
   }
-  return pauses;
+  return told_reader_paused_;
 }
 
 // The peers have been answered for them, and the store may never be opened again. A successor that

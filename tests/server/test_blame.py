@@ -125,6 +125,8 @@ def test_a_record_that_keeps_crashing_its_reader_stops_no_session(rig):
     client.say("record poison")
     wait_until(lambda: "waits a minute" in bed.process.output(), "the verdict")
     assert client.ask("count") == "2"
+    bed.crash()  # The mended release does not wait.
+    wait_until(lambda: "poison" in bed.records(), "the record")
 
 
 def open_under_a_bad_release(rig):
