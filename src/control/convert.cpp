@@ -36,6 +36,7 @@ Errc errc_of(protocol::Reason reason) {
     case Reason::finished:
       return Errc::finished;
     case Reason::reset_by_peer:
+    case Reason::abandoned:
       return Errc::reset_by_peer;
     case Reason::aborted:
       return Errc::aborted;

@@ -29,11 +29,11 @@ HOLDFAST_LOOP(hf_remove_leftover) {
     if (!gives_way(s)) return;
     stays = s.phase == Phase::ended ? x.world.now < s.deadline : x.world.socket_exists;
     x.spent = !stays;
-    if (x.spent) retire(*entry);
+    if (x.spent) retire(*entry, x);
   });
   if (stays) queue_leftover(x, entry->session.service);
   if (!x.spent) return 0;
-  kernel::erase(&hf_sessions, x.flow);
+  erase_retired(x);
   return ++x.removals < kRemovalsAtOnce ? 0 : 1;
 }
 

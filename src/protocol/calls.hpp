@@ -45,7 +45,10 @@ enum class Op : u8 {
   // For the daemon alone: repeats our last ACK, for a peer whose segment the filter had to drop.
   // One that has aborted answers with its RST again.
   answer,
-  guard,  // For the daemon alone: names a live session's socket to filter/exit_guard.hpp.
+  guard,    // For the daemon alone: names a live session's socket to filter/exit_guard.hpp.
+  owe,      // For the owner: sets Wait::owed_since, even of a session that has ended. In: input,
+            // and kInputEnded once it will read no more.
+  forgive,  // For the daemon alone: clears that, if `input` is still the Wait::debtor.
 
   // Entries are a Call and a Detail. A position is input, output_begin, output_end, kInputEnded
   // and kOutputEnded. A description is id, facts, sent_bound, received, acked, promised_window,
@@ -69,6 +72,12 @@ enum class Op : u8 {
   refill,      // For the daemon alone: makes a held entry from a version record, unless the flow
                // has one. In: facts, input, output_end, kInputEnded, kOutputEnded, ts_now,
                // store_id, ifindex, mark, seq_bands, hop_limit, kFresh, kVersioned.
+
+  // Entries are a Call and a Waiting. These take any session of the caller's service.
+  look = 48,  // Describes the session that has the flow, whatever its id.
+  survey,     // Describes the next inbound session from that peer's address that has input waiting.
+              // In and out: input, which is the place in the roll and starts at zero. Out: flow.
+              // Status::unfinished if it has found none yet, and `not_found` at the end.
 
   // Entries are a Call and kFetchBytes of room.
   fetch = 64,  // Copies what follows `input` in the input copy, as far as splice.input_start.

@@ -66,6 +66,9 @@ HOLDFAST_INLINE constexpr u16 tables_between(u64 earlier_id, u64 later_id) {
   return tables == 0 && earlier_id != later_id ? 1 : tables;
 }
 
+// What a service does about peers that hang up on their uncommitted input. See abandoned.hpp.
+enum class Abandoned : u8 { serve, detect, drop };
+
 // Why a session ended.
 enum class Reason : u8 {
   none,
@@ -82,6 +85,7 @@ enum class Reason : u8 {
   stale_store,  // The store does not have the recorded version, and does not continue it.
   no_record,    // The version record is missing or damaged.
   rebooted,     // The ticket is from an earlier boot of the host.
+  abandoned,    // Its peer closed behind input that no store had, and the service drops such.
 };
 
 static_assert(sizeof(Flow) == 36 && sizeof(Facts) == 32, "padding would reach keys and tickets");

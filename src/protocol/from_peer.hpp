@@ -4,6 +4,7 @@
 #include "protocol/copy.hpp"
 #include "protocol/relearn.hpp"
 #include "protocol/stand_in.hpp"
+#include "protocol/waiting.hpp"
 
 namespace holdfast::protocol {
 
@@ -111,7 +112,7 @@ HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, Millis now, 
     raise(s.in.fragment_bound, max(in.start, s.in.socket_rcv_nxt) + kMaxWindowField);
   }
   if (segment.span() == 0) return;
-  if (s.in.received <= s.in.committed) s.in.waiting_since = now;
+  begin_wait(s, now);
   raise(s.in.received, in.start + (segment.partial ? segment.length : segment.span()));
 }
 

@@ -91,6 +91,7 @@ HOLDFAST_INLINE void establish(Session& s, const Opening& opening, u64 id, u64 t
   set_clock(s.clock, ours.tsval, opening.ours_at);
   hear_tsval(s.clock, theirs, opening.theirs_at);
   s.born_at = s.changed_at = now;
+  s.wait.opened_at = opening.theirs_at != 0 ? opening.theirs_at : now;
   s.service = opening.service;
   s.phase = opening.protect ? Phase::live : Phase::unprotected;
   s.shifted = opening.shifted;

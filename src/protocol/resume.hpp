@@ -1,6 +1,7 @@
 // How an owner comes by a session: by claiming a new one, or by arming and settling a held one.
 #pragma once
 
+#include "protocol/abandoned.hpp"
 #include "protocol/calls.hpp"
 #include "protocol/relearn.hpp"
 
@@ -151,6 +152,11 @@ HOLDFAST_INLINE Status arm(Session& s, const Claimant& who, Call& call, Detail& 
   if (!dry && !may_arm(s, who, call, world)) return Status::not_yours;
   call.reason = objection(s, call, stored);
   if (dry) return call.reason == Reason::none ? Status::ok : Status::ended;
+  if (call.reason == Reason::none && may_be_abandoned(s, call, world)) {
+    if (awaits_fin(s, world, made)) return Status::pending;
+    if (s.in.fin != kNever && world.abandoned == Abandoned::drop) call.reason = Reason::abandoned;
+  }
+  merge_paths();
   if (call.reason != Reason::none) {
     end(s, call.reason, world);
     announce_reset(s, made);

@@ -1,6 +1,7 @@
 // A TCP segment as the protocol sees it, and what the protocol may decide about one.
 #pragma once
 
+#include "protocol/facts.hpp"
 #include "protocol/meter.hpp"
 
 namespace holdfast::protocol {
@@ -60,7 +61,8 @@ struct World {
   Millis called_at;  // When any process last made a call. Needed only for a held session's segment.
   u64 table_id;      // Needed only by refill().
   u64 cookie;        // The socket that sent the segment, or the call.
-  bool owner_alive;  // Session::owner is still registered.
+  Abandoned abandoned;  // The service's option. Needed only by arm().
+  bool owner_alive;     // Session::owner is still registered.
   // The kernel's socket on this flow. Needed only for a tick, a RST, the settling of an armed
   // session, and if depends_on_socket().
   bool socket_exists;

@@ -250,7 +250,7 @@ HOLDFAST_INLINE Status unprotected(Session& s, Op op, const World& world) {
 
 HOLDFAST_INLINE constexpr bool is_daemons(Op op) {
   return (op >= Op::tick && op <= Op::probe) || op == Op::answer || op == Op::guard ||
-         op == Op::refill || op == Op::deposit;
+         op == Op::refill || op == Op::deposit || op == Op::forgive;
 }
 
 // Returns the call's status. `detail` is used only if the call has one.

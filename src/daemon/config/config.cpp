@@ -205,7 +205,7 @@ void refuse_overlap(const Section& section, const ServiceConfig& a, const Servic
 ServiceConfig read_service(const toml::table& table, const std::vector<ServiceConfig>& earlier,
                            UnknownUsers users) {
   const Section section(table, {"name", "port", "address", "user", "hold_seconds", "sack", "drain",
-                                "canary", "unprotectable", "upstreams"});
+                                "canary", "unprotectable", "upstreams", "abandoned"});
   ServiceConfig service;
   if (!section.has("name")) section.refuse("name", "every service needs one");
   section.text("name", service.name, parse_name);
@@ -215,6 +215,12 @@ ServiceConfig read_service(const toml::table& table, const std::vector<ServiceCo
   section.integer("hold_seconds", service.hold_seconds, 1, kMaxHoldSeconds);
   section.flag("sack", service.sack);
   section.flag("drain", service.drain);
+  section.text("abandoned", service.abandoned, [](const std::string& choice) {
+    if (choice == "serve") return protocol::Abandoned::serve;
+    if (choice == "detect") return protocol::Abandoned::detect;
+    require(choice == "drop", R"(choose "serve", "detect" or "drop")");
+    return protocol::Abandoned::drop;
+  });
   section.list("canary", service.canary, kMaxCanaries, Subnet::parse);
   section.text("unprotectable", service.serve_unprotectable, [](const std::string& choice) {
     require(choice == "refuse" || choice == "serve", R"(choose "refuse" or "serve")");

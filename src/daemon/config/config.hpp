@@ -34,6 +34,11 @@ struct ServiceConfig {
   bool sack = true;
   bool drain = false;
   bool serve_unprotectable = false;
+  // `detect` finds out which terminals hung up in an outage, and `drop` also discards their last
+  // input. Both are off because each waiting session then resumes a round trip later, unpaced, and
+  // a terminal that half-closes looks the same. Use them if a late request is worse than a slow
+  // recovery. See journal/order-of-connections.md.
+  protocol::Abandoned abandoned = protocol::Abandoned::serve;
   std::optional<std::vector<Subnet>> canary;
   std::vector<Address> upstreams;
 

@@ -4,6 +4,7 @@
 
 #include <future>
 #include <mutex>
+#include <numeric>
 
 #include "daemon/datapath/upgrade.hpp"
 
@@ -37,6 +38,9 @@ class Lease {
   u64 word_ = filter::turn_of(generation_);
 };
 
+// It may change the values, which are not yet written.
+using ValuesVisitor = std::function<void(std::byte* converted, u32 count)>;
+
 // Converts packed arrays of one map's keys or values.
 class Column {
  public:
@@ -54,7 +58,7 @@ class Column {
     }
   }
 
-  const std::byte* convert(const std::byte* items, std::size_t count) {
+  const std::byte* convert(const std::byte* items, u32 count, const ValuesVisitor& visit = {}) {
     if (!converter_) return items;
     converted_.assign(count * to_size_, {});
     for (std::size_t i = 0; i < count; ++i) {
@@ -67,6 +71,7 @@ class Column {
       convert_0_2_entry(*layout_0_2_, items + i * from_size_,
                         reinterpret_cast<filter::Entry&>(converted_[i * to_size_]));
     }
+    if (visit) visit(converted_.data(), count);
     return converted_.data();
   }
 
@@ -79,8 +84,6 @@ class Column {
   std::vector<std::byte> converted_;
 };
 
-using ValuesVisitor = std::function<void(const std::byte* converted, u32 count)>;
-
 void copy_map(const Tables& from, const Tables& to, const std::string& name, Lease& lease,
               const ValuesVisitor& visit = {}) {
   const Map& source = from[name];
@@ -90,9 +93,8 @@ void copy_map(const Tables& from, const Tables& to, const std::string& name, Lea
   try {
     source.scan([&](const std::byte* old_keys, const std::byte* old_values, u32 count) {
       lease.renew();
-      const std::byte* const converted = values.convert(old_values, count);
+      const std::byte* const converted = values.convert(old_values, count, visit);
       target.write_batch(keys.convert(old_keys, count), converted, count);
-      if (visit) visit(converted, count);
     });
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::argument_list_too_long) throw;
@@ -101,14 +103,54 @@ void copy_map(const Tables& from, const Tables& to, const std::string& name, Lea
   }
 }
 
+// Tables from before release 0.5.0 have no roll.
+class NewRoll {
+ public:
+  void add(filter::Entry& entry) {
+    protocol::Session& s = entry.session;
+    const u32 page = filter::page_of(entry.flow.peer);
+    s.wait = {.opened_at = s.born_at, .began_at = s.in.waiting_since};
+    s.line = ++pages_[page].last;
+    keys_.push_back({page, s.line});
+    lines_.push_back({.flow = entry.flow});
+  }
+
+  void write_lines(const Tables& to) {
+    write(to["hf_roll"], std::exchange(keys_, {}), std::exchange(lines_, {}));
+  }
+
+  void write_pages(const Tables& to) const {
+    std::vector<u32> indexes(pages_.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    write(to["hf_roll_pages"], indexes, pages_);
+  }
+
+ private:
+  static void write(const Map& map, const auto& keys, const auto& values) {
+    if (keys.empty()) return;
+    map.write_batch(std::as_bytes(std::span(keys)).data(), std::as_bytes(std::span(values)).data(),
+                    keys.size());
+  }
+
+  std::vector<filter::RollPage> pages_{filter::kRollPages};
+  std::vector<filter::LineKey> keys_;
+  std::vector<filter::Line> lines_;
+};
+
 void copy_sessions(const Tables& from, const Tables& to, Lease& lease) {
   std::map<u32, protocol::i64> inbound;
-  copy_map(from, to, "hf_sessions", lease, [&](const std::byte* values, u32 count) {
-    for (const auto& entry : std::span(reinterpret_cast<const filter::Entry*>(values), count)) {
+  std::optional<NewRoll> roll;
+  if (!from.has("hf_roll")) roll.emplace();
+  copy_map(from, to, "hf_sessions", lease, [&](std::byte* values, u32 count) {
+    for (auto& entry : std::span(reinterpret_cast<filter::Entry*>(values), count)) {
       const protocol::Session& s = entry.session;
-      if (!filter::is_leftover(s.phase) && !s.facts.agreed.outbound) ++inbound[s.service];
+      if (filter::is_leftover(s.phase) || s.facts.agreed.outbound) continue;
+      ++inbound[s.service];
+      if (roll) roll->add(entry);
     }
+    if (roll) roll->write_lines(to);
   });
+  if (roll) roll->write_pages(to);
   for (const auto& [service, count] : inbound) to["hf_inbound"].put(service, count);
 }
 
@@ -160,6 +202,9 @@ void move_sessions(const Tables& from, const Tables& to) {
         copy_map(from, to, name, lease);
       }
       if (from.layout().contains("hf_copies")) copy_map(from, to, "hf_copies", lease);
+      for (const char* name : {"hf_roll", "hf_roll_pages"}) {
+        if (from.has(name)) copy_map(from, to, name, lease);
+      }
       copy_slots(from, to, lease);
       copy_counters(from, to);
     });

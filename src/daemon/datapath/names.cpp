@@ -9,7 +9,7 @@ const char* name_of(Reason reason) {
                                      "aborted",      "reset_by_operator", "hold_expired",
                                      "input_behind", "input_ahead",       "output_missing",
                                      "unproven",     "filter_bypassed",   "stale_store",
-                                     "no_record",    "rebooted"};
+                                     "no_record",    "rebooted",          "abandoned"};
   static_assert(kNames.size() == kReasonCount);
   const auto index = static_cast<std::size_t>(reason);
   return index < kNames.size() ? kNames[index] : "unknown";

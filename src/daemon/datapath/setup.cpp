@@ -62,7 +62,8 @@ filter::Service record_of(const ServiceConfig& service) {
                          .drain = service.drain,
                          .canary = service.canary.has_value(),
                          .serve_unprotectable = service.serve_unprotectable,
-                         .uid = service.uid};
+                         .uid = service.uid,
+                         .abandoned = service.abandoned};
   service.name.copy(record.name, sizeof record.name - 1);
   return record;
 }

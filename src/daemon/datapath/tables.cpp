@@ -85,6 +85,7 @@ std::map<std::string, u32> entries_for(const Sizes& sizes) {
   const u32 chunks = sizes.input_copy_mib * (kMib / filter::kChunkBytes);
   return {{"hf_sessions", sizes.sessions},
           {"hf_leftovers", sizes.sessions},
+          {"hf_roll", sizes.sessions},
           {"hf_openings", sizes.handshakes},
           {"hf_chunks", chunks},
           // A small map of this kind loses entries early, since each CPU sets some aside.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "control/convert.hpp"
+#include "daemon/sessions/lapsed_debts.hpp"
 #include "daemon/sys/log.hpp"
 #include "protocol/tick.hpp"
 
@@ -36,6 +37,17 @@ bool is_reset(Reason reason) { return reason != Reason::none && reason != Reason
 // To look for a record that is not there takes 128 reads. The collector frees any that this misses.
 bool may_have_record(u64 store_id, Reason reason) {
   return store_id != 0 && reason != Reason::rebooted;
+}
+
+filter::Notice notice_of_end(const filter::Entry& entry) {
+  const protocol::Session& s = entry.session;
+  return {.flow = entry.flow,
+          .reason = s.reason,
+          .service = s.service,
+          .id = s.facts.id,
+          .store_id = s.store_id,
+          .cookie = s.splice.cookie,
+          .at = s.changed_at};
 }
 
 }  // namespace
@@ -176,6 +188,7 @@ void Sweeper::sweep() {
   std::vector<Call> due;
   std::vector<std::pair<u8, u64>> spent;  // The tombstones that this sweep removes.
   Pacer::Survey survey;
+  LapsedDebts lapsed(owners_);
   bool is_any_held = false;
   auto listeners =
       find_listeners();  // First, so that an owner that dies meanwhile counts somewhere.
@@ -188,6 +201,7 @@ void Sweeper::sweep() {
     if (protocol::has_timer(s) && !ticker_.follows(s.facts.id))
       ticker_.follow(entry.flow, s.facts.id);
     ended_outages_.add(entry);
+    lapsed.add(entry);
     survey.add(entry.flow, s, state_of(s, alive) == State::held, time);
     const auto its = listeners.find(s.service);
     if (its != listeners.end() && state_of(s, alive) == State::held && s.store_id != 0) {
@@ -206,13 +220,7 @@ void Sweeper::sweep() {
       spent.emplace_back(s.service, s.facts.id);
     }
     if (s.phase == Phase::ended && is_reset(s.reason) && !history_.has(s.facts.id)) {
-      on_reset({.flow = entry.flow,
-                .reason = s.reason,
-                .service = s.service,
-                .id = s.facts.id,
-                .store_id = s.store_id,
-                .cookie = s.splice.cookie,
-                .at = s.changed_at});
+      on_reset(notice_of_end(entry));
     }
     is_any_held |= state_of(s, alive) == State::held;
     unsettled_ |= protocol::is_waking(s) || s.queue != protocol::Queue::none ||
@@ -229,6 +237,7 @@ void Sweeper::sweep() {
   ticker_.tick(due);
   std::vector<Call> unwanted = ended_outages_.take_resets(census, listened);
   datapath_.call_widely(protocol::Op::reset, unwanted);
+  lapsed.forgive(datapath_);
   orphans_.report_socketless();
   for (const auto& tombstone : spent) {
     datapath_.records().change(setup_->name_at(tombstone.first),

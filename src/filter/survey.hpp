@@ -1,0 +1,98 @@
+// The calls about input that waits: Op::owe, Op::forgive, Op::look and Op::survey.
+#pragma once
+
+#include "filter/table.hpp"
+
+namespace holdfast::filter {
+
+// Keeps one call under a millisecond.
+constexpr u32 kLinesInACall = 2048;
+
+// Fills Scratch::waiting from the entry of Scratch::flow. Zero if the caller's service has none.
+HOLDFAST_STEP int hf_look([[maybe_unused]] Packet* packet) {
+  Scratch& x = scratch();
+  Entry* entry = find_entry(x);
+  if (entry == nullptr) return 0;
+  x.waiting.id = 0;
+  x.world.abandoned = service_at(x.caller.service).abandoned;
+  const u64 debtor = entry->session.wait.debtor;
+  x.world.owner_alive = kernel::find<Caller>(&hf_callers, debtor) != nullptr;
+  locked(*entry, x, [&](Session& s) __attribute__((always_inline)) {
+    if (x.call_header.op == Op::forgive) forgive(s, x.call);
+    if (s.service != x.caller.service) return;
+    if (x.call_header.op == Op::owe) note_owed(s, x.call, x.world);
+    merge_paths();
+    x.waiting.is_callers = s.store_id == x.caller.store_id;
+    describe_wait(s, x.waiting, x.world);
+  });
+  return x.waiting.id != 0 ? 1 : 0;
+}
+
+// A line's memory can go to another while we write to it, so a gap says whose it is.
+HOLDFAST_INLINE u64 gap_tag(const LineKey& key) { return (key.number << 16 ^ key.page) << 32; }
+
+// The first number after Scratch::call.input that may have a line.
+HOLDFAST_INLINE u64 next_number(const Scratch& x) {
+  const LineKey key{x.line_key.page, static_cast<u64>(x.call.input)};
+  if (key.number == 0) return page_at(key.page).struck + 1;
+  const Line* line = kernel::find<Line>(&hf_roll, key);
+  const u64 gap = line != nullptr ? line->gap ^ gap_tag(key) : 0;
+  return key.number + 1 + (gap >> 32 == 0 ? gap : 0);
+}
+
+// Every line after Scratch::call.input has been struck, as far as Scratch::line_key.
+HOLDFAST_INLINE void note_gap(Scratch& x) {
+  const LineKey key{x.line_key.page, static_cast<u64>(x.call.input)};
+  if (key.number == 0) {
+    page_at(key.page).struck = x.line_key.number;
+  } else if (Line* line = kernel::find<Line>(&hf_roll, key)) {
+    line->gap = gap_tag(key) | static_cast<u32>(x.line_key.number - key.number);
+  } else {
+    x.call.input = static_cast<Offset>(x.line_key.number);
+  }
+}
+
+HOLDFAST_LOOP(hf_read_line) {
+  Scratch& x = scratch();
+  if (x.line_key.number > page_at(x.line_key.page).last) {
+    x.call.status = Status::not_found;
+    return 1;
+  }
+  const Line* line = kernel::find<Line>(&hf_roll, x.line_key);
+  if (line == nullptr) {
+    note_gap(x);
+    ++x.line_key.number;
+    return 0;
+  }
+  x.flow = line->flow;
+  x.call.input = static_cast<Offset>(x.line_key.number);
+  x.line_key.number = next_number(x);
+  u32 difference = 0;
+  for (u32 i = 0; i < 4; ++i) difference |= x.flow.peer.words[i] ^ x.call.flow.peer.words[i];
+  if (difference != 0 || hf_look(packet) == 0 || !has_input(x.waiting)) return 0;
+  x.call.flow = x.flow;
+  x.call.status = Status::ok;
+  return 1;
+}
+
+HOLDFAST_INLINE constexpr bool is_about_waiting(Op op) {
+  return op == Op::owe || op == Op::forgive || op == Op::look || op == Op::survey;
+}
+
+HOLDFAST_STEP int hf_answer_about_waiting(Packet* packet) {
+  Scratch& x = scratch();
+  if (x.call_header.op == Op::survey) {
+    x.line_key.page = page_of(x.flow.peer);
+    x.call.input = max<Offset>(x.call.input, 0);
+    x.line_key.number = next_number(x);
+    x.call.status = Status::unfinished;
+    kernel::repeat(hf_read_line, packet, kLinesInACall);
+  } else {
+    const bool found = hf_look(packet) != 0;
+    x.call.status = found || x.call_header.op == Op::owe ? Status::ok : Status::not_found;
+  }
+  if (x.call.status == Status::ok) __builtin_memcpy(&x.detail, &x.waiting, sizeof x.detail);
+  return 0;
+}
+
+}  // namespace holdfast::filter

@@ -1,0 +1,86 @@
+// What the filter knows of input that waits to be handled. Workers share nothing but the filter, so
+// this is how one learns that another has yet to handle a peer's earlier request.
+#pragma once
+
+#include "protocol/abandoned.hpp"
+#include "protocol/calls.hpp"
+#include "protocol/copy.hpp"
+#include "protocol/numbers.hpp"
+
+namespace holdfast::protocol {
+
+// The result of Op::look and Op::survey, in the place of a Detail.
+struct Waiting {
+  Wait wait;
+  Forerunner forerunner;
+  u64 id;
+  u64 line;
+  // These two leave out a FIN.
+  Offset arrived;  // The end of the input that can be read without a retransmission.
+  Offset committed;
+  Millis uncommitted_since;  // Zero if nothing is.
+  bool peer_closed;
+  bool is_callers;  // The caller's store has claimed the session.
+  bool may_hide_fin;
+  bool had_outage;
+  u8 unused[12];
+};
+static_assert(sizeof(Waiting) == sizeof(Detail));
+
+// Call it before Input::received grows.
+HOLDFAST_INLINE void begin_wait(Session& s, Millis now) {
+  if (s.in.received > s.in.committed) return;
+  s.in.waiting_since = now;
+  if (s.wait.owed_since <= 0) s.wait.began_at = now;
+}
+
+// `s` is about to replace `last`, whose messages a store may have and not yet have handled.
+HOLDFAST_INLINE void follow(Session& s, const Session& last) {
+  s.line = last.line;
+  s.forerunner = last.forerunner;
+  if (last.wait.owed_since > 0) s.forerunner = {last.wait, last.facts.id, last.deadline};
+}
+
+HOLDFAST_INLINE void note_owed(Session& s, const Call& call, const World& world) {
+  if (call.id == s.facts.id) {
+    s.wait.owed_since = call.input;
+    s.wait.debtor = world.cookie;
+    s.wait.watched = !has_flag(call, kInputEnded);
+  }
+  if (call.id == s.forerunner.id) s.forerunner.wait.owed_since = call.input;
+}
+
+// The store has a new owner, which has not found that input in it.
+HOLDFAST_INLINE void forgive(Session& s, const Call& call) {
+  if (call.id == s.facts.id && s.wait.debtor == static_cast<u64>(call.input)) s.wait.owed_since = 0;
+}
+
+HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& world) {
+  out.wait = s.wait;
+  out.forerunner = s.forerunner;
+  if (world.now >= s.forerunner.until) out.forerunner.wait.owed_since = 0;
+  out.id = s.facts.id;
+  out.had_outage = is_held(s) || was_resumed(s);
+  out.line = s.line;
+  out.peer_closed = s.in.fin != kNever || s.reason == Reason::reset_by_peer;
+  out.may_hide_fin = may_hide_fin(s, world);
+  merge_paths();
+  out.uncommitted_since = s.in.received > s.in.committed ? s.in.waiting_since : 0;
+  merge_paths();
+  // What lies behind a hole may never be whole. A held session's copy may only have lacked room.
+  const Offset in_order = in_order_end(s);
+  const Offset readable = covers(s.copy, in_order) ? s.copy.end : in_order;
+  out.committed = min(s.in.committed, s.in.fin);
+  out.arrived = min(s.phase == Phase::live ? readable : s.in.received, s.in.fin);
+  merge_paths();
+  // The owner may be in the middle of a request whose sender has reset the connection.
+  const bool is_in_hand = s.wait.watched && world.owner_alive;
+  if (s.phase == Phase::unprotected || (s.phase == Phase::ended && !is_in_hand)) out.arrived = 0;
+}
+
+HOLDFAST_INLINE bool has_input(const Waiting& waiting) {
+  return waiting.arrived > waiting.committed || waiting.wait.owed_since > 0 ||
+         waiting.forerunner.wait.owed_since > 0;
+}
+
+}  // namespace holdfast::protocol
