@@ -4,6 +4,7 @@ import holdfast.Step;
 import holdfast.Steps;
 import holdfast.netty.HoldfastEventLoop;
 import holdfast.netty.HoldfastServerChannel;
+import holdfast.netty.Kept;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -13,7 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.file.Path;
 
-/** server.cpp in Java. Usage: steps|netty ADDRESS DIRECTORY. */
+/** server.cpp in Java. Usage: steps|netty|kept ADDRESS DIRECTORY. */
 public final class Approver extends ChannelInboundHandlerAdapter {
   public static void main(String[] arguments) throws InterruptedException {
     Options options = new Options().directory(Path.of(arguments[2])).framing(Framing.length(2));
@@ -21,6 +22,7 @@ public final class Approver extends ChannelInboundHandlerAdapter {
       serve(Steps.open(options.listen(arguments[1])));
       return;
     }
+    boolean counts = arguments[0].equals("kept");
     String[] address = arguments[1].split(":");
     new ServerBootstrap()
         .group(new HoldfastEventLoop(options))
@@ -29,6 +31,7 @@ public final class Approver extends ChannelInboundHandlerAdapter {
           @Override
           protected void initChannel(Channel channel) {
             channel.pipeline().addLast(new LengthFieldBasedFrameDecoder(256, 0, 2), new Approver());
+            if (counts) channel.pipeline().addFirst(new Counter());
           }
         })
         .bind(address[0], Integer.parseInt(address[1]))
@@ -52,6 +55,16 @@ public final class Approver extends ChannelInboundHandlerAdapter {
         }
         step.commit();
       }
+    }
+  }
+
+  private static final class Counter extends ChannelInboundHandlerAdapter {
+    @Kept private long count;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object payment) {
+      count++;
+      context.fireChannelRead(payment);
     }
   }
 }

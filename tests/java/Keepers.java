@@ -30,6 +30,7 @@ import java.util.function.Supplier;
  * comma goes on in the next.
  */
 final class Keepers {
+  static final List<String> SHARED = new ArrayList<>();
   private static final Map<String, Supplier<ChannelHandler>> BY_VARIANT = new HashMap<>();
 
   static {
@@ -172,7 +173,6 @@ final class Keepers {
 
   /** Every channel's handler claims the same list as its own. */
   private static final class Shares extends MessageToMessageDecoder<String> {
-    private static final List<String> SHARED = new ArrayList<>();
     @Kept private final List<String> lines = SHARED;
 
     @Override

@@ -1,10 +1,12 @@
 package holdfast.netty;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.CombinedChannelDuplexHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.DelimiterBasedFrameDecoder;
 import io.netty.handler.codec.Delimiters;
 import io.netty.handler.codec.FixedLengthFrameDecoder;
@@ -41,11 +43,14 @@ import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
@@ -58,6 +63,7 @@ public final class Rules {
       case "stock" -> stock();
       case "declarations" -> declarations();
       case "snapshots" -> snapshots();
+      case "fingerprints" -> fingerprints();
       case "turns" -> turns();
       default -> throw new IllegalArgumentException(arguments[0]);
     }
@@ -97,7 +103,9 @@ public final class Rules {
     Stream
         .of(new ArrayList<>(), new HashSet<>(), captured, new AtomicInteger(), new Date(),
             new Cell(), List.of(new Cell()), new Pair("b", captured),
-            (Runnable) () -> captured[0]++, new Keeps(0), new EmbeddedChannel())
+            (Runnable) ()
+                -> captured[0]++,
+            new Keeps(0), new EmbeddedChannel(), new DefaultChannelGroup(null))
         .forEach(mutable -> assertRefused(new Final(mutable), "Final.value"));
     assertRefused(new ChannelInboundHandlerAdapter() {
       @Override
@@ -115,6 +123,7 @@ public final class Rules {
     assertSetBack(new StringBuilder("a"), text -> text.append('b'));
     assertSetBack(new AtomicLong(), AtomicLong::incrementAndGet);
     assertSetBack(new AtomicReference<>(new Cell()), cell -> cell.get().count++);
+    assertSetBack(Arrays.asList(1, 2), list -> list.set(0, 3));
     assertSetBack(new BitSet(), bits -> bits.set(99));
     assertSetBack(new Date(), date -> date.setTime(0));
     assertSetBack(new ArrayDeque<>(List.of(1, 2)), queue -> queue.add(queue.poll()));
@@ -124,6 +133,25 @@ public final class Rules {
     Cell shared = new Cell();
     Map<String, Object> read = Stored.read(Stored.write(Map.of("a", shared, "b", shared)));
     assert read.get("a") == read.get("b") && read.get("a") != shared;
+  }
+
+  private static void fingerprints() {
+    List<Function<Integer, ChannelHandler>> makers = List.of(Final::new,
+        width
+        -> new Final(Map.of("a", new Pair("b", width), "c", Set.of(1, 2, 3))),
+        width
+        -> new Final((Supplier<Integer>) () -> width),
+        HttpObjectAggregator::new,
+        width
+        -> new LengthFieldBasedFrameDecoder(9, 0, width),
+        width
+        -> new HttpServerCodec(9, 9, width),
+        width -> new DelimiterBasedFrameDecoder(9, Unpooled.copyInt(width)));
+    for (var maker : makers) {
+      Function<Integer, String> print = width -> Fingerprint.of(List.of(maker.apply(width)));
+      assert print.apply(2).equals(print.apply(2)) : maker.apply(2);
+      assert !print.apply(2).equals(print.apply(4)) : maker.apply(2);
+    }
   }
 
   private static void turns() {

@@ -1,3 +1,4 @@
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -5,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import holdfast.netty.CurrentStep;
 import holdfast.netty.StepExecutorGroup;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.string.StringDecoder;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -32,6 +34,9 @@ final class Tasks {
       case "full-pool" -> useFullPool(context);
       case "stray-close" -> CompletableFuture.runAsync(context::close).join();
       case "reuse" -> writeAndReuse(context);
+      case "latin" ->
+        context.pipeline().replace(StringDecoder.class, null, new StringDecoder(ISO_8859_1));
+      case "meddle" -> new Thread(Tasks::meddle).start();
       default -> throw new IllegalArgumentException(verb);
     }
   }
@@ -53,6 +58,12 @@ final class Tasks {
     } catch (InterruptedException | ExecutionException | TimeoutException failure) {
       context.writeAndFlush("declined\n");
     }
+  }
+
+  private static void meddle() {
+    Tills.waitAt("meddle");
+    Keepers.SHARED.clear();
+    System.out.println("meddled");
   }
 
   private static void writeAndReuse(ChannelHandlerContext context) {

@@ -347,7 +347,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     return upstream != null;
   }
 
-  private static void waitAt(String gate) {
+  static void waitAt(String gate) {
     System.out.println("at " + gate);
     while (!Files.exists(folder.resolve(gate))) LockSupport.parkNanos(5_000_000);
     System.out.println("past " + gate);

@@ -5,7 +5,7 @@ import pytest
 from harness import HOST, PORT, expect_reset, receive
 
 from jvm import CHECKED, java, wait_for
-from tills import expect
+from tills import expect, read_line
 
 
 def start(rig, *variants):
@@ -172,3 +172,25 @@ def test_a_wrong_release_and_a_takeover_end_serving_and_no_session(rig):
     start(rig)
     peer.sendall(b"count\n")
     expect(peer, 1)
+
+
+def test_http_and_half_a_websocket_message_outlive_crashes(rig):
+    def serve():
+        return wait_for(java(rig, "Web", HOST, PORT, rig.dir / "store"), "started")
+
+    def get(path):
+        peer.sendall(f"GET {path} HTTP/1.1\r\nSec-WebSocket-Key: a2V5\r\n\r\n".encode())
+        return list(iter(lambda: read_line(peer), ""))[0].split()[1]
+
+    rig.start_daemon()
+    server, peer = serve(), rig.connect(timeout=60)
+    assert get("/") == "204"
+    server.kill()
+    server = serve()
+    assert get("/socket") == "101"
+    peer.sendall(b"\x01\x82\0\0\0\0ab")
+    assert receive(peer, 4) == b"\x81\x02ab"
+    server.kill()
+    serve()
+    peer.sendall(b"\x80\x82\0\0\0\0cd")
+    assert receive(peer, 6) == b"\x81\x04abcd"

@@ -10,7 +10,7 @@ from tills import Tills, expect, lose_a_race, read_line, send
 places = pytest.mark.parametrize("place", ["string", "batches", "object", "attribute", "saves"])
 
 
-@pytest.mark.parametrize("rule", ["stock", "declarations", "snapshots", "turns"])
+@pytest.mark.parametrize("rule", ["stock", "declarations", "snapshots", "fingerprints", "turns"])
 def test_the_rules_that_need_no_store(rig, rule):
     wait_for(java(rig, "holdfast.netty.Rules", rule, native=False), "passed")
 
@@ -169,13 +169,23 @@ def test_an_undeclared_attribute_is_refused_even_if_a_handler_takes_the_exceptio
     site.wait("the attribute batch is refused")
 
 
-def test_a_kept_object_that_channels_share_is_found(rig):
+def test_a_kept_object_that_channels_share_is_refused(rig):
     site = Tills(rig, "shares")
-    first, second = site.connect(), site.connect()
-    send(first, "say one")
-    expect(first, "one")
-    send(second, "say two")
-    assert expect_reset(second) == b""
+    site.connect()
+    with pytest.raises(ConnectionResetError):
+        rig.connect(timeout=60).recv(1)
+    site.wait("Keepers$Shares.lines holds a java.util.ArrayList that another channel keeps")
+
+
+def test_a_change_that_no_step_has_made_resets_its_session(rig):
+    site = Tills(rig, "shares")
+    peer = site.connect()
+    send(peer, "meddle,say one")
+    expect(peer, "one")
+    site.open("meddle")
+    site.wait("meddled")
+    send(peer, "say two")
+    assert expect_reset(peer) == b""
     site.wait("Keepers$Shares.lines was changed outside")
 
 
@@ -197,8 +207,17 @@ def test_a_session_is_held_if_its_new_pipeline_has_a_handler_that_a_step_removed
     send(peer, "name till,remove,say removed")
     expect(peer, "removed")
     site.crash()
-    site.wait("this session had 0 of Codecs$FirstOfList")
+    site.wait("added or removed a Codecs$FirstOfList")
     send(peer, "say served")
     assert select.select([peer], [], [], 0.5)[0] == []
     site.crash("stays-removed")
     expect(peer, "served")
+
+
+def test_so_it_is_if_a_step_has_made_a_handler_with_other_constants(rig):
+    site = Tills(rig)
+    peer = site.connect()
+    send(peer, "latin,say replaced")
+    expect(peer, "replaced")
+    site.crash()
+    site.wait("added or removed a io.netty.handler.codec.string.StringDecoder")

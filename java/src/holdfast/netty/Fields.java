@@ -3,6 +3,7 @@ package holdfast.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -21,7 +22,9 @@ import java.util.stream.Stream;
  */
 final class Fields {
   private static final Set<Class<?>> FIXED_COLLECTIONS =
-      Stream.of(List.of(), List.of(0), Set.of(), Set.of(0), Map.of(), Map.of(0, 0))
+      Stream
+          .of(List.of(), List.of(0), Set.of(), Set.of(0), Map.of(), Map.of(0, 0),
+              Collections.emptyList(), Collections.emptySet(), Collections.emptyMap())
           .map(Object::getClass)
           .collect(Collectors.toSet());
 
@@ -83,7 +86,7 @@ final class Fields {
     layout.kept.forEach(field -> kept.add(slot.apply(field)));
     layout.empty.forEach(field -> empty.add(slot.apply(field)));
     for (Field part : layout.parts)
-      add(slot.apply(part).name(), read(handler, part), known, faults);
+      add(slot.apply(part).name(), Slot.read(handler, part), known, faults);
     layout.closed.forEach(field -> faults.add(describe(field)));
     boolean uses = !layout.kept.isEmpty();
     for (Field field : layout.undeclared) {
@@ -109,20 +112,17 @@ final class Fields {
         + " that it has captured, which a static class would have in a field)";
   }
 
-  private static Object read(Object owner, Field field) {
-    return new Slot(field.getName(), owner, field).get();
-  }
-
   private static boolean isConstant(Object owner, Field field, Set<Object> seen) {
-    return Modifier.isFinal(field.getModifiers()) && isConstant(read(owner, field), seen);
+    return Modifier.isFinal(field.getModifiers()) && isConstant(Slot.read(owner, field), seen);
   }
 
   private static boolean isConstant(Object value, Set<Object> seen) {
     if (Layout.isValue(value) || Layout.of(value).isFixture || !seen.add(value)) return true;
     if (FIXED_COLLECTIONS.contains(value.getClass()))
       return Stream.of(Snapshot.members(value)).allMatch(member -> isConstant(member, seen));
+    if (value.getClass().isArray()) return Array.getLength(value) == 0;
     Layout layout = Layout.of(value);
-    return !value.getClass().isArray() && layout.isPlain()
+    return layout.isPlain()
         && layout.undeclared.stream().allMatch(field -> isConstant(value, field, seen));
   }
 }

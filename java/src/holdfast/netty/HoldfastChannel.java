@@ -207,6 +207,7 @@ public final class HoldfastChannel extends PipedChannel {
   /** Closes the channel and not its connection, in that new scope, which then does the task. */
   void retire(Scope scope, Runnable then) {
     isRetired = true;
+    server.owners().release(this);
     input.rollBackUnread();
     scope.afterwards(committed -> {
       isReplaced = !committed;

@@ -39,6 +39,7 @@ public final class HoldfastServerChannel extends PipedChannel implements ServerC
   private final Replays replays = new Replays(this);
   private final Probation probation = new Probation(this);
   private final Thrown.Attempts attempts = new Thrown.Attempts();
+  private final Owners owners = new Owners();
   private final AttributeMap attributes = new DefaultAttributeMap();
   private volatile Steps steps;
   /** Why one of its own handlers was refused, which Netty would only log. */
@@ -178,6 +179,8 @@ public final class HoldfastServerChannel extends PipedChannel implements ServerC
   }
 
   Thrown.Attempts attempts() { return attempts; }
+
+  Owners owners() { return owners; }
 
   Steps steps() { return steps; }
 

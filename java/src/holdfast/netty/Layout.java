@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelOutboundHandler;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.group.ChannelGroup;
 import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.EventExecutorGroup;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
@@ -47,11 +47,12 @@ final class Layout {
       Duration.class, Period.class, Instant.class, LocalDate.class, LocalTime.class,
       LocalDateTime.class, OffsetDateTime.class, ZonedDateTime.class, YearMonth.class, ZoneId.class,
       InetAddress.class, InetSocketAddress.class, Pattern.class, Class.class);
-  /** These have nothing of a session's in them, and cannot be stored. */
-  private static final List<Class<?>> FIXTURES =
-      List.of(PipedChannel.class, Context.class, Pipeline.class, ChannelGroup.class,
-          AttributeKey.class, ByteBufAllocator.class, Executor.class, Charset.class,
-          ByteOrder.class, Path.class, Clock.class, DateTimeFormatter.class, System.Logger.class);
+  /** Those that never change, and cannot be stored. */
+  private static final List<Class<?>> SETTINGS = List.of(
+      AttributeKey.class, Charset.class, ByteOrder.class, Path.class, DateTimeFormatter.class);
+  /** These have nothing of a session's in them. Nor have the JDK's own executors and clocks. */
+  private static final List<Class<?>> FIXTURES = List.of(PipedChannel.class, Context.class,
+      Pipeline.class, ByteBufAllocator.class, EventExecutorGroup.class, System.Logger.class);
 
   private static final ClassValue<Layout> ALL = new ClassValue<>() {
     @Override
@@ -61,6 +62,7 @@ final class Layout {
   };
 
   final boolean isValue;
+  final boolean isSetting;
   final boolean isFixture;
   /** Whether it has its own write, flush or close. Those of Netty's adapters use no field. */
   final boolean encodes;
@@ -70,20 +72,25 @@ final class Layout {
   final List<Field> closed = new ArrayList<>();
   /** The readable ones of which nothing is declared, but for final numbers and flags. */
   final List<Field> undeclared = new ArrayList<>();
+  /** The final ones that say how an object was set up. */
+  final List<Field> constants = new ArrayList<>();
   /** These three are as in {@link Stock}. */
   final List<Field> kept = new ArrayList<>();
   final List<Field> empty = new ArrayList<>();
   final List<Field> parts = new ArrayList<>();
 
   private Layout(Class<?> type) {
-    isValue = VALUES.stream().anyMatch(each -> each.isAssignableFrom(type));
-    isFixture = FIXTURES.stream().anyMatch(each -> each.isAssignableFrom(type));
+    isValue = isAmong(VALUES, type);
+    isSetting = isAmong(SETTINGS, type);
+    isFixture = isSetting || isAmong(FIXTURES, type)
+        || type.getClassLoader() == null && isAmong(List.of(Executor.class, Clock.class), type);
     encodes = ChannelOutboundHandler.class.isAssignableFrom(type) && overridesOutput(type);
     for (Class<?> each = type; each != null; each = each.getSuperclass()) {
       Stock stock = Stock.of(each);
       if (stock == null) {
         for (Field field : each.getDeclaredFields()) sort(field);
       } else {
+        Stream.of(each.getDeclaredFields()).filter(Layout::isStockSetting).forEach(constants::add);
         find(each, stock.empty(), empty);
         find(each, stock.kept(), kept);
         find(each, stock.parts(), parts);
@@ -107,11 +114,27 @@ final class Layout {
       closed.add(field);  // Even a transient one, which is where the JDK has a list's items.
     } else if (!isStatic && !Modifier.isTransient(field.getModifiers())) {
       readable.add(field);
-      boolean isFixed = Modifier.isFinal(field.getModifiers()) && field.getType().isPrimitive();
-      if (!isFixed || isKept) (isKept ? kept : undeclared).add(field);
+      sortReadable(field, isKept);
     } else if (isKept) {
       throw new Refusal("a static or transient field cannot be @Kept: " + field);
     }
+  }
+
+  private void sortReadable(Field field, boolean isKept) {
+    boolean isConstant = !isKept && Modifier.isFinal(field.getModifiers());
+    if (isConstant) constants.add(field);
+    if (!isConstant || !field.getType().isPrimitive()) (isKept ? kept : undeclared).add(field);
+  }
+
+  private static boolean isAmong(List<Class<?>> kinds, Class<?> type) {
+    return kinds.stream().anyMatch(kind -> kind.isAssignableFrom(type));
+  }
+
+  private static boolean isStockSetting(Field field) {
+    Class<?> type = field.getType();
+    return (field.getModifiers() & (Modifier.FINAL | Modifier.STATIC)) == Modifier.FINAL
+        && (type.isPrimitive() || type.isArray() || isAmong(SETTINGS, type))
+        && field.trySetAccessible();
   }
 
   private static void find(Class<?> type, Set<String> names, List<Field> found) {

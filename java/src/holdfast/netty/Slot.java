@@ -4,6 +4,10 @@ import java.lang.reflect.Field;
 
 /** One object's field, which has been made accessible, and the name that it is known by. */
 record Slot(String name, Object owner, Field field) {
+  static Object read(Object owner, Field field) {
+    return new Slot(field.getName(), owner, field).get();
+  }
+
   Object get() {
     try {
       return field.get(owner);

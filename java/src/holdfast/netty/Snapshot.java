@@ -10,10 +10,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,13 +38,16 @@ final class Snapshot {
 
   /** An object comes after those that it refers to, so a key is set back before it is hashed. */
   private final List<Part> parts = new ArrayList<>(0);
+  private final Map<Object, String> objects = new IdentityHashMap<>(1);
 
   /** @throws Refusal if a field leads to an object that cannot be kept */
   Snapshot add(List<Slot> slots) {
-    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    slots.forEach(slot -> addSlot(slot, seen));
+    slots.forEach(this::addSlot);
     return this;
   }
+
+  /** All that the fields lead to, but for values, each with the name of one such field. */
+  Map<Object, String> objects() { return objects; }
 
   /** The name of a field that is no longer as it was, or null. */
   String change() {
@@ -72,47 +75,43 @@ final class Snapshot {
     return one == other || Layout.isValue(one) && Objects.equals(one, other);
   }
 
-  private void addSlot(Slot slot, Set<Object> seen) {
-    addReferences(slot.name(), () -> new Object[] {slot.get()}, held -> slot.set(held[0]), seen);
+  private void addSlot(Slot slot) {
+    addReferences(slot.name(), () -> new Object[] {slot.get()}, held -> slot.set(held[0]));
   }
 
-  private void addReferences(
-      String name, Supplier<Object[]> read, Consumer<Object[]> write, Set<Object> seen) {
+  private void addReferences(String name, Supplier<Object[]> read, Consumer<Object[]> write) {
     Object[] held = read.get();
-    for (Object each : held) addObject(name, each, seen);
+    for (Object each : held) addObject(name, each);
     parts.add(new Part(name, false, held, read, write));
   }
 
-  private void addObject(String name, Object object, Set<Object> seen) {
-    if (Layout.isValue(object) || !seen.add(object)) return;
+  private void addObject(String name, Object object) {
+    if (Layout.isValue(object) || objects.putIfAbsent(object, name) != null) return;
     Layout layout = Layout.of(object);
     boolean canBeKept = object instanceof Serializable
-        && (addContainer(name, object, seen) || addLeaf(name, object) || layout.closed.isEmpty());
+        && (addContainer(name, object) || addLeaf(name, object) || layout.closed.isEmpty());
     if (!canBeKept) {
       throw new Refusal(name + " cannot be kept, since it holds a " + object.getClass().getName()
           + ". Use values, arrays, collections and Serializable classes of your own");
     }
-    for (Field field : layout.readable) addSlot(new Slot(name, object, field), seen);
+    for (Field field : layout.readable) addSlot(new Slot(name, object, field));
   }
 
   @SuppressWarnings("unchecked")
-  private boolean addContainer(String name, Object object, Set<Object> seen) {
+  private boolean addContainer(String name, Object object) {
     if (object instanceof Object[] array) {
-      addReferences(name, array::clone, held -> copy(held, array), seen);
+      addReferences(name, array::clone, held -> copy(held, array));
     } else if (object instanceof Collection<?> items) {
-      addReferences(name, items::toArray, held -> {
-        items.clear();
-        Collections.addAll((Collection<Object>) items, held);
-      }, seen);
+      addReferences(name, items::toArray, held -> refill((Collection<Object>) items, held));
     } else if (object instanceof Map<?, ?> map) {
       addReferences(name, () -> members(map), held -> {
         map.clear();
         for (int i = 0; i < held.length; i += 2)
           ((Map<Object, Object>) map).put(held[i], held[i + 1]);
-      }, seen);
+      });
     } else if (object instanceof AtomicReference) {
       var cell = (AtomicReference<Object>) object;
-      addReferences(name, () -> new Object[] {cell.get()}, held -> cell.set(held[0]), seen);
+      addReferences(name, () -> new Object[] {cell.get()}, held -> cell.set(held[0]));
     } else {
       return false;
     }
@@ -151,6 +150,17 @@ final class Snapshot {
     T data = read.get();
     parts.add(new Part(name, true, new Object[] {data},
         () -> new Object[] {read.get()}, unused -> write.accept(data)));
+  }
+
+  /** Some lists cannot change their size. */
+  private static void refill(Collection<Object> items, Object[] held) {
+    if (items instanceof List<Object> list && list.size() == held.length) {
+      Iterator<Object> earlier = Arrays.asList(held).iterator();
+      list.replaceAll(unused -> earlier.next());
+    } else {
+      items.clear();
+      Collections.addAll(items, held);
+    }
   }
 
   private static Object copy(Object from, Object to) {

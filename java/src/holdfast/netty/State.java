@@ -1,6 +1,7 @@
 package holdfast.netty;
 
 import holdfast.Step;
+import io.netty.channel.ChannelHandler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,8 +24,8 @@ final class State {
   private List<Context> handlers;
   /** The stored values that no handler has taken yet. */
   private Map<String, Object> unclaimed = Map.of();
-  /** How many handlers there are of each class that a step has added or removed. */
-  private Map<String, Object> counts = Map.of();
+  /** The fingerprint of the handlers of each class that a step has added or removed. */
+  private Map<String, Object> changed = Map.of();
   private boolean isStored;
   private volatile boolean hasKeptFields;
   private volatile boolean isOpening;
@@ -82,7 +83,7 @@ final class State {
     byte[] note = Notes.FIELDS.get(step, channel.connection());
     isStored = note != null;
     unclaimed = Stored.read(note);
-    counts = Stored.read(Notes.HANDLERS.get(step, channel.connection()));
+    changed = Stored.read(Notes.HANDLERS.get(step, channel.connection()));
     fill(List.of(attributes));
   }
 
@@ -115,11 +116,10 @@ final class State {
 
   private void finishLoading() {
     List<Context> built = channel.contexts();
-    counts.forEach((type, count) -> {
-      if (count.equals(count(built, type))) return;
-      throw new Refusal("this session had " + count + " of " + type + ", since a step added or"
-          + (" removed one. The initializer must build the same pipeline from the session's "
-              + "state"));
+    changed.forEach((type, fingerprint) -> {
+      if (fingerprint.equals(Fingerprint.of(ofType(built, type)))) return;
+      throw new Refusal("a step has added or removed a " + type + ", and the new pipeline differs."
+          + " The initializer must build the same handlers from the session's state");
     });
     try {
       unclaimed.keySet().removeIf(Declare::isDropped);
@@ -128,8 +128,10 @@ final class State {
             + " Keep the names, or give them to Declare.dropped()");
       }
       snapshot.setBack();
-      accept(new Snapshot().add(slots()));
+      accept(own(new Snapshot().add(slots())));
     } catch (Refusal refusal) {
+      // A pipeline that its own session has changed says nothing of the release.
+      if (!changed.isEmpty()) throw refusal;
       channel.parent().fail(refusal);
     }
   }
@@ -139,9 +141,9 @@ final class State {
     boolean isRearranged = !now.equals(handlers);
     boolean isNeeded = isStored || hasKeptFields || !channel.attributes().isEmpty();
     if (!isRearranged && isNeeded == isStored && snapshot.change() == null) return;
-    if (isRearranged && handlers != null) saveCounts(scope, now);
+    if (isRearranged && handlers != null) saveHandlers(scope, now);
     List<Slot> slots = slots();
-    Snapshot next = new Snapshot().add(slots);
+    Snapshot next = own(new Snapshot().add(slots));
     boolean stores = isNeeded || slots.size() > 1;
     if (stores) saveFields(scope.step(), slots);
     scope.whenCommitted(() -> {
@@ -161,18 +163,26 @@ final class State {
     if (!isStored) EarlierRelease.keepOut(step);
   }
 
-  private void saveCounts(Scope scope, List<Context> now) {
-    Map<String, Object> next = new HashMap<>(counts);
+  private void saveHandlers(Scope scope, List<Context> now) {
+    Map<String, Object> next = new HashMap<>(changed);
     Stream.concat(handlers.stream(), now.stream())
         .map(context -> context.type().getName())
-        .filter(type -> count(now, type) != count(handlers, type))
-        .forEach(type -> next.put(type, count(now, type)));
+        .filter(type -> !ofType(now, type).equals(ofType(handlers, type)))
+        .forEach(type -> next.put(type, Fingerprint.of(ofType(now, type))));
     Notes.HANDLERS.put(scope.step(), channel.connection(), Stored.write(next));
-    scope.whenCommitted(() -> counts = next);
+    scope.whenCommitted(() -> changed = next);
   }
 
-  private static long count(List<Context> contexts, String type) {
-    return contexts.stream().filter(each -> each.type().getName().equals(type)).count();
+  private static List<ChannelHandler> ofType(List<Context> contexts, String type) {
+    return contexts.stream()
+        .map(Context::identity)
+        .filter(each -> each.getClass().getName().equals(type))
+        .toList();
+  }
+
+  private Snapshot own(Snapshot taken) {
+    channel.parent().owners().assign(channel, taken.objects());
+    return taken;
   }
 
   private List<Slot> slots() {
@@ -201,7 +211,7 @@ final class State {
 
   private void undo(Scope scope) {
     try {
-      snapshot.setBack();
+      own(snapshot).setBack();
       if (!channel.contexts().equals(handlers)) {
         throw new Refusal("a step was undone, and handlers had been added or removed in it",
             scope.thrown().any());

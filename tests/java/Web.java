@@ -1,0 +1,79 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import holdfast.Framing;
+import holdfast.Options;
+import holdfast.netty.CurrentStep;
+import holdfast.netty.HoldfastEventLoop;
+import holdfast.netty.HoldfastServerChannel;
+import holdfast.netty.Kept;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/** Answers GET requests, and echoes short WebSocket messages. Usage: HOST PORT STORE. */
+public final class Web extends SimpleChannelInboundHandler<Object> {
+  @Kept private final StringBuilder fragments = new StringBuilder();
+
+  private Web() {}
+
+  public static void main(String[] arguments) throws InterruptedException {
+    Options options =
+        new Options().directory(Path.of(arguments[2])).framing(Framing.function(Web::measure));
+    new ServerBootstrap()
+        .group(new HoldfastEventLoop(options))
+        .channel(HoldfastServerChannel.class)
+        .childHandler(new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            if (CurrentStep.get().state().length == 0) {
+              channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(1000));
+            } else {
+              channel.pipeline().addLast("wsencoder", new WebSocket13FrameEncoder(false));
+              channel.pipeline().addLast(
+                  "wsdecoder", new WebSocket13FrameDecoder(true, false, 125));
+            }
+            channel.pipeline().addLast(new Web());
+          }
+        })
+        .bind(arguments[0], Integer.parseInt(arguments[1]))
+        .sync();
+    System.out.println("started");
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Object message) {
+    if (message instanceof WebSocketFrame frame) {
+      fragments.append(frame.content().toString(UTF_8));
+      context.writeAndFlush(new TextWebSocketFrame(fragments.toString()));
+      if (frame.isFinalFragment()) fragments.setLength(0);
+    } else if (message instanceof FullHttpRequest request && request.uri().equals("/socket")) {
+      CurrentStep.get().setState(new byte[1]);
+      new WebSocketServerHandshaker13("/socket", null, false, 125)
+          .handshake(context.channel(), request);
+    } else {
+      context.writeAndFlush(new DefaultFullHttpResponse(
+          ((FullHttpRequest) message).protocolVersion(), HttpResponseStatus.NO_CONTENT));
+    }
+  }
+
+  private static int measure(ByteBuffer input) {
+    if (input.remaining() < 2) return 0;
+    if (input.get(0) != 'G') return 6 + (input.get(1) & 0x7f);
+    int end = UTF_8.decode(input).toString().indexOf("\r\n\r\n");
+    return end < 0 ? 0 : end + 4;
+  }
+}
