@@ -48,7 +48,6 @@ all: build
 
 dependencies:
 	@tools/install-packages
-	@tools/install-s2n
 
 build: dependencies
 	$(CONFIGURE) -B $@ -DCMAKE_BUILD_TYPE=Release -DHOLDFAST_TESTS=ON -DHOLDFAST_JAVA=ON

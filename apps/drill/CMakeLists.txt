@@ -3,7 +3,6 @@ find_package(absl REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
-pkg_check_modules(ssl REQUIRED IMPORTED_TARGET GLOBAL openssl)
 
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
 list(FILTER sources EXCLUDE REGEX "(watch/preload|watch/heap|application/main).cpp$")

@@ -61,7 +61,7 @@ int main(int argc, char** argv) try {
       ->type_name("FILE")
       ->check(CLI::ExistingPath)  // An empty name would turn the check of clients off.
       ->needs(tls_cert);
-  app.add_option("--tls-policy", tls.policy, "One of s2n-tls's security policies")
+  app.add_option("--tls-policy", tls.policy, "tls13, modern (the default), cbc or legacy")
       ->type_name("NAME")
       ->needs(tls_cert);
   app.add_flag("--plain", options.plain, "Run without the shim: no session survives");

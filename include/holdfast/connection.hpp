@@ -3,9 +3,11 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "holdfast/address.hpp"
+#include "holdfast/tls.hpp"
 
 namespace holdfast {
 
@@ -28,6 +30,8 @@ class Connection {
   // The same across crashes. Never zero.
   [[nodiscard]] virtual std::uint64_t id() const = 0;
   [[nodiscard]] virtual Address peer() const = 0;
+  // The one that a TLS client presented.
+  [[nodiscard]] virtual std::optional<ClientCertificate> client_certificate() const = 0;
   [[nodiscard]] virtual bool outbound() const = 0;
   [[nodiscard]] virtual Server& server() const = 0;
 

@@ -402,7 +402,9 @@ int holdfast_snapshot_decrypt(const void* bytes, size_t size, const void* keys, 
 
 /* ---- TLS ---- */
 
-/* These read the PEM files at once. Null stands for a default: holdfast/tls.hpp describes each. */
+#define HOLDFAST_FINGERPRINT_SIZE 65 /* Room for a certificate's fingerprint as text. */
+
+/* These read the files at once. Null stands for a default: holdfast/tls.hpp describes each. */
 int holdfast_tls_server(const char* certificate, const char* private_key, const char* authorities,
                         const char* policy, holdfast_tls** out);
 int holdfast_tls_client(const char* certificate, const char* private_key, const char* authorities,
@@ -523,6 +525,11 @@ uint64_t holdfast_conn_id(const holdfast_conn* conn);
 holdfast_server* holdfast_conn_server(const holdfast_conn* conn);
 /* `peer` needs HOLDFAST_ADDRESS_SIZE bytes. */
 int holdfast_conn_peer(const holdfast_conn* conn, char* peer);
+/* The certificate that a TLS client presented, as two strings that holdfast/tls.hpp describes.
+ * Returns 0 if there is none, and otherwise the room that the subject needs with its final zero.
+ * With less, `subject` is left empty. `fingerprint` is null or has HOLDFAST_FINGERPRINT_SIZE. */
+ssize_t holdfast_conn_client_certificate(const holdfast_conn* conn, char* fingerprint,
+                                         char* subject, size_t room);
 int holdfast_conn_outbound(const holdfast_conn* conn);
 ssize_t holdfast_conn_input(const holdfast_conn* conn, const void** bytes);
 int holdfast_conn_pause_input(holdfast_conn* conn, int paused);

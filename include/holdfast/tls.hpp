@@ -10,10 +10,10 @@ namespace tls {
 class Config;
 }  // namespace tls
 
-// All files are PEM.
+// Each file is PEM, DER, PKCS #7 or PKCS #12, with no password. One file may serve several options.
 struct TlsOptions {
-  // This end's certificate, followed by its chain, and its private key. A server needs them. A
-  // client presents them if it is asked to.
+  // This end's certificate with its chain, in any order, and its private key. A server needs them.
+  // A client presents them if it is asked to.
   std::filesystem::path certificate;
   std::filesystem::path private_key;
   // The authorities that may sign the peer's certificate. A server that has some requires a
@@ -21,18 +21,25 @@ struct TlsOptions {
   // have revocation lists, and a chain with a certificate that one of them names is refused.
   std::filesystem::path authorities;
   // For a client: the DNS name or IP address that the server's certificate must have. The default
-  // is the IP address that was connected to.
+  // is the IP address that was connected to. Write "CN=name" for a certificate that has the name
+  // only as its common name.
   std::string server_name;
-  // The name of one of s2n-tls's security policies. The default allows TLS 1.2 and 1.3, with ECDHE
-  // and with AES-GCM or ChaCha20-Poly1305. No policy enables a version before 1.2.
+  // The versions and suites: "tls13", "modern" (the default), "cbc" or "legacy". See docs/tls.md.
   std::string policy;
+};
+
+// What a client has proved in its handshake. It is stored with the session.
+struct ClientCertificate {
+  std::string subject;      // As in RFC 4514, in UTF-8, such as "CN=till-7,O=Example".
+  std::string fingerprint;  // The SHA-256 of the certificate, as 64 lowercase hexadecimal digits.
+
+  friend bool operator==(const ClientCertificate&, const ClientCertificate&) = default;
 };
 
 // What handshakes need, read from its files once. Copies share it, on any thread.
 class Tls {
  public:
-  // Both throw std::invalid_argument for options or files that cannot work, and std::runtime_error
-  // if the optional library that has TLS is not installed.
+  // Both throw std::invalid_argument for options or files that cannot work.
   static Tls server(const TlsOptions& options);
   static Tls client(const TlsOptions& options = {});
 

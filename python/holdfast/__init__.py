@@ -9,9 +9,10 @@ from .steps import Step, Steps
 from .stream import Snapshot, SnapshotFields, Stream
 from .table import DueRow
 from .ticket import Ticket
-from .tls import Tls
+from .tls import ClientCertificate, Tls
 
 __all__ = [
+    "ClientCertificate",
     "Commit", "Connection", "DryRun", "DueRow", "Error", "Events", "Frame", "Framing", "Handler",
     "IfTaken", "Owner", "Position", "Record", "Server", "ServerOptions", "Session", "Snapshot",
     "SnapshotFields", "Status", "Step", "StepKind", "Steps", "Stream", "Ticket", "Tls", "Turn",

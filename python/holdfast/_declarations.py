@@ -5,6 +5,7 @@ TICKET_SIZE = 128
 ADDRESS_SIZE = 56
 FRAMING_RAISED = -0x7ffffffe
 FRAMING_FAILED = -0x7fffffff
+FINGERPRINT_SIZE = 65
 LENGTH_ASCII = 1
 LENGTH_LITTLE_ENDIAN = 2
 LENGTH_INCLUSIVE = 4
@@ -34,6 +35,7 @@ SIGNATURES = {
     "conn_append_record": "ippz",
     "conn_can_send": "ip",
     "conn_cancel_timer": "ip",
+    "conn_client_certificate": "Zpppz",
     "conn_close": "ip",
     "conn_end_output": "ip",
     "conn_id": "qp",

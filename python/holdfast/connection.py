@@ -7,6 +7,7 @@ from typing import NamedTuple
 from . import _declarations as declared, _native as native
 from ._native import call, function
 from .table import Table
+from .tls import ClientCertificate, certificate_from
 
 
 class _RecordFields(NamedTuple):
@@ -78,6 +79,10 @@ class Connection:
         room = ctypes.create_string_buffer(declared.ADDRESS_SIZE)
         call("conn_peer", self.handle, room)
         return room.value.decode()
+
+    @property
+    def client_certificate(self) -> ClientCertificate | None:
+        return certificate_from(function("conn_client_certificate"), self.handle)
 
     @property
     def outbound(self) -> bool:

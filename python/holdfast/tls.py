@@ -1,7 +1,10 @@
 """Certificates, for sessions inside TLS. docs/tls.md describes each argument."""
+import ctypes
 import os
+from collections.abc import Callable
+from typing import NamedTuple
 
-from . import _native as native
+from . import _declarations as declared, _native as native
 from ._native import Handle
 
 _Text = str | os.PathLike[str]
@@ -11,8 +14,26 @@ def _create(name: str, *texts: _Text) -> int:
     return native.create(name, *(native.c_text(os.fspath(each)) for each in texts))
 
 
+class ClientCertificate(NamedTuple):
+    """What a client has proved in its handshake. It is stored with the session."""
+
+    subject: str  # As in RFC 4514, such as "CN=till-7,O=Example".
+    fingerprint: str  # The SHA-256 of the certificate, as 64 lowercase hexadecimal digits.
+
+
+def certificate_from(ask: Callable[..., int], *of: object) -> ClientCertificate | None:
+    fingerprint = ctypes.create_string_buffer(declared.FINGERPRINT_SIZE)
+    subject = ctypes.create_string_buffer(256)
+    while (size := native.check(ask(*of, fingerprint, subject, len(subject)))) > len(subject):
+        subject = ctypes.create_string_buffer(size)
+    if not size:
+        return None
+    return ClientCertificate(subject.value.decode(errors="surrogateescape"),
+                             fingerprint.value.decode())
+
+
 class Tls(Handle):
-    """Made by server() or client(), which read the PEM files at once."""
+    """Made by server() or client(), which read the files at once."""
 
     @staticmethod
     def server(certificate: _Text, private_key: _Text, *, authorities: _Text = "",

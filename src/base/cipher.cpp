@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "base/random.hpp"
+#include "base/secrets.hpp"
 
 namespace holdfast {
 namespace {
@@ -92,6 +93,9 @@ KeyId id_of(const Key& key) {
 Keys::Keys(const std::optional<Key>& current, std::span<const Key> old) {
   if (current) keys_.emplace(current_ = id_of(*current), *current);
   for (const Key& key : old) keys_.emplace(id_of(key), key);
+  if (keys_.empty()) return;
+  forbid_core_dumps();
+  forbid_swapping();
 }
 
 // The counter starts at random too, so that a nonce repeats only if 128 random bits do.

@@ -1,5 +1,6 @@
 #include "holdfast/connection.hpp"
 
+#include "capi/certificate.hpp"
 #include "capi/handles.hpp"
 
 using namespace holdfast;
@@ -22,6 +23,12 @@ holdfast_server* holdfast_conn_server(const holdfast_conn* conn) {
 
 int holdfast_conn_peer(const holdfast_conn* conn, char* peer) {
   return guarded([&] { give(&need(peer), of(conn).peer()); });
+}
+
+ssize_t holdfast_conn_client_certificate(const holdfast_conn* conn, char* fingerprint,
+                                         char* subject, size_t room) {
+  return guarded(
+      [&] { return give_certificate(of(conn).client_certificate(), fingerprint, subject, room); });
 }
 
 int holdfast_conn_outbound(const holdfast_conn* conn) {

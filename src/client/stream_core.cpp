@@ -27,8 +27,9 @@ bool is_time_out(std::error_code cause) {
 StreamCore::StreamCore(const Ticket& ticket, Contents contents, Observer* observer)
     : input_(contents.input),
       output_(contents.output),
-      tls_(contents.tls.empty() ? nullptr
-                                : std::make_unique<tls::Channel>(contents.tls, input_, output_)),
+      tls_(contents.tls.state.empty()
+               ? nullptr
+               : std::make_unique<tls::Channel>(contents.tls, input_, output_)),
       consumed_(tls_ ? tls_->loaded_offset() : input_.begin()),
       input_ended_(contents.input_ended),
       output_ended_(contents.output_ended),

@@ -78,10 +78,10 @@ class StreamCore {
     bool input_ended = false;
     bool output_ended = false;
     std::uint64_t version = 0;
-    std::string_view tls;  // From save_tls(), if the session has TLS.
+    tls::SavedChannel tls;
   };
 
-  // Throws std::runtime_error if the session has TLS, and this installation does not.
+  // Throws std::runtime_error if this installation cannot continue the session's TLS.
   StreamCore(const Ticket& ticket, Contents contents, Observer* observer = nullptr);
   StreamCore(const StreamCore&) = delete;
   StreamCore& operator=(const StreamCore&) = delete;
@@ -146,6 +146,9 @@ class StreamCore {
   [[nodiscard]] bool encrypts() const { return tls_ != nullptr; }
   // Also for good, if the session ended first.
   [[nodiscard]] bool handshaking() const { return tls_ && !tls_->established(); }
+  [[nodiscard]] std::optional<ClientCertificate> client_certificate() const {
+    return tls_ ? tls_->client_certificate() : std::nullopt;
+  }
   // The cause of Errc::tls_failed.
   [[nodiscard]] std::string_view tls_failure() const {
     return tls_ ? tls_->failure() : std::string_view();
@@ -166,6 +169,7 @@ class StreamCore {
   std::uint64_t seal();
   // Replaces `state` with the secrets that a save must hold. REQUIRES: encrypts().
   void save_tls(std::string& state) const { tls_->save(consumed_, state); }
+  [[nodiscard]] const std::string& certificate_to_save() const { return tls_->certificate(); }
   // The part of the input buffer that a save must hold.
   [[nodiscard]] std::string_view input_to_save() const {
     return input_.from(tls_ ? tls_->needed_from(consumed_) : consumed_);

@@ -21,7 +21,7 @@ ResumeRequest resume_request(const store::SavedSession& saved);
 void abandon(Owner& owner, const store::SavedSession& saved);
 
 // Empty unless the session is inside TLS.
-std::string_view tls_state_of(const store::SavedSession& saved);
+tls::SavedChannel tls_state_of(const store::SavedSession& saved);
 
 // The note on a stored session that a server could not judge. Release 0.3.0 keeps it even if it
 // resumes the session, so it says when it was true.
@@ -136,6 +136,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   // link_connection.cpp: what a callback can do, and the undoing of it.
   [[nodiscard]] std::uint64_t id() const override { return saved_.id; }
   [[nodiscard]] Address peer() const override;
+  [[nodiscard]] std::optional<ClientCertificate> client_certificate() const override;
   [[nodiscard]] bool outbound() const override { return outbound_; }
   [[nodiscard]] Server& server() const override { return context_.server; }
   [[nodiscard]] std::string_view input() const override {

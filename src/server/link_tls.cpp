@@ -9,11 +9,23 @@ using namespace std::chrono_literals;
 // Anyone who can connect can cause one.
 constexpr auto kBetweenComplaints = 1s;
 
+// It is apart from the state, so that 0.4.0 can continue the session and keep the section
+// unchanged.
+constexpr std::uint32_t kCertificateSection = store::kTlsSection + 1;
+
+std::string_view section_of(const store::SavedSession& saved, std::uint32_t tag) {
+  const auto found = saved.extras.find(tag);
+  return found != saved.extras.end() ? std::string_view(found->second) : std::string_view();
+}
+
 }  // namespace
 
-std::string_view tls_state_of(const store::SavedSession& saved) {
-  const auto found = saved.extras.find(store::kTlsSection);
-  return found != saved.extras.end() ? std::string_view(found->second) : std::string_view();
+tls::SavedChannel tls_state_of(const store::SavedSession& saved) {
+  return {section_of(saved, store::kTlsSection), section_of(saved, kCertificateSection)};
+}
+
+std::optional<ClientCertificate> Link::client_certificate() const {
+  return core_.client_certificate();
 }
 
 const Tls* Link::tls_to_begin() const {
@@ -28,6 +40,9 @@ void Link::seal() {
   note_room();  // Records are longer than their clear text.
   core_.drop_input_before(core_.now().consumed);
   core_.save_tls(saved_.extras[store::kTlsSection]);
+  if (const std::string& certificate = core_.certificate_to_save(); !certificate.empty()) {
+    saved_.extras.try_emplace(kCertificateSection, certificate);
+  }
   saved_.extras_changed = true;
   listed_ &= ~kUnsealed;  // Last, since the list is being walked.
 }

@@ -10,7 +10,6 @@
 #include "server/dying.hpp"
 #include "server/poller.hpp"
 #include "server/store_layout.hpp"
-#include "server/tls_rehearsal.hpp"
 #include "store/directory.hpp"
 #include "store/store.hpp"
 
@@ -229,7 +228,6 @@ Owner observe(const ServerOptions& options, std::uint64_t store_id) {
 
 void rehearse_start(const ServerOptions& options) {
   const Owner owner(owner_options(options, random_id(), IfTaken::refuse));
-  rehearse_tls(options);
   if (options.listen) try_address(*options.listen);
   std::ranges::for_each(options.also_listen, try_address);
 }

@@ -4,19 +4,22 @@
 #include <stdexcept>
 
 #include "base/process_failure.hpp"
+#include "base/random.hpp"
 #include "tls/exit_gate.hpp"
+#include "tls/handshake.hpp"
+#include "tls/leaky_failure.hpp"
+#include "tls/numbers.hpp"
 #include "tls/records.hpp"
 
 namespace holdfast::tls {
 namespace {
 
 constexpr std::uint8_t kFormat = 1;
+constexpr std::size_t kFingerprintSize = 64;
 // With room to be encrypted in place, so that no copy is left behind.
 constexpr std::size_t kSavedSize = 448;
 // Points that are closer than this are not worth their memory.
 constexpr std::uint64_t kLeastStride = std::uint64_t{4} << 10;
-// s2n-tls takes no handshake message of more than half this.
-constexpr std::uint64_t kLongestStrideWithoutData = std::uint64_t{128} << 10;
 // Records are kept while any of their data is unconsumed, so limits on data must limit them too.
 // One byte in a record of its own grows less than this, with any cipher suite and no padding.
 constexpr std::uint64_t kMostExpansion = 128;
@@ -29,30 +32,10 @@ constexpr std::size_t kLongestAlert = 128;
 // An alert, a handshake record, or a ClientHello in the form of SSL 2, which old terminals send.
 bool may_begin_tls(std::uint8_t first) { return first == 21 || first == 22 || first >= 0x80; }
 
-// Saved numbers are big-endian.
-template <typename T>
-void put(std::string& saved, T value) {
-  for (int shift = 8 * (sizeof value - 1); shift >= 0; shift -= 8) {
-    saved.push_back(static_cast<char>(value >> shift));
-  }
-}
-
-void require_known(bool holds) {
-  if (!holds) throw std::runtime_error("a session's TLS state has a format that is not known");
-}
-
-std::string_view take(std::string_view& saved, std::size_t size) {
-  require_known(size <= saved.size());
-  const std::string_view front = saved.substr(0, size);
-  saved.remove_prefix(size);
-  return front;
-}
-
-template <typename T>
-T take(std::string_view& saved) {
-  std::uint64_t value = 0;
-  for (const char byte : take(saved, sizeof(T))) value = value << 8 | static_cast<uint8_t>(byte);
-  return static_cast<T>(value);
+// From 10 to 30 s, which drowns any difference in the time that a failure took.
+std::chrono::nanoseconds random_silence() {
+  constexpr std::chrono::nanoseconds kShortest = std::chrono::seconds(10);
+  return kShortest + std::chrono::nanoseconds(random_id() % (2 * kShortest.count()));
 }
 
 }  // namespace
@@ -63,8 +46,8 @@ bool Channel::attempt(Step step) {
   try {
     if (failure_.empty()) step();
   } catch (const std::runtime_error& error) {
-    if (const auto* const leaky = dynamic_cast<const LeakyFailure*>(&error)) {
-      silent_until_ = Clock::now() + leaky->delay;
+    if (dynamic_cast<const LeakyFailure*>(&error) != nullptr) {
+      silent_until_ = Clock::now() + random_silence();
     }
     failure_ = error.what();
     handshake_.reset();
@@ -75,12 +58,13 @@ bool Channel::attempt(Step step) {
 Channel::Channel(std::shared_ptr<const Config> config, const Address& peer, StreamWindow& input,
                  StreamWindow& output)
     : input_(input), output_(output), taken_(input.begin()), role_(config->role()) {
-  attempt([&] { handshake_ = config->begin(peer); });
+  attempt([&] { handshake_ = std::make_unique<Handshake>(std::move(config), peer); });
 }
 
-Channel::Channel(std::string_view saved, StreamWindow& input, StreamWindow& output)
-    : input_(input), output_(output), taken_(input.begin()) {
-  engine();
+Channel::Channel(SavedChannel stored, StreamWindow& input, StreamWindow& output)
+    : input_(input), output_(output), taken_(input.begin()), certificate_(stored.certificate) {
+  require_known(certificate_.empty() || certificate_.size() >= kFingerprintSize);
+  std::string_view saved = stored.state;
   require_known(take<std::uint8_t>(saved) == kFormat);
   role_ = take<std::uint8_t>(saved) != 0 ? Role::client : Role::server;
   if (saved.empty()) {
@@ -88,21 +72,28 @@ Channel::Channel(std::string_view saved, StreamWindow& input, StreamWindow& outp
     return;
   }
   loaded_offset_ = take<std::uint64_t>(saved);
-  const auto load = [&](Direction& direction, std::uint64_t wire) {
+  const auto load = [&](Direction& direction, Role sender, std::uint64_t wire) {
+    const ExitGate gate;
     Point& point = direction.points.emplace_back(Point{.wire = wire});
     point.clear = take<std::uint64_t>(saved);
     point.key_updates = take<std::uint32_t>(saved);
-    point.state.size = take<std::uint8_t>(saved);
-    require_known(point.state.size <= point.state.bytes.size());
-    std::ranges::copy(take(saved, point.state.size), point.state.bytes.begin());
+    point.state = State::load(saved, sender);
     direction.clear.drop_before(point.clear);
   };
-  load(received_, input.begin());
-  load(sent_, output.end());
+  load(received_, peer_of(role_), input.begin());
+  load(sent_, role_, output.end());
   require_known(saved.empty());
   key_updates_ = received_.points.back().key_updates;
   ending_ = sent_.closed();
   receive();
+}
+
+Channel::~Channel() = default;
+
+std::optional<ClientCertificate> Channel::client_certificate() const {
+  if (certificate_.empty()) return std::nullopt;
+  return ClientCertificate{.subject = certificate_.substr(kFingerprintSize),
+                           .fingerprint = certificate_.substr(0, kFingerprintSize)};
 }
 
 void Channel::save(std::uint64_t consumed, std::string& saved) const {
@@ -116,8 +107,7 @@ void Channel::save(std::uint64_t consumed, std::string& saved) const {
   for (const Point* const point : {&*point_before(consumed), &sent_.points.back()}) {
     put(saved, point->clear);
     put(saved, point->key_updates);
-    put(saved, point->state.size);
-    saved.append(reinterpret_cast<const char*>(point->state.bytes.data()), point->state.size);
+    point->state.save(saved);
   }
 }
 
@@ -135,10 +125,11 @@ bool Channel::is_bloated() const {
 
 bool Channel::may_be_refused() const {
   if (role_ != Role::client || !established() || received_.clear.end() > 0 ||
-      !received_.points.back().state.is_tls13()) {
+      !received_.points.back().state.tls13) {
     return false;
   }
-  const bool silent = taken_ == received_.points.front().wire;
+  const Point& last = received_.points.back();
+  const bool silent = taken_ == last.wire && last.state.sequence == 0;
   return !failure_.empty() || (silent && Clock::now() < began_ + kLongestRefusal);
 }
 
@@ -155,19 +146,17 @@ bool Channel::only_close_notify_from(std::uint64_t offset) const {
 
 void Channel::shake_hands() {
   std::string_view rest = input_.from(taken_);
-  // s2n-tls would wait for a record of whatever length a message in clear text seems to give.
+  // libssl would wait for a whole header, and then give a less helpful reason.
   if (taken_ == 0 && !rest.empty() && !may_begin_tls(static_cast<std::uint8_t>(rest.front()))) {
     throw std::runtime_error("the peer does not speak TLS");
   }
-  Point first;
-  const bool complete = handshake_->advance(rest, output_, first.state);
+  const bool complete = handshake_->advance(rest, output_);
   taken_ = input_.end() - rest.size();
   if (!complete) return;
+  certificate_ = handshake_->client_certificate();
+  received_.points.push_back({.wire = taken_, .state = handshake_->receiving()});
+  sent_.points.push_back({.wire = output_.end(), .state = handshake_->sending()});
   handshake_.reset();
-  first.wire = taken_;
-  received_.points.push_back(first);
-  first.wire = output_.end();
-  sent_.points.push_back(first);
 }
 
 void Channel::decrypt() {
@@ -176,17 +165,9 @@ void Channel::decrypt() {
   if (fresh > 0) {
     taken_ += fresh;
     Point next = points.back();
-    clear.truncate(next.clear);
-    const Decrypted found = engine().decrypt(
-        role_, next.state, input_.from(next.wire).substr(0, taken_ - next.wire), clear);
-    key_updates_ = next.key_updates += found.requested_updates;
-    // A state leaves out the first part of a message that spans records, as a server's
-    // NewSessionTicket may. Only application data shows that there is no such part.
-    if (role_ == Role::client && !found.ends_with_data && !next.state.closed() &&
-        taken_ - next.wire < kLongestStrideWithoutData) {
-      return;
-    }
-    next.wire = taken_;
+    const Decrypted found = tls::decrypt(next.state, input_.from(next.wire), clear);
+    key_updates_ = next.key_updates += found.update_requested ? 1 : 0;
+    next.wire += found.size;
     next.clear = clear.end();
     if (points.size() > 1 && points.back().wire - points.rbegin()[1].wire < kLeastStride) {
       points.pop_back();
@@ -221,10 +202,11 @@ bool Channel::seal() {
                         .before_close_notify = ending_};
   try {
     const ExitGate gate;
-    engine().encrypt(role_, next.state, clear, output_);
-  } catch (const std::runtime_error& error) {  // No peer can cause that.
+    encrypt(next.state, clear, output_);
+  } catch (const std::exception& error) {  // No peer can cause that.
+    // The state has not moved, so no record that was made from it may stay.
     output_.truncate(next.wire);
-    throw ProcessFailure(std::string("encrypt a TLS record: ") + error.what());
+    throw ProcessFailure(error.what());
   }
   next.wire = output_.end();
   next.clear = sent_.clear.end();

@@ -13,17 +13,29 @@
 #include <string_view>
 #include <vector>
 
-#include "tls/engine.hpp"
+#include "base/stream_window.hpp"
+#include "holdfast/address.hpp"
+#include "holdfast/tls.hpp"
+#include "tls/state.hpp"
 
 namespace holdfast::tls {
+
+class Handshake;
+
+// From Channel::save() and Channel::certificate(). Both are empty for a session without TLS.
+struct SavedChannel {
+  std::string_view state;
+  std::string_view certificate;
+};
 
 class Channel {
  public:
   // For a new session. The first receive() starts its handshake.
   Channel(std::shared_ptr<const Config> config, const Address& peer, StreamWindow& input,
           StreamWindow& output);
-  // For what save() wrote. Throws std::runtime_error if this installation cannot continue it.
-  Channel(std::string_view saved, StreamWindow& input, StreamWindow& output);
+  // Throws std::runtime_error if this installation cannot continue it.
+  Channel(SavedChannel stored, StreamWindow& input, StreamWindow& output);
+  ~Channel();
 
   // Whether the handshake has been completed. One that was loaded unfinished never will be.
   [[nodiscard]] bool established() const { return !received_.points.empty(); }
@@ -33,6 +45,10 @@ class Channel {
   [[nodiscard]] std::optional<std::chrono::steady_clock::time_point> silent_until() const {
     return silent_until_;
   }
+
+  // The client's fingerprint and then its subject, or nothing. Store it beside the saved state.
+  [[nodiscard]] const std::string& certificate() const { return certificate_; }
+  [[nodiscard]] std::optional<ClientCertificate> client_certificate() const;
 
   // A TLS 1.3 client finishes its handshake first, and is refused by the server's first record.
   // This is true until another record comes, or a time has passed. A refusal leaves it true.
@@ -106,12 +122,13 @@ class Channel {
   Direction received_;
   Direction sent_;
   std::unique_ptr<Handshake> handshake_;
-  std::uint64_t taken_ = 0;  // The TCP offset up to which the engine has seen the input.
+  std::uint64_t taken_ = 0;  // The TCP offset up to which the input has been looked at.
   std::uint64_t loaded_offset_ = 0;
   std::uint32_t key_updates_ = 0;  // Requested by the peer.
   Clock::time_point began_ = Clock::now();
   Role role_ = Role::server;
   bool ending_ = false;
+  std::string certificate_;
   std::string failure_;
   std::optional<Clock::time_point> silent_until_;
 };

@@ -1,9 +1,10 @@
 #include "tls/exit_gate.hpp"
 
+#include <openssl/crypto.h>
+
 #include <atomic>
 #include <chrono>
 #include <cstdlib>
-#include <new>
 #include <thread>
 
 #include "base/process_failure.hpp"
@@ -26,19 +27,24 @@ void close_gate() {
 
 }  // namespace
 
-void ExitGate::close_at_exit() {
-  if (std::atexit(close_gate) != 0) throw std::bad_alloc();
-}
-
 ExitGate::ExitGate() {
-  ++users;
-  if (!closed) return;
-  --users;
-  std::this_thread::sleep_for(
-      kPatience);  // So that the process ends with the status that it chose.
+  // Exit handlers run in reverse order, so the gate closes before libcrypto's clean-up.
+  static const bool armed =
+      OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG, nullptr) == 1 && std::atexit(close_gate) == 0;
+  if (!armed) throw ProcessFailure("cannot initialize OpenSSL");
+  if (enter()) return;
+  // The wait lets the process end with the status that it chose.
+  std::this_thread::sleep_for(kPatience);
   throw ProcessFailure("the process is exiting");
 }
 
-ExitGate::~ExitGate() { --users; }
+bool ExitGate::enter() {
+  ++users;
+  if (!closed) return true;
+  leave();
+  return false;
+}
+
+void ExitGate::leave() { --users; }
 
 }  // namespace holdfast::tls

@@ -4,16 +4,24 @@
 
 namespace holdfast::tls {
 
-// Hold one around each use of libcrypto. Once the process is exiting, it throws ProcessFailure.
+// Hold one around each use of OpenSSL. Once the process is exiting, it throws ProcessFailure.
 class ExitGate {
  public:
-  // Call it after libcrypto has been initialized, so that the gate closes before the clean-up.
-  static void close_at_exit();
+  // For destructors, which cannot throw.
+  static void unless_exiting(auto release) {
+    if (!enter()) return;
+    release();
+    leave();
+  }
 
   ExitGate();
   ExitGate(const ExitGate&) = delete;
   ExitGate& operator=(const ExitGate&) = delete;
-  ~ExitGate();
+  ~ExitGate() { leave(); }
+
+ private:
+  static bool enter();
+  static void leave();
 };
 
 }  // namespace holdfast::tls

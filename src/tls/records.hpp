@@ -1,30 +1,39 @@
-// The boundaries of records, which is all that the library reads of them.
+// The records of an established session: data, alerts and the few messages that follow a handshake.
 #pragma once
 
 #include <cstdint>
 #include <string_view>
 
+#include "base/stream_window.hpp"
+#include "tls/state.hpp"
+
 namespace holdfast::tls {
 
-// The length of the whole records at the front whose headers start with `prefix`.
-inline std::size_t whole_records(std::string_view bytes, std::string_view prefix = {}) {
-  constexpr std::size_t kHeader = 5;  // A type, a version and a 16-bit length.
-  const auto octet = [&](std::size_t at) { return std::size_t{static_cast<uint8_t>(bytes[at])}; };
-  std::size_t whole = 0;
-  while (whole + kHeader <= bytes.size() && bytes.substr(whole).starts_with(prefix)) {
-    const std::size_t next = whole + kHeader + (octet(whole + 3) << 8 | octet(whole + 4));
-    if (next > bytes.size()) break;
-    whole = next;
-  }
-  return whole;
-}
+constexpr std::size_t kHeaderSize = 5;  // A type, a version and a 16-bit length.
 
-// REQUIRES: the records are whole.
-inline bool has_record_of_type(std::string_view records, char type) {
-  while (!records.empty() && records.front() != type) {
-    records.remove_prefix(whole_records(records, records.substr(0, 1)));
-  }
-  return !records.empty();
-}
+// The record at the front, or nothing if it is not whole.
+std::string_view first_record(std::string_view bytes);
+// The length of the whole records at the front.
+std::size_t whole_records(std::string_view bytes);
+
+struct Decrypted {
+  // A state has no room for half a message. So this leaves out the last records, if they have only
+  // the beginning of one. Give those again, with the rest.
+  std::size_t size = 0;
+  bool update_requested = false;  // A KeyUpdate asked for one in return.
+};
+
+struct Plaintext {
+  std::string_view bytes;
+  bool after_key_update = false;
+  bool before_close_notify = false;
+};
+
+// Both append to their last argument, and move `state` past those records. REQUIRES: an ExitGate,
+// and a state that is not closed.
+
+// Throws std::runtime_error at a bad record, having appended the data of those before it.
+Decrypted decrypt(State& state, std::string_view records, StreamWindow& clear);
+void encrypt(State& state, const Plaintext& clear, StreamWindow& records);
 
 }  // namespace holdfast::tls

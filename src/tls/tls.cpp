@@ -1,16 +1,21 @@
 #include "holdfast/tls.hpp"
 
-#include "tls/engine.hpp"
+#include "base/secrets.hpp"
+#include "tls/config.hpp"
 
 namespace holdfast {
+namespace {
 
-Tls Tls::server(const TlsOptions& options) {
-  return Tls(tls::engine().configure(tls::Role::server, options));
+std::shared_ptr<const tls::Config> configure(tls::Role role, const TlsOptions& options) {
+  forbid_core_dumps();
+  const tls::ExitGate gate;
+  return std::make_shared<const tls::Config>(role, options);
 }
 
-Tls Tls::client(const TlsOptions& options) {
-  return Tls(tls::engine().configure(tls::Role::client, options));
-}
+}  // namespace
+
+Tls Tls::server(const TlsOptions& options) { return Tls(configure(tls::Role::server, options)); }
+Tls Tls::client(const TlsOptions& options) { return Tls(configure(tls::Role::client, options)); }
 
 bool Tls::is_server() const { return config_->role() == tls::Role::server; }
 

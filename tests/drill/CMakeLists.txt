@@ -14,8 +14,6 @@ holdfast_add_pytest(JOBS 4 FILES test_applications.py test_narrow_link.py test_t
 set_tests_properties(drill.test_traffic PROPERTIES COST 70)
 holdfast_add_pytest(JOBS 4 LABELS timed FILES test_checkers.py test_faults.py test_figures.py
                     test_paced_recovery.py test_problems.py test_rig.py test_stale_stores.py)
-if(TARGET holdfast_tls)
-  holdfast_add_pytest(JOBS 2 LABELS timed FILES test_tls.py)
-endif()
+holdfast_add_pytest(JOBS 2 LABELS timed FILES test_tls.py)
 holdfast_add_pytest(FILES test_soak.py LABELS timed soak TIMEOUT 900)
 holdfast_add_pytest(FILES test_main_job.py LABELS heavy TIMEOUT 900)

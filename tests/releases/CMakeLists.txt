@@ -1,4 +1,4 @@
-if(HOLDFAST_SANITIZE OR NOT TARGET holdfast_tls)
+if(HOLDFAST_SANITIZE)
   return()
 endif()
 

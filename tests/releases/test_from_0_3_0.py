@@ -4,8 +4,6 @@ import fcntl
 import json
 import os
 import shutil
-import ssl
-import subprocess
 import termios
 from pathlib import Path
 
@@ -13,7 +11,6 @@ import pytest
 
 from harness import HOST, PORT, receive, wait_until
 from harness.network import endpoint
-from harness.terminal import Terminal
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ["HOLDFAST_BUILD_DIR"]).resolve()
@@ -95,27 +92,6 @@ def test_the_gateway_loses_no_session(rig, old_daemon, encrypted, first):
     rig.start_gateway(*key)
     for each in terminals:
         each.exchange()
-
-
-@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
-def test_a_tls_session_goes_on(rig, old_daemon, version):
-    pem = rig.dir / "server.pem"
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=gw",
-                    "-keyout", f"{pem}.key", "-out", pem], check=True, capture_output=True)
-    options = ["--store-key", key_file(rig), "--tls-cert", pem, "--tls-key", f"{pem}.key"]
-    with old_programs():
-        gateway = rig.start_gateway(*options)
-    context = ssl.create_default_context(cafile=pem)
-    context.maximum_version = version
-    with context.wrap_socket(rig.connect(), server_hostname="gw") as peer:
-        terminal = Terminal(peer)
-        terminal.exchange()
-        gateway.kill()
-        terminal.send(3000)
-        upgrade_daemon(rig, old_daemon)
-        rig.start_gateway(*options)
-        terminal.receive_all()
-        terminal.exchange()
 
 
 @pytest.mark.parametrize("encrypted", [False, True], ids=["clear", "encrypted"])

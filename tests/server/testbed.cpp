@@ -109,6 +109,11 @@ const std::map<std::string, Command> kCommands{
     {"echo", [](Connection& c, const std::string& text) { say(c, text); }},
     {"id", [](Connection& c, const std::string&) { say(c, std::to_string(c.id())); }},
     {"count", count},
+    {"certificate",
+     [](Connection& c, const std::string&) {
+       const auto certificate = c.client_certificate();
+       say(c, certificate ? certificate->subject + " " + certificate->fingerprint : "none");
+     }},
     {"tell", tell},
     {"post", post},
     {"forward",

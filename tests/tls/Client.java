@@ -44,6 +44,8 @@ final class Client {
         if (line.equals("update")) {
           socket.startHandshake();  // In TLS 1.3, this sends a KeyUpdate.
           System.out.println("updated");
+        } else if (line.equals("hang up")) {
+          socket.close();  // In TLS 1.3, this sends user_canceled ahead of close_notify.
         } else {
           socket.getOutputStream().write((line + "\n").getBytes());
         }

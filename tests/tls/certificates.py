@@ -23,6 +23,11 @@ def _alternative(text):
         return x509.DNSName(text)
 
 
+def fingerprint_of(file: str) -> str:
+    with open(file, "rb") as pem:
+        return x509.load_pem_x509_certificate(pem.read()).fingerprint(hashes.SHA256()).hex()
+
+
 class Authority:
     def __init__(self, folder, name="authority", above=None):
         self._folder, self._name = folder, name

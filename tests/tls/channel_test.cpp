@@ -47,7 +47,7 @@ class Channels : public testing::TestWithParam<std::tuple<Role, int>> {
     const Tls tls =
         role == Role::server
             ? Tls::server({identity_.file, identity_.key_file})
-            : Tls::client({.authorities = identity_.file, .server_name = "gateway.example"});
+            : Tls::client({.authorities = identity_.file, .server_name = "CN=gateway.example"});
     channel_.emplace(tls.config(), Address{}, input_, output_);
     for (int flight = 0; flight < 4; ++flight) {
       SSL_do_handshake(peer());
@@ -78,7 +78,7 @@ class Channels : public testing::TestWithParam<std::tuple<Role, int>> {
 
   void crash() {
     release();
-    channel_.emplace(saved_, input_, output_);
+    channel_.emplace(SavedChannel{saved_}, input_, output_);
     EXPECT_EQ(channel_->failure(), "");
     EXPECT_EQ(channel_->loaded_offset(), consumed_);
   }
@@ -234,10 +234,10 @@ TEST_P(Channels, MayBeRefusedOnlyAsATls13ClientThatHasHeardNothing) {
 
 TEST_P(Channels, RefuseAStateThatIsCutOrFromALaterRelease) {
   for (std::size_t size = 3; size < saved_.size(); ++size) {
-    EXPECT_THROW(Channel(saved_.substr(0, size), input_, output_), std::runtime_error);
+    EXPECT_THROW(Channel({saved_.substr(0, size)}, input_, output_), std::runtime_error);
   }
   ++saved_[0];
-  EXPECT_THROW(Channel(saved_, input_, output_), std::runtime_error);
+  EXPECT_THROW(Channel({saved_}, input_, output_), std::runtime_error);
 }
 
 INSTANTIATE_TEST_SUITE_P(All, Channels,

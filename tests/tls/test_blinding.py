@@ -4,7 +4,7 @@ import time
 
 from harness import HOST, expect_reset
 
-POLICY = "20170210"
+POLICY = "legacy"
 CBC, RSA = "ECDHE-RSA-AES128-SHA256", "AES128-GCM-SHA256"
 
 

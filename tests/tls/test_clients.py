@@ -35,11 +35,13 @@ KEY_UPDATES = {openssl: ("K", "KEYUPDATE"), gnutls: ("^rekey^", "Rekey was compl
 
 
 class Client:
-    def __init__(self, site, kind, version):
+    def __init__(self, site, kind, version, *options):
         self._kind, self._count = kind, 0
-        self.process = site.rig.spawn(*kind(site, version, *site.authority.issue("till.example")),
-                                      namespace=site.rig.net.terminal, stdin=subprocess.PIPE,
-                                      bufsize=0, env={"SSLKEYLOGFILE": str(site.key_log)})
+        command = kind(site, version, *site.authority.issue("till.example"))
+        command = [command[0], *options, *command[1:]] if kind is java else [*command, *options]
+        self.process = site.rig.spawn(*command, namespace=site.rig.net.terminal, bufsize=0,
+                                      stdin=subprocess.PIPE,
+                                      env={"SSLKEYLOGFILE": str(site.key_log)})
 
     def say(self, line):
         self.process.popen.stdin.write(line.encode() + b"\n")
@@ -103,3 +105,43 @@ def test_through_kills_an_upgrade_and_a_standby(rig, site, kind, version):
     if kind is not java:  # It keeps no log of its secrets.
         kinds = check_nonces(tap.stream_to(*tap.ports())[0], site.key_log)
         assert kinds.count(HANDSHAKE) == (4 if version == "1.3" else 0)
+
+
+def only(version, cipher):
+    return f"--priority=NORMAL:-VERS-ALL:+VERS-TLS{version}:-CIPHER-ALL:+{cipher}"
+
+
+JAVA_SUITE = "-Djdk.tls.client.cipherSuites=TLS_"
+# Each row has other suites, padding or short records.
+UNUSUAL = {
+    openssl: [("1.3", "-ciphersuites", "TLS_AES_256_GCM_SHA384", "-record_padding", "4096"),
+              ("1.3", "-ciphersuites", "TLS_CHACHA20_POLY1305_SHA256", "-maxfraglen", "512"),
+              ("1.3", "-groups", "X448:P-384"),  # It needs a HelloRetryRequest.
+              ("1.2", "-cipher", "ECDHE-ECDSA-AES256-SHA384", "-maxfraglen", "512")],
+    gnutls: [("1.3", only("1.3", "CHACHA20-POLY1305"), "--recordsize=512"),
+             ("1.2", only("1.2", "CHACHA20-POLY1305")),
+             ("1.2", only("1.2", "AES-128-CBC"), "--ranges")],
+    java: [("1.3", JAVA_SUITE + "AES_256_GCM_SHA384"),
+           ("1.2", JAVA_SUITE + "ECDHE_ECDSA_WITH_AES_128_CBC_SHA256")],
+}
+
+
+@pytest.mark.parametrize("kind", UNUSUAL)
+def test_unusual_records_survive_a_crash_and_each_clients_last_alerts_are_taken(site, kind):
+    server = site.start_testbed(server_policy="legacy")
+    clients = [Client(site, kind, *each) for each in UNUSUAL[kind]]
+    for client, (version, *_) in zip(clients, UNUSUAL[kind], strict=True):
+        client.exchange()
+        if version == "1.3":
+            client.update_keys()
+    server.kill()
+    site.start_testbed()
+    for client in clients:
+        client.say("fill 2000")
+        client.process.wait_for("x" * 2000 + "\n")
+        client.exchange()
+        client.say("hang up") if kind is java else client.process.popen.stdin.close()
+    wait_until(lambda: len(site.records()) == len(clients), "the ends")
+    # Java's socket is gone by the time that the testbed says goodbye.
+    reset = {"closed: the peer reset the session"} if kind is java else set()
+    assert set(site.records()) <= {"closed: the session was closed in order", *reset}

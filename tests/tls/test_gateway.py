@@ -1,6 +1,5 @@
 """The reference gateway inside TLS."""
 import hmac
-import shutil
 import socket
 import ssl
 import subprocess
@@ -70,15 +69,40 @@ def test_sessions_in_every_state_survive_kills(rig, site, version):
 @pytest.mark.parametrize("kind", ["ec", "rsa"])
 def test_each_cipher_of_tls_1_2_survives(site, kind):
     site.identity = site.authority.issue(HOST, kind=kind)
-    gateway = site.start_gateway("--tls-policy", "20240503")
-    terminals = [site.terminal("1.2", ciphers=each) for each in ("AES128+AESGCM", "AES256+AESGCM",
-                 "CHACHA20", "AES128+SHA256:!AESGCM", "AES256+SHA384:!AESGCM")]
-    assert len({each.socket.tls.cipher()[0] for each in terminals}) == 5
+    gateway = site.start_gateway("--tls-policy", "legacy")
+    suites = [f"ECDHE-{'ECDSA' if kind == 'ec' else 'RSA'}-{each}" for each in (
+        "AES128-GCM-SHA256", "AES256-GCM-SHA384", "CHACHA20-POLY1305", "AES128-SHA256",
+        "AES256-SHA384", "AES128-SHA", "AES256-SHA")]
+    if kind == "rsa":
+        suites += ["AES128-GCM-SHA256", "AES256-GCM-SHA384", "AES128-SHA256", "AES256-SHA256",
+                   "AES128-SHA", "AES256-SHA"]
+    terminals = [site.terminal("1.2", ciphers=each) for each in suites]
     gateway.kill()
     site.start_gateway()
     for each in terminals:
         each.exchange(reply=50_000)
         each.finish()
+
+
+@pytest.mark.parametrize("names,taken", [(["tls13", "AWS-CRT-SDK-TLSv1.3"], 1), (["", "modern"], 2),
+                                         (["cbc", "20240503", "default_tls13"], 4),
+                                         (["legacy"], 6)])
+def test_each_policy_takes_its_own_suites_and_no_others(site, names, taken):
+    def is_served(version, ciphers):
+        try:
+            return site.peer(version, ciphers=ciphers).shake_hands().ask("count") == "1"
+        except ConnectionResetError:
+            return False
+
+    suites = ["ECDHE+AESGCM:ECDHE+CHACHA20", "ECDHE+AES+SHA256", "ECDHE+AES+SHA384",
+              "ECDHE+AES+SHA1", "kRSA+AESGCM:kRSA+AES+SHA1:kRSA+AES+SHA256"]
+    others = ":!".join(["@SECLEVEL=0:ALL:eNULL", *":".join(suites).split(":")])
+    offers = [("1.3", None), *(("1.2", each) for each in [*suites, others])]
+    site.identity = site.authority.issue(HOST, kind="rsa")
+    for name in names:
+        testbed = site.start_testbed(server_policy=name)
+        assert [each for each in offers if is_served(*each)] == offers[:taken], name
+        testbed.kill()
 
 
 def test_a_table_loss_changes_nothing(rig, site):
@@ -118,27 +142,8 @@ def test_stored_sessions_go_on_as_they_began(rig, site):
     secure.exchange()
 
 
-def test_a_release_without_the_module_costs_no_session(rig, site):
-    gateway = site.start_gateway()
-    terminal = site.terminal()
-    shutil.copy(Path(program("../lib"), "libholdfast.so.0"), rig.dir)
-    bare = {"env": {"LD_LIBRARY_PATH": str(rig.dir)}, "wait": False, "workers": 1}
-
-    def refused(process):
-        wait_until(lambda: "optional s2n-tls module" in process.output(), "the refusal")
-        process.kill()
-
-    refused(site.start_gateway("--take-over", **bare))
-    refused(rig.start_gateway("--store-key", str(site.store_key), "--take-over", **bare))
-    terminal.exchange()
-    gateway.kill()
-    refused(rig.start_gateway("--store-key", str(site.store_key), **bare))
-    site.start_gateway()
-    terminal.exchange()
-
-
 def test_an_installed_tree_has_tls(rig, site):
-    for component in ("library", "drill", "tls"):
+    for component in ("library", "drill"):
         subprocess.run(["cmake", "--install", program(".."), "--component", component, "--prefix",
                         rig.dir / "usr"], check=True)
 
@@ -150,7 +155,7 @@ def test_an_installed_tree_has_tls(rig, site):
 
     gateway, terminal = start(), site.terminal()
     libraries = Path(f"/proc/{gateway.pid}/maps").read_text()
-    assert "libs2n" in libraries and program("../lib") not in libraries and "/s2n/" not in libraries
+    assert "libssl" in libraries and program("../lib") not in libraries
     gateway.kill()
     start()
     terminal.exchange()
@@ -271,14 +276,14 @@ def test_the_store_holds_no_secret_in_clear(rig, site):
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 def test_no_policy_enables_an_old_version(rig, site):
     site.identity = site.authority.issue(HOST, kind="rsa")
-    gateway = site.start_gateway("--tls-policy", "20170210")
+    gateway = site.start_gateway("--tls-policy", "legacy")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = context.maximum_version = ssl.TLSVersion.TLSv1
     context.set_ciphers("ALL:@SECLEVEL=0")
     context.load_verify_locations(site.authority.file)
     with pytest.raises(ConnectionResetError):
         context.wrap_socket(rig.connect(), server_hostname=HOST)
-    wait_until(lambda: "no version from TLS 1.2 on" in gateway.output())
+    gateway.wait_for("TLS failed: unsupported protocol")
 
 
 def test_options_that_cannot_work_are_refused(tmp_path):
@@ -292,7 +297,8 @@ def test_options_that_cannot_work_are_refused(tmp_path):
                               ({"--tls-cert": key}, "cannot use"),
                               ({"--tls-cert": tmp_path / "none"}, "cannot read"),
                               ({"--tls-client-ca": key}, "has no certificate"),
-                              ({"--tls-policy": "none"}, "the policy none")):
+                              ({"--tls-policy": "none"}, "the policy none"),
+                              ({"--tls-policy": "20170210"}, "tls13, modern, cbc or legacy")):
         flags = [word for pair in (good | change).items() if pair[1] for word in pair]
         result = subprocess.run([program("holdfast-gateway"), "--listen", endpoint(HOST), "--dir",
                                  tmp_path / "store", "--dry-run", *flags],

@@ -299,6 +299,28 @@ def test_a_process_that_has_tls_secrets_dumps_no_core(site):
     assert said == "1 0\n"
 
 
+UNDER_A_LIMIT = """
+import ctypes, os, resource, sys
+ctypes.CDLL(sys.argv[1])
+import holdfast
+resource.setrlimit(resource.RLIMIT_MEMLOCK, (1 << 16, 1 << 16))
+os.setuid(65534)
+libc, PR_GET_DUMPABLE, PR_SET_DUMPABLE = ctypes.CDLL(None), 3, 4
+libc.prctl(PR_SET_DUMPABLE, 1)
+holdfast.Snapshot.parse(bytes.fromhex(sys.argv[2])).encrypt(bytes(32))
+print(libc.prctl(PR_GET_DUMPABLE), len(b"x" * (32 << 20)) >> 20)
+"""
+
+
+def test_any_key_stops_dumps_and_a_limit_on_locked_memory_costs_no_allocation(site):
+    with holdfast.Owner("gateway", 1) as owner:
+        row = save(accept(site, owner)[1])
+    said = subprocess.check_output(
+        [sys.executable, "-B", "-c", UNDER_A_LIMIT, Path(program("../lib"), "libholdfast.so.0"),
+         row.blob.hex()], cwd=Path(holdfast.__file__).parents[1], text=True)
+    assert said == "0 32\n"
+
+
 def flags_of_mappings_with(secret, pid):
     mappings = re.findall(r"^(\w+)-(\w+) (....) .*?^Anonymous: +(\d+).*?^VmFlags: (.*?)$",
                           Path(f"/proc/{pid}/smaps").read_text(), re.M | re.S)
@@ -310,18 +332,16 @@ def flags_of_mappings_with(secret, pid):
                     yield flags.split()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="K17: TLS secrets lie in memory that can be swapped")
-def test_a_sessions_secrets_cannot_be_swapped(site):
+def test_a_sessions_secrets_and_the_store_key_cannot_be_swapped(site):
     gateway = site.start_gateway()
     site.terminal("1.3")
     secret = re.search(r"^SERVER_TRAFFIC_SECRET_0 \w+ (\w+)", site.key_log.read_text(), re.M)[1]
+    key = site.store_key.read_bytes()
     [worker] = gateway.children()
     gateway.freeze()  # So that its mappings stay as they are.
-    found = list(flags_of_mappings_with(bytes.fromhex(secret), worker))
-    assert found
-    if not all("lo" in flags for flags in found):
-        pytest.fail("the secret is in a mapping that is not locked")
+    for sought, pid in (bytes.fromhex(secret), worker), (key, worker), (key, gateway.pid):
+        found = list(flags_of_mappings_with(sought, pid))
+        assert found and all("lo" in flags for flags in found)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

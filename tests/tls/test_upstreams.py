@@ -5,7 +5,7 @@ import ssl
 import pytest
 from certificates import DAY, Authority
 from cryptography import x509
-from harness import TERMINAL, expect_reset, wait_until
+from harness import TERMINAL, expect_reset
 from peers import Peer, context_for
 
 
@@ -79,13 +79,22 @@ def test_the_certificate_is_verified(rig, site, listener, name, right, wrong):
     assert accept(listener, site.authority.issue(right)).shake_hands().ask("count") == "1"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="U41: a certificate with no alternative names passes by its common name")
 def test_a_common_name_alone_is_not_the_servers_name(site, listener):
-    site.start_testbed(site.UPSTREAM, client_authorities=site.authority.file,
-                       client_server_name="issuer.example")
+    testbed = site.start_testbed(site.UPSTREAM, client_authorities=site.authority.file,
+                                 client_server_name="issuer.example")
     with pytest.raises(ConnectionResetError):
         accept(listener, site.authority.issue(subject="issuer.example")).shake_hands().ask("count")
+    testbed.wait_for("give the server's name as CN=issuer.example")
+
+
+def test_a_common_name_counts_if_the_client_asks_for_it(site, listener):
+    site.start_testbed(site.UPSTREAM, client_authorities=site.authority.file,
+                       client_server_name="CN=issuer.example")
+    issue = site.authority.issue
+    for wrong in issue(subject="other.example"), issue("other.example", subject="issuer.example"):
+        with pytest.raises(ConnectionResetError):
+            accept(listener, wrong).shake_hands()
+    assert accept(listener, issue(subject="issuer.example")).shake_hands().ask("count") == "1"
 
 
 def test_by_default_only_the_systems_authorities_are_trusted(site, listener):
@@ -93,7 +102,7 @@ def test_by_default_only_the_systems_authorities_are_trusted(site, listener):
     testbed = site.start_testbed(site.UPSTREAM)
     with pytest.raises(ConnectionResetError):
         accept(listener, identity).shake_hands()
-    wait_until(lambda: "TLS failed: Certificate is untrusted" in testbed.output())
+    testbed.wait_for("certificate is refused: unable to get local issuer certificate")
     testbed.kill()
     site.start_testbed(site.UPSTREAM, ssl_cert_file=site.authority.file)
 

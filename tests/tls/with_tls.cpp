@@ -16,7 +16,8 @@ holdfast::TlsOptions tls_options(const std::string& prefix) {
   return {.certificate = setting(prefix + "CERTIFICATE"),
           .private_key = setting(prefix + "PRIVATE_KEY"),
           .authorities = setting(prefix + "AUTHORITIES"),
-          .server_name = setting(prefix + "SERVER_NAME")};
+          .server_name = setting(prefix + "SERVER_NAME"),
+          .policy = setting(prefix + "POLICY")};
 }
 
 }  // namespace

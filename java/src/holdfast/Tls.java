@@ -3,8 +3,8 @@ package holdfast;
 import java.nio.file.Path;
 
 /**
- * One end's settings for TLS, as in holdfast/tls.hpp. The files are PEM, and {@link Steps#open}
- * reads them. It is immutable: each method returns a copy with that setting.
+ * One end's settings for TLS, as in holdfast/tls.hpp. {@link Steps#open} reads the files.
+ * It is immutable: each method returns a copy with that setting.
  */
 public final class Tls {
   private final boolean server;
@@ -25,7 +25,7 @@ public final class Tls {
     this.policy = policy;
   }
 
-  /** For {@link Options#tls}. The certificate is followed by its chain. */
+  /** For {@link Options#tls}. The certificate's file also has its chain. */
   public static Tls server(Path certificate, Path privateKey) {
     return new Tls(true, name(certificate), name(privateKey), null, null, null);
   }
@@ -52,7 +52,7 @@ public final class Tls {
     return new Tls(false, certificate, privateKey, authorities, Native.text(name), policy);
   }
 
-  /** The name of one of s2n-tls's security policies. */
+  /** The versions and suites: "tls13", "modern" (the default), "cbc" or "legacy". */
   public Tls policy(String name) {
     return new Tls(server, certificate, privateKey, authorities, serverName, Native.text(name));
   }

@@ -1,0 +1,22 @@
+// Reads certificates, revocation lists and private keys, in the forms in which people have them.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "tls/openssl.hpp"
+
+namespace holdfast::tls {
+
+struct Credentials {
+  // The file is PEM, DER, PKCS #7 or PKCS #12. Throws std::invalid_argument if it cannot be read or
+  // any part is damaged, so that nothing is passed over in silence.
+  static Credentials read(const std::filesystem::path& path);
+
+  std::vector<Certificate> certificates;
+  std::vector<RevocationList> lists;
+  std::vector<Owned<EVP_PKEY, EVP_PKEY_free>> keys;
+  bool needs_password = false;  // Some part is encrypted, and was left out.
+};
+
+}  // namespace holdfast::tls
