@@ -93,6 +93,7 @@ def test_a_stale_store_sends_nothing_but_a_reset(rig, site, version):
     gateway.kill()
     before = sent(tap, terminal)
     terminal.send()
+    (rig.dir / "copy/accept-loss").touch()
     site.start_gateway(store="copy")
     assert expect_reset(terminal.socket.tcp) == b""
     assert sent(tap, terminal) == before and check(site, tap, terminal)[0] == [DATA, DATA]
