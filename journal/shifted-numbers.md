@@ -48,10 +48,22 @@ It refuses a value that does not fit before it changes anything, and starts once
 so the manual quotes it. If that daemon finds no table at all, the new library sees that the adoption lacks a flag, and resumes
 the session on a new socket.
 
+## What a tester found
+A model that had not written the change removed the egress hook under load. Early ACKs fell from 687 to none, among 24,000 escaped
+segments. It also found three faults, which are fixed:
+
+- Conntrack meets a peer on the same host before the filter does, and so saw both numberings. A rule that drops invalid
+  packets ahead of accepting loopback then hung that peer. The daemon's rules now make those segments untracked.
+- An old daemon could take a refilled table before its sockets were adopted. Such an entry now keeps it out too, if it has a socket.
+- A half-open socket's ACK was corrected by a guess of its numbering, which could put it 2^30 too high. It now leaves as it is.
+
+## Cost
+Every incoming segment's header is now rewritten, as those of a resumed session already were. That was not timed.
+
 ## What remains
 - An escaped RST still resets a Linux peer, and a lax peer may take escaped output, so all three guards stay.
 - A socket from before the upgrade has only those guards until its session is resumed.
 - If the table is lost during a handshake, and the daemon's release or `drain` has also changed since its SYN, the handshake does not
-  finish. Nor does one that is under way at `holdfast detach`. The peer is reset when the half-open socket expires.
+  finish. The peer is reset when the half-open socket expires. `holdfast detach` resets the handshakes that are under way.
 - An old library's sessions hang if it ran under this daemon, every hook was then removed, and an old daemon was started. A restart of
   the gateway resumes them.

@@ -47,7 +47,7 @@ HOLDFAST_STEP int hf_note_syn(Packet* packet, u32 service, int outbound) {
   const bool repeated = known != nullptr && !opening.outbound && !known->outbound &&
                         known->theirs.seq == x.segment.seq &&
                         (known->ours_at != 0 || known->diverted);
-  if (repeated) opening.protect = known->protect;
+  if (repeated) opening.protect = known->protect && !known->diverted;
   opening.shifted = repeated ? known->shifted : opening.protect;
   return repeated || kernel::put(&hf_openings, x.flow, &opening, BPF_ANY) ? 1 : 0;
 }

@@ -36,7 +36,8 @@ inline const char* check_invariants(const Session& s) {
       {s.queue == Queue::none || was_resumed(s), "only a resumed session has a place in the queue"},
       {!is_queued(s) || is_zero(s.window), "a queued session's window is zero"},
       {s.tables_lost != 0 || s.updates.lost_wl1 == 0, "only a lost table leaves SND.WL1 unknown"},
-      {(s.splice.shift_in_use != 0) == (s.shifted && (has_socket(s) || s.phase == Phase::armed)),
+      {is_refilled(s) || (s.splice.shift_in_use != 0) ==
+                             (s.shifted && (has_socket(s) || s.phase == Phase::armed)),
        "an older daemon is kept out while, and only while, a socket is shifted"},
       {s.phase != Phase::unprotected || !s.shifted, "plain TCP does not depend on the filter"},
       {s.duplicates <= kDuplicateThreshold, "at most three duplicate ACKs wait"},

@@ -1,10 +1,11 @@
 """The filter shifts a SYN for a protected listener, and the host's rules then have other plans."""
 import errno
 import socket
+import struct
 
 import pytest
 
-from harness import PORT, TERMINAL, Namespace, Stage, receive
+from harness import HOST, PORT, TERMINAL, Namespace, Stage, expect_reset, receive
 from hosting import add_chain
 
 PUBLISHED, BOX = "198.18.1.4", "198.18.4.2"
@@ -88,3 +89,43 @@ def test_a_firewalls_rejection_reaches_the_peer(rig, address, answer, errors):
     with pytest.raises(OSError) as refusal:
         rig.connect(address, options=[(socket.IPPROTO_TCP, socket.TCP_SYNCNT, 20)])
     assert refusal.value.errno in errors
+
+
+def test_a_peer_on_the_host_itself_passes_a_rule_against_invalid_segments(rig, address):
+    add_chain(rig.net.host, "input", "ct state invalid drop")
+    rig.start_daemon()
+    gateway = rig.start_gateway(address=address)
+    terminal = rig.terminal(address, namespace=rig.net.host)
+    terminal.exchange()
+    gateway.kill()
+    terminal.send()
+    rig.start_gateway(address=address)
+    terminal.exchange(100_000, 100_000)
+    terminal.finish()
+
+
+def test_a_peer_that_the_host_itself_translates_is_served_as_plain_tcp_by_choice(rig):
+    add_chain(rig.net.host, "output", f"tcp dport 443 dnat ip to {HOST}:{PORT}", "dstnat")
+    rig.start_daemon(service='unprotectable = "serve"')
+    rig.start_gateway()
+    terminal = rig.terminal(namespace=rig.net.host, port=443)
+    terminal.exchange()
+    rig.wait_status(live=0, unprotected=1)
+
+
+def test_a_redial_clears_a_half_open_socket(rig, stage):
+    """The first attempt vanishes without a sound, as in a power cut."""
+    abort = [(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))]
+    with rig.net.dropping("iifname to-terminal tcp flags != syn"):
+        rig.connect(source_port=5555, options=abort).close()
+    peer = rig.connect(source_port=5555)
+    peer.sendall(b"hello")
+    assert stage.app.accept().read(5) == b"hello"
+
+
+def test_a_detach_resets_a_handshake_that_could_not_finish(rig, stage):
+    with rig.net.dropping("iifname to-terminal tcp flags != syn"):
+        peer = rig.connect()
+        rig.cli("detach")
+    peer.sendall(b"hello")
+    assert expect_reset(peer) == b""

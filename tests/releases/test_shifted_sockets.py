@@ -67,14 +67,19 @@ def test_unaccepted_connections_of_both_kinds_outlive_the_table(rig, old, librar
     exchange_all(rig, terminals)
 
 
-def test_going_back_is_refused_until_the_gateway_stops(rig, old):
+@pytest.mark.parametrize("table", ["kept", "refilled"])
+def test_going_back_is_refused_until_the_gateway_stops(rig, old, table):
     daemon, gateway, terminals = rig.start_daemon(), rig.start_gateway(workers=1), []
     exchange_all(rig, terminals)
+    if table == "refilled":
+        gateway.freeze()
+        rig.drop_state()
     assert daemon.terminate() == 0
     with old():
         refused = rig.cli("daemon", "--config", rig.config_path, check=False)
     assert refused.returncode != 0 and "seq_shift does not fit" in refused.stderr
-    terminals[0].exchange()
+    if table == "kept":
+        terminals[0].exchange()
     gateway.kill()
     wait_until(lambda: not rig.net.host.run("ss", "-Htn"), "its sockets to close")
     terminals[0].send()

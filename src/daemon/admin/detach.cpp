@@ -1,11 +1,14 @@
 #include "daemon/admin/detach.hpp"
 
+#include <netinet/tcp.h>
+
 #include <thread>
 
 #include "daemon/datapath/holds.hpp"
 #include "daemon/datapath/table_ids.hpp"
 #include "daemon/sessions/ticker.hpp"
 #include "daemon/sys/sockets.hpp"
+#include "protocol/handshake.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -58,6 +61,18 @@ void reset_all(Datapath& datapath, const std::vector<Dependant>& dependants) {
   }
 }
 
+// Without the filter, such a socket would ignore the ACK that ends its handshake. Now the listener
+// answers that with a RST.
+void end_shifted_handshakes(const Tables& tables) {
+  Sockets sockets;
+  tables["hf_openings"].for_each<Flow, protocol::Opening>([&](const Flow& flow, const auto& each) {
+    const auto socket =
+        each.shifted && !each.outbound ? sockets.find(flow, each.arrives_by) : std::nullopt;
+    if (socket && socket->state == TCP_SYN_RECV)
+      sockets.destroy(flow, socket->ifindex, socket->cookie);
+  });
+}
+
 }  // namespace
 
 u64 detach_filter(Datapath& datapath, bool reset) {
@@ -75,6 +90,7 @@ u64 detach_filter(Datapath& datapath, bool reset) {
     refuse_if_any(dependants);
   }
   reset_all(datapath, dependants);
+  end_shifted_handshakes(*setup->tables);
   datapath.remove();
   return dependants.size();
 }

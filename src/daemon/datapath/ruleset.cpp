@@ -62,14 +62,32 @@ std::string tagging_rules(const Config& config, const HostTraits& host) {
   return rules + fmt::format("ip saddr {} meta l4proto tcp notrack goto tag\n", kSelfTestIp);
 }
 
+struct Ports {
+  std::set<u32> own;
+  std::set<u32> upstreams;
+};
+
+Ports ports_of(const Config& config) {
+  Ports ports;
+  for (const ServiceConfig& service : config.services) {
+    ports.own.insert(service.ports.begin(), service.ports.end());
+    for (const Address& upstream : service.upstreams) ports.upstreams.insert(upstream.port);
+  }
+  return ports;
+}
+
+// Conntrack meets a peer on this host before the filter has shifted its numbers, and so finds its
+// segments invalid. These rules make them untracked instead, and change nothing for valid ones.
+std::string local_peer_rules(const Config& config) {
+  auto [ports, upstream_ports] = ports_of(config);
+  ports.merge(upstream_ports);
+  return rule_for("iif lo tcp sport", ports, "notrack") +
+         rule_for("iif lo tcp dport", ports, "notrack");
+}
+
 // The kernel resets a held session's segment if that has gone round the filter, and uses no socket.
 std::string reset_rules(const Config& config) {
-  std::set<u32> ports;
-  std::set<u32> upstream_ports;
-  for (const ServiceConfig& service : config.services) {
-    ports.insert(service.ports.begin(), service.ports.end());
-    for (const Address& upstream : service.upstreams) upstream_ports.insert(upstream.port);
-  }
+  const auto [ports, upstream_ports] = ports_of(config);
   return rule_for("tcp flags rst tcp sport", ports, "goto any_reset") +
          rule_for("tcp flags rst tcp dport", upstream_ports, "goto any_reset");
 }
@@ -140,7 +158,8 @@ tcp urgptr {own} goto tagged
 }
 
 // `dup` hands a copy to the host's output path, as a raw socket would, and conntrack ignores it.
-std::string sending_table(const char* family, const char* loopback, const char* hop_limit) {
+std::string sending_table(const Config& config, const char* family, const char* loopback,
+                          const char* hop_limit) {
   return fmt::format(R"(table {0} holdfast {{
 chain send {{
 {0} {2} set 65 comment "dup takes one off"
@@ -149,11 +168,11 @@ dup to {1} device lo drop
 chain prerouting {{
 type filter hook prerouting priority {3};
 iif lo meta priority {4}-{5} goto send
-}}
+{6}}}
 }}
 )",
                      family, loopback, hop_limit, kFirst, priority(filter::kMadePriority),
-                     priority(filter::kProbePriority));
+                     priority(filter::kProbePriority), local_peer_rules(config));
 }
 
 // Picks the SYNs whose connections the operator would rather serve unprotected than refuse. These
@@ -287,8 +306,8 @@ counter uncovered {{ packets {} bytes 0; }}
 {}{})",
       drops.ipsec, drops.uncovered, !serves_plain ? "" : plain_chains(choosing, host),
       guard(config, host, variant), host.inherits_marks ? inheriting_chains(config) : "",
-      rejection_chains(config, host), sending_table("ip", "127.0.0.1", "ttl"),
-      sending_table("ip6", "::1", "hoplimit"));
+      rejection_chains(config, host), sending_table(config, "ip", "127.0.0.1", "ttl"),
+      sending_table(config, "ip6", "::1", "hoplimit"));
 }
 
 std::string spare_guard(const Config& config, const HostTraits& host) {
