@@ -60,8 +60,8 @@ class Connection {
   // std::logic_error if the handler has no on_records.
   virtual void append_record(std::string_view bytes) = 0;
 
-  // The session's one timer, which survives restarts. Setting it replaces the last. After a restart
-  // or a stall it may run late, so that input from that time comes first.
+  // The session's one timer, which survives restarts. Setting it replaces the last. It runs late if
+  // input from before its deadline is yet to be handled. docs/server.md has the rule.
   virtual void set_timer(std::chrono::milliseconds delay) = 0;
   virtual void cancel_timer() = 0;
 
@@ -71,6 +71,13 @@ class Connection {
   virtual void close() = 0;
   // Resets the connection when the callback returns. Queued output is dropped.
   virtual void abort() = 0;
+
+  // How long ago on_message's message reached this host, or else the oldest input that on_input has
+  // yet to see. Outages count. It can be too high if the peer sent more while earlier input waited.
+  [[nodiscard]] virtual std::chrono::milliseconds input_age() const = 0;
+  // The peer has sent a FIN or the session is over, although input may still wait ahead of that.
+  // A FIN from an outage may show only with the service's `abandoned` option.
+  [[nodiscard]] virtual bool peer_closed() const = 0;
 
  protected:
   Connection() = default;

@@ -532,6 +532,9 @@ ssize_t holdfast_conn_client_certificate(const holdfast_conn* conn, char* finger
                                          char* subject, size_t room);
 int holdfast_conn_outbound(const holdfast_conn* conn);
 ssize_t holdfast_conn_input(const holdfast_conn* conn, const void** bytes);
+/* How long ago the input reached this host, and 1 if the peer has sent a FIN or a RST behind it. */
+int64_t holdfast_conn_input_age_ms(const holdfast_conn* conn);
+int holdfast_conn_peer_closed(const holdfast_conn* conn);
 int holdfast_conn_pause_input(holdfast_conn* conn, int paused);
 int holdfast_conn_send(holdfast_conn* conn, const void* bytes, size_t size);
 int holdfast_conn_can_send(const holdfast_conn* conn);

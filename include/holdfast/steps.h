@@ -46,6 +46,7 @@ typedef struct holdfast_step {
   size_t state_size;
   size_t unacknowledged; /* Of a closed step: see holdfast_step_unacknowledged(). */
   int32_t stale;         /* 1 if the due row is from an old copy of the store. */
+  int32_t peer_closed;   /* 1 if the peer had sent a FIN, or the connection was over. */
 } holdfast_step;
 
 /* Takes the store and serves it on a thread of the library's. The options need a framing. With

@@ -51,9 +51,11 @@ class Step {
   [[nodiscard]] std::uint64_t number() const;
   // 1 the first time that this step is given out since the host's boot.
   [[nodiscard]] unsigned deliveries() const;
-  // Since the message arrived, or since the row was due. A message that was sent during an outage
-  // counts from the start of the outage.
+  // Since the message reached this host, as Connection::input_age(), or since the row was due.
+  // One that a zero window may have held back in an outage counts from the start of the outage.
   [[nodiscard]] std::chrono::milliseconds age() const;
+  // When the step was given out, the peer had sent a FIN or the connection was over.
+  [[nodiscard]] bool peer_closed() const;
   // The connection's index in ServerOptions::upstreams, if it leads to one. A stored connection
   // to an upstream that is no longer listed has the list's size.
   [[nodiscard]] std::optional<std::size_t> upstream() const;

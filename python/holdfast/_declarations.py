@@ -40,9 +40,11 @@ SIGNATURES = {
     "conn_end_output": "ip",
     "conn_id": "qp",
     "conn_input": "Zpp",
+    "conn_input_age_ms": "Qp",
     "conn_outbound": "ip",
     "conn_pause_input": "ipi",
     "conn_peer": "ipp",
+    "conn_peer_closed": "ip",
     "conn_room": "Zp",
     "conn_send": "ippz",
     "conn_server": "pp",
@@ -253,6 +255,7 @@ STRUCTS = {
         ("state_size", "z"),
         ("unacknowledged", "z"),
         ("stale", "i"),
+        ("peer_closed", "i"),
     ],
 }
 

@@ -89,6 +89,16 @@ class Connection:
         return bool(call("conn_outbound", self.handle))
 
     @property
+    def input_age(self) -> float:
+        """The seconds since the message, or the oldest input that is new, reached this host."""
+        return call("conn_input_age_ms", self.handle) / 1000
+
+    @property
+    def peer_closed(self) -> bool:
+        """The peer has sent a FIN or the session is over, although input may still wait."""
+        return bool(call("conn_peer_closed", self.handle))
+
+    @property
     def input(self) -> bytes:
         return native.borrow("conn_input", self.handle)
 

@@ -94,6 +94,11 @@ class Step(Table):
         return index if index >= 0 else None
 
     @property
+    def peer_closed(self) -> bool:
+        """When the step was given out, the peer had sent a FIN or the connection was over."""
+        return bool(self._number("peer_closed"))
+
+    @property
     def stale(self) -> bool:
         """The due row is from an old copy of the store."""
         return bool(self._number("stale"))

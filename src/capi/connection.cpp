@@ -31,6 +31,14 @@ ssize_t holdfast_conn_client_certificate(const holdfast_conn* conn, char* finger
       [&] { return give_certificate(of(conn).client_certificate(), fingerprint, subject, room); });
 }
 
+int64_t holdfast_conn_input_age_ms(const holdfast_conn* conn) {
+  return guarded([&] { return of(conn).input_age().count(); });
+}
+
+int holdfast_conn_peer_closed(const holdfast_conn* conn) {
+  return guarded([&] { return of(conn).peer_closed() ? 1 : 0; });
+}
+
 int holdfast_conn_outbound(const holdfast_conn* conn) {
   return guarded([&] { return of(conn).outbound() ? 1 : 0; });
 }

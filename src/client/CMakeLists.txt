@@ -33,11 +33,12 @@ target_sources(holdfast PRIVATE
   tls_vault.cpp
   transaction_order.cpp
   version_record.cpp
+  waiting_input.cpp
 )
 target_link_libraries(holdfast PRIVATE $<BUILD_INTERFACE:PkgConfig::isal>)
 
 # What Stream and the server layer share. It uses only the library's public interface.
 add_library(holdfast_stream_core STATIC crash_watch.cpp fork_guard.cpp release.cpp stream_core.cpp)
 set_target_properties(holdfast_stream_core PROPERTIES CXX_VISIBILITY_PRESET hidden)
-target_link_libraries(holdfast_stream_core PUBLIC holdfast_control holdfast_base)
+target_link_libraries(holdfast_stream_core PUBLIC holdfast_control holdfast_base holdfast_order)
 target_link_libraries(holdfast PRIVATE $<BUILD_INTERFACE:holdfast_stream_core>)

@@ -2,7 +2,7 @@ add_library(holdfast_server OBJECT
   crash_guard.cpp dry_run.cpp dying.cpp link.cpp link_connection.cpp link_input.cpp link_timer.cpp
   lineage.cpp
   link_tls.cpp link_unjudged.cpp
-  catch_up.cpp moment.cpp steps/arrivals.cpp steps/step_queue_suspects.cpp
+  debts.cpp link_order.cpp moment.cpp newcomers.cpp steps/step_queue_suspects.cpp
   listener.cpp loop.cpp loop_records.cpp memory_budget.cpp poller.cpp probation.cpp resumer.cpp retirement.cpp
   due_rows.cpp row_table.cpp steps/connection_notes.cpp steps/delivery_notes.cpp steps/step.cpp
   steps/step_handler.cpp steps/step_handler_commits.cpp steps/step_queue.cpp

@@ -26,12 +26,10 @@ class Companion {
 
   // The loop holds this while it changes the table, which other threads read.
   [[nodiscard]] virtual std::unique_lock<std::mutex> lock_table() = 0;
-  // The link has read input, and some of it is not consumed.
-  virtual void input_waits(Link& link) = 0;
+  // Link::peer_closed() is true. It may be repeated.
+  virtual void on_peer_closed(const Link& link) = 0;
   // In place of Handler::on_due. The row stays in the table.
   virtual void on_due(const StoredRow& row) = 0;
-  // Whether input from an outage has been consumed, and still waits to be handled.
-  [[nodiscard]] virtual bool is_behind() const = 0;
 
  protected:
   ~Companion() = default;

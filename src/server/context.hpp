@@ -14,11 +14,13 @@
 #include "base/descriptors.hpp"
 #include "holdfast/owner.hpp"
 #include "holdfast/server.hpp"
-#include "server/catch_up.hpp"
+#include "order/input_horizon.hpp"
 #include "server/companion.hpp"
 #include "server/crash_guard.hpp"
+#include "server/debts.hpp"
 #include "server/lineage.hpp"
 #include "server/log.hpp"
+#include "server/newcomers.hpp"
 #include "server/poller.hpp"
 #include "server/probation.hpp"
 #include "server/row_table.hpp"
@@ -89,14 +91,17 @@ struct Context {
   Probation probation;
   Poller poller;
   Agenda agenda;
+  order::InputHorizon horizon;
+  Newcomers newcomers;
+  Debts debts;
+  std::set<std::uint64_t> outbound;  // The links to upstreams.
   std::unordered_map<std::uint64_t, std::unique_ptr<Link>> links;
   std::unordered_set<std::uint64_t> left_alone;  // The links that this server cannot resume.
   std::vector<char> read_buffer;
   Clock::time_point now;
-  Clock::time_point upstream_backlog_at;  // When a large read from an upstream was last handled.
+  Clock::time_point polled_at;  // Whatever the poller reports next has happened since.
   Clock::time_point started = now;
   Clock::time_point rollbacks_end = started + lineage.hold_time();  // See Link::awaits_rollback().
-  CatchUp catch_up;
   Clock::time_point next_tls_complaint;
   std::uint64_t next_batch = 1;  // Counts the batches that this process has started.
   std::uint64_t synced_batch = 0;

@@ -27,10 +27,9 @@ void call_handler(Context& context, const StoredRow& stored) {
 
 }  // namespace
 
-void run_due_rows(Context& context, bool upstream_is_behind) {
+void run_due_rows(Context& context) {
   Companion* const companion = context.companion;
-  const bool behind = upstream_is_behind || (companion != nullptr && companion->is_behind());
-  context.table.run_due(context.now, context.catch_up, behind, [&](const StoredRow& row) {
+  context.table.run_due(context.now, context.horizon, [&](const StoredRow& row) {
     if (companion != nullptr) {
       companion->on_due(row);
     } else if (context.handler.on_due) {

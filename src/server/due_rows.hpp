@@ -10,6 +10,6 @@ constexpr std::chrono::seconds kAfterFailure{1};
 constexpr std::chrono::minutes kPauseForDeadlyRow{1};
 
 // Gives the handler some of the rows whose time has come.
-void run_due_rows(Context& context, bool upstream_is_behind);
+void run_due_rows(Context& context);
 
 }  // namespace holdfast::server

@@ -51,12 +51,16 @@ Link::Link(Context& context, store::SavedSession saved, const Ticket& ticket)
              saved_.has(store::kOutputEnded), saved_.version, tls_state_of(saved_)},
             this),
       durable_flags_(saved_.flags),
-      outbound_(ticket.outbound()) {}
+      outbound_(ticket.outbound()) {
+  if (outbound_) peer_backlog_ = std::make_unique<order::PeerBacklog>();
+  if (!outbound_ && ticket.is_protected() && saved_.input.end() == 0) turn_ = Turn::unasked;
+}
 
 Link& Link::add(Context& context, store::SavedSession saved, const Ticket& ticket) {
   auto created = std::make_unique<Link>(context, std::move(saved), ticket);
   Link& link = *created;
   context.links[link.id()] = std::move(created);
+  if (link.outbound_) context.outbound.insert(link.id());
   context.store.add(link.saved_);
   return link;
 }
@@ -99,9 +103,12 @@ Link& Link::load(Context& context, store::SavedSession& saved) {
 }
 
 void Link::judged(Judged verdict) {
+  had_backlog_ = verdict.waiting || !saved_.input.empty();
+  const bool unanswered = verdict.unanswered;
   core_.judged(std::move(verdict));
   unoffered_ = !saved_.input.empty();
   if (!core_.is(Phase::loaded)) context_.left_alone.erase(id());
+  load_arrival(unanswered);
   if (!core_.admitted()) return;
   if (ending()) return abandon(context_.owner, saved_);
   if (!StreamCore::is_version(saved_.version)) changed();
@@ -131,7 +138,9 @@ void Link::resumed(const ResumeRequest& request, Resumed result) {
   core_.resumed(request, std::move(result));
   if (saved_.output.begin() != output_begin) context_.store.trimmed();
   if (core_.is(Phase::open)) {
-    answered_ = false;
+    answered_ = expects_input_ = false;
+    resumed_at_ = Clock::now();
+    note_absence(kAtOnce);
     watch_socket();
     note_room();
     if (timer_ == Timer::off) start_timer();
@@ -143,7 +152,6 @@ void Link::resumed(const ResumeRequest& request, Resumed result) {
 void Link::watch_socket() {
   const Session* const session = core_.session();
   if (session == nullptr) return;
-  attached_at_ = std::min(attached_at_, Clock::now());
   const auto set = [&](const SocketOption& option) {
     setsockopt(session->fd_for_polling(), option.level, option.name, &option.value,
                sizeof option.value);
@@ -231,7 +239,7 @@ void Link::passed(Event event) {
 
 void Link::handler_threw(Event event, std::string_view what) {
   const bool witness = standing_ == Standing::inherited && !saved_.has(threw_flag(event)) &&
-                       context_.now < context_.started + kLongestCatchUp;
+                       context_.now < context_.started + order::kLongestCatchUp;
   standing_ = Standing::set_aside;
   if (!ending() && context_.probation.excuses(event, outbound_, id(), witness, context_.now)) {
     context_.log("setting {} aside: the handler threw: {}", peer().to_string(), what);
@@ -255,13 +263,19 @@ void Link::discard() {
     keep_input_as_row();
   }
   run_timer_until(Timer::off, kNever);
+  declare({.ended = true});
+  context_.outbound.erase(id());
   context_.store.forget(saved_);
   context_.left_alone.erase(id());
   context_.links.erase(id());
 }
 
 void Link::on_events(std::uint32_t events) {
+  if (!core_.readable() && was_polled_) arrivals_.note_empty(context_.polled_at);
+  was_polled_ = true;
+  peer_closed_ = peer_closed_ || (events & EPOLLRDHUP) != 0;
   core_.note_events(events);
+  review_input();
   wake();
 }
 
@@ -296,10 +310,14 @@ bool Link::put_off() {
 
 // Input comes before the timer, since it may be what the timer is waiting for.
 void Link::take_turn(std::size_t quantum) {
+  ask_for_turn();
   if (quantum > 0 && can_offer()) offer(quantum);
   if (quantum > 0 && can_read()) read(quantum);
   deliver_end();
-  if (quantum > 0 && timer_ == Timer::due) fire_timer();
+  if (keeper_ != nullptr && peer_closed()) context_.companion->on_peer_closed(*this);
+  save_arrival();
+  review_input();
+  if (quantum > 0 && timer_ == Timer::due && !waiting_.holds_back(deadline_)) fire_timer();
   // It is saved with the input, which has just changed if this has.
   saved_.flags =
       unoffered_ ? saved_.flags | store::kInputWaits : saved_.flags & ~store::kInputWaits;
@@ -363,7 +381,7 @@ void Link::flush() {
   if (can_drain()) queue_for_bulk();
   const bool input_over = (durable_flags_ & (store::kEndDelivered | store::kDiscardsInput)) != 0;
   if (input_over && !can_read()) core_.close_if_finished();
-  if ((core_.awaits_acknowledgment() || core_.reset_at()) && enlist(kTrims)) {
+  if ((core_.awaits_acknowledgment() || core_.reset_at() || awaits_fin()) && enlist(kTrims)) {
     context_.agenda.trims.emplace_back(context_.now + kTrimDelay, id());
   }
   if (core_.error() == Errc::fenced) throw std::system_error(Errc::fenced);
@@ -385,6 +403,7 @@ void Link::write() {
 void Link::trim_when_due() {
   listed_ &= ~kTrims;
   core_.reset_if_due();
+  review_wait_for_fin();
   trim();
   flush();
 }

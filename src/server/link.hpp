@@ -9,6 +9,8 @@
 #include "client/stream_core.hpp"
 #include "holdfast/connection.hpp"
 #include "holdfast/owner.hpp"
+#include "order/arrivals.hpp"
+#include "order/peer_backlog.hpp"
 #include "server/context.hpp"
 #include "server/moment.hpp"
 #include "store/saved_session.hpp"
@@ -100,11 +102,6 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   [[nodiscard]] bool has_stranded_input() const;
   // Another section of the keeper's, which is removed if it is empty.
   void set_section(std::uint32_t tag, std::string_view bytes);
-  // Its peer has input from an outage, which comes as soon as there is a socket.
-  void note_backlog() { had_backlog_ = true; }
-  [[nodiscard]] bool reads_backlog() const {
-    return had_backlog_ && context_.now - attached_at_ < kCatchUp;
-  }
   // Even a session that has ended is saved again.
   void kept_section_changed();
 
@@ -131,7 +128,29 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   // link_timer.cpp
   void set_timer(std::chrono::milliseconds delay) override;
   void cancel_timer() override;
-  void timer_expired(bool upstream_is_behind);
+  // False if it stays first in the agenda, because input holds it and all later timers back.
+  bool timer_expired();
+  [[nodiscard]] Clock::time_point timer_passes_at() const;
+
+  // link_order.cpp
+  [[nodiscard]] std::chrono::milliseconds input_age() const override;
+  [[nodiscard]] bool peer_closed() const override;
+  // Of the message that is being offered, or else of the input's first byte.
+  [[nodiscard]] Clock::time_point arrival() const;
+  WaitingInput::Status ask_filter();
+  // It has just been resumed, and its peer was waiting.
+  [[nodiscard]] bool reads_backlog() const {
+    return had_backlog_ && context_.now - resumed_at_ < order::kCatchUp;
+  }
+  // The keeper has consumed messages that it has yet to handle, of which the first came at
+  // `oldest`.
+  void note_steps(Clock::time_point oldest, bool set_aside);
+  void note_absence(Clock::time_point began);
+  // Brings the horizon up to date, and lists a change of the debt.
+  void review_input();
+  [[nodiscard]] WaitingInput::Debt debt() const;
+  void declare_debt();
+  void grant_turn();
 
   // link_connection.cpp: what a callback can do, and the undoing of it.
   [[nodiscard]] std::uint64_t id() const override { return saved_.id; }
@@ -168,8 +187,10 @@ class Link final : public Connection, public Watcher, private client::StreamCore
     running,
     due,
   };
+  // For its first input, among the connections of its peer's address.
+  enum class Turn : std::uint8_t { unasked, waiting, granted };
   // The agenda's lists that have the link, as bits.
-  enum Listed : std::uint8_t { kQuick = 1, kBulk = 2, kTrims = 4, kUnsealed = 8 };
+  enum Listed : std::uint8_t { kQuick = 1, kBulk = 2, kTrims = 4, kUnsealed = 8, kDebts = 16 };
 
   // link.cpp
   static Link& add(Context& context, store::SavedSession saved, const Ticket& ticket);
@@ -221,10 +242,21 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   [[nodiscard]] const Tls* tls_to_begin() const;
   void log_tls_failure();
 
+  // link_order.cpp
+  [[nodiscard]] WaitingInput::Name name() const { return WaitingInput::Name::of(core_.ticket()); }
+  [[nodiscard]] bool input_is_set_aside() const;
+  void date_read(std::uint64_t from);
+  [[nodiscard]] bool awaits_fin() const { return awaits_fin_until_ != kAtOnce && !peer_closed(); }
+  void review_wait_for_fin();
+  void load_arrival(bool unanswered);
+  void save_arrival();
+  void declare(const WaitingInput::Debt& owed);
+  void ask_for_turn();
+
   // link_timer.cpp
   void start_timer();
-  void run_timer(const Deadline& deadline);
-  void save_timer(const Deadline& deadline);
+  void run_timer(const order::Deadline& deadline);
+  void save_timer(const order::Deadline& deadline);
   void timer_is_durable();
   void run_timer_until(Timer state, Clock::time_point deadline);
   void fire_timer();
@@ -247,10 +279,25 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   std::uint32_t searched_ = 0;  // How much of the input the framing has found no message in.
   // How far the handler may run ahead of the socket. It grows while the socket keeps up.
   std::uint32_t allowance_ = kLeastAllowance;
-  Deadline deadline_;
+  order::Deadline deadline_;
   Clock::time_point timer_deadline_ = kNever;  // In the agenda. It is later if it was postponed.
   std::uint64_t timer_batch_ = 0;              // The batch that has the timer's setting.
-  Clock::time_point attached_at_ = kNever;     // When it first had a socket.
+
+  order::InputHorizon::Source waiting_{context_.horizon, core_.ticket().outbound()};
+  order::Arrivals arrivals_;
+  std::unique_ptr<order::PeerBacklog> peer_backlog_;  // Of an upstream.
+  Clock::time_point saved_arrival_ = kNever;
+  Clock::time_point resumed_at_ = kAtOnce;
+  Clock::time_point awaits_fin_until_ = kAtOnce;
+  Clock::time_point oldest_step_ = kNever;
+  Clock::time_point records_since_ = kNever;    // See Debts::add().
+  std::optional<WaitingInput::Debt> declared_;  // By this process.
+  std::uint32_t offered_size_ = 0;              // Of the message that on_message has.
+  Turn turn_ = Turn::granted;
+  bool expects_input_ = false;  // The filter has some, for when there is a socket.
+  bool was_polled_ = false;
+  bool step_is_set_aside_ = false;
+  bool peer_closed_ = false;
 
   Standing standing_ = Standing::opened;
   Timer timer_ = Timer::off;

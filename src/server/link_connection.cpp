@@ -108,6 +108,9 @@ void Link::append_record(std::string_view bytes) {
   if (!context_.handler.on_records) throw std::logic_error("append_record() needs on_records");
   require_at_most(bytes.size(), kMaxRecord, "a record");
   context_.store.records().append(id(), bytes);
+  if (!input().empty() && (peer_closed() || arrival() < context_.now - kAway)) {
+    records_since_ = std::min(records_since_, arrival());
+  }
   if (context_.backlog >= (outbound_ ? Backlog::full : Backlog::high)) {
     late_record_bytes_ += bytes.size();
   }

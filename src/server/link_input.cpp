@@ -14,8 +14,6 @@ constexpr std::size_t kWaitingInput = std::size_t{256} << 10;
 constexpr std::uint64_t kBacklogShares = 256;
 // An upstream may add this part, once the backlog is full.
 constexpr std::uint64_t kUpstreamShares = 8;
-// A read of this much shows that input had piled up.
-constexpr std::size_t kBacklog = std::size_t{8} << 10;
 
 }  // namespace
 
@@ -35,6 +33,7 @@ bool Link::blocked() const {
   if (core_.is(Phase::ended)) return !owes_last_input() || last_input_waits_for_records();
   if (!gets_callbacks()) return true;
   if (saved_.has(store::kDiscardsInput)) return false;
+  if (awaits_fin()) return true;
   // An upstream may not read again until its replies are taken, so its input never waits for room.
   return paused_ || (saved_.has(store::kWantsRoom) && !outbound_) || waits_for_records();
 }
@@ -58,7 +57,7 @@ bool Link::wants_window_closed() const {
 }
 
 bool Link::can_read() const {
-  if (!core_.readable() || is_left_unread()) return false;
+  if (!core_.readable() || is_left_unread() || turn_ != Turn::granted) return false;
   if (!wants_window_closed()) return true;
   // What the window has let in is read and committed, or an impatient peer would give up on it.
   // Without the shim the kernel has acknowledged it, and not reading is what closes the window.
@@ -67,11 +66,13 @@ bool Link::can_read() const {
 
 void Link::read(std::size_t quantum) {
   const std::size_t before = input().size();
+  const std::uint64_t from = core_.read_end();
   const bool was_handshaking = core_.handshaking();
   // Otherwise the socket may have repeated input that became durable since its predecessor broke.
   if (!core_.read(std::span(context_.read_buffer).first(quantum))) return core_.commit();
   changed();
   if (core_.now().input_ended) return set_flags(store::kInputEnded);
+  date_read(from);
   if (was_handshaking && !core_.handshaking()) greet();
   const std::size_t count = input().size() - before;
   context_.batch_bytes += count;
@@ -79,8 +80,8 @@ void Link::read(std::size_t quantum) {
   // What is left in the read buffer has to be copied, so all of that is offered.
   offer(before > 0 ? 2 * quantum : std::numeric_limits<std::size_t>::max());
   core_.keep_input();
-  if (keeper_ != nullptr && count > 0 && !input().empty()) context_.companion->input_waits(*this);
-  if (outbound_ && count >= kBacklog) context_.upstream_backlog_at = Clock::now();
+  if (unoffered_) arrivals_.keep(core_.now().consumed + input().size());
+  if (peer_backlog_) peer_backlog_->note_read(count, context_.now);
   core_.commit();
 }
 
@@ -96,6 +97,7 @@ void Link::offer(std::size_t quantum) {
         consumed = context_.handler.on_message ? offer_message(bytes) : offer_bytes(bytes);
       });
       offering_late_ = false;
+      offered_size_ = 0;
       if (consumed > 0) passed(Event::input);
     }
     if (consumed > 0) {
@@ -131,6 +133,7 @@ std::size_t Link::offer_message(std::string_view bytes) {
     context_.log("resetting {}: {}", peer().to_string(), frame.error.message());
     end(frame.error);
   } else if (!frame.message.empty()) {
+    offered_size_ = static_cast<std::uint32_t>(frame.message.size());
     context_.handler.on_message(*this, frame);
   }
   return frame.message.size();

@@ -4,7 +4,6 @@
 // session outlives a boot.
 #include <algorithm>
 
-#include "server/catch_up.hpp"
 #include "server/link.hpp"
 
 namespace holdfast::server {
@@ -30,7 +29,7 @@ void Link::set_timer(milliseconds delay) {
   timer_batch_ = context_.next_batch;
 }
 
-void Link::save_timer(const Deadline& deadline) {
+void Link::save_timer(const order::Deadline& deadline) {
   saved_.timer_ms = kMonotonic | ceil<milliseconds>(deadline.due.time_since_epoch()).count();
   run_timer(deadline);
   changed();
@@ -52,7 +51,7 @@ void Link::start_timer() {
   run_timer({.due = now + delay, .back_at = now});
 }
 
-void Link::run_timer(const Deadline& deadline) {
+void Link::run_timer(const order::Deadline& deadline) {
   deadline_ = deadline;
   timer_batch_ = 0;
   run_timer_until(Timer::running, deadline.due);
@@ -73,13 +72,21 @@ void Link::run_timer_until(Timer state, Clock::time_point deadline) {
   if (deadline != kNever) timers.emplace(deadline, id());
 }
 
-void Link::timer_expired(bool upstream_is_behind) {
-  const Clock::time_point now = context_.now;
-  if (is_left_unread() || (unoffered_ && waits_for_records())) deadline_.back_at = now;
-  const Clock::time_point later = context_.catch_up.postpone(deadline_, now, upstream_is_behind);
-  if (later > now) return run_timer_until(Timer::running, later);
+Clock::time_point Link::timer_passes_at() const {
+  const bool moves = context_.horizon.earliest(deadline_) > timer_deadline_;
+  return moves ? timer_deadline_ : std::max(timer_deadline_, context_.horizon.passes_at(deadline_));
+}
+
+bool Link::timer_expired() {
+  if (const Clock::time_point later = context_.horizon.earliest(deadline_);
+      later > timer_deadline_) {
+    run_timer_until(Timer::running, later);
+    return true;
+  }
+  if (context_.horizon.passes_at(deadline_) > context_.now) return false;
   run_timer_until(Timer::due, kNever);
   wake();
+  return true;
 }
 
 void Link::fire_timer() {

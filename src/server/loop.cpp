@@ -76,7 +76,8 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
                    Server::Impl::of(context_.server).role);
   context_.owner.keep_held(true);
   upstreams_.emplace(context_);
-  resumer_->announce();  // Now that find() and upstream() know every session.
+  resumer_->announce();                  // Now that find() and upstream() know every session.
+  context_.debts.declare_now(context_);  // A resume commits all the input that is stored.
   if (context_.handler.on_start) {
     context_.undo.run(nullptr, [&] { context_.handler.on_start(context_.server); });
   }
@@ -111,9 +112,13 @@ void Loop::wait() {
   const Clock::time_point due = next_due();
   context_.poller.wait_until(due);
   const Clock::time_point last_turn = std::exchange(context_.now, Clock::now());
-  if (context_.now - kAway > std::max(due, last_turn)) {
-    context_.catch_up.note_absence(last_turn, context_.now);
-  }
+  context_.polled_at = last_turn;
+  if (context_.now - kAway > std::max(due, last_turn)) note_absence(last_turn);
+}
+
+void Loop::note_absence(Clock::time_point began) {
+  context_.horizon.note_absence(began, context_.now);
+  for (const std::uint64_t id : context_.outbound) find(id)->note_absence(began);
 }
 
 Clock::time_point Loop::next_due() const {
@@ -121,6 +126,7 @@ Clock::time_point Loop::next_due() const {
   if (!agenda.quick.empty() && !batch_is_full()) return kAtOnce;
   if (!agenda.bulk.empty() && context_.batch_bytes < context_.bulk_budget) return kAtOnce;
   return std::min({store_->due(), resumer_->due(), accept_at_, records_at_, next_deadline(),
+                   context_.newcomers.due(),
                    context_.companion != nullptr ? context_.companion->due() : kNever,
                    retirement_ ? retirement_->due() : kNever,
                    agenda.trims.empty() ? kNever : agenda.trims.front().first,
@@ -130,9 +136,10 @@ Clock::time_point Loop::next_due() const {
 // A loop that slept until a distant deadline could not tell that it was stopped just before it.
 Clock::time_point Loop::next_deadline() const {
   const auto& timers = context_.agenda.timers;
-  const Clock::time_point first = std::min(
-      {table_.due(), context_.probation.due(), timers.empty() ? kNever : timers.begin()->first});
-  return first == kNever || disk_is_stalled() ? kNever : std::min(first, context_.now + kAway);
+  const bool none = timers.empty() && !table_.has_due_times() && context_.probation.due() == kNever;
+  if (none || disk_is_stalled()) return kNever;
+  return std::min({table_.due(context_.horizon), context_.probation.due(), context_.now + kAway,
+                   timers.empty() ? kNever : find(timers.begin()->second)->timer_passes_at()});
 }
 
 // Nothing is acknowledged or sent meanwhile, so to the peers the server is away.
@@ -148,18 +155,21 @@ void Loop::turn() {
     upstreams_->set_wanted(Retirement::has_work(context_));
   }
   if (serving_) upstreams_->step();
+  for (const std::uint64_t id : context_.outbound) find(id)->review_input();
   if (!disk_is_stalled()) run_timers();
   run_trims();
   run_quick();
   if (context_.now >= context_.probation.due() && !disk_is_stalled()) end_probation();
-  if (context_.now >= table_.due() && !disk_is_stalled())
-    run_due_rows(context_, upstreams_->any_behind());
+  if (!disk_is_stalled()) run_due_rows(context_);
   if (store_ready_.take()) finish_batch();
   run_bulk();
   if (context_.companion != nullptr) context_.companion->step();
   memory_.enforce(context_);
+  context_.newcomers.step(context_);
   start_batch();
   if (context_.now >= records_at_) read_records();
+  if (!store_->syncing() && !store_->has_changes()) context_.debts.declare_now(context_);
+  if (records_at_ != kAtOnce) context_.debts.reader_rests(context_.owner);
   resumer_->step();
 }
 
@@ -186,6 +196,7 @@ void Loop::sync_last_changes() {
     pollfd event{.fd = store_->event_fd(), .events = POLLIN};
     poll(&event, 1, -1);
   }
+  context_.debts.batch_is_durable(context_.owner);
   table_.batch_is_durable(context_.now);
   release_batch();
 }
@@ -205,7 +216,6 @@ void Loop::start_serving() {
   accept();
   process_owner_events();
   table_.start_clock(context_.now, had_outage_);
-  outage_offers_until_ = context_.now + kLongestCatchUp;
   if (has_undelivered(table_)) context_.log("rows under {} wait to be settled", kUndelivered);
   serving_ = true;
   tenure_.predecessor.reset();
@@ -228,8 +238,7 @@ void Loop::process_owner_events() {
     // The shim takes a stored session for a new one if its resume is still being retried. Dropping
     // it leaves it held for the next try; opening it would handle its first input twice.
     if (find(session.ticket().id()) != nullptr) continue;
-    Link* const link = open(std::move(session));
-    if (link != nullptr && context_.now < outage_offers_until_) link->note_backlog();
+    open(std::move(session));
   }
   for (Session& session : events.connected) {
     if (find(session.ticket().id()) == nullptr) upstreams_->adopt(std::move(session));
@@ -266,12 +275,13 @@ void Loop::accept_on(const Address& address) {
   for (Session& session : sessions) open(std::move(session));
 }
 
-Link* Loop::open(Session session) {
-  if (context_.links.size() - context_.left_alone.size() < context_.most_sockets)
-    return &Link::open(context_, std::move(session));
+void Loop::open(Session session) {
+  if (context_.links.size() - context_.left_alone.size() < context_.most_sockets) {
+    Link::open(context_, std::move(session));
+    return;
+  }
   complain_of_accept("the descriptor limit is reached");
   session.abort();
-  return nullptr;
 }
 
 void Loop::complain_of_accept(std::string_view cause) {
@@ -283,7 +293,7 @@ void Loop::complain_of_accept(std::string_view cause) {
 void Loop::run_timers() {
   auto& timers = context_.agenda.timers;
   while (!timers.empty() && timers.begin()->first <= context_.now) {
-    find(timers.begin()->second)->timer_expired(upstreams_->any_behind());
+    if (!find(timers.begin()->second)->timer_expired()) return;
   }
 }
 
@@ -335,9 +345,8 @@ void Loop::finish_batch() {
     context_.log("{}", full ? "the disk is full: sessions wait" : "the disk has room again");
   }
   if (!finished) return;
-  if (context_.now - batch_started_ > kAway) {
-    context_.catch_up.note_absence(batch_started_, context_.now);
-  }
+  if (context_.now - batch_started_ > kAway) note_absence(batch_started_);
+  context_.debts.batch_is_durable(context_.owner);
   context_.synced_batch = context_.next_batch - 1;
   table_.batch_is_durable(context_.now);
   usual_sync_ += (context_.now - batch_started_ - usual_sync_) / 8;
@@ -380,6 +389,7 @@ void Loop::commit(Clock::time_point now, bool last) {
     if (Link* const link = find(id)) link->seal();
   }
   context_.agenda.unsealed.clear();
+  context_.debts.batch_starts(context_);
   store_->commit(now);
   table_.batch_has_started();
   ++context_.next_batch;

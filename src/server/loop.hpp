@@ -42,6 +42,7 @@ class Loop {
 
  private:
   void wait();
+  void note_absence(Clock::time_point began);
   [[nodiscard]] Clock::time_point next_due() const;
   [[nodiscard]] Clock::time_point next_deadline() const;
   [[nodiscard]] bool disk_is_stalled() const;
@@ -55,8 +56,7 @@ class Loop {
   void process_owner_events();
   void accept();
   void accept_on(const Address& address);
-  // Null if there is no room for it.
-  Link* open(Session session);
+  void open(Session session);
   void complain_of_accept(std::string_view cause);
 
   void run_timers();
@@ -97,8 +97,6 @@ class Loop {
   bool accepting_ = false;
   bool serving_ = false;
   std::map<Address, Listener> listeners_;
-  // Until then, a session that the daemon offers has connected during the outage.
-  Clock::time_point outage_offers_until_ = kNever;
   Clock::time_point accept_at_ = kNever;
   Clock::time_point next_complaint_ = kAtOnce;
   Clock::time_point records_at_ = kAtOnce;

@@ -5,7 +5,6 @@
 #include <string>
 
 #include "base/random.hpp"
-#include "server/catch_up.hpp"
 #include "store/format.hpp"
 
 namespace holdfast::server {

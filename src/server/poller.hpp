@@ -6,12 +6,17 @@
 #include <cstdint>
 
 #include "holdfast/unique_fd.hpp"
+#include "order/time.hpp"
 
 namespace holdfast::server {
 
 using Clock = std::chrono::steady_clock;
-constexpr Clock::time_point kNever = Clock::time_point::max();
+using order::kAway;
+using order::kNever;
 constexpr Clock::time_point kAtOnce{};
+constexpr std::chrono::milliseconds kLongestTimer = std::chrono::years(100);
+// How long the daemon holds a session unless it is told otherwise.
+constexpr std::chrono::seconds kUsualHoldTime = std::chrono::minutes(1);
 
 class Watcher {
  public:

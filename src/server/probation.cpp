@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "server/catch_up.hpp"
-
 namespace holdfast::server {
 namespace {
 

@@ -194,16 +194,15 @@ void RowTable::start_clock(Clock::time_point now, bool after_outage) {
   if (after_outage) back_at_ = now;
 }
 
-Clock::time_point RowTable::due() const {
-  return schedule_.empty() ? kNever : std::max(schedule_.begin()->first.first, not_before_);
+Clock::time_point RowTable::due(const order::InputHorizon& horizon) const {
+  if (schedule_.empty()) return kNever;
+  const order::Deadline first{.due = schedule_.begin()->first.first, .back_at = back_at_};
+  return std::max(horizon.passes_at(first), not_before_);
 }
 
-void RowTable::run_due(Clock::time_point now, const CatchUp& catch_up, bool input_is_behind,
+void RowTable::run_due(Clock::time_point now, const order::InputHorizon& horizon,
                        const std::function<void(const StoredRow&)>& on_due) {
-  for (std::size_t left = kDueAtOnce; left > 0 && due() <= now; --left) {
-    not_before_ = catch_up.postpone({.due = schedule_.begin()->first.first, .back_at = back_at_},
-                                    now, input_is_behind);
-    if (not_before_ > now) return;
+  for (std::size_t left = kDueAtOnce; left > 0 && due(horizon) <= now; --left) {
     on_due(*schedule_.extract(schedule_.begin()).mapped());
   }
 }

@@ -10,7 +10,8 @@
 #include <vector>
 
 #include "holdfast/table.hpp"
-#include "server/catch_up.hpp"
+#include "order/input_horizon.hpp"
+#include "server/poller.hpp"
 #include "store/store.hpp"
 
 namespace holdfast::server {
@@ -84,10 +85,10 @@ class RowTable final : public Table {
 
   // Rows are not due until this has been called, and input from an outage has had time to come.
   void start_clock(Clock::time_point now, bool after_outage);
-  [[nodiscard]] Clock::time_point due() const;
+  [[nodiscard]] Clock::time_point due(const order::InputHorizon& horizon) const;
   [[nodiscard]] bool has_due_times() const { return !schedule_.empty() || !unsynced_.empty(); }
   // Calls `on_due` once for each of some rows whose time has come. The rows stay.
-  void run_due(Clock::time_point now, const CatchUp& catch_up, bool input_is_behind,
+  void run_due(Clock::time_point now, const order::InputHorizon& horizon,
                const std::function<void(const StoredRow&)>& on_due);
   // Makes a row that run_due() has given due again at that time.
   void retry_at(const StoredRow& row, Clock::time_point time);

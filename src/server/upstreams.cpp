@@ -8,8 +8,6 @@
 namespace holdfast::server {
 namespace {
 
-// A backlog comes a window at a time, so an empty socket does not show that it is over.
-constexpr std::chrono::milliseconds kGapInBacklog{250};
 // The kernel would repeat an unanswered SYN for two minutes, at ever longer intervals.
 constexpr std::chrono::milliseconds kLeastTimeToConnect{4000};
 
@@ -92,14 +90,6 @@ Clock::time_point Upstreams::due() const {
     }
   }
   return due;
-}
-
-bool Upstreams::any_behind() const {
-  if (context_.now < context_.upstream_backlog_at + kGapInBacklog) return true;
-  return std::ranges::any_of(slots_, [&](const Slot& slot) {
-    const Link* const link = context_.find(slot.session);
-    return link != nullptr && link->core().is(Link::Phase::held);
-  });
 }
 
 void Upstreams::step() {

@@ -18,8 +18,6 @@ class Upstreams {
   // address is no longer among them.
   [[nodiscard]] std::size_t index_of(const Link& link) const;
   [[nodiscard]] Clock::time_point due() const;
-  // Whether one waits for a socket, or is still delivering a backlog.
-  [[nodiscard]] bool any_behind() const;
   void step();
   // A connection that a predecessor opened and never stored. It is reset if it is not needed.
   void adopt(Session session);

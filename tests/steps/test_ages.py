@@ -14,8 +14,9 @@ def test_an_upstreams_first_message_long_after_an_outage_is_new(rig):
     bed = ScriptBed(rig)
     issuer = accept_lines(listener)
     assert issuer.hear() == "hello 0"
+    client = bed.client()
     bed.crash()
-    assert bed.client().ask("send up resumed") == "1" and issuer.hear() == "resumed"
+    assert client.ask("send up resumed") == "1" and issuer.hear() == "resumed"
     time.sleep(1.5)
     sent = time.monotonic()
     assert int(issuer.ask("age")) <= ms_since(sent) + 800

@@ -15,6 +15,7 @@
 #include "control/version_rule.hpp"
 #include "holdfast/owner.hpp"
 #include "holdfast/store_marks.hpp"
+#include "holdfast/waiting_input.hpp"
 #include "keeper/sockets.hpp"
 
 namespace holdfast {
@@ -184,6 +185,15 @@ std::vector<Resumed> Owner::resume(std::span<const ResumeRequest> requests) {
 }
 
 std::uint64_t Owner::store_mark() const { return 0; }
+std::optional<WaitingInput::Status> WaitingInput::look(const Name& /*session*/) const {
+  return Status{};
+}
+std::optional<std::vector<WaitingInput::Status>> WaitingInput::survey(
+    const Address& /*peer*/) const {
+  return std::vector<Status>();
+}
+bool WaitingInput::declare(std::span<const std::pair<Name, Debt>> /*debts*/) const { return true; }
+
 std::uint64_t StoreMarks::get(Mark /*kind*/) const {
   return observed_ == 0 ? owner_.store_mark() : 0;
 }

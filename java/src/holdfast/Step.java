@@ -58,6 +58,7 @@ public final class Step implements AutoCloseable {
   private final byte[] key;
   private final byte[] state;
   private final boolean stale;
+  private final boolean peerClosed;
   private final List<byte[]> unacknowledged = new ArrayList<>(0);
   private final List<Long> closed = new ArrayList<>(0);
   private long handle;
@@ -65,7 +66,7 @@ public final class Step implements AutoCloseable {
   /** For the native code, which passes null for an empty array. */
   private Step(long handle, int kind, int status, int upstream, int deliveries, long connection,
       long sequence, long number, long ageMillis, byte[] bytes, int bodyOffset, int bodySize,
-      byte[] key, byte[] state, byte[][] unacknowledged, boolean stale) {
+      byte[] key, byte[] state, byte[][] unacknowledged, boolean stale, boolean peerClosed) {
     this.handle = handle;
     this.kind = KINDS[kind - 1];
     this.status = status;
@@ -82,6 +83,7 @@ public final class Step implements AutoCloseable {
     this.state = state == null ? NOTHING : state;
     if (unacknowledged != null) this.unacknowledged.addAll(List.of(unacknowledged));
     this.stale = stale;
+    this.peerClosed = peerClosed;
   }
 
   public Kind kind() { return kind; }
@@ -103,6 +105,9 @@ public final class Step implements AutoCloseable {
 
   /** Since the message arrived, or since the row was due. */
   public Duration age() { return Duration.ofMillis(ageMillis); }
+
+  /** When the step was given out, the peer had sent a FIN or the connection was over. */
+  public boolean peerClosed() { return peerClosed; }
 
   /** The whole message, or the due row's value. */
   public byte[] bytes() { return bytes; }

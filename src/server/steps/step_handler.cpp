@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "server/catch_up.hpp"
 #include "server/loop.hpp"
 #include "server/moment.hpp"
 #include "server/server_impl.hpp"
@@ -67,7 +66,6 @@ Handler StepHandler::handler() {
 
 void StepHandler::attach(Context& context) {
   context_ = &context;
-  last_turn_ = context.now;
   most_pending_bytes_ = memory_budget(context.options) / 2;
   forget_notes_at_ = context.now + kNotesKept;
   if (const StoredRow* const row = context.table.find(stored_key(KeySpace::number))) {
@@ -112,18 +110,6 @@ void StepHandler::keep_orphans() {
 void StepHandler::on_start() {
   keep_orphans();
   ConnectionNotes::erase_orphans(*context_);
-  std::vector<StepPeer*> held;
-  std::vector<ResumeRequest> requests;
-  for (auto& [id, peer] : queue_.peers_) {
-    if (!peer.notes.link().usable()) continue;
-    held.push_back(&peer);
-    requests.push_back(peer.notes.link().core().request());
-  }
-  const std::vector<bool> waiting = context_->owner.waiting(requests);
-  for (std::size_t i = 0; i < held.size(); ++i) {
-    Link& link = held[i]->notes.link();
-    if (waiting[i] || !link.input().empty()) link.note_backlog();
-  }
 }
 
 StepPeer& StepHandler::peer_of(Connection& connection) {
@@ -177,16 +163,15 @@ void StepHandler::restore_steps(StepPeer& peer) {
   for (const StoredRow* row : rows) {
     const auto head = store::load<MessageHead>(row->value());
     const std::string_view message = row->value().substr(sizeof head);
-    Step::Impl& step = make_message(peer, key_of(*row).sequence,
-                                    {message, message.substr(head.body_offset, head.body_size)});
-    step.row = message_key(step.connection, step.sequence);
     const auto arrival = row->saved.extras.find(store::kArrivalSection);
-    step.arrived = arrival != row->saved.extras.end() ? store::load<Moment>(arrival->second).time()
-                                                      : past_time(head.arrived_ms);
-    step.from_outage = true;
-    ++from_outage_;
+    Step::Impl& step = make_message(
+        peer, key_of(*row).sequence, {message, message.substr(head.body_offset, head.body_size)},
+        arrival != row->saved.extras.end() ? store::load<Moment>(arrival->second).time()
+                                           : past_time(head.arrived_ms));
+    step.row = message_key(step.connection, step.sequence);
   }
-  peer.arrivals.restore(queue_.notes_->outage_began());
+  if (!rows.empty()) peer.notes.link().ask_filter();
+  peer.closed = link.peer_closed();
   if (link.saved().has(store::kEndDelivered) && !peer.notes.has(ConnectionNotes::kEnded)) {
     make_step(Kind::ended, &peer);
   }
@@ -205,31 +190,37 @@ Step::Impl& StepHandler::make_step(Kind kind, StepPeer* peer, std::uint64_t sequ
   return step;
 }
 
-Step::Impl& StepHandler::make_message(StepPeer& peer, std::uint64_t sequence, const Frame& frame) {
+Step::Impl& StepHandler::make_message(StepPeer& peer, std::uint64_t sequence, const Frame& frame,
+                                      Clock::time_point arrived) {
   Step::Impl& step = make_step(Kind::message, &peer, sequence);
   set_content(step, frame.message);
   step.body = step.content.data() + (frame.body.data() - frame.message.data());
   step.body_size = frame.body.size();
   peer.pending_bytes += step.size;
   pending_bytes_ += step.size;
+  peer.arrivals.emplace(sequence, step.arrived = arrived);
   review_pause(peer);
+  tell_link(peer);
   return step;
 }
 
-// Input that was kept waiting by an outage may have been sent at any time in it.
-Clock::time_point StepHandler::arrival_of_read(const Link& link) const {
-  if (link.reads_backlog()) return queue_.notes_->outage_began();
-  return context_->now - last_turn_ > kHeartbeat + kAway ? last_turn_ : context_->now;
+void StepHandler::tell_link(const StepPeer& peer) {
+  peer.notes.link().note_steps(peer.arrivals.empty() ? kNever : peer.arrivals.begin()->second,
+                               peer.set_aside > 0);
 }
 
-void StepHandler::input_waits(Link& link) { peer_of(link).arrivals.note(arrival_of_read(link)); }
+void StepHandler::on_peer_closed(const Link& link) {
+  const auto found = queue_.peers_.find(link.id());
+  if (found != queue_.peers_.end()) found->second.closed = true;
+}
 
 void StepHandler::on_message(StepPeer& peer, const Frame& frame) {
-  Step::Impl& step = make_message(peer, peer.notes.next_sequence(), frame);
-  step.arrived =
-      peer.arrivals.take(frame.message.size()).value_or(arrival_of_read(peer.notes.link()));
-  step.from_outage = step.arrived < std::max(context_->started, context_->catch_up.last_return());
-  from_outage_ += step.from_outage ? 1 : 0;
+  Step::Impl& step =
+      make_message(peer, peer.notes.next_sequence(), frame, peer.notes.link().arrival());
+  // The zero window may have kept it with its sender since any time in the outage.
+  if (step.arrived >= context_->started && peer.notes.link().reads_backlog()) {
+    step.arrived = queue_.notes_->outage_began();
+  }
   step.awaited = true;
   unsaved_.push_back(&step);
 }
@@ -300,8 +291,6 @@ void StepHandler::on_due(const StoredRow& row) {
   step.key_size = row.key().size();
   step.stale = row.stale() ? 1 : 0;
   step.arrived = row.first_due();
-  step.since = context_->now;
-  due_rows_.splice(due_rows_.end(), made_, step.place);
 }
 
 }  // namespace holdfast::server

@@ -24,14 +24,13 @@ class StepHandler final : public Companion {
   void attach(Context& context) override;
   void detach() noexcept override;
   std::unique_lock<std::mutex> lock_table() override { return Lock(queue_.mutex_); }
-  void input_waits(Link& link) override;
+  void on_peer_closed(const Link& link) override;
   void on_due(const StoredRow& row) override;
 
   // step_handler_commits.cpp: from commits to the store.
   [[nodiscard]] Clock::time_point due() const override { return due_; }
   void step() override;
   void before_batch(bool last) override;
-  [[nodiscard]] bool is_behind() const override { return from_outage_ > 0; }
 
  private:
   using Lock = StepQueue::Lock;
@@ -54,17 +53,17 @@ class StepHandler final : public Companion {
   void keep_orphans();
   void restore_steps(StepPeer& peer);
   void on_start();
-  [[nodiscard]] Clock::time_point arrival_of_read(const Link& link) const;
   void on_message(StepPeer& peer, const Frame& frame);
   void on_close(StepPeer& peer);
   Step::Impl& make_step(Step::Kind kind, StepPeer* peer, std::uint64_t sequence = 0);
-  Step::Impl& make_message(StepPeer& peer, std::uint64_t sequence, const Frame& frame);
+  Step::Impl& make_message(StepPeer& peer, std::uint64_t sequence, const Frame& frame,
+                           Clock::time_point arrived);
   void make_closed_steps();
   void save_message(Step::Impl& step);
+  static void tell_link(const StepPeer& peer);
   void review_pause(StepPeer& peer) const;
 
   // step_handler_commits.cpp
-  [[nodiscard]] bool waits_for_upstream(const Step::Impl& due) const;
   void stop_serving(bool failed);
   void exchange(bool batch_follows);
   void publish();
@@ -77,7 +76,6 @@ class StepHandler final : public Companion {
   StepQueue& queue_;
   Context* context_ = nullptr;
   StepList made_;  // Since the queue was last locked.
-  StepList due_rows_;
   StepList spare_;
   std::vector<std::string> lines_;
   std::vector<Step::Impl*> unsaved_;
@@ -89,8 +87,6 @@ class StepHandler final : public Companion {
   std::uint64_t reserved_numbers_ = 1;
   std::uint64_t pending_bytes_ = 0;
   std::uint64_t most_pending_bytes_ = 0;
-  std::size_t from_outage_ = 0;  // Such messages whose commits have not been applied.
-  Clock::time_point last_turn_;
   Clock::time_point woke_at_;  // When a thread was last woken, or none had to be.
   Clock::time_point due_ = kAtOnce;
   Clock::time_point forget_notes_at_ = kNever;

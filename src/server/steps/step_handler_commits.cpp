@@ -1,7 +1,6 @@
 // From the application's commits to the links, the table and the next batch.
 #include <algorithm>
 
-#include "server/catch_up.hpp"
 #include "server/due_rows.hpp"
 #include "server/server_impl.hpp"
 #include "server/steps/step_handler.hpp"
@@ -41,7 +40,7 @@ void StepHandler::step() {
     queue_.mailbox_ = &Server::Impl::of(context_->server).mailbox;
     queue_.has_started_.notify_all();
   }
-  queue_.notes_->note_serving(last_turn_ = context_->now);
+  queue_.notes_->note_serving(context_->now);
   if (context_->now >= forget_notes_at_) queue_.notes_->forget_inherited();
   for (StepList& delayed = queue_.delayed_;
        !delayed.empty() && delayed.front().since <= context_->now;) {
@@ -52,10 +51,6 @@ void StepHandler::step() {
     queue_.offer(delayed, delayed.front());
   }
   queue_.retry_parked(context_->now);
-  publish();
-  while (!due_rows_.empty() && !waits_for_upstream(due_rows_.front())) {
-    made_.splice(made_.end(), due_rows_, due_rows_.begin());
-  }
   exchange(false);
   // During a sync, quick steps gather for the next batch, so that one wake-up does for them all.
   const bool gathers = context_->store.syncing() && queue_.steps_are_quick() &&
@@ -63,16 +58,6 @@ void StepHandler::step() {
   if (!gathers) woke_at_ = context_->now;
   queue_.unlock_and_notify(lock, !gathers);
   flush_log();
-}
-
-// A time-out must not overtake an answer that came in time, and waits for its turn.
-bool StepHandler::waits_for_upstream(const Step::Impl& due) const {
-  if (context_->now >= due.since + kLongestCatchUp) return false;
-  return std::ranges::any_of(queue_.upstreams_, [&](std::uint64_t id) {
-    const StepPeer* const peer = queue_.find_peer(id);
-    return peer != nullptr && (peer->paused || (!peer->waiting.empty() &&
-                                                peer->waiting.front().arrived <= due.arrived));
-  });
 }
 
 void StepHandler::before_batch(bool last) {
@@ -144,7 +129,6 @@ void StepHandler::exchange(bool batch_follows) {
   due_ = context_->now + kHeartbeat;
   if (!queue_.delayed_.empty()) due_ = std::min(due_, queue_.delayed_.front().since);
   if (queue_.ready_count() > 0 && queue_.idle_threads_ > 0) due_ = context_->now + kLookAgain;
-  if (!due_rows_.empty()) due_ = std::min(due_, context_->now + kCatchUpStep);
   if (!queue_.finished_.empty()) due_ = kAtOnce;
 }
 
@@ -162,6 +146,11 @@ void StepHandler::publish() {
         log("a step{} keeps ending the process, and waits until another succeeds",
             step.peer == nullptr ? "" : " of " + step.peer->address.to_string());
         step.awaited = false;
+        step.set_aside = step.peer != nullptr;
+      }
+      if (step.set_aside) {
+        ++step.peer->set_aside;
+        tell_link(*step.peer);
       }
       queue_.add(made_, step);
     }
@@ -184,7 +173,6 @@ void StepHandler::give_up_on(Step::Impl& step) {
 
 void StepHandler::apply(Step::Impl& step) {
   RowTable& table = context_->table;
-  if (step.from_outage) --from_outage_;
   if (step.note != nullptr) applied_.push_back(step.note);
   if (step.number >= reserved_numbers_) {
     reserved_numbers_ = step.number + kNumbersReserved;
@@ -256,6 +244,9 @@ void StepHandler::apply_to_peer(const Step::Impl& step, StepPeer& peer) {
   pending_bytes_ -= step.size;
   if (--peer.pending == 0 && peer.over) closing_.push_back(step.connection);
   review_pause(peer);
+  if (step.is(Kind::message)) peer.arrivals.erase(step.sequence);
+  if (step.set_aside) --peer.set_aside;
+  tell_link(peer);
 }
 
 }  // namespace holdfast::server

@@ -39,7 +39,7 @@ Step::Impl& StepQueue::make_step(StepList& list, StepList& spare, Kind kind) {
   step.effects.clear();
   step.note = nullptr;
   step.roll_backs = 0;
-  step.from_outage = step.awaited = step.finished = step.undelivered = false;
+  step.set_aside = step.awaited = step.finished = step.undelivered = false;
   return step;
 }
 
@@ -157,6 +157,7 @@ void StepQueue::give_out(Step::Impl& step, Clock::time_point now) {
   const StepPeer* const peer = own_peer(step);
   if (peer == nullptr) return;
   step.upstream = peer->upstream;
+  step.peer_closed = peer->closed ? 1 : 0;
   step.seen_state = peer->state;
   step.seen_state_version = peer->state_version;
   step.state = step.seen_state.data();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <exception>
@@ -17,7 +18,6 @@
 #include "client/fork_guard.hpp"
 #include "server/mailbox.hpp"
 #include "server/row_table.hpp"
-#include "server/steps/arrivals.hpp"
 #include "server/steps/connection_notes.hpp"
 #include "server/steps/delivery_notes.hpp"
 #include "server/steps/step.hpp"
@@ -33,15 +33,13 @@ struct StepPeer {
   };
 
   StepPeer(Link& link, const RowTable& table)
-      : address(link.peer()),
-        local(link.core().ticket().local()),
-        notes(link, table),
-        arrivals(link) {}
+      : address(link.peer()), local(link.core().ticket().local()), notes(link, table) {}
 
   const Address address;
   const Address local;
   int upstream = -1;
   const Framing* framing = nullptr;
+  std::atomic<bool> closed = false;  // As Connection::peer_closed().
 
   // Under the queue's lock.
   Phase phase = Phase::open;
@@ -57,7 +55,8 @@ struct StepPeer {
 
   // For the loop's thread alone.
   ConnectionNotes notes;
-  Arrivals arrivals;
+  std::map<std::uint64_t, Clock::time_point> arrivals;  // Of its pending messages, by sequence.
+  std::size_t set_aside = 0;                            // How many of its pending steps are.
   std::size_t pending = 0;  // Steps that have been made and not applied.
   std::size_t pending_bytes = 0;
   bool paused = false;

@@ -6,7 +6,6 @@
 #include <csignal>
 #include <stdexcept>
 
-#include "server/catch_up.hpp"
 #include "server/server_impl.hpp"
 #include "server/steps/steps_impl.hpp"
 
@@ -117,6 +116,8 @@ const std::vector<std::string>& Step::unacknowledged() const { return present(im
 std::string_view Step::state() const {
   return view(present(impl_).state, present(impl_).state_size);
 }
+
+bool Step::peer_closed() const { return present(impl_).peer_closed != 0; }
 
 std::chrono::milliseconds Step::age() const {
   return std::chrono::milliseconds(present(impl_).age_ms);

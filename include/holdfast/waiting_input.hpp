@@ -1,0 +1,67 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "holdfast/owner.hpp"
+
+namespace holdfast {
+
+// What the filter knows of input that is yet to be handled, by any worker of the service. The
+// server layer uses it to tell the input's age, and to order the connections of one address. No
+// call needs the daemon. One that gives nothing, or false, found the filter busy, and is to be
+// repeated.
+class WaitingInput {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+
+  struct Name {
+    static Name of(const Ticket& ticket) { return {ticket.id(), ticket.local(), ticket.peer()}; }
+
+    std::uint64_t id = 0;
+    Address local;
+    Address peer;
+  };
+
+  // An owner's word on its own session. It outlasts both that owner and the session's end.
+  struct Debt {
+    // When the oldest input came that is committed, or about to be, and is not durably handled.
+    Time since = Time::max();
+    bool set_aside = false;  // Nothing is owed, and the rest will not be read for now.
+    bool ended = false;      // The owner has seen the session's end. Say so after every reset.
+
+    friend bool operator==(const Debt&, const Debt&) = default;
+  };
+
+  struct Status {
+    Name session;  // Its id is zero if the filter does not have the session.
+    Time opened_at;
+    std::uint64_t number = 0;   // Orders those of one address that opened at the same time.
+    Time waits_since;           // There was uncommitted or owed input without a break from then on.
+    Time uncommitted_since;     // Of the oldest uncommitted byte, or else of the last commit.
+    std::uint64_t arrived = 0;  // Offsets in the input.
+    std::uint64_t committed = 0;
+    Debt debt;
+    bool peer_closed = false;  // A FIN or a RST has come.
+    // The service wants to know of a FIN from an outage, and only a commit can still draw one.
+    bool may_hide_close = false;
+    bool had_outage = false;  // It is held, or has been resumed.
+    bool is_ours = false;     // This owner's store has claimed the session.
+  };
+
+  explicit WaitingInput(Owner& owner) : owner_(owner) {}
+
+  [[nodiscard]] std::optional<Status> look(const Name& session) const;
+  // The inbound sessions from that IP address which have uncommitted or owed input. It takes time
+  // in proportion to the number of the address's sessions.
+  [[nodiscard]] std::optional<std::vector<Status>> survey(const Address& peer) const;
+  [[nodiscard]] bool declare(std::span<const std::pair<Name, Debt>> debts) const;
+
+ private:
+  Owner& owner_;
+};
+
+}  // namespace holdfast

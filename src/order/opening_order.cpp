@@ -1,0 +1,50 @@
+#include "order/opening_order.hpp"
+
+#include <algorithm>
+
+namespace holdfast::order {
+
+OpeningOrder::OpeningOrder(const std::vector<Standing>& waiting, std::vector<Newcomer> newcomers)
+    : newcomers_(std::move(newcomers)) {
+  const bool is_crowded = std::ranges::count_if(waiting, &Standing::is_queued) > kCrowd;
+  earlier_.reserve(waiting.size());
+  for (const Standing& each : waiting) {
+    earlier_.push_back({each.id, each.opening, each.waits_since, each.arrived});
+    if (is_crowded && each.is_queued) earlier_.back().waits_since += kLeastPatience;
+  }
+  std::ranges::sort(earlier_, {}, &Earlier::opening);
+  std::ranges::sort(newcomers_, {}, &Newcomer::opening);
+}
+
+// What it has taken since is newer, so a connection that is never idle holds nobody back for good.
+bool OpeningOrder::is_handled(Earlier& earlier, const Standing& standing) {
+  if (standing.set_aside) return true;
+  if (standing.taken < std::min(earlier.end, standing.arrived)) return false;
+  earlier.taken_by = std::min(earlier.taken_by, standing.seen_at);
+  return standing.owed_since > earlier.taken_by;
+}
+
+std::vector<std::uint64_t> OpeningOrder::advance(const Look& look) {
+  std::vector<std::uint64_t> released;
+  auto next = earlier_.begin();
+  auto kept = newcomers_.begin();
+  Time oldest = kNever;  // Of the unhandled input before `next`.
+  const Time last_opening = done() ? kLongAgo : newcomers_.back().opening.at;
+  for (const Newcomer& newcomer : newcomers_) {
+    for (; next != earlier_.end() && next->opening < newcomer.opening; ++next) {
+      if (next->waits_since >= oldest) continue;
+      next->handled = next->waits_since > last_opening || is_handled(*next, look(next->id));
+      if (!next->handled) oldest = next->waits_since;
+    }
+    if (oldest <= newcomer.opening.at) {
+      *kept++ = newcomer;
+    } else {
+      released.push_back(newcomer.id);
+    }
+  }
+  newcomers_.erase(kept, newcomers_.end());
+  std::erase_if(earlier_, [](const Earlier& each) { return each.handled; });
+  return released;
+}
+
+}  // namespace holdfast::order

@@ -1,0 +1,80 @@
+// The rule that keeps a reversal from overtaking its payment. See journal/order-of-connections.md.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "order/time.hpp"
+
+namespace holdfast::order {
+
+// A connection's place among those of its peer's address.
+struct Opening {
+  Time at;
+  std::uint64_t number = 0;  // Breaks ties.
+
+  friend auto operator<=>(const Opening&, const Opening&) = default;
+};
+
+// One connection's unhandled input, as the filter or its own worker saw it.
+struct Standing {
+  std::uint64_t id = 0;
+  Opening opening;
+  Time seen_at;               // No earlier than the look that gave the rest.
+  Time waits_since;           // It has had unhandled input without a break since then.
+  std::uint64_t arrived = 0;  // The offset up to which input has come.
+  std::uint64_t taken = 0;    // What lies below this is either handled or owed.
+  Time owed_since = kNever;   // No later than the reading of the oldest input that is owed.
+  bool set_aside = false;
+  // It is new, nothing of it is committed, it has met no outage, and its peer has not closed.
+  bool is_queued = false;
+};
+
+// Holds new connections back until the input is handled that was waiting, on earlier connections of
+// the same address, when they opened. A connection waits only for earlier ones, so there can be no
+// cycle. It keeps nothing that has to be stored: a connection is new until input is read from it,
+// and after a crash it is simply held back again.
+class OpeningOrder {
+ public:
+  // Strict order serves an address's new connections one at a time, so a busy NAT's queue would
+  // never drain. Once more than kCrowd are queued, their input counts as waiting only after
+  // kLeastPatience, since no terminal gives up sooner.
+  static constexpr std::ptrdiff_t kCrowd = 32;
+  static constexpr std::chrono::milliseconds kLeastPatience{500};
+
+  struct Newcomer {
+    std::uint64_t id = 0;
+    Opening opening;
+  };
+  // Gives a connection's present standing, which is all defaults if it is gone.
+  using Look = std::function<Standing(std::uint64_t id)>;
+
+  // REQUIRES: `waiting` has each of the address's connections that had unhandled input at some time
+  // after all the newcomers had opened.
+  OpeningOrder(const std::vector<Standing>& waiting, std::vector<Newcomer> newcomers);
+
+  // Gives the newcomers whose input may now be handled, each once. It looks only at connections
+  // that hold back a newcomer whom no earlier one does, so a long chain costs one look.
+  std::vector<std::uint64_t> advance(const Look& look);
+  [[nodiscard]] bool done() const { return newcomers_.empty(); }
+
+ private:
+  struct Earlier {
+    std::uint64_t id;
+    Opening opening;
+    Time waits_since;
+    std::uint64_t end;
+    Time taken_by = kNever;  // When it was first seen to have taken its input up to `end`.
+    bool handled = false;
+  };
+
+  static bool is_handled(Earlier& earlier, const Standing& standing);
+
+  // Both are in the order of opening.
+  std::vector<Earlier> earlier_;
+  std::vector<Newcomer> newcomers_;
+};
+
+}  // namespace holdfast::order

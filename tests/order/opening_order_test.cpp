@@ -1,0 +1,121 @@
+#include "order/opening_order.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "times.hpp"
+
+namespace holdfast::order {
+namespace {
+
+using Ids = std::vector<std::uint64_t>;
+
+// The connections of one address.
+class Openings : public testing::Test {
+ public:
+  Standing& open(std::uint64_t id, int opened, int sent) {
+    return all[id] = {
+               .id = id, .opening = {at(opened), id}, .waits_since = at(sent), .arrived = 10};
+  }
+
+  OpeningOrder survey(const Ids& ids) {
+    std::vector<Standing> waiting;
+    waiting.reserve(all.size());
+    for (const auto& [id, standing] : all) waiting.push_back(standing);
+    std::vector<OpeningOrder::Newcomer> newcomers;
+    for (const std::uint64_t id : ids) newcomers.push_back({id, all.at(id).opening});
+    return {waiting, newcomers};
+  }
+
+  Ids advance(OpeningOrder& order, int now) {
+    return order.advance([&](std::uint64_t id) {
+      ++looks;
+      all[id].seen_at = at(now);
+      return all[id];
+    });
+  }
+
+  std::map<std::uint64_t, Standing> all;
+  int looks = 0;
+};
+
+TEST_F(Openings, AReversalWaitsUntilAllOfItsPaymentIsHandled) {
+  Standing& payment = open(1, 0, 5);
+  open(2, 100, 101);
+  OpeningOrder order = survey({2});
+  payment.taken = 9;
+  EXPECT_EQ(advance(order, 200), Ids{});
+  payment.taken = 10;
+  EXPECT_EQ(advance(order, 201), Ids{2});
+  EXPECT_TRUE(order.done());
+}
+
+TEST_F(Openings, InputThatCameAfterTheOpeningIsNotOrdered) {
+  open(1, 0, 150);
+  open(2, 100, 300);
+  open(3, 200, 300);
+  OpeningOrder order = survey({3, 2});
+  EXPECT_EQ(advance(order, 400), Ids{2});
+}
+
+TEST_F(Openings, AcknowledgedInputCountsUntilItsStepIsCommitted) {
+  Standing& payment = open(1, 0, 5);
+  payment.taken = 10;
+  payment.owed_since = at(150);  // Its worker read it late.
+  open(2, 100, 101);
+  OpeningOrder order = survey({2});
+  EXPECT_EQ(advance(order, 200), Ids{});
+  payment.owed_since = kNever;
+  EXPECT_EQ(advance(order, 201), Ids{2});
+}
+
+TEST_F(Openings, AConnectionThatIsNeverIdleHoldsNobodyForGood) {
+  Standing& busy = open(1, 0, 5);
+  busy.taken = 10;
+  busy.owed_since = at(5);
+  open(2, 100, 101);
+  OpeningOrder order = survey({2});
+  EXPECT_EQ(advance(order, 200), Ids{});
+  busy.arrived = 1000;
+  busy.owed_since = at(201);
+  EXPECT_EQ(advance(order, 300), Ids{2});
+}
+
+TEST_F(Openings, InputThatIsSetAsideOrGoneHoldsNothing) {
+  open(1, 0, 5);
+  open(2, 10, 15);
+  open(3, 100, 101);
+  OpeningOrder order = survey({3});
+  all[1].set_aside = true;
+  EXPECT_EQ(advance(order, 200), Ids{});
+  all[2] = {};
+  EXPECT_EQ(advance(order, 201), Ids{3});
+}
+
+TEST_F(Openings, AChainWithinOneMillisecondGoesOneByOneAtTwoLooksEach) {
+  Ids ids;
+  for (std::uint64_t id = 1; id <= 100; ++id) ids.push_back(open(id, 0, 0).id);
+  OpeningOrder order = survey(ids);
+  for (const std::uint64_t id : ids) {
+    ASSERT_EQ(advance(order, 1), Ids{id});
+    all[id].taken = 10;
+  }
+  EXPECT_LE(looks, 200);
+}
+
+TEST_F(Openings, ACrowdGoesInWavesAndStillWaitsForInputFromAnOutage) {
+  Standing& payment = open(1000, -1, -1);
+  Ids ids;
+  for (int ms = 0; ms < 1000; ms += 10) {
+    ids.push_back(ids.size() + 1);
+    open(ids.back(), ms, ms).is_queued = true;
+  }
+  OpeningOrder order = survey(ids);
+  EXPECT_EQ(advance(order, 1000), Ids{});
+  payment.taken = 10;
+  EXPECT_EQ(advance(order, 1001), Ids(ids.begin(), ids.begin() + 50));
+}
+
+}  // namespace
+}  // namespace holdfast::order

@@ -1,0 +1,174 @@
+"""A later connection's input never overtakes input that was waiting when it opened."""
+import select
+import time
+
+import pytest
+from harness import HOST, PORT, wait_until
+from harness.rig import Rig
+from tills_and_book import QUIET_SECONDS, Caller, Tills
+
+both_kinds = pytest.mark.parametrize("kind", ["handler", "steps"])
+
+
+def send_reversal(tills: Tills, number: int = 1, source_port: int = 0) -> Caller:
+    """It has to be held back."""
+    caller = tills.call(number, source_port)
+    caller.say("reversal")
+    select.select([caller.socket], [], [], QUIET_SECONDS)
+    assert "reversal" not in tills.verbs()
+    return caller
+
+
+@both_kinds
+@pytest.mark.parametrize("opened", ["before", "in_the_outage"])
+def test_a_reversal_waits_for_a_worker_that_is_down(rig: Rig, kind: str, opened: str) -> None:
+    tills = Tills(rig, kind)
+    first, _ = tills.start(0), tills.start(1)
+    payer = regular = tills.call(0)
+    regular.ask("hello")
+    first.kill()
+    if opened == "in_the_outage":
+        payer = tills.call(0)
+    payer.say("payment")
+    reverser = send_reversal(tills)
+    tills.start(0)
+    reverser.hear()
+    assert tills.verbs() == ["hello", "payment", "reversal"]
+
+
+def test_it_waits_for_a_frozen_worker_without_the_daemon_and_nobody_else_does(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    first, _ = tills.start(0), tills.start(1)
+    payer, earlier = tills.call(0), tills.call(1)
+    payer.ask("hello")
+    tills.daemon.kill()
+    time.sleep(0.002)  # The filter counts in milliseconds, and a tie is ordered.
+    first.freeze()
+    payer.say("payment")
+    reverser = send_reversal(tills)
+    earlier.ask("earlier")
+    Caller(rig.connect(HOST, PORT + 1, namespace=rig.net.router)).ask("elsewhere")
+    first.thaw()
+    reverser.hear()
+    assert tills.verbs() == ["hello", "earlier", "elsewhere", "payment", "reversal"]
+
+
+@pytest.mark.parametrize("ending", ["none", "reset", "same_port"])
+def test_it_waits_for_an_acknowledged_step_through_a_second_crash(rig: Rig, ending: str) -> None:
+    tills = Tills(rig, "steps")
+    first, second = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0, 4000), tills.make_hold()
+    payer.say(f"hold {hold}", "payment")
+    payer.wait_acknowledged()
+    if ending != "none":
+        payer.reset()
+    reverser = send_reversal(tills, 0, 4000) if ending == "same_port" else send_reversal(tills)
+    first.kill()
+    second.kill()
+    tills.start(1)
+    tills.start(0).wait_for("holding")
+    select.select([reverser.socket], [], [], QUIET_SECONDS)
+    hold.unlink()
+    reverser.hear()
+    assert tills.verbs() == ["hold", "payment", "reversal"]
+
+
+def test_it_waits_for_a_callback_whose_peer_has_reset(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0), tills.make_hold()
+    payer.say(f"hold {hold}")
+    first.wait_for("holding")
+    payer.reset()
+    reverser = send_reversal(tills)
+    hold.unlink()
+    reverser.hear()
+    assert tills.verbs() == ["hold", "reversal"]
+
+
+def test_the_order_survives_a_move_of_the_table(rig: Rig) -> None:
+    tills = Tills(rig, "steps")
+    tills.start(0)
+    tills.start(1)
+    payer, hold = tills.call(0), tills.make_hold()
+    payer.say(f"hold {hold}")
+    payer.wait_acknowledged()
+    tills.daemon.terminate()
+    rig.config_path.write_text(rig.config_path.read_text().replace("max_sessions = ",
+                                                                   "max_sessions = 1"))
+    rig.start_daemon()
+    reverser = send_reversal(tills)
+    hold.unlink()
+    reverser.hear()
+
+
+@both_kinds
+def test_half_a_message_holds_nobody_back(rig: Rig, kind: str) -> None:
+    tills = Tills(rig, kind)
+    tills.start(0)
+    tills.start(1)
+    stammerer = tills.call(0)
+    stammerer.socket.sendall(b"paym")
+    assert tills.call(1).ask("reversal")[0] == "reversal"
+
+
+@both_kinds
+def test_redials_of_an_outage_are_handled_in_order_by_both_workers(rig: Rig, kind: str) -> None:
+    tills = Tills(rig, kind)
+    workers = [tills.start(0), tills.start(1)]
+    callers = [tills.call(0), tills.call(1)]
+    for caller, worker in zip(callers, workers):
+        caller.ask("hello")
+        worker.kill()
+    for number in range(60):
+        callers.append(tills.call(number % 3 % 2))
+        callers[-1].say(str(number))
+    tills.start(1)
+    tills.start(0)
+    tills.wait_for("59")
+    assert tills.verbs()[2:] == [str(number) for number in range(60)]
+
+
+@both_kinds
+def test_input_from_an_outage_shows_its_age_and_its_senders_close(rig: Rig, kind: str) -> None:
+    tills = Tills(rig, kind, 'abandoned = "detect"')
+    till, gone, patient = tills.start(), tills.call(), tills.call()
+    for caller in gone, patient:
+        sent = time.monotonic()
+        _, age, closed = caller.ask("hello")
+        assert int(age) <= 1000 * (time.monotonic() - sent) + 25 and closed == "0"
+    till.kill()
+    time.sleep(0.3)
+    sent = time.monotonic()
+    gone.say("abandoned")
+    gone.socket.close()
+    patient.say("awaited")
+    time.sleep(0.5)
+    tills.start()
+    for verb, has_closed in ("abandoned", "1"), ("awaited", "0"):
+        _, age, closed = tills.wait_for(verb)
+        assert 450 <= int(age) <= 1000 * (time.monotonic() - sent) + 25 and closed == has_closed
+
+
+def test_a_service_can_drop_what_its_senders_abandoned(rig: Rig) -> None:
+    tills = Tills(rig, "steps", 'abandoned = "drop"')
+    till, issuer = tills.start_with_issuer()
+    stored, gone, patient, hold = tills.call(), tills.call(), tills.call(), tills.make_hold()
+    for caller in stored, gone, patient, issuer:
+        caller.ask("hello")
+    stored.say(f"hold {hold}")
+    stored.wait_acknowledged()
+    till.kill()
+    for caller in stored, gone, tills.call():
+        caller.say("abandoned")
+        caller.socket.close()
+    issuer.say("answer")
+    issuer.socket.close()
+    patient.say("awaited")
+    hold.unlink()
+    tills.start()
+    for verb in "hold", "answer", "awaited":
+        tills.wait_for(verb)
+    tills.call().ask("later")
+    assert "abandoned" not in tills.verbs()
+    wait_until(lambda: rig.status()["resets"].get("abandoned") == 3, "the count of resets")
