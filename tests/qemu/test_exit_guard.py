@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from harness import Stage, expect_reset, wait_until
 from harness.hooks import EGRESS, INGRESS, Hook
-from harness.network import HOST, TERMINAL
+from harness.network import HOST, PORT, TERMINAL
 from harness.rig import MODEST_TABLES, program
 from harness.streams import receive
 
@@ -38,6 +38,8 @@ def add_uplink(rig):
     host, router = rig.net.host, rig.net.router
     router.ip(f"link add to-host1 up type veth peer eth1 netns {host.path}",
               "addr add 198.18.2.1/24 dev to-host1", "addr add fd42:2::1/64 dev to-host1 nodad")
+    router.nft("table inet uplink { chain count { type filter hook prerouting priority 0;"
+               f" iif to-host1 tcp sport {PORT} counter; }}; }}")
     for namespace, device in (router, "to-host1"), (host, "eth0"):
         for each in "all", device:
             namespace.sysctl(f"ipv4.conf.{each}.rp_filter", 0)
@@ -54,7 +56,12 @@ def guarded_stage(rig, own_group, address=HOST, **config):
     return stage
 
 
-def expect_no_early_ack(talk):
+def assert_nothing_escaped(rig):
+    """An escaped ACK would acknowledge nothing, but a RST would still reset the peer."""
+    assert "counter packets 0 " in rig.net.router.run("nft", "list table inet uplink")
+
+
+def expect_no_answer(rig, talk):
     talk.peer_sends(100)
 
     def has_repeated():
@@ -63,6 +70,7 @@ def expect_no_early_ack(talk):
 
     wait_until(lambda: has_repeated() or talk.trace().acknowledged() > talk.committed, "repeats")
     talk.assert_only_commits_acknowledged()
+    assert_nothing_escaped(rig)
 
 
 def test_nothing_is_acknowledged_by_a_new_uplink_without_rules_and_daemon(rig, own_group, address):
@@ -73,9 +81,10 @@ def test_nothing_is_acknowledged_by_a_new_uplink_without_rules_and_daemon(rig, o
     rig.net.host.nft("flush ruleset")
     talk.verify()  # The old uplink goes on working, and has carried the last ACK.
     add_uplink(rig)
-    expect_no_early_ack(talk)
+    expect_no_answer(rig, talk)
     talk.app_reads(100)
-    stage.crash()  # The FIN of the orphaned socket acknowledges all that was read.
+    stage.crash()  # The orphaned socket tries to end the connection.
+    assert_nothing_escaped(rig)
     rig.start_daemon()
     expect_reset(talk.peer)
     talk.assert_only_commits_acknowledged()
@@ -124,7 +133,7 @@ def test_sessions_are_guarded_on_an_interface_that_plain_connections_may_use(rig
     rig.net.host.ip("route replace default via 198.18.2.1")
     unaccepted.sendall(b"pay")
     for each in resumed, silent:
-        expect_no_early_ack(each)
+        expect_no_answer(rig, each)
     stage.capture.trace(unaccepted).assert_no_ack_past(0)
 
 
@@ -155,7 +164,7 @@ def test_a_socket_that_outlives_every_hook_stays_guarded(rig, own_group):
     daemon.kill()
     rig.net.host.nft("flush ruleset")
     add_uplink(rig)
-    expect_no_early_ack(talk)
+    expect_no_answer(rig, talk)
 
 
 def test_a_session_from_under_a_daemon_of_0_3_0_is_guarded(rig, own_group):
@@ -173,7 +182,7 @@ def test_a_session_from_under_a_daemon_of_0_3_0_is_guarded(rig, own_group):
     daemon.kill()
     rig.net.host.nft("flush ruleset")
     add_uplink(rig)
-    expect_no_early_ack(talk)
+    expect_no_answer(rig, talk)
 
 
 def test_a_group_that_holds_the_daemon_is_guarded_in_the_machines_own_namespace(rig):
@@ -189,7 +198,7 @@ def test_a_group_that_holds_the_daemon_is_guarded_in_the_machines_own_namespace(
     stage.daemon.kill()
     host.nft("flush ruleset")
     add_uplink(rig)
-    expect_no_early_ack(talk)
+    expect_no_answer(rig, talk)
     stage.crash()
     rig.cli("detach", "--reset", "--config", rig.config_path)
     assert "hf_guard_out" not in subprocess.check_output(
