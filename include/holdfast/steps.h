@@ -71,6 +71,9 @@ int holdfast_steps_begin(holdfast_steps* steps, uint64_t connection, holdfast_st
 uint64_t holdfast_steps_upstream(holdfast_steps* steps, size_t index);
 /* `peer` needs HOLDFAST_ADDRESS_SIZE bytes. -ENOTCONN once the closed step is committed. */
 int holdfast_steps_peer(holdfast_steps* steps, uint64_t connection, char* peer);
+/* As holdfast_conn_client_certificate(). There is none once the closed step is committed. */
+ssize_t holdfast_steps_client_certificate(holdfast_steps* steps, uint64_t connection,
+                                          char* fingerprint, char* subject, size_t room);
 /* Lists up to `room` of the connections whose opened step has been committed, and whose closed step
  * has not. Returns how many there are. Fails with HOLDFAST_STANDING_BY before the store is ours. */
 ssize_t holdfast_steps_connections(holdfast_steps* steps, uint64_t* out, size_t room);

@@ -156,6 +156,8 @@ class Steps {
   [[nodiscard]] std::uint64_t upstream(std::size_t index = 0) const;
   // Known until the connection's closed step is committed.
   [[nodiscard]] std::optional<Address> peer(std::uint64_t connection) const;
+  // The one that a TLS client presented, which is known as long as peer() is.
+  [[nodiscard]] std::optional<ClientCertificate> client_certificate(std::uint64_t connection) const;
   // Those whose opened step is committed, and whose closed step is not. Throws as begin() does.
   [[nodiscard]] std::vector<std::uint64_t> connections() const;
 

@@ -103,6 +103,23 @@ jbyteArray Java_holdfast_Native_address(JNIEnv* env, jclass /*unused*/, jlong st
   });
 }
 
+jobjectArray Java_holdfast_Native_clientCertificate(JNIEnv* env, jclass /*unused*/, jlong steps,
+                                                    jlong connection) {
+  return guarded(env, [&]() -> jobjectArray {
+    std::array<char, HOLDFAST_FINGERPRINT_SIZE> fingerprint{};
+    std::vector<char> subject;
+    ssize_t size = 0;
+    do {
+      subject.resize(size);
+      size = holdfast_steps_client_certificate(steps_of(steps), connection, fingerprint.data(),
+                                               subject.data(), subject.size());
+    } while (check(env, size) > std::ssize(subject));
+    if (size == 0) return nullptr;
+    const std::array parts{subject.data(), fingerprint.data()};
+    return arrays_of(env, parts.size(), [&](jsize index) { return array_of(env, parts[index]); });
+  });
+}
+
 jlong Java_holdfast_Native_uncommitted(JNIEnv* /*env*/, jclass /*unused*/, jlong steps,
                                        jlong connection) {
   return static_cast<jlong>(holdfast_steps_uncommitted(steps_of(steps), connection));

@@ -163,6 +163,7 @@ SIGNATURES = {
     "step_take": "Zppzp",
     "step_unacknowledged": "Zpzp",
     "steps_begin": "ipqp",
+    "steps_client_certificate": "Zpqppz",
     "steps_connections": "Zppz",
     "steps_free": "vp",
     "steps_local": "ipqp",

@@ -15,6 +15,7 @@ from ._declarations import Option, StepKind
 from ._native import Error, Handle, call, check, function, sized, unsigned
 from .server import ServerOptions, native_options
 from .table import Table
+from .tls import ClientCertificate, certificate_from
 
 # A step's fields are copied out in one go, which is several times faster than one by one.
 _NAMES = [name for name, _ in declared.STRUCTS["step"]]
@@ -272,6 +273,11 @@ class Steps(Handle):
         room = ctypes.create_string_buffer(declared.ADDRESS_SIZE)
         result = function("steps_peer", waits=False)(self.handle, unsigned(connection), room)
         return None if result == -errno.ENOTCONN or check(result) else room.value.decode()
+
+    def client_certificate(self, connection: int) -> ClientCertificate | None:
+        """The one that a TLS client presented, which is known as long as peer() is."""
+        ask = function("steps_client_certificate", waits=False)
+        return certificate_from(ask, self.handle, unsigned(connection))
 
     def connections(self) -> list[int]:
         """Those whose opened step is committed, and whose closed step is not."""

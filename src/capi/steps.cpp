@@ -1,5 +1,6 @@
 #include "holdfast/steps.h"
 
+#include "capi/certificate.hpp"
 #include "capi/handles.hpp"
 #include "capi/rows.hpp"
 #include "holdfast/steps_layer.h"
@@ -84,6 +85,14 @@ int holdfast_steps_peer(holdfast_steps* steps, uint64_t connection, char* peer) 
 
 int holdfast_steps_local(holdfast_steps* steps, uint64_t connection, char* local) {
   return guarded([&] { return give_end(local, queue_of(steps).local(connection)); });
+}
+
+ssize_t holdfast_steps_client_certificate(holdfast_steps* steps, uint64_t connection,
+                                          char* fingerprint, char* subject, size_t room) {
+  return guarded([&] {
+    const auto certificate = queue_of(steps).client_certificate(connection);
+    return give_certificate(certificate, fingerprint, subject, room);
+  });
 }
 
 size_t holdfast_steps_uncommitted(holdfast_steps* steps, uint64_t connection) {

@@ -45,6 +45,7 @@ final class Native {
   static native Step begin(long steps, long connection);
   static native long upstream(long steps, int index);
   static native byte[] address(long steps, long connection, boolean own);
+  static native byte[][] clientCertificate(long steps, long connection);
 
   static native long uncommitted(long steps, long connection);
   static native long[] connections(long steps);

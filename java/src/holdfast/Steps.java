@@ -97,6 +97,13 @@ public final class Steps implements AutoCloseable {
   /** Null once the connection's CLOSED step is committed. */
   public InetSocketAddress peer(long connection) { return address(connection, false); }
 
+  /** The one that a TLS client presented, or null. It is known as long as {@link #peer} is. */
+  public ClientCertificate clientCertificate(long connection) {
+    byte[][] parts = call(null, steps -> Native.clientCertificate(steps, connection));
+    if (parts == null) return null;
+    return new ClientCertificate(new String(parts[0], UTF_8), new String(parts[1], UTF_8));
+  }
+
   /**
    * The connections whose OPENED step is committed and whose CLOSED step is not. Null while this
    * process is not serving.

@@ -33,10 +33,14 @@ struct StepPeer {
   };
 
   StepPeer(Link& link, const RowTable& table)
-      : address(link.peer()), local(link.core().ticket().local()), notes(link, table) {}
+      : address(link.peer()),
+        local(link.core().ticket().local()),
+        certificate(link.client_certificate()),
+        notes(link, table) {}
 
   const Address address;
   const Address local;
+  const std::optional<ClientCertificate> certificate;
   int upstream = -1;
   const Framing* framing = nullptr;
   std::atomic<bool> closed = false;  // As Connection::peer_closed().
@@ -87,6 +91,7 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   [[nodiscard]] std::uint64_t upstream(std::size_t index) const;
   [[nodiscard]] std::optional<Address> peer(std::uint64_t connection) const;
   [[nodiscard]] std::optional<Address> local(std::uint64_t connection) const;
+  [[nodiscard]] std::optional<ClientCertificate> client_certificate(std::uint64_t connection) const;
   [[nodiscard]] std::size_t uncommitted(std::uint64_t connection) const;
   [[nodiscard]] std::vector<std::uint64_t> connections() const;
   [[nodiscard]] std::optional<std::string> read_row(std::string_view key) const;

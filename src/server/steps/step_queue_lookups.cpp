@@ -56,6 +56,12 @@ std::optional<Address> StepQueue::local(std::uint64_t connection) const {
   return peer->local;
 }
 
+std::optional<ClientCertificate> StepQueue::client_certificate(std::uint64_t connection) const {
+  const Lock lock(mutex_);
+  const StepPeer* const peer = find_peer(connection);
+  return peer != nullptr ? peer->certificate : std::nullopt;
+}
+
 std::size_t StepQueue::uncommitted(std::uint64_t connection) const {
   const Lock lock(mutex_);
   const StepPeer* const peer = find_peer(connection);

@@ -93,6 +93,10 @@ std::optional<Address> Steps::peer(std::uint64_t connection) const {
   return impl_->queue().peer(connection);
 }
 
+std::optional<ClientCertificate> Steps::client_certificate(std::uint64_t connection) const {
+  return impl_->queue().client_certificate(connection);
+}
+
 Step& Step::operator=(Step&& other) noexcept {
   if (this != &other) {
     roll_back();
