@@ -426,6 +426,9 @@ int holdfast_stream_load_tls(const void* snapshot, size_t size, size_t input_lim
                              size_t output_limit, const void* keys, size_t keys_size,
                              holdfast_stream** out);
 enum { HOLDFAST_STREAM_HANDSHAKING = 256 }; /* From holdfast_stream_flags(). */
+/* As holdfast_conn_client_certificate(), once the handshake is complete. */
+ssize_t holdfast_stream_client_certificate(const holdfast_stream* stream, char* fingerprint,
+                                           char* subject, size_t room);
 /* One more field of a snapshot, which is empty without TLS. */
 ssize_t holdfast_snapshot_tls(const holdfast_snapshot* snapshot, const void** bytes);
 int holdfast_snapshot_set_tls(holdfast_snapshot* snapshot, const void* bytes, size_t size);

@@ -152,6 +152,8 @@ class Stream {
 
   // True until a TLS handshake is complete. Nothing limits how long that takes, but your abort().
   [[nodiscard]] bool handshaking() const;
+  // The one that a TLS client presented, once its handshake is complete.
+  [[nodiscard]] std::optional<ClientCertificate> client_certificate() const;
 
   // Changes StreamLimits::patience.
   void set_patience(std::chrono::seconds patience);

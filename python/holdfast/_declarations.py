@@ -176,6 +176,7 @@ SIGNATURES = {
     "steps_wake": "vp",
     "stream_abandon": "ipp",
     "stream_abort": "ip",
+    "stream_client_certificate": "Zpppz",
     "stream_confirm": "ipq",
     "stream_confirm_all": "ipzpp",
     "stream_consume": "ipz",

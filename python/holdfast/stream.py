@@ -10,7 +10,7 @@ from ._native import Error, Handle, array, call, unsigned
 from .framing import Frame, Framing
 from .owner import Owner, Session, order_in
 from .ticket import SIZE as TICKET_SIZE, Ticket, ticket_from
-from .tls import Tls
+from .tls import ClientCertificate, Tls, certificate_from
 
 
 class SnapshotFields(NamedTuple):
@@ -172,6 +172,10 @@ class Stream(Handle):
     @property
     def handshaking(self) -> bool:
         return bool(call("stream_flags_of", self.handle, declared.STREAM_HANDSHAKING))
+
+    @property
+    def client_certificate(self) -> ClientCertificate | None:
+        return certificate_from(native.function("stream_client_certificate"), self.handle)
 
     @property
     def changed(self) -> bool:

@@ -4,6 +4,7 @@
 #include <climits>
 #include <memory>
 
+#include "capi/certificate.hpp"
 #include "capi/handles.hpp"
 
 using namespace holdfast;
@@ -46,6 +47,13 @@ int holdfast_stream_new_tls(holdfast_session* session, size_t input_limit, size_
     const std::unique_ptr<holdfast_session> taken(&need(session));
     create(out, Stream(std::move(taken->session), limits_of(input_limit, output_limit),
                        need(tls).tls, key_in(bytes_of(key, key_size))));
+  });
+}
+
+ssize_t holdfast_stream_client_certificate(const holdfast_stream* stream, char* fingerprint,
+                                           char* subject, size_t room) {
+  return guarded([&] {
+    return give_certificate(need(stream).stream.client_certificate(), fingerprint, subject, room);
   });
 }
 

@@ -96,6 +96,10 @@ const Ticket& Stream::ticket() const { return impl_->core.ticket(); }
 std::error_code Stream::error() const { return impl_->core.error(); }
 bool Stream::handshaking() const { return impl_->core.handshaking(); }
 
+std::optional<ClientCertificate> Stream::client_certificate() const {
+  return impl_->core.client_certificate();
+}
+
 void Stream::set_option(int level, int name, int value) {
   if (Session* const session = impl_->core.session()) {
     session->set_option(level, name, value);
@@ -227,15 +231,15 @@ Snapshot Stream::snapshot() {
     saved = {self.core.next_version(), self.core.now()};
     self.add_pending(saved);
   }
-  return {.ticket = ticket(),
-          .version = saved.version,
-          .input = saved.cut.input,
-          .partial_input = std::string(self.core.input_to_save()),
-          .output_begin = self.output.begin(),
-          .output = std::string(self.output.view()),
-          .input_ended = saved.cut.input_ended,
-          .output_ended = saved.cut.output_ended,
-          .tls = self.vault.close(self.core, saved.version)};
+  Snapshot row{.ticket = ticket(),
+               .version = saved.version,
+               .input = saved.cut.input,
+               .partial_input = std::string(self.core.input_to_save()),
+               .output_begin = self.output.begin(),
+               .output = std::string(self.output.view()),
+               .input_ended = saved.cut.input_ended,
+               .output_ended = saved.cut.output_ended};
+  return self.vault.close(self.core, std::move(row));
 }
 
 void Stream::confirm(std::uint64_t version) {

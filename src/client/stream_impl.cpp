@@ -40,7 +40,7 @@ Stream::Impl::Impl(Snapshot saved, std::uint64_t input_begin, StreamLimits its_l
       output(saved.output_begin, std::move(saved.output), Dropped::zeroed),
       core(saved.ticket,
            {input, output, saved.input_ended, saved.output_ended, saved.version,
-            vault.open(saved).bytes},
+            vault.open(saved, output).view()},
            this),
       released(core.now().consumed),
       ordered(core.now()),

@@ -2,12 +2,22 @@
 
 #include <fmt/format.h>
 
+#include "tls/numbers.hpp"
+
 namespace holdfast::client {
 namespace {
 
+// docs/ticket-format.md has the layout. Format 1 is a bare state, beside output that is bare too.
+constexpr std::uint8_t kFormat = 2;
+
+std::string_view take_sized(std::string_view& bytes) {
+  const auto size = tls::take<std::uint32_t>(bytes);
+  return tls::take(bytes, size);
+}
+
 // The version record vouches for the version alone. An older state beside it would repeat nonces.
-std::string context_of(const Ticket& ticket, std::uint64_t version) {
-  return fmt::format("{:016x}{:016x}", ticket.id(), version);
+std::string context_of(const Snapshot& snapshot) {
+  return fmt::format("{:016x}{:016x}", snapshot.ticket.id(), snapshot.version);
 }
 
 }  // namespace
@@ -16,25 +26,47 @@ TlsVault::TlsVault(std::span<const Key> keys) {
   if (!keys.empty()) cipher_ = std::make_unique<Cipher>(Keys(keys[0], keys.subspan(1)), "tls");
 }
 
-TlsVault::Secrets TlsVault::open(const Snapshot& saved) {
-  Secrets secrets;
-  if (saved.tls.empty()) return secrets;
+TlsVault::Secrets TlsVault::open(const Snapshot& saved, StreamWindow& output) {
+  if (saved.tls.empty()) return {};
   if (const KeyId key = Cipher::key_of(saved.tls); !cipher_->keys().can_read(key)) {
     throw std::system_error(Errc::wrong_key,
                             fmt::format("the TLS state is encrypted with the key {:08x}", key));
   }
-  if (!cipher_->decrypt(saved.tls, context_of(saved.ticket, saved.version), secrets.bytes)) {
+  const auto decrypt = [&](std::string_view encrypted, std::string_view context, std::string& out) {
+    if (cipher_->decrypt(encrypted, context, out)) return;
     throw std::system_error(Errc::damaged_ticket, "the TLS state is not that of this snapshot");
-  }
-  return secrets;
+  };
+  Secrets whole;
+  decrypt(saved.tls, context_of(saved), whole.state);
+  std::string_view rest = whole.state;
+  if (tls::take<std::uint8_t>(rest) != kFormat) return whole;
+
+  const std::string_view certificate = take_sized(rest);
+  std::string records;
+  decrypt(std::string(output.view()).append(take_sized(rest)), {}, records);
+  output = StreamWindow(output.begin(), std::move(records), Dropped::zeroed);
+  return {std::string(rest), std::string(certificate)};
 }
 
-std::string TlsVault::close(const StreamCore& core, std::uint64_t version) {
-  std::string state;
-  if (!cipher_) return state;
-  core.save_tls(state);
-  cipher_->encrypt(state, 0, context_of(core.ticket(), version));
-  return state;
+Snapshot TlsVault::close(const StreamCore& core, Snapshot snapshot) {
+  if (!cipher_) return snapshot;
+  // The output keeps its length, which is part of the session's position.
+  const std::size_t length = snapshot.output.size();
+  cipher_->encrypt(snapshot.output, 0, {});
+  const std::string trailer = snapshot.output.substr(length);
+  snapshot.output.resize(length);
+
+  tls::put(snapshot.tls, kFormat);
+  for (const std::string* const part : {&core.certificate_to_save(), &trailer}) {
+    tls::put<std::uint32_t>(snapshot.tls, part->size());
+    snapshot.tls += *part;
+  }
+  Secrets secrets;
+  core.save_tls(secrets.state);
+  // With room to be encrypted in place, so that no copy is left behind.
+  snapshot.tls.reserve(snapshot.tls.size() + secrets.state.size() + Cipher::kOverhead);
+  cipher_->encrypt(snapshot.tls.append(secrets.state), 0, context_of(snapshot));
+  return snapshot;
 }
 
 }  // namespace holdfast::client

@@ -1,4 +1,6 @@
-// Encrypts a Stream's TLS state, which is never handed to the application in any other form.
+// Encrypts a Stream's TLS state, which is never handed to the application in any other form. It
+// encrypts the output too, because the records of a snapshot that is rolled back or lost share
+// their nonces with those that replace them, and a database's log may keep both.
 #pragma once
 
 #include <cstring>
@@ -15,17 +17,21 @@ namespace holdfast::client {
 class TlsVault {
  public:
   struct Secrets {
-    ~Secrets() { explicit_bzero(bytes.data(), bytes.size()); }
+    ~Secrets() { explicit_bzero(state.data(), state.size()); }
+    [[nodiscard]] tls::SavedChannel view() const { return {state, certificate}; }
 
-    std::string bytes;
+    std::string state;
+    std::string certificate;
   };
 
-  // With no keys, it is for a Stream without TLS, and both calls give nothing.
+  // With no keys, it is for a Stream without TLS, and both calls do nothing.
   explicit TlsVault(std::span<const Key> keys);
 
   // Throws Errc::wrong_key, or Errc::damaged_ticket if the state was saved with other fields.
-  Secrets open(const Snapshot& saved);
-  std::string close(const StreamCore& core, std::uint64_t version);
+  // `output` comes with the snapshot's output, and is left with its records.
+  Secrets open(const Snapshot& saved, StreamWindow& output);
+  // Completes a snapshot that has all its other fields.
+  Snapshot close(const StreamCore& core, Snapshot snapshot);
 
  private:
   std::unique_ptr<Cipher> cipher_;
