@@ -61,7 +61,10 @@ independent tests by models that had not written the code. The scripts that they
 | [Your own database](own-database.md) | How the PostgreSQL gateway fences, settles an unanswered COMMIT, and recovers. |
 | [Steps](steps.md) | Applications get whole messages and one atomic commit, and never the socket. |
 | [Java](java.md) | Netty gets a channel that cannot read ahead. |
-| [TLS](tls.md) | An optional module on s2n-tls saves each record before it is sent. |
+| [TLS](tls.md) | Each record is saved before it is sent. |
+| [TLS on OpenSSL](tls-on-openssl.md) | libssl makes the handshake, and Holdfast's own record layer carries the session. |
+| [Nonces](tls-nonces.md) | Why no two readable records share a nonce, and the two holes that the argument found. |
+| [Secrets in memory](secrets-in-memory.md) | A process with a key dumps no core, and locks all of its memory if it may. |
 | [Whose fault it is](whose-fault.md) | When a crash or an exception is blamed on a session, and when on the release. |
 | [Failover](failover.md) | A standby follows the store, and takes it as soon as its writer has gone. |
 

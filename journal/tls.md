@@ -1,5 +1,7 @@
 # TLS that survives a crash
 
+This is the design of 0.3.0, on s2n-tls. [OpenSSL has since replaced that library](tls-on-openssl.md) and the module. What is stored, and when, has not changed.
+
 ## The problem
 
 A TLS session's keys and sequence numbers are in the process, so a successor got a TCP connection that it
@@ -58,7 +60,7 @@ Output is encrypted when the batch is made, and not at each `send()`. Many sends
 one deserialization, and undoing a callback only cuts clear text. Steps encrypt at each send, because
 they note where each message ends. A `Stream` that rolls back a snapshot goes back to the earlier state. That
 encrypts twice under one nonce, but the first record never left, and whoever could read it in the
-database could read the keys beside it.
+database could read the keys beside it. That reasoning [was wrong](tls-nonces.md#what-writing-it-down-found).
 
 ## What reading s2n-tls's source found
 

@@ -1,6 +1,6 @@
 # K13. TLS runs on s2n-tls 1.5.7, which lacks later security fixes
 
-Status: open
+Status: fixed
 
 The documents of 0.3.0 admit it. conda-forge's newest build, 1.7.7, was tried. It needs one symbol that Debian 12's libcrypto lacks,
 `EVP_MD_CTX_get_size_ex` of OpenSSL 3.4, and it is linked to bind at once, so it does not load.
@@ -17,4 +17,5 @@ That advice was then tried with s2n-tls 1.7.17 on Debian 12's libcrypto. The mod
 passed from 1.5.7 to it and back through kills. Five of the 90 tests in `tests/tls` failed at first, because the policy `default_tls13` no longer has CBC suites there. The manual
 named that policy for old terminals, which the newer version would have refused. The manual and the tests now name `20240503`, which is what `default_tls13` means in 1.5.7, and those five then passed.
 
-`tools/install-s2n` still installs 1.5.7, so the test of its version in `tests/tls/test_trust.py` is expected to fail.
+**The fix** was to [replace s2n-tls with the system's OpenSSL](../tls-on-openssl.md), which the distribution keeps current. `test_an_installed_tree_has_tls` in `tests/tls/test_gateway.py`
+now installs only the components that the packages have.

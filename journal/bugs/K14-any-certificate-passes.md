@@ -1,6 +1,6 @@
 # K14. Any certificate from a trusted authority passed as a client's
 
-Status: partly fixed
+Status: fixed
 
 The documents of 0.3.0 admitted it, and an independent test of TLS showed a server's certificate passing as a client's, and the reverse.
 s2n-tls 1.5.7 verifies the chain, and not its purpose.
@@ -16,7 +16,6 @@ s2n-tls has a hook for this, but it wants a list for every issuer, and would ref
 `test_a_revoked_certificate_is_refused` and `test_a_damaged_revocation_list_stops_the_start` in `tests/tls/test_trust.py` show it, and
 `test_the_certificate_is_verified` does for upstreams. It costs one lookup for each certificate and list in a handshake.
 
-The application is still not told which certificate came, so one client of an authority can claim to be another. That needs a new call in four
-languages, and room in the saved state. 0.3.0 refuses a state that is longer, so such sessions would not survive a rollback. It was not built.
-`test_the_application_can_tell_which_client_it_has` in `tests/tls/test_python.py` is expected to fail. Until then, give the clients an authority of
-their own, and have each sign on inside the session.
+The application was not told which certificate came, so one client of an authority could claim to be another. The subject and the SHA-256 fingerprint are now saved with the session, and handlers,
+steps, Streams and Netty's channels give them. They are written again with each of that session's batches, which adds 80 bytes and the subject. A session that began under 0.4.0 has none.
+The tests with `clients_certificate` in their names, in `tests/tls`, check both values before and after a restart.

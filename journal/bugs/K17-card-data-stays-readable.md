@@ -9,15 +9,16 @@ Status: partly fixed
 **Fixed.** A takeover overwrites the file that it has replaced. Only the frozen holder's one write, which was never acknowledged, can reach it afterwards. I first thought of linking the old file under a spent name for the eraser, but a crash
 just then would have left that name on the live log. The test is `Leases.AFileThatATakeoverReplacesIsErased`. Such a takeover writes the file twice.
 
-TLS secrets could reach core dumps. A process that loads the TLS module is now not dumpable, which also keeps its own user's debuggers out. Marking
+TLS secrets could reach core dumps. A process that has TLS or any key is now not dumpable, which also keeps its own user's debuggers out. Marking
 only the secrets' pages would not do, since they pass through stacks, registers and libcrypto's heap. `test_a_process_that_has_tls_secrets_dumps_no_core`
-in `tests/tls/test_python.py` failed before. The cost is that a crash leaves no core.
+in `tests/tls/test_python.py` failed before. The cost is that a crash leaves no core. A process with a key also [locks its memory](../secrets-in-memory.md), if it may.
 
 **Open.**
-- TLS secrets can reach swap, unless the unit forbids it as the shipped ones do. The library would have to lock the whole process into memory, and an ordinary user may lock 8 MiB.
+- The secrets of a process that may not lock all of its memory can reach swap, unless the unit forbids that as the shipped ones do.
 - After a crash nothing is erased until the next start. No process of the store is left to do it, and the daemon runs as root and must not write where a service's user chooses. A key makes those bytes useless.
 - Syncs of over a second delay erasure, which must wait for the batch that makes the bytes obsolete.
 - Stores and snapshots are clear unless they are given a key, since the library has no place of its own to keep one.
 
-`test_a_sessions_secrets_cannot_be_swapped` in `tests/tls/test_python.py` shows the first of these. It finds a session's traffic secret in the gateway's memory, in a
-mapping that is not locked, and so needs no swap device. `test_an_answered_request_is_erased_after_a_crash` in `tests/known/test_stores.py` shows the second. Both are expected to fail.
+A default key from the daemon would cure the second and the last. It was not built, because the loss of the daemon's folder would then lose every store's acknowledged records.
+
+`test_an_answered_request_is_erased_after_a_crash` in `tests/known/test_stores.py` shows the second, and is expected to fail.

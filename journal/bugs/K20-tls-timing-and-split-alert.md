@@ -7,7 +7,7 @@ unnoticed. A whole alert either ends the input or fails, so an alert record that
 `test_half_an_alert_is_refused` in `tests/tls/test_gateway.py` shows it.
 
 A failure in a suite with CBC or RSA key exchange was answered at once, so its timing could tell an attacker about padding. Such a session now
-falls silent for the random 10 to 30 s that s2n-tls names, and is then reset. It reads, acknowledges and encrypts nothing more, since an ACK
+falls silent for a random 10 to 30 s, and is then reset. It reads, acknowledges and encrypts nothing more, since an ACK
 would show the moment as well as a RST. No state is saved for this: a successor meets the same bad record, or an unfinished handshake, and resets
 the session at its start, which has nothing to do with that moment.
 

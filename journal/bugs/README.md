@@ -21,7 +21,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 ## Open
 
 - [A7](A7-download-slows-after-crash.md). A download on a long path slows down after a crash
-- [K13](K13-old-s2n-tls.md). TLS runs on s2n-tls 1.5.7, which lacks later security fixes
 - [K24](K24-one-session-unanswered.md). One of 60,000 sessions had no reply 36 s after the last fault
 - [K27](K27-slow-resume-after-upgrade.md). A worker took 30 s to resume its store
 - [K31](K31-seen-once.md). Several hangs and losses that were each seen once
@@ -49,7 +48,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Q81](Q81-redials-push-out-tombstones.md). With the daemon away, very many redials make the filter forget older tombstones
 - [Q87](Q87-absent-peers-fill-the-neighbour-table.md). Terminals that are switched off keep the neighbour table full, and others wait
 - [R4](R4-long-reply-waits.md). In a paced recovery, the end of a long reply waits for every other session
-- [U41](U41-name-from-the-subject.md). A TLS client takes its upstream's name from the common name
 - [U83](U83-closed-upstream-is-not-redialled.md). An upstream that was closed for its silence is not dialled again
 - [U90](U90-disk-stall-in-netty.md). In Netty, a disk stall makes a read time-out close the terminals that wait for their replies
 - [V22](V22-timer-waits-for-absent-terminal.md). A stored timer did not run while its terminal could not be reached
@@ -87,7 +85,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K3](K3-records-lost-in-a-restore.md). Answered records are lost when an older copy is put back
 - [K10](K10-dropped-messages.md). Acknowledged messages were dropped after twelve deaths, a gap or a stale verdict
 - [K11](K11-aggregator.md). What a Netty handler keeps between messages was lost in a crash
-- [K14](K14-any-certificate-passes.md). Any certificate from a trusted authority passed as a client's
 - [K17](K17-card-data-stays-readable.md). Card data stays readable
 - [K21](K21-lwip-aborts-after-table-loss.md). lwIP with assertions aborts after a table loss
 - [K28](K28-truncated-records-sigbus.md). Truncating the file of version records kills the gateway
@@ -251,6 +248,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K8](K8-old-store-without-versions.md). A bare `Session` without versions resumed an old store with the wrong contents
 - [K9](K9-late-commit.md). A killed predecessor's late COMMIT made a stream's application handle input twice
 - [K12](K12-remote-wrong-bytes.md). Two remote ways to a wrong byte
+- [K13](K13-old-s2n-tls.md). TLS runs on s2n-tls 1.5.7, which lacks later security fixes
+- [K14](K14-any-certificate-passes.md). Any certificate from a trusted authority passed as a client's
 - [K15](K15-another-user-gets-new-connections.md). Another user could bind the port in an outage and get its new connections
 - [K16](K16-clear-store-accepted.md). An encrypted store can be replaced by a clear one
 - [K18](K18-filter-ahead-of-the-firewall.md). A peer that the firewall rejects completes its handshake in an outage, and hangs
@@ -417,6 +416,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [U38](U38-timer-dropped-while-opening.md). A timer that lost a race was dropped while its connection was opening
 - [U39](U39-local-address.md). `localAddress()` gives the bound address, and not the one that the terminal dialled
 - [U40](U40-socket-destroyed-in-a-claim.md). A socket that was destroyed while it was being claimed left a session that nobody served
+- [U41](U41-name-from-the-subject.md). A TLS client takes its upstream's name from the common name
 - [U42](U42-inactive-throws-in-a-rebuild.md). A lost race reset a live session whose `channelInactive` threw
 - [U80](U80-netty-upstream-deaf.md). In Netty, one exception left an upstream deaf, while payments still went to it
 - [U85](U85-paused-plain-stream-spins.md). A paused stream that was not protected never heard of its peer's reset

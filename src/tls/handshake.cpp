@@ -12,6 +12,11 @@
 namespace holdfast::tls {
 namespace {
 
+// The application has yet to see this connection, so any failure may cost it and nothing more.
+void require(bool holds, const char* what) {
+  if (!holds) throw std::runtime_error(fmt::format("cannot {}: {}", what, take_openssl_error()));
+}
+
 std::string ip_of(const Address& address) {
   constexpr std::size_t kIpv4At = 12;
   std::array<char, INET6_ADDRSTRLEN> text{};
@@ -38,9 +43,9 @@ const SSL_CIPHER* suite_of(const SSL* ssl) {
 Handshake::Handshake(std::shared_ptr<const Config> config, const Address& peer)
     : config_(std::move(config)), ssl_(SSL_new(config_->context())) {
   SSL* const ssl = ssl_.get();
-  must(ssl != nullptr && SSL_set_app_data(ssl, this) == 1, "begin a TLS handshake");
+  require(ssl != nullptr && SSL_set_app_data(ssl, this) == 1, "begin a TLS handshake");
   SSL_set_bio(ssl, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  must(SSL_get_rbio(ssl) != nullptr && SSL_get_wbio(ssl) != nullptr, "begin a TLS handshake");
+  require(SSL_get_rbio(ssl) != nullptr && SSL_get_wbio(ssl) != nullptr, "begin a TLS handshake");
   sending_.sender = config_->role();
   receiving_.sender = peer_of(config_->role());
   if (config_->role() == Role::server) {
@@ -55,10 +60,10 @@ void Handshake::expect_server(const Address& peer) {
   server_ = config_->server_name().empty() ? ip_of(peer) : config_->server_name();
   X509_VERIFY_PARAM* const checks = SSL_get0_param(ssl_.get());
   // RFC 6066 lets a client send a name, and no address.
-  must(X509_VERIFY_PARAM_set1_ip_asc(checks, server_.c_str()) == 1 ||
-           (X509_VERIFY_PARAM_set1_host(checks, server_.data(), server_.size()) == 1 &&
-            SSL_set_tlsext_host_name(ssl_.get(), server_.c_str()) == 1),
-       "set a TLS server's name");
+  require(X509_VERIFY_PARAM_set1_ip_asc(checks, server_.c_str()) == 1 ||
+              (X509_VERIFY_PARAM_set1_host(checks, server_.data(), server_.size()) == 1 &&
+               SSL_set_tlsext_host_name(ssl_.get(), server_.c_str()) == 1),
+          "set a TLS server's name");
 }
 
 void Handshake::take_secret(const SSL* ssl, const char* line) {
@@ -76,7 +81,8 @@ bool Handshake::advance(std::string_view& input, StreamWindow& output) {
   SSL* const ssl = ssl_.get();
   ERR_clear_error();
   const int size = static_cast<int>(input.size());
-  must(size == 0 || BIO_write(SSL_get_rbio(ssl), input.data(), size) == size, "buffer a handshake");
+  require(size == 0 || BIO_write(SSL_get_rbio(ssl), input.data(), size) == size,
+          "buffer a handshake");
   const int result = SSL_do_handshake(ssl);
   if (result != 1 && SSL_get_error(ssl, result) != SSL_ERROR_WANT_READ) fail();
   // libssl does not read ahead, so what it has left begins with a record.
@@ -90,7 +96,8 @@ bool Handshake::advance(std::string_view& input, StreamWindow& output) {
   } else {
     receiving_.sequence = 1;  // The peer's Finished was its first record.
   }
-  must(receiving_.tls13 ? secrets_taken_ == 2 : sending_.sequence == 1, "take over a TLS session");
+  require(receiving_.tls13 ? secrets_taken_ == 2 : sending_.sequence == 1,
+          "take over a TLS session");
   return true;
 }
 
@@ -102,13 +109,13 @@ void Handshake::send_flight(StreamWindow& output) {
   // Once the sending state is in use, nothing more of libssl's may leave.
   while (sending_.sequence == 0 && !flight.empty()) {
     const std::string_view record = first_record(flight);
-    must(!record.empty(), "read a TLS flight");
+    require(!record.empty(), "read a TLS flight");
     output.append(record);
     flight.remove_prefix(record.size());
     if (record.front() != SSL3_RT_CHANGE_CIPHER_SPEC || is_tls13(ssl)) continue;
     constexpr std::uint8_t kSize = 12;
     std::array<std::uint8_t, 4 + kSize> finished{SSL3_MT_FINISHED, 0, 0, kSize};
-    must(SSL_get_finished(ssl, &finished[4], kSize) == kSize, "take a TLS Finished");
+    require(SSL_get_finished(ssl, &finished[4], kSize) == kSize, "take a TLS Finished");
     describe(sending_);
     RecordCipher(sending_).seal({ContentType::handshake, text_of(finished)}, output);
   }
@@ -128,10 +135,10 @@ void Handshake::describe(State& state) const {
   if (state.tls13) return;
   constexpr std::size_t kMaster = State::kMasterSize;
   constexpr std::size_t kRandom = State::kRandomSize;
-  must(SSL_SESSION_get_master_key(session, state.secret.data(), kMaster) == kMaster &&
-           SSL_get_client_random(ssl, &state.secret[kMaster], kRandom) == kRandom &&
-           SSL_get_server_random(ssl, &state.secret[kMaster + kRandom], kRandom) == kRandom,
-       "take a TLS session's secret");
+  require(SSL_SESSION_get_master_key(session, state.secret.data(), kMaster) == kMaster &&
+              SSL_get_client_random(ssl, &state.secret[kMaster], kRandom) == kRandom &&
+              SSL_get_server_random(ssl, &state.secret[kMaster + kRandom], kRandom) == kRandom,
+          "take a TLS session's secret");
 }
 
 void Handshake::fail() const {
@@ -170,8 +177,8 @@ std::string Handshake::client_certificate() const {
   constexpr unsigned long kInUtf8 = XN_FLAG_RFC2253 & ~ASN1_STRFLGS_ESC_MSB;
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
   const Owned<BIO, BIO_free> subject(BIO_new(BIO_s_mem()));
-  must(subject && X509_digest(certificate, EVP_sha256(), digest.data(), nullptr) == 1,
-       "take a certificate's fingerprint");
+  require(subject && X509_digest(certificate, EVP_sha256(), digest.data(), nullptr) == 1,
+          "take a certificate's fingerprint");
   if (X509_NAME_print_ex(subject.get(), X509_get_subject_name(certificate), 0, kInUtf8) < 0) {
     throw std::runtime_error("the subject of the peer's certificate cannot be read");
   }

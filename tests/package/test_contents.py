@@ -14,6 +14,7 @@ def output(*argv):
     ("holdfast", "lib/systemd/system/holdfast.service", "libbpf1"),
     ("holdfast", "share/holdfast/alerts.yml", "libnftables1"),
     ("libholdfast0", "lib/libholdfast.so.0", "libisal2"),
+    ("libholdfast0", "lib/libholdfast.so.0", "libssl3"),
     ("libholdfast-dev", "include/holdfast/holdfast.h", "libholdfast0"),
     ("python3-holdfast", "lib/python3/dist-packages/holdfast/py.typed", "libholdfast0"),
     ("libholdfast-java", "share/java/holdfast.jar", "libholdfast0"),

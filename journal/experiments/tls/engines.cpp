@@ -32,7 +32,7 @@ SSL_CTX* context_for(std::string suite) {
     SSL_CTX_set_max_proto_version(context, TLS1_2_VERSION);
     SSL_CTX_set_cipher_list(context, suite.c_str());
   }
-  SSL_CTX_set_dh_auto(context, 1);
+  SSL_CTX_set1_groups_list(context, "X25519:P-256");
   SSL_CTX_use_certificate_chain_file(context, certificate);
   SSL_CTX_use_PrivateKey_file(context, key, SSL_FILETYPE_PEM);
   return context;

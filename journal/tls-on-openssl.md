@@ -1,0 +1,70 @@
+# TLS on the system's OpenSSL
+
+## The problem
+
+[The first design](tls.md) used s2n-tls, because it alone could save a connection. Debian has no package of it, so TLS was in none of Holdfast's packages, and the only
+build that loaded was too old for security fixes ([K13](bugs/K13-old-s2n-tls.md)). Holdfast had already had to guard its record layer, check certificates for it, and trick it into revealing a KeyUpdate.
+
+| Option | Why not, or why |
+|---|---|
+| conda-forge's newest s2n-tls | It needs one symbol of OpenSSL 3.4, so it would serve only Debian 13. |
+| A pinned source of s2n-tls in the build | The module passed its tests with 1.7.7 and 1.7.17. But each security fix would need a release of Holdfast, and each record would still cost a deserialization. |
+| The kernel's TLS | It encrypts in `send()`, and a record must be saved before it is sent. |
+| **libssl's handshake, and our own records on libcrypto** | The distribution fixes the parts that parse certificates and hellos. The price is about 550 lines of record layer that are ours to get right. |
+
+A prototype of 388 lines moved 40 live sessions from s2n-tls. It had no CBC and no way back, and it would have reset each Java client at its end, since Java sends
+`user_canceled` ahead of `close_notify`. [The argument about nonces](tls-nonces.md) found two more faults, one of them in the released product.
+
+The library already linked libcrypto, so the module went too, and with it the loader and the rehearsal that looked for a missing module.
+
+## The saved state
+
+| Option | For | Against |
+|---|---|---|
+| Save the derived keys, as the prototype did | A session's first request after a restart is 5 to 14 µs cheaper. | 0.4.0 could not continue any session that this release had touched. |
+| **Keep s2n-tls's layout, and derive the keys once in each process** | A rollback loses nothing, and there is one format to read. | That cost. For 60,000 sessions on 16 workers it should come to 20 to 50 ms, if all are waiting. |
+
+A client's certificate has a section of its own for the same reason. 0.4.0 refuses a longer state, and keeps a section that it does not know.
+
+`experiments/tls/both_releases.py` passed 30 live sessions in six suites, two of them CBC, from 0.4.0 to the new engine and back, through kills with replies and requests under way. It did so in three orders, and lost none.
+That was before the store had a mirror, so it says nothing of the rest of a rollback.
+`tests/tls/sessions-of-0.4.0.txt` keeps 14 saved sessions, so that the tests need no s2n-tls. The table of suites also has DHE and 3DES, which s2n-tls's policies could name. No stored session of
+those was tried: this OpenSSL offers no 3DES suite, and 0.4.0 did not complete a DHE handshake with it.
+
+## CBC
+
+Checking CBC's padding in constant time is what most libraries have got wrong at least once. OpenSSL 3 has moved that check into its providers, and libssl reaches it through public parameters.
+With `tls-version` and `tls-mac-size` the cipher removes the padding and finds the MAC, and gives a random MAC if the padding is bad. With `tls-data-size` HMAC takes a time that depends only on the padded length.
+Holdfast makes the same calls, and compares the two MACs. `CbcRecords` in `tests/tls/records_test.cpp` builds records with plain CBC and HMAC, with every length of padding. The timing itself was not measured, and
+[the random silence](bugs/K20-tls-timing-and-split-alert.md) before the reset stays. Encrypt-then-MAC is turned off, since the saved layout has no room to say so and old terminals lack it.
+
+## Policies
+
+s2n-tls has about a hundred named policies. Holdfast now has four, each a superset of the one before, and the three names that its manuals gave still work. Any other name stops the start.
+Passing an OpenSSL cipher string through was rejected, because it could name a suite that the record layer lacks. OpenSSL's default level refuses SHA-1 and short keys, so `legacy` lowers it.
+
+## What it costs
+
+`experiments/tls/engines.cpp` times one thread's CPU, in µs, with X25519 and a P-256 certificate. A request is opened, answered with as many bytes, and saved. These are three alternating runs on a busy
+32-core virtual machine. "Old" is 6fc8108.
+
+| | | Handshake | 300 bytes | The same after a load | 16 KiB |
+|---|---|---|---|---|---|
+| TLS 1.3, AES-128-GCM | Old | 137, 152, 205 | 12.3, 12.5, 16.9 | 12.9, 13.3, 18.5 | 23, 24, 33 |
+| | New | 273, 212, 198 | 3.1, 1.8, 1.9 | 11.0, 7.6, 6.7 | 18, 13, 11 |
+| TLS 1.2, AES-128-GCM | Old | 304, 313, 365 | 12.7, 13.8, 17.8 | 12.9, 16.4, 17.9 | 22, 27, 33 |
+| | New | 207, 153, 160 | 3.4, 2.0, 1.8 | 17.4, 9.7, 10.2 | 18, 13, 12 |
+| TLS 1.2, AES-128-CBC | Old | 265, 308, 400 | 19.4, 18.1, 15.3 | 17.2, 17.3, 23.9 | 47, 46, 55 |
+| | New | 228, 181, 161 | 12.6, 8.7, 9.3 | 28.8, 21.1, 18.6 | 55, 45, 45 |
+
+A short request costs about a seventh as much with AES-GCM, and half with CBC. A TLS 1.3 handshake costs about 40% more, and one of TLS 1.2 half as much.
+Each call makes and frees its cipher's context, so that no key stays behind in libcrypto.
+
+The first runs showed 2 to 3 ms for a TLS 1.3 handshake in both engines. The client had offered only a P-384 share, which OpenSSL 3.0 computes with generic arithmetic. Terminals that do
+so cost the loop ten times as much for each handshake.
+
+## Checks
+
+`tls_records_fuzz` plays a peer that has the keys, spoils some of its bytes, and requires the same result with and without a restart after each record. It also loads spoiled states.
+It found nothing in its first 790,000 inputs, under ASan and UBSan. `tests/tls/test_clients.py` runs the clients of OpenSSL, GnuTLS and Java through crashes, with key updates, padding, short records and their closing alerts.
+As an upstream, only OpenSSL has been tried.
