@@ -43,7 +43,7 @@ set_target_properties(holdfast PROPERTIES
 target_compile_features(holdfast PUBLIC cxx_std_20)
 set_target_properties(holdfast PROPERTIES VISIBILITY_INLINES_HIDDEN ON)
 target_include_directories(holdfast PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-holdfast_add_directories(src/base src/control src/order src/client src/store src/server src/capi src/tls)
+holdfast_add_directories(src/base src/control src/order src/client src/store src/recovery src/server src/capi src/tls)
 
 if(HOLDFAST_PROGRAMS)
   include(cmake/bpf.cmake)

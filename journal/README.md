@@ -75,6 +75,7 @@ independent tests by models that had not written the code. The scripts that they
 | [Our own log, or RocksDB](store.md) | The store is a purpose-built log. |
 | [Erasure](store-erasure.md) | Dead data is overwritten in place, and idle data is not rewritten. |
 | [Naming records](store-records.md) | Each opening of a store draws a random id, so no record's name is reused. |
+| [Admitting a store](admission.md) | A store that may be wrong is refused before anything is written, and only an operator accepts the loss. |
 | [Fencing](store-fencing.md) | A writer announces each write, so a takeover copies one file at most. |
 | [Keys](store-keys.md) | Each opening derives a key of its own, and a new key takes over gradually. |
 | [The bulk budget](bulk-budget.md) | A budget that follows the disk was tried, and not kept. |

@@ -30,6 +30,7 @@ enum class Errc {
   try_again,         // The peer cannot be reached just now. The session stays held; retry.
   unconfirmed,       // A commit or a write beyond the position that was last confirmed.
   wrong_key,         // The snapshot needs another key, or none.
+  store_refused,     // A server's store may be the wrong one. See ServerOptions::accept_loss.
 
   // The session has ended, and its ticket may be deleted.
   finished = 64,  // Both sides closed in order.

@@ -58,6 +58,7 @@ enum holdfast_status {
   HOLDFAST_TRY_AGAIN,
   HOLDFAST_UNCONFIRMED,
   HOLDFAST_WRONG_KEY,
+  HOLDFAST_STORE_REFUSED,
   /* The session has ended, and its ticket may be deleted. */
   HOLDFAST_FINISHED = 64,
   HOLDFAST_GONE,

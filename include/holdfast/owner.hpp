@@ -62,10 +62,8 @@ struct ResumeRequest {
 struct Judged {
   VersionRecord record;
   std::error_code error;
-  bool unanswered = false;  // The peer has sent input past the position, or output is unsent.
-  bool waiting = false;     // What waiting() would have said of it.
-  // It was reset because an old copy of the store was presented. This copy has its last state.
-  bool lost_by_another_copy = false;
+  bool unanswered = false;     // The peer has sent input past the position, or output is unsent.
+  bool waiting = false;        // What waiting() would have said of it.
   VersionRecord ended_record;  // For Stream: the record, if it has outlasted its session.
 };
 

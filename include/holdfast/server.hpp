@@ -75,6 +75,12 @@ struct SocketOption {
   int value = 0;
 };
 
+// How far a store has durably got. A store's position only rises, unless it is put back.
+struct HighWater {
+  std::uint64_t store = 0;  // The same for as long as the store exists.
+  std::uint64_t position = 0;
+};
+
 struct ServerOptions {
   // If unset, the server takes no new sessions, and `service` or `port` must name the service.
   std::optional<Address> listen;
@@ -138,6 +144,9 @@ struct ServerOptions {
   // one with protected sessions under `plain`. That is final. It never applies to a worker's
   // restart, nor beside a running server, and each start that does not need it logs a warning.
   bool accept_loss = false;
+  // What the back end has kept of Server::high_water(). A store that is behind it is refused, and
+  // one that reaches it marks no repeats after a reboot. Those of other stores are ignored.
+  std::vector<HighWater> high_water;
 };
 
 // One event loop on one store, which is `directory` itself.
@@ -150,12 +159,15 @@ class Server {
 
   // Takes the store, resumes its sessions and serves until stop(). Call it once. When it returns or
   // throws, the sessions are held for a successor. Throws std::system_error: Errc::store_taken,
-  // Errc::fenced, what Owner throws, or the errno of a failed write or sync.
+  // Errc::store_refused, Errc::fenced, what Owner throws, or the errno of a failed write or sync.
   void run();
   // Safe from any thread and from a signal handler.
   void stop() noexcept;
   // Runs `task` as a callback. Safe from any thread. A task that has not run dies with the process.
   void post(std::function<void()> task);
+  // For the back end to keep with whatever it is given now. Safe from any thread. All zeros until
+  // the store is ours.
+  [[nodiscard]] HighWater high_water() const;
 
   // For callbacks only. Both give null if there is no such session just now, and upstream() also
   // once that session's output has ended.
@@ -182,7 +194,7 @@ struct DryRun {
 };
 
 // Counts the sessions that a Server or serve() could resume from `directory`. Changes nothing, and
-// may be called while another process is serving.
+// may be called while another process is serving. Throws Errc::store_refused if a start would.
 DryRun dry_run(const ServerOptions& options);
 // The same for serve() alone: it throws for a single Server's directory, as serve() would.
 DryRun dry_run_serve(const ServerOptions& options);

@@ -19,6 +19,9 @@ struct DueRow : Row {
   std::chrono::milliseconds age{};  // Since it was due.
   // It was found in an old copy of the store, so it may have been dealt with already.
   bool stale = false;
+  // It is from before a reboot, and no high-water mark vouches for the store. So it has been dealt
+  // with already if all of the host's disks were rolled back. Also set whenever `stale` is.
+  bool may_repeat = false;
 };
 
 // A store's durable rows, which outlive its sessions and the host's boots. Keys and values are any

@@ -1,6 +1,6 @@
 # H3. After one start on an old copy, no copy handles the sessions that ended by themselves
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the fixes in the server layer, by a model that had not written them.
 
@@ -21,13 +21,13 @@ step was waiting at the crash belongs to nobody.
 **A third fix.** A record is freed a hold time after its session's end, at a new connection from the same port, or by a reboot. So a stale copy also marks the time of its latest ticket, and the
 displaced copy inherits every ended session with a later one. One whose first version may never have been confirmed is left out, since the old copy may have been offered it as new. A flag in the session says which.
 
-**What is left.** A session whose record has been freed and that is older than the old copy, if that copy kept any session. Nothing outside the old copy then says whether it has closed that
+**What was left.** A session whose record has been freed and that is older than the old copy, if that copy kept any session. Nothing outside the old copy then says whether it has closed that
 session, and a second closed step could reverse a payment twice. Its input is kept in `undelivered` rows, with no step. Release 0.3.0 keeps neither the note nor the records in this way.
 
 An exact answer takes one bit for each session, outside both copies, that outlasts a reboot and is durable before the closed step runs. The version records cannot be that, because they are never synced. A filter of the
 closed sessions' ids in one mark would be full after a dozen, and would forget the last ones in a power failure, which is the unsafe side.
 
-**Tests.** In `tests/server/test_lineage.py`: `test_a_session_that_ended_by_itself_survives_starts_on_old_copies`, `test_one_copy_closes_a_session_that_both_have`, and
-`test_going_back_after_an_ended_sessions_record_has_gone`. Its case "only in the real store" failed without the third fix, and "older than the copy" is expected to fail.
-
 **Cost.** Three more places for marks after a restore. [V7](V7-no-way-back-after-a-restore.md) adds a second note.
+
+**Since [stores are admitted or refused](../admission.md).** An old copy no longer acts, so all of those notes are gone.
+`test_a_start_on_an_old_copy_costs_nothing_although_the_records_then_go` in `tests/server/test_lineage.py` is the case that was left.

@@ -17,8 +17,9 @@ and only the reset needs the address. An upstream's session now ends at once, an
 `on_close` now waits out the hold time, gets the old connection's callbacks, and only then dials. A trial thus makes no second connection either. A start for another service cannot dial that upstream at all, unless
 it has been moved to that service, and then the old session is judged at once.
 
-**Tests.** `test_a_handler_hears_of_an_upstreams_end_before_its_next_connection` in `tests/server/test_upstreams.py`. In `test_unjudged.py`,
-`test_a_handler_hears_of_an_upstreams_end_first_after_a_change_of_address`, `..._after_a_change_to_plain` and `test_a_handlers_upstream_outlasts_a_trial_with_plain`. Each failed without its fix.
-
 **Cost.** A handler's upstream is dialled again only once the old connection's input has been handled. A restart before a late address has come forgets to reset the old connection.
 After a deliberate change to `plain`, such a handler has no upstream for one hold time, and `holdfast hold` does not keep the old connection for longer.
+
+**Since [stores are admitted or refused](../admission.md).** A change to `plain` is refused, and the old connection stays held. If an operator accepts it, the connection is reset
+and closed at once, and only then is another dialled. That removes the wait of a hold time. The tests are those named `test_a_handler_hears_of_an_upstreams_end_*` in
+`tests/server/test_upstreams.py` and `test_unjudged.py`, and `test_a_handlers_upstream_outlasts_a_trial_with_plain`.

@@ -22,7 +22,8 @@ place, but `chown` and a relabelling alter them too.
 as one that lost power at that moment, whose store must be served. Only a second machine could tell them apart. The same holds if both store and marks are overwritten in place, or on a file system without birth times.
 A backup from the last half second before a power failure also passes, unless every batch were to wait for a second sync on another disk.
 
-**Tests.** `test_a_restore_is_detected_after_a_reboot` and `test_a_fork_with_more_batches_is_still_an_old_copy` in `tests/server/test_lineage.py`, and `tests/server/test_host_restores.py`, whose three stale cases
-failed without the birth times. `test_a_restore_is_detected_after_a_power_failure`, in the latter file, keeps only what the daemon had synced, and failed without the sync. `test_a_rollback_of_the_whole_hosts_disks_is_detected` in `tests/known/test_stores.py` is expected to fail.
-
 **Cost.** Up to two synced writes of 4 KB a second for each service. A store that is copied to another host counts as stale there, even if it is the latest, since nothing can show that.
+
+**Since [stores are admitted or refused](../admission.md).** What was counted as stale is refused. After a reboot, any copy of the files is refused even if it reaches
+the saved marks, which closes the last half second unless the restore is in place. For a rollback of all disks, a back end can give its high-water mark, and without
+one what may be a repeat is marked. The tests are in `tests/server/test_host_restores.py`.

@@ -51,13 +51,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [U83](U83-closed-upstream-is-not-redialled.md). An upstream that was closed for its silence is not dialled again
 - [U90](U90-disk-stall-in-netty.md). In Netty, a disk stall makes a read time-out close the terminals that wait for their replies
 - [V22](V22-timer-waits-for-absent-terminal.md). A stored timer did not run while its terminal could not be reached
-- [V31](V31-stray-session-bars-a-standby.md). A stray session in a 0.3.0 store bars an upgrade by standby
 - [V85](V85-takeover-after-an-upgrade.md). A takeover after the daemon's upgrade from 0.3.0 resets the connections that were being accepted
 - [V86](V86-reload-misses-a-moved-socket.md). `systemctl reload holdfast` fails if `socket` is not the default
 - [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
-- [X40](X40-moved-store-loses-its-id.md). A store that is moved to a second gateway loses its sessions to an empty one
-- [X83](X83-takeover-reads-all-stores-first.md). A takeover after a crash reads all stores before it starts a worker
-- [X85](X85-partial-copy-takes-a-quiet-store.md). A takeover on a copy that lacks a store takes the quiet stores before it is refused
 - [Y25](Y25-later-sigbus-handler.md). A truncated file of version records still kills a program that blocks SIGBUS or handles it later
 - [Y43](Y43-finished-batch-resets.md). A header that stayed in a field made every restart reset an idle session
 - [Y44](Y44-parser-cache-resets.md). A parser's cache made a lost race reset the session
@@ -79,7 +75,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [D2](D2-container-takes-the-hosts-tables.md). A container's daemon took over the host's tables
 - [G9](G9-synproxy.md). Under SYNPROXY, sessions showed as protected and none resumed
 - [G11](G11-many-interfaces-outlast-the-watchdog.md). A resize on a host with 400 interfaces outlasted the watchdog
-- [H3](H3-old-copy-costs-ended-sessions.md). After one start on an old copy, no copy handles the sessions that ended by themselves
 - [J8](J8-exception-commits.md). A step that threw was committed half done
 - [K2](K2-restore-undetected.md). A restored store goes undetected after a reboot, or as a longer fork
 - [K3](K3-records-lost-in-a-restore.md). Answered records are lost when an older copy is put back
@@ -112,8 +107,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [V20](V20-plain-start-hides-a-restore.md). A start with `plain`, or for another service, hid a restore
 - [V26](V26-records-fill-the-disk.md). A disk that records had filled stayed full if `on_records` wrote a row
 - [V82](V82-switch-keeps-a-release-that-answers-nobody.md). gateway-switch keeps a release that answers nobody
-- [V83](V83-copy-stays-beside-the-gateway.md). A copy with more workers stayed beside the running gateway
-- [X21](X21-moved-store-called-a-copy.md). A store that had been moved counted as an old copy
 - [X43](X43-many-senders-fill-the-disk.md). Many senders of records still fill the disk for good
 - [Y40](Y40-reload-splits-an-object.md). Loading a decoder again left a timer or a handler with its old object
 - [Y47](Y47-other-fields-stay-ahead.md). After a lost race, fields outside a decoder's messages stayed ahead
@@ -219,6 +212,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [G14](G14-small-faults-between-services.md). Small faults between services
 - [H1](H1-resets-pass-the-backlog.md). Terminals that reset and dialled again passed the limit on waiting records
 - [H2](H2-restores-go-undetected.md). Three ways in which a restore goes undetected
+- [H3](H3-old-copy-costs-ended-sessions.md). After one start on an old copy, no copy handles the sessions that ended by themselves
 - [H4](H4-wrong-service-forgets-sessions.md). A start for the wrong service forgets sessions that are still held
 - [H5](H5-undelivered-rows-retire.md). A left-over store retired with input that was kept for a person
 - [H6](H6-new-upstream-before-the-old-ones-end.md). A handler hears of an upstream's new connection before the old one's end
@@ -441,12 +435,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [V28](V28-held-output-escapes-max-memory.md). Output for terminals that could not be reached escaped `max_memory`
 - [V29](V29-second-mistake-loses-inherited-steps.md). A second start on an old copy lost the steps that the real store had inherited
 - [V30](V30-plain-trial-after-failed-upgrade.md). After a failed upgrade, a trial with `plain` made the only live store an old copy
+- [V31](V31-stray-session-bars-a-standby.md). A stray session in a 0.3.0 store bars an upgrade by standby
 - [V32](V32-unfit-successors-pass.md). Two successors that could not serve passed their checks
 - [V33](V33-fenced-in-the-middle-of-a-rejoin.md). A session was offered as new while its fenced owner was in the middle of a rejoin
 - [V34](V34-restart-takes-back-a-stalls-time.md). A restart took back the time that a stall had given a timer
 - [V35](V35-dry-run-invites-going-back.md). A dry run invited going back to a store that had long been abandoned
 - [V80](V80-refused-takeover-takes-a-store.md). A refused takeover had already taken the quiet stores
 - [V81](V81-interrupted-switch-cannot-go-back.md). After an interrupted gateway-switch, `--back` failed or started the release before the last
+- [V83](V83-copy-stays-beside-the-gateway.md). A copy with more workers stayed beside the running gateway
 - [V84](V84-half-made-record.md). A kill while a new session's version record was being made reset that session
 - [V87](V87-check-passes-an-unreadable-file.md). `holdfast check` passed a configuration that the packaged daemon could not read
 - [W1](W1-slow-commit-after-outage.md). One slow commit just after a restart loses impatient Linux terminals
@@ -467,15 +463,19 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [X7](X7-fenced-owner-after-a-daemon-restart.md). A session was offered as new although its fenced owner could still confirm it
 - [X8](X8-stop-of-a-hung-worker.md). A stop exits with 0 although a worker had to be killed
 - [X20](X20-passing-failure-of-on-open.md). A passing failure of `on_open` hung every terminal that had dialled in it
+- [X21](X21-moved-store-called-a-copy.md). A store that had been moved counted as an old copy
 - [X22](X22-mislaid-store-loses-on-close.md). A store that was away for a hold time lost its sessions' `on_close`
 - [X23](X23-refused-takeover-lingers.md). A refused takeover stayed if it had more workers
 - [X24](X24-switch-under-an-older-daemon.md). Under the daemon of 0.3.0, gateway-switch did not take a bad release back
+- [X40](X40-moved-store-loses-its-id.md). A store that is moved to a second gateway loses its sessions to an empty one
 - [X41](X41-timer-overtakes-waiting-input.md). A stored timer overtakes a request from the outage if the route is late
 - [X42](X42-no-size-means-no-room.md). A file system that reports no size allows a backlog of only 1 MiB
 - [X80](X80-one-taken-store-stops-all.md). One store that was served elsewhere stopped the whole gateway
 - [X81](X81-takeover-on-a-partial-copy.md). A takeover on a copy that lacked a store stayed
 - [X82](X82-interrupted-rollback-or-first-switch.md). gateway-switch could not go back after an interrupted first switch or rollback
+- [X83](X83-takeover-reads-all-stores-first.md). A takeover after a crash reads all stores before it starts a worker
 - [X84](X84-back-to-a-removed-unit.md). `gateway-switch --back` stopped the pair for a unit that had been removed
+- [X85](X85-partial-copy-takes-a-quiet-store.md). A takeover on a copy that lacks a store takes the quiet stores before it is refused
 - [Y1](Y1-two-steps-undo-each-other.md). Two slow steps could undo each other for ever
 - [Y2](Y2-message-dropped-by-a-replaced-pipeline.md). Messages fell off the end of a pipeline that had been replaced
 - [Y3](Y3-hang-ups-acquit-a-bad-release.md). Hang-ups made a bad release's timers seem sound

@@ -15,10 +15,11 @@ them again, and finds a mark from before the store's last opening, judges it by 
 A second mistaken service replaced that note. So the store also keeps the range of marks that it skipped at each of its last eight changes of service. Only another copy can have set a mark in such a range.
 A note for each service would be simpler, but the store knows only a checksum of its options, and two sets of options can choose the same service. The real store would then be called a copy.
 
-**What is left.** The third. A plain server runs without the daemon, so it writes nothing outside its store. After the restore, every byte on the host is as it was when the backup was made, and the store
+**What was left.** The third. A plain server runs without the daemon, so it writes nothing outside its store. After the restore, every byte on the host is as it was when the backup was made, and the store
 is a copy just like one that was moved while stopped. A mistaken service also still hides the restore of a store that only 0.3.0 has served. Two of them do so if the real store went on serving after the first.
 
-**Test.** `test_a_trial_with_plain_does_not_hide_the_restore_of_its_store` in `tests/releases/test_from_0_3_0.py` and `test_a_start_for_another_service_does_not_hide_a_restore` and
-`test_starts_for_two_other_services_change_no_verdict` in `tests/server/test_unjudged.py` failed without their fixes. `test_a_backup_from_before_a_plain_start_is_an_old_copy`, in the latter file, is expected to fail.
-
 **Cost.** One row has 144 more bytes.
+
+**Since [stores are admitted or refused](../admission.md).** A start for another service is refused, so its notes are gone. A plain server that finds a store which was protected
+until then asks the daemon, is judged by the marks, and moves them once. Only a plain start with no daemon still leaves no trace, and a high-water mark shows that too.
+The tests are `test_a_backup_from_before_a_plain_start_is_an_old_copy` in `tests/server/test_unjudged.py` and `test_a_plain_start_without_the_daemon_does_not_hide_a_restore` in `test_lineage.py`.

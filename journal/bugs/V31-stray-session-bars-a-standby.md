@@ -1,6 +1,6 @@
 # V31. A stray session in a 0.3.0 store bars an upgrade by standby
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools and the store, by a model that had not written them.
 
@@ -12,4 +12,5 @@ Status: open
 
 **To try.** Have the daemon tell an observer whether that store has a live owner in its own service.
 
-**Test.** `test_a_stray_session_bars_no_upgrade_by_standby` in `tests/releases/test_from_0_3_0.py`, which is expected to fail.
+**Since [stores are admitted or refused](../admission.md).** The verdict is on the store, and not on each ticket. The majority does decide now, but only for a store that no
+mark ties to this service and that an earlier release wrote. The test is `test_a_stray_session_bars_no_upgrade_by_standby` in `tests/releases/test_from_0_3_0.py`.

@@ -22,3 +22,6 @@ only if the rest of the directory is an old copy. Otherwise the real one may mer
 **Tests.** `test_a_plain_start_hides_no_record_that_a_restore_has_lost` in `tests/server/test_lineage.py`, and `tests/server/test_missing_stores.py`. Its two tests of reports failed without the fix.
 
 **Cost.** Records that such a copy does hold may be reported needlessly. A mislaid store that is put back after a start without it counts as stale. The supervisor makes one more connection to the daemon when it starts.
+
+**Since [stores are admitted or refused](../admission.md).** A directory that lacks a store is refused, so a mislaid one can be put back at no cost. It is made again only
+after an acceptance, and then resets its sessions at once.

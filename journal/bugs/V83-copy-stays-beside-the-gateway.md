@@ -1,6 +1,6 @@
 # V83. A copy with more workers stayed beside the running gateway
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the operator's tools, by a model that had not written them.
 
@@ -13,9 +13,9 @@ an empty store let a takeover stay ([X81](X81-takeover-on-a-partial-copy.md)).
 
 **Fix.** A start ends if a worker is refused for that reason, and none of the stores that the directory already had is serving.
 
-**Left.** The first start leaves its new store behind, so a second start of the same copy stays. That directory looks like a real one of which some stores are served elsewhere, and stopping the real gateway is the worse mistake.
-
-**Tests.** `test_a_copy_with_more_workers_does_not_stay_beside_the_running_gateway` in `tests/server/test_unfit_successors.py` failed without the fix. The test after it guards a moved store.
-`test_a_copy_with_more_workers_is_refused_at_its_second_start_too` in `tests/known/test_stores.py` is expected to fail.
+**What was left.** The first start leaves its new store behind, so a second start of the same copy stays. That directory looks like a real one of which some stores are served elsewhere, and stopping the real gateway is the worse mistake.
 
 **Cost.** Connections that the new store has taken in the first 2 s wait out their hold time.
+
+**Since [stores are admitted or refused](../admission.md).** The supervisor asks the daemon who serves each store, and is refused before it makes a new one. The test is
+`test_a_copy_with_more_workers_does_not_stay_beside_the_running_gateway` in `tests/server/test_unfit_successors.py`.

@@ -1,6 +1,6 @@
 # X21. A store that had been moved counted as an old copy
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the fixes in the server layer, by a model that had not written them.
 
@@ -11,10 +11,10 @@ under the daemon of 0.3.0, and a move before the first start for a new service.
 
 **Fix.** That mark counts too.
 
-**What is left.** In the other two cases there is no mark, so the move cannot be told from a restore. Undoing the fix of K2 would be worse: a restore would then repeat payments in silence, while this keeps the
+**What was left.** In the other two cases there is no mark, so the move cannot be told from a restore. Undoing the fix of K2 would be worse: a restore would then repeat payments in silence, while this keeps the
 messages and says so. Start the store once between the move and the reboot or the change of service.
 
-**Test.** `test_a_store_that_was_moved_after_a_rollback_is_current_at_the_next_upgrade` in `tests/releases/test_from_0_3_0.py`, which failed without the fix.
-`test_a_store_that_is_moved_with_no_mark_is_current` in `tests/server/test_host_restores.py` is expected to fail.
-
 **Cost.** None.
+
+**Since [stores are admitted or refused](../admission.md).** Such a store is refused with nothing changed, and the message says that it only may be old. The operator can go back
+to the files that served, or accept the copy. `tests/server/test_host_restores.py` has the tests.

@@ -1,6 +1,6 @@
 # X40. A store that is moved to a second gateway loses its sessions to an empty one
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes in the server layer, by a model that had not written them.
 
@@ -17,4 +17,5 @@ this bug, which ends in a refusal with a message.
 **Options that lost,** on paper. If the new store takes the next unused id of the directory, the second gateway derives the same id from the moved store, and takes it for a loss of its own. If each store derives the id of its
 replacement, the moved store reports the first gateway's waiting records at every start. A sound fix needs a list of a directory's stores that is kept outside it, and a command that takes a store off that list.
 
-**Tests.** `test_the_records_of_a_store_that_took_a_mislaid_ones_place_are_reported` in `tests/server/test_missing_stores.py` failed with that patch. `test_a_store_can_be_moved_to_a_second_gateway` in `tests/known/test_server_fixes.py` is expected to fail.
+**Since [stores are admitted or refused](../admission.md).** The first gateway is refused while the moved store is missing, and makes no other. Once the second serves that store, the
+first starts without it. The test is `test_a_store_can_be_moved_to_a_second_gateway` in `tests/server/test_missing_stores.py`.

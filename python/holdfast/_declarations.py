@@ -284,6 +284,7 @@ class Status(enum.IntEnum):
     TRY_AGAIN = 19
     UNCONFIRMED = 20
     WRONG_KEY = 21
+    STORE_REFUSED = 22
     FINISHED = 64
     GONE = 65
     RESET_BY_PEER = 66

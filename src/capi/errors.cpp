@@ -38,6 +38,7 @@ constexpr auto kTranslations = std::to_array<Translation>({
     {Errc::try_again, HOLDFAST_TRY_AGAIN, EAGAIN},
     {Errc::unconfirmed, HOLDFAST_UNCONFIRMED, EPERM},
     {Errc::wrong_key, HOLDFAST_WRONG_KEY, ENOKEY},
+    {Errc::store_refused, HOLDFAST_STORE_REFUSED, EPERM},
     {Errc::finished, HOLDFAST_FINISHED, ENOTCONN},
     {Errc::gone, HOLDFAST_GONE, ENOTCONN},
     {Errc::reset_by_peer, HOLDFAST_RESET_BY_PEER, ECONNRESET},

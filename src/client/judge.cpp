@@ -74,8 +74,7 @@ struct Case {
     const std::error_code error =
         is_open() && !may_pass() ? control::errc_of(refusal) : result.error;
     if (session_ended(error) && is_current() == false) return Errc::stale_store;
-    const bool claimed = ended_before == Reason::aborted && !is_current().has_value();
-    const bool by_another = claimed || (ended_before != Reason::none && is_current() == true);
+    const bool by_another = ended_before != Reason::none && is_current() == true;
     return error == Errc::stale_store && by_another ? Errc::aborted : error;
   }
 };
@@ -343,9 +342,6 @@ std::vector<Judged> judge(Shim& shim, std::span<const ResumeRequest> requests) {
   judge.end_records_of_closed();
   for (Case& each : judge.cases()) {
     each.result.error = each.final_error();
-    each.result.lost_by_another_copy = session_ended(each.result.error) &&
-                                       each.ended_before == Reason::stale_store &&
-                                       each.is_current() == true;
     if (each.held && session_ended(each.result.error)) {
       each.result.ended_record = judge.view(*each.held);
     }
@@ -388,22 +384,6 @@ std::size_t reset_missing(Shim& shim, const std::function<bool(std::uint64_t)>& 
   }
   return std::ranges::count(refuse(shim, requests, Reason::stale_store),
                             make_error_code(Errc::stale_store));
-}
-
-bool is_unclaimed(Shim& shim, const ResumeRequest& request) {
-  const auto map = shim.link().records();
-  return Case{&request, map->find(request.ticket.id())}.is_current() == true;
-}
-
-// A record without a version vouches for no copy of the store.
-void claim_end(Shim& shim, std::uint64_t id) {
-  const auto map = shim.link().records();
-  for (auto held = map->find(id); held && held->state().versioned; held = map->find(id)) {
-    VersionState next = held->state();
-    next.versioned = false;
-    if (next.ended == Reason::stale_store) next.ended = Reason::aborted;
-    if (held->swap(next)) return;
-  }
 }
 
 Judged make_record(Shim& shim, const TicketContents& ticket, std::uint32_t mark,

@@ -22,8 +22,6 @@ std::error_code abandon(Shim& shim, const Ticket& ticket);
 std::error_code abandon(Shim& shim, std::uint64_t id);
 // As StoreMarks describes these two.
 std::size_t reset_missing(Shim& shim, const std::function<bool(std::uint64_t)>& is_stored);
-bool is_unclaimed(Shim& shim, const ResumeRequest& request);
-void claim_end(Shim& shim, std::uint64_t id);
 
 // Owner::judge(), by whichever active owner of this process serves the ticket. It is for a Stream
 // that is used before it has been shown to an Owner. Errc::standing_by if there is none.

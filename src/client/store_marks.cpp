@@ -1,6 +1,7 @@
 #include "holdfast/store_marks.hpp"
 
 #include "client/owner_impl.hpp"
+#include "control/convert.hpp"
 
 namespace holdfast {
 
@@ -12,6 +13,16 @@ std::uint64_t StoreMarks::get(Mark kind) const {
 
 void StoreMarks::set(Mark kind, std::uint64_t value) const {
   if (const auto& shim = owner_.impl().shim) shim->set_mark(kind, value);
+}
+
+bool StoreMarks::is_served() const {
+  const auto& shim = owner_.impl().shim;
+  if (!shim) return false;
+  client::DaemonLink& link = shim->link();
+  const auto reply =
+      link.post({.kind = control::Kind::is_free, .body = control::bytes_of(observed_)});
+  return link.wait(client::DaemonLink::kPatience, [&] { return reply->done.load(); }) &&
+         reply->error == Errc::store_taken;
 }
 
 std::uint64_t StoreMarks::file_id() const {
@@ -27,33 +38,26 @@ std::chrono::seconds StoreMarks::hold_time() const {
   return std::chrono::seconds(seconds != 0 ? seconds : kDefault);
 }
 
-std::chrono::seconds StoreMarks::longest_hold(const Ticket& ticket) const {
-  constexpr std::chrono::hours kLongestConfigurable{24};
+std::vector<Address> StoreMarks::places() const {
   const auto& shim = owner_.impl().shim;
   if (!shim) return {};
-  const client::TicketContents contents = client::decode(ticket);
-  const bool of_this_boot =
-      contents.made_at_ms + control::monotonic_ns() / 1'000'000 >= client::wall_clock_ms();
-  const bool held_elsewhere = of_this_boot && !shim->link().service()->issued(contents);
-  return held_elsewhere ? kLongestConfigurable : hold_time();
+  const auto service = shim->link().service();
+  std::vector<Address> places;
+  for (const std::uint16_t port : service->ports) {
+    places.push_back(control::address_of(service->place.address, port));
+  }
+  if (places.empty()) places.push_back(control::address_of(service->place.address, 0));
+  return places;
 }
 
-std::uint64_t StoreMarks::made_at(const Ticket& ticket) {
-  return client::decode(ticket).made_at_ms;
+bool StoreMarks::issued(const Ticket& ticket) const {
+  const auto& shim = owner_.impl().shim;
+  return shim && shim->link().service()->issued(client::decode(ticket));
 }
 
 std::size_t StoreMarks::reset_missing(const std::function<bool(std::uint64_t)>& is_stored) const {
   const auto& shim = owner_.impl().shim;
   return shim ? client::reset_missing(*shim, is_stored) : 0;
-}
-
-bool StoreMarks::is_unclaimed(const ResumeRequest& request) const {
-  const auto& shim = owner_.impl().shim;
-  return shim && client::is_unclaimed(*shim, request);
-}
-
-void StoreMarks::claim_end(std::uint64_t id) const {
-  if (const auto& shim = owner_.impl().shim) client::claim_end(*shim, id);
 }
 
 }  // namespace holdfast

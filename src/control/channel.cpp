@@ -24,6 +24,8 @@ bool is_hello(Bytes body) {
 
 bool is_well_formed(const Header& header, Bytes body) {
   switch (header.kind) {
+    case Kind::is_free:
+      return body.size() == sizeof(std::uint64_t);
     case Kind::hello:
       return is_hello(body);
     case Kind::protect:

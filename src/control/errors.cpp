@@ -34,6 +34,7 @@ constexpr auto kMeanings = std::to_array<Meaning>({
     {Errc::try_again, "not possible just now; try again"},
     {Errc::unconfirmed, "no confirmed version reaches that far (see the option without_versions)"},
     {Errc::wrong_key, "the key is missing or wrong"},
+    {Errc::store_refused, "the store is refused"},
     {Errc::finished, "the session was closed in order"},
     {Errc::gone, "the session ended long ago, or was never protected"},
     {Errc::reset_by_peer, "the peer reset the session"},

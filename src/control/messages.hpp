@@ -31,6 +31,7 @@ enum class Kind : std::uint16_t {
   admin,      // From the command-line tool, as a connection's first message. Defined by the daemon.
   listens,    // Refs with the local address and, as the id, the cookie of each of its listeners.
               // The id is zero for one that it could not bind. After a rejoin the sockets come too.
+  is_free,    // The id of a store of this service. Errc::store_taken if it has a live owner.
   keep_held =
       16,  // `value` is 1 once its store is admitted, and 0 once it has tried every session.
 

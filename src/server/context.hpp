@@ -96,12 +96,10 @@ struct Context {
   Debts debts;
   std::set<std::uint64_t> outbound;  // The links to upstreams.
   std::unordered_map<std::uint64_t, std::unique_ptr<Link>> links;
-  std::unordered_set<std::uint64_t> left_alone;  // The links that this server cannot resume.
   std::vector<char> read_buffer;
   Clock::time_point now;
   Clock::time_point polled_at;  // Whatever the poller reports next has happened since.
   Clock::time_point started = now;
-  Clock::time_point rollbacks_end = started + lineage.hold_time();  // See Link::awaits_rollback().
   Clock::time_point next_tls_complaint;
   std::uint64_t next_batch = 1;  // Counts the batches that this process has started.
   std::uint64_t synced_batch = 0;

@@ -107,7 +107,6 @@ void Link::judged(Judged verdict) {
   const bool unanswered = verdict.unanswered;
   core_.judged(std::move(verdict));
   unoffered_ = !saved_.input.empty();
-  if (!core_.is(Phase::loaded)) context_.left_alone.erase(id());
   load_arrival(unanswered);
   if (!core_.admitted()) return;
   if (ending()) return abandon(context_.owner, saved_);
@@ -266,7 +265,6 @@ void Link::discard() {
   declare({.ended = true});
   context_.outbound.erase(id());
   context_.store.forget(saved_);
-  context_.left_alone.erase(id());
   context_.links.erase(id());
 }
 
@@ -366,7 +364,6 @@ void Link::drain() {
 void Link::synced(const store::Durable& durable, client::Release& release) {
   if (!core_.admitted() || ending()) return;
   durable_flags_ = durable.flags;
-  saved_.flags |= store::kConfirmed;  // It is by the time of the next entry, which saves this.
   if (timer_batch_ == context_.synced_batch) timer_is_durable();
   release.add(core_, {durable.version,
                       {.input = durable.input_end,
@@ -385,7 +382,6 @@ void Link::flush() {
     context_.agenda.trims.emplace_back(context_.now + kTrimDelay, id());
   }
   if (core_.error() == Errc::fenced) throw std::system_error(Errc::fenced);
-  if (core_.is(Phase::ended) && is_current()) context_.lineage.note_end(id());
 }
 
 void Link::write() {

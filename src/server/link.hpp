@@ -25,18 +25,6 @@ void abandon(Owner& owner, const store::SavedSession& saved);
 // Empty unless the session is inside TLS.
 tls::SavedChannel tls_state_of(const store::SavedSession& saved);
 
-// The note on a stored session that a server could not judge. Release 0.3.0 keeps it even if it
-// resumes the session, so it says when it was true.
-struct LeftAlone {
-  // All zeros if there is none.
-  static LeftAlone of(const store::SavedSession& saved);
-
-  Moment since;  // When a server first found that.
-  std::uint64_t hold_seconds = 0;
-  std::uint64_t version = 0;  // The session's, then.
-  std::uint64_t opening = 0;  // The store's last that has found the same.
-};
-
 // The handler's callbacks around one session's StreamCore, whose buffers the store saves in place.
 // The handler can use a link as soon as its store has been judged, with or without a socket.
 class Link final : public Connection, public Watcher, private client::StreamCore::Observer {
@@ -106,17 +94,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void kept_section_changed();
 
   // link_unjudged.cpp: of a session that is still as it was loaded.
-  // This server cannot resume it. Gives the time when a server first found that.
-  Clock::time_point leave_alone();
-  [[nodiscard]] Clock::time_point rollback_ends() const;
-  [[nodiscard]] bool awaits_rollback() const;
-  // It is an upstream's, and the handler must get its on_close before that is dialled again.
-  [[nodiscard]] bool bars_next_connection() const {
-    return outbound_ && context_.companion == nullptr && context_.handler.on_close;
-  }
-  // The application has looked for it in vain, and so may have left out some of its output.
-  void note_missed();
-  void note_stale_store() { flag_unjudged(store::kFoundStale); }
+  void note_stale_store();
   // With no new version, so also for a session that has ended.
   void save_flag(std::uint32_t flag);
 
@@ -235,7 +213,6 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void deliver_end();
 
   // link_unjudged.cpp
-  void flag_unjudged(std::uint32_t flag);
   void settle_notes();
 
   // link_tls.cpp

@@ -33,10 +33,12 @@ Loop::Loop(Server& server, const ServerOptions& options, const Handler& handler,
            Tenure tenure)
     : tenure_(std::move(tenure)),
       memory_(memory_budget(options), Server::Impl::of(server).role.undivided_memory),
+      lineage_(options, log, tenure_.owner, tenure_.follower->store_id(), tenure_.accepts_loss,
+               Server::Impl::of(server).high_water),
       store_(std::in_place, *tenure_.lease, found_, keys_of(options),
-             store::Limits{.most_log_bytes = memory_.bytes() / 2}, tenure_.follower.get()),
+             store::Limits{.most_log_bytes = memory_.bytes() / 2}, tenure_.follower.get(),
+             lineage_.gate(), places_of(options).mirror),
       table_(*store_, found_),
-      lineage_(options, tenure_.owner, *store_, table_, found_, log),
       context_{.server = server,
                .options = options,
                .handler = handler,
@@ -51,7 +53,9 @@ Loop::Loop(Server& server, const ServerOptions& options, const Handler& handler,
                .read_buffer = std::vector<char>(kReadBuffer),
                .now = Clock::now(),
                .bulk_budget = kLeastBulkBudget,
-               .most_sockets = most_sockets()} {}
+               .most_sockets = most_sockets()} {
+  lineage_.open(*store_, table_, found_);
+}
 
 Loop::~Loop() {
   if (context_.companion != nullptr) context_.companion->detach();
@@ -74,7 +78,6 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
   }
   resumer_.emplace(context_, std::move(found_), started_, tenure_.handed_over,
                    Server::Impl::of(context_.server).role);
-  context_.owner.keep_held(true);
   upstreams_.emplace(context_);
   resumer_->announce();                  // Now that find() and upstream() know every session.
   context_.debts.declare_now(context_);  // A resume commits all the input that is stored.
@@ -87,14 +90,15 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
     start_accepting();
   }
 
-  while (!mailbox.stopped() && !tenure_.lease->asked_to_leave()) {
+  bool retired = false;
+  while (!retired && !mailbox.stopped() && !tenure_.lease->asked_to_leave()) {
     wait();
     if (tenure_.lease->fenced()) throw store::Fenced();
     if (mail_ready_.take()) {
       for (const auto& task : mailbox.take()) context_.undo.run(nullptr, std::ref(task));
     }
     turn();
-    if (!serving_ && resumer_->all_presented()) {
+    if (!serving_ && resumer_->all_presented() && lineage_.is_settled()) {
       start_serving();
       if (on_serving) on_serving();
       if (spare) retirement_.emplace();
@@ -102,9 +106,10 @@ void Loop::run(Mailbox& mailbox, const std::function<void()>& on_serving, bool s
       start_accepting();
     }
     if (retirement_ && context_.now >= retirement_->due()) accept();
-    if (retirement_ && retirement_->step(context_, *upstreams_)) break;
+    retired = retirement_ && retirement_->step(context_, *upstreams_);
   }
   wind_down();
+  if (retired && !Retirement::has_work(context_)) lineage_.note_retirement();
   if (tenure_.lease->asked_to_leave()) throw store::Fenced();
 }
 
@@ -276,7 +281,7 @@ void Loop::accept_on(const Address& address) {
 }
 
 void Loop::open(Session session) {
-  if (context_.links.size() - context_.left_alone.size() < context_.most_sockets) {
+  if (context_.links.size() < context_.most_sockets) {
     Link::open(context_, std::move(session));
     return;
   }

@@ -83,10 +83,10 @@ class Loop {
   Clock::time_point started_ = Clock::now();
   Tenure tenure_;
   MemoryBudget memory_;
+  Lineage lineage_;
   store::Recovered found_;
   std::optional<store::Store> store_;
   RowTable table_;
-  Lineage lineage_;
   Context context_;
   std::optional<Resumer> resumer_;
   std::optional<Upstreams> upstreams_;

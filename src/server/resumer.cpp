@@ -65,34 +65,19 @@ Resumer::Resumer(Context& context, store::Recovered found, Clock::time_point sta
       context.store.forget(*session);
     }
   }
-  if (context.options.plain) leave_protected_alone();
+  // Another service or the daemon has the version records, so no session will be found current.
+  if (context.lineage.was_accepted() && !store_is_stale_) doubt_records();
   Findings findings = judge(round_);
   if (store_is_stale_) distrust_store();
-  if (lacks_marks_) doubt_records();
-  if (found.last || !role.store_may_return) reset_lost(found);
+  reset_lost(found);
   // The last holder may have been frozen, or the daemon away, for as long as an outage.
   if (findings.unanswered.size() > std::max(kStep, round_.size() / 4)) handed_over_ = false;
   first_ = std::move(handed_over_ ? findings.unanswered : findings.waiting);
 }
 
-void Resumer::leave_protected_alone() {
-  const auto leave_if_protected = [&](std::uint64_t id) {
-    Link& link = *context_.find(id);
-    if (!link.core().ticket().is_protected()) return false;
-    link.leave_alone();
-    left_alone_.emplace(link.bars_next_connection() ? link.rollback_ends() : context_.now + 1h, id);
-    return true;
-  };
-  if (std::erase_if(round_, leave_if_protected) == 0) return;
-  context_.log("a plain server cannot resume {} protected sessions, and keeps them for an hour",
-               left_alone_.size());
-  lacks_marks_ = true;
-}
-
 // The handler never hears of a session from a stale store, since whatever it did with the old state
 // might already have been done. A session that has ended cannot show whether its state is current,
-// so it is taken to be as good as the others, and as the store's mark. But one that another copy
-// has just lost is known to have had no callback there, as may those of a displaced store.
+// so it is taken to be as good as the others, and as the store's mark.
 Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
   Findings findings;
   std::vector<Link*> links;
@@ -112,21 +97,16 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
       verdicts[i].error = Errc::gone;
     }
     const std::error_code error = verdicts[i].error;
-    const bool inherited =
-        verdicts[i].lost_by_another_copy || (session_ended(error) && !shows_stale_store(error) &&
-                                             context_.lineage.inherits(links[i]->saved()));
-    if (verdicts[i].lost_by_another_copy) context_.lineage.claim(links[i]->id());
     if (error == Errc::fenced) throw std::system_error(error);
     if (verdicts[i].unanswered) findings.unanswered.push_back(links[i]->id());
     if (verdicts[i].waiting) findings.waiting.push_back(links[i]->id());
     links[i]->judged(std::move(verdicts[i]));
     if (session_ended(error)) ++setbacks_[error.message()];
     const bool stale = store_is_stale_ || links[i]->saved().has(store::kFoundStale);
-    if (inherited) links[i]->save_flag(store::kEndClaimed);
-    if (session_ended(error) && stale && !inherited) {
+    if (error && context_.lineage.may_repeat()) links[i]->save_flag(kMayRepeat);
+    if (session_ended(error) && stale) {
       links[i]->discard();
     } else if (!links[i]->core().is(Link::Phase::loaded)) {
-      context_.lineage.note_kept(links[i]->saved());
       unannounced_.push_back(links[i]->id());
     }
   }
@@ -134,20 +114,18 @@ Resumer::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
   return findings;
 }
 
-// A ticket of another address or service may only be early, as when an address comes some seconds
-// after a reboot. After its own hold time nothing is left of its session anywhere.
-bool Resumer::keeps_foreign(Link& link) {
+// No start can resume such a session. But the reset of one of this service's needs its address, and
+// that may come some seconds after a reboot.
+bool Resumer::keeps_foreign(const Link& link) {
   const StoreMarks marks(context_.owner);
-  const std::chrono::seconds hold = marks.longest_hold(link.core().ticket());
-  const bool held_elsewhere = hold > marks.hold_time();
-  // No start can resume it, and a handler must hear of its end before the next connection.
-  if (link.outbound() && !held_elsewhere) {
+  if (!marks.issued(link.core().ticket())) return false;
+  // A handler must hear of its end before the next connection.
+  if (link.outbound()) {
     to_reset_.push_back(link.core().request());
     reset_at_ = context_.now + kSlowestRetry;
     return false;
   }
-  lacks_marks_ |= held_elsewhere;
-  return context_.now < link.leave_alone() + hold;
+  return context_.now < started_ + marks.hold_time();
 }
 
 // A verdict resets the peer, once the host has the address to do that from.
@@ -169,9 +147,7 @@ void Resumer::distrust_store() {
   doubt_records();
   if (std::exchange(distrusted_, true)) return;
   context_.table.mark_stale();
-  for (const auto& [id, link] : context_.links) {
-    if (!context_.lineage.inherits(link->saved())) link->note_stale_store();
-  }
+  for (const auto& [id, link] : context_.links) link->note_stale_store();
 }
 
 void Resumer::doubt_records() {
@@ -220,8 +196,7 @@ void Resumer::report_lost_rows(const store::Recovered& found, std::size_t lost_r
 }
 
 Clock::time_point Resumer::due() const {
-  return std::min({step_due(), priority_until_, reset_at_,
-                   left_alone_.empty() ? kNever : left_alone_.begin()->first});
+  return std::min({step_due(), priority_until_, reset_at_});
 }
 
 Clock::time_point Resumer::step_due() const {
@@ -232,9 +207,6 @@ Clock::time_point Resumer::step_due() const {
 void Resumer::step() {
   if (context_.now >= priority_until_) end_priority();
   if (context_.now >= reset_at_) reset_former_upstreams();
-  while (!left_alone_.empty() && left_alone_.begin()->first <= context_.now) {
-    context_.agenda.detached.push_back(left_alone_.extract(left_alone_.begin()).mapped());
-  }
   if (all_presented_ && !round_.empty()) resume_detached();
   if (context_.now < step_due()) return;
   if (context_.now < pause_until_ && siblings_.any_behind()) {

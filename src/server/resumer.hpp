@@ -40,13 +40,12 @@ class Resumer {
   };
 
   [[nodiscard]] Clock::time_point step_due() const;
-  bool keeps_foreign(Link& link);
+  bool keeps_foreign(const Link& link);
   void reset_former_upstreams();
   void distrust_store();
   void doubt_records();
   void reset_lost(const store::Recovered& found);
   void report_lost_rows(const store::Recovered& found, std::size_t lost_rows);
-  void leave_protected_alone();
   Findings judge(std::span<const std::uint64_t> ids);
   std::vector<std::uint64_t> waiting_among(std::span<const std::uint64_t> ids);
   void move_up(std::span<const std::uint64_t> ids);
@@ -66,13 +65,10 @@ class Resumer {
   Siblings siblings_;
   std::vector<std::uint64_t> round_;
   std::vector<std::uint64_t> unannounced_;
-  // Protected sessions that a plain server has found, and leaves in the store for a rollback.
-  std::multimap<Clock::time_point, std::uint64_t> left_alone_;  // By when they end.
   std::vector<ResumeRequest> to_reset_;  // Upstreams' sessions from an address that the host lacks.
   Clock::time_point reset_at_ = kNever;
   bool store_is_stale_;
   bool distrusted_ = false;
-  bool lacks_marks_ = false;  // They are another service's, so the store may be stale.
   std::size_t next_ = 0;
   std::size_t waiting_end_ = kNone;            // Of the sessions that were waiting at the start.
   Clock::time_point priority_until_ = kNever;  // Of Agenda::first_replies_only.

@@ -189,6 +189,14 @@ void RowTable::mark_stale() {
   }
 }
 
+void RowTable::mark_repeats() {
+  for (const auto& row : rows_ | std::views::values) {
+    if (row->due == kNever) continue;
+    row->saved.flags |= kMayRepeat;
+    store_.changed(row->saved);
+  }
+}
+
 void RowTable::start_clock(Clock::time_point now, bool after_outage) {
   not_before_ = now;
   if (after_outage) back_at_ = now;

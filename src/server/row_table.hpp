@@ -25,6 +25,9 @@ enum class KeySpace : char {
   sent = 's'
 };
 
+// A flag of a stored row or session. See DueRow::may_repeat.
+constexpr std::uint32_t kMayRepeat = 1U << 22;
+
 constexpr const char* kMessagesWaitForSteps =
     "the store has messages that wait for steps, which a handler would skip";
 
@@ -45,6 +48,7 @@ struct StoredRow {
   [[nodiscard]] std::string_view key() const;  // Without its space.
   [[nodiscard]] std::string_view value() const { return saved.state.view(); }
   [[nodiscard]] bool stale() const { return saved.has(store::kFoundStale); }
+  [[nodiscard]] bool may_repeat() const { return saved.has(store::kFoundStale | kMayRepeat); }
   [[nodiscard]] bool was_loaded() const { return put_at == kAtOnce; }
   [[nodiscard]] Clock::time_point first_due() const { return due - put_off; }
 
@@ -82,6 +86,8 @@ class RowTable final : public Table {
 
   // The rows that were loaded are from an old copy of the store.
   void mark_stale();
+  // Nothing shows that they are not.
+  void mark_repeats();
 
   // Rows are not due until this has been called, and input from an outage has had time to come.
   void start_clock(Clock::time_point now, bool after_outage);

@@ -103,9 +103,12 @@ void Server::stop() noexcept { impl_->mailbox.stop(); }
 
 void Server::post(std::function<void()> task) { impl_->mailbox.post(std::move(task)); }
 
+HighWater Server::high_water() const {
+  return {.store = impl_->high_water.store, .position = impl_->high_water.position};
+}
+
 Connection* Server::find(std::uint64_t id) {
   server::Link* const link = impl_->loop != nullptr ? impl_->loop->find(id) : nullptr;
-  if (link != nullptr) link->note_missed();
   return link != nullptr && link->usable() ? link : nullptr;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "holdfast/server.hpp"
+#include "server/lineage.hpp"
 #include "server/mailbox.hpp"
 #include "server/worker.hpp"
 
@@ -24,6 +25,7 @@ class Server::Impl {
   server::Role role;
   server::Companion* companion = nullptr;
   server::Mailbox mailbox;
+  server::SharedHighWater high_water;
   server::Loop* loop = nullptr;  // Set while run() is serving.
 };
 

@@ -4,14 +4,20 @@
 #include <ranges>
 
 #include "base/random.hpp"
-#include "server/lineage.hpp"
+#include "server/examiner.hpp"
 #include "server/store_layout.hpp"
-#include "server/tenure.hpp"
 
 namespace holdfast::server {
 namespace {
 
 constexpr std::uint64_t kStride = 0x9e37'79b9'7f4a'7c15;
+
+// As opposed to having files that cannot be used.
+bool is_empty(const ServerOptions& store) try {
+  return !store::read_store_id(places_of(store), keys_of(store));
+} catch (const std::runtime_error&) {
+  return false;
+}
 
 }  // namespace
 
@@ -29,42 +35,18 @@ std::uint64_t StoreFamily::id_of(unsigned number) const {
   return std::ranges::count(ids_ | std::views::values, id) == 0 ? id : random_id();
 }
 
-StoreFamily::Losses StoreFamily::losses(const ServerOptions& options) const try {
-  Losses losses;
-  if (ids_.empty()) return losses;
-  Owner observer = observe(options, first_);
-  std::set<unsigned> missing;
-  for (unsigned number = 0; number < kMostWorkers; ++number) {
+std::set<unsigned> StoreFamily::missing(const ServerOptions& options, Owner& observer) const {
+  std::set<unsigned> numbers;
+  for (unsigned number = 0; number < kMostWorkers && !ids_.empty(); ++number) {
     if (ids_.contains(number)) continue;
-    const Milestones marks{StoreMarks(observer, id_of(number)), options};
-    if (marks.change == 0 && number > ids_.rbegin()->first) break;
-    if (marks.change != 0) missing.insert(number);
-    if (marks.waiting_records != 0) losses.stores.insert(number);
+    const Examiner examiner(options, observer, id_of(number));
+    const recovery::Witness& witness = examiner.admission().witness();
+    if (witness.mark == 0 && !witness.high_water && number > *present_.rbegin()) break;
+    if (examiner.admission().refutes({}) && is_empty(options_of_store(options, number))) {
+      numbers.insert(number);
+    }
   }
-  const auto [number, id] = *ids_.begin();
-  losses.restored =
-      !missing.empty() && is_old_copy(options, store_path(options.directory, number), id);
-  if (losses.restored) losses.stores = missing;
-  return losses;
-} catch (const std::runtime_error&) {
-  return {};  // The workers meet the same, and say what it is.
-}
-
-// A store that has not changed since the copy was made cannot show that by itself.
-bool StoreFamily::is_behind_a_running_server(const ServerOptions& options) const try {
-  const auto is_old = [&](const auto& each) {
-    const std::filesystem::path path = store_path(options.directory, each.first);
-    return has_history(path) && is_old_copy(options, path, each.second);
-  };
-  if (std::ranges::none_of(ids_, is_old)) return false;
-  for (const auto& [number, id] : ids_) {
-    const Owner if_free(owner_options(options, id, IfTaken::refuse));
-  }
-  return false;
-} catch (const std::system_error& error) {
-  return error.code() == Errc::store_taken;
-} catch (const std::runtime_error&) {
-  return false;  // The workers meet the same, and say what it is.
+  return numbers;
 }
 
 }  // namespace holdfast::server

@@ -1,5 +1,5 @@
-// The ids of serve()'s stores follow from one another. So a store that has gone from the directory
-// is made again with its old id, and its marks then show what it had.
+// The ids of serve()'s stores follow from one another. So the marks of a store that has gone from
+// the directory can be found, and show what it had.
 #pragma once
 
 #include <cstdint>
@@ -14,21 +14,16 @@ constexpr unsigned kMostWorkers = 1024;
 
 class StoreFamily {
  public:
-  struct Losses {
-    std::set<unsigned> stores;  // Those that are missing, and have something to report or to reset.
-    bool restored = false;      // The rest of the directory is an old copy.
-  };
-
   // Throws as check_stores().
   explicit StoreFamily(const ServerOptions& options);
 
+  // The numbers of the folders, and the ids of those whose stores can be identified.
   [[nodiscard]] const std::set<unsigned>& present() const { return present_; }
+  [[nodiscard]] const std::map<unsigned, std::uint64_t>& ids() const { return ids_; }
+  // For a store that has none.
   [[nodiscard]] std::uint64_t id_of(unsigned number) const;
-  // Finds none if the daemon cannot be asked.
-  [[nodiscard]] Losses losses(const ServerOptions& options) const;
-  // Whether the directory is an old copy of one that is being served. False if the daemon cannot be
-  // asked. REQUIRES: no process serves from this directory.
-  [[nodiscard]] bool is_behind_a_running_server(const ServerOptions& options) const;
+  // Those that have served, and have gone without being retired.
+  [[nodiscard]] std::set<unsigned> missing(const ServerOptions& options, Owner& observer) const;
 
  private:
   std::map<unsigned, std::uint64_t> ids_;

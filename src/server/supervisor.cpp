@@ -13,6 +13,7 @@
 #include "server/dying.hpp"
 #include "server/memory_budget.hpp"
 #include "server/poller.hpp"
+#include "server/preflight.hpp"
 #include "server/server_impl.hpp"
 #include "server/signals.hpp"
 #include "server/store_family.hpp"
@@ -41,6 +42,8 @@ constexpr Clock::duration kFirstDelay = 5ms;
 // Short after a crash, since three of those get rid of a session that causes them.
 constexpr Clock::duration kLongestDelayAfterCrash = 100ms;
 constexpr Clock::duration kLongestDelayAfterError = 1s;
+constexpr const char* kDirectoryTaken =
+    "another process is serving from this directory; stop it, stand by, or take over";
 
 std::string describe(int status) {
   return WIFSIGNALED(status) ? fmt::format("was killed by signal {}", WTERMSIG(status))
@@ -99,6 +102,7 @@ class Supervisor {
     std::uint64_t last_holder = 0;  // Of the store's lease, when it was retired.
     bool failed = false;
     bool takes_over = false;
+    bool accepts_loss = false;  // Until the store has served, here or elsewhere.
   };
 
   struct Report {
@@ -108,32 +112,37 @@ class Supervisor {
 
   // A standby goes on without the lock.
   bool lock_directory() {
-    // A start that the daemon refuses must leave no files that the right user cannot open.
-    if (check_stores(options_, false).empty()) observe(options_, random_id());
+    check_stores(options_, false);
+    if (!await_rival() || (!is_held(options_.directory) && !pass_preflight())) return false;
     lock_ = store::Lease::try_acquire(options_.directory);
-    if (lock_ && options_.if_taken == IfTaken::take_over &&
-        StoreFamily(options_).is_behind_a_running_server(options_)) {
-      throw std::runtime_error(kOldCopyTakesNothing);
-    }
     if (lock_) return true;
-    if (options_.if_taken != IfTaken::refuse) rehearse();
-    if (options_.if_taken == IfTaken::stand_by) return true;
-    const auto try_lock = [&] {
-      // The old supervisor finds itself fenced before it starts another worker.
-      lock_ = options_.if_taken == IfTaken::take_over
-                  ? store::Lease::take_over(options_.directory, [] {})
-                  : store::Lease::try_acquire(options_.directory);
-      return lock_ != nullptr;
-    };
-    for (const Clock::time_point patience = Clock::now() + kDyingRival; !try_lock();) {
+    if (options_.if_taken == IfTaken::refuse) throw std::runtime_error(kDirectoryTaken);
+    clearance_ = {};
+    rehearse();
+    while (options_.if_taken == IfTaken::take_over && !lock_) {
       if (signals_.stop_asked()) return false;
-      if (options_.if_taken == IfTaken::refuse && Clock::now() > patience) {
-        throw std::runtime_error(
-            "another process is serving from this directory; stop it, stand by, or take over");
-      }
+      // The old supervisor finds itself fenced before it starts another worker.
+      lock_ = store::Lease::take_over(options_.directory, [] {});
+      if (!lock_) poller_.wait_until(Clock::now() + kLockPoll);
+    }
+    return true;
+  }
+
+  // These two are false if a stop is asked for first.
+  bool await_rival() {
+    const Clock::time_point patience = Clock::now() + kDyingRival;
+    while (options_.if_taken == IfTaken::refuse && is_held(options_.directory)) {
+      if (signals_.stop_asked()) return false;
+      if (Clock::now() > patience) throw std::runtime_error(kDirectoryTaken);
       poller_.wait_until(Clock::now() + kLockPoll);
     }
     return true;
+  }
+
+  bool pass_preflight() {
+    bool stopped = false;
+    clearance_ = preflight(options_, true, log_, [&] { return stopped |= signals_.stop_asked(); });
+    return !stopped;
   }
 
   // The workers have not waited for this: each takes its store as soon as that is free.
@@ -151,13 +160,14 @@ class Supervisor {
   // could put more sessions in it than it may open descriptors.
   void plan_workers() {
     family_.emplace(options_);
-    auto [stores, restored] = lock_ ? family_->losses(options_) : StoreFamily::Losses{};
-    restored_ = restored;
+    auto [accepts_loss, stores] = std::exchange(clearance_, {});
     stores.insert(family_->present().begin(), family_->present().end());
     for (unsigned store = 0; store < workers_; ++store) stores.insert(store);
     for (const Slot& slot : slots_) stores.erase(slot.store);
     for (const unsigned store : stores) {
-      slots_.push_back({.store = store, .takes_over = options_.if_taken == IfTaken::take_over});
+      slots_.push_back({.store = store,
+                        .takes_over = options_.if_taken == IfTaken::take_over,
+                        .accepts_loss = accepts_loss});
     }
   }
 
@@ -174,7 +184,7 @@ class Supervisor {
       return slot.stage == Stage::serving && family_->present().contains(slot.store);
     };
     if (was_refused_ && std::ranges::none_of(slots_, resumes)) {
-      throw std::runtime_error("another copy of this directory is being served");
+      throw std::runtime_error(kServedElsewhere);
     }
     log_("serving with {} of {} workers", serving, slots_.size());
     started_ = true;
@@ -230,7 +240,7 @@ class Supervisor {
   void rehearse() const {
     rehearse_start(options_);
     for (const auto& [store, id] : check_stores(options_, true)) {
-      rehearse_store(options_, store_path(options_.directory, store), false);
+      rehearse_store(options_of_store(options_, store), false);
     }
   }
 
@@ -255,10 +265,10 @@ class Supervisor {
   }
 
   [[nodiscard]] ServerOptions options_for(const Slot& slot) const {
-    ServerOptions options = options_;
-    options.directory = store_path(options_.directory, slot.store);
+    ServerOptions options = options_of_store(options_, slot.store);
     options.max_memory = memory_budget(options_, workers_);
     options.if_taken = slot.takes_over ? IfTaken::take_over : IfTaken::stand_by;
+    options.accept_loss = slot.accepts_loss;
     return options;
   }
 
@@ -280,8 +290,7 @@ class Supervisor {
                                        .spare = slot.store >= workers_,
                                        .undivided_memory = memory_budget(options_),
                                        .siblings = siblings_.seen_by(slot.store),
-                                       .new_store_id = family_->id_of(slot.store),
-                                       .store_may_return = !restored_});
+                                       .new_store_id = family_->id_of(slot.store)});
       if (retired) tell(News::retired);
       status = 0;
     } catch (const std::exception& error) {
@@ -301,6 +310,7 @@ class Supervisor {
       const auto slot = std::ranges::find(slots_, report.pid, &Slot::pid);
       if (slot == slots_.end()) continue;
       slot->news = report.news;
+      if (report.news != News::standing_by) slot->accepts_loss = false;
       if (report.news != News::serving && report.news != News::standing_by) continue;
       slot->stage = report.news == News::serving ? Stage::serving : Stage::standing_by;
       slot->failed = false;
@@ -398,7 +408,7 @@ class Supervisor {
   const Log& log_;
   unsigned workers_;
   std::optional<StoreFamily> family_;
-  bool restored_ = false;  // See StoreFamily::Losses.
+  Clearance clearance_;  // Until the workers are planned.
   std::vector<Slot> slots_;
   std::vector<pid_t> dumping_;  // Workers that have been replaced, and are still dumping core.
   bool told_standing_by_ = false;

@@ -8,7 +8,9 @@
 
 #include "base/random.hpp"
 #include "server/dying.hpp"
+#include "server/examiner.hpp"
 #include "server/poller.hpp"
+#include "server/preflight.hpp"
 #include "server/store_layout.hpp"
 #include "store/directory.hpp"
 #include "store/store.hpp"
@@ -44,19 +46,26 @@ class Acquisition {
       : options_(options), log_(log), mailbox_(mailbox), role_(role) {}
 
   std::optional<Tenure> run() {
-    // A start that the daemon refuses must leave no files that the right user cannot open.
-    if (!is_store(options_.directory)) observe(options_, role_.new_store_id);
+    // A worker that the daemon refuses must leave no files that the right user cannot open.
+    if (role_.on_standing_by && !is_store(options_.directory))
+      observe(options_, role_.new_store_id);
+    const bool was_free = !is_held(options_.directory);
+    if (was_free && !pass_preflight()) return std::nullopt;
     lease_ = store::Lease::try_acquire(options_.directory);
     const bool waited = !lease_;
     if (waited && !await_lease()) return std::nullopt;
+    // The holder was only dying, or this is a worker. Any other successor has rehearsed instead.
+    const bool rehearsed = options_.if_taken != IfTaken::refuse && !role_.on_standing_by;
+    if (!was_free && !rehearsed) accepts_loss_ = options_.accept_loss;
     // An older store keeps its format until we have the sessions, so that its release can return.
-    const auto known = store::read_store_id(lease_->directory(), keys_of(options_));
+    const auto known = store::read_store_id(places_of(options_), keys_of(options_));
     prepare_for(known ? *known
                       : store::prepare_directory(*lease_, keys_of(options_), role_.new_store_id));
     if (!await_sessions(waited)) return std::nullopt;
     spare_heap_.release();
     return Tenure{std::move(lease_),      std::move(*owner_),      std::move(follower_),
-                  std::move(spare_heap_), std::move(predecessor_), waited};
+                  std::move(spare_heap_), std::move(predecessor_), waited,
+                  accepts_loss_};
   }
 
  private:
@@ -97,7 +106,7 @@ class Acquisition {
   // A worker that replaces a crashed one has no time to read its store twice.
   void rehearse() const {
     rehearse_start(options_);
-    if (!role_.on_standing_by) rehearse_store(options_, options_.directory, role_.takes_steps);
+    if (!role_.on_standing_by) rehearse_store(options_, role_.takes_steps);
   }
 
   // A worker leaves the checks and the announcement to its supervisor. Without the daemon, both
@@ -166,7 +175,7 @@ class Acquisition {
       owner().take_if_free();
     } catch (const std::system_error& error) {
       if (error.code() != Errc::store_taken || options_.if_taken != IfTaken::take_over) throw;
-      if (is_old_copy(options_, options_.directory, follower_->store_id())) {
+      if (Survey(options_, owner(), follower_->store_id()).verdict != recovery::Verdict::admitted) {
         throw std::system_error(Errc::store_taken, kOldCopyTakesNothing);
       }
       owner().take_over();
@@ -175,25 +184,19 @@ class Acquisition {
 
   // The lease shows that the store's last writer has gone, but the daemon may not know yet. An
   // owner that stays is serving from a copy of this store, and is left alone unless we take over.
-  // Sessions may be waiting, so a store that has been used outwaits a daemon that is restarting.
   bool await_sessions(bool had_holder) {
-    Clock::time_point patience = Clock::now() + kDyingRival;
-    for (bool told = false; !mailbox_.stopped();) {
-      try {
-        take_sessions(had_holder);
-        return true;
-      } catch (const std::system_error& error) {
-        if (error.code() == Errc::store_taken && Clock::now() < patience) {
-          std::this_thread::sleep_for(kLockPoll);
-          continue;
-        }
-        if (error.code() != Errc::no_daemon || !has_history(options_.directory)) throw;
-        if (!std::exchange(told, true)) log_("waiting for the daemon: {}", error.what());
-        std::this_thread::sleep_for(kDaemonPoll);
-        patience = Clock::now() + kDyingRival;
-      }
-    }
-    return false;
+    return outwait_daemon_and_rival(
+        log_, has_history(options_.directory), [this] { return mailbox_.stopped(); },
+        [&] { take_sessions(had_holder); });
+  }
+
+  // A worker's supervisor has done this for all stores. False if the mailbox is stopped first.
+  bool pass_preflight() {
+    accepts_loss_ =
+        role_.on_standing_by
+            ? options_.accept_loss
+            : preflight(options_, false, log_, [this] { return mailbox_.stopped(); }).accepts_loss;
+    return !mailbox_.stopped();
   }
 
   const ServerOptions& options_;
@@ -206,6 +209,7 @@ class Acquisition {
   SpareHeap spare_heap_;
   std::unique_ptr<Confinement> predecessor_;
   std::optional<Owner> owner_;
+  bool accepts_loss_ = false;
 };
 
 }  // namespace
@@ -232,12 +236,34 @@ void rehearse_start(const ServerOptions& options) {
   std::ranges::for_each(options.also_listen, try_address);
 }
 
+bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
+                              const std::function<bool()>& stopped,
+                              const std::function<void()>& attempt) {
+  Clock::time_point patience = Clock::now() + kDyingRival;
+  for (bool told = false; !stopped();) {
+    try {
+      attempt();
+      return true;
+    } catch (const std::system_error& error) {
+      if (error.code() == Errc::store_taken && Clock::now() < patience) {
+        std::this_thread::sleep_for(kLockPoll);
+        continue;
+      }
+      if (error.code() != Errc::no_daemon || !may_be_sessions) throw;
+      if (!std::exchange(told, true)) log("waiting for the daemon: {}", error.what());
+      std::this_thread::sleep_for(kDaemonPoll);
+      patience = Clock::now() + kDyingRival;
+    }
+  }
+  return false;
+}
+
 void report_ready() { sd_notify(0, "READY=1"); }
 
 void erase_after_stop(const ServerOptions& options, const Log& log) {
   std::this_thread::sleep_for(kStandbyGrace);
   try {
-    store::erase_dead_data(options.directory, keys_of(options));
+    store::erase_dead_data(options.directory, keys_of(options), places_of(options).mirror);
   } catch (const store::Fenced&) {  // Whoever took the store will erase it.
   } catch (const std::exception& error) {
     log("data that is no longer needed stays on the disk until the next start: {}", error.what());

@@ -24,6 +24,7 @@ constexpr std::chrono::seconds kDyingRival{2};
 constexpr std::chrono::milliseconds kLockPoll{1};
 constexpr const char* kOldCopyTakesNothing =
     "this is an old copy, and takes over from no running server";
+constexpr const char* kServedElsewhere = "another copy of this directory is being served";
 
 OwnerOptions owner_options(const ServerOptions& options, std::uint64_t store_id, IfTaken if_taken);
 // An owner that only looks. Throws if the daemon does not admit this process.
@@ -31,12 +32,15 @@ Owner observe(const ServerOptions& options, std::uint64_t store_id);
 
 // Throws what would stop a server with these options from serving, and disturbs no running one.
 void rehearse_start(const ServerOptions& options);
-// The same for a successor that could not resume the sessions of that store.
-void rehearse_store(const ServerOptions& options, const std::filesystem::path& path,
-                    bool takes_steps);
-// Whether the marks show that another copy of that store has served since.
-bool is_old_copy(const ServerOptions& options, const std::filesystem::path& path,
-                 std::uint64_t store_id);
+// The same for a successor that would be refused the store in options.directory, or could not
+// resume its sessions.
+void rehearse_store(ServerOptions options, bool takes_steps);
+
+// Repeats `attempt` while a rival may be dying, and while the daemon is away if there
+// `may_be_sessions` waiting. False if it is `stopped` first.
+bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
+                              const std::function<bool()>& stopped,
+                              const std::function<void()>& attempt);
 
 // Tells systemd, if that has started the process, that it serves or stands by.
 void report_ready();
@@ -57,6 +61,7 @@ struct Tenure {
   SpareHeap spare_heap;
   std::unique_ptr<Confinement> predecessor;
   bool handed_over = false;  // The last holder was serving until a moment ago.
+  bool accepts_loss = false;
 };
 
 }  // namespace holdfast::server

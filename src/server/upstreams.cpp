@@ -51,19 +51,15 @@ std::size_t Upstreams::own_slot(const Link& link) const {
   return find_slot(link.peer(), [&](const Slot& slot) { return slot.place == place; });
 }
 
-// A link outlives its connection, and may be one that this server can never resume.
-bool Upstreams::can_serve(const Link* link) const {
-  return link != nullptr && !link->ending() && link->core().error() != Errc::foreign_ticket &&
-         !(context_.options.plain && link->core().ticket().is_protected());
-}
+// A link outlives its connection.
+bool Upstreams::can_serve(const Link* link) { return link != nullptr && !link->ending(); }
 
 bool Upstreams::is_free(const Slot& slot) const { return !can_serve(context_.find(slot.session)); }
 
 // A handler hears of the old session's end before the new one. A closed step may wait for the new.
 bool Upstreams::needs_dial(const Slot& slot) const {
   const Link* const link = context_.find(slot.session);
-  const bool owes_on_close = link != nullptr && context_.companion == nullptr &&
-                             (link->ending() || link->bars_next_connection());
+  const bool owes_on_close = link != nullptr && context_.companion == nullptr && link->ending();
   return wanted_ && is_free(slot) && !owes_on_close;
 }
 

@@ -42,7 +42,7 @@ class Upstreams {
   template <typename Test>
   [[nodiscard]] std::size_t find_slot(const Address& address, Test test) const;
   [[nodiscard]] std::size_t own_slot(const Link& link) const;
-  [[nodiscard]] bool can_serve(const Link* link) const;
+  [[nodiscard]] static bool can_serve(const Link* link);
   [[nodiscard]] bool is_free(const Slot& slot) const;
   [[nodiscard]] bool needs_dial(const Slot& slot) const;
   void step(Slot& slot);

@@ -18,8 +18,6 @@ struct Role {
   Siblings siblings;
   bool takes_steps = false;
   std::uint64_t new_store_id = random_id();  // In case there is no store yet.
-  // If there is none, it may only be mislaid, so sessions that it had are left to their hold time.
-  bool store_may_return = false;
 };
 
 // The body of a worker process: runs a Server until SIGTERM or SIGINT. Throws as Server::run().

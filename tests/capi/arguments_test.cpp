@@ -30,7 +30,7 @@ TEST(CApi, AFailureLeavesItsCauseWithItsOwnThread) {
 
 TEST(CApi, EveryStatusHasAMessageAndAnErrno) {
   for (int status = HOLDFAST_NO_DAEMON; status <= HOLDFAST_TLS_TRUNCATED; ++status) {
-    if (status > HOLDFAST_WRONG_KEY && status < HOLDFAST_FINISHED) continue;
+    if (status > HOLDFAST_STORE_REFUSED && status < HOLDFAST_FINISHED) continue;
     EXPECT_NE(holdfast_status_errno(status), EIO) << status;
     EXPECT_FALSE(std::string(holdfast_status_message(status)).starts_with("Holdfast error"));
     EXPECT_EQ(holdfast_status_ended(status) == 1, status >= HOLDFAST_FINISHED);

@@ -3,10 +3,10 @@ import contextlib
 import sys
 import time
 
-from harness import HOST, TERMINAL, receive, wait_until
+from harness import HOST, TERMINAL, receive
 from harness.network import endpoint
 from harness.rig import program
-from known import PROMPTLY, PYTHON, exchange_all, known_issue, served, start_python, wait_for_line
+from known import PROMPTLY, PYTHON, known_issue, start_python, wait_for_line
 
 ECHO = """
 import holdfast, sys
@@ -35,22 +35,6 @@ def start_on_tmpfs(rig, size, *command, env):
     server = rig.spawn("unshare", "--mount", "sh", "-ec", script, store, *command, env=env)
     wait_for_line(server, "serving")
     return server
-
-
-@known_issue("X40", "a store that is made in place of a moved one takes its id")
-def test_a_store_can_be_moved_to_a_second_gateway(rig):
-    rig.start_daemon()
-    first = rig.start_gateway(workers=2)
-    terminals = served(rig, 20)
-    assert first.terminate() == 0
-    (rig.dir / "second").mkdir()
-    (rig.dir / "store/store-1").rename(rig.dir / "second/store-0")
-    wait_for_line(rig.start_gateway(workers=2), "serving with 2 of 2")
-    second = rig.spawn(program("holdfast-gateway"), "--listen", endpoint(HOST),
-                       "--dir", rig.dir / "second", "--workers", "1")
-    wait_until(lambda: "serving" in second.output() or "no worker" in second.output(), "its start")
-    assert "already has this store" not in second.output()
-    exchange_all(terminals)
 
 
 def test_a_request_from_the_outage_comes_before_the_timer_although_the_route_is_late(rig):

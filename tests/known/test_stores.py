@@ -1,7 +1,6 @@
 """What a store cannot yet tell or erase."""
 import shutil
 import struct
-import time
 
 from harness import HOST, receive, wait_until
 from harness.network import endpoint
@@ -87,30 +86,3 @@ def test_no_worker_dies_on_a_full_btrfs_disk(rig):
     terminal.send()
     wait_until(lambda: "disk is full" in gateway.output() or "signal" in gateway.output(), "news")
     assert "killed by signal" not in gateway.output()
-
-
-@known_issue("V83", "the store that its first start made passes for its own", timing=True)
-def test_a_copy_with_more_workers_is_refused_at_its_second_start_too(rig):
-    rig.start_daemon()
-    gateway = rig.start_gateway(workers=1)
-    served(rig, 5)
-    assert gateway.terminate() == 0
-    shutil.copytree(rig.dir / "store", rig.dir / "old")
-    rig.start_gateway(workers=1)
-    for _ in range(2):
-        wrong = rig.start_gateway(workers=2, store="old", wait=False)
-        wait_until(lambda it=wrong: not it.running() or "serving with" in it.output(), "its start")
-        assert not wrong.running()
-
-
-@known_issue("X85", "the stores that it has are judged, and not the one that it lacks", timing=True)
-def test_a_takeover_on_a_copy_that_lacks_a_store_takes_nothing(rig):
-    rig.start_daemon()
-    gateway = rig.start_gateway(workers=2)
-    wait_for_line(gateway, "serving with")
-    served(rig, 20)
-    time.sleep(2)  # So that the copy has each store's last change.
-    shutil.copytree(rig.dir / "store", rig.dir / "old", ignore=shutil.ignore_patterns("store-1"))
-    wrong = rig.start_gateway("--take-over", workers=2, store="old", wait=False)
-    assert wrong.wait() == 1
-    assert "resumed" not in wrong.output()

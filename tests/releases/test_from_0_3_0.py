@@ -51,6 +51,15 @@ def start_python(rig, release, *argv):
     return process
 
 
+def refusal(rig, store, *flags):
+    process = rig.spawn("/usr/bin/python3", ROOT / "tests/server/ledger_steps.py", endpoint(HOST),
+                        rig.dir / store, *flags,
+                        env={"PYTHONPATH": str(ROOT / "python"),
+                             "LD_LIBRARY_PATH": str(BUILD / "lib")})
+    assert process.wait() == 1
+    return process.output()
+
+
 def wait_acknowledged(peer):
     wait_until(lambda: fcntl.ioctl(peer, termios.TIOCOUTQ, bytes(4)) == bytes(4), "the ACK")
 
@@ -150,7 +159,7 @@ def test_a_second_upgrade_after_going_back_to_a_copy_finds_the_store_current(rig
     serve(ROOT, "store")
     serve(OLD, "kept")
     assert "old copy" not in serve(ROOT, "kept")
-    assert "old copy" in serve(ROOT, "older")
+    assert "old copy" in refusal(rig, "older")
 
 
 def test_a_trial_with_plain_leaves_nothing_that_misleads_a_later_start(rig):
@@ -165,9 +174,8 @@ def test_a_trial_with_plain_leaves_nothing_that_misleads_a_later_start(rig):
     terminal = rig.terminal()
     terminal.exchange()
     gateway.kill()
-    gateway = serving("--plain")
-    rig.terminal().exchange()
-    gateway.kill()
+    plain = rig.start_gateway("--plain", workers=1, wait=False)
+    assert plain.wait() == 1 and "protected sessions" in plain.output()
     with old_programs():
         gateway = serving()
     terminal.exchange()
@@ -197,8 +205,10 @@ def test_a_trial_with_plain_does_not_hide_the_restore_of_its_store(rig):
     shutil.copytree(rig.dir / "store", rig.dir / "backup")
     visit(rig, OLD, "store", steps=5)
     visit(rig, OLD, "store")
-    visit(rig, ROOT, "backup", "plain", steps=60)
-    assert "old copy" in visit(rig, ROOT, "backup")
+    assert "protected sessions" in refusal(rig, "backup", "plain")
+    assert "old copy" in refusal(rig, "backup")
+    (rig.dir / "backup/accept-loss").touch()
+    assert "old copy" in visit(rig, ROOT, "backup", "plain")
 
 
 def test_a_trial_with_plain_after_a_failed_upgrade_leaves_the_store_current(rig):
@@ -207,13 +217,12 @@ def test_a_trial_with_plain_after_a_failed_upgrade_leaves_the_store_current(rig)
     shutil.copytree(rig.dir / "store", rig.dir / "kept")
     visit(rig, ROOT, "store")
     visit(rig, OLD, "kept", steps=30)
-    visit(rig, ROOT, "kept", "plain")
+    assert "protected sessions" in refusal(rig, "kept", "plain")
     for _ in range(2):
         visit(rig, OLD, "kept", steps=5)
     assert "old copy" not in visit(rig, ROOT, "kept")
 
 
-@pytest.mark.xfail(reason="V31: release 0.3.0 does not note what it cannot resume", strict=True)
 def test_a_stray_session_bars_no_upgrade_by_standby(rig):
     def gateway(build, port, *flags):
         process = rig.spawn(build / "bin/holdfast-gateway", "--listen", endpoint(HOST, port),

@@ -1,7 +1,6 @@
 """Steps that print all that they are given. Usage: ledger_steps.py ADDR:PORT DIR [stall] [plain].
 
-"put KEY" makes a row that is due at once. "tell ID" sends to that connection, and "who" gives
-its own. Any other message is answered with its step's number. With
+"put KEY" makes a row that is due at once. Each message is answered with its step's number. With
 `stall`, due steps and those of "slow" are never committed.
 """
 import os
@@ -13,6 +12,7 @@ from holdfast import Framing, ServerOptions, StepKind, Steps
 steps = Steps(ServerOptions(listen=sys.argv[1], directory=sys.argv[2],
                             framing=Framing.delimiter(b"\n"), plain="plain" in sys.argv))
 signal.signal(signal.SIGTERM, lambda *_: steps.stop())
+os.write(1, b"READY\n")
 stalled = []
 for step in steps:
     slow = step.kind == StepKind.DUE or (step.kind == StepKind.MESSAGE and step.body == b"slow")
@@ -24,10 +24,7 @@ for step in steps:
             command, _, key = step.body.partition(b" ")
             if command == b"put":
                 step.put(key, b"", 0)
-            elif command == b"tell":
-                step.send(int(key), b"told\n")
-            answer = step.connection if command == b"who" else step.number
-            step.send_body(step.connection, b"%d" % answer)
+            step.send_body(step.connection, b"%d" % step.number)
             os.write(1, b"MESSAGE %b\n" % step.body)  # One write, which the log cannot split.
         else:
             os.write(1, f"{step.kind.name} {'stale' if step.stale else 'current'}\n".encode())

@@ -74,7 +74,7 @@ def test_old_copy_resets_exactly_the_sessions_that_moved_on(rig, serving):
     copy_store(rig, gateway, "old")
     exchange_all(terminals[:2])
     gateway.kill()
-    rig.start_gateway(store="old")
+    rig.start_gateway("--accept-loss", store="old")
     assert [survives(terminal) for terminal in terminals] == [False] * 2 + [True] * 4
 
 

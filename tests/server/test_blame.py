@@ -97,9 +97,9 @@ def test_a_row_waits_for_sessions_that_a_mistaken_start_cannot_resume(rig):
     client = bed.client()
     assert client.ask("row 2000 say", "echo set") == "set"
     bed.process.kill()
-    bed.start(env={"FLAW": "plain"})
-    time.sleep(2.5)
-    assert bed.process.terminate() == 0
+    time.sleep(2.5)  # The row is due by then.
+    bed.spawn(env={"FLAW": "plain"})
+    assert bed.process.wait() == 1 and "protected sessions" in bed.process.output()
     bed.start()
     assert client.hear() == "due"
 

@@ -1,12 +1,13 @@
 """A reboot, after which the store, the daemon's state_dir or both are copies."""
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 from harness import wait_until
 from harness.rig import program
-from test_lineage import lose_records_file, records_file, serve_once, served, start
+from test_lineage import lose_records_file, records_file, refused, serve_once, start, start_accepted
 from testbed import Client
 
 MARKS_BYTES = 3968
@@ -20,12 +21,9 @@ def replace_by_copy(path):
     copy.rename(path)
 
 
-@pytest.mark.parametrize("store, marks, verdict", [
-    ("kept", "kept", "current"), ("kept", "copied", "current"), ("kept", "lost", "current"),
-    ("copied", "kept", "current"), ("copied", "copied", "stale"), ("copied", "lost", "stale"),
-    ("copied and started plain", "copied", "stale")])
-def test_a_copy_of_a_store_is_current_only_if_a_mark_that_is_no_copy_says_so(rig, store, marks,
-                                                                             verdict):
+@pytest.mark.parametrize("marks", ["kept", "copied", "lost"])
+@pytest.mark.parametrize("store", ["kept", "copied"])
+def test_after_a_reboot_only_the_files_that_served_last_are_current(rig, store, marks):
     if rig.net.host.run("stat", "--format=%W", str(rig.dir)).strip() == "0":
         pytest.skip("this file system keeps no birth times")
     daemon = rig.start_daemon()
@@ -42,14 +40,25 @@ def test_a_copy_of_a_store_is_current_only_if_a_mark_that_is_no_copy_says_so(rig
     if store != "kept":
         replace_by_copy(rig.dir / "store")
     rig.start_daemon()
-    if "plain" in store:
-        steps = start(rig, "store", "stall", "plain")
-        served(rig)
-        steps.kill()
-    steps = start(rig)
-    wait_until(lambda: "DUE" in steps.output(), "the due row")
-    assert f"DUE {verdict}" in steps.output()
-    assert ("this is a copy" in steps.output()) == (verdict == "stale")
+    if store == "kept":
+        start(rig).wait_for("DUE current")
+    else:
+        start_accepted(rig, "store", cause="may be an old copy").wait_for("DUE stale")
+
+
+@pytest.mark.parametrize("change", [
+    "chown -R daemon store && chown -R root store", "chmod -R g+r store",
+    "find store -exec touch {} +", "mv store away && mv away store", "cp -al store links"])
+def test_a_change_of_attributes_and_a_power_failure_cause_no_refusal(rig, change):
+    daemon = rig.start_daemon()
+    steps = start(rig, "store", "stall")
+    Client(rig.connect()).ask("put row")
+    steps.kill()
+    lose_records_file(rig, daemon)
+    subprocess.run(change, shell=True, check=True, cwd=rig.dir)
+    for path in (rig.dir / "store").rglob("*"):
+        os.setxattr(path, "trusted.label", b"new")
+    start(rig).wait_for("DUE current")
 
 
 def test_a_restore_is_detected_after_a_power_failure(rig):
@@ -75,13 +84,18 @@ def test_a_restore_is_detected_after_a_power_failure(rig):
     records_file(rig).unlink()
     shutil.copytree(rig.dir / "backup", rig.dir / "store", dirs_exist_ok=True)
     rig.start_daemon()
-    assert "old copy" in serve_once(rig, "store")
+    refused(rig, "store", cause="it is an old copy")
 
 
-@pytest.mark.xfail(reason="X21: with no mark, a move looks like a restore", strict=False)
-def test_a_store_that_is_moved_with_no_mark_is_current(rig):
+def test_a_store_may_be_moved_within_a_boot(rig):
     daemon = rig.start_daemon()
-    serve_once(rig, "store")
-    lose_records_file(rig, daemon)
+    steps = start(rig)
+    client = Client(rig.connect())
+    assert client.ask("hello")
+    steps.kill()
     replace_by_copy(rig.dir / "store")
-    assert "this is a copy" not in serve_once(rig, "store")
+    steps = start(rig, "store", "stall")
+    assert client.ask("put row")
+    steps.kill()
+    lose_records_file(rig, daemon)
+    start(rig).wait_for("DUE current")

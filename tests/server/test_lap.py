@@ -30,11 +30,11 @@ def receive_a_lap(peer):
 
 @pytest.mark.parametrize("table_lost", [False, True], ids=["table-kept", "table-lost"])
 def test_a_store_one_lap_old_resets_that_session_alone(rig, table_lost):
-    def restart(gateway, store):
+    def restart(gateway, store, *flags):
         gateway.kill()
         if table_lost:
             rig.drop_state()
-        return rig.start_gateway(workers=1, store=store)
+        return rig.start_gateway(*flags, workers=1, store=store)
 
     rig.net.terminal.sysctl("ipv4.tcp_timestamps", 0)  # They could date the store too.
     rig.start_daemon()
@@ -48,7 +48,7 @@ def test_a_store_one_lap_old_resets_that_session_alone(rig, table_lost):
 
     gateway = restart(gateway, "store")
     rig.wait_status(live=2)  # The current store is taken.
-    restart(gateway, "old")
+    restart(gateway, "old", "--accept-loss")
     with pytest.raises(ConnectionResetError):  # With no table, only its next segment draws that.
         lapped.socket.sendall(frame(BRIEF))
         lapped.socket.recv(1)

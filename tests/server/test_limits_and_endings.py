@@ -148,6 +148,7 @@ def test_a_stale_sessions_waiting_input_is_kept_and_a_part_of_a_message_is_not(r
     bed.process.kill()
     shutil.rmtree(rig.dir / "store")
     (rig.dir / "copy").rename(rig.dir / "store")
+    (rig.dir / "store/accept-loss").touch()
     bed.start()
     assert bed.client().ask("undelivered") == "1"
     assert "13 bytes from" in bed.process.output()

@@ -1,15 +1,14 @@
 """Copies of a store, a damaged store and a moved service: who is served, reset and reported."""
 import shutil
-import socket
 import struct
 import sys
-import time
 
 import pytest
 from harness import HOST, expect_reset, wait_until
 from harness.network import PORT, endpoint
 from harness.rig import program
 from python_programs import HERE, PYTHON
+from refusals import accept_loss, expect_refusal
 from terminals import copy_store, wait_acknowledged
 from testbed import Bed, Client
 
@@ -18,16 +17,36 @@ def wait_listening(rig, port=PORT):
     wait_until(lambda: rig.net.host.run("ss", "-Hltn", f"sport = {port}"), "the listener")
 
 
+def spawn(rig, store="store", *flags, address=HOST, port=PORT):
+    return rig.spawn(sys.executable, HERE / "ledger_steps.py", endpoint(address, port),
+                     rig.dir / store, *flags, env=PYTHON)
+
+
 def start(rig, store="store", *flags, address=HOST, port=PORT):
-    process = rig.spawn(sys.executable, HERE / "ledger_steps.py", endpoint(address, port),
-                        rig.dir / store, *flags, env=PYTHON)
+    process = spawn(rig, store, *flags, address=address, port=port)
     wait_listening(rig, port)
     return process
 
 
+def refused(rig, store, *flags, cause="an old copy", **where):
+    return expect_refusal(rig.dir / store, cause, lambda: spawn(rig, store, *flags, **where))
+
+
+def start_accepted(rig, store, *flags, cause="an old copy", **where):
+    """The store must be refused at first."""
+    refused(rig, store, *flags, cause=cause, **where)
+    accept_loss(rig.dir / store)
+    return start(rig, store, *flags, **where)
+
+
+def stranger(rig, **where):
+    """From another address, so that its input waits for no stalled step of the terminal's."""
+    return Client(rig.connect(namespace=rig.net.router, **where))
+
+
 def served(rig, **where):
     """Returns a step's number once the store has had a durable batch."""
-    return int(Client(rig.connect(**where)).ask("ping"))
+    return int(stranger(rig, **where).ask("ping"))
 
 
 def records_file(rig):
@@ -50,7 +69,7 @@ def leave_a_message(rig, client=None):
     return client
 
 
-def test_a_start_on_an_old_copy_costs_the_real_store_no_message(rig):
+def test_a_start_on_an_old_copy_costs_the_real_store_nothing(rig):
     rig.start_daemon()
     steps = start(rig, "store", "stall")
     idle, early = Client(rig.connect()), Client(rig.connect())
@@ -58,47 +77,44 @@ def test_a_start_on_an_old_copy_costs_the_real_store_no_message(rig):
     copy_store(rig, steps, "old")
     early.say("slow")
     wait_acknowledged(early)
-    late = leave_a_message(rig)
+    late = leave_a_message(rig, stranger(rig))
     steps.kill()
     shutil.copytree(rig.dir / "store", rig.dir / "twin")
+    marks = records_file(rig).read_bytes()[:4096]
 
-    wrong = start(rig, "old")
-    expect_reset(early.socket)
-    expect_reset(late.socket)  # Long before its hold time, although this copy has never had it.
-    keeps_open = Client(rig.connect())
-    keeps_open.ask("hello")
-    wrong.kill()
-    assert "CLOSED" not in wrong.output() and "slow" not in wrong.output()
+    assert f"touch {rig.dir}/old/accept-loss" in refused(rig, "old")
+    assert records_file(rig).read_bytes()[:4096] == marks
 
     real = start(rig)
-    wait_until(lambda: real.output().count("CLOSED") == 2, "the closed steps")
-    assert real.output().count("MESSAGE slow") == 2
-    assert idle.ask("hello")
-    expect_reset(keeps_open.socket)
+    assert early.hear() and late.hear()
+    assert all(each.ask("hello") for each in (idle, early, late))
     real.kill()
-
-    twin = start(rig, "twin")
-    served(rig)
-    assert "MESSAGE slow" not in twin.output()
+    assert real.output().count("MESSAGE slow") == 2 and "CLOSED" not in real.output()
+    refused(rig, "twin")
 
 
-def test_the_real_store_may_be_restarted_after_going_back(rig):
+def test_an_acceptance_is_final_and_serves_one_start(rig):
     rig.start_daemon()
     steps = start(rig, "store", "stall")
+    idle = Client(rig.connect())
+    assert idle.ask("hello") and served(rig)
     copy_store(rig, steps, "old")
     client = leave_a_message(rig)
     steps.kill()
-    serve_once(rig, "old")
-    expect_reset(client.socket)
-    serve_once(rig, "store", "stall")
-    real = start(rig)
-    wait_until(lambda: "MESSAGE slow" in real.output(), "the message")
+    steps = start_accepted(rig, "old")
+    expect_reset(client.socket)  # Long before its hold time, although this copy has never had it.
+    assert idle.ask("hello")
+    steps.kill()
+    assert not (rig.dir / "old/accept-loss").exists()
+    refused(rig, "store")
+    start(rig, "old")
+    assert idle.ask("hello")
 
 
-def reset(client):
-    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    client.lines.close()
-    client.socket.close()
+def stop_with_no_session(rig):
+    steps = start(rig)
+    steps.wait_for("READY")
+    assert steps.terminate() == 0
 
 
 def serve_once(rig, store, *flags):
@@ -122,99 +138,33 @@ def test_a_session_that_ended_by_itself_survives_starts_on_old_copies(rig, other
     client.say("slow")
     wait_acknowledged(client)
     steps.kill()
-    reset(client)
+    client.reset()
     shutil.copytree(rig.dir / "store", rig.dir / "twin")
     for copy in ("old", "older"):
-        assert "MESSAGE slow" not in serve_once(rig, copy)
+        refused(rig, copy)
     real = start(rig)
     wait_until(lambda: "MESSAGE slow" in real.output() and "CLOSED" in real.output(), "the steps")
     served(rig)
     real.kill()
-    assert "MESSAGE slow" not in serve_once(rig, "twin")
+    refused(rig, "twin")
 
 
-@pytest.mark.parametrize("ends", ["under the old copy", "between its starts", "after it"])
-def test_one_copy_closes_a_session_that_both_have(rig, ends):
-    rig.start_daemon()
-    steps = start(rig, "store", "stall")
-    shared, idle = Client(rig.connect()), Client(rig.connect())
-    assert shared.ask("hello") and idle.ask("hello")
-    copy_store(rig, steps, "old")
-    own = leave_a_message(rig)
-    steps.kill()
-    reset(own)
-
-    def serve(store, closes):
-        steps = start(rig, store)
-        last = Client(rig.connect())  # It stays open, and so has no closed step.
-        kept_open.append(last)
-        last.ask("hello")
-        if store == "old" and ends == "under the old copy":
-            reset(shared)
-        wait_until(lambda: steps.output().count("CLOSED") >= closes, "the closed steps")
-        assert last.ask("hello") and last.ask("hello")
-        steps.kill()
-        assert steps.output().count("CLOSED") == closes
-        return steps.output()
-
-    kept_open = []
-    serve("old", closes=int(ends == "under the old copy"))
-    if ends != "under the old copy":
-        reset(shared)
-    if ends == "between its starts":
-        serve("old", closes=1)
-    assert "MESSAGE slow" in serve("store", closes=1 + (ends == "after it"))
-
-
-@pytest.mark.parametrize("session", [
-    "closed by the old copy", "only in the real store",
-    pytest.param("older than the copy", marks=pytest.mark.xfail(
-        reason="H3: with its record freed, nothing shows which copy closed it", strict=True))])
-def test_going_back_after_an_ended_sessions_record_has_gone(rig, session):
+def test_a_start_on_an_old_copy_costs_nothing_although_the_records_then_go(rig):
     daemon = rig.start_daemon()
     steps = start(rig, "store", "stall")
-    early = Client(rig.connect()) if session == "older than the copy" else None
-    assert early is None or early.ask("hello")
-    shared = Client(rig.connect())
-    shared.ask("hello")
+    own, shared = Client(rig.connect()), Client(rig.connect())
+    assert own.ask("hello") and shared.ask("hello")
     copy_store(rig, steps, "old")
-    own = leave_a_message(rig, early)
+    leave_a_message(rig, own)
     steps.kill()
-    reset(own)
-    wrong = start(rig, "old")
-    last = Client(rig.connect())
-    last.ask("hello")
-    reset(shared)
-    wait_until(lambda: "CLOSED" in wrong.output(), "the closed step")
-    last.ask("hello")
-    wrong.kill()
+    own.reset()
+    refused(rig, "old")
     assert daemon.terminate() == 0
     records_file(rig).unlink()
     rig.start_daemon()
     real = start(rig)
-    last = Client(rig.connect())
-    assert last.ask("hello") and last.ask("hello")
-    if session != "closed by the old copy":
-        wait_until(lambda: "MESSAGE slow" in real.output(), "the message", 5 if early else 20)
-    else:
-        assert real.output().count("CLOSED") == real.output().count("MESSAGE slow")
-
-
-def test_a_store_that_was_itself_restored_can_be_gone_back_to(rig):
-    rig.start_daemon()
-    steps = start(rig)
-    served(rig)
-    steps.kill()
-    for copy in ("restored", "mistake"):
-        shutil.copytree(rig.dir / "store", rig.dir / copy)
-    serve_once(rig, "store")
-    steps = start(rig, "restored", "stall")
-    client = leave_a_message(rig)
-    steps.kill()
-    reset(client)
-    serve_once(rig, "mistake")
-    steps = start(rig, "restored")
-    wait_until(lambda: "MESSAGE slow" in steps.output() and "CLOSED" in steps.output(), "the steps")
+    wait_until(lambda: real.output().count("CLOSED") == 2, "the closed steps")
+    assert real.output().count("MESSAGE slow") == 1
 
 
 def test_a_damaged_base_does_not_make_the_store_stale(rig):
@@ -224,7 +174,7 @@ def test_a_damaged_base_does_not_make_the_store_stale(rig):
     for _ in range(3):
         served(rig)
     steps.kill()
-    reset(client)
+    client.reset()
     marks = struct.iter_unpack("2Q", records_file(rig).read_bytes()[128:4096])
     mark = next(value for _, value in marks if 2**50 < value < 2**60)
     flipped = 0
@@ -240,18 +190,16 @@ def test_a_damaged_base_does_not_make_the_store_stale(rig):
     assert "old copy" not in steps.output()
 
 
-def test_a_plain_start_does_not_hide_a_restore(rig):
+def test_a_plain_start_without_the_daemon_does_not_hide_a_restore(rig):
     rig.start_daemon()
-    steps = start(rig, "store", "stall")
-    served(rig)
-    copy_store(rig, steps, "backup")
-    served(rig)
+    stop_with_no_session(rig)
+    shutil.copytree(rig.dir / "store", rig.dir / "later")
+    serve_once(rig, "later")
+    steps = start(rig, "store", "plain", port=PORT + 1)  # No service has that port.
+    for _ in range(30):  # More batches than the other copy has had.
+        served(rig, port=PORT + 1)
     steps.kill()
-    steps = start(rig, "backup", "plain")
-    for _ in range(30):  # More batches than the real store has had.
-        served(rig)
-    steps.kill()
-    assert "old copy" in serve_once(rig, "backup")
+    refused(rig, "store")
 
 
 def test_the_mark_of_release_0_3_0_is_written_and_obeyed(rig):
@@ -262,7 +210,7 @@ def test_the_mark_of_release_0_3_0_is_written_and_obeyed(rig):
     with records_file(rig).open("r+b") as file:  # As if that release had served another copy.
         file.seek(128 + 16 * place + 8)
         file.write(struct.pack("Q", 1000))
-    assert "old copy" in serve_once(rig, "store")
+    refused(rig, "store")
 
 
 @pytest.mark.parametrize("first", ["an older copy", "a new records file"])
@@ -286,10 +234,10 @@ def test_a_restore_is_detected_whatever_came_before(rig, first):
         wait_until(lambda: any(records_file(rig).read_bytes()[128:4096]), "the marks")
     steps.kill()
     if first == "an older copy":
-        steps = start(rig, "older")
+        steps = start_accepted(rig, "older")
         served(rig)
         steps.kill()
-    steps = start(rig, "backup")
+    steps = start_accepted(rig, "backup")
     wait_until(lambda: "DUE" in steps.output(), "the due row")
     assert "DUE stale" in steps.output()
 
@@ -300,14 +248,14 @@ def test_a_restore_is_detected_after_a_reboot(rig, store):
     steps = start(rig, "store", "stall")
     client = leave_a_message(rig)
     copy_store(rig, steps, "backup")
-    Client(rig.connect()).ask("put row")
+    stranger(rig).ask("put row")
     steps.kill()
     rig.cli("reset", "--service", "gateway")
     expect_reset(client.socket)
     assert daemon.terminate() == 0
     records_file(rig).unlink()
     rig.start_daemon()
-    steps = start(rig, store)
+    steps = start(rig) if store == "store" else start_accepted(rig, store)
     served(rig)
     if store == "store":
         wait_until(lambda: steps.output().count("CLOSED") >= 2, "the closed steps")
@@ -323,10 +271,10 @@ def test_a_fork_with_more_batches_is_still_an_old_copy(rig):
         client.ask("hello")
     client.ask("put row")
     steps.kill()
-    steps = start(rig, "fork")
+    steps = start_accepted(rig, "fork")
     served(rig)
     steps.kill()
-    steps = start(rig)
+    steps = start_accepted(rig, "store")
     wait_until(lambda: "DUE" in steps.output(), "the due row")
     assert "DUE stale" in steps.output()
 
@@ -344,7 +292,7 @@ def test_step_numbers_do_not_repeat_after_a_restore(rig, marks):
     steps.kill()
     if marks == "lost":
         lose_records_file(rig, daemon)
-    start(rig, "backup")
+    start_accepted(rig, "backup")
     assert served(rig) > before + 1_000_000
 
 
@@ -364,6 +312,7 @@ def test_records_that_a_restore_loses_are_reported(rig):
     shutil.rmtree(rig.dir / "store")
     (rig.dir / "old").rename(rig.dir / "store")
     (rig.dir / "store.hold").unlink()
+    accept_loss(rig.dir / "store")
     bed.start()
     bed.client().say("record new")
     wait_until(lambda: "new" in bed.records(), "the new record")
@@ -378,6 +327,7 @@ def test_a_plain_start_hides_no_record_that_a_restore_has_lost(rig):
     bed.process.kill()
     shutil.rmtree(rig.dir / "store")
     (rig.dir / "old").rename(rig.dir / "store")
+    accept_loss(rig.dir / "store")
     bed.start(env={"FLAW": "plain"})
     assert bed.client().ask(*["record plain"] * 3, "echo ok") == "ok"
     bed.process.kill()
@@ -394,7 +344,7 @@ def test_step_numbers_do_not_repeat_after_damage(rig):
     steps = start(rig)
     before = max(served(rig) for _ in range(10))
     steps.kill()
-    for log in rig.dir.glob("store/log-*"):  # The key of the row that reserves them.
+    for log in rig.dir.glob("store/**/log-*"):  # The key of the row that reserves them.
         log.write_bytes(log.read_bytes().replace(section + b"n", section + b"o"))
     steps = start(rig)
     assert served(rig) > before
@@ -414,7 +364,7 @@ def test_a_session_whose_only_image_is_damaged_is_reset_at_once(rig):
     wait_until(only_in_its_image, "a checkpoint")
     other.ask("count")
     bed.process.kill()
-    for log in rig.dir.glob("store/store-0/log-*"):
+    for log in rig.dir.glob("store/**/log-*"):
         log.write_bytes(log.read_bytes().replace(b"no-other-has-this", b"no-other-has-that"))
     bed.start()
     assert expect_reset(victim.socket) == b""
@@ -449,25 +399,6 @@ def test_sessions_of_an_address_that_is_gone_end_after_a_hold_time(rig):
     assert "MESSAGE slow" in steps.output()
 
 
-def test_a_start_for_another_service_forgets_no_held_session(rig):
-    rig.write_config()
-    with rig.config_path.open("a") as config:
-        config.write(f'\n[[service]]\nname = "other"\nport = {PORT + 1}\nuser = "root"\n'
-                     'hold_seconds = 1\n')
-    rig.start_daemon()
-    steps = start(rig)
-    client = Client(rig.connect())
-    client.ask("hello")
-    steps.kill()
-    wrong = start(rig, port=PORT + 1)
-    served(rig, port=PORT + 1)
-    time.sleep(2)  # Twice the other service's hold time.
-    served(rig, port=PORT + 1)
-    wrong.kill()
-    start(rig)
-    assert client.ask("hello")
-
-
 def test_a_record_is_offered_again_if_what_on_records_did_was_lost(rig):
     def echo(mode):
         return rig.spawn(program("holdfast-record-echo"), endpoint(HOST), rig.dir / "store", mode)
@@ -484,19 +415,3 @@ def test_a_record_is_offered_again_if_what_on_records_did_was_lost(rig):
     assert echo("fail").wait() == 3
     echo("take")
     assert [client.hear(), client.hear()] == ["payment", "second"]
-
-
-def test_inherited_steps_survive_a_second_mistake(rig):
-    rig.start_daemon()
-    steps = start(rig, "store", "stall")
-    idle = Client(rig.connect())
-    idle.ask("hello")
-    early = Client(rig.connect())
-    early.ask("hello")
-    copy_store(rig, steps, "old")
-    leave_a_message(rig, early)
-    steps.kill()
-    for store in ("old", "store", "old"):
-        serve_once(rig, store, "stall")
-    real = start(rig)
-    wait_until(lambda: "MESSAGE slow" in real.output(), "the message")

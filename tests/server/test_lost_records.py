@@ -50,7 +50,7 @@ def survives(rig, how):
     gateway.kill()
     daemon.kill()
     rig.start_daemon()
-    rig.start_gateway(workers=1, store="old")
+    rig.start_gateway("--accept-loss", workers=1, store="old")
     expect_reset(terminals[0].socket)
     exchange_all(terminals[1:])
 

@@ -257,8 +257,8 @@ def test_a_release_that_throws_for_everyone_leaves_the_sessions_for_a_rollback(b
 def test_a_release_that_is_plain_by_mistake_leaves_the_sessions_for_a_rollback(bed):
     clients = stored_clients(bed, 3)
     bed.process.kill()
-    bed.start(env={"FLAW": "plain"})
-    assert bed.process.terminate() == 0
+    bed.spawn(env={"FLAW": "plain"})
+    assert bed.process.wait() == 1 and "protected sessions" in bed.process.output()
     bed.start()
     assert [each.ask("count") for each in clients] == ["2"] * 3
 

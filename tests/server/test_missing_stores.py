@@ -1,10 +1,10 @@
 """A directory of serve() that lacks some of the stores that it has had, or has none yet."""
 import re
 import shutil
-import time
 
 import pytest
 from harness import expect_reset, wait_until
+from refusals import accept_loss, expect_refusal
 from terminals import connect_all, copy_store, exchange_all
 from testbed import Bed
 
@@ -37,26 +37,62 @@ def test_the_records_and_sessions_of_a_store_that_a_backup_lacks_are_reported(ri
     shutil.rmtree(rig.dir / "store")
     (rig.dir / "old").rename(rig.dir / "store")
     (rig.dir / "store.hold").unlink()
+    accept_loss(rig.dir / "store")
     bed.start(env=TWO_WORKERS if workers == 2 else {})
     assert sum(map(int, re.findall(r"lacks up to (\d+)", bed.process.output()))) == 40
     wait_until(lambda: delivered(rig).count("") == 40, "the reports")
     assert [expect_reset(each.socket) for each in clients] == [b""] * 40
 
 
+def start_serving(rig, *flags, workers=2, store="store"):
+    gateway = rig.start_gateway(*flags, workers=workers, store=store, wait=False)
+    gateway.wait_for("serving with")
+    return gateway
+
+
+def expect_gateway_refused(rig, *flags, cause="an old copy", workers=2, store="store"):
+    return expect_refusal(rig.dir / store, cause, lambda: rig.start_gateway(
+        *flags, workers=workers, store=store, wait=False))
+
+
 @pytest.mark.parametrize("store", ["store-0", "store-1"])
-def test_a_mislaid_store_is_reported_and_keeps_its_sessions(rig, store):
-    bed = Bed(rig)
-    bed.process.kill()
-    bed.start(env=TWO_WORKERS)
-    clients = pay(bed)
+def test_a_directory_that_lacks_a_store_is_refused_until_that_is_back(rig, store):
+    rig.start_daemon()
+    gateway = start_serving(rig)
+    terminals = connect_all(rig, 30)
+    gateway.kill()
     (rig.dir / "store" / store).rename(rig.dir / "mislaid")
-    bed.start(env=TWO_WORKERS)
-    assert re.search(rf"{store}.*lacks up to [1-9]", bed.process.output())
-    assert bed.process.terminate() == 0
-    shutil.rmtree(rig.dir / "store" / store)
+    for flags, workers in (([], 1), ([], 3), (["--standby"], 2), (["--dry-run"], 2)):
+        assert f"{store} cannot serve" in expect_gateway_refused(rig, *flags, workers=workers)
     (rig.dir / "mislaid").rename(rig.dir / "store" / store)
-    bed.start(env=TWO_WORKERS)
-    assert [each.ask("count") for each in clients] == ["1"] * 40
+    start_serving(rig)
+    exchange_all(terminals)
+
+
+def test_a_store_that_has_been_retired_may_be_deleted(rig):
+    rig.start_daemon()
+    assert start_serving(rig).terminate() == 0
+    gateway = start_serving(rig, workers=1)
+    gateway.wait_for("store 1 is empty")
+    assert gateway.terminate() == 0
+    shutil.rmtree(rig.dir / "store/store-1")
+    for workers in (1, 2, 2):
+        gateway = start_serving(rig, workers=workers)
+        assert f"serving with {workers} of {workers}" in gateway.output()
+        assert gateway.terminate() == 0
+
+
+def test_a_store_can_be_moved_to_a_second_gateway(rig):
+    rig.start_daemon()
+    first = start_serving(rig)
+    terminals = connect_all(rig, 20)
+    assert first.terminate() == 0
+    (rig.dir / "second").mkdir()
+    (rig.dir / "store/store-1").rename(rig.dir / "second/store-0")
+    expect_gateway_refused(rig)
+    start_serving(rig, workers=1, store="second")
+    start_serving(rig, workers=1)
+    exchange_all(terminals)
 
 
 def test_the_records_of_a_store_that_took_a_mislaid_ones_place_are_reported(rig):
@@ -65,11 +101,13 @@ def test_the_records_of_a_store_that_took_a_mislaid_ones_place_are_reported(rig)
     bed.start(env=TWO_WORKERS)
     assert bed.process.terminate() == 0
     (rig.dir / "store/store-1").rename(rig.dir / "mislaid")
+    accept_loss(rig.dir / "store")
     bed.start(env=TWO_WORKERS)
     pay(bed)
     shutil.rmtree(rig.dir / "store/store-1")
     (rig.dir / "mislaid").rename(rig.dir / "store/store-1")
     (rig.dir / "store.hold").unlink()
+    accept_loss(rig.dir / "store")
     bed.start(env=TWO_WORKERS)
     wait_until(lambda: sum(each in ("", "payment") for each in delivered(rig)) == 40,
                "each payment or its report")
@@ -99,32 +137,3 @@ def test_a_refused_gateway_makes_no_store(rig, stores):
     assert refused.wait() != 0 and "may not own" in refused.output()
     assert set(rig.dir.glob("store/**/*")) == before
     assert (rig.dir / "store").exists() == bool(stores)
-
-
-def test_a_store_that_was_mislaid_for_long_closes_its_sessions(rig):
-    def closed():
-        return [each for each in delivered(rig) if each.startswith("closed")]
-
-    bed = Bed(rig, hold_seconds=3)
-    bed.process.kill()
-    bed.start(env=TWO_WORKERS)
-    clients = [bed.client() for _ in range(30)]
-    assert [each.ask("count") for each in clients] == ["1"] * 30
-    bed.process.kill()
-    (rig.dir / "store/store-1").rename(rig.dir / "mislaid")
-    rig.cli("reset", "--service", "gateway")
-    bed.start(env=TWO_WORKERS)
-    others = [bed.client() for _ in range(30)]
-    assert [each.ask("count") for each in others] == ["1"] * 30
-    bed.process.kill()
-    bed.start(env=TWO_WORKERS)
-    time.sleep(3.5)  # Over a hold time of serving, and then a batch.
-    later = [bed.client() for _ in range(30)]
-    assert [each.ask("count") for each in later] == ["1"] * 30
-    assert bed.process.terminate() == 0
-    before = len(closed())
-    shutil.rmtree(rig.dir / "store")
-    (rig.dir / "store").mkdir()
-    (rig.dir / "mislaid").rename(rig.dir / "store/store-0")
-    bed.start()
-    wait_until(lambda: len(closed()) > before, "the mislaid store's on_close")

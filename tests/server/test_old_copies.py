@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import expect_reset, wait_until
+from refusals import accept_loss
 from terminals import copy_store, wait_acknowledged
 from testbed import UPSTREAM, Bed, Client, listen_upstream
 
@@ -18,6 +19,7 @@ def restore(bed, name):
     bed.process.kill()
     shutil.rmtree(bed.rig.dir / "store")
     shutil.copytree(bed.rig.dir / name, bed.rig.dir / "store")
+    accept_loss(bed.rig.dir / "store")
 
 
 @pytest.mark.parametrize("table", ["intact", "lost"])

@@ -189,4 +189,6 @@ def test_dry_run_sees_that_a_store_is_old(rig, serving, alive):
     exchange_all(terminals[:3])
     if not alive:
         gateway.kill()
+    assert rig.start_gateway("--dry-run", store="old", wait=False).wait() == 1
+    (rig.dir / "old/accept-loss").touch()
     assert "7 of 10 sessions" in dry_run(rig, store="old")

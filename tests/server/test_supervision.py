@@ -89,7 +89,8 @@ def test_a_successor_that_could_not_resume_the_sessions_ends(rig, role, flaw):
                           endpoint(HOST, 7001 if flaw == "service" else PORT),
                           *["--plain"] * (flaw == "plain"))
     assert successor.wait() != 0
-    assert f"could not resume {6 if flaw == 'files' else 70} of the 70" in successor.output()
+    assert {"files": "could not resume 6 of the 70", "service": "another service",
+            "plain": "protected sessions"}[flaw] in successor.output()
     exchange_all(terminals)
 
 
@@ -100,7 +101,7 @@ def test_a_standby_on_steps_that_could_not_resume_the_sessions_ends(rig, daemon)
     wait_acknowledged(terminal)
     standby = start_steps(rig, if_taken="STAND_BY", upstreams=[], plain=True)
     assert standby.wait() != 0
-    assert "could not resume 1 of the 1" in standby.output()
+    assert "protected sessions" in standby.output()
 
 
 def test_steps_tell_systemd_when_they_serve_and_when_they_stand_by(rig, daemon):

@@ -2,7 +2,6 @@
 import json
 import shutil
 import sys
-import time
 
 import pytest
 from harness import HOST, wait_until
@@ -10,6 +9,7 @@ from harness.network import endpoint
 from python_programs import PYTHON
 from terminals import connect_all, copy_store, exchange_all, wait_acknowledged
 from test_lineage import leave_a_message, start
+from test_missing_stores import expect_gateway_refused
 
 HANDLER = """
 import holdfast, sys
@@ -76,18 +76,19 @@ def test_an_old_copy_serves_with_take_over_once_the_other_has_stopped(rig):
     copy_store(rig, gateway, "old")
     busy.exchange()
     gateway.kill()
-    rig.start_gateway("--take-over", workers=2, store="old")
+    expect_gateway_refused(rig, "--take-over", store="old")
+    rig.start_gateway("--take-over", "--accept-loss", workers=2, store="old")
     exchange_all(idle)
 
 
-@pytest.mark.parametrize("flags", [[], ["--standby"]], ids=["start", "standby"])
+@pytest.mark.parametrize("flags", [[], ["--standby"], ["--accept-loss"]], ids=str)
 def test_a_copy_with_more_workers_does_not_stay_beside_the_running_gateway(rig, flags):
     rig.start_daemon()
     gateway = rig.start_gateway(workers=1)
     terminals = connect_all(rig, 5)
     copy_store(rig, gateway, "old")
-    wrong = rig.start_gateway(*flags, workers=2, store="old", wait=False)
-    assert wrong.wait() == 1 and "serving with" not in wrong.output()
+    for _ in range(2):
+        expect_gateway_refused(rig, *flags, cause="is being served", store="old")
     exchange_all(terminals)
 
 
@@ -119,12 +120,13 @@ def test_a_gateway_serves_its_other_stores_while_a_copy_of_one_is_served_elsewhe
     exchange_all(terminals)
 
 
-def test_a_takeover_on_a_copy_that_lacks_a_store_does_not_stay(rig):
+@pytest.mark.parametrize("flags", [[], ["--accept-loss"]], ids=str)
+def test_a_takeover_on_a_copy_that_lacks_a_store_takes_nothing(rig, flags):
     rig.start_daemon()
     gateway = start_two_workers(rig)
-    connect_all(rig, 20)
-    time.sleep(2)  # So that the copy has each store's last change.
-    copy_store(rig, gateway, "old")
-    shutil.rmtree(rig.dir / "old/store-1")
-    wrong = rig.start_gateway("--take-over", workers=2, store="old", wait=False)
-    assert wrong.wait() == 1
+    terminals = connect_all(rig, 20)
+    gateway.freeze()  # So that the copy has its store's last change.
+    shutil.copytree(rig.dir / "store", rig.dir / "old", ignore=shutil.ignore_patterns("store-1"))
+    expect_gateway_refused(rig, "--take-over", *flags, store="old")
+    gateway.thaw()
+    exchange_all(terminals)

@@ -91,7 +91,7 @@ def test_a_plain_server_dials_an_upstream_that_was_protected(rig, daemon):
     server = start_steps(rig)
     accept_in_order(listener, 1)
     server.kill()
-    start_steps(rig, plain=True)
+    start_steps(rig, plain=True, accept_loss=True)
     accept_in_order(listener, 1)
 
 

@@ -198,12 +198,11 @@ std::uint64_t StoreMarks::get(Mark /*kind*/) const {
   return observed_ == 0 ? owner_.store_mark() : 0;
 }
 void StoreMarks::set(Mark /*kind*/, std::uint64_t /*value*/) const {}
-std::uint64_t StoreMarks::made_at(const Ticket& /*ticket*/) { return 0; }
+bool StoreMarks::is_served() const { return false; }
 std::uint64_t StoreMarks::file_id() const { return 0; }
 std::chrono::seconds StoreMarks::hold_time() const { return {}; }
-std::chrono::seconds StoreMarks::longest_hold(const Ticket& /*ticket*/) const { return {}; }
-bool StoreMarks::is_unclaimed(const ResumeRequest& /*request*/) const { return false; }
-void StoreMarks::claim_end(std::uint64_t /*id*/) const {}
+std::vector<Address> StoreMarks::places() const { return {}; }
+bool StoreMarks::issued(const Ticket& /*ticket*/) const { return false; }
 std::size_t StoreMarks::reset_missing(
     const std::function<bool(std::uint64_t)>& /*is_stored*/) const {
   return 0;

@@ -12,6 +12,7 @@ public record Status(int code) {
   public static final Status STORE_TAKEN = new Status(6);
   public static final Status STANDING_BY = new Status(7);
   public static final Status FENCED = new Status(8);
+  public static final Status STORE_REFUSED = new Status(22);
   public static final Status FINISHED = new Status(64);
   public static final Status RESET_BY_PEER = new Status(66);
   public static final Status ABORTED = new Status(67);

@@ -102,6 +102,8 @@ void OwnerService::handle(const control::Message& message) {
     case Kind::take_over:
       require_still_waiting(*client_);
       return owners_.take_over(*client_, static_cast<control::Force>(message.value));
+    case Kind::is_free:
+      return owners_.require_free(*client_, control::read_first<u64>(message.body).value_or(0));
     case Kind::release:
       return owners_.release(*client_);
     default:

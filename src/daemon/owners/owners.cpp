@@ -366,6 +366,14 @@ void Owners::take_over(const Client& client, control::Force force) {
   activate(owner);
 }
 
+void Owners::require_free(const Client& client, u64 store_id) {
+  const std::lock_guard lock(mutex_);
+  const Owner& owner = owner_of(client);
+  if (const Owner* rival = live_rival({owner.cookie, store_id, owner.service})) {
+    throw Refusal(Errc::store_taken, "process {} has store {:016x}", rival->pid, store_id);
+  }
+}
+
 void Owners::release(const Client& client) {
   const std::lock_guard lock(mutex_);
   Owner& owner = owner_of(client);

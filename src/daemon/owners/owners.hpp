@@ -31,6 +31,8 @@ class Owners {
   void join(const std::shared_ptr<Client>& client, const control::Hello& hello, u64 cookie);
   void disconnected(const Client& client);
   void take_over(const Client& client, control::Force force);
+  // Refuses if another owner has that store of the client's service.
+  void require_free(const Client& client, u64 store_id);
   void release(const Client& client);
   // Gives the listeners of owners that have died or been fenced, which would share the port's new
   // connections with it for as long as their descriptors last.

@@ -1,0 +1,180 @@
+#include "server/examiner.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "server/row_table.hpp"
+#include "server/store_layout.hpp"
+#include "server/tenure.hpp"
+#include "store/copies.hpp"
+#include "store/directory.hpp"
+#include "store/disk_reader.hpp"
+
+namespace holdfast::server {
+namespace {
+
+constexpr std::uint64_t kMostWaiting = (std::uint64_t{1} << 30) - 1;
+
+// Its text is whole sentences, to which std::system_error would add the code's.
+class Refusal final : public std::system_error {
+ public:
+  explicit Refusal(const std::string& text) : std::system_error(Errc::store_refused), text_(text) {}
+  [[nodiscard]] const char* what() const noexcept override { return text_.what(); }
+
+ private:
+  std::runtime_error text_;  // A string that is copied without throwing.
+};
+
+recovery::Witness witness_of(const StoreMarks& marks, const ServerOptions& options,
+                             std::uint64_t store_id) {
+  recovery::Witness witness{.records_file = marks.file_id(),
+                            .mark = marks.get(Mark::change),
+                            .sequence = marks.get(Mark::application),
+                            .forked = BacklogMark::of(marks.get(Mark::backlog)).forked};
+  witness.retired = marks.get(Mark::opening) == retirement_mark(witness.mark);
+  for (const Address& place : marks.places()) {
+    witness.places.push_back(std::uint64_t{store::checksum(place.to_string())} + 1);
+  }
+  for (const HighWater& each : options.high_water) {
+    if (each.store != store_id) continue;
+    witness.high_water = std::max(witness.high_water.value_or(0), each.position);
+  }
+  return witness;
+}
+
+// All but the counts of its sessions.
+recovery::Copy copy_of(const store::Recovered& found) {
+  const std::string key = stored_key(KeySpace::lineage);
+  const auto row = std::ranges::find_if(found.sessions, [&](const store::SavedSession& each) {
+    return each.has(store::kRow) && stored_key_of(each) == key;
+  });
+  std::string bytes(row != found.sessions.end() ? row->state.view() : "");
+  auto last = store::load<recovery::Opening>(bytes.append(sizeof(recovery::Opening), '\0'));
+  // A store with no base that release 0.3.0 has served since its plain openings has only the bare
+  // sequence number again.
+  const bool was_plain = found.last && (found.last->header.flags & store::kServedPlain) != 0;
+  if (last.start == 0 && !was_plain) last.base = last.frozen = 0;
+  return {.last = last,
+          .sequence = found.last ? found.last->header.sequence : 0,
+          .damaged = found.is_damaged(),
+          .births = {found.births, found.twin_births}};
+}
+
+std::optional<store::BatchHeader> header_at(const UniqueFd& log, std::uint64_t offset) {
+  std::string bytes;
+  if (log) store::try_to_read(log.get(), {offset, offset + sizeof(store::BatchHeader)}, bytes);
+  return store::parse_header(bytes);
+}
+
+// Of the batches that follow one another from the head of the newer log. Zeros if there are none.
+store::BatchHeader last_header(const std::filesystem::path& directory) {
+  store::BatchHeader last;
+  UniqueFd newer;
+  for (const unsigned log : {0, 1}) {
+    UniqueFd file = store::open_if_present(AT_FDCWD, directory / store::kFileNames[log]);
+    if (const auto first = header_at(file, 0); first && first->sequence > last.sequence) {
+      last = *first;
+      newer = std::move(file);
+    }
+  }
+  for (std::uint64_t offset = last.length();; offset += last.length()) {
+    const auto next = header_at(newer, offset);
+    if (!next || next->sequence != last.sequence + 1) return last;
+    last = *next;
+  }
+}
+
+// A running writer can make a sound store look damaged to a reader, but not time after time.
+store::Recovered read_settled(const ServerOptions& options, std::uint64_t store_id,
+                              const Examiner& examiner) {
+  constexpr int kAttempts = 5;
+  const store::Gate gate{.refutes = [&](const auto& found) { return examiner.refutes(found); }};
+  for (int attempt = 1;; ++attempt) {
+    store::Recovered found = store::read_best(places_of(options), store_id, keys_of(options), gate);
+    if (!found.is_damaged() || attempt == kAttempts) return found;
+  }
+}
+
+}  // namespace
+
+BacklogMark BacklogMark::of(std::uint64_t word) {
+  return {static_cast<std::uint32_t>(word), word >> 32 & kMostWaiting, (word >> 62 & 1) != 0};
+}
+
+std::uint64_t BacklogMark::word() const {
+  return std::uint64_t{forked ? 3U : 2U} << 62 | std::min(waiting, kMostWaiting) << 32 | end;
+}
+
+// It is far below any Mark::change, and so is evicted before those are.
+std::uint64_t opening_mark(std::uint64_t opening, std::uint64_t base) {
+  return std::uint64_t{store::checksum(store::bytes_of(std::array{opening, base}))} + 1;
+}
+
+std::uint64_t retirement_mark(std::uint64_t mark) { return opening_mark(0, mark); }
+
+Examiner::Examiner(const ServerOptions& options, Owner& owner, std::uint64_t store_id)
+    : marks_(owner, store_id), admission_(witness_of(marks_, options, store_id), options.plain) {}
+
+recovery::Copy Examiner::describe(const store::Recovered& found) const {
+  recovery::Copy copy = copy_of(found);
+  if (!admission_.needs_sessions(copy)) return copy;
+  for (const store::SavedSession& session : found.sessions) {
+    if (session.has(store::kRow)) continue;
+    try {
+      const Ticket ticket = Ticket::parse(session.origin.ticket);
+      if (ticket.is_protected())
+        ++(marks_.issued(ticket) ? copy.own_sessions : copy.foreign_sessions);
+    } catch (const std::system_error&) {
+      continue;  // No server resumes a session whose ticket is damaged.
+    }
+  }
+  return copy;
+}
+
+bool Examiner::refutes(const store::Recovered& found) const {
+  return admission_.refutes(copy_of(found));
+}
+
+bool Examiner::ends_at_marks(const std::filesystem::path& directory) const {
+  const recovery::Witness& witness = admission_.witness();
+  if (witness.high_water > witness.mark) return false;
+  const store::BatchHeader last = last_header(directory);
+  if (witness.records_file == 0) return (last.flags & store::kServedPlain) != 0;
+  return last.sequence >= witness.sequence &&
+         marks_.get(Mark::opening) ==
+             opening_mark(last.opening ^ witness.records_file, witness.mark - witness.sequence);
+}
+
+std::optional<Owner> former_owner(const ServerOptions& options, const recovery::Copy& copy,
+                                  std::uint64_t store_id, bool observer) try {
+  const bool was_plain = copy.sequence == 0 || copy.last.frozen != 0;
+  if (!options.plain || (was_plain && copy.foreign_sessions == 0)) return std::nullopt;
+  OwnerOptions former = owner_options(options, store_id, IfTaken::refuse);
+  former.plain = false;
+  former.observer = observer;
+  return Owner(former);
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+Survey::Survey(const ServerOptions& options, Owner& observer, std::uint64_t store_id) {
+  const auto judge_by = [&](Owner& owner) {
+    const Examiner examiner(options, owner, store_id);
+    found = read_settled(options, store_id, examiner);
+    const recovery::Copy copy = examiner.describe(found);
+    verdict = examiner.admission().verdict(copy);
+    return copy;
+  };
+  if (auto former = former_owner(options, judge_by(observer), store_id, true)) judge_by(*former);
+}
+
+void refuse(const std::filesystem::path& store, recovery::Verdict verdict, std::string_view step) {
+  throw Refusal(
+      fmt::format("{} cannot serve, because {}. Nothing was changed, and its sessions stay held "
+                  "until their hold ends. Start with the right store and options. Or, to accept "
+                  "the loss for good, {}",
+                  store.string(), recovery::describe(verdict), step));
+}
+
+}  // namespace holdfast::server

@@ -1,0 +1,128 @@
+#include "server/preflight.hpp"
+
+#include <malloc.h>
+
+#include <algorithm>
+#include <future>
+#include <thread>
+
+#include "recovery/start.hpp"
+#include "server/examiner.hpp"
+#include "server/store_family.hpp"
+#include "server/store_layout.hpp"
+#include "server/tenure.hpp"
+#include "store/copies.hpp"
+
+namespace holdfast::server {
+namespace {
+
+using recovery::Start;
+using recovery::Verdict;
+
+std::filesystem::path acceptance_file(const ServerOptions& options) {
+  return options.directory / "accept-loss";
+}
+
+// A store's worker judges it again before it writes. So one that has a holder, or cannot be read,
+// is left to its worker, and does not keep the others from serving.
+recovery::Candidate examine(const KnownStore& store, Owner& observer) {
+  const std::filesystem::path& directory = store.options.directory;
+  // In this order, since a server of this directory has its lease for as long as it has the store.
+  const bool served = StoreMarks(observer, store.id).is_served();
+  recovery::Candidate candidate{.present = store.present};
+  try {
+    if (is_held(directory)) return candidate;
+    candidate.served_elsewhere = served;
+    if (Examiner(store.options, observer, store.id).ends_at_marks(directory)) return candidate;
+    candidate.verdict = Survey(store.options, observer, store.id).verdict;
+    malloc_trim(0);  // Workers would inherit all that was read.
+  } catch (const std::runtime_error&) {
+    return candidate;
+  }
+  return candidate;
+}
+
+std::vector<recovery::Candidate> examine_all(std::span<const KnownStore> stores, Owner& observer) {
+  std::vector<std::future<recovery::Candidate>> examinations;
+  for (const KnownStore& store : stores) {
+    examinations.push_back(
+        std::async(std::launch::async, [&store, &observer] { return examine(store, observer); }));
+  }
+  std::vector<recovery::Candidate> candidates;
+  candidates.reserve(stores.size());
+  for (auto& each : examinations) candidates.push_back(each.get());
+  return candidates;
+}
+
+Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
+  // Unlike a mere observer, it has the filter hold the sessions while it waits for the daemon.
+  OwnerOptions waiting = owner_options(options, random_id(), IfTaken::stand_by);
+  waiting.passive = true;
+  Owner observer(waiting);
+  const std::vector<KnownStore> stores = known_stores(options, of_serve, observer);
+  const std::vector<recovery::Candidate> candidates = examine_all(stores, observer);
+  const bool takes_over = options.if_taken == IfTaken::take_over;
+  const Start start = recovery::judge_start(candidates, takes_over);
+  if (start == Start::served_elsewhere) {
+    throw std::system_error(Errc::store_taken,
+                            takes_over ? kOldCopyTakesNothing : kServedElsewhere);
+  }
+  const bool accepts = operator_accepts_loss(options);
+  for (std::size_t i = 0; i < stores.size() && start == Start::loses_data && !accepts; ++i) {
+    if (candidates[i].verdict == Verdict::admitted || candidates[i].served_elsewhere) continue;
+    refuse(stores[i].options.directory, candidates[i].verdict,
+           fmt::format("start once with accept_loss (--accept-loss), or after `touch {}`",
+                       acceptance_file(options).string()));
+  }
+  if (accepts) remove(acceptance_file(options));
+  if (options.accept_loss && start == Start::admitted) {
+    log("warning: accept_loss (--accept-loss) is set, and no store needs it. Take it out, or a "
+        "later start on a wrong store will lose data instead of being refused");
+  }
+  Clearance clearance{.accepts_loss = accepts};
+  for (std::size_t i = 0; i < stores.size(); ++i) {
+    if (!stores[i].present && !candidates[i].served_elsewhere)
+      clearance.missing.insert(stores[i].number);
+  }
+  return clearance;
+}
+
+bool has_any_history(const ServerOptions& options, bool of_serve) {
+  return of_serve ? !check_stores(options, false).empty() : has_history(options.directory);
+}
+
+}  // namespace
+
+std::vector<KnownStore> known_stores(const ServerOptions& options, bool of_serve, Owner& observer) {
+  std::vector<KnownStore> stores;
+  if (of_serve) {
+    const StoreFamily family(options);
+    for (const auto& [number, id] : family.ids()) {
+      stores.push_back({options_of_store(options, number), id, true, number});
+    }
+    for (const unsigned number : family.missing(options, observer)) {
+      stores.push_back({options_of_store(options, number), family.id_of(number), false, number});
+    }
+  } else if (const auto id = store::read_store_id(places_of(options), keys_of(options))) {
+    stores.push_back({options, *id});
+  }
+  return stores;
+}
+
+bool is_held(const std::filesystem::path& directory) {
+  return exists(directory / "lease") && store::Lease::Watch(directory).is_held();
+}
+
+bool operator_accepts_loss(const ServerOptions& options) {
+  return options.accept_loss || exists(acceptance_file(options));
+}
+
+Clearance preflight(const ServerOptions& options, bool of_serve, const Log& log,
+                    const std::function<bool()>& stopped) {
+  Clearance clearance;
+  outwait_daemon_and_rival(log, has_any_history(options, of_serve), stopped,
+                           [&] { clearance = judge(options, of_serve, log); });
+  return clearance;
+}
+
+}  // namespace holdfast::server

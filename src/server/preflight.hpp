@@ -1,0 +1,41 @@
+// Judges all of a directory's stores before any of them is locked, owned or written to.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "holdfast/server.hpp"
+#include "server/log.hpp"
+
+namespace holdfast::server {
+
+// A store that a start would open. It may have gone from the directory.
+struct KnownStore {
+  ServerOptions options;
+  std::uint64_t id = 0;
+  bool present = true;
+  unsigned number = 0;
+};
+
+// Those of a single Server's directory, or of serve()'s.
+std::vector<KnownStore> known_stores(const ServerOptions& options, bool of_serve, Owner& observer);
+
+// Whether a process has that directory's lease. It creates nothing.
+bool is_held(const std::filesystem::path& directory);
+
+// By the option, or by a file in the directory, which serves any program and only one start.
+bool operator_accepts_loss(const ServerOptions& options);
+
+struct Clearance {
+  bool accepts_loss = false;
+  std::set<unsigned> missing;  // The numbers of the stores that are to be made again.
+};
+
+// Throws Errc::store_refused or Errc::store_taken, with nothing changed. A directory that has a
+// store outwaits a daemon that is away, until `stopped`.
+Clearance preflight(const ServerOptions& options, bool of_serve, const Log& log,
+                    const std::function<bool()>& stopped);
+
+}  // namespace holdfast::server
