@@ -39,6 +39,7 @@ def test_a_stale_stores_last_record_is_damaged_and_keeps_its_bytes(host):
     server.kill()
     shutil.rmtree(store)
     shutil.copytree(backup, store)
+    (store / "accept-loss").touch()
     server = host.spawn(sys.executable, "-c", SERVER, store, backup)
     expect_reset(peer)
     wait_until(lambda: "record 0 None b'first'" in server.output())
