@@ -20,12 +20,20 @@ namespace {
 std::recursive_mutex mutex;
 std::function<void()> change_hook;
 std::filesystem::path limited;
+std::filesystem::path faulty;
 std::uint64_t capacity = 0;
 
 std::vector<std::string> noted_calls;
 
-std::string name_of(int fd) {
-  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd)).filename();
+std::filesystem::path path_of(int fd) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd));
+}
+
+std::string name_of(int fd) { return path_of(fd).filename(); }
+
+bool is_spared(int fd) {
+  const std::scoped_lock guard(mutex);
+  return !faulty.empty() && path_of(fd) != faulty && path_of(fd).parent_path() != faulty;
 }
 
 void note(const std::string& call, const std::string& file) {
@@ -34,7 +42,8 @@ void note(const std::string& call, const std::string& file) {
 }
 
 // False if there is no hook.
-bool step() {
+bool step(int fd) {
+  if (is_spared(fd)) return false;
   if (const std::latch* const stall = disk.stall) stall->wait();
   const std::scoped_lock guard(mutex);
   const std::function<void()> hook = change_hook;
@@ -66,6 +75,7 @@ void Disk::reset() {
   if (unreadable) unreadable.reset();
   limit({}, 0);
   before_each_change({});
+  confine_faults_to({});
   const std::scoped_lock guard(mutex);
   noted_calls.clear();
 }
@@ -79,6 +89,11 @@ void Disk::limit(const std::filesystem::path& directory, std::uint64_t bytes) {
   const std::scoped_lock guard(mutex);
   limited = directory;
   capacity = bytes;
+}
+
+void Disk::confine_faults_to(const std::filesystem::path& directory) {
+  const std::scoped_lock guard(mutex);
+  faulty = weakly_canonical(directory);
 }
 
 void Disk::before_each_change(std::function<void()> hook) {
@@ -104,7 +119,7 @@ WRAP(ssize_t, pread, int fd, void* bytes, size_t length, off_t offset) {
 WRAP(ssize_t, pwrite, int fd, const void* bytes, size_t length, off_t offset) {
   length = room_for(fd, length, offset);
   if (length == 0) return fail_with(ENOSPC);
-  if (step() && real_pwrite(fd, bytes, length / 2, offset) >= 0) step();
+  if (step(fd) && real_pwrite(fd, bytes, length / 2, offset) >= 0) step(fd);
   disk.written += length;
   return real_pwrite(fd, bytes, length, offset);
 }
@@ -115,22 +130,22 @@ WRAP(ssize_t, pwritev, int fd, const iovec* parts, int count, off_t offset) {
   for (int i = 0; i < count; ++i) {
     if (parts[i].iov_len > 0) bytes.append(static_cast<char*>(parts[i].iov_base), parts[i].iov_len);
   }
-  const int error = disk.write_error;
+  const int error = is_spared(fd) ? 0 : disk.write_error.load();
   const ssize_t written = test_pwrite(fd, bytes.data(), error == 0 ? bytes.size() : 130, offset);
   return error == 0 || error == Disk::kShortWrite ? written : fail_with(error);
 }
 
 // No test loses the page cache, so a real sync would only take time.
 WRAP(int, fdatasync, int fd) {
-  step();
+  step(fd);
   note("sync", name_of(fd));
   ++disk.syncs;
-  const int error = disk.sync_error;
+  const int error = is_spared(fd) ? 0 : disk.sync_error.load();
   return error == 0 ? 0 : fail_with(error);
 }
 
 WRAP(int, fsync, int fd) {
-  step();
+  step(fd);
   note("sync", name_of(fd));
   return 0;
 }
@@ -146,17 +161,17 @@ WRAP(unsigned, crc32_iscsi, unsigned char* bytes, int length, unsigned so_far) {
 }
 
 WRAP(int, ftruncate, int fd, off_t length) {
-  step();
+  step(fd);
   return real_ftruncate(fd, length);
 }
 
 WRAP(int, renameat, int from_directory, const char* from, int to_directory, const char* to) {
-  step();
+  step(from_directory);
   return real_renameat(from_directory, from, to_directory, to);
 }
 
 WRAP(int, unlinkat, int directory, const char* name, int flags) {
-  step();
+  step(directory);
   return real_unlinkat(directory, name, flags);
 }
 

@@ -21,6 +21,8 @@ struct Disk {
   void reset();
   // The files of `directory` may hold this many bytes in all.
   void limit(const std::filesystem::path& directory, std::uint64_t bytes);
+  // The errors, the stall and the hook then concern only the files of that directory.
+  void confine_faults_to(const std::filesystem::path& directory);
   // Called ahead of each write, sync, rename, removal and truncation, and halfway through a write.
   void before_each_change(std::function<void()> hook);
 

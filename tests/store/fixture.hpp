@@ -158,33 +158,40 @@ class StoreTest : public testing::Test {
     set_file(name, bytes);
   }
 
-  [[nodiscard]] std::vector<std::string> files() const {
-    return list_directory(open_directory(path).get());
+  static std::vector<std::string> files(const std::filesystem::path& directory) {
+    if (!exists(directory)) return {};
+    return list_directory(open_directory(directory).get());
   }
+  [[nodiscard]] std::vector<std::string> files() const { return files(path); }
 
-  [[nodiscard]] Files all_files() const {
+  static Files all_files(const std::filesystem::path& directory) {
     Files result;
-    for (const std::string& name : files()) result[name] = file(name);
+    for (const std::string& name : files(directory)) {
+      if (!is_directory(directory / name)) result[name] = read_file(AT_FDCWD, directory / name);
+    }
     return result;
   }
+  [[nodiscard]] Files all_files() const { return all_files(path); }
 
-  void restore(const Files& copy) {
+  void restore(const Files& copy, const std::filesystem::path& directory) {
     close();
-    std::filesystem::remove_all(path);
-    make_directory(path);
-    for (const auto& [name, bytes] : copy) set_file(name, bytes);
+    std::filesystem::remove_all(directory);
+    make_directory(directory);
+    for (const auto& [name, bytes] : copy) set_file(directory / name, bytes);
   }
+  void restore(const Files& copy) { restore(copy, path); }
 
-  [[nodiscard]] bool on_disk(std::string_view text) const {
+  static bool on_disk(std::string_view text, const std::filesystem::path& directory) {
     // A file may be renamed between the listing and its reading, so the listing must hold still.
     for (;;) {
-      const std::vector<std::string> names = files();
+      const std::vector<std::string> names = files(directory);
       for (const std::string& name : names) {
-        if (file(name).find(text) != std::string::npos) return true;
+        if (read_file(AT_FDCWD, directory / name).find(text) != std::string::npos) return true;
       }
-      if (names == files()) return false;
+      if (names == files(directory)) return false;
     }
   }
+  [[nodiscard]] bool on_disk(std::string_view text) const { return on_disk(text, path); }
 
   // For what the thread that writes does by the real clock.
   static bool eventually(const std::function<bool()>& condition) {
