@@ -73,6 +73,7 @@ independent tests by models that had not written the code. The scripts that they
 | Entry | Decision |
 |---|---|
 | [Our own log, or RocksDB](store.md) | The store is a purpose-built log. |
+| [A mirror](store-mirror.md) | Every byte has a second copy, and both are judged before either is written. |
 | [Erasure](store-erasure.md) | Dead data is overwritten in place, and idle data is not rewritten. |
 | [Naming records](store-records.md) | Each opening of a store draws a random id, so no record's name is reused. |
 | [Admitting a store](admission.md) | A store that may be wrong is refused before anything is written, and only an operator accepts the loss. |

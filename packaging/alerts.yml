@@ -43,6 +43,15 @@ groups:
             Start the gateway. If it is running, it is in plain mode or cannot reach the daemon,
             and its log says why.
 
+      - alert: HoldfastStoreCopyFailed
+        expr: holdfast_failed_store_copies > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A store of {{ $labels.service }} on {{ $labels.instance }} has only one copy left.
+          action: |
+            The gateway's log names the directory that has failed, and the error. Mend or replace its
+            disk, and restart the gateway, which makes the copy again and loses no session.
+
       - alert: HoldfastSessionsUnprotected
         expr: >
           holdfast_sessions{state="unprotected"} > 0

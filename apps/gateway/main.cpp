@@ -39,6 +39,10 @@ int main(int argc, char** argv) try {
   CLI::App app("Holdfast's reference gateway. Resumes whatever it finds under DIR.");
   app.add_option("--listen", listen, "Address to serve")->required()->type_name("ADDR:PORT");
   app.add_option("--dir", directory, "Where everything is kept")->required()->type_name("DIR");
+  auto* mirror =
+      app.add_option("--mirror", options.mirror, "Keep the second copy here, and not inside DIR")
+          ->type_name("DIR2");
+  app.add_flag("--no-mirror", options.no_mirror, "Keep no second copy")->excludes(mirror);
   app.add_option("--workers", workers, "Worker processes")->capture_default_str();
   app.add_option("--state-bytes", state_bytes, "Each session's state, of which a request changes 8")
       ->capture_default_str()
@@ -79,6 +83,7 @@ int main(int argc, char** argv) try {
 
   options.listen = holdfast::Address::parse(listen);
   options.directory = directory;
+  if (*mirror && options.mirror.empty()) throw std::invalid_argument("--mirror needs a directory");
   if (*key) options.store_key = holdfast::Key::read(store_key);
   for (const std::string& file : old_store_keys) {
     options.old_store_keys.push_back(holdfast::Key::read(file));

@@ -106,7 +106,8 @@ enum holdfast_text_option {
   HOLDFAST_OPTION_STORE_KEY,       /* The name of a key file, which is read at once. */
   HOLDFAST_OPTION_OLD_STORE_KEY,   /* The same. Adds one. */
   HOLDFAST_OPTION_UPSTREAM_SOURCE, /* The address, with port 0, that upstreams are dialled from. */
-  HOLDFAST_OPTION_ALSO_LISTEN      /* Adds one. */
+  HOLDFAST_OPTION_ALSO_LISTEN,     /* Adds one. */
+  HOLDFAST_OPTION_MIRROR           /* A directory for the store's second copy. */
 };
 
 enum holdfast_number_option {
@@ -127,6 +128,7 @@ enum holdfast_number_option {
   HOLDFAST_OPTION_HALF_CLOSE,
   HOLDFAST_OPTION_ENCRYPT_CLEAR_STORE = 56, /* For a server, in the start with its first key. */
   HOLDFAST_OPTION_ACCEPT_LOSS = 57,         /* For a server, in one start on a refused store. */
+  HOLDFAST_OPTION_NO_MIRROR = 58,           /* For a server whose volume is mirrored already. */
   HOLDFAST_OPTION_TLS_HANDSHAKE_MS = 64,    /* For a server. */
   HOLDFAST_OPTION_WITHOUT_VERSIONS = 96     /* For an owner. */
 };

@@ -144,6 +144,14 @@ struct ServerOptions {
   // one with protected sessions under `plain`. That is final. It never applies to a worker's
   // restart, nor beside a running server, and each start that does not need it logs a warning.
   bool accept_loss = false;
+
+  // A store keeps a second copy of everything, and each repairs the other. Unless this names a
+  // directory for it, that is inside the store's own, where it undoes damage. Elsewhere, and best
+  // on another disk, it also undoes a restore, a deletion and the loss of a disk.
+  std::filesystem::path mirror;
+  // Halves the writes and the room, but a damaged block then loses data. Set it only on a volume
+  // that is mirrored and checksummed already. See journal/store-mirror.md.
+  bool no_mirror = false;
   // What the back end has kept of Server::high_water(). A store that is behind it is refused, and
   // one that reaches it marks no repeats after a reboot. Those of other stores are ignored.
   std::vector<HighWater> high_water;

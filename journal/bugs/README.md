@@ -77,8 +77,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [G11](G11-many-interfaces-outlast-the-watchdog.md). A resize on a host with 400 interfaces outlasted the watchdog
 - [J8](J8-exception-commits.md). A step that threw was committed half done
 - [K2](K2-restore-undetected.md). A restored store goes undetected after a reboot, or as a longer fork
-- [K3](K3-records-lost-in-a-restore.md). Answered records are lost when an older copy is put back
-- [K10](K10-dropped-messages.md). Acknowledged messages were dropped after twelve deaths, a gap or a stale verdict
 - [K11](K11-aggregator.md). What a Netty handler keeps between messages was lost in a crash
 - [K17](K17-card-data-stays-readable.md). Card data stays readable
 - [K21](K21-lwip-aborts-after-table-loss.md). lwIP with assertions aborts after a table loss
@@ -235,6 +233,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [J14](J14-replay-closes.md). A `close()` in the replayed `channelActive` was not dropped
 - [J15](J15-reread-after-race.md). A step that lost a race was read again through an empty aggregator
 - [K1](K1-restored-store-pays-twice.md). A restored store delivers unconfirmed records unmarked
+- [K3](K3-records-lost-in-a-restore.md). Answered records are lost when an older copy is put back
+- [K10](K10-dropped-messages.md). Acknowledged messages were dropped after twelve deaths, a gap or a stale verdict
 - [K4](K4-confirmed-separately.md). Streams that were confirmed in separate calls could forward a message twice
 - [K5](K5-resumed-before-judged.md). A session that was resumed before the other rows were judged could forward a message twice
 - [K6](K6-stray-write.md). A stray write to a stream's descriptor gave the peer wrong bytes

@@ -325,6 +325,7 @@ class Option(enum.IntEnum):
     OLD_STORE_KEY = 7
     UPSTREAM_SOURCE = 8
     ALSO_LISTEN = 9
+    MIRROR = 10
     PORT = 32
     IF_TAKEN = 33
     PLAIN = 34
@@ -339,6 +340,7 @@ class Option(enum.IntEnum):
     HALF_CLOSE = 43
     ENCRYPT_CLEAR_STORE = 56
     ACCEPT_LOSS = 57
+    NO_MIRROR = 58
     TLS_HANDSHAKE_MS = 64
     WITHOUT_VERSIONS = 96
 

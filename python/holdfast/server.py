@@ -72,6 +72,8 @@ class Handler:
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class ServerOptions:
     directory: str | os.PathLike[str]
+    mirror: str | os.PathLike[str] | None = None  # The second copy is otherwise inside `directory`.
+    no_mirror: bool = False  # For a volume that is mirrored already.
     listen: str | None = None
     also_listen: Sequence[str] = ()
     upstreams: Sequence[str] = ()

@@ -40,6 +40,9 @@ int holdfast_options_set_text(holdfast_options* options, int option, const char*
       case HOLDFAST_OPTION_DIRECTORY:
         server.directory = value;
         break;
+      case HOLDFAST_OPTION_MIRROR:
+        server.mirror = value;
+        break;
       case HOLDFAST_OPTION_UPSTREAM:
         server.upstreams.push_back(Address::parse(value));
         break;
@@ -70,6 +73,9 @@ int holdfast_options_set_number(holdfast_options* options, int option, uint64_t 
         break;
       case HOLDFAST_OPTION_PLAIN:
         server.plain = number != 0;
+        break;
+      case HOLDFAST_OPTION_NO_MIRROR:
+        server.no_mirror = number != 0;
         break;
       case HOLDFAST_OPTION_ENCRYPT_CLEAR_STORE:
         server.encrypt_clear_store = number != 0;

@@ -78,6 +78,9 @@ void print_service(const Json& service) {
   fmt::print("  uncommitted: {}, longest wait {}\n", bytes(service["uncommitted_bytes"]),
              duration(service["commit_lag_seconds"]));
   fmt::print("  resets: {}\n", nonzero(service["resets"]));
+  if (const unsigned failed = service.value("failed_store_copies", 0U); failed != 0) {
+    fmt::print("  warning: {} of its stores have lost one of their two copies\n", failed);
+  }
   if (!service["recovery"].is_null()) {
     fmt::print("  recovering: {}\n", recovery_text(service["recovery"]));
   }

@@ -7,7 +7,8 @@ add_library(holdfast_server OBJECT
   due_rows.cpp row_table.cpp steps/connection_notes.cpp steps/delivery_notes.cpp steps/step.cpp
   steps/step_handler.cpp steps/step_handler_commits.cpp steps/step_queue.cpp
   steps/step_queue_lookups.cpp steps/steps.cpp
-  server.cpp store_family.cpp store_layout.cpp supervisor.cpp tenure.cpp undo_log.cpp upstreams.cpp worker.cpp)
+  server.cpp store_family.cpp store_layout.cpp supervisor.cpp tenure.cpp undo_log.cpp upstreams.cpp worker.cpp
+  copy_watch.cpp)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET GLOBAL libsystemd)
 target_link_libraries(holdfast_server PUBLIC PkgConfig::systemd holdfast_recovery holdfast_store holdfast_stream_core)
 

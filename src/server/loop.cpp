@@ -38,6 +38,7 @@ Loop::Loop(Server& server, const ServerOptions& options, const Handler& handler,
       store_(std::in_place, *tenure_.lease, found_, keys_of(options),
              store::Limits{.most_log_bytes = memory_.bytes() / 2}, tenure_.follower.get(),
              lineage_.gate(), places_of(options).mirror),
+      copy_watch_(tenure_.owner, *store_, log),
       table_(*store_, found_),
       context_{.server = server,
                .options = options,
@@ -402,6 +403,7 @@ void Loop::commit(Clock::time_point now, bool last) {
 
 void Loop::release_batch() {
   lineage_.batch_is_durable();
+  copy_watch_.batch_is_durable();
   released_.clear();
   for (const store::Durable& durable : durable_) {
     Link* const link = find(durable.id);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "server/context.hpp"
+#include "server/copy_watch.hpp"
 #include "server/lineage.hpp"
 #include "server/link.hpp"
 #include "server/listener.hpp"
@@ -86,6 +87,7 @@ class Loop {
   Lineage lineage_;
   store::Recovered found_;
   std::optional<store::Store> store_;
+  CopyWatch copy_watch_;
   RowTable table_;
   Context context_;
   std::optional<Resumer> resumer_;

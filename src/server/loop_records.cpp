@@ -1,6 +1,4 @@
 // From the store's records to the back end, and the limit on those that wait.
-#include <sys/statvfs.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -84,10 +82,9 @@ void Loop::offer_last_records() {
 // Records must not fill the disk, since a reader that changes anything needs a batch to free them.
 std::uint64_t Loop::backlog_limit(std::uint64_t bytes) const {
   const std::uint64_t chosen = context_.options.max_record_backlog;
-  struct statvfs disk{};
-  if (bytes < kSmallBacklog / 2 || fstatvfs(directory(), &disk) < 0) return chosen;
-  if (disk.f_blocks == 0) return chosen;  // It reports no size.
-  const std::uint64_t room = bytes + (disk.f_bavail * disk.f_frsize);
+  const auto unused = bytes < kSmallBacklog / 2 ? std::nullopt : store_->room();
+  if (!unused) return chosen;
+  const std::uint64_t room = bytes + *unused;
   return std::min(chosen, std::max({kSmallBacklog, room / 3, room - std::min(room, kWorkingRoom)}));
 }
 

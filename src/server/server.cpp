@@ -48,6 +48,11 @@ void server::validate(const ServerOptions& options, const Handler& handler) {
     }
   }
   require(!options.directory.empty(), "the server needs a directory");
+  if (!options.mirror.empty()) {
+    require(!options.no_mirror, "`mirror` and `no_mirror` exclude each other");
+    require(mirror_is_apart(options),
+            "the mirror and the directory must be apart, with neither inside the other");
+  }
   require(options.listen || options.port != 0 || !options.service.empty() || options.plain,
           "the server needs a listen address, a port or a service");
   require(options.listen || options.also_listen.empty(), "also_listen needs listen");
@@ -71,7 +76,7 @@ void server::validate(const ServerOptions& options, const Handler& handler) {
 
 Server::Server(ServerOptions options, Handler handler) : impl_(std::make_unique<Impl>()) {
   server::validate(options, handler);
-  impl_->options = std::move(options);
+  impl_->options = server::led_by_working_copy(std::move(options));
   impl_->handler = std::move(handler);
 }
 

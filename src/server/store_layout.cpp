@@ -1,12 +1,10 @@
 #include "server/store_layout.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <charconv>
 #include <set>
-
-#include "base/file.hpp"
-#include "store/directory.hpp"
 
 namespace holdfast::server {
 namespace {
@@ -26,6 +24,26 @@ std::set<unsigned> stores_in(const std::filesystem::path& directory) {
   return numbers;
 }
 
+// A mirror whose disk has failed has none, and its stores go on without it.
+std::set<unsigned> mirrored_stores(const ServerOptions& options) try {
+  return stores_in(options.mirror);
+} catch (const std::system_error&) {
+  return {};
+}
+
+// A file without a name shows that, and leaves nothing behind.
+bool is_on_failed_disk(const std::filesystem::path& directory) {
+  const UniqueFd probe(open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0));
+  return !probe && (errno == EIO || errno == EROFS);
+}
+
+// Links are followed as far as the disk allows.
+std::string resolved(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path real = weakly_canonical(absolute(path), error);
+  return (error ? absolute(path).lexically_normal() : real) / "";
+}
+
 }  // namespace
 
 Keys keys_of(const ServerOptions& options) {
@@ -34,10 +52,23 @@ Keys keys_of(const ServerOptions& options) {
   return keys;
 }
 
-store::Places places_of(const ServerOptions& options) { return {options.directory}; }
+store::Places places_of(const ServerOptions& options) {
+  if (options.no_mirror) return {options.directory};
+  return {options.directory,
+          options.mirror.empty() ? options.directory / store::kInnerMirror : options.mirror};
+}
 
 ServerOptions options_of_store(ServerOptions options, unsigned number) {
   options.directory = store_path(options.directory, number);
+  if (!options.mirror.empty()) options.mirror = store_path(options.mirror, number);
+  return options;
+}
+
+ServerOptions led_by_working_copy(ServerOptions options) {
+  if (!options.mirror.empty() && is_on_failed_disk(options.directory) &&
+      (is_store(options.mirror) || !mirrored_stores(options).empty())) {
+    std::swap(options.directory, options.mirror);
+  }
   return options;
 }
 
@@ -55,15 +86,20 @@ bool has_history(const std::filesystem::path& store) {
   return !error && size > 0;
 }
 
+bool mirror_is_apart(const ServerOptions& options) {
+  const std::string directory = resolved(options.directory);
+  const std::string mirror = resolved(options.mirror);
+  return !mirror.starts_with(directory) && !directory.starts_with(mirror);
+}
+
 void check_store(const ServerOptions& options) {
-  if (!exists(options.directory)) return;
   for (const unsigned number : stores_in(options.directory)) {
     const std::filesystem::path path = store_path(options.directory, number);
     if (!is_store(path)) continue;
     throw store::Unusable(fmt::format(
         "{} is a store of serve(), which a single Server would not resume", path.string()));
   }
-  store::read_store_id(open_directory(options.directory).get(), keys_of(options));
+  store::read_store_id(places_of(options), keys_of(options));
 }
 
 std::map<unsigned, std::optional<std::uint64_t>> check_stores(const ServerOptions& options,
@@ -76,11 +112,15 @@ std::map<unsigned, std::optional<std::uint64_t>> check_stores(const ServerOption
   const Keys keys = keys_of(options);
   std::map<unsigned, std::optional<std::uint64_t>> ids;
   std::map<std::uint64_t, std::string> path_by_id;
-  for (const unsigned number : stores_in(options.directory)) {
+  std::set<unsigned> numbers = stores_in(options.directory);
+  numbers.merge(mirrored_stores(options));
+  for (const unsigned number : numbers) {
     const std::string path = store_path(options.directory, number);
     std::optional<std::uint64_t>& id = ids[number];
     try {
-      id = store::read_store_id(open_directory(path).get(), keys);
+      id = store::read_store_id(places_of(options_of_store(options, number)), keys);
+    } catch (const store::WrongMirror&) {
+      throw;
     } catch (const std::runtime_error& error) {
       if (all_must_open || dynamic_cast<const store::WrongKey*>(&error) != nullptr) {
         throw store::Unusable(fmt::format("{}: {}", path, error.what()));

@@ -18,16 +18,22 @@ Keys keys_of(const ServerOptions& options);
 store::Places places_of(const ServerOptions& options);
 // serve()'s options, with the directory and the mirror of one of its stores.
 ServerOptions options_of_store(ServerOptions options, unsigned number);
+// If the directory's disk is dead or read-only, its mirror takes its place and it takes the
+// mirror's. A server holds the leases of both, so either one keeps a rival out.
+ServerOptions led_by_working_copy(ServerOptions options);
 
 std::filesystem::path store_path(const std::filesystem::path& directory, unsigned number);
 bool is_store(const std::filesystem::path& directory);
 bool has_history(const std::filesystem::path& store);
+// Whether neither the mirror nor the directory lies within the other.
+bool mirror_is_apart(const ServerOptions& options);
 
 // These two change nothing, and throw, naming the folder, what would cost sessions later.
 // For a Server: a directory of serve()'s, a missing key, or a store that cannot be used.
 void check_store(const ServerOptions& options);
 // For serve(): a Server's directory, a missing key, or a copy of a store among the stores. A store
-// that cannot be used counts only if `all_must_open`. Gives the stores' ids, by number.
+// that cannot be used counts only if `all_must_open`. Gives the stores' ids, by number, those that
+// only the mirror has among them.
 std::map<unsigned, std::optional<std::uint64_t>> check_stores(const ServerOptions& options,
                                                               bool all_must_open);
 

@@ -436,7 +436,7 @@ int serve(const ServerOptions& options, const Handler& handler, unsigned workers
       throw std::invalid_argument(
           fmt::format("workers must be from 1 to {}", server::kMostWorkers));
     }
-    server::Supervisor(options, handler, log, workers).run();
+    server::Supervisor(server::led_by_working_copy(options), handler, log, workers).run();
     return 0;
   } catch (const std::exception& error) {
     log("{}", error.what());

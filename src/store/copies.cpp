@@ -43,7 +43,7 @@ Copies::Copies(const Places& places, const Keys& keys) {
       named_by = &copy;
       store_id = copy.heads.store_id;
     } else if (copy.heads.used && copy.heads.store_id != store_id) {
-      throw Unusable(fmt::format(
+      throw WrongMirror(fmt::format(
           "{} and {} hold different stores, so neither is the other's mirror. Give each store a "
           "mirror of its own, or move away the one that is not wanted",
           named_by->path.string(), copy.path.string()));

@@ -13,6 +13,12 @@ namespace holdfast::store {
 // Unless it is put elsewhere, the mirror is this folder of the store's directory.
 constexpr const char* kInnerMirror = "mirror";
 
+// The mirror holds another store than the directory does.
+class WrongMirror : public Unusable {
+ public:
+  using Unusable::Unusable;
+};
+
 // Where a store's copies are. Either may be missing.
 struct Places {
   std::filesystem::path directory;

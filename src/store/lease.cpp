@@ -108,8 +108,8 @@ std::unique_ptr<Lease> Lease::take_for(const Lease& principal, const std::filesy
   const auto patience = std::chrono::steady_clock::now() + kSettlingPatience;
   const auto may_fence = [&](std::uint64_t word) {
     principal.check_fence();  // After `word` was read, so that it cannot be a successor's.
-    if (!lease->holder_lives(word)) lease->page().principal = ours;
-    if (lease->page().principal == ours) return true;
+    if (!lease->holder_lives(word) || lease->page().principal == ours) return true;
+    if ((word & kSettling) != 0) return true;  // It froze before it could say whose it is.
     if (std::chrono::steady_clock::now() > patience) refuse();
     return false;
   };
@@ -153,6 +153,7 @@ bool Lease::replace_holder(std::uint64_t word, const std::function<void()>& once
   std::uint64_t settling = holder_ << kHolderShift | kSettling | files;
   requests_seen_ = page().requests;
   if (!page().word.compare_exchange_strong(word, settling)) return false;
+  page().principal = 0;
   once_fenced();
 
   for (const std::string& name : list_directory(directory())) {

@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -97,7 +98,7 @@ void MirroredWriter::repair(Side& side, const Copies& copies, const Survey& surv
     check(fsync(side.lease->directory()), "sync the store's directory");
   }
   if (copy.sound || !survey.found.last) return;
-  notices_.push_back(fmt::format("the copy in {} was {} from {}", side.path.string(),
+  notices_.push_back(fmt::format("{} was {} from {}", side.path.string(),
                                  copy.heads.used ? "repaired" : "made",
                                  &copy == &chosen ? "its twin" : chosen.path.string()));
 }
@@ -137,6 +138,18 @@ std::array<std::uint64_t, 2> MirroredWriter::births() const {
 std::uint64_t MirroredWriter::length(unsigned file) const {
   return std::max(file_size(working_.front()->writer->fd(file)),
                   file_size(working_.back()->writer->fd(file)));
+}
+
+std::optional<std::uint64_t> MirroredWriter::room() const {
+  std::optional<std::uint64_t> least;
+  for (const Side* side : working_) {
+    struct statvfs disk{};
+    if (fstatvfs(side->lease->directory(), &disk) < 0 || disk.f_blocks == 0) continue;
+    const std::uint64_t share =
+        disk.f_bavail * disk.f_frsize / (share_a_disk_ ? working_.size() : 1);
+    least = std::min(least.value_or(share), share);
+  }
+  return least;
 }
 
 bool MirroredWriter::has_noted(const BatchHeader& header) const {

@@ -35,6 +35,8 @@ class MirroredWriter final : public RecordQueue::Listener {
   [[nodiscard]] std::array<std::uint64_t, 2> births() const;
   // Of kFileNames[file], in the copy where it is longest.
   [[nodiscard]] std::uint64_t length(unsigned file) const;
+  // How many more bytes both copies can take. Nothing if no disk says.
+  [[nodiscard]] std::optional<std::uint64_t> room() const;
   // Whether each copy's last writer was seen to sync that batch.
   [[nodiscard]] bool has_noted(const BatchHeader& header) const;
   void note_sync(const BatchHeader& header) const;

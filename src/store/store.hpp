@@ -92,6 +92,8 @@ class Store {
   // The last synced batch that had entries or records. Or else the last that was found on opening.
   [[nodiscard]] std::uint64_t last_change() const { return last_change_; }
   [[nodiscard]] bool disk_full() const { return writer_.disk_full(); }
+  // How many more bytes it can take. Nothing if no disk says.
+  [[nodiscard]] std::optional<std::uint64_t> room() const { return writer_.room(); }
 
   // Whether one of its two copies has failed, so that batches are durable without it.
   [[nodiscard]] bool lacks_copy() const { return writer_.lacks_copy(); }

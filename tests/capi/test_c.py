@@ -55,7 +55,7 @@ def test_a_c_server_encrypts_its_store_and_changes_its_key(rig):
     peer.sendall(b"hello\ncard 4111")
     assert receive(peer, 6) == b"hello\n"
     echo.kill()
-    stored = b"".join(each.read_bytes() for each in (rig.dir / "store").glob("*/log-*"))
+    stored = b"".join(each.read_bytes() for each in (rig.dir / "store").rglob("log-*"))
     assert b"HFSBATCH" in stored and b"card 4111" not in stored
     without_the_old = serve(rig, new)
     assert without_the_old.wait() == 1 and "key" in without_the_old.output()

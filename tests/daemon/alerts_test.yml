@@ -10,6 +10,7 @@ tests:
       - {series: 'holdfast_resets_total{reason="reset_by_peer"}', values: 0+9x20}
       - {series: 'holdfast_resets_total{reason="hold_expired"}', values: 4x20}
       - {series: holdfast_commit_lag_seconds, values: 0.01x20}
+      - {series: holdfast_failed_store_copies, values: 0x20}
       - {series: holdfast_table_entries, values: 80x20}
       - {series: holdfast_table_capacity, values: 100x20}
       - {series: 'holdfast_drops_total{reason="checksum"}', values: 0+1x20}
@@ -32,6 +33,7 @@ tests:
       - {series: holdfast_recovery_seconds, values: 11x20}
       - {series: 'holdfast_resets_total{reason="hold_expired"}', values: 0+1x20}
       - {series: holdfast_commit_lag_seconds, values: 3x20}
+      - {series: holdfast_failed_store_copies, values: 1x20}
       - {series: holdfast_table_entries, values: 90x20}
       - {series: holdfast_table_capacity, values: 100x20}
       - {series: 'holdfast_drops_total{reason="table_full"}', values: 0+1x20}
@@ -45,4 +47,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]

@@ -51,3 +51,5 @@ holdfast_add_pytest(JOBS 4 FILES test_admission.py test_lost_records.py test_mis
 holdfast_add_pytest(JOBS 3 FILES test_absent_peers.py test_small_disks.py)
 holdfast_add_pytest(JOBS 3 LABELS nosan FILES test_unfit_successors.py)
 set_tests_properties(server.test_crashes PROPERTIES COST 100)
+holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_mirror.py)
+set_property(TEST server.test_mirror APPEND PROPERTY FIXTURES_REQUIRED release_0_4_0)

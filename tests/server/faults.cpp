@@ -1,7 +1,8 @@
 // Faults for the gateway, made by standing in for libc's calls. The product has no switches.
 //
 // FAULT_CALL and FAULT_STEP stop a worker at one call: step 2n is just before its nth use (from 0)
-// and step 2n + 1 just after. FAULT_SIGNAL is raised there, SIGKILL unless set.
+// and step 2n + 1 just after. FAULT_SIGNAL is raised there, SIGKILL unless set. Calls on a store's
+// inner mirror are not counted, so a step finds that anywhere in its own writing of the batch.
 // FAULT_TEXT kills the gateway as soon as it has written a batch with that text.
 // FAULT_NO_ROUTES makes so many of a worker's first splices fail to connect.
 //
@@ -17,6 +18,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
+#include <filesystem>
 #include <string>
 #include <string_view>
 
@@ -42,6 +44,12 @@ auto stepped(std::string_view call, Function* function, Args... args) {
   return result;
 }
 
+bool is_in_mirror(int fd) {
+  std::error_code ignored;
+  const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd), ignored);
+  return path.parent_path().filename() == "mirror";
+}
+
 int fail_with(int error) {
   errno = error;
   return -1;
@@ -60,12 +68,14 @@ void fault_point(std::string_view call) {
 }
 
 #define STEPPED(name, ...) stepped(#name, NEXT_SYMBOL(name), __VA_ARGS__)
+#define STEPPED_ON_DISK(name, ...) \
+  stepped(is_in_mirror(fd) ? "mirror" : #name, NEXT_SYMBOL(name), __VA_ARGS__)
 
 extern "C" {
 
 ssize_t pwritev(int fd, const iovec* parts, int count, off_t offset) {
   if (disk_is("full")) return fail_with(ENOSPC);
-  const ssize_t written = STEPPED(pwritev, fd, parts, count, offset);
+  const ssize_t written = STEPPED_ON_DISK(pwritev, fd, parts, count, offset);
   static const char* const text = secure_getenv("FAULT_TEXT");
   for (int i = 0; text != nullptr && i < count; ++i) {
     const std::string_view part(static_cast<const char*>(parts[i].iov_base), parts[i].iov_len);
@@ -77,11 +87,11 @@ ssize_t pwritev(int fd, const iovec* parts, int count, off_t offset) {
 int fdatasync(int fd) {
   if (disk_is("slow")) usleep(50'000);
   while (disk_is("stalled")) usleep(1000);
-  return disk_is("failing") ? fail_with(EIO) : STEPPED(fdatasync, fd);
+  return disk_is("failing") ? fail_with(EIO) : STEPPED_ON_DISK(fdatasync, fd);
 }
 
 ssize_t pwrite(int fd, const void* bytes, size_t length, off_t offset) {
-  return STEPPED(pwrite, fd, bytes, length, offset);
+  return STEPPED_ON_DISK(pwrite, fd, bytes, length, offset);
 }
 
 int accept4(int fd, sockaddr* address, socklen_t* length, int flags) {

@@ -18,8 +18,8 @@ def serving(rig):
 
 
 def replace_in_logs(rig, old, new):
-    """In every log: just after a checkpoint, both have the same bytes."""
-    logs = [log for log in rig.dir.glob("store/store-0/log-*") if old in log.read_bytes()]
+    """In every log of both copies: just after a checkpoint, both have the same bytes."""
+    logs = [log for log in rig.dir.glob("store/store-0/**/log-*") if old in log.read_bytes()]
     assert logs
     for log in logs:
         log.write_bytes(log.read_bytes().replace(old, new))
@@ -82,7 +82,7 @@ def test_acknowledged_tail_that_the_disk_lost_resets_its_session(rig, serving):
     gateway, terminals, _ = serving
     mark, _ = send_marked(terminals[0])
     gateway.kill()
-    for log in rig.dir.glob("store/store-0/log-*"):  # Just after a checkpoint, both have it.
+    for log in rig.dir.glob("store/store-0/**/log-*"):  # Just after a checkpoint, both have it.
         log.write_bytes(log.read_bytes().partition(mark)[0])
     rig.start_gateway()
     assert expect_reset(terminals[0].socket) == b""
@@ -117,7 +117,8 @@ def test_unreadable_store_does_not_stop_the_others(rig):
     terminals = connect_all(rig, 40, timeout=60)
     gateway.kill()
     for name in ("identity", "log-0", "log-1"):
-        (rig.dir / "store/store-1" / name).write_bytes(b"\xff" * 5000)
+        for file in (rig.dir / "store/store-1").rglob(name):
+            file.write_bytes(b"\xff" * 5000)
     gateway = rig.start_gateway(workers=1)
     assert {survives(terminal) for terminal in terminals} == {True, False}
     wait_until(lambda: "damaged" in gateway.output())

@@ -163,7 +163,7 @@ def test_records_wait_for_a_stopped_reader_and_then_hold_up_input(bed):
     assert client.ask("record last", "count") == "1"
     wait_until(lambda: bed.records()[-1:] == ["last"], "the reader")
     assert bed.records() == ["x" * 1000] * (whole + 1) + ["last"]
-    wait_until(lambda: not list(bed.rig.dir.glob("store/*/records-*")), "the files to go")
+    wait_until(lambda: not list(bed.rig.dir.glob("store/**/records-*")), "the files to go")
 
 
 def test_forwarding_to_an_upstream_happens_exactly_once_through_crashes(rig):

@@ -1,6 +1,7 @@
 // A line protocol that reaches every feature of the server layer.
 // Usage: holdfast-testbed ADDR:PORT DIR [UPSTREAM]. Records go to DIR.records, unless DIR.hold
 // exists. FLAW in the environment makes it an unfit release, and TWO_WORKERS gives it two.
+// MIRROR names a directory for the second copy.
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -267,6 +268,7 @@ int main(int argc, char** argv) {
                                   .max_record_backlog = 1 << 20};
   if (argc > 3) options.upstreams = {holdfast::Address::parse(argv[3])};
   if (has_flaw("has little memory")) options.max_memory = 1 << 20;
+  if (const char* mirror = std::getenv("MIRROR")) options.mirror = mirror;
   options.plain = has_flaw("plain");
   options.socket_options = {{IPPROTO_IP, IP_TOS, 0xb8}};
   holdfast::Server* the_server = nullptr;

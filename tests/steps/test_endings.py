@@ -106,7 +106,7 @@ def test_what_follows_a_damaged_message_is_kept_and_never_handled(rig):
     witness.ask("echo and-not-last")
     bed.process.kill()
     gate.open()
-    for log in (rig.dir / "store").glob("log-*"):
+    for log in (rig.dir / "store").rglob("log-*"):
         log.write_bytes(log.read_bytes().replace(b"fragile", b"damaged"))
     bed.start()
     expect_reset(client.socket)

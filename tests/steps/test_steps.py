@@ -16,7 +16,7 @@ from script_bed import (CRASHES_APPLICATION, FINISHED, INPUT_BEHIND, RESET_BY_PE
 
 
 def stored_bytes(rig):
-    return b"".join(each.read_bytes() for each in (rig.dir / "store").iterdir())
+    return b"".join(each.read_bytes() for each in (rig.dir / "store").rglob("*") if each.is_file())
 
 
 def test_every_call_works_on_both_sides_of_a_crash(rig):
@@ -284,6 +284,7 @@ def test_an_old_copy_of_the_store_repeats_no_message_and_marks_its_rows(rig):
     bed.process.kill()
     shutil.rmtree(rig.dir / "store")
     (rig.dir / "copy").rename(rig.dir / "store")
+    (rig.dir / "store/accept-loss").touch()
     bed.start()
     expect_reset(client.socket)
     assert idle.ask("get paid;get row") == "none;x"
@@ -306,7 +307,7 @@ def leave_a_message_waiting(rig):
 
 def test_a_waiting_message_that_the_disk_damages_leaves_no_gap(rig):
     bed, client, witness = leave_a_message_waiting(rig)
-    for log in (rig.dir / "store").glob("log-*"):
+    for log in (rig.dir / "store").rglob("log-*"):
         log.write_bytes(log.read_bytes().replace(b"fragile", b"damaged"))
     bed.start()
     expect_reset(client.socket)

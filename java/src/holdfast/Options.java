@@ -27,6 +27,7 @@ public final class Options {
   private static final int OLD_STORE_KEY = 7;
   private static final int UPSTREAM_SOURCE = 8;
   private static final int ALSO_LISTEN = 9;
+  private static final int MIRROR = 10;
   private static final int PORT = 32;
   private static final int IF_TAKEN = 33;
   private static final int PLAIN = 34;
@@ -37,6 +38,7 @@ public final class Options {
   private static final int HALF_CLOSE = 43;
   private static final int ENCRYPT_CLEAR_STORE = 56;
   private static final int ACCEPT_LOSS = 57;
+  private static final int NO_MIRROR = 58;
   private static final int TLS_HANDSHAKE_MS = 64;
 
   private interface Setting {
@@ -69,6 +71,12 @@ public final class Options {
 
   /** Where the store is kept. Required, and created if missing. */
   public Options directory(Path directory) { return text(DIRECTORY, directory.toString()); }
+
+  /** Where the second copy is kept, best on another disk. By default it is inside the store. */
+  public Options mirror(Path directory) { return text(MIRROR, directory.toString()); }
+
+  /** Keeps no second copy, for a volume that is mirrored already. */
+  public Options noMirror(boolean on) { return number(NO_MIRROR, on ? 1 : 0); }
 
   /** Required. */
   public Options framing(Framing framing) { return frame(framing, false); }

@@ -48,11 +48,13 @@ struct ServiceMetric {
   const char* help;
 };
 
-constexpr std::array<ServiceMetric, 7> kServiceMetrics{{
+constexpr std::array<ServiceMetric, 8> kServiceMetrics{{
     {"provisional_sessions", "/provisional",
      "Sessions that are held since the table was refilled."},
     {"uncommitted_bytes", "/uncommitted_bytes", "Input that has arrived and is not committed."},
     {"commit_lag_seconds", "/commit_lag_seconds", "The longest wait of live input for its commit."},
+    {"failed_store_copies", "/failed_store_copies",
+     "Stores that serve without one of their two copies."},
     {"recoveries_total", "/recoveries", "Recoveries that have ended."},
     {"recovery_seconds", "/recovery/seconds", "How long the present recovery has lasted."},
     {"hold_remaining_seconds", "/recovery/first_deadline_seconds",

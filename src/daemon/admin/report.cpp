@@ -3,6 +3,7 @@
 #include <future>
 
 #include "control/convert.hpp"
+#include "control/copy_marks.hpp"
 #include "daemon/datapath/obstacles.hpp"
 #include "daemon/sys/sockets.hpp"
 
@@ -30,6 +31,18 @@ Json describe_owners(const std::vector<Owners::Summary>& owners, const std::stri
                     {"connected", client != nullptr}});
   }
   return list;
+}
+
+// Of the stores that are being served. The mark of one that has been given up stays behind.
+u64 count_failed_copies(const std::vector<Owners::Summary>& owners, const std::string& service,
+                        const Records& records) {
+  const auto file = records.of(service);
+  if (!file) return 0;
+  const std::string marks = file->marks();
+  return std::ranges::count_if(owners, [&](const Owners::Summary& each) {
+    return each.record.service == service && each.record.standing == Standing::active &&
+           control::lacks_copy(marks, each.record.store_id);
+  });
 }
 
 void add_recovery(Json& out, const Recoveries::Record& record, const Tally& tally) {
@@ -154,6 +167,8 @@ Json make_status(const Sources& sources, uid_t uid) {
     const Tally& tally = census.services.at(index);
     Json described = describe_service(service, tally, ordinary[index]);
     described["owners"] = describe_owners(owners, service.name);
+    described["failed_store_copies"] =
+        count_failed_copies(owners, service.name, sources.datapath.records());
     described["resets"] = sources.history.counts(service.name);
     add_recovery(described, sources.recoveries.record_of(index), tally);
     status["services"].push_back(std::move(described));

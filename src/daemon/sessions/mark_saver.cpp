@@ -5,6 +5,7 @@
 #include <condition_variable>
 
 #include "base/file.hpp"
+#include "control/copy_marks.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -44,7 +45,10 @@ void MarkSaver::save(const Config& config, const ServiceConfig& service, bool sy
   const std::filesystem::path path = marks_path(config, service);
   const UniqueFd copy = open_file(AT_FDCWD, path, O_WRONLY | O_CREAT | O_NOFOLLOW);
   write_at(copy.get(), marks + marks_stamp(path), 0);
-  if (sync) sync_data(copy.get(), path.native());
+  if (sync) {
+    sync_data(copy.get(), path.native());
+    control::confirm_copy_failures(*file, marks);
+  }
   saved_[service.name] = std::move(marks);
   if (!datapath_.records().of(service.name)) unlink(path.c_str());  // A reload has just removed it.
 }

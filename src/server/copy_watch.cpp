@@ -1,0 +1,55 @@
+#include "server/copy_watch.hpp"
+
+#include <thread>
+
+#include "control/copy_marks.hpp"
+
+namespace holdfast::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The daemon may be away, or keep its state on the very disk that has failed.
+constexpr auto kPatience = 3s;
+constexpr auto kPoll = 2ms;
+
+}  // namespace
+
+CopyWatch::CopyWatch(Owner& owner, store::Store& store, const Log& log)
+    : marks_(owner), store_(store), log_(log), is_marked_(marks_.get(Mark::copies) != 0) {
+  log_notices();
+  if (!store.lacks_copy()) return;
+  failed_at_ = store.last_change();
+  if (marks_.get(Mark::copies) == control::kCopyFailureSaved) saved_ = UINT64_MAX;
+}
+
+void CopyWatch::batch_is_durable() {
+  if (!store_.lacks_copy()) {
+    if (std::exchange(is_marked_, false)) marks_.set(Mark::copies, 0);
+    return;
+  }
+  log_notices();
+  // The batch in which a copy failed may have reached its disk all the same.
+  if (!failed_at_) failed_at_ = store_.last_change();
+  if (saved_ > failed_at_ || saved_ == store_.last_change()) return;
+  saved_ = store_.last_change();
+  if (have_marks_saved()) return;
+  saved_ = UINT64_MAX;
+  log_("the daemon has yet to save the failure of that copy, so a power failure could hide it");
+}
+
+void CopyWatch::log_notices() {
+  for (const std::string& notice : store_.take_notices()) log_("{}", notice);
+}
+
+bool CopyWatch::have_marks_saved() const {
+  marks_.set(Mark::copies, control::kCopyFailed);
+  const auto patience = store::Clock::now() + kPatience;
+  while (marks_.get(Mark::copies) == control::kCopyFailed) {
+    if (store::Clock::now() > patience) return false;
+    std::this_thread::sleep_for(kPoll);
+  }
+  return true;
+}
+
+}  // namespace holdfast::server
