@@ -23,7 +23,8 @@ struct Waiting {
   bool is_callers;  // The caller's store has claimed the session.
   bool may_hide_fin;
   bool had_outage;
-  u8 unused[12];
+  Abandoned abandoned;  // The service's option.
+  u8 unused[11];
 };
 static_assert(sizeof(Waiting) == sizeof(Detail));
 
@@ -60,6 +61,7 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
   out.forerunner = s.forerunner;
   if (world.now >= s.forerunner.until) out.forerunner.wait.owed_since = 0;
   out.id = s.facts.id;
+  out.abandoned = world.abandoned;
   out.had_outage = is_held(s) || was_resumed(s);
   out.line = s.line;
   out.peer_closed = s.in.fin != kNever || s.reason == Reason::reset_by_peer;
