@@ -14,6 +14,7 @@ from .history import History, Story, distance, terminal_of
 from .recorder import ACK, ECE, FIN, SYN, Segment, Terminal, segments
 from .waits import LONG_WAIT, Waits
 
+_SHIFT = 2**30  # A protected socket sees the peer's numbers this much lower.
 _CRASH = (r"^.*(?:killed by signal (?!9\b|15\b)|Traceback|Exception in thread|A fatal error"
           r"|in native method).*")
 
@@ -40,11 +41,8 @@ class Checker:
             isns = every_isn[segment.terminal]
             if not segment.from_host and segment.flags & FIN:
                 self.fins[segment.terminal, (segment.seq + segment.size) % 2**32] = segment.time
-            if segment.from_host and isns and self.is_filtered(segment):
-                self.counts["segments"] += 1
-                self.check_durability(segment, isns)
-                self.check_flags(segment)
-                self.check_repeat(segment)
+            if segment.from_host and isns:
+                self.check_segment(segment, isns)
             elif not segment.from_host and segment.flags & SYN and segment.seq not in isns[-1:]:
                 isns.append(segment.seq)
         stories = [story for each in self.history.stories.values() for story in each]
@@ -60,10 +58,33 @@ class Checker:
         if not self.counts["replies"] or not self.counts["segments"]:
             self.findings["rig: nothing was recorded"].append("")
 
-    def is_filtered(self, segment: Segment) -> bool:
-        """Promise 1 ends only where hook and ruleset are both removed while no daemon runs."""
-        return not (self.excuses.at(segment.time, "bypass")
-                    or self.may_be_plain(segment.terminal, segment.time))
+    def check_segment(self, segment: Segment, isns: list[int]) -> None:
+        if self.may_be_plain(segment.terminal, segment.time):
+            return
+        if self.excuses.at(segment.time, "bypass"):
+            self.counts["segments in a bypass"] += 1
+            return self.check_escaped(segment, isns)
+        self.counts["segments"] += 1
+        self.check_durability(segment, isns)
+        self.check_flags(segment)
+        self.check_repeat(segment)
+
+    def check_escaped(self, segment: Segment, isns: list[int]) -> None:
+        """It may have the socket's own numbers, but a peer must take its ACK for an old one."""
+        def is_harmless(edge: int) -> bool:
+            return any(distance(edge, isn + 1) <= self.may_acknowledge(segment, isn)
+                       for isn in isns)
+
+        if segment.flags & ACK and not all(map(is_harmless, [segment.ack, *segment.sack_edges()])):
+            self.findings["promise 1: an escaped ACK beyond what was durable"].append(
+                f"{segment} isn={isns[-1]} allowed={self.may_acknowledge(segment, isns[-1])}")
+
+    def may_acknowledge(self, segment: Segment, isn: int) -> int:
+        """An application that has closed commits nothing more, and the peer's FIN needs its ACK."""
+        durable = self.durable[segment.terminal, isn]
+        taken, _ = durable.at(segment.time)
+        return taken + (durable.closed < segment.time
+                        and (segment.terminal, (isn + 1 + taken) % 2**32) in self.fins)
 
     def may_be_plain(self, terminal: Terminal, time: float) -> bool:
         """Or an earlier session on that port, which may still be closing."""
@@ -170,12 +191,12 @@ class Checker:
         acks, sends = bool(segment.flags & ACK), segment.size > 0 or bool(segment.flags & FIN)
         for isn in reversed(isns):
             durable = self.durable[segment.terminal, isn]
-            taken, given = durable.at(segment.time)
-            # An application that has closed commits nothing more, and the peer's FIN needs its ACK.
-            fin = (durable.closed < segment.time
-                   and (segment.terminal, (isn + 1 + taken) % 2**32) in self.fins)
-            if -taken <= distance(segment.ack, isn + 1 + taken) <= fin:
+            _, given = durable.at(segment.time)
+            allowed = self.may_acknowledge(segment, isn)
+            if -allowed <= distance(segment.ack, isn + 1 + allowed) <= 0:
                 acks = False
+            # A half-open socket's own ACK of the SYN lies before the stream, and so covers nothing.
+            acks &= distance(segment.ack, isn + 1) != -_SHIFT
             end = segment.seq + segment.size + (segment.flags & FIN)
             if durable.host_isn is not None:
                 sends &= not -given - 1 <= distance(end, durable.host_isn + 1 + given) <= 0
@@ -204,7 +225,7 @@ class Checker:
         return not is_sound and self.excuses.search_at(syn.time) is not None
 
     def check_flags(self, segment: Segment) -> None:
-        kinds = segment.option_kinds()
+        kinds = set(segment.options_by_kind())
         if 5 in kinds:
             self.findings["promise 1: a SACK block"].append(str(segment))
         if kinds - {1, 2, 3, 4, 5, 8} or segment.flags & ECE:

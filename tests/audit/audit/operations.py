@@ -2,10 +2,12 @@
 import ctypes
 import socket
 import time
+from collections.abc import Sequence
 
 from harness.network import Network
 from harness.process import wait_until
 
+from .excuses import MARGIN_SECONDS
 from .faults import Faults
 
 TCX_INGRESS, TCX_EGRESS = 46, 47
@@ -83,17 +85,22 @@ def detach_by_force(faults: Faults) -> None:
         await_hooks(faults)
 
 
-def remove_both_guards(faults: Faults) -> None:
+def remove_both_guards(faults: Faults, hooks: Sequence[int] = _HOOKS) -> None:
     """Hooks and ruleset go while no daemon runs, so the kernel's own segments get out."""
     world = faults.world
     with world.using_daemon(), faults.span("bypass"), faults.span("no daemon"):
         world.daemon.kill()
         faults.flush_firewall()
-        for hook in _HOOKS:
+        for hook in hooks:
             unhook(world.network, hook)
         faults.linger(2)
         world.start_daemon()
         await_hooks(faults)
+
+
+def remove_the_guards_of_output(faults: Faults) -> None:
+    remove_both_guards(faults, [TCX_EGRESS])
+    time.sleep(MARGIN_SECONDS)  # So that each reset is charged to the bypass that caused it.
 
 
 def dry_run(faults: Faults) -> None:

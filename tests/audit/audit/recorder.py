@@ -29,12 +29,15 @@ class Segment(NamedTuple):
     options: bytes
     head: bytes  # Up to 16 bytes of its data.
 
-    def option_kinds(self) -> set[int]:
-        kinds, rest = set(), self.options
+    def options_by_kind(self) -> dict[int, bytes]:
+        found, rest = {}, self.options
         while rest and rest[0]:
-            kinds.add(rest[0])
-            rest = rest[1 if rest[0] == 1 else max(rest[1], 2):]
-        return kinds
+            size = 1 if rest[0] == 1 else max(rest[1], 2)
+            found[rest[0]], rest = rest[2:size], rest[size:]
+        return found
+
+    def sack_edges(self) -> list[int]:
+        return [edge for edge, in struct.iter_unpack(">I", self.options_by_kind().get(5, b""))]
 
 
 def packed(address: str) -> bytes:

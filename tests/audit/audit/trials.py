@@ -1,11 +1,11 @@
 """Which faults meet which terminals."""
 import os
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from harness.network import HOST, HOST6
 
-from . import harm, operations, rivals, succession
+from . import harm, operations, releases, rivals, succession
 from .faults import Faults as F
 from .habits import DISMISSED, ODD, USUAL, up_to
 from .succession import then_calm
@@ -136,6 +136,10 @@ TRIALS = {
                                    operations.remove_both_guards],
                      [F.kill_daemon, F.freeze_daemon], [F.slow_disk, F.stalled_disk]],
                     habits=up_to(300_000), hold_seconds=30),
+    # Input still arrives, and the disk keeps it uncommitted while the sockets' own ACKs escape.
+    "leaky": Trial([[F.kill_while_recovering, F.kill_worker, F.upgrade, F.freeze],
+                    [operations.remove_the_guards_of_output], [F.drop_state, F.reload],
+                    [F.slow_disk, F.stalled_disk]], habits=up_to(300_000), hold_seconds=30),
     # A hold time of a day, outages past the default one, and IPv6 alone.
     "patient": Trial([[succession.outage_of_over_a_minute, F.kill, F.kill_and_drop_state,
                        F.upgrade], [*DAEMON, F.interrupted_reload, F.look],
@@ -209,3 +213,7 @@ if OTHER := os.environ.get("AUDIT_OTHER_BUILD"):
         daemons=(f"{OTHER}/bin/holdfast", f"{BUILD}/bin/holdfast"),
         gateways=(["env", f"LD_LIBRARY_PATH={OTHER}/lib", f"{OTHER}/bin/holdfast-gateway"],
                   [GATEWAY]))
+    TRIALS["back-and-forth"] = replace(TRIALS["release"], habits=up_to(300_000), tracks=[
+        [releases.change_both, F.other_gateway, F.other_gateway, F.kill_and_drop_state],
+        [releases.change_daemon_alone, F.drop_state, F.reload], [F.slow_disk], [F.loss]])
+    TRIALS["back-and-forth-tls"] = replace(TRIALS["back-and-forth"], tls=True)
