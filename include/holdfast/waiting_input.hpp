@@ -48,6 +48,7 @@ class WaitingInput {
     bool peer_closed = false;  // A FIN or a RST has come.
     // The service wants to know of a FIN from an outage, and only a commit can still draw one.
     bool may_hide_close = false;
+    bool drops_abandoned = false;
     bool had_outage = false;  // It is held, or has been resumed.
     bool is_ours = false;     // This owner's store has claimed the session.
   };

@@ -125,6 +125,11 @@ jlong Java_holdfast_Native_uncommitted(JNIEnv* /*env*/, jclass /*unused*/, jlong
   return static_cast<jlong>(holdfast_steps_uncommitted(steps_of(steps), connection));
 }
 
+void Java_holdfast_Native_notePaused(JNIEnv* /*env*/, jclass /*unused*/, jlong steps,
+                                     jlong connection, jboolean paused) {
+  holdfast_steps_note_paused(steps_of(steps), connection, paused);
+}
+
 jlongArray Java_holdfast_Native_connections(JNIEnv* env, jclass /*unused*/, jlong steps) {
   return guarded(env, [&]() -> jlongArray {
     std::vector<std::uint64_t> ids;

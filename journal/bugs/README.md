@@ -69,6 +69,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 ## Partly fixed
 
+- [FL7](FL7-reversal-overtakes-payment.md). After an outage, a later connection's request was carried out first
 - [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
 - [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
 - [B12](B12-netty-rejected-task.md). A task that a full pool refused kept its step open for ever
@@ -376,6 +377,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [S17](S17-redial-after-silence.md). An upstream that was silent is reached half a minute after its return
 - [S18](S18-on-due-throws-a-string.md). An `on_due` that threw anything but a `std::exception` aborted the worker at each start
 - [S19](S19-drain-stalls-sessions.md). The back end's return stalls every session
+- [SW1](SW1-time-outs-overtake-answers.md). Time-outs overtook answers when the step threads stalled
 - [T1](T1-exit-resets-tls.md). A process that ended through `exit()` reset its busy TLS sessions
 - [T2](T2-truncation-forgotten.md). A restart turned `tls_truncated` into `finished`
 - [T3](T3-close-gives-no-verdict.md). A TLS peer that ended with `close()` got no verdict

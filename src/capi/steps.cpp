@@ -99,6 +99,10 @@ size_t holdfast_steps_uncommitted(holdfast_steps* steps, uint64_t connection) {
   return steps != nullptr ? steps->impl.queue().uncommitted(connection) : 0;
 }
 
+void holdfast_steps_note_paused(holdfast_steps* steps, uint64_t connection, int paused) {
+  if (steps != nullptr) steps->impl.queue().note_paused(connection, paused != 0);
+}
+
 ssize_t holdfast_steps_connections(holdfast_steps* steps, uint64_t* out, size_t room) {
   return guarded([&] {
     const std::vector<std::uint64_t> ids = queue_of(steps).connections();

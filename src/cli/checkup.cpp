@@ -86,9 +86,9 @@ std::string check_firewall(const Config& config) {
 }
 
 std::string check_memory(const Sizes& sizes) {
-  const u64 needed = sizes.sessions * (sizeof(filter::Entry) + kEntryOverheadBytes) +
-                     sizes.handshakes * 2 * kEntryOverheadBytes +
-                     sizes.input_copy_mib * kMiB * 3 / 2;
+  const u64 needed =
+      sizes.sessions * (sizeof(filter::Entry) + sizeof(filter::Line) + 2 * kEntryOverheadBytes) +
+      sizes.handshakes * 2 * kEntryOverheadBytes + sizes.input_copy_mib * kMiB * 3 / 2;
   const u64 available = number_in("/proc/meminfo", "MemAvailable:") * 1024;
   const auto text = fmt::format("the tables take about {} MiB, and {} MiB are available",
                                 needed / kMiB, available / kMiB);

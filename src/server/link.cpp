@@ -309,6 +309,7 @@ bool Link::put_off() {
 // Input comes before the timer, since it may be what the timer is waiting for.
 void Link::take_turn(std::size_t quantum) {
   ask_for_turn();
+  if (peer_closed()) review_wait_for_fin();
   if (quantum > 0 && can_offer()) offer(quantum);
   if (quantum > 0 && can_read()) read(quantum);
   deliver_end();

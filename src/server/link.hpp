@@ -123,6 +123,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   // The keeper has consumed messages that it has yet to handle, of which the first came at
   // `oldest`.
   void note_steps(Clock::time_point oldest, bool set_aside);
+  void note_steps_paused(bool paused);
   void note_absence(Clock::time_point began);
   // Brings the horizon up to date, and lists a change of the debt.
   void review_input();
@@ -223,7 +224,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   [[nodiscard]] WaitingInput::Name name() const { return WaitingInput::Name::of(core_.ticket()); }
   [[nodiscard]] bool input_is_set_aside() const;
   void date_read(std::uint64_t from);
-  [[nodiscard]] bool awaits_fin() const { return awaits_fin_until_ != kAtOnce && !peer_closed(); }
+  [[nodiscard]] bool awaits_fin() const { return awaits_fin_until_ != kAtOnce; }
   void review_wait_for_fin();
   void load_arrival(bool unanswered);
   void save_arrival();
@@ -274,6 +275,8 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   bool expects_input_ = false;  // The filter has some, for when there is a socket.
   bool was_polled_ = false;
   bool step_is_set_aside_ = false;
+  bool steps_are_paused_ = false;
+  bool drops_if_closed_ = false;
   bool peer_closed_ = false;
 
   Standing standing_ = Standing::opened;

@@ -41,15 +41,22 @@ void Link::date_read(std::uint64_t from) {
     since = context_.now;
   }
   arrivals_.note_answer(since, status.arrived, Clock::now());
-  if (is_first && status.may_hide_close) awaits_fin_until_ = context_.now + kLongestWaitForFin;
+  if (!is_first || !status.may_hide_close) return;
+  awaits_fin_until_ = context_.now + kLongestWaitForFin;
+  drops_if_closed_ = status.drops_abandoned && !unoffered_;  // Older input is owed in any case.
+  wake();
 }
 
 // Until then its input is stored and acknowledged, and not offered.
 void Link::review_wait_for_fin() {
   if (!awaits_fin()) return;
-  if (ask_filter().may_hide_close && awaits_fin() && context_.now < awaits_fin_until_) return;
+  if (ask_filter().may_hide_close && !peer_closed() && context_.now < awaits_fin_until_) return;
   awaits_fin_until_ = kAtOnce;
   wake();
+  if (!drops_if_closed_ || !peer_closed()) return;
+  set_flags(store::kDiscardsInput);
+  unoffered_ = false;
+  end(Errc::reset_by_peer);
 }
 
 // Release 0.4.0 saved the time only for steps.
@@ -92,6 +99,11 @@ void Link::note_steps(Clock::time_point oldest, bool set_aside) {
   review_input();
 }
 
+void Link::note_steps_paused(bool paused) {
+  steps_are_paused_ = paused;
+  review_input();
+}
+
 // A peer that does not read its replies has set its own input aside.
 bool Link::input_is_set_aside() const {
   if (core_.is(Phase::ended)) return !owes_last_input() || step_is_set_aside_;
@@ -111,7 +123,8 @@ WaitingInput::Debt Link::debt() const {
 void Link::review_input() {
   Clock::time_point oldest = oldest_step_;
   // Steps pause their input only because they are behind with it.
-  const bool holds_back = !input_is_set_aside() && (!paused_ || keeper_ != nullptr);
+  const bool holds_back =
+      !input_is_set_aside() && !(keeper_ != nullptr ? steps_are_paused_ : paused_);
   const WaitingInput::Debt owed = debt();
   if (holds_back) {
     oldest = owed.since;

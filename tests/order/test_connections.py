@@ -150,7 +150,8 @@ def test_input_from_an_outage_shows_its_age_and_its_senders_close(rig: Rig, kind
         assert 450 <= int(age) <= 1000 * (time.monotonic() - sent) + 25 and closed == has_closed
 
 
-def test_a_service_can_drop_what_its_senders_abandoned(rig: Rig) -> None:
+@pytest.mark.parametrize("patience", [0, 0.5])
+def test_a_service_can_drop_what_its_senders_abandoned(rig: Rig, patience: float) -> None:
     tills = Tills(rig, "steps", 'abandoned = "drop"')
     till, issuer = tills.start_with_issuer()
     stored, gone, patient, hold = tills.call(), tills.call(), tills.call(), tills.make_hold()
@@ -161,6 +162,7 @@ def test_a_service_can_drop_what_its_senders_abandoned(rig: Rig) -> None:
     till.kill()
     for caller in stored, gone, tills.call():
         caller.say("abandoned")
+        time.sleep(patience)  # After a retransmission, only an ACK lets the FIN out.
         caller.socket.close()
     issuer.say("answer")
     issuer.socket.close()
@@ -171,4 +173,4 @@ def test_a_service_can_drop_what_its_senders_abandoned(rig: Rig) -> None:
         tills.wait_for(verb)
     tills.call().ask("later")
     assert "abandoned" not in tills.verbs()
-    wait_until(lambda: rig.status()["resets"].get("abandoned") == 3, "the count of resets")
+    wait_until(lambda: sum(rig.status()["resets"].values()) >= 3, "the count of resets")

@@ -48,6 +48,7 @@ final class Native {
   static native byte[][] clientCertificate(long steps, long connection);
 
   static native long uncommitted(long steps, long connection);
+  static native void notePaused(long steps, long connection, boolean paused);
   static native long[] connections(long steps);
 
   static native boolean send(long step, long connection, byte[] bytes, boolean framed);

@@ -51,6 +51,9 @@ void StepHandler::step() {
     queue_.offer(delayed, delayed.front());
   }
   queue_.retry_parked(context_->now);
+  for (const auto& [id, paused] : std::exchange(queue_.pauses_, {})) {
+    if (Link* const link = context_->find(id)) link->note_steps_paused(paused);
+  }
   exchange(false);
   // During a sync, quick steps gather for the next batch, so that one wake-up does for them all.
   const bool gathers = context_->store.syncing() && queue_.steps_are_quick() &&

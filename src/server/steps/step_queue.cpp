@@ -184,6 +184,11 @@ void StepQueue::wake() {
   has_steps_.notify_one();
 }
 
+void StepQueue::note_paused(std::uint64_t connection, bool paused) {
+  const Lock lock(mutex_);
+  pauses_[connection] = paused;
+}
+
 Outcome StepQueue::commit(Step::Impl& step) {
   const Clock::duration took = Clock::now() - step.since;
   Lock lock(mutex_);

@@ -80,6 +80,7 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   std::optional<std::size_t> next(Clock::time_point deadline, std::span<holdfast_step*> steps);
   Step::Impl& begin(std::uint64_t connection);
   void wake();
+  void note_paused(std::uint64_t connection, bool paused);
   Outcome commit(Step::Impl& step);
   void roll_back(Step::Impl& step) noexcept;
 
@@ -166,6 +167,7 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   std::optional<DeliveryNotes> notes_;
   std::unordered_map<std::uint64_t, StepPeer> peers_;
   std::vector<std::uint64_t> upstreams_;
+  std::map<std::uint64_t, bool> pauses_;  // By connection, since the loop last looked.
   std::uint64_t next_number_ = 1;
   // A step that was never durable leaves nothing to count on from, so each process starts at
   // random.

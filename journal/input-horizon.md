@@ -1,0 +1,39 @@
+# The input horizon
+
+Three stalls of a switch's step threads, of 10 s each, reversed 277 payments whose answers had come
+within 0.5 s. A kill of the same length reversed none. Release 0.4.0 had four guards against that
+(`CatchUp`, `any_behind()`, `is_behind()` and `waits_for_upstream()`). Each knew of one place where
+input can wait, and each gave up after 5 s.
+
+| Option | Why not, or why |
+|---|---|
+| Stop the clock while away | Heartbeats come too late. See [Whose fault it is](whose-fault.md). |
+| Take the limit out of `waits_for_upstream()` | It saw neither a step that was out nor input in the socket, and handlers' timers did not use it. |
+| Wait for all input, for 5 s at most | That is the bug again, for any longer stall. |
+| Wait for all input, without limit | One terminal's slow step would stop every heartbeat. |
+| **No limit for upstreams and the timer's own session, and 5 s for the rest** | Those two are where an answer comes from. The same trial reverses none (one run). |
+
+Each session tells `InputHorizon` one time, which is when its oldest unhandled input arrived. That
+input may be in the filter, the socket, the session's buffer or a step. The times lie in two ordered
+sets, so an idle session costs nothing, and testing a deadline reads the first of each.
+
+## Knowing when input arrived
+
+The time of the read is too late, because an answer that came just before the deadline may be read
+just after it. `Arrivals` takes the last poll that found the socket empty. If that is more than 20 ms
+ago, the filter is asked, which costs one call. The same time gives handlers and Streams the input's age.
+
+I first meant to use the filter's `waiting_since`. A partial commit moves that forward, so it can make
+input look new. `Wait::began_at` moves only when nothing waits, and so errs toward older.
+
+## The guess that stays
+
+The plan was to be rid of the guess that a read of 8 KiB means a backlog. But stalled steps shut the
+upstream's window, so answers that were sent in time stay in the upstream's own buffer, and arrive
+after the deadline. TCP does not say where that backlog ends, and its timestamps date a segment's
+sending and not the write. So `PeerBacklog` dates input back to the shutting for as long as it keeps
+the window shut, and only then falls back on the old guess. Every 10 MiB moves the date on, so that
+an upstream which is always ahead of us cannot stop time.
+
+Netty's timers live in the JVM, and follow only the part of the rule about their own channel.
+Time-outs that an upstream answers are rows there, as elsewhere.
