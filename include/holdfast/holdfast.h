@@ -353,6 +353,10 @@ int holdfast_stream_flags_of(const holdfast_stream* stream, unsigned wanted);
 int holdfast_stream_set_patience(holdfast_stream* stream, unsigned seconds);
 
 int holdfast_stream_pump(holdfast_stream* stream);
+/* How long ago the input's first byte reached this host, and 1 if the peer has sent a FIN or RST.
+ */
+int64_t holdfast_stream_input_age_ms(const holdfast_stream* stream);
+int holdfast_stream_peer_closed(const holdfast_stream* stream);
 /* Returns the size. The bytes last until the next call that changes the stream, send apart. */
 ssize_t holdfast_stream_input(const holdfast_stream* stream, const void** bytes);
 ssize_t holdfast_stream_undelivered(const holdfast_stream* stream, const void** bytes);

@@ -191,6 +191,13 @@ class Stream {
   void consume(std::size_t size);
   // Nothing will follow input().
   [[nodiscard]] bool input_ended() const;
+  // How long ago the first byte of input() reached this host, outages included. A row holds no
+  // time, so input that was loaded counts from when the peer last began to send, and may be older.
+  // Until the row is resumed, it counts from the session's start.
+  [[nodiscard]] std::chrono::milliseconds input_age() const;
+  // The peer has sent a FIN or the session is over, although input may still wait ahead of that.
+  // Linux may keep a FIN from an outage back until you have confirmed the input before it.
+  [[nodiscard]] bool peer_closed() const;
 
   // Queues output. Throws std::logic_error after end_output().
   void send(std::string_view bytes);

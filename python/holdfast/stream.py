@@ -178,6 +178,16 @@ class Stream(Handle):
         return certificate_from(native.function("stream_client_certificate"), self.handle)
 
     @property
+    def input_age(self) -> float:
+        """The seconds since the input's first byte reached this host."""
+        return call("stream_input_age_ms", self.handle) / 1000
+
+    @property
+    def peer_closed(self) -> bool:
+        """The peer has sent a FIN or the session is over, although input may still wait."""
+        return bool(call("stream_peer_closed", self.handle))
+
+    @property
     def changed(self) -> bool:
         return bool(call("stream_flags_of", self.handle, declared.STREAM_CHANGED))
 

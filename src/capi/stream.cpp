@@ -130,6 +130,14 @@ int holdfast_stream_flags(const holdfast_stream* stream) {
   return holdfast_stream_flags_of(stream, UINT_MAX);
 }
 
+int64_t holdfast_stream_input_age_ms(const holdfast_stream* stream) {
+  return guarded([&] { return need(stream).stream.input_age().count(); });
+}
+
+int holdfast_stream_peer_closed(const holdfast_stream* stream) {
+  return guarded([&] { return need(stream).stream.peer_closed() ? 1 : 0; });
+}
+
 int holdfast_stream_set_patience(holdfast_stream* stream, unsigned seconds) {
   return guarded([&] { need(stream).stream.set_patience(std::chrono::seconds(seconds)); });
 }

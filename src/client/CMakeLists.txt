@@ -24,6 +24,7 @@ target_sources(holdfast PRIVATE
   stand_in.cpp
   store_marks.cpp
   stream.cpp
+  stream_ages.cpp
   stream_events.cpp
   stream_impl.cpp
   suspect.cpp

@@ -181,6 +181,10 @@ void Stream::watch(int epoll, std::uint64_t key) { impl_->events.use_set(epoll, 
 
 bool Stream::input_ended() const { return impl_->shows_input() && impl_->core.input_ended(); }
 
+std::chrono::milliseconds Stream::input_age() const { return impl_->ages.of_input(impl_->core); }
+
+bool Stream::peer_closed() const { return impl_->ages.peer_closed(impl_->core); }
+
 void Stream::consume(std::size_t size) {
   if (size == 0) return;
   if (size > input().size()) throw std::out_of_range("consuming more than the input has");

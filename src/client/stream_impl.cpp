@@ -110,6 +110,7 @@ void Stream::Impl::resumed(const ResumeRequest& request, Resumed result,
     inherited_from.reset();
   }
   take_socket();
+  ages.note_resumed(core);
   stuck_since.reset();
   unseen = !core.input().empty() || core.input_ended();
   write();
@@ -155,6 +156,7 @@ void Stream::Impl::receive() {
                       client::has_hard_error(core.session()->fd_for_polling());
   core.note_events(EPOLLIN | EPOLLRDHUP | EPOLLOUT | (failed ? EPOLLERR : 0U));
   std::array<char, kReadSize> chunk;  // NOLINT(*-member-init): filled by the kernel.
+  ages.begin_reading(core);
   while (core.readable()) {
     const std::uint64_t before = input.end();
     if (!core.read(chunk)) continue;
@@ -162,6 +164,7 @@ void Stream::Impl::receive() {
     if (client::audit_input(core)) core.note_drained();
     // It may follow a gap, which TLS would have refused.
     if (core.error() == Errc::socket_misused && !core.encrypts()) input.truncate(before);
+    ages.note_read(core, before);
     if (is_full()) core.pause_input(true);
   }
 }
@@ -217,6 +220,7 @@ void Stream::Impl::forget_confirmed() {
   }
   suspect.note_confirmed(durable.cut.consumed > released);
   core.drop_input_before(released = durable.cut.consumed);
+  ages.forget_through(released);
 }
 
 void Stream::Impl::withhold_confirmed() {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/stream_ages.hpp"
 #include "client/stream_core.hpp"
 #include "client/stream_events.hpp"
 #include "client/suspect.hpp"
@@ -94,6 +95,7 @@ class Stream::Impl final : client::StreamCore::Observer {
   client::StreamEvents events;  // It goes before the core's socket does.
   Socket socket{*this};
   client::Suspect suspect;
+  client::StreamAges ages;
   std::uint64_t released;        // The input that is durably consumed.
   client::Cut ordered;           // Output below this has its place in `withheld`, or is free.
   std::vector<Pending> pending;  // Snapshots that are not confirmed, oldest first.

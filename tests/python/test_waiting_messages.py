@@ -100,7 +100,7 @@ def assert_in_doubt(row, left=SENT):
 @pytest.mark.parametrize("reason", [Status.RESET_BY_PEER, Status.RESET_BY_OPERATOR])
 def test_they_are_given_after_a_reset_in_an_outage(host, reason):
     with successor(end_in_an_outage(host, reason)) as stream:
-        assert stream.error.status is reason
+        assert stream.error.status is reason and stream.input_age > 0
         assert list(handle_all(stream)) == [b"pay 1", b"pay 2"]
 
 
