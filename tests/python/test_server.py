@@ -3,6 +3,7 @@ import contextlib
 import dataclasses
 import json
 import os
+import shutil
 import signal
 import socket
 import sys
@@ -43,6 +44,17 @@ def test_state_and_half_a_line_survive_kill_9(host, how):
     assert how == "serve" or "posted" in counter.output()
 
 
+@pytest.mark.parametrize("how", ["run", "serve"])
+def test_a_deleted_store_comes_back_from_its_mirror(host, how):
+    mirror = {"mirror": str(host.dir / "twin")}
+    counter, peer = start(host, how, mirror), host.connect()
+    ask(peer, b"a\nb", b"1 a\n")
+    counter.kill()
+    shutil.rmtree(host.dir / "store")
+    start(host, how, mirror)
+    ask(peer, b"c\n", b"2 bc\n")
+
+
 def test_the_store_is_encrypted_and_its_key_can_be_changed(host):
     old, new, store = host.dir / "old.key", host.dir / "new.key", host.dir / "store"
     old.write_bytes(os.urandom(32))
@@ -50,7 +62,7 @@ def test_the_store_is_encrypted_and_its_key_can_be_changed(host):
     counter, peer = start(host, "run", {"store_key": str(old)}), host.connect()
     ask(peer, b"a\ncard 4111", b"1 a\n")
     counter.kill()
-    stored = b"".join(each.read_bytes() for each in store.glob("log-*"))
+    stored = b"".join(each.read_bytes() for each in store.rglob("log-*"))
     assert b"HFSBATCH" in stored and b"card 4111" not in stored
     options = holdfast.ServerOptions(listen=GATEWAY, directory=store, store_key=new)
     with pytest.raises(holdfast.Error, match="key"):
