@@ -61,6 +61,7 @@ independent tests by models that had not written the code. The scripts that they
 | [Your own database](own-database.md) | How the PostgreSQL gateway fences, settles an unanswered COMMIT, and recovers. |
 | [Steps](steps.md) | Applications get whole messages and one atomic commit, and never the socket. |
 | [Java](java.md) | Netty gets a channel that cannot read ahead. |
+| [A contract for Netty's handlers](netty-contract.md) | Each field is declared as kept or transient, and the channel infers nothing. |
 | [TLS](tls.md) | Each record is saved before it is sent. |
 | [TLS on OpenSSL](tls-on-openssl.md) | libssl makes the handshake, and Holdfast's own record layer carries the session. |
 | [Nonces](tls-nonces.md) | Why no two readable records share a nonce, and the two holes that the argument found. |

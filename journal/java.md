@@ -1,7 +1,6 @@
 # Java, and a Netty channel that cannot read ahead
 
-This describes 0.3.0. [J2](bugs/J2-inactive-twice.md), [J3](bugs/J3-order-of-writes.md) and [K11](bugs/K11-aggregator.md) say how the life
-cycle, writes and decoders have changed since.
+This describes 0.3.0. [J2](bugs/J2-inactive-twice.md) and [the contract for handlers](netty-contract.md) say how the life cycle, writes and fields have changed since.
 
 ## The problem
 

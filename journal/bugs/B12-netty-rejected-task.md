@@ -1,6 +1,8 @@
 # B12. A task that a full pool refused kept its step open for ever
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). `carry()` is gone, and `execute()` sees the refusal. Its test is `test_a_task_that_a_pool_refuses_does_not_keep_its_step_open` in `tests/java/test_netty_life.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the clients, by a model that had not written the code.
 

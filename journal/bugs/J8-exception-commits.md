@@ -1,6 +1,8 @@
 # J8. A step that threw was committed half done
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). The channel makes every call and promise itself, so it sees the exception of a listener or of any encoder. Its test is `test_an_exception_that_nobody_takes_undoes_its_step` in `tests/java/test_netty_exceptions.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of Java and TLS, by a model that had not written the code.
 

@@ -1,6 +1,8 @@
 # K11. What a Netty handler keeps between messages was lost in a crash
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). A field is now declared as kept or transient, and a kept one is saved with its step. Its test is `test_the_count_of_a_handler_that_is_no_decoder_follows_races_and_crashes` in `tests/java/test_netty_fields.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** the project's own manual, which admitted it. An independent test of Java, by a model that had not written the code,
 then reproduced it.

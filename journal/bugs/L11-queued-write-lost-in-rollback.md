@@ -1,6 +1,8 @@
 # L11. A rollback to 0.3.0 drops a committed write that awaits its turn
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). Writes leave in the order of commits, so none waits in a row. Its test is `test_a_committed_write_waits_for_no_other_step_and_needs_no_netty_after_a_kill` in `tests/java/test_netty_bytes.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the fixes in the clients, by a model that had not written them.
 

@@ -1,6 +1,8 @@
 # L8. A failure that a chain of futures handled reset the terminal
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). `await()` has replaced `hold()`. It has a limit, and no asynchronous stage runs in the step. Its test is `test_a_callback_gets_the_outcome_of_a_future_whose_stages_have_no_step` in `tests/java/test_netty_exceptions.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the fixes in the clients, by a model that had not written them.
 

@@ -55,16 +55,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [V86](V86-reload-misses-a-moved-socket.md). `systemctl reload holdfast` fails if `socket` is not the default
 - [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
 - [Y25](Y25-later-sigbus-handler.md). A truncated file of version records still kills a program that blocks SIGBUS or handles it later
-- [Y43](Y43-finished-batch-resets.md). A header that stayed in a field made every restart reset an idle session
-- [Y44](Y44-parser-cache-resets.md). A parser's cache made a lost race reset the session
-- [Y62](Y62-any-attribute-resets.md). A lost race resets a session whose decoder loads a new list and uses any attribute
-- [Y63](Y63-codec-stamp-resets.md). A lost race resets a session whose codec notes its last activity
-- [Y65](Y65-answer-from-a-task-resets.md). A restart resets an idle session whose decoder has answered from a task
-- [Y102](Y102-good-release-stops-itself.md). Four bad lines stop a sound gateway while its issuer is away
-- [Y104](Y104-late-failure-after-a-stand-in.md). A stage that throws after `applyToEither()` has answered resets its terminal
 - [Y105](Y105-requests-trickle-in-an-outage.md). An outage resets any number of streams if their requests come seconds apart
-- [Y111](Y111-earlier-saves-before-a-late-failure.md). What an earlier stage has saved is committed if a later one throws after a time-out
-- [Y113](Y113-paused-input-looks-silent.md). A terminal that keeps sending behind a very slow step gets a read time-out
 - [Z82](Z82-longer-route-with-jitter.md). With jitter, a longer route still slows a recovery for up to 30 s
 
 ## Partly fixed
@@ -72,13 +63,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [FL7](FL7-reversal-overtakes-payment.md). After an outage, a later connection's request was carried out first
 - [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
 - [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
-- [B12](B12-netty-rejected-task.md). A task that a full pool refused kept its step open for ever
 - [D2](D2-container-takes-the-hosts-tables.md). A container's daemon took over the host's tables
 - [G9](G9-synproxy.md). Under SYNPROXY, sessions showed as protected and none resumed
 - [G11](G11-many-interfaces-outlast-the-watchdog.md). A resize on a host with 400 interfaces outlasted the watchdog
-- [J8](J8-exception-commits.md). A step that threw was committed half done
 - [K2](K2-restore-undetected.md). A restored store goes undetected after a reboot, or as a longer fork
-- [K11](K11-aggregator.md). What a Netty handler keeps between messages was lost in a crash
 - [K17](K17-card-data-stays-readable.md). Card data stays readable
 - [K21](K21-lwip-aborts-after-table-loss.md). lwIP with assertions aborts after a table loss
 - [K28](K28-truncated-records-sigbus.md). Truncating the file of version records kills the gateway
@@ -90,30 +78,16 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K59](K59-stale-text.md). Some pages say what is no longer true
 - [K65](K65-checkers-accept-long-stalls.md). The checkers accept long stalls
 - [K66](K66-tests-loosened-after-failing.md). Other tests were loosened after they failed
-- [L8](L8-handled-failure-resets.md). A failure that a chain of futures handled reset the terminal
 - [L10](L10-close-never-completes.md). Closing an unreachable terminal did not bring `channelInactive`
-- [L11](L11-queued-write-lost-in-rollback.md). A rollback to 0.3.0 drops a committed write that awaits its turn
 - [Q83](Q83-longer-route-taken-for-a-queue.md). A round trip that grew during an outage slowed the recovery to its least rate
-- [U3](U3-gathered-input-lost.md). Two kinds of decoder lost the input that they held
-- [U6](U6-failed-future-hangs.md). A future that failed before its held stage kept the step open for ever
-- [U7](U7-keep-alives-reset-idle-terminals.md). A decoder of bytes that skips keep-alives had its idle sessions reset by a restart
-- [U26](U26-encoder-failure-commits.md). An encoder's exception still committed, and a queued write was still sent twice
-- [U33](U33-future-on-a-group-commits.md). A future's task that threw on a `StepExecutorGroup` was committed half done
-- [U81](U81-exception-drops-acknowledged.md). An exception dropped the acknowledged messages behind it
 - [U82](U82-outage-blames-the-handled-stream.md). A locked database or a bad release reset each waiting stream in turn
 - [U84](U84-framing-mistake-resets-streams.md). In Python, a mistake in a framing function reset every stream that had input
-- [U89](U89-slow-step-looks-like-silence.md). During a slow step, a read time-out closed a terminal that was talking
 - [V20](V20-plain-start-hides-a-restore.md). A start with `plain`, or for another service, hid a restore
 - [V26](V26-records-fill-the-disk.md). A disk that records had filled stayed full if `on_records` wrote a row
 - [V82](V82-switch-keeps-a-release-that-answers-nobody.md). gateway-switch keeps a release that answers nobody
 - [X43](X43-many-senders-fill-the-disk.md). Many senders of records still fill the disk for good
-- [Y40](Y40-reload-splits-an-object.md). Loading a decoder again left a timer or a handler with its old object
-- [Y47](Y47-other-fields-stay-ahead.md). After a lost race, fields outside a decoder's messages stayed ahead
-- [Y49](Y49-nettys-own-decoders.md). Two pipelines of Netty's own decoders lost their sessions
-- [Y81](Y81-failure-after-a-time-out.md). A stage that threw after a time-out had answered reset its terminal
 - [Y86](Y86-bad-answers-on-several-links.md). A bad answer on each of several links stopped a gateway on streams for good
 - [Y100](Y100-idle-check-waits-for-ever.md). An idle time-out never came while a step was stuck with input behind it
-- [Y101](Y101-time-out-hides-half-a-step.md). A task that threw after a time-out committed half its work
 
 ## Fixed
 
@@ -138,6 +112,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [B9](B9-request-passed-over.md). The PostgreSQL example acknowledged a request and never forwarded it
 - [B10](B10-foreign-link-keeps-its-place.md). The PostgreSQL example never dialled its upstream after a change of address
 - [B11](B11-netty-paused-channel.md). After three kills, one paused Netty channel blocked the others
+- [B12](B12-netty-rejected-task.md). A task that a full pool refused kept its step open for ever
 - [B13](B13-counter-out-of-files.md). The Redis counter exited when it had no descriptor for a new client
 - [B14](B14-on-log-hangs.md). An `on_log` that called `Steps` hung the server
 - [B15](B15-close-without-open.md). A bad TLS record beside the Finished gave `on_close` with no `on_open`
@@ -226,6 +201,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [J5](J5-sign-on-overtaken.md). A payment overtook the upstream's sign-on
 - [J6](J6-timer-output-dropped.md). A timer's writes were dropped whole if one receiver hung up meanwhile
 - [J7](J7-shared-buffer.md). A `ByteBuf` that was written twice went out as NUL bytes
+- [J8](J8-exception-commits.md). A step that threw was committed half done
 - [J9](J9-codec-keeps-part.md). The guard against a kept part of a message missed codecs
 - [J10](J10-unflushed-writes.md). Unflushed writes were lost
 - [J11](J11-unregistered-channel.md). `server.upstream()` gave a channel that was not yet registered
@@ -242,6 +218,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K7](K7-descriptor-closed.md). A descriptor that another thread closed could send a write to another terminal
 - [K8](K8-old-store-without-versions.md). A bare `Session` without versions resumed an old store with the wrong contents
 - [K9](K9-late-commit.md). A killed predecessor's late COMMIT made a stream's application handle input twice
+- [K11](K11-aggregator.md). What a Netty handler keeps between messages was lost in a crash
 - [K12](K12-remote-wrong-bytes.md). Two remote ways to a wrong byte
 - [K13](K13-old-s2n-tls.md). TLS runs on s2n-tls 1.5.7, which lacks later security fixes
 - [K14](K14-any-certificate-passes.md). Any certificate from a trusted authority passed as a client's
@@ -270,7 +247,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [L3](L3-payments-handled-again.md). A handler ahead of a filtering decoder handled answered payments again
 - [L4](L4-level-loop-hangs.md). The level-triggered loop of 0.3.0 hung after the fix of K6
 - [L6](L6-python-child-never-exits.md). A forked child of a Python program with open steps never exited
+- [L8](L8-handled-failure-resets.md). A failure that a chain of futures handled reset the terminal
 - [L9](L9-heartbeats-reset-idle.md). Heartbeats made a restart reset idle terminals
+- [L11](L11-queued-write-lost-in-rollback.md). A rollback to 0.3.0 drops a committed write that awaits its turn
 - [L12](L12-watch-reports-ended-stream.md). `watch()` reported a stream that had been freed
 - [M1](M1-passing-rejection-resets-new-sessions.md). A rule that rejected SYNs for a moment reset every new session at a restart
 - [M2](M2-failed-bind-blocks-a-running-server.md). A gateway that could not bind silenced the server that had the port
@@ -387,8 +366,11 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [T7](T7-close-notify-forwarded-twice.md). `close_notify` did not count as input, so a stream could forward it twice
 - [U1](U1-saved-batch-lost-in-a-race.md). A saved batch was emptied by a lost race
 - [U2](U2-write-lost-in-a-rebuild.md). A write to a channel that had just been replaced was lost
+- [U3](U3-gathered-input-lost.md). Two kinds of decoder lost the input that they held
 - [U4](U4-reply-lost-at-half-close.md). A half-close overtook a reply that awaited its turn
 - [U5](U5-closed-steps-stop-every-start.md). Four closed steps that threw stopped every start
+- [U6](U6-failed-future-hangs.md). A future that failed before its held stage kept the step open for ever
+- [U7](U7-keep-alives-reset-idle-terminals.md). A decoder of bytes that skips keep-alives had its idle sessions reset by a restart
 - [U8](U8-abort-of-a-paused-channel.md). An abort of a paused channel brought no closed step
 - [U9](U9-rebuild-stalls-everyone.md). A pipeline that was built again stalled every session
 - [U10](U10-message-read-by-a-closed-pipeline.md). A message was given to a pipeline that had been closed
@@ -399,12 +381,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [U23](U23-event-lost-in-a-rebuild.md). An event for a terminal fell off its replaced pipeline
 - [U24](U24-held-session-seems-ended.md). A session that was held for a rollback seemed to have ended
 - [U25](U25-half-close-acquits.md). With `halfClose`, hang-ups made a bad release seem sound
+- [U26](U26-encoder-failure-commits.md). An encoder's exception still committed, and a queued write was still sent twice
 - [U27](U27-async-behind-a-decorator.md). In Python, an async handler behind a decorator dropped every message
 - [U28](U28-message-overtakes-loading.md). A message reached a pipeline that had not loaded its state after 10 s
 - [U29](U29-live-channel-is-null.md). `server.channel()` was null for a live terminal during a rebuild
 - [U30](U30-notes-deleted-by-a-trial.md). A trial with `plain` deleted the channel's notes and committed writes
 - [U31](U31-own-wait-looks-like-silence.md). The wait for pipelines made read time-outs close healthy terminals
 - [U32](U32-new-connections-acquit.md). New connections made a release whose `channelActive` throws seem sound
+- [U33](U33-future-on-a-group-commits.md). A future's task that threw on a `StepExecutorGroup` was committed half done
 - [U34](U34-heartbeat-starves-message.md). A heartbeat that set the state kept a slower message from ever committing
 - [U35](U35-child-forked-in-a-step.md). A child that was forked inside a step hung when it exited
 - [U36](U36-switch-takes-one-id-twice.md). The example switch debited twice if two terminals used one ID
@@ -415,10 +399,12 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [U41](U41-name-from-the-subject.md). A TLS client takes its upstream's name from the common name
 - [U42](U42-inactive-throws-in-a-rebuild.md). A lost race reset a live session whose `channelInactive` threw
 - [U80](U80-netty-upstream-deaf.md). In Netty, one exception left an upstream deaf, while payments still went to it
+- [U81](U81-exception-drops-acknowledged.md). An exception dropped the acknowledged messages behind it
 - [U85](U85-paused-plain-stream-spins.md). A paused stream that was not protected never heard of its peer's reset
 - [U86](U86-socket-option-wraps.md). Python wrapped a socket option's value
 - [U87](U87-postponed-watchdog.md). A postponed watchdog closed terminals whose messages were about to cancel it
 - [U88](U88-revoked-authority-above-a-trusted-one.md). An authority below a revoked one was still trusted
+- [U89](U89-slow-step-looks-like-silence.md). During a slow step, a read time-out closed a terminal that was talking
 - [V1](V1-timer-of-unread-session.md). The timer of a session that was left unread called it silent
 - [V2](V2-stale-verdict-forgotten.md). A restored store paid again at its second start
 - [V3](V3-second-upgrade-finds-store-stale.md). A second upgrade took the only live store for an old copy
@@ -491,22 +477,36 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Y22](Y22-outage-blames-a-batch.md). A database that refused every COMMIT cost innocent streams a minute, and then their sessions
 - [Y23](Y23-rollback-resets-a-batch.md). A rollback to 0.3.0 reset every stream of a batch that had kept failing
 - [Y24](Y24-redial-in-a-claim.md). A terminal that reset and redialled from the same port could be held and never served
+- [Y40](Y40-reload-splits-an-object.md). Loading a decoder again left a timer or a handler with its old object
 - [Y41](Y41-codec-number-sent-twice.md). Setting a codec back undid another step's committed number
 - [Y42](Y42-batch-in-a-static-service.md). A batch that a decoder kept through a static field was lost in silence
+- [Y43](Y43-finished-batch-resets.md). A header that stayed in a field made every restart reset an idle session
+- [Y44](Y44-parser-cache-resets.md). A parser's cache made a lost race reset the session
 - [Y45](Y45-cancelled-timer-runs.md). A timer that had waited for the input ran although that input cancelled it
 - [Y46](Y46-unseen-batches.md). Three more unsaved batches were lost in silence
+- [Y47](Y47-other-fields-stay-ahead.md). After a lost race, fields outside a decoder's messages stayed ahead
 - [Y48](Y48-steps-wait-for-each-other.md). Two steps that passed two decoders in different orders waited for each other
+- [Y49](Y49-nettys-own-decoders.md). Two pipelines of Netty's own decoders lost their sessions
 - [Y60](Y60-large-set-stays-ahead.md). After a lost race, a decoder with a large set dropped a payment as a repeat
 - [Y61](Y61-transient-timer-stops.md). A lost race stops a decoder's timer if its future is in a transient field
+- [Y62](Y62-any-attribute-resets.md). A lost race resets a session whose decoder loads a new list and uses any attribute
+- [Y63](Y63-codec-stamp-resets.md). A lost race resets a session whose codec notes its last activity
 - [Y64](Y64-sum-beside-a-batch-lost.md). The end of one batch lets a crash lose another batch's sum in silence
+- [Y65](Y65-answer-from-a-task-resets.md). A restart resets an idle session whose decoder has answered from a task
 - [Y80](Y80-declines-acquit-a-release.md). Declines for want of an upstream acquitted a bad release
+- [Y81](Y81-failure-after-a-time-out.md). A stage that threw after a time-out had answered reset its terminal
 - [Y82](Y82-bad-answer-stops-the-gateway.md). One bad answer from an upstream stopped a gateway on streams for good
 - [Y83](Y83-timer-and-step-wait-for-each-other.md). After a restart, a step and its channel's timer waited 10 s for each other
 - [Y84](Y84-garbage-ends-the-program.md). Garbage kept ending a Python program whose framing function had a wrong name in its error branch
 - [Y85](Y85-strangers-fill-the-store.md). Any peer whose lines made a handler throw could fill the store for good
+- [Y101](Y101-time-out-hides-half-a-step.md). A task that threw after a time-out committed half its work
+- [Y102](Y102-good-release-stops-itself.md). Four bad lines stop a sound gateway while its issuer is away
 - [Y103](Y103-time-out-takes-the-exception.md). `orTimeout()` counted as a stage that takes an exception
+- [Y104](Y104-late-failure-after-a-stand-in.md). A stage that throws after `applyToEither()` has answered resets its terminal
 - [Y110](Y110-skipped-stage-takes-the-exception.md). A stage that a time-out had skipped counted as taking the exception
+- [Y111](Y111-earlier-saves-before-a-late-failure.md). What an earlier stage has saved is committed if a later one throws after a time-out
 - [Y112](Y112-old-declines-keep-a-bad-release.md). Old declines kept a release that failed every payment from stopping
+- [Y113](Y113-paused-input-looks-silent.md). A terminal that keeps sending behind a very slow step gets a read time-out
 - [Z1](Z1-lost-address-prolongs-the-hold.md). If the host has lost the service's address, reachable terminals get no RST when the hold ends
 - [Z2](Z2-absent-terminal-slows-its-worker.md). A terminal that is switched off at a restart slows its worker for 15 minutes
 - [Z3](Z3-kept-byte-delays-a-request.md). The wait for the last byte's ACK delays a request that is written in two parts

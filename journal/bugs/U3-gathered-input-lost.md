@@ -1,6 +1,8 @@
 # U3. Two kinds of decoder lost the input that they held
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). A field is now declared as kept or transient, and a kept one is saved with its step. So is an attribute. A timer that a message has set cannot write or save. Its test is `test_half_a_batch_outlives_crashes_and_leaves_with_its_session` in `tests/java/test_netty_fields.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the Netty channel and the bindings, by a model that had not written them.
 

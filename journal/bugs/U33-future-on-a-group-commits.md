@@ -1,6 +1,8 @@
 # U33. A future's task that threw on a `StepExecutorGroup` was committed half done
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). A future joins its step through `await()`, and its failure undoes the step. A program that drops a complete future has caught its exception. Its test is `test_an_exception_that_nobody_takes_undoes_its_step` in `tests/java/test_netty_exceptions.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the Netty channel, by a model that had not written it.
 

@@ -1,6 +1,8 @@
 # U6. A future that failed before its held stage kept the step open for ever
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). `await()` has replaced `hold()`. It has a limit, and no asynchronous stage runs in the step. Its test is `test_a_callback_gets_the_outcome_of_a_future_whose_stages_have_no_step` in `tests/java/test_netty_exceptions.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the Netty channel and the bindings, by a model that had not written them.
 

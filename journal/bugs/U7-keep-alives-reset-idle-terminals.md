@@ -1,6 +1,8 @@
 # U7. A decoder of bytes that skips keep-alives had its idle sessions reset by a restart
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). No decoder is suspected of holding input any more. Its test is `test_a_decoder_goes_on_after_a_crash` in `tests/java/test_netty_fields.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the Netty channel and the bindings, by a model that had not written them.
 

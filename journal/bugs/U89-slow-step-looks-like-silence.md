@@ -1,6 +1,8 @@
 # U89. During a slow step, a read time-out closed a terminal that was talking
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). A channel's timers wait for its input, and so does a close outside a step. A watchdog that the slow step itself has set still runs, but drops nothing. Its test is `test_a_peer_is_not_silent_while_its_messages_wait_behind_slow_steps` in `tests/java/test_netty_life.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the clients, by a model that had not written them.
 

@@ -1,6 +1,8 @@
 # Y102. Four bad lines stop a sound gateway while its issuer is away
 
-Status: open
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). Steps that lacked their upstream keep the process from stopping, but only until an upstream is back. Its test is `test_a_few_bad_messages_do_not_stop_a_gateway_that_only_lacks_its_upstream` in `tests/java/test_netty_resets.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the last fixes, by a model that had not written them.
 

@@ -8,8 +8,6 @@ Status: fixed
 
 **Cause.** The attempt at [Y102](Y102-good-release-stops-itself.md) counted those declines for the life of the process.
 
-**Fix.** That attempt is undone.
+**Fix.** That attempt was undone. The present cure of Y102 forgets the declines when an upstream is back.
 
-**Test.** There is none of its own, since the code is gone. The finder's case held on the code as it is again.
-
-**Cost.** Y102 is open.
+**Test.** `test_its_declines_no_longer_count_once_the_upstream_is_back` in `tests/java/test_netty_resets.py`, seen to fail without that.

@@ -1,6 +1,8 @@
 # Y40. Loading a decoder again left a timer or a handler with its old object
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). An undone step sets kept objects back in place. Its test is `test_a_timer_that_has_the_object_itself_sees_it_set_back` in `tests/java/test_netty_fields.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the fixes in the Netty channel, by a model that had not written them.
 

@@ -1,6 +1,8 @@
 # Y43. A header that stayed in a field made every restart reset an idle session
 
-Status: open
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). A field is now declared as kept or transient, and a kept one is saved with its step. Its test is `test_half_a_batch_outlives_crashes_and_leaves_with_its_session` in `tests/java/test_netty_fields.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the fixes in the Netty channel, by a model that had not written them.
 

@@ -1,6 +1,8 @@
 # Y47. After a lost race, fields outside a decoder's messages stayed ahead
 
-Status: partly fixed
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). An undone step sets back the kept fields of every handler. Its test is `test_a_codec_numbers_each_committed_write_once_whatever_channel_active_does` in `tests/java/test_netty_fields.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the fixes in the Netty channel, by a model that had not written them.
 

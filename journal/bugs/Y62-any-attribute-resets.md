@@ -1,6 +1,8 @@
 # Y62. A lost race resets a session whose decoder loads a new list and uses any attribute
 
-Status: open
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). An undone step sets back what is kept, and does not look at what is transient. Its test is `test_a_batch_is_whole_after_its_last_step_loses_a_race` in `tests/java/test_netty_fields.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the fixes in the Netty channel, by a model that had not written them.
 

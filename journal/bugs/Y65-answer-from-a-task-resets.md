@@ -1,6 +1,8 @@
 # Y65. A restart resets an idle session whose decoder has answered from a task
 
-Status: open
+Status: fixed
+
+**Cured by** [the contract](../netty-contract.md). No decoder is suspected of holding input any more. Its test is `test_a_decoder_goes_on_after_a_crash` in `tests/java/test_netty_fields.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the fixes in the Netty channel, by a model that had not written them.
 

@@ -156,7 +156,7 @@ def test_due_rows_paused_reads_and_half_close(rig):
     other.shutdown(socket.SHUT_WR)
     expect(other, "farewell")
     assert other.recv(1) == b""
-    reader = connect(rig)
+    reader = rig.connect(namespace=rig.net.router)  # The same address would wait for `paused`.
     reader.sendall(b"read\n")
     expect(paused, "due")
     reader.sendall(b"read\n")

@@ -36,7 +36,8 @@ def test_half_a_batch_outlives_crashes_and_leaves_with_its_session(rig, place):
 
 @places
 def test_a_batch_is_whole_after_its_last_step_loses_a_race(rig, place):
-    loser = lose_a_race(Tills(rig, "group", place), "say one,", "count,", "wait gate", "say next")
+    site = Tills(rig, "group", "parser", place)
+    loser = lose_a_race(site, "say one,", "count,", "wait gate", "say next")
     expect(loser, "one", "count 2", "next")
 
 

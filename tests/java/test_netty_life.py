@@ -157,7 +157,7 @@ def test_kills_do_not_count_against_the_message_of_a_paused_channel(rig):
     for _ in range(4):
         site.sync()
         site.crash()
-    operator = site.connect()
+    operator = rig.connect(namespace=rig.net.router)  # The same address would wait for them.
     for peer in (peers[1], peers[2], peers[0]):
         send(operator, f"unpause {peer.getsockname()[1]}")
         expect(peer, "paid")

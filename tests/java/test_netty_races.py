@@ -1,5 +1,6 @@
 """Steps of a Netty server that get in each other's way. Tills.java has the commands."""
 import select
+import socket
 
 import pytest
 from harness import expect_reset, wait_until
@@ -119,6 +120,20 @@ def test_a_closed_step_that_loses_a_race_holds_up_no_other_session(rig):
     site.wait("past inactive", 2)
     assert_nobody_waited(site, winner)
     assert "could not be built" not in site.server.output()
+
+
+def test_a_half_close_does_not_overtake_a_reply_that_awaits_its_turn(rig):
+    site = Tills(rig, "group", "numbering")
+    peer, other = site.connect(), site.connect()
+    send(other, "wait gate")
+    site.wait("at gate")
+    send(peer, "all paid")
+    peer.shutdown(socket.SHUT_WR)
+    assert select.select([peer], [], [], 1)[0] == []
+    site.open("gate")
+    expect(peer, "1/1 paid")
+    assert peer.recv(1) == b""
+    site.wait("closed, and lost []")
 
 
 def test_an_abort_ends_a_paused_channel_whose_message_waits(rig):

@@ -4,6 +4,7 @@ import select
 import pytest
 from harness import expect_reset, wait_until
 
+from switching import ISSUER_PORT
 from tills import Tills, expect, lose_a_race, read_line, send, unacknowledged
 
 
@@ -110,3 +111,20 @@ def test_a_few_bad_messages_do_not_stop_a_gateway_that_only_lacks_its_upstream(r
     assert select.select(tills[4:], [], [], 5)[0] == []  # The release is judged every 2 s.
     send(tills[-1], "forward pay")
     expect(tills[-1], "declined")
+
+
+def test_its_declines_no_longer_count_once_the_upstream_is_back(rig):
+    site = Tills(rig, "upstream")
+    upstream, tills = site.accept(), [site.connect() for _ in range(9)]
+    expect(upstream, "sign-on")
+    site.crash("bad-codec")
+    with rig.net.dropping(f"tcp dport {ISSUER_PORT} tcp flags syn"):
+        send(upstream, "nonsense")
+        expect_reset(upstream)
+        for till in tills[4:]:
+            send(till, "forward pay")
+            expect(till, "declined")
+    expect(site.accept(), "sign-on")
+    for till in tills[:4]:
+        send(till, "forward pay")
+    site.wait("seems unfit")

@@ -39,7 +39,7 @@ final class Probation {
   private static final class Tally {
     private final Set<Long> passed = new HashSet<>();
     private final Set<Long> failed = new HashSet<>();
-    /** Those that passed with no upstream. They prove nothing, but show that it still serves. */
+    /** Those that passed with no upstream. Until one is back, they show that it still serves. */
     private final Set<Long> spared = new HashSet<>();
     /** The failures that can show the release to be unfit. */
     private int alarms;
@@ -105,6 +105,8 @@ final class Probation {
   void passed(Scope.Cause cause, long connection, boolean isProof) {
     HoldfastChannel child = server.children().get(connection);
     if (child == null) return;
+    if (cause == Scope.Cause.OPENED && child.upstream() >= 0)
+      terminals.tallies.values().forEach(each -> each.spared.clear());
     Tally tally = side(child.upstream()).tally(cause);
     if (!tally.proven && !tally.failed.contains(connection))
       (isProof ? tally.passed : tally.spared).add(connection);
