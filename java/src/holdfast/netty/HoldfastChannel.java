@@ -1,5 +1,6 @@
 package holdfast.netty;
 
+import holdfast.ClientCertificate;
 import holdfast.internal.Log;
 import holdfast.internal.Lookups;
 import io.netty.channel.ChannelConfig;
@@ -35,6 +36,7 @@ public final class HoldfastChannel extends PipedChannel {
   private final int upstream;
   private final InetSocketAddress peer;
   private final InetSocketAddress local;
+  private final ClientCertificate certificate;
   private final ChannelConfig config = new Config();
   private final Attributes attributes = new Attributes(this);
   private final State state = new State(this);
@@ -50,6 +52,7 @@ public final class HoldfastChannel extends PipedChannel {
     this.upstream = upstream;
     this.peer = peer;
     this.local = Lookups.local(server.steps(), connection);
+    this.certificate = server.steps().clientCertificate(connection);
     this.input = new Input(this);
   }
 
@@ -58,6 +61,9 @@ public final class HoldfastChannel extends PipedChannel {
 
   /** As {@link holdfast.Step#upstream} gives it, so -1 for a terminal. */
   public int upstream() { return upstream; }
+
+  /** The one that a TLS client presented, or null. */
+  public ClientCertificate clientCertificate() { return certificate; }
 
   @Override
   public HoldfastServerChannel parent() {
