@@ -44,7 +44,7 @@ final class State {
   /** Whether the OPENED step has the turn. */
   boolean isOpening() { return isOpening; }
 
-  /** Whether an undone step has left something that could not be set back. */
+  /** Whether it is no longer what the committed steps made it, so that no step may use it. */
   boolean isSpoiled() { return isSpoiled; }
 
   /**
@@ -100,6 +100,7 @@ final class State {
     isOpening = scope.cause() == Scope.Cause.OPENED;
     String stray = channel.isRetired() || isSpoiled ? null : snapshot.change();
     if (stray != null) {
+      isSpoiled = true;
       scope.refuse();
       channel.blameOutsideSteps(new Refusal(stray + " was changed outside its channel's steps"));
     }
