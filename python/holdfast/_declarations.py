@@ -168,6 +168,7 @@ SIGNATURES = {
     "steps_free": "vp",
     "steps_local": "ipqp",
     "steps_next": "Zpipz",
+    "steps_note_paused": "vpqi",
     "steps_open": "ipp",
     "steps_peer": "ipqp",
     "steps_stop": "vp",

@@ -44,6 +44,7 @@ Status session_of(const WaitingCall& entry) {
   status.committed = static_cast<std::uint64_t>(waiting.committed);
   status.may_hide_close = waiting.may_hide_fin;
   status.had_outage = waiting.had_outage;
+  status.drops_abandoned = waiting.abandoned == protocol::Abandoned::drop;
   status.is_ours = waiting.is_callers;
   status.peer_closed = waiting.peer_closed;
   return status;
