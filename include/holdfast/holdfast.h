@@ -141,6 +141,8 @@ int holdfast_options_set_text(holdfast_options* options, int option, const char*
 int holdfast_options_set_number(holdfast_options* options, int option, uint64_t number);
 /* For a server: as setsockopt(2), on every session's socket, new or resumed. */
 int holdfast_options_add_socket_option(holdfast_options* options, int level, int name, int value);
+/* For a server: what the back end has kept of holdfast_server_high_water(). */
+int holdfast_options_add_high_water(holdfast_options* options, uint64_t store, uint64_t position);
 
 /* ---- Framing: where each message ends ---- */
 
@@ -507,6 +509,12 @@ int holdfast_server_run(holdfast_server* server);
 void holdfast_server_stop(holdfast_server* server);
 /* Runs `task` as a callback. Safe from any thread. */
 int holdfast_server_post(holdfast_server* server, holdfast_server_fn task, void* context);
+/* How far the store has durably got, for the back end to keep. Safe from any thread. */
+int holdfast_server_high_water(holdfast_server* server, uint64_t* store, uint64_t* position);
+/* 1 if it is from before a reboot, and no high-water mark vouches for the store. It has then been
+ * dealt with already if all of the host's disks were rolled back. `row` is a holdfast_due_fn's. */
+int holdfast_conn_may_repeat(const holdfast_conn* conn);
+int holdfast_due_may_repeat(const holdfast_row* row);
 /* For callbacks only. Null if there is no such session just now. */
 holdfast_conn* holdfast_server_find(holdfast_server* server, uint64_t id);
 holdfast_conn* holdfast_server_upstream(holdfast_server* server, size_t index);

@@ -47,6 +47,7 @@ typedef struct holdfast_step {
   size_t unacknowledged; /* Of a closed step: see holdfast_step_unacknowledged(). */
   int32_t stale;         /* 1 if the due row is from an old copy of the store. */
   int32_t peer_closed;   /* 1 if the peer had sent a FIN, or the connection was over. */
+  int32_t may_repeat;    /* 1 as for holdfast_conn_may_repeat() or holdfast_due_may_repeat(). */
 } holdfast_step;
 
 /* Takes the store and serves it on a thread of the library's. The options need a framing. With
@@ -69,6 +70,8 @@ void holdfast_steps_wake(holdfast_steps* steps);
 int holdfast_steps_begin(holdfast_steps* steps, uint64_t connection, holdfast_step** out);
 /* The connection to that upstream, or zero while there is none. */
 uint64_t holdfast_steps_upstream(holdfast_steps* steps, size_t index);
+/* As holdfast_server_high_water(). */
+int holdfast_steps_high_water(holdfast_steps* steps, uint64_t* store, uint64_t* position);
 /* `peer` needs HOLDFAST_ADDRESS_SIZE bytes. -ENOTCONN once the closed step is committed. */
 int holdfast_steps_peer(holdfast_steps* steps, uint64_t connection, char* peer);
 /* As holdfast_conn_client_certificate(). There is none once the closed step is committed. */

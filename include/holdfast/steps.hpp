@@ -70,6 +70,8 @@ class Step {
   // Of a due step. stale() is as in DueRow.
   [[nodiscard]] std::string_view key() const;
   [[nodiscard]] bool stale() const;
+  // As in DueRow for a due step, and as in Connection for the steps of a connection.
+  [[nodiscard]] bool may_repeat() const;
   // Of a closed step: Errc::finished, or why the connection was reset.
   [[nodiscard]] std::error_code reason() const;
   // Of a closed step: the messages that the peer is not known to have whole, oldest first.
@@ -154,6 +156,8 @@ class Steps {
   // The connection to that upstream, or zero while there is none that can send. A new one is given
   // only once its opened step is committed, so that step can sign on by its own connection().
   [[nodiscard]] std::uint64_t upstream(std::size_t index = 0) const;
+  // As in Server.
+  [[nodiscard]] HighWater high_water() const;
   // Known until the connection's closed step is committed.
   [[nodiscard]] std::optional<Address> peer(std::uint64_t connection) const;
   // The one that a TLS client presented, which is known as long as peer() is.

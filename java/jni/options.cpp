@@ -105,6 +105,14 @@ void Java_holdfast_Native_setNumber(JNIEnv* env, jclass /*unused*/, jlong option
   });
 }
 
+void Java_holdfast_Native_addHighWater(JNIEnv* env, jclass /*unused*/, jlong options, jlong store,
+                                       jlong position) {
+  guarded(env, [&] {
+    check(env,
+          holdfast_options_add_high_water(pointer<holdfast_options>(options), store, position));
+  });
+}
+
 void Java_holdfast_Native_addSocketOption(JNIEnv* env, jclass /*unused*/, jlong options, jint level,
                                           jint name, jint value) {
   guarded(env, [&] {

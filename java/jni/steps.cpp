@@ -41,7 +41,7 @@ jobject to_java(JNIEnv* env, holdfast_step* step) try {
       static_cast<jint>(step->body_size == 0 ? 0 : body_at), static_cast<jint>(step->body_size),
       array_or_null(env, step->key, step->key_size),
       array_or_null(env, step->state, step->state_size), unacknowledged_or_null(env, step),
-      step->stale, step->peer_closed);
+      step->stale, step->may_repeat, step->peer_closed);
   if (made == nullptr) throw Pending();
   return made;
 } catch (const Pending&) {
@@ -85,6 +85,14 @@ jobject Java_holdfast_Native_begin(JNIEnv* env, jclass /*unused*/, jlong steps, 
     check(env, holdfast_steps_begin(steps_of(steps), connection, &step));
     return to_java(env, step);
   });
+}
+
+jlong Java_holdfast_Native_highWater(JNIEnv* /*env*/, jclass /*unused*/, jlong steps,
+                                     jboolean position) {
+  std::uint64_t store = 0;
+  std::uint64_t reached = 0;
+  holdfast_steps_high_water(steps_of(steps), &store, &reached);
+  return static_cast<jlong>(position == JNI_TRUE ? reached : store);
 }
 
 jlong Java_holdfast_Native_upstream(JNIEnv* /*env*/, jclass /*unused*/, jlong steps, jint index) {

@@ -85,6 +85,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [V20](V20-plain-start-hides-a-restore.md). A start with `plain`, or for another service, hid a restore
 - [V26](V26-records-fill-the-disk.md). A disk that records had filled stayed full if `on_records` wrote a row
 - [V82](V82-switch-keeps-a-release-that-answers-nobody.md). gateway-switch keeps a release that answers nobody
+- [X21](X21-moved-store-called-a-copy.md). A store that had been moved counted as an old copy
 - [X43](X43-many-senders-fill-the-disk.md). Many senders of records still fill the disk for good
 - [Y86](Y86-bad-answers-on-several-links.md). A bad answer on each of several links stopped a gateway on streams for good
 - [Y100](Y100-idle-check-waits-for-ever.md). An idle time-out never came while a step was stuck with input behind it
@@ -451,7 +452,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [X7](X7-fenced-owner-after-a-daemon-restart.md). A session was offered as new although its fenced owner could still confirm it
 - [X8](X8-stop-of-a-hung-worker.md). A stop exits with 0 although a worker had to be killed
 - [X20](X20-passing-failure-of-on-open.md). A passing failure of `on_open` hung every terminal that had dialled in it
-- [X21](X21-moved-store-called-a-copy.md). A store that had been moved counted as an old copy
 - [X22](X22-mislaid-store-loses-on-close.md). A store that was away for a hold time lost its sessions' `on_close`
 - [X23](X23-refused-takeover-lingers.md). A refused takeover stayed if it had more workers
 - [X24](X24-switch-under-an-older-daemon.md). Under the daemon of 0.3.0, gateway-switch did not take a bad release back

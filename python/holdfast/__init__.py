@@ -4,10 +4,10 @@ from ._native import Error
 from .connection import Connection, Record, Turn
 from .framing import Frame, Framing
 from .owner import Commit, Events, Owner, Position, Session, VersionRecord
-from .server import DryRun, Handler, Server, ServerOptions, dry_run, serve
+from .server import DryRun, Handler, Records, Server, ServerOptions, dry_run, serve
 from .steps import Step, Steps
 from .stream import Snapshot, SnapshotFields, Stream
-from .table import DueRow
+from .table import DueRow, HighWater
 from .ticket import Ticket
 from .tls import ClientCertificate, Tls
 
@@ -16,5 +16,5 @@ __all__ = [
     "Commit", "Connection", "DryRun", "DueRow", "Error", "Events", "Frame", "Framing", "Handler",
     "IfTaken", "Owner", "Position", "Record", "Server", "ServerOptions", "Session", "Snapshot",
     "SnapshotFields", "Status", "Step", "StepKind", "Steps", "Stream", "Ticket", "Tls", "Turn",
-    "VersionRecord", "dry_run", "serve",
+    "HighWater", "Records", "VersionRecord", "dry_run", "serve",
 ]

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from . import _declarations as declared, _native as native
 from ._native import call, function
-from .table import Table
+from .table import HighWater, Table
 from .tls import ClientCertificate, certificate_from
 
 
@@ -56,6 +56,10 @@ class Turn(Table):
         handle = function("server_upstream")(self.handle, native.unsigned(index))
         return self.connection(handle) if handle else None
 
+    def high_water(self) -> HighWater:
+        """For the back end to keep with whatever it is given now."""
+        return HighWater.of("server", self.handle)
+
     def connection(self, handle: int) -> "Connection":
         self._connections.append(Connection(handle, self))
         return self._connections[-1]
@@ -97,6 +101,11 @@ class Connection:
     def peer_closed(self) -> bool:
         """The peer has sent a FIN or the session is over, although input may still wait."""
         return bool(call("conn_peer_closed", self.handle))
+
+    @property
+    def may_repeat(self) -> bool:
+        """It ended with a reboot, and no high-water mark vouches for the store."""
+        return bool(call("conn_may_repeat", self.handle))
 
     @property
     def input(self) -> bytes:

@@ -17,10 +17,16 @@ from ._declarations import FRAMING_FAILED, Event, IfTaken, Option
 from ._native import Error, Handle, call, function
 from .connection import Connection, Record, Turn, read_records
 from .framing import Frame, Framing
-from .table import ROW, DueRow, row_of
+from .table import ROW, DueRow, HighWater, row_of
 from .tls import Tls
 
 _SERVER, _LOG = map(native.callback_type, ("server", "log"))
+
+
+class Records(list[Record]):
+    """What on_records() gets. The back end may keep `high_water` with them."""
+
+    high_water: HighWater
 
 
 class Handler:
@@ -56,7 +62,7 @@ class Handler:
     def on_due(self, server: Turn, row: DueRow) -> None:
         """This callback removes the row. If it raises, it is called again in a second."""
 
-    def on_records(self, records: list[Record]) -> int:
+    def on_records(self, records: Records) -> int:
         """Returns how many are released. Override it before you use append_record()."""
         return 0
 
@@ -98,6 +104,7 @@ class ServerOptions:
     first_retry_ms: int | None = None
     longest_retry_ms: int | None = None
     accept_loss: bool = False  # For the one start that is to serve from a refused store.
+    high_water: Sequence[tuple[int, int]] = ()  # What the back end has kept of high_water().
 
 
 class DryRun(NamedTuple):
@@ -115,6 +122,7 @@ def native_options(options: ServerOptions) -> Iterator[int]:
     listens = [(Option.ALSO_LISTEN, each) for each in settings.pop("also_listen")]
     old_keys = [(Option.OLD_STORE_KEY, os.fspath(each)) for each in settings.pop("old_store_keys")]
     socket_options = settings.pop("socket_options")
+    high_water = settings.pop("high_water")
     framings = {name: settings.pop(name) for name in ("framing", "upstream_framing")}
     tls, upstream_tls = settings.pop("tls"), settings.pop("upstream_tls")
     named = [(Option[name.upper()], value) for name, value in settings.items()]
@@ -123,6 +131,8 @@ def native_options(options: ServerOptions) -> Iterator[int]:
             call("options_set_tls", made, tls.handle)
         for address, client in upstream_tls.items():
             call("options_set_upstream_tls", made, native.c_text(address), client.handle)
+        for store, position in high_water:
+            call("options_add_high_water", made, native.unsigned(store), native.unsigned(position))
         for each in socket_options:
             call("options_add_socket_option", made, *native.socket_option(*each))
         for name, framing in framings.items():
@@ -172,6 +182,7 @@ class _Callbacks:
     def __init__(self, handler: Handler) -> None:
         self._handler = handler
         self._kept: list[object] = []
+        self._server = 0
 
     @contextlib.contextmanager
     def native_handler(self) -> Iterator[int]:
@@ -191,8 +202,7 @@ class _Callbacks:
                 call("handler_on_due", made, self._make("due", self._on_due))
             if self._overrides("on_records"):
                 call("handler_on_records", made, self._make("records", self._on_records))
-            call("handler_on_start", made,
-                 self._make("server", lambda _, server: _run_task(handler.on_start, server)))
+            call("handler_on_start", made, self._make("server", self._on_start))
             if self._overrides("on_log"):
                 call("handler_on_log", made, self._keep(
                     _LOG(lambda _, line: handler.on_log(line.decode(errors="replace")))))
@@ -209,6 +219,10 @@ class _Callbacks:
         method = getattr(self._handler, name)
         return getattr(method, "__func__", method) is not getattr(Handler, name)
 
+    def _on_start(self, _: int, server: int) -> int:
+        self._server = server
+        return _run_task(self._handler.on_start, server)
+
     def _on_input(self, _: int, conn: int, start: int, size: int) -> int:
         def body(turn: Turn) -> int:
             data = ctypes.string_at(start, size)
@@ -222,7 +236,8 @@ class _Callbacks:
                          function("conn_server")(conn))
 
     def _on_due(self, _: int, server: int, start: int, age_ms: int, stale: int) -> int:
-        row = DueRow(*row_of(ROW.from_address(start)), age_ms / 1000, bool(stale))
+        row = DueRow(*row_of(ROW.from_address(start)), age_ms / 1000, bool(stale),
+                     bool(call("due_may_repeat", start)))
         return _run_task(lambda turn: self._handler.on_due(turn, row), server)
 
     def _on_event(self, name: str) -> Callable[[int, int, int], int]:
@@ -237,7 +252,9 @@ class _Callbacks:
 
     def _on_records(self, _: int, records: int, count: int) -> int:
         def body(_: Turn) -> int:
-            return _counted(self._handler.on_records(list(read_records(records, count))), count)
+            given = Records(read_records(records, count))
+            given.high_water = HighWater.of("server", self._server)
+            return _counted(self._handler.on_records(given), count)
 
         return _guarded(body, 0)
 

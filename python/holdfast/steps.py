@@ -14,7 +14,7 @@ from . import _declarations as declared, _native as native
 from ._declarations import Option, StepKind
 from ._native import Error, Handle, call, check, function, sized, unsigned
 from .server import ServerOptions, native_options
-from .table import Table
+from .table import HighWater, Table
 from .tls import ClientCertificate, certificate_from
 
 # A step's fields are copied out in one go, which is several times faster than one by one.
@@ -103,6 +103,11 @@ class Step(Table):
     def stale(self) -> bool:
         """The due row is from an old copy of the store."""
         return bool(self._number("stale"))
+
+    @property
+    def may_repeat(self) -> bool:
+        """Its row or connection is from before a reboot, and no high-water mark vouches for it."""
+        return bool(self._number("may_repeat"))
 
     @property
     def reason(self) -> Error | None:
@@ -262,6 +267,10 @@ class Steps(Handle):
 
     def stop(self) -> None:
         function("steps_stop", waits=False)(self.handle)
+
+    def high_water(self) -> HighWater:
+        """For the back end to keep with whatever it is given now."""
+        return HighWater.of("steps", self.handle)
 
     def upstream(self, index: int = 0) -> int:
         """The connection to that upstream, or zero while there is none that can send, or its

@@ -14,6 +14,20 @@ class DueRow(NamedTuple):
     value: bytes
     age: float  # In seconds, since it was due.
     stale: bool  # It was found in an old copy of the store, so it may have been dealt with.
+    may_repeat: bool = False  # It is from before a reboot, and no high-water mark vouches for it.
+
+
+class HighWater(NamedTuple):
+    """How far a store has durably got. Its position only rises, unless it is put back."""
+
+    store: int
+    position: int
+
+    @classmethod
+    def of(cls, kind: str, handle: int | None) -> "HighWater":
+        store, position = ctypes.c_uint64(), ctypes.c_uint64()
+        call(f"{kind}_high_water", handle, ctypes.byref(store), ctypes.byref(position))
+        return cls(store.value, position.value)
 
 
 def row_of(row: Any) -> tuple[bytes, bytes]:

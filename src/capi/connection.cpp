@@ -39,6 +39,10 @@ int holdfast_conn_peer_closed(const holdfast_conn* conn) {
   return guarded([&] { return of(conn).peer_closed() ? 1 : 0; });
 }
 
+int holdfast_conn_may_repeat(const holdfast_conn* conn) {
+  return guarded([&] { return of(conn).may_repeat() ? 1 : 0; });
+}
+
 int holdfast_conn_outbound(const holdfast_conn* conn) {
   return guarded([&] { return of(conn).outbound() ? 1 : 0; });
 }

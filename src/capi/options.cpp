@@ -122,6 +122,10 @@ int holdfast_options_set_number(holdfast_options* options, int option, uint64_t 
   });
 }
 
+int holdfast_options_add_high_water(holdfast_options* options, uint64_t store, uint64_t position) {
+  return guarded([&] { need(options).server.high_water.push_back({store, position}); });
+}
+
 int holdfast_options_add_socket_option(holdfast_options* options, int level, int name, int value) {
   return guarded([&] { need(options).server.socket_options.push_back({level, name, value}); });
 }

@@ -45,6 +45,10 @@ std::function<void(Connection&)>& slot_for(Handler& handler, int event) {
   }
 }
 
+struct GivenDueRow : holdfast_row {
+  bool may_repeat;
+};
+
 }  // namespace
 
 int holdfast_handler_new(void* context, holdfast_input_fn on_input, holdfast_handler** out) {
@@ -101,11 +105,16 @@ int holdfast_handler_on_due(holdfast_handler* handler, holdfast_due_fn callback)
     need(callback);
     void* const context = need(handler).context;
     handler->handler.on_due = [=](Server& server, const DueRow& row) {
-      const holdfast_row given{row.key.data(), row.key.size(), row.value.data(), row.value.size()};
+      const GivenDueRow given{{row.key.data(), row.key.size(), row.value.data(), row.value.size()},
+                              row.may_repeat};
       checked(call_back(callback, context, handle_of(&server), &given, row.age.count(),
                         row.stale ? 1 : 0));
     };
   });
+}
+
+int holdfast_due_may_repeat(const holdfast_row* row) {
+  return guarded([&] { return static_cast<const GivenDueRow&>(need(row)).may_repeat ? 1 : 0; });
 }
 
 int holdfast_handler_on_start(holdfast_handler* handler, holdfast_server_fn callback) {
@@ -173,6 +182,14 @@ int holdfast_server_post(holdfast_server* server, holdfast_server_fn task, void*
   return guarded([&] {
     need(task);
     need(server_of(server)).post([=] { checked(call_back(task, context, server)); });
+  });
+}
+
+int holdfast_server_high_water(holdfast_server* server, uint64_t* store, uint64_t* position) {
+  return guarded([&] {
+    const HighWater mark = need(server_of(server)).high_water();
+    give(store, mark.store);
+    give(position, mark.position);
   });
 }
 

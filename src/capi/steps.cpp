@@ -75,6 +75,14 @@ int holdfast_steps_begin(holdfast_steps* steps, uint64_t connection, holdfast_st
   });
 }
 
+int holdfast_steps_high_water(holdfast_steps* steps, uint64_t* store, uint64_t* position) {
+  return guarded([&] {
+    const HighWater mark = need(steps).impl.high_water();
+    give(store, mark.store);
+    give(position, mark.position);
+  });
+}
+
 uint64_t holdfast_steps_upstream(holdfast_steps* steps, size_t index) {
   return steps != nullptr ? steps->impl.queue().upstream(index) : 0;
 }

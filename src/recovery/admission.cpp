@@ -55,7 +55,11 @@ bool Admission::refutes(const Copy& copy) const {
   return is_behind_marks(copy) || is_behind_back_end(copy);
 }
 
-bool Admission::is_stale(const Copy& copy) const { return refutes(copy) || is_unvouched(copy); }
+// A copy that reaches the high-water mark repeats nothing. It may still lack what the back end had
+// yet to get, so it is refused all the same.
+bool Admission::is_stale(const Copy& copy) const {
+  return refutes(copy) || (is_unvouched(copy) && !witness_.high_water);
+}
 
 bool Admission::may_repeat(const Copy& copy) const {
   return is_stale(copy) || (copy.was_protected() && !has_exact_marks(copy) && !witness_.high_water);

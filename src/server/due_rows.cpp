@@ -14,7 +14,8 @@ void call_handler(Context& context, const StoredRow& stored) {
   }
   const DueRow row{{std::string(stored.key()), std::string(stored.value())},
                    floor<std::chrono::milliseconds>(context.now - stored.first_due()),
-                   stored.stale()};
+                   stored.stale(),
+                   stored.may_repeat()};
   const auto failure = context.undo.attempt(nullptr, [&] {
     context.table.erase(stored_key(KeySpace::application, row.key));
     context.guard.watch(stored.id(), Event::due,

@@ -95,6 +95,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
 
   // link_unjudged.cpp: of a session that is still as it was loaded.
   void note_stale_store();
+  [[nodiscard]] bool may_repeat() const override { return saved_.has(kMayRepeat); }
   // With no new version, so also for a session that has ended.
   void save_flag(std::uint32_t flag);
 

@@ -104,6 +104,15 @@ TEST_F(Admitting, AfterARebootOnlyTheFilesThatServedAreAdmitted) {
   }
 }
 
+TEST_F(Admitting, ACopyThatReachesTheHighWaterMarkIsRefusedButNotStale) {
+  host.reboot(host.witness);
+  const Copy moved = host.duplicate(store);
+  EXPECT_TRUE(host.admission().is_stale(moved));
+  host.witness.high_water = store.position();
+  EXPECT_EQ(host.verdict(moved), Verdict::unvouched_copy);
+  EXPECT_FALSE(host.admission().is_stale(moved));
+}
+
 TEST_F(Admitting, AMirrorThatHasNotBeenCopiedVouchesForItsStore) {
   host.reboot(host.witness);
   store.births[0] = 1;

@@ -196,6 +196,7 @@ def test_an_old_copy_of_the_store_reverses_no_payment_that_was_approved_since(ri
     switch.kill()
     shutil.rmtree(rig.dir / "store")
     (rig.dir / "copy").rename(rig.dir / "store")
+    (rig.dir / "store/accept-loss").touch()
     switch = start_switch(rig)
     wait_until(lambda: "payment good is open in an old copy" in switch.output(), "the report")
 

@@ -26,6 +26,7 @@ final class Native {
   static native void freeOptions(long options);
   static native void setText(long options, int option, byte[] text);
   static native void setNumber(long options, int option, long number);
+  static native void addHighWater(long options, long store, long position);
   static native void addSocketOption(long options, int level, int name, int value);
   static native void frameByLength(
       long options, boolean upstream, int limit, int width, int offset, int headerSize, int flags);
@@ -43,6 +44,7 @@ final class Native {
   static native void free(long steps);
   static native Step next(long steps, int timeoutMillis);
   static native Step begin(long steps, long connection);
+  static native long highWater(long steps, boolean position);
   static native long upstream(long steps, int index);
   static native byte[] address(long steps, long connection, boolean own);
   static native byte[][] clientCertificate(long steps, long connection);

@@ -153,6 +153,12 @@ public final class Options {
   /** The most native memory that the sessions may hold, in bytes. */
   public Options maxMemory(long bytes) { return number(MAX_MEMORY, bytes); }
 
+  /** Adds what the back end has kept of {@link Steps#highWater}. A store behind it is refused. */
+  public Options highWater(HighWater mark) {
+    Objects.requireNonNull(mark);
+    return with((options, retained) -> Native.addHighWater(options, mark.store(), mark.position()));
+  }
+
   /** Adds an option, as setsockopt(2) takes it, for every new and resumed socket. */
   public Options socketOption(int level, int name, int value) {
     return with((options, retained) -> Native.addSocketOption(options, level, name, value));

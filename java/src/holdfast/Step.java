@@ -58,6 +58,7 @@ public final class Step implements AutoCloseable {
   private final byte[] key;
   private final byte[] state;
   private final boolean stale;
+  private final boolean mayRepeat;
   private final boolean peerClosed;
   private final List<byte[]> unacknowledged = new ArrayList<>(0);
   private final List<Long> closed = new ArrayList<>(0);
@@ -66,7 +67,8 @@ public final class Step implements AutoCloseable {
   /** For the native code, which passes null for an empty array. */
   private Step(long handle, int kind, int status, int upstream, int deliveries, long connection,
       long sequence, long number, long ageMillis, byte[] bytes, int bodyOffset, int bodySize,
-      byte[] key, byte[] state, byte[][] unacknowledged, boolean stale, boolean peerClosed) {
+      byte[] key, byte[] state, byte[][] unacknowledged, boolean stale, boolean mayRepeat,
+      boolean peerClosed) {
     this.handle = handle;
     this.kind = KINDS[kind - 1];
     this.status = status;
@@ -83,6 +85,7 @@ public final class Step implements AutoCloseable {
     this.state = state == null ? NOTHING : state;
     if (unacknowledged != null) this.unacknowledged.addAll(List.of(unacknowledged));
     this.stale = stale;
+    this.mayRepeat = mayRepeat;
     this.peerClosed = peerClosed;
   }
 
@@ -132,6 +135,9 @@ public final class Step implements AutoCloseable {
 
   /** Whether the due row is from an old copy of the store. */
   public boolean stale() { return stale; }
+
+  /** Its row or connection is from before a reboot, and no high-water mark vouches for it. */
+  public boolean mayRepeat() { return mayRepeat; }
 
   /**
    * Returns false if that connection can no longer send. After true and a commit, the peer

@@ -91,6 +91,12 @@ public final class Steps implements AutoCloseable {
     return step;
   }
 
+  /** For the back end to keep with whatever it is given now. Zeros unless the store is ours. */
+  public HighWater highWater() {
+    return call(new HighWater(0, 0),
+        steps -> new HighWater(Native.highWater(steps, false), Native.highWater(steps, true)));
+  }
+
   /** The connection to that upstream, or zero while there is none. */
   public long upstream(int index) { return call(0L, steps -> Native.upstream(steps, index)); }
 

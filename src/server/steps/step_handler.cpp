@@ -186,6 +186,7 @@ Step::Impl& StepHandler::make_step(Kind kind, StepPeer* peer, std::uint64_t sequ
   step.peer = peer;
   step.connection = peer->notes.link().id();
   step.upstream = peer->upstream;
+  step.may_repeat = peer->notes.link().may_repeat() ? 1 : 0;
   ++peer->pending;
   return step;
 }
@@ -290,6 +291,7 @@ void StepHandler::on_due(const StoredRow& row) {
   step.key = &step.row[1];
   step.key_size = row.key().size();
   step.stale = row.stale() ? 1 : 0;
+  step.may_repeat = row.may_repeat() ? 1 : 0;
   step.arrived = row.first_due();
 }
 

@@ -74,6 +74,8 @@ Steps::Steps(ServerOptions options, StepOptions step_options)
 
 Steps::~Steps() = default;
 
+HighWater Steps::high_water() const { return impl_->high_water(); }
+
 Step Steps::next(std::optional<std::chrono::milliseconds> timeout) {
   holdfast_step* step = nullptr;
   impl_->queue().next(
@@ -114,6 +116,7 @@ std::string_view Step::bytes() const { return present(impl_).content; }
 std::string_view Step::body() const { return view(present(impl_).body, present(impl_).body_size); }
 std::string_view Step::key() const { return view(present(impl_).key, present(impl_).key_size); }
 bool Step::stale() const { return present(impl_).stale != 0; }
+bool Step::may_repeat() const { return present(impl_).may_repeat != 0; }
 std::error_code Step::reason() const { return present(impl_).reason; }
 const std::vector<std::string>& Step::unacknowledged() const { return present(impl_).lost; }
 

@@ -17,6 +17,7 @@ class Steps::Impl {
   ~Impl();
 
   [[nodiscard]] server::StepQueue& queue() const { return *queue_; }
+  [[nodiscard]] HighWater high_water() const { return server_.high_water(); }
   void stop() noexcept { server_.stop(); }
 
  private:
