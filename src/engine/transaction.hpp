@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "engine/event.hpp"
+
+namespace holdfast::engine {
+
+// All that the application does about one event. None of it takes effect before Engine::commit(),
+// and then all of it does, so nothing ever has to be undone. Any one thread may fill it.
+class Transaction {
+ public:
+  using Delay = std::optional<Duration>;
+
+  // These are dropped if that session can no longer take them.
+  void send(std::uint64_t session, std::string_view bytes) { add(Op::send, session, {}, bytes); }
+  void set_state(std::uint64_t session, std::string_view state) {
+    add(Op::set_state, session, {}, state);
+  }
+  // No delay cancels it.
+  void set_timer(std::uint64_t session, Delay delay) { add(Op::set_timer, session, {}, {}, delay); }
+  void end_output(std::uint64_t session) { add(Op::end_output, session); }
+  // Both drop the session's messages that have not been given out.
+  void close(std::uint64_t session) { add(Op::close, session); }
+  void abort(std::uint64_t session) { add(Op::abort, session); }
+
+  void put(std::string_view key, std::string_view value, Delay due = {}) {
+    add(Op::put, 0, key, value, due);
+  }
+  void erase(std::string_view key) { add(Op::erase, 0, key); }
+  // It commits only if the key still has the row with that id, or still has none if that is zero.
+  void rely_on(std::string_view key, std::uint64_t row) { add(Op::rely_on, row, key); }
+
+  void append_record(std::uint64_t session, std::string_view bytes) {
+    add(Op::append_record, session, {}, bytes);
+  }
+  // So many of the event's records are done with.
+  void release_records(std::size_t count) { released_ = count; }
+
+  // Keeps its memory, so a transaction that is used again allocates nothing.
+  void clear() {
+    entries_.clear();
+    text_.clear();
+    released_ = 0;
+  }
+
+ private:
+  friend class Engine;
+
+  enum class Op : std::uint8_t {
+    send,
+    set_state,
+    set_timer,
+    end_output,
+    close,
+    abort,
+    put,
+    erase,
+    rely_on,
+    append_record,
+  };
+  struct Entry {
+    Op op;
+    std::uint64_t id;
+    std::size_t at;  // Of the key, which the bytes follow.
+    std::size_t key_size;
+    std::size_t size;
+    Delay delay;
+  };
+
+  void add(Op op, std::uint64_t id, std::string_view key = {}, std::string_view bytes = {},
+           Delay delay = {}) {
+    entries_.push_back({op, id, text_.size(), key.size(), bytes.size(), delay});
+    text_.append(key).append(bytes);
+  }
+  [[nodiscard]] std::string_view key_of(const Entry& entry) const {
+    return std::string_view(text_).substr(entry.at, entry.key_size);
+  }
+  [[nodiscard]] std::string_view bytes_of(const Entry& entry) const {
+    return std::string_view(text_).substr(entry.at + entry.key_size, entry.size);
+  }
+
+  std::vector<Entry> entries_;
+  std::string text_;
+  std::size_t released_ = 0;
+};
+
+}  // namespace holdfast::engine
