@@ -60,6 +60,7 @@ independent tests by models that had not written the code. The scripts that they
 | [Messages of an ended Stream](ended-streams.md) | An ended version record goes on vouching for a row, until more is consumed than the row says. |
 | [Your own database](own-database.md) | How the PostgreSQL gateway fences, settles an unanswered COMMIT, and recovers. |
 | [Steps](steps.md) | Applications get whole messages and one atomic commit, and never the socket. |
+| [The engine](engine.md) | Handlers and steps are to share one engine with no I/O, whose events follow from what is stored. |
 | [Java](java.md) | Netty gets a channel that cannot read ahead. |
 | [A contract for Netty's handlers](netty-contract.md) | Each field is declared as kept or transient, and the channel infers nothing. |
 | [TLS](tls.md) | Each record is saved before it is sent. |
@@ -109,6 +110,7 @@ independent tests by models that had not written the code. The scripts that they
 |---|---|
 | [Wire tests](wire-tests.md) | They were written from the promises, and checked for being able to fail. |
 | [Simulation and model](simulation.md) | The real protocol runs between model endpoints, and Spin checks the design. |
+| [Simulating the engine](engine-simulation.md) | The real engine and store run on a simulated clock, disk and wire. |
 | [The independent check](independent-check.md) | A judge written from the manual alone, and what it found. |
 | [Checking the sources](checking-the-sources.md) | The code, read against the RFCs and the kernel. |
 | [Checking the libraries](checking-the-libraries.md) | The TLS, Java and encryption code, read against s2n-tls, Netty, the JNI and OpenSSL. |

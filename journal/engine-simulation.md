@@ -1,0 +1,60 @@
+# Simulating the engine and the store
+
+## Problem
+[The protocol's simulation](simulation.md) has a model of the server, so it could see none of the 106 bugs of the server layer and the store. A kernel case costs about 1.1 s of
+CPU, and cannot be replayed. This simulation links the real [engine](engine.md), store, mirror, rule of admission and version rule.
+
+```sh
+build/bin/engine-simulation --seed 5000 --schedules 1000
+```
+
+## What a schedule does
+Up to four terminals at a time and an issuer talk to a small payment switch, as a handler or as steps that take up to 4 s and commit in any order. Meanwhile
+syncs stall, sockets break, the back end is away, and some messages crash the process. Up to four faults strike:
+
+- A kill, which can tear a write and leave the two copies at different points.
+- A power failure, which keeps any sectors of the last write, ends every session, and may bring the host's address up late.
+- A takeover, after which the frozen process tries to write.
+- Reads that fail for up to 3 s.
+- A restore. If the copy is refused, the operator either goes back or accepts the loss.
+
+Then the faults stop, all peers leave, and the work must end. Each transaction puts its own number in a row, so after a crash the checker knows which commits
+survived without asking the engine. It checks that nothing is acknowledged or sent before the store has reported it durable, that each acknowledged message is committed
+once, dropped by a close or kept as undelivered with cause, that a close comes last, that no time-out overtakes its answer, and that every record arrives.
+
+## How the store is simulated
+| Option | Verdict |
+|---|---|
+| A `Disk` port under the store | Not built. The store uses some twenty system calls, mapped pages and locks, and its mirror was being written at the same time. |
+| A store in memory behind `Journal` | Not built. It could not have found S1 or P1, which lie in the store's files. |
+| **The real files in memory, with calls wrapped by the linker** | Chosen. The clock, random numbers, reads, writes and syncs are the simulation's. |
+
+The writers' threads are real. After each call that can wake one, the simulation waits until `/proc` shows them all asleep, and the simulated clock is a century ahead so
+that none of their timed waits ends. A schedule costs about 15 ms, four fifths of it in the kernel, and has about 80 commits.
+
+## Planted bugs
+Each is a change to one line of the product, in `tests/engine/planted_bugs.cmake`. The counts are of seeds 1 to 1,000.
+
+| Bug | Failure | Schedules |
+|---|---|---|
+| [E1](bugs/E1-acknowledged-never-handled.md) | Lost message | 345 |
+| [E5](bugs/E5-step-lost-after-close.md) | Lost message | 31 |
+| [S1](bugs/S1-released-before-durable.md) | Lost record | 1 |
+| [S2](bugs/S2-ended-session-input.md), as after a reboot | Lost message | 131 |
+| [O1](bugs/O1-wrong-copy-poisons-the-store.md), as an old copy that is admitted | Rolled back | 108 |
+| [V2](bugs/V2-stale-verdict-forgotten.md) | Committed twice | 2 |
+| [R3](bugs/R3-timers-in-a-disk-stall.md) | Hasty time-out | 166 |
+| [P1](bugs/P1-disk-away-for-a-moment.md) | A sound store is refused, or damaged | 24 |
+| An ACK ahead of the sync, no horizon, no check of conflicts, no blame | One for each | 1,000, 189, 332 and 81 |
+
+With faults only at random times, 1,000 schedules did not find S1, which needs a kill between a reader's commit and its batch. So half of the schedules now pick a
+kind of event, and kill just after its commit.
+
+## What it found in the new engine
+- A transaction's reply was dropped if it first set the state of a session whose peer had sent a FIN. The session settled, and ended its output, between the two operations.
+- A time-out overtook an answer that had not been read, because the upstream's input was paused.
+- After a reboot with a late address, a time-out overtook an acknowledged answer that lay in an upstream which could not be judged yet.
+
+## What it cannot see
+A sync that the store leaves out, since only the last write is ever torn. Damage, a full disk, encryption, a standby, TLS, several stores and real races between threads
+are missing too. The store's own tests and the kernel tests have those.

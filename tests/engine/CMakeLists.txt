@@ -1,0 +1,22 @@
+# The store's threads take turns by sleeping, which ThreadSanitizer does not count as an order.
+if(HOLDFAST_SANITIZE STREQUAL thread)
+  return()
+endif()
+find_package(CLI11 REQUIRED)
+
+add_library(engine_models OBJECT application.cpp checker.cpp journal.cpp machine.cpp main.cpp
+            network.cpp peers.cpp schedule.cpp ${PROJECT_SOURCE_DIR}/src/client/framing.cpp)
+target_link_libraries(engine_models PUBLIC holdfast_engine holdfast_recovery CLI11::CLI11)
+foreach(call pread pwrite pwritev fsync fdatasync ftruncate renameat unlinkat getrandom nanosleep
+             _ZNSt6chrono3_V212steady_clock3nowEv)
+  target_link_options(engine_models PUBLIC LINKER:--wrap=${call})
+endforeach()
+
+add_executable(engine-simulation)
+target_link_libraries(engine-simulation PRIVATE engine_models)
+add_test(NAME engine.schedules COMMAND engine-simulation --schedules 1000)
+set_tests_properties(engine.schedules PROPERTIES TIMEOUT 900)
+
+if(NOT HOLDFAST_SANITIZE)
+  include(planted_bugs.cmake)
+endif()

@@ -1,0 +1,158 @@
+#include "checker.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "holdfast/error.hpp"
+
+namespace holdfast::simulated {
+namespace {
+
+using engine::Kind;
+
+std::vector<std::string_view> messages_in(std::string_view bytes) {
+  std::vector<std::string_view> messages;
+  while (const std::size_t size = bytes.find('\n') + 1) {
+    messages.push_back(bytes.substr(0, size));
+    bytes.remove_prefix(size);
+  }
+  return messages;
+}
+
+std::size_t number_in(const engine::Rows& rows, std::string_view key) {
+  const auto* const row = rows.find(key);
+  return row == nullptr ? 0 : std::stoul(row->value);
+}
+
+bool is_poison(std::string_view bytes) { return bytes.find('!') != std::string_view::npos; }
+
+}  // namespace
+
+bool Checker::has(std::uint64_t session, Kind kind, std::uint64_t sequence) const {
+  const engine::EventId event{engine::Subject::session(session), kind, sequence};
+  return std::ranges::count(history_, event, &Commit::event) > 0;
+}
+
+void Checker::committed(Commit commit) {
+  const auto& [subject, kind, sequence] = commit.event;
+  if (kind != Kind::timer && kind != Kind::records) {
+    require(std::ranges::count(history_, commit.event, &Commit::event) == 0 &&
+                (commit.stale || !ever_released_.contains(commit.event)),
+            "twice: event {} of {} was committed again", sequence, subject.id);
+  }
+  if (subject.type == engine::Subject::Type::session) check_order(commit);
+  if (kind == Kind::due && !commit.stale) check_time_out(commit);
+  history_.push_back(std::move(commit));
+}
+
+void Checker::check_order(const Commit& commit) const {
+  const auto& [subject, kind, sequence] = commit.event;
+  const Connection& peer = network_.connections.at(subject.id);
+  require(kind == Kind::opened || has(peer.id, Kind::opened), "order: {} was not opened", peer.id);
+  require(!has(peer.id, Kind::closed), "order: {} had an event after its close", peer.id);
+  require(kind != Kind::closed || peer.error, "order: {} was closed while it lasted", peer.id);
+  const auto messages = messages_in(peer.sent);
+  if (kind == Kind::message) {
+    require(sequence - 1 < messages.size() && messages[sequence - 1] == commit.text,
+            "bytes: message {} of {} is not what was sent", sequence, peer.id);
+  }
+}
+
+void Checker::check_time_out(const Commit& commit) const {
+  if (const auto left = requests_left_.find(commit.text); left != requests_left_.end()) {
+    require(machine::now() - left->second >= kPaymentTimeOut - 250ms,
+            "hasty time-out: the issuer did not get its time for {}", commit.text);
+  }
+  const std::string answer = "=" + commit.text + "\n";
+  for (const Connection& peer : network_.connections | std::views::values) {
+    const std::size_t at = peer.sent.find(answer);
+    if (at == std::string::npos || (peer.error && peer.acknowledged < at + answer.size())) continue;
+    require(peer.arrivals.lower_bound(at + answer.size())->second >= commit.deadline,
+            "overtaken: {} timed out although it was answered in time", commit.text);
+  }
+}
+
+void Checker::crashed(const engine::EventId& cause) {
+  const int most = network_.connections.at(cause.subject.id).upstream ? 2 : 6;
+  require(++crashes_[cause] <= most, "crash loop: message {} of {} has ended too many processes",
+          cause.sequence, cause.subject.id);
+}
+
+void Checker::batch_is_released() {
+  for (; released_ < batched_; ++released_) {
+    ever_released_.insert(history_[released_].event);
+    requests_left_.emplace(history_[released_].began_payment, machine::now());
+  }
+}
+
+void Checker::started(const History& before, const engine::Rows& rows, bool loss_was_accepted) {
+  batched_ = number_in(rows, kCommitsRow);
+  require(batched_ <= before.size(), "invented: the store has commits that were never made");
+  require(batched_ >= released_ || loss_was_accepted,
+          "rolled back: a store serves without {} released commits", released_ - batched_);
+  history_ = History(before.begin(), before.begin() + static_cast<std::ptrdiff_t>(batched_));
+  released_ = std::min(released_, batched_);
+  requests_left_.clear();
+  for (Commit& commit : history_) commit.began_payment.clear();
+  if (loss_was_accepted && !network_.connections.empty()) {
+    lost_through_ = network_.connections.rbegin()->first;
+  }
+}
+
+void Checker::ended(const engine::Rows& rows) const {
+  for (const Connection& peer : network_.connections | std::views::values) {
+    if (peer.id <= lost_through_) continue;
+    const bool was_closed = std::ranges::count(history_, peer.id, &Commit::closed) > 0;
+    require(peer.error != Errc::stale_store && (peer.error != Errc::aborted || was_closed ||
+                                                (!peer.upstream && is_poison(peer.sent))),
+            "lost session: {} was reset for no fault of its own", peer.id);
+    require(has(peer.id, Kind::opened) == has(peer.id, Kind::closed),
+            "unfinished: {} was never closed", peer.id);
+    check_messages(peer, rows);
+    check_output(peer);
+  }
+  check_records();
+  require(rows.list(kPaymentRows).empty(), "unfinished: a payment never timed out");
+  require(std::cmp_equal(number_in(rows, kCounterRow),
+                         std::ranges::count_if(history_, &Commit::counted)),
+          "conflict: an update of the counter was lost");
+}
+
+void Checker::check_messages(const Connection& peer, const engine::Rows& rows) const {
+  const auto close = std::ranges::find(history_, peer.id, &Commit::closed);
+  std::uint64_t sequence = 0;
+  for (const auto message : messages_in(std::string_view(peer.sent).substr(0, peer.acknowledged))) {
+    const bool handled = has(peer.id, Kind::message, ++sequence);
+    const auto* kept = rows.find(fmt::format("holdfast/undelivered/{}/{:020}", peer.id, sequence));
+    const bool dropped = close != history_.end() && !close->spared.contains(sequence);
+    require(handled || kept != nullptr || dropped,
+            "lost message: number {} of {} was acknowledged and never handled", sequence, peer.id);
+    const bool may_be_kept = !handled && is_poison(peer.upstream ? message : peer.sent);
+    require(kept == nullptr || (may_be_kept && kept->value == message),
+            "undelivered: message {} of {} was kept without cause", sequence, peer.id);
+  }
+}
+
+void Checker::check_output(const Connection& peer) const {
+  std::string sent;
+  for (const Commit& commit : history_) {
+    for (const auto& [session, bytes] : commit.sent) sent += session == peer.id ? bytes : "";
+  }
+  require(peer.received_fin ? sent == peer.received : sent.starts_with(peer.received),
+          "bytes: {} did not get what was committed for it", peer.id);
+}
+
+void Checker::check_records() const {
+  std::multiset<std::string> forwarded;
+  for (const Commit& each : history_)
+    forwarded.insert(each.forwarded.begin(), each.forwarded.end());
+  for (const Commit& commit : history_) {
+    for (const std::string& record : commit.appended) {
+      const std::size_t count = forwarded.count(record) + back_end_.count(record);
+      require(count > 0, "lost record: the reader never kept {}", record);
+      require(count < 2, "twice: the reader forwarded {} again", record);
+    }
+  }
+}
+
+}  // namespace holdfast::simulated

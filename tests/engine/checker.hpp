@@ -1,0 +1,80 @@
+// Judges what the application committed against what the peers sent and got. It shares no logic
+// with the engine, and throws Violation.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "engine/event.hpp"
+#include "engine/rows.hpp"
+#include "network.hpp"
+
+namespace holdfast::simulated {
+
+// Each transaction puts its own number in this row, which shows how many a crash has spared.
+constexpr std::string_view kCommitsRow = "commits";
+constexpr std::string_view kCounterRow = "counter";
+constexpr std::string_view kPaymentRows = "payment/";
+constexpr Duration kPaymentTimeOut = 2s;
+
+struct Commit {
+  engine::EventId event;
+  std::string text;  // The message, or the key of a due row.
+  Time deadline = kNever;
+  bool stale = false;
+  std::vector<std::pair<std::uint64_t, std::string>> sent;
+  std::uint64_t closed = 0;        // A session whose waiting messages it has dropped,
+  std::set<std::uint64_t> spared;  // and those of its messages that were out.
+  std::string began_payment;
+  std::vector<std::string> appended;
+  std::vector<std::string> forwarded;
+  bool counted = false;
+};
+
+using History = std::vector<Commit>;
+
+class Checker {
+ public:
+  explicit Checker(const Network& network) : network_(network) {}
+
+  [[nodiscard]] const History& history() const { return history_; }
+  void committed(Commit commit);
+  void crashed(const engine::EventId& cause);
+  void rebooted() { crashes_.clear(); }
+  void back_end_has(std::string record) { back_end_.insert(std::move(record)); }
+
+  void batch_has_started() { batched_ = history_.size(); }
+  void batch_is_released();
+  // A process has loaded a store, of which that had been committed before.
+  void started(const History& before, const engine::Rows& rows, bool loss_was_accepted);
+
+  // Every peer has left, and the engine has nothing more to do.
+  void ended(const engine::Rows& rows) const;
+
+ private:
+  void check_order(const Commit& commit) const;
+  void check_time_out(const Commit& commit) const;
+  void check_messages(const Connection& peer, const engine::Rows& rows) const;
+  void check_output(const Connection& peer) const;
+  void check_records() const;
+  [[nodiscard]] bool has(std::uint64_t session, engine::Kind kind,
+                         std::uint64_t sequence = 0) const;
+
+  const Network& network_;
+  History history_;
+  std::size_t batched_ = 0;
+  std::size_t released_ = 0;
+  std::set<engine::EventId> ever_released_;    // By any copy of the store.
+  std::map<std::string, Time> requests_left_;  // Those of this process, by payment.
+  std::set<std::string> back_end_;
+  std::map<engine::EventId, int> crashes_;
+  std::uint64_t lost_through_ =
+      0;  // An accepted loss may have touched the sessions up to this one.
+};
+
+}  // namespace holdfast::simulated

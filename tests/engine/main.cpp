@@ -1,0 +1,37 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <exception>
+#include <string>
+
+#include "schedule.hpp"
+
+int main(int count, char** arguments) {
+  CLI::App app("Runs the engine and the store through seeded schedules of faults.");
+  std::uint64_t first = 1;
+  std::uint64_t schedules = 1;
+  std::string until;
+  app.add_option("--seed", first, "The first schedule's seed");
+  app.add_option("--schedules", schedules, "How many to run");
+  app.add_option("--until", until, "Stop at a failure that starts with this");
+  CLI11_PARSE(app, count, arguments);
+
+  const std::filesystem::path folder = fmt::format("/dev/shm/holdfast-engine-{}", getpid());
+  holdfast::simulated::Tally tally{{"failed", 0}};
+  for (std::uint64_t seed = first; seed < first + schedules; ++seed) {
+    ++tally["schedules"];
+    try {
+      holdfast::simulated::run_schedule(seed, folder, tally);
+    } catch (const std::exception& failure) {
+      ++tally["failed"];
+      fmt::print("--seed {}: {}\n", seed, failure.what());
+      if (!until.empty() && std::string_view(failure.what()).starts_with(until)) break;
+    }
+  }
+  std::filesystem::remove_all(folder);
+  for (const auto& [name, times] : tally) fmt::print("{} {}; ", times, name);
+  fmt::print("\n");
+  return tally["failed"] == 0 ? 0 : 1;
+}

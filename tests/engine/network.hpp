@@ -1,0 +1,72 @@
+// The wire as byte offsets, under the product's version rule. tests/simulation covers the segments.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <system_error>
+
+#include "control/version_rule.hpp"
+#include "machine.hpp"
+#include "ports/wire.hpp"
+
+namespace holdfast::simulated {
+
+// What outlives the server's process: the peer, the filter's entry and the version record.
+struct Connection {
+  void send(std::string_view bytes) {
+    sent += bytes;
+    arrivals[sent.size()] = machine::now();
+  }
+  void end(std::error_code why) { error = error ? error : why; }
+
+  std::uint64_t id = 0;
+  bool upstream = false;
+  std::string sent;
+  std::map<std::uint64_t, Time> arrivals;  // By where each piece ends.
+  bool sent_fin = false;
+  std::uint64_t acknowledged = 0;
+  std::string received;
+  bool received_fin = false;
+  std::error_code error;
+
+  control::VersionState record{.versioned = true};
+  // As the store has reported them, so that nothing depends on what the engine believes.
+  std::uint64_t durable_input = 0;
+  std::uint64_t durable_output = 0;
+};
+
+struct Network {
+  std::map<std::uint64_t, Connection> connections;
+  Time address_comes;     // Until then, no stored session can be judged.
+  bool is_faulty = true;  // Sockets break, and resumes are put off.
+};
+
+// One process's view of the network.
+class Wire final : public ports::Wire {
+ public:
+  Wire(Network& network, Dice& dice) : network_(network), dice_(dice) {}
+
+  // A successor has taken over, so the filter ignores this process.
+  void fence() { fenced_ = true; }
+  [[nodiscard]] bool has_news() const { return !news().empty(); }
+
+  std::unique_ptr<ports::Line> load(store::SavedSession& session) override;
+  std::unique_ptr<ports::Line> take_new(store::SavedSession& session) override;
+  void resume(std::span<ports::Line* const> lines) override;
+  void release(std::span<ports::Line* const> lines) override;
+  std::vector<std::uint64_t> take_news() override;
+
+ private:
+  class Line;
+
+  [[nodiscard]] std::vector<std::uint64_t> news() const;
+
+  Network& network_;
+  Dice& dice_;
+  std::map<std::uint64_t, Line*> lines_;
+  bool fenced_ = false;
+};
+
+}  // namespace holdfast::simulated

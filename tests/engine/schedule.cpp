@@ -1,0 +1,290 @@
+#include "schedule.hpp"
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "application.hpp"
+#include "holdfast/error.hpp"
+#include "journal.hpp"
+#include "peers.hpp"
+
+namespace holdfast::simulated {
+namespace {
+
+namespace fs = std::filesystem;
+using engine::Death;
+
+// With more, kills alone could make a suspect look guilty.
+constexpr std::uint64_t kMostFaults = 4;
+constexpr int kMostQuietTurns = 20'000;
+
+// What outlives the server's processes.
+struct Host {
+  explicit Host(std::uint64_t seed) : dice(seed) {}
+
+  Dice dice;
+  Network network;
+  Checker checker{network};
+  recovery::Witness witness{.records_file = 1};
+  std::array<engine::BlameNote, 64> notes{};
+  engine::Options options{.framing = Framing::delimiter("\n"),
+                          .per_connection = dice.one_in(2) ? 1U : 3U,
+                          .half_close = dice.one_in(2),
+                          .most_input = dice.one_in(2) ? 16U : 4096U};
+  Habits habits{.longest_step = std::array{0ms, 300ms, 4000ms}[dice.below(3)],
+                .forwards_records = dice.one_in(2),
+                .has_bug = dice.one_in(4),
+                .back_end_returns = machine::now() + dice.up_to(6s)};
+};
+
+struct Process {
+  Process(Host& host, const Journal::Start& start, Death last_death)
+      : journal(start, host.witness, host.network, loaded),
+        wire(host.network, host.dice),
+        engine(host.options, wire, journal,
+               {std::move(loaded), host.notes, last_death, machine::now()}),
+        application(engine, host.checker, host.habits, host.dice) {}
+
+  [[nodiscard]] Time due() const {
+    if (wire.has_news()) return {};
+    return std::min({engine.due(), journal.synced_at(), application.due()});
+  }
+
+  ports::Loaded loaded;
+  Journal journal;
+  Wire wire;
+  engine::Engine engine;
+  Application application;
+};
+
+class Schedule : Host {
+ public:
+  Schedule(std::uint64_t seed, const fs::path& folder, Tally& tally)
+      : Host(seed), folder_(folder), tally_(tally) {}
+
+  void run() {
+    const std::uint64_t turns = 40 + dice.below(120);
+    for (std::uint64_t left = turns; left > 0; --left) {
+      if (dice.one_in(3)) peers_.act();
+      if (dice.one_in(turns / 2)) back_up();
+      if (process_ && dice.below(left) < faults_left_) strike();
+      turn();
+      pass_time(machine::now() + dice.up_to(400ms));
+    }
+    network.is_faulty = false;
+    run_until_quiet();
+    peers_.all_leave();
+    run_until_quiet();
+    // What counts is what the store has.
+    die(Death::orderly);
+    run_until_quiet();
+    checker.ended(process_->engine.rows());
+    tally_["commits"] += checker.history().size();
+    tally_["undelivered"] += process_->engine.rows().list("holdfast/").size();
+  }
+
+ private:
+  [[nodiscard]] fs::path store() const { return folder_ / "store"; }
+
+  [[nodiscard]] Time due() const {
+    return std::min(peers_.due(), process_ ? process_->due() : restart_at_);
+  }
+
+  void pass_time(Time latest) {
+    machine::advance_to(std::max(machine::now() + 10us, std::min(due(), latest)));
+  }
+
+  void run_until_quiet() {
+    for (int left = kMostQuietTurns;; --left) {
+      require(left > 0, "liveness: the work never ends");
+      turn();
+      if (due() == kNever) return;
+      pass_time(kNever);
+    }
+  }
+
+  void turn() try {
+    peers_.answer();
+    if (!process_ && machine::now() >= restart_at_) {
+      require(start({}), "refused: the store that served last was not admitted");
+    }
+    if (!process_) return;
+    process_->engine.receive(machine::now());
+    if (process_->journal.synced_at() == kNever) checker.batch_is_released();
+    const std::size_t before = checker.history().size();
+    process_->application.run();
+    is_ambushed(before) ? kill(false) : save();
+  } catch (const Crash&) {
+    ++tally_["crashes"];
+    habits.has_bug = !dice.one_in(10);  // The operator rolls back.
+    die(Death::fault);
+  } catch (const std::system_error& error) {
+    require(machine::now() < reads_may_fail_until_, "failed: {}", error.what());
+    die(Death::orderly);
+  }
+
+  // A fault at a random time would seldom meet the commit of a rare kind of event.
+  bool is_ambushed(std::size_t first_new) {
+    const auto is_awaited = [&](const Commit& each) { return each.event.kind == ambushed_kind_; };
+    const bool strikes =
+        network.is_faulty && faults_left_ > 0 && dice.one_in(2) &&
+        std::ranges::any_of(std::span(checker.history()).subspan(first_new), is_awaited);
+    faults_left_ -= strikes ? 1 : 0;
+    return strikes;
+  }
+
+  void save() {
+    const bool stalls = network.is_faulty && dice.one_in(50);
+    process_->journal.set_sync_time(dice.up_to(stalls ? 8s : 20ms));
+    const Time before = process_->journal.synced_at();
+    process_->engine.save(machine::now());
+    if (process_->journal.synced_at() == before) return;
+    checker.batch_has_started();
+    tally_["stalls"] += stalls ? 1 : 0;
+  }
+
+  // False if the store is refused. `history` is of the copy that is in place.
+  bool start(Journal::Start how, const History* history = nullptr) try {
+    how.directory = store();
+    how.mirrored = mirrored_;
+    process_ = std::make_unique<Process>(static_cast<Host&>(*this), how, last_death_);
+    checker.started(history != nullptr ? *history : checker.history(), process_->engine.rows(),
+                    how.accepts_loss);
+    return true;
+  } catch (const Refused&) {
+    return false;
+  }
+
+  void die(Death death) {
+    if (process_) last_death_ = death;
+    process_.reset();
+    machine::revive_disk();
+    restart_at_ = machine::now() + dice.up_to(dice.one_in(4) ? 5s : 100ms);
+  }
+
+  void strike() {
+    --faults_left_;
+    if (machine::now() < reads_may_fail_until_) return;
+    switch (dice.below(8)) {
+      case 0:
+        return fail_reads();
+      case 1:
+        return take_over();
+      case 2:
+        return lose_power();
+      case 3:
+      case 4:
+        return restore();
+      default:
+        return kill(false);
+    }
+  }
+
+  // It strikes a little later, somewhere in a turn or in the writing of its batch.
+  void kill(bool power_fails) {
+    ++tally_["kills"];
+    const int changes = static_cast<int>(dice.below(4));
+    machine::doom_disk(changes, static_cast<int>(dice.below(4)), power_fails);
+    try {
+      process_->application.run();
+      save();
+    } catch (const Crash&) {
+      return die(Death::fault);
+    }
+    die(Death::killed);
+  }
+
+  void fail_reads() {
+    ++tally_["read failures"];
+    if (dice.one_in(2)) kill(false);
+    const Time end = (process_ ? machine::now() : restart_at_) + dice.up_to(3s);
+    machine::fail_reads_until(end);
+    reads_may_fail_until_ = end + 1s;
+  }
+
+  void lose_power() {
+    ++tally_["power failures"];
+    kill(true);
+    for (const fs::path& copy : {store(), store() / store::kInnerMirror})
+      fs::remove(copy / "lease");
+    for (auto& [id, peer] : network.connections) peer.end(Errc::rebooted);
+    ++witness.records_file;
+    notes = {};
+    checker.rebooted();
+    if (dice.one_in(2)) network.address_comes = restart_at_ + dice.up_to(3s);
+  }
+
+  // The predecessor was only frozen, and goes on for a moment.
+  void take_over() {
+    ++tally_["takeovers"];
+    const std::unique_ptr<Process> frozen = std::move(process_);
+    frozen->wire.fence();
+    machine::advance_to(machine::now() + 1ms + dice.up_to(3s));
+    last_death_ = Death::killed;
+    require(start({.takes_over = true}), "refused: a takeover was not admitted");
+    frozen->journal.set_sync_time({});
+    try {
+      frozen->engine.receive(machine::now());
+      if (frozen->journal.synced_at() != kNever) return;
+      frozen->journal.append_record(1, "from a fenced process");
+      frozen->engine.save(machine::now());
+      require(!frozen->journal.finish_batch(), "fence: a replaced process has written");
+    } catch (const store::Fenced&) {
+      ++tally_["fenced writes"];
+    }
+  }
+
+  void back_up() {
+    if (!process_) return;
+    fs::remove_all(folder_ / "backup");
+    fs::copy(store(), folder_ / "backup", fs::copy_options::recursive);
+    backup_ = checker.history();
+  }
+
+  // If the copy is refused, the operator either goes back or accepts the loss.
+  void restore() {
+    dice.one_in(2) ? lose_power() : kill(false);
+    const std::optional<History> history = std::exchange(backup_, {});
+    if (!history) return;
+    machine::advance_to(restart_at_ + 1ms);
+    fs::remove_all(folder_ / "real");
+    fs::rename(store(), folder_ / "real");
+    fs::rename(folder_ / "backup", store());
+    if (start({}, &*history)) return;
+    ++tally_["refusals"];
+    if (dice.one_in(2)) {
+      ++tally_["accepted losses"];
+      start({.accepts_loss = true}, &*history);
+      // Until its first batch is durable, it would be refused again.
+      process_->engine.save(machine::now());
+      return;
+    }
+    fs::remove_all(store());
+    fs::rename(folder_ / "real", store());
+  }
+
+  fs::path folder_;
+  Tally& tally_;
+  bool mirrored_ = dice.one_in(2);
+  std::uint64_t faults_left_ = dice.below(kMostFaults + 1);
+  engine::Kind ambushed_kind_ = static_cast<engine::Kind>(dice.below(16));  // Half are no kind.
+  Peers peers_{network, dice};
+  std::unique_ptr<Process> process_;
+  Death last_death_ = Death::orderly;
+  Time restart_at_;
+  Time reads_may_fail_until_;
+  std::optional<History> backup_;
+};
+
+}  // namespace
+
+void run_schedule(std::uint64_t seed, const fs::path& folder, Tally& tally) {
+  fs::remove_all(folder);
+  fs::create_directory(folder);
+  machine::reset(seed);
+  Schedule(seed, folder, tally).run();
+}
+
+}  // namespace holdfast::simulated

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string_view>
+
+namespace holdfast::simulated {
+
+// How often each kind of thing has happened.
+using Tally = std::map<std::string_view, std::uint64_t>;
+
+// Runs traffic and faults that follow from the seed, and then lets all work end. It keeps its
+// stores in `folder`. Throws Violation or engine::BrokenInvariant.
+void run_schedule(std::uint64_t seed, const std::filesystem::path& folder, Tally& tally);
+
+}  // namespace holdfast::simulated
