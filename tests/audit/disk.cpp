@@ -15,6 +15,7 @@
 #include <cstdint>
 #include <cstdlib>
 #include <cstring>
+#include <filesystem>
 #include <map>
 #include <mutex>
 #include <string>
@@ -94,9 +95,13 @@ void publish(std::vector<Note> notes) {
   if (write(log, bytes.data(), bytes.size()) < 0) std::abort();
 }
 
-}  // namespace
+bool is_in_a_mirror(int file) {
+  std::error_code closed;
+  const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), closed);
+  return path.parent_path().filename() == "mirror";
+}
 
-extern "C" ssize_t pwritev(int file, const iovec* buffers, int count, off_t offset) {
+ssize_t write_buffers(int file, const iovec* buffers, int count, off_t offset, bool is_noted) {
   const std::string_view first(static_cast<const char*>(buffers[0].iov_base), buffers[0].iov_len);
   if (mode() == Mode::kFull) {
     errno = ENOSPC;
@@ -107,14 +112,21 @@ extern "C" ssize_t pwritev(int file, const iovec* buffers, int count, off_t offs
       syscall(SYS_pwrite64, file, first.data(), first.size() / 2, offset);
       kill(getpid(), SIGKILL);
     }
-    note_batch(file, first);
+    if (is_noted) note_batch(file, first);
   }
   return syscall(SYS_pwritev, file, buffers, count, offset, 0);
 }
 
+}  // namespace
+
+extern "C" ssize_t pwritev(int file, const iovec* buffers, int count, off_t offset) {
+  return write_buffers(file, buffers, count, offset, true);
+}
+
+// A mirror is filled in this way with old batches, whose numbers a trial may have damaged.
 extern "C" ssize_t pwrite(int file, const void* bytes, std::size_t size, off_t offset) {
   const iovec buffer{const_cast<void*>(bytes), size};
-  return pwritev(file, &buffer, 1, offset);
+  return write_buffers(file, &buffer, 1, offset, !is_in_a_mirror(file));
 }
 
 extern "C" int fdatasync(int file) {
