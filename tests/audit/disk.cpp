@@ -69,6 +69,7 @@ std::map<int, std::vector<Note>> unsynced;
 void note_batch(int file, std::string_view batch) {
   const std::lock_guard lock(unsynced_mutex);
   for (std::size_t i = 0; i < field<std::uint32_t>(batch, 56); ++i) {
+    if (batch.size() < 128 + 80 * (i + 1)) break;  // A repair cuts a batch anywhere.
     const std::string_view entry = batch.substr(128 + 80 * i, 80);
     Note note{.session = field<std::uint64_t>(entry, 8),
               .input_end = field<std::uint64_t>(entry, 16),
@@ -77,7 +78,9 @@ void note_batch(int file, std::string_view batch) {
               .store = field<std::uint64_t>(batch, 16),
               .batch = field<std::uint64_t>(batch, 24)};
     if ((note.flags & 1) != 0) {
-      batch.copy(note.addresses_and_numbers, 32, field<std::uint64_t>(entry, 56) + 24 + 56);
+      const auto at = field<std::uint64_t>(entry, 56) + 24 + 56;
+      if (batch.size() < at + 32) break;
+      batch.copy(note.addresses_and_numbers, 32, at);
     }
     unsynced[file].push_back(note);
   }
