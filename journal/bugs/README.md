@@ -16,11 +16,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | Q, U, V from 80 | Fourth tests of [the core](../reports/core-fourth-test.md), [the clients](../reports/clients-fourth-test.md) and [the operator's tools](../reports/operators-tools-fourth-test.md) |
 | X, Y, Z from 80 | Tests of the last fixes, to [the server and its procedures](../reports/last-fixes-of-the-server.md), [the clients](../reports/last-fixes-of-the-clients.md) and [the core](../reports/last-fixes-of-the-core.md) |
 | Y from 100 | [A test of the fixes to those](../reports/final-test-of-the-clients.md), and [one of its own fixes](../reports/final-test-of-netty.md) |
+| AB | A test of [the cures in the filter, TLS, Netty and Streams](../reports/cures-of-0.5.0.md) |
 | N | The simulation, the test suite, and readings by those who made the fixes |
 
 ## Open
 
 - [A7](A7-download-slows-after-crash.md). A download on a long path slows down after a crash
+- [AB1](AB1-rollback-refused-after-a-stop.md). The daemon's rollback can be refused although the gateway has stopped
+- [AB2](AB2-hangs-across-a-change-of-numbering.md). Two rare combinations of faults hang a session across a change of numbering
 - [K24](K24-one-session-unanswered.md). One of 60,000 sessions had no reply 36 s after the last fault
 - [K27](K27-slow-resume-after-upgrade.md). A worker took 30 s to resume its store
 - [K31](K31-seen-once.md). Several hangs and losses that were each seen once
