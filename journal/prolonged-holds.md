@@ -32,8 +32,11 @@ Other terminals lost, in one run each on a busy machine:
 | One request crashes a steps program that takes 10 s to start | 14,999 of 15,000 | 0 |
 | A release crashes on 5% of requests | 14,202 of 15,000 | 0 |
 | One request hangs a callback, and then hangs the successor that takes over | 12,184 of 15,000 | 0 |
+| Syncs block for 65 s across a restart | 4,000 of 4,000 | 0 |
+| Syncs give EIO for 65 s | 4,000 of 4,000 | 0 |
 
-With only the library's own rule, the last case still lost 13,208, because a successor that takes over calls `finish_recovery()` after its first step.
+With only the library's own rule, the hang still lost 13,208, because a successor that takes over calls `finish_recovery()` after its first step.
+With the recovery beginning only after the store had opened, the blocked syncs still lost all 4,000. So it begins ahead of the first write.
 
 ## Cost and limits
 A start sends two more messages, and the daemon rewrites the owner's small file for each.

@@ -57,6 +57,9 @@ segments. It also found three faults, which are fixed:
 - An old daemon could take a refilled table before its sockets were adopted. Such an entry now keeps it out too, if it has a socket.
 - A half-open socket's ACK was corrected by a guess of its numbering, which could put it 2^30 too high. It now leaves as it is.
 
+The repeats of a new test found an older race. A plain connection's entry was a held one for a moment of its adoption, and the filter
+then answered its peer, who reset it once in a few hundred tries. It is now unprotected from the start, and 800 tries passed.
+
 ## Cost
 Every incoming segment's header is now rewritten, as those of a resumed session already were. That was not timed.
 
@@ -65,5 +68,7 @@ Every incoming segment's header is now rewritten, as those of a resumed session 
 - A socket from before the upgrade has only those guards until its session is resumed.
 - If the table is lost during a handshake, and the daemon's release or `drain` has also changed since its SYN, the handshake does not
   finish. The peer is reset when the half-open socket expires. `holdfast detach` resets the handshakes that are under way.
+- In one of about 25 rollbacks under load, the old daemon refused although the gateway had been killed. The new daemon had been stopped at the same
+  moment. The likely cause is an entry whose socket had closed without a RST, which only a sweep notices. The manual says what to do.
 - An old library's sessions hang if it ran under this daemon, every hook was then removed, and an old daemon was started. A restart of
   the gateway resumes them.

@@ -12,6 +12,6 @@ disk that stalled or failed across a restart (FL5).
 
 **Fix.** The daemon [prolongs the holds](../prolonged-holds.md) of a store whose recovery is under way or was cut short.
 
-**Tests.** `tests/daemon/test_prolonged_holds.py` and `tests/daemon/hold_rule_test.cpp`.
+**Tests.** `tests/daemon/test_prolonged_holds.py`, `tests/server/test_struggling_starts.py` and `tests/daemon/hold_rule_test.cpp`.
 
 **Cost.** The terminals keep their sessions, but still wait for as long as the crashes last, which was 127 s in FL1's case.

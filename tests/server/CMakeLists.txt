@@ -48,7 +48,7 @@ holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_supervision.py test_upstreams
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_lineage.py test_truncated_records.py test_unjudged.py)
 holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_high_water.py test_host_restores.py test_lost_bytes.py test_orphaned_records.py)
 holdfast_add_pytest(JOBS 4 FILES test_admission.py test_lost_records.py test_missing_stores.py)
-holdfast_add_pytest(JOBS 3 FILES test_absent_peers.py test_small_disks.py)
+holdfast_add_pytest(JOBS 3 FILES test_absent_peers.py test_small_disks.py test_struggling_starts.py)
 holdfast_add_pytest(JOBS 3 LABELS nosan FILES test_unfit_successors.py)
 set_tests_properties(server.test_crashes PROPERTIES COST 100)
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_mirror.py)
