@@ -78,6 +78,10 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
   // The owner may be in the middle of a request whose sender has reset the connection.
   const bool is_in_hand = s.wait.watched && world.owner_alive;
   if (s.phase == Phase::unprotected || (s.phase == Phase::ended && !is_in_hand)) out.arrived = 0;
+  // Its store has not come back, and may never.
+  const bool is_given_up =
+      s.reason == Reason::hold_expired || s.reason == Reason::reset_by_operator;
+  if (is_given_up && !world.owner_alive) out.wait.owed_since = 0;
 }
 
 HOLDFAST_INLINE bool has_input(const Waiting& waiting) {
