@@ -107,7 +107,9 @@ void Link::note_steps_paused(bool paused) {
 // A peer that does not read its replies has set its own input aside.
 bool Link::input_is_set_aside() const {
   if (core_.is(Phase::ended)) return !owes_last_input() || step_is_set_aside_;
-  return is_set_aside() || step_is_set_aside_ || !core_.admitted() || core_.reset_at() ||
+  // The keeper calls pause_input() only because its steps are behind.
+  const bool paused = keeper_ != nullptr ? steps_are_paused_ : paused_;
+  return paused || is_set_aside() || step_is_set_aside_ || !core_.admitted() || core_.reset_at() ||
          saved_.has(store::kDiscardsInput) || (saved_.has(store::kWantsRoom) && !outbound_);
 }
 
@@ -115,19 +117,17 @@ WaitingInput::Debt Link::debt() const {
   const bool aside = input_is_set_aside();
   const bool ended = core_.is(Phase::ended);
   const bool waits = unoffered_ && !aside && !input().empty();
-  const Clock::time_point since = std::min(oldest_step_, waits ? arrival() : kNever);
+  const Clock::time_point since =
+      std::min(steps_are_paused_ ? kNever : oldest_step_, waits ? arrival() : kNever);
   const bool unread = core_.reset_at() || (core_.readable() && !can_read());
   return {since, since == kNever && aside && unread, ended};
 }
 
 void Link::review_input() {
-  Clock::time_point oldest = oldest_step_;
-  // Steps pause their input only because they are behind with it.
-  const bool holds_back =
-      !input_is_set_aside() && !(keeper_ != nullptr ? steps_are_paused_ : paused_);
+  const bool holds_back = !input_is_set_aside();
   const WaitingInput::Debt owed = debt();
+  Clock::time_point oldest = owed.since;
   if (holds_back) {
-    oldest = owed.since;
     if (core_.readable() || (expects_input_ && core_.is(Phase::held))) {
       oldest = std::min(oldest, arrivals_.unread_since());
     }

@@ -102,6 +102,45 @@ def test_the_order_survives_a_move_of_the_table(rig: Rig) -> None:
     reverser.hear()
 
 
+def test_the_order_holds_after_more_connections_than_the_table_has_room_for(rig: Rig) -> None:
+    tills = Tills(rig, "steps", top="max_sessions = 32", hold_seconds=1)
+    tills.start(0)
+    regular = tills.call()
+    regular.ask("hello")
+    for _ in range(3):
+        for _ in range(12):
+            (visitor := tills.call()).ask("hello")
+            visitor.reset()
+        time.sleep(1.1)  # Their entries can be removed after the hold time.
+    payer, hold = tills.call(), tills.make_hold()
+    payer.say(f"hold {hold}")
+    payer.wait_acknowledged()
+    reverser = send_reversal(tills, 0)
+    hold.unlink()
+    reverser.hear()
+
+
+def test_a_step_that_can_never_commit_is_set_aside_after_half_a_minute(rig: Rig) -> None:
+    tills = Tills(rig, "steps")
+    tills.start(0)
+    tills.start(1)
+    payer, sent = tills.call(0), time.monotonic()
+    payer.say("poison")
+    reverser = send_reversal(tills)
+    reverser.socket.settimeout(120)
+    reverser.hear()
+    assert time.monotonic() - sent >= 30
+
+
+def test_paused_input_holds_nobody_back(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    tills.start(0)
+    tills.start(1)
+    tills.call(0).say("pause", "payment")
+    for number in 1, 0:
+        assert tills.call(number).ask("later")[0] == "later"
+
+
 @both_kinds
 def test_half_a_message_holds_nobody_back(rig: Rig, kind: str) -> None:
     tills = Tills(rig, kind)

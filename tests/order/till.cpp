@@ -4,6 +4,7 @@
 // A line is answered, and booked, as "LINE AGE_MS PEER_CLOSED". Some lines do more:
 //   hold FILE   takes as long as that file exists, and prints "holding" first
 //   pause       pauses a handler's input, until `unpause`
+//   poison      has its step rolled back every time
 //   row MS      puts a row that books "timed-out" after that time, unless `answer` takes it first
 //   timer MS    sets a handler's timer, which books "tick"
 #include <fcntl.h>
@@ -74,6 +75,7 @@ void serve_with_steps(const holdfast::ServerOptions& options) {
   std::cerr << "ready\n";
   const auto work = [&] {
     while (Step step = steps.next()) {
+      if (step.body() == "poison") continue;
       if (step.kind() == Step::Kind::due) book("timed-out");
       if (step.kind() == Step::Kind::message) {
         step.send(step.connection(),

@@ -4,6 +4,7 @@ import socket
 import struct
 import termios
 from pathlib import Path
+from typing import Any
 
 from harness import HOST, PORT, TERMINAL, wait_until
 from harness.network import endpoint
@@ -44,10 +45,10 @@ class Caller:
 
 
 class Tills:
-    def __init__(self, rig: Rig, kind: str, service: str = ""):
+    def __init__(self, rig: Rig, kind: str, service: str = "", **settings: Any):
         self.rig, self.kind, self.book = rig, kind, rig.dir / "book"
         upstreams = f'upstreams = ["{endpoint(TERMINAL, UPSTREAM_PORT)}"]\n'
-        config = rig.write_config(service=upstreams + service)
+        config = rig.write_config(service=upstreams + service, **settings)
         config.write_text(config.read_text().replace(f"port = {PORT}",
                                                      f"port = [{PORT}, {PORT + 1}]"))
         self.daemon = rig.start_daemon()

@@ -83,7 +83,7 @@ class Step::Impl : public holdfast_step {
   std::error_code reason;
   std::vector<std::string> lost;
   server::StepPeer* peer = nullptr;
-  bool set_aside = false;  // It waits until another connection's step succeeds.
+  bool set_aside = false;  // It keeps failing.
 
   // The present delivery.
   std::shared_ptr<server::StepQueue> queue;

@@ -67,6 +67,7 @@ class StepHandler final : public Companion {
   void stop_serving(bool failed);
   void exchange(bool batch_follows);
   void publish();
+  static void set_aside(Step::Impl& step);
   void give_up_on(Step::Impl& step);
   void await_commits(Lock& lock);
   void apply(Step::Impl& step);

@@ -21,6 +21,8 @@ constexpr auto kTooSlowToAwait = 400us;
 // How soon the loop wakes another thread for steps that nobody has taken.
 constexpr auto kLookAgain = 1ms;
 constexpr unsigned kRollBacksToTell = 8;
+// These take about 30 s. One bad message must not shut out its whole address for good.
+constexpr unsigned kRollBacksToSetAside = 38;
 constexpr std::uint64_t kNumbersReserved = 1024;
 constexpr std::size_t kSpareSteps = 4096;
 constexpr std::size_t kSpareBytes = 4096;
@@ -47,6 +49,10 @@ void StepHandler::step() {
     if (const Step::Impl& step = delayed.front(); step.roll_backs == kRollBacksToTell) {
       log("a step{} keeps being rolled back, and what follows it may have to wait",
           step.peer == nullptr ? "" : " of " + step.peer->address.to_string());
+    }
+    if (Step::Impl& step = delayed.front();
+        step.roll_backs == kRollBacksToSetAside && step.upstream < 0) {
+      set_aside(step);
     }
     queue_.offer(delayed, delayed.front());
   }
@@ -149,15 +155,18 @@ void StepHandler::publish() {
         log("a step{} keeps ending the process, and waits until another succeeds",
             step.peer == nullptr ? "" : " of " + step.peer->address.to_string());
         step.awaited = false;
-        step.set_aside = step.peer != nullptr;
-      }
-      if (step.set_aside) {
-        ++step.peer->set_aside;
-        tell_link(*step.peer);
+        set_aside(step);
       }
       queue_.add(made_, step);
     }
   }
+}
+
+// Until it is committed, nothing but its own connection's steps waits for that connection.
+void StepHandler::set_aside(Step::Impl& step) {
+  if (step.peer == nullptr || std::exchange(step.set_aside, true)) return;
+  ++step.peer->set_aside;
+  tell_link(*step.peer);
 }
 
 // A row is the application's data, so it is kept for a release that can handle it.
