@@ -1,8 +1,10 @@
 #include "server/store_family.hpp"
 
 #include <algorithm>
+#include <fstream>
 #include <ranges>
 
+#include "base/file.hpp"
 #include "base/random.hpp"
 #include "server/examiner.hpp"
 #include "server/store_layout.hpp"
@@ -11,6 +13,7 @@ namespace holdfast::server {
 namespace {
 
 constexpr std::uint64_t kStride = 0x9e37'79b9'7f4a'7c15;
+constexpr const char* kListName = "ids";  // Each line has a store's number and its id.
 
 // As opposed to having files that cannot be used.
 bool is_empty(const ServerOptions& store) try {
@@ -26,12 +29,18 @@ StoreFamily::StoreFamily(const ServerOptions& options) : first_(random_id()) {
     present_.insert(number);
     if (id) ids_.emplace(number, *id);
   }
-  if (!ids_.empty()) first_ = ids_.begin()->second - (kStride * ids_.begin()->first);
+  if (ids_.empty()) return;
+  first_ = ids_.begin()->second - (kStride * ids_.begin()->first);
+  std::ifstream list(options.directory / kListName);
+  for (std::pair<unsigned, std::uint64_t> line; list >> line.first >> line.second;) {
+    if (line.second != 0) listed_.insert(line);
+  }
 }
 
 // A folder that has been renamed may have that id.
 std::uint64_t StoreFamily::id_of(unsigned number) const {
-  const std::uint64_t id = first_ + (kStride * number);
+  const std::uint64_t id =
+      listed_.contains(number) ? listed_.at(number) : first_ + (kStride * number);
   return std::ranges::count(ids_ | std::views::values, id) == 0 ? id : random_id();
 }
 
@@ -47,6 +56,18 @@ std::set<unsigned> StoreFamily::missing(const ServerOptions& options, Owner& obs
     }
   }
   return numbers;
+}
+
+void StoreFamily::save_list(const std::filesystem::path& directory) const {
+  std::map<unsigned, std::uint64_t> all = ids_;
+  all.insert(listed_.begin(), listed_.end());
+  const auto follows = [&](const auto& each) {
+    return each.second == first_ + (kStride * each.first);
+  };
+  if (listed_.empty() ? std::ranges::all_of(all, follows) : all == listed_) return;
+  std::string text;
+  for (const auto& [number, id] : all) text += fmt::format("{} {}\n", number, id);
+  publish_file(open_directory(directory).get(), kListName, std::array{std::string_view(text)});
 }
 
 }  // namespace holdfast::server

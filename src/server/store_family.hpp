@@ -1,5 +1,6 @@
 // The ids of serve()'s stores follow from one another. So the marks of a store that has gone from
-// the directory can be found, and show what it had.
+// the directory can be found, and show what it had. Before release 0.5.0 each id was drawn at
+// random, so a directory from then lists them in a file.
 #pragma once
 
 #include <cstdint>
@@ -24,9 +25,12 @@ class StoreFamily {
   [[nodiscard]] std::uint64_t id_of(unsigned number) const;
   // Those that have served, and have gone without being retired.
   [[nodiscard]] std::set<unsigned> missing(const ServerOptions& options, Owner& observer) const;
+  // Brings that file up to date, if it is needed. REQUIRES: the stores have been admitted.
+  void save_list(const std::filesystem::path& directory) const;
 
  private:
   std::map<unsigned, std::uint64_t> ids_;
+  std::map<unsigned, std::uint64_t> listed_;
   std::set<unsigned> present_;
   std::uint64_t first_;  // The id that store 0 has, or would have.
 };

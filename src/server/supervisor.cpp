@@ -186,6 +186,11 @@ class Supervisor {
     if (was_refused_ && std::ranges::none_of(slots_, resumes)) {
       throw std::runtime_error(kServedElsewhere);
     }
+    try {
+      StoreFamily(options_).save_list(options_.directory);
+    } catch (const std::runtime_error& error) {
+      log_("the stores' ids are not listed until the next start: {}", error.what());
+    }
     log_("serving with {} of {} workers", serving, slots_.size());
     started_ = true;
   }
