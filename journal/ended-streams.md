@@ -25,6 +25,9 @@ Nothing can vouch for the row after a reboot, once the daemon has freed the reco
 `consume()` and its confirmation. `undelivered()` then has the bytes, as the rows under `holdfast/undelivered/` do for steps. The library names on standard error
 each such Stream that is destroyed with input for which the program never asked.
 
+An independent test with 41,000 acknowledged messages and 143 faults found none handled twice, and none lost without a restore. It also found that the record goes sooner
+than was meant. A table loss frees ended records at once, which left 2,172 of 3,138 messages to `undelivered()`, and 47 Streams lost theirs around a restart of the daemon.
+
 ## Options that lost
 
 All of these were ruled out on paper.

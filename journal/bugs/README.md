@@ -16,11 +16,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | Q, U, V from 80 | Fourth tests of [the core](../reports/core-fourth-test.md), [the clients](../reports/clients-fourth-test.md) and [the operator's tools](../reports/operators-tools-fourth-test.md) |
 | X, Y, Z from 80 | Tests of the last fixes, to [the server and its procedures](../reports/last-fixes-of-the-server.md), [the clients](../reports/last-fixes-of-the-clients.md) and [the core](../reports/last-fixes-of-the-core.md) |
 | Y from 100 | [A test of the fixes to those](../reports/final-test-of-the-clients.md), and [one of its own fixes](../reports/final-test-of-netty.md) |
+| AA | A test of [admission, the mirror and the order of input](../reports/admission-mirror-and-order.md) |
 | AB | A test of [the cures in the filter, TLS, Netty and Streams](../reports/cures-of-0.5.0.md) |
 | N | The simulation, the test suite, and readings by those who made the fixes |
 
 ## Open
 
+- [AA1](AA1-hung-mirror-stalls-the-store.md). A mirror whose disk hangs stalls its store
+- [AA2](AA2-table-loss-forgets-the-order.md). A table loss forgets whose input waits, and since when
 - [A7](A7-download-slows-after-crash.md). A download on a long path slows down after a crash
 - [AB1](AB1-rollback-refused-after-a-stop.md). The daemon's rollback can be refused although the gateway has stopped
 - [AB2](AB2-hangs-across-a-change-of-numbering.md). Two rare combinations of faults hang a session across a change of numbering
@@ -63,6 +66,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 ## Partly fixed
 
+- [AA3](AA3-one-terminal-delays-its-address.md). One terminal's waiting input keeps its whole address from connecting
 - [FL7](FL7-reversal-overtakes-payment.md). After an outage, a later connection's request was carried out first
 - [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
 - [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
