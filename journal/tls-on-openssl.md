@@ -43,6 +43,10 @@ Holdfast makes the same calls, and compares the two MACs. `CbcRecords` in `tests
 s2n-tls has about a hundred named policies. Holdfast now has four, each a superset of the one before, and the three names that its manuals gave still work. Any other name stops the start.
 Passing an OpenSSL cipher string through was rejected, because it could name a suite that the record layer lacks. OpenSSL's default level refuses SHA-1 and short keys, so `legacy` lowers it.
 
+An independent test, by a model that had not written the engine, found that 0.4.0's default served a terminal that sends no extensions, by signing with SHA-1. That now needs `legacy`, and the log says so.
+I tried a security callback that lets a server sign with SHA-1 under any policy. It changed nothing, since the test host's `openssl.cnf` has its own list of signatures. Holdfast leaves such a list in force, and
+RFC 9155 forbids those signatures, so the callback was dropped. That list also refuses both kinds of terminal under `legacy`, so it is untested that `legacy` serves them on a host without one.
+
 ## What it costs
 
 `experiments/tls/engines.cpp` times one thread's CPU, in µs, with X25519 and a P-256 certificate. A request is opened, answered with as many bytes, and saved. These are three alternating runs on a busy

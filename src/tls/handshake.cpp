@@ -30,6 +30,18 @@ std::string_view contents_of(BIO* memory) {
   return {bytes, size};
 }
 
+std::string take_handshake_error() {
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  std::string failure = take_openssl_error();
+  if (reason == SSL_R_NO_SHARED_CIPHER) {
+    failure += ". An old client may need the policy `cbc` or `legacy`";
+  }
+  if (reason == SSL_R_NO_SHARED_SIGNATURE_ALGORITHMS || reason == SSL_R_WRONG_SIGNATURE_TYPE) {
+    failure += ". SHA-1 needs the policy `legacy`, and a host whose openssl.cnf allows it";
+  }
+  return failure;
+}
+
 bool is_tls13(const SSL* ssl) { return SSL_version(ssl) == TLS1_3_VERSION; }
 
 // Null until the server has chosen one.
@@ -143,7 +155,7 @@ void Handshake::describe(State& state) const {
 
 void Handshake::fail() const {
   const bool by_alert = (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
-  const std::string failure = take_openssl_error();
+  const std::string failure = take_handshake_error();
   if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
     throw std::runtime_error(complaint_about_certificate(verdict));
   }

@@ -145,3 +145,14 @@ def test_unusual_records_survive_a_crash_and_each_clients_last_alerts_are_taken(
     # Java's socket is gone by the time that the testbed says goodbye.
     reset = {"closed: the peer reset the session"} if kind is java else set()
     assert set(site.records()) <= {"closed: the session was closed in order", *reset}
+
+
+def test_the_log_says_what_a_very_old_terminal_needs(site):
+    site.identity = site.authority.issue(HOST, kind="rsa")
+    for limit, advice in (("%NO_EXTENSIONS", "may need the policy `cbc` or `legacy`"),
+                          ("-SIGN-ALL:+SIGN-RSA-SHA1", "SHA-1 needs the policy `legacy`")):
+        server = site.start_testbed()
+        client = Client(site, gnutls, "1.2", f"--priority=NORMAL:-VERS-TLS1.3:{limit}")
+        server.wait_for(advice)
+        assert client.process.wait() != 0
+        server.kill()
