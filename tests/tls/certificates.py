@@ -10,8 +10,9 @@ PEM = serialization.Encoding.PEM
 DAY = datetime.timedelta(days=1)
 
 
-def _name(text):
-    return x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, text)])
+def _name(text, unit=None):
+    units = [x509.NameAttribute(x509.NameOID.ORGANIZATIONAL_UNIT_NAME, unit)] if unit else []
+    return x509.Name([*units, x509.NameAttribute(x509.NameOID.COMMON_NAME, text)])
 
 
 def _alternative(text):
@@ -35,11 +36,11 @@ class Authority:
         self._issued = 0
         self.file = folder / f"{name}.pem"
         self.file.write_bytes(
-            (above or self)._sign(name, self._key, x509.BasicConstraints(True, None), DAY))
+            (above or self)._sign(_name(name), self._key, x509.BasicConstraints(True, None), DAY))
 
     def _sign(self, subject, key, extension, lifetime, purpose=None):
         now = datetime.datetime.now(datetime.timezone.utc)
-        builder = x509.CertificateBuilder(_name(self._name), _name(subject), key.public_key(),
+        builder = x509.CertificateBuilder(_name(self._name), subject, key.public_key(),
                                           x509.random_serial_number())
         if purpose:
             builder = builder.add_extension(x509.ExtendedKeyUsage([purpose]), critical=False)
@@ -56,7 +57,7 @@ class Authority:
         return (x509.CertificateRevocationListBuilder(_name(self._name), now - DAY, now + DAY)
                 .add_revoked_certificate(entry).sign(self._key, hashes.SHA256()).public_bytes(PEM))
 
-    def issue(self, *names, kind="ec", lifetime=DAY, purpose=None, subject="subject"):
+    def issue(self, *names, kind="ec", lifetime=DAY, purpose=None, subject="subject", unit=None):
         """The files of a certificate for those DNS names or IP addresses, and of its key."""
         key = (ec.generate_private_key(ec.SECP256R1()) if kind == "ec"
                else rsa.generate_private_key(65537, 2048))
@@ -64,7 +65,7 @@ class Authority:
         files = [self._folder / f"{self._name}-{self._issued}.{end}" for end in ("pem", "key")]
         extension = (x509.SubjectAlternativeName(list(map(_alternative, names))) if names
                      else x509.BasicConstraints(False, None))
-        files[0].write_bytes(self._sign(subject, key, extension, lifetime, purpose))
+        files[0].write_bytes(self._sign(_name(subject, unit), key, extension, lifetime, purpose))
         files[1].write_bytes(key.private_bytes(PEM, serialization.PrivateFormat.PKCS8,
                                                serialization.NoEncryption()))
         return tuple(map(str, files))

@@ -4,12 +4,13 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import HOST, TERMINAL
+from certificates import fingerprint_of
+from harness import HOST, PORT, TERMINAL
 from harness.network import endpoint
 from peers import Peer, context_for
 
 sys.path.append(str(Path(__file__).parents[1] / "java"))
-from jvm import assert_no_complaints, java  # noqa: E402
+from jvm import assert_no_complaints, java, wait_for  # noqa: E402
 
 
 def test_both_sides_of_a_relay_survive_a_crash(rig, site):
@@ -40,4 +41,21 @@ def test_both_sides_of_a_relay_survive_a_crash(rig, site):
     issuer.sendall(b"approved\n")
     start()
     assert (issuer.hear(), terminal.hear()) == ("credit", "approved")
+    assert_no_complaints(rig)
+
+
+def test_a_netty_channel_knows_its_clients_certificate_also_after_a_crash(rig, site):
+    def start(*authority):
+        return wait_for(java(rig, str(Path(__file__).with_name("Identities.java")), HOST, PORT,
+                             rig.dir, *site.identity, *authority), "bound")
+
+    identity = site.authority.issue(subject="Zürich \U0001f4b3")
+    expected = f"CN=Zürich \U0001f4b3 {fingerprint_of(identity[0])}"
+    server = start(site.authority.file)
+    peer = site.peer(identity=identity, timeout=60).shake_hands()
+    assert peer.ask("") == expected
+    server.kill()
+    start()
+    assert peer.ask("") == expected
+    assert site.peer(timeout=60).shake_hands().ask("") == "none"
     assert_no_complaints(rig)

@@ -1,11 +1,9 @@
 """TLS through the C interface, from Python: Streams, and a server's options."""
 import ctypes
-import hashlib
 import os
 import re
 import select
 import socket
-import ssl
 import struct
 import subprocess
 import sys
@@ -14,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from certificates import fingerprint_of
 from harness import HOST, PORT, expect_reset, wait_until
 from harness.network import endpoint
 from harness.rig import program
@@ -67,6 +66,10 @@ def shake_hands(peer, stream):
         done.result()
 
 
+def xor(first, second):
+    return bytes(a ^ b for a, b in zip(first[::-1], second[::-1], strict=False))
+
+
 def test_a_stream_survives_with_no_nonce_used_twice(rig, site, version):
     tap = Tap(rig)
     with holdfast.Owner("gateway", 1) as owner:
@@ -76,11 +79,14 @@ def test_a_stream_survives_with_no_nonce_used_twice(rig, site, version):
         assert peer.hear() == "welcome"
         peer.sendall(b"debit;cred")
         pump_until(stream, lambda: stream.input == b"debit;cred")
-        for reply in (b"rolled back\n", b"approved\n"):
+        replies, outputs = (b"declined\n", b"approved\n"), []
+        for reply in replies:
             stream.roll_back()
             stream.consume(6)
             stream.send(reply)
             row = stream.snapshot()
+            outputs.append(row.fields().output)
+        assert xor(*replies) not in xor(*outputs), "two rows show records with one nonce"
         assert not any(each in row.blob for each in (b"cred", b"approved"))
         stream.free()
     with holdfast.Owner("gateway", 1) as owner:
@@ -139,6 +145,7 @@ def test_a_row_needs_its_key_and_its_own_tls_state(site):
         older, row = save(stream).fields(), save(stream).fields()
     for fields, keys, status in ((row, [], "WRONG_KEY"), (row, [NEW_KEY], "WRONG_KEY"),
                                  (row._replace(tls=b""), [KEY], "WRONG_KEY"),
+                                 (row._replace(output=row.output + b"x"), [KEY], "DAMAGED_TICKET"),
                                  (row._replace(tls=older.tls), [KEY], "DAMAGED_TICKET")):
         with pytest.raises(holdfast.Error) as refusal:
             holdfast.Stream(fields.encode(), tls_keys=keys)
@@ -159,22 +166,24 @@ def test_a_row_from_a_handshake_is_reset(site):
 
 class Echo(holdfast.Handler):
     def on_input(self, connection, data):
-        connection.send(data)
+        connection.send(" ".join(connection.client_certificate).encode() + data)
         return len(data)
 
 
-def test_a_server_takes_tls_as_an_option(rig, site):
+def test_a_server_takes_tls_as_an_option(rig, site, till):
+    identity, expected = till
     options = holdfast.ServerOptions(
         listen=endpoint(HOST), directory=rig.dir / "store", store_key=site.store_key,
-        tls=holdfast.Tls.server(*site.identity), tls_handshake_ms=60_000)
+        tls=holdfast.Tls.server(*site.identity, authorities=site.authority.file),
+        tls_handshake_ms=60_000)
     peer = None
     for line in ("before", "after"):
         with holdfast.Server(options, Echo()) as server, ThreadPoolExecutor() as pool:
             running = pool.submit(server.run)
             try:
                 wait_until(lambda: rig.net.host.run("ss", "-Hltn", f"sport = {PORT}"), "the port")
-                peer = peer or site.peer().shake_hands()
-                assert peer.ask(line) == line
+                peer = peer or site.peer(identity=identity).shake_hands()
+                assert peer.ask(line) == " ".join(expected) + line
             finally:
                 server.stop()
             running.result()
@@ -344,16 +353,51 @@ def test_a_sessions_secrets_and_the_store_key_cannot_be_swapped(site):
         assert found and all("lo" in flags for flags in found)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="K14: the application is not told which certificate came")
-def test_the_application_can_tell_which_client_it_has(site):
+@pytest.fixture
+def till(site):
+    """A client's files, and what the application should learn. The subject is a long one."""
+    files = site.authority.issue(subject="\1" * 64, unit="\1" * 64)
+    return files, ("CN={0},OU={0}".format(r"\01" * 64), fingerprint_of(files[0]))
+
+
+def test_a_stream_knows_its_clients_certificate_also_from_its_row(site, till):
     tls = holdfast.Tls.server(*site.identity, authorities=site.authority.file)
-    identity = site.authority.issue("till-7.example")
-    certificate = ssl.PEM_cert_to_DER_cert(Path(identity[0]).read_text())
+    identity, expected = till
     with holdfast.Owner("gateway", 1) as owner, owner.listen(endpoint(HOST)) as listener:
         peer = site.peer(identity=identity)
         [session] = wait_until(lambda: owner.accept(listener))
         with holdfast.Stream(session, tls=tls, tls_keys=[KEY]) as stream:
+            assert stream.client_certificate is None
             shake_hands(peer, stream)
-            shown = [getattr(stream, name) for name in dir(stream) if not name.startswith("_")]
-    assert hashlib.sha256(certificate).digest() in shown or "till-7.example" in repr(shown)
+            assert stream.client_certificate == expected
+            row = save(stream)
+    assert holdfast.Stream(row.blob, tls_keys=[KEY]).client_certificate == expected
+
+
+def test_steps_know_the_clients_certificate_through_restarts_until_the_closed_step(rig, site, till):
+    identity, expected = till
+    options = holdfast.ServerOptions(
+        listen=endpoint(HOST), directory=rig.dir / "store", store_key=site.store_key,
+        tls=holdfast.Tls.server(*site.identity, authorities=site.authority.file),
+        framing=holdfast.Framing.delimiter(b"\n"))
+
+    def take(steps, kind):
+        step = steps.next(20)
+        assert (step.kind, steps.client_certificate(step.connection)) == (kind, expected)
+        return step
+
+    with holdfast.Steps(options) as steps:
+        peer = site.peer(identity=identity).shake_hands()
+        take(steps, holdfast.StepKind.OPENED).reply(b"welcome\n")
+        assert peer.ask("debit") == "welcome"
+        peer.wait_acknowledged()
+    with holdfast.Steps(options) as steps:
+        take(steps, holdfast.StepKind.MESSAGE).reply(b"approved\n")
+        assert peer.hear() == "approved"
+        peer.shutdown(socket.SHUT_WR)
+        take(steps, holdfast.StepKind.CLOSED).roll_back()
+    with holdfast.Steps(options) as steps:
+        closed = take(steps, holdfast.StepKind.CLOSED)
+        connection = closed.connection
+        closed.commit()
+        wait_until(lambda: steps.client_certificate(connection) is None, "the end")
