@@ -21,8 +21,8 @@ The library already linked libcrypto, so the module went too, and with it the lo
 
 | Option | For | Against |
 |---|---|---|
-| Save the derived keys, as the prototype did | A session's first request after a restart is 5 to 14 µs cheaper. | 0.4.0 could not continue any session that this release had touched. |
-| **Keep s2n-tls's layout, and derive the keys once in each process** | A rollback loses nothing, and there is one format to read. | That cost. For 60,000 sessions on 16 workers it should come to 20 to 50 ms, if all are waiting. |
+| Save the derived keys, as the prototype did | A session's first request after a restart is 5 to 10 µs cheaper. | 0.4.0 could not continue any session that this release had touched. |
+| **Keep s2n-tls's layout, and derive the keys once in each process** | A rollback loses nothing, and there is one format to read. | That cost. For 60,000 sessions on 16 workers it should come to 20 to 40 ms, if all are waiting. |
 
 A client's certificate has a section of its own for the same reason. 0.4.0 refuses a longer state, and keeps a section that it does not know.
 
@@ -50,18 +50,18 @@ RFC 9155 forbids those signatures, so the callback was dropped. That list also r
 ## What it costs
 
 `experiments/tls/engines.cpp` times one thread's CPU, in µs, with X25519 and a P-256 certificate. A request is opened, answered with as many bytes, and saved. These are three alternating runs on a busy
-32-core virtual machine. "Old" is 6fc8108.
+32-core virtual machine. "Old" is a release build of 6fc8108.
 
 | | | Handshake | 300 bytes | The same after a load | 16 KiB |
 |---|---|---|---|---|---|
-| TLS 1.3, AES-128-GCM | Old | 137, 152, 205 | 12.3, 12.5, 16.9 | 12.9, 13.3, 18.5 | 23, 24, 33 |
-| | New | 273, 212, 198 | 3.1, 1.8, 1.9 | 11.0, 7.6, 6.7 | 18, 13, 11 |
-| TLS 1.2, AES-128-GCM | Old | 304, 313, 365 | 12.7, 13.8, 17.8 | 12.9, 16.4, 17.9 | 22, 27, 33 |
-| | New | 207, 153, 160 | 3.4, 2.0, 1.8 | 17.4, 9.7, 10.2 | 18, 13, 12 |
-| TLS 1.2, AES-128-CBC | Old | 265, 308, 400 | 19.4, 18.1, 15.3 | 17.2, 17.3, 23.9 | 47, 46, 55 |
-| | New | 228, 181, 161 | 12.6, 8.7, 9.3 | 28.8, 21.1, 18.6 | 55, 45, 45 |
+| TLS 1.3, AES-128-GCM | Old | 174, 211, 218 | 13.5, 16.4, 16.5 | 13.2, 18.1, 17.9 | 27.7, 30.7, 33.3 |
+| | New | 192, 256, 197 | 1.8, 1.8, 1.9 | 7.5, 7.0, 7.6 | 11.6, 12.6, 11.3 |
+| TLS 1.2, AES-128-GCM | Old | 395, 386, 385 | 13.6, 17.2, 17.6 | 16.8, 18.0, 18.2 | 35.1, 31.4, 33.4 |
+| | New | 179, 163, 194 | 1.9, 1.7, 2.0 | 10.4, 9.4, 11.3 | 12.4, 11.0, 11.7 |
+| TLS 1.2, AES-128-CBC | Old | 303, 395, 372 | 16.7, 22.1, 21.7 | 17.0, 22.5, 22.6 | 44.9, 49.9, 49.4 |
+| | New | 186, 163, 177 | 8.9, 11.2, 8.8 | 19.3, 20.2, 18.9 | 48.1, 45.7, 46.0 |
 
-A short request costs about a seventh as much with AES-GCM, and half with CBC. A TLS 1.3 handshake costs about 40% more, and one of TLS 1.2 half as much.
+A short request costs about an eighth as much with AES-GCM, and half with CBC. A TLS 1.3 handshake costs about the same, and one of TLS 1.2 half as much.
 Each call makes and frees its cipher's context, so that no key stays behind in libcrypto.
 
 The first runs showed 2 to 3 ms for a TLS 1.3 handshake in both engines. The client had offered only a P-384 share, which OpenSSL 3.0 computes with generic arithmetic. Terminals that do
@@ -70,5 +70,5 @@ so cost the loop ten times as much for each handshake.
 ## Checks
 
 `tls_records_fuzz` plays a peer that has the keys, spoils some of its bytes, and requires the same result with and without a restart after each record. It also loads spoiled states.
-It found nothing in its first 790,000 inputs, under ASan and UBSan. `tests/tls/test_clients.py` runs the clients of OpenSSL, GnuTLS and Java through crashes, with key updates, padding, short records and their closing alerts.
+It found nothing in 843,000 inputs, which took 15 minutes under ASan and UBSan. `tests/tls/test_clients.py` runs the clients of OpenSSL, GnuTLS and Java through crashes, with key updates, padding, short records and their closing alerts.
 As an upstream, only OpenSSL has been tried.
