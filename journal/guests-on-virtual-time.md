@@ -40,6 +40,7 @@ These runs shared 32 cores with builds and other tests:
 | `sleep=off` | About 40 | 29 | 4: the upgrade, and the race below in three | 144 to 243 s | 268 s |
 | **As chosen** | 37 to 122 | 12, with those four | 0 | 233 to 360 s | 485 s |
 | **As chosen** | About 50 | The 6 kernel guests | 0 | | |
+| **As chosen** | Up to 190 | All 29 at once, in the gate | 0 | 638 to 915 s | 932 s |
 
 One processor also exposed a race in `test_exit_guard.py`. The reply could leave before the request arrived, and so carried no ACK. The test then cut the
 uplink with 3,000 bytes unacknowledged, and waited for input that the peer could not send. It now waits for that ACK first.

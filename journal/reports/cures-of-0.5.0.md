@@ -14,7 +14,7 @@ left out, since that kernel has it off. Only the audit's trials are in the suite
 | A refused start extends nothing, and every hold ends. | An old copy was started each second, or a stalled gateway was killed for good. | All 900 were reset. |
 | TLS sessions pass between the releases. | Up to ten suites of TLS 1.2 changed release three times, by kill and by standby, with half a record and 400 kB waiting. | All went on. A client's certificate outlived a rollback, in TLS 1.2 and 1.3. |
 | No nonce is used twice. | [The argument](../tls-nonces.md) was read against the record layer, the state, the handshake and the channel. The audit compares repeated segments. | No flaw was found. The later encryption of a Stream's saved output was not reviewed, and CBC's timing was not measured. |
-| Netty keeps or refuses each field. | 30 terminals made 99,750 contended requests through 55 faults, with kept fields, an attribute, a timer, a numbering encoder, exceptions, pools and futures. | Every reply and number was right. Three handlers gave wrong answers, as below. |
+| Netty keeps or refuses each field. | 30 terminals made 99,750 contended requests through 50 faults, with kept fields, an attribute, a timer, a numbering encoder, exceptions, pools and futures. | Every reply and number was right. Three handlers gave wrong answers, as below. |
 | A Stream never hands out its socket, and an ended one gives each message once. | A relay took 40,956 messages from terminals that then reset, through 143 kills, restores and table losses. It also wrote to `fileno()`. | No stray byte arrived, and nothing came twice. Without a restore, each message was forwarded or was in `undelivered()`. |
 
 ## Findings
@@ -28,9 +28,9 @@ left out, since that kernel has it off. Only the audit's trials are in the suite
 | A `ChannelGroup` in a field needed no declaration, and lost its members in a crash. | Now refused |
 | A map that two channels kept was silently forked by a restart. | Now refused |
 | Undoing a step reset a session that kept an `Arrays.asList`. | Fixed, and checked again |
-| A TLS 1.2 terminal that sends no extensions was served by 0.4.0's default. It is now refused, since the server would have to sign with SHA-1. | Reported. Nobody has seen `legacy` serve it, because that host's `openssl.cnf` forbids SHA-1. |
-| After a table loss, and at times after a daemon's restart, an ended Stream's messages go to `undelivered()` before the hold time is over. | Reported for the manual. Nothing is lost. |
-| With no fault, the trial `handlers` had 161 long waits, of up to 47 s, where it had had none. New connections seemed to wait for paused input from their address. | Reported to the author of [that order](../order-of-connections.md). |
+| A TLS 1.2 terminal that sends no extensions was served by 0.4.0's default. It is now refused, since the server would have to sign with SHA-1. | The changelog has the step. Nobody has seen `legacy` serve it, because that host's `openssl.cnf` forbids SHA-1. |
+| After a table loss, and at times after a daemon's restart, an ended Stream's messages go to `undelivered()` before the hold time is over. | The manual now says so. Nothing is lost. |
+| With no fault, the trial `handlers` had 161 long waits, of up to 47 s, where it had had none. New connections [waited for paused input](../order-of-connections.md) from their address. | Fixed. The same trial then had none. |
 
 ## The audit on the merged code
 
@@ -44,5 +44,5 @@ The changes to older tests of the filter, TLS and Netty were read. For Netty's f
 
 - K18's expected failure wanted the handshake refused. Its replacement wants a reset with nothing served, which is all that the cure promises.
 - The live upgrade of a TLS session from 0.3.0 became a test of saved states, since the gate no longer has s2n-tls.
-- Netty's test of a half-close behind a waiting reply went with the old order of writes. Its author was asked to restore it.
+- Netty's test of a half-close behind a waiting reply had gone with the old order of writes. It is back.
 - The tests of the guard on control groups passed without the guard, once ACKs were shifted. They now check that no segment leaves, and fail without it.
