@@ -20,7 +20,7 @@ public final class Steps implements AutoCloseable {
   /** A thread that waits in native code does not see an interrupt, so it looks this often. */
   private static final int LOOK_FOR_INTERRUPT_MILLIS = 200;
 
-  static { Lookups.connect(Steps::local, Steps::uncommitted); }
+  static { Lookups.connect(Steps::local, Steps::uncommitted, Steps::notePaused); }
 
   private final List<Long> retained = new ArrayList<>();
   /** Calls share it, and close() has it alone while it takes the handle. */
@@ -142,6 +142,13 @@ public final class Steps implements AutoCloseable {
   }
 
   private InetSocketAddress local(long connection) { return address(connection, true); }
+
+  private void notePaused(long connection, boolean paused) {
+    call(null, steps -> {
+      Native.notePaused(steps, connection, paused);
+      return null;
+    });
+  }
 
   private long uncommitted(long connection) {
     return call(0L, steps -> Native.uncommitted(steps, connection));

@@ -29,6 +29,7 @@ final class Input {
   private final List<Later> later = new ArrayList<>(0);
   private boolean readAsked;
   private boolean isReading;
+  private boolean isPaused;
   private int open;
   private long handled;
   private long lastReadNanos = System.nanoTime();
@@ -45,6 +46,7 @@ final class Input {
    * handed back until the channel reads, or it would pass for one that kills the process.
    */
   void receive(Step step) {
+    reviewPause(true);
     if (step.deliveries() > 1 && !wantsInput()) {
       handBack(step);
       return;
@@ -65,6 +67,7 @@ final class Input {
 
   void askForRead(boolean asked) {
     readAsked = asked;
+    reviewPause(false);
     if (!unread.isEmpty() || !later.isEmpty()) server.loop().executeOutsideSteps(this::goOn);
   }
 
@@ -131,7 +134,15 @@ final class Input {
       }
     } finally {
       isReading = false;
+      reviewPause(!unread.isEmpty());
     }
+  }
+
+  /** No due row is to wait for messages that the channel does not want. */
+  private void reviewPause(boolean messageWaits) {
+    boolean paused = !wantsInput() && (messageWaits || isPaused);
+    if (paused != isPaused) Lookups.notePaused(server.steps(), channel.connection(), paused);
+    isPaused = paused;
   }
 
   private void read(Step step) {
