@@ -33,6 +33,7 @@ final class Tasks {
       case "forget" -> future(context, text);
       case "full-pool" -> useFullPool(context);
       case "stray-close" -> CompletableFuture.runAsync(context::close).join();
+      case "remind" -> CurrentStep.get().put("reminder", new byte[0], Duration.ZERO);
       case "reuse" -> writeAndReuse(context);
       case "latin" ->
         context.pipeline().replace(StringDecoder.class, null, new StringDecoder(ISO_8859_1));

@@ -361,6 +361,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       if (variants.contains("slow-sign-on")) waitAt("sign-on");
+      if (variants.contains("deaf")) context.channel().config().setAutoRead(false);
       context.writeAndFlush("sign-on\n");
     }
 
@@ -381,6 +382,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      System.out.println("a step is " + ((Step) event).kind());
       if (variants.contains("inactive-throws")) count();
       List<byte[]> lost = ((Step) event).unacknowledged();
       System.out.println("closed, and lost ["

@@ -256,3 +256,13 @@ def test_a_session_is_held_if_a_submitted_task_fails_to_load_it(rig):
     assert select.select([peer], [], [], 0.5)[0] == []
     site.crash()
     expect(peer, "served")
+
+
+def test_a_due_row_does_not_wait_for_the_message_of_a_paused_upstream(rig):
+    site = Tills(rig, "upstream", "deaf")
+    upstream, till = site.accept(), site.connect()
+    expect(upstream, "sign-on")
+    send(upstream, "approved")
+    wait_until(lambda: not unacknowledged(upstream), "the acknowledgment", 60)
+    send(till, "remind")
+    site.wait("a step is DUE")
