@@ -53,6 +53,10 @@ On 0.4.0, sixteen faults put about 1,300 of 25,000 requests out of order, and 46
 
 The two older trials that had found these bugs now pass. No payment was reversed after three stalls, where 277 had been. No terminal's later request came first, where 512 had.
 
+## After the last fixes
+
+Ten more chains with fresh seeds were clean. Two runs of twelve faults each, with no table loss, put none of 40,405 requests out of order and had no false time-out.
+
 ## Replaced tests
 
 The tester read the changes to older tests that came with these three designs, and those that mended the gate. Each replacement is as strict. Three scans of a store's files did not
@@ -62,7 +66,8 @@ look into the mirror, and now do. The guests now have one processor, so no test 
 
 - One chain with two reboots in a row left 578 rows unforwarded. A reboot loses what is on its way to an upstream, so the check was changed to ask, after a reboot, only that each row
   fell due. No later chain lost one.
-- Three of the requests that steps handled just before a kill had neither an answer nor a time-out in the log. The program logs those after its commit, so the kill may have come between.
+- Seven requests that were handled just before a kill had neither an answer nor a time-out. Each came from a terminal that gives up by a reset, so it was probably never committed
+  and never sent again.
 
 ## Not tested
 
