@@ -14,7 +14,7 @@ Status: partly fixed
 **Fix.** In a long queue, fresh input no longer holds anybody back, and the first case recovers in 12 s. A step is set aside after 30 s of roll-backs, and the second case
 was answered after 28 s. The third now ends with the hold, or at once after the operator's reset.
 
-**What is left.** Input that the application has paused, or whose step is merely slow, still holds its address's new connections back without limit. The input of a lost
+**What is left.** Input whose step is merely slow still holds its address's new connections back without limit. The input of a lost
 store whose peer has reset does so for a hold time. And behind a busy address, a terminal that gives up within 0.5 s can be overtaken while a worker is stalled: that
 happened to 49 of 4,195 requests when terminals gave up after 0.4 s, and to none of 39,893 when they waited 2 s.
 
