@@ -132,6 +132,17 @@ def test_a_step_that_can_never_commit_is_set_aside_after_half_a_minute(rig: Rig)
     assert time.monotonic() - sent >= 30
 
 
+def test_an_operators_reset_ends_the_wait_for_a_store_that_is_gone(rig: Rig) -> None:
+    tills = Tills(rig, "steps")
+    first, _ = tills.start(0), tills.start(1)
+    payer = tills.call(0)
+    payer.say(f"hold {tills.make_hold()}")
+    payer.wait_acknowledged()
+    first.kill()
+    rig.cli("reset", "--service", "gateway")
+    assert tills.call(1).ask("later")[0] == "later"
+
+
 def test_paused_input_holds_nobody_back(rig: Rig) -> None:
     tills = Tills(rig, "handler")
     tills.start(0)
