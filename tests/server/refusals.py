@@ -1,13 +1,23 @@
 """Starts that are refused, and the operator's step that accepts the loss."""
+import fcntl
 from collections.abc import Callable
 from pathlib import Path
 
-from harness.process import Process
+from harness.process import Process, wait_until
 
 
 def accept_loss(directory: Path) -> None:
     """For the next start of any program on that directory."""
     (directory / "accept-loss").touch()
+
+
+def is_unlocked(lease: Path) -> bool:
+    with lease.open("rb") as file:
+        try:
+            fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return False
+    return True
 
 
 def contents(directory: Path) -> dict[Path, bytes]:
@@ -16,10 +26,13 @@ def contents(directory: Path) -> dict[Path, bytes]:
 
 def expect_refusal(directory: Path, cause: str, start: Callable[[], Process]) -> str:
     """The program must fail, say why, and leave every byte as it was. Gives its output."""
+    # A killed worker may outlive its supervisor, and its death is noted in its lease.
+    wait_until(lambda: all(map(is_unlocked, directory.rglob("lease"))), "the last holders' end")
     before = contents(directory)
     process = start()
     assert process.wait() == 1, process.output()
     assert cause in process.output()
     after = contents(directory)
-    assert [path for path in before | after if before.get(path) != after.get(path)] == []
+    changed = [path for path in before | after if before.get(path) != after.get(path)]
+    assert not changed, changed
     return process.output()
