@@ -35,7 +35,6 @@ recovery::Candidate examine(const KnownStore& store, Owner& observer) {
     candidate.served_elsewhere = served;
     if (Examiner(store.options, observer, store.id).ends_at_marks(directory)) return candidate;
     candidate.verdict = Survey(store.options, observer, store.id).verdict;
-    malloc_trim(0);  // Workers would inherit all that was read.
   } catch (const std::runtime_error&) {
     return candidate;
   }
@@ -51,6 +50,9 @@ std::vector<recovery::Candidate> examine_all(std::span<const KnownStore> stores,
   std::vector<recovery::Candidate> candidates;
   candidates.reserve(stores.size());
   for (auto& each : examinations) candidates.push_back(each.get());
+  // Workers would inherit all that was read. Under another allocator this call also sets up the C
+  // library's, which is not safe from two threads at once.
+  malloc_trim(0);
   return candidates;
 }
 
