@@ -17,6 +17,7 @@ constexpr Clock::duration kLongestRest = 100ms;
 constexpr Clock::duration kShortestGap = 50us;
 constexpr Clock::duration kLongestGap = 50ms;
 constexpr int kGapsInAWait = 4;
+constexpr std::size_t kMostRememberedSurveys = 16'384;
 
 // A session of this store need not be durable first, since its batches are in order.
 order::Standing standing_of(const Context& context, const WaitingInput::Status& status) {
@@ -49,6 +50,8 @@ void Newcomers::step(Context& context) {
     return each.second.sessions.empty() && each.second.survey_at <= context.now;
   });
   for (auto& [address, arrived] : arrived_) {
+    pass_the_early(context, address, arrived);
+    if (arrived.sessions.empty()) continue;
     if (arrived.survey_at <= context.now) survey(context, address, arrived);
     if (!arrived.sessions.empty()) due_ = std::min(due_, arrived.survey_at);
   }
@@ -58,6 +61,19 @@ void Newcomers::step(Context& context) {
   }
   context.debts.send(context.owner);
   groups_.remove_if([](const Group& group) { return group.order.done(); });
+}
+
+// A survey costs as much as the address has sessions, so those that have long been silent share
+// one.
+void Newcomers::pass_the_early(Context& context, const Address& address, Arrived& arrived) const {
+  const auto handled = handled_before_.find(address);
+  if (handled == handled_before_.end() || arrived.survey_at > context.now) return;
+  std::erase_if(arrived.sessions, [&](const WaitingInput::Name& session) {
+    const auto own = WaitingInput(context.owner).look(session);
+    if (!own || own->opened_at >= handled->second) return false;
+    if (Link* const link = context.find(session.id)) link->grant_turn();
+    return true;
+  });
 }
 
 void Newcomers::survey(Context& context, const Address& address, Arrived& arrived) {
@@ -76,10 +92,14 @@ void Newcomers::survey(Context& context, const Address& address, Arrived& arrive
   arrived.sessions.clear();
   std::vector<order::Standing> waiting;
   std::unordered_map<std::uint64_t, WaitingInput::Name> earlier;
+  Clock::time_point oldest = began - order::kAway;  // The filter's clock is coarser than ours.
   for (const WaitingInput::Status& status : *found) {
+    oldest = std::min(oldest, status.waits_since);
     waiting.push_back(standing_of(context, status));
     earlier.emplace(status.session.id, status.session);
   }
+  if (handled_before_.size() >= kMostRememberedSurveys) handled_before_.clear();
+  handled_before_[address] = oldest;
   groups_.push_back({{waiting, std::move(newcomers)}, std::move(earlier), context.now});
 }
 

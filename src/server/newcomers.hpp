@@ -36,11 +36,14 @@ class Newcomers {
     Clock::time_point look_at = kAtOnce;
   };
 
+  void pass_the_early(Context& context, const Address& address, Arrived& arrived) const;
   void survey(Context& context, const Address& address, Arrived& arrived);
   static void advance(Context& context, Group& group);
 
   std::map<Address, Arrived> arrived_;
   std::list<Group> groups_;
+  // A survey of that address has shown that all input from before this time is handled.
+  std::map<Address, Clock::time_point> handled_before_;
   Clock::time_point due_ = kNever;
 };
 
