@@ -11,10 +11,12 @@ import sys
 
 from holdfast import Framing, ServerOptions, StepKind, Steps
 
+marks = [(int(store), int(position))
+         for store, position in re.findall(r"mark=(\d+):(\d+)", " ".join(sys.argv))]
+# This program also runs on earlier releases, which lack that option and may_repeat.
 steps = Steps(ServerOptions(listen=sys.argv[1], directory=sys.argv[2],
                             framing=Framing.delimiter(b"\n"), plain="plain" in sys.argv,
-                            high_water=[(int(store), int(position)) for store, position
-                                        in re.findall(r"mark=(\d+):(\d+)", " ".join(sys.argv))]))
+                            **({"high_water": marks} if marks else {})))
 signal.signal(signal.SIGTERM, lambda *_: steps.stop())
 os.write(1, b"READY\n")
 stalled = []
@@ -24,7 +26,7 @@ for step in steps:
         stalled.append(step)
         continue
     with step:
-        if step.may_repeat:
+        if getattr(step, "may_repeat", False):
             os.write(1, f"may repeat: {step.kind.name.lower()}\n".encode())
         if step.kind == StepKind.MESSAGE:
             command, _, key = step.body.partition(b" ")
