@@ -25,6 +25,10 @@ function(holdfast_add_pytest)
   else()
     list(APPEND arg_LABELS namespaces)
   endif()
+  # These start first, since ctest knows no test's time in a fresh clone.
+  set(longest daemon.test_moves examples.test_postgres_faults install.test_install
+              java.test_netty_bytes java.test_netty_known java.test_netty_life
+              server.test_host_restores wire.test_devices wire.test_packets wire.test_path)
   foreach(file IN LISTS arg_FILES)
     cmake_path(GET file STEM stem)
     add_test(NAME ${folder}.${stem}
@@ -33,5 +37,8 @@ function(holdfast_add_pytest)
              WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
     set_tests_properties(${folder}.${stem} PROPERTIES PROCESSORS ${slots}
                          TIMEOUT ${arg_TIMEOUT} LABELS "kernel;${arg_LABELS}" ENVIRONMENT "${environment}")
+    if(${folder}.${stem} IN_LIST longest)
+      set_tests_properties(${folder}.${stem} PROPERTIES COST 100)
+    endif()
   endforeach()
 endfunction()

@@ -55,6 +55,8 @@ kind of event, and kill just after its commit.
 - A time-out overtook an answer that had not been read, because the upstream's input was paused.
 - After a reboot with a late address, a time-out overtook an acknowledged answer that lay in an upstream which could not be judged yet.
 
+After those fixes, seeds 1 to 24,000 passed.
+
 ## What it cannot see
 A sync that the store leaves out, since only the last write is ever torn. Damage, a full disk, encryption, a standby, TLS, several stores and real races between threads
 are missing too. The store's own tests and the kernel tests have those.

@@ -38,6 +38,11 @@ a debt ahead of the commit. A step that commits in its message's own batch decla
   dialled again. In a crowd, input under 0.5 s old that has met no outage now holds nobody. The same test then recovered
   in 12 s, with none out of order. The price is that terminals with 0.4 s of patience were overtaken 49 times
   while a worker stalled. Not tried: offering an address's connections to the workers in runs, which would spare most of the syncs.
+- **Surveys swamped a large host.** Each session's first input surveyed its whole address, however long ago it had opened. At the end of `headroom.toml`, 250,000
+  terminals speak within 5 s, many for the first time and up to 640 to an address. The more of them waited, the longer each survey took. Calls to the filter took half of the
+  gateway's time, 170,890 replies waited over 3 s, and the worst 9.2 s. A survey now also clears every connection that opened before the oldest input that it found. No
+  reply then waited over 3 s, as at 0.4.0. These are single runs on a quiet machine. Resume p99.9 in them was 0.91 and 1.07 s, against 0.43 and 0.62 s at 0.4.0, and
+  how much of that the surveys cause is not known.
 
 ## A FIN that does not come
 
