@@ -54,6 +54,8 @@ segments. It also found three faults, which are fixed:
 
 - Conntrack meets a peer on the same host before the filter does, and so saw both numberings. A rule that drops invalid
   packets ahead of accepting loopback then hung that peer. The daemon's rules now make those segments untracked.
+  They must spare a SYN. After a table loss the filter's SYN for a new socket arrives by loopback, and while that was untracked, every
+  session hung behind a firewall that lets out only replies.
 - An old daemon could take a refilled table before its sockets were adopted. Such an entry now keeps it out too, if it has a socket.
 - A half-open socket's ACK was corrected by a guess of its numbering, which could put it 2^30 too high. It now leaves as it is.
 

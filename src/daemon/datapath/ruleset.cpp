@@ -78,11 +78,13 @@ Ports ports_of(const Config& config) {
 
 // Conntrack meets a peer on this host before the filter has shifted its numbers, and so finds its
 // segments invalid. These rules make them untracked instead, and change nothing for valid ones.
+// A SYN is left out, since the one that the filter offers a new socket can come this way for any
+// peer, and conntrack must start again from it.
 std::string local_peer_rules(const Config& config) {
   auto [ports, upstream_ports] = ports_of(config);
   ports.merge(upstream_ports);
   return rule_for("iif lo tcp sport", ports, "notrack") +
-         rule_for("iif lo tcp dport", ports, "notrack");
+         rule_for("iif lo tcp flags != syn tcp dport", ports, "notrack");
 }
 
 // The kernel resets a held session's segment if that has gone round the filter, and uses no socket.
