@@ -62,7 +62,7 @@ class WaitingInput {
   [[nodiscard]] bool declare(std::span<const std::pair<Name, Debt>> debts) const;
 
  private:
-  Owner& owner_;
+  Owner& owner_;  // NOLINT(clang-diagnostic-unused-private-field): the keeper rival has no filter.
 };
 
 }  // namespace holdfast
