@@ -1,4 +1,5 @@
 """When a Netty channel opens and closes, and who is blamed. Tills.java has the commands."""
+import itertools
 import contextlib
 import os
 import select
@@ -288,9 +289,14 @@ def test_a_channel_inactive_that_throws_does_not_hold_up_the_closed_step(rig):
     site = Tills(rig, "inactive-throws")
     site.connect().close()
     site.wait("closed, and lost", 2)  # The first is undone with the handler's work.
-    peer = site.connect()
-    send(peer, "count")
-    expect(peer, "count 2")
+    peer, asked = site.connect(), itertools.count(1)
+
+    def counted_by_others():
+        send(peer, "count")
+        return int(read_line(peer).removeprefix("count ")) - next(asked)
+
+    # That line comes before the step's commit, which can also lose a race and be tried again.
+    assert wait_until(counted_by_others, "the closed step's commit") == 1
 
 
 def test_a_task_that_a_pool_refuses_does_not_keep_its_step_open(rig):
