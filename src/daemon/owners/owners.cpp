@@ -262,6 +262,8 @@ void Owners::check_rejoin(const OwnerRecord& joiner, const Owner* known) {
     throw Refusal(Errc::fenced, "another owner has had store {:016x} since", joiner.store_id);
   }
   if (known) return;
+  // Those that have closed since the last check, as a start's observers do, take no room.
+  if (owners_.size() >= kMaxOwnersOfService) forget_closed();
   const auto peers = std::ranges::count(owners_, joiner.service, &Owner::service);
   if (static_cast<std::size_t>(peers) >= kMaxOwnersOfService) {
     throw Refusal(Errc::table_full, "a service has at most {} owners", kMaxOwnersOfService);
