@@ -31,10 +31,11 @@ A process namespace for each file was not built. It would stop each daemon's sta
 | The same, for a fixed cause | `audit.test_audit` in every run, for want of Multipath TCP | `audit.test_limits` in the quiet run, as below |
 | The guests | 4 of one guest's 91 cases on a busy host, and none on a quiet one | None of 29 guests in 2 runs, one of them at a load of up to 200 |
 
-So few runs cannot show the aim of 19 in 20. The first whole run on a quiet machine was red for three reasons, which were then mended:
+So few runs cannot show the aim of 19 in 20. The first whole run on a quiet machine was red for four reasons, which were then mended:
 
 - A start's closed observers counted against the limit on owners for up to a second. A busy machine had hidden that. The test failed 25 of 25 runs, and none after the fix.
 - A test of Netty took a log line for a step's commit. It failed in 1 of 3 runs of the ordinary group.
+- The harness read the children of a thread that had just ended, since a start now examines its stores on threads. That failed one case under AddressSanitizer.
 - A false finding of clang-tidy lay in a header, and showed only through a file that had not changed. Lint of the changed files cannot see such a one.
 
 In that run, with a warm compiler cache, the guests and the tests of logic took 402 s beside lint and fuzzing, `namespaces` 297 s, `heavy` 533 s, `soak` 173 s, `timed` 367 s and

@@ -67,8 +67,13 @@ class Process:
         return _SANITIZER_REPORT.search(self.output()) is not None
 
     def children(self) -> list[int]:
-        lists = Path(f"/proc/{self.pid}/task").glob("*/children")
-        return [int(pid) for path in lists for pid in path.read_text().split()]
+        found: list[int] = []
+        gone = contextlib.suppress(FileNotFoundError, ProcessLookupError)
+        with gone:
+            for thread in Path(f"/proc/{self.pid}/task").iterdir():
+                with gone:  # A thread can end between the listing and this.
+                    found += map(int, (thread / "children").read_text().split())
+        return found
 
     def signal_group(self, number: int) -> None:
         if self._watchdog.returncode is None:  # After kill() the id may be someone else's.
