@@ -49,6 +49,7 @@ class Fenced : public std::exception {
 class Lease {
  public:
   class Watch;
+  static constexpr std::size_t kPulseSize = 64;
 
   // Both create the directory if it is missing. This gives null while another holder lives.
   static std::unique_ptr<Lease> try_acquire(const std::filesystem::path& path);
@@ -93,6 +94,9 @@ class Lease {
   [[nodiscard]] std::string draft() const;
 
   [[nodiscard]] CrashNotes& crash_notes() const { return page().crash_notes; }
+  // Room in which the holder shows that it is working. It is zeros until one has.
+  [[nodiscard]] std::span<std::byte, kPulseSize> pulse() const { return page().pulse; }
+  [[nodiscard]] std::uint64_t holder() const { return holder_; }
   void note_sync(const BatchHeader& header) const;
   void set_note(const SyncNote& note) const { page().note = note; }
   // Removes the lease's file, and the directory if it is then empty.
@@ -114,6 +118,7 @@ class Lease {
     std::atomic<std::chrono::steady_clock::time_point> watched_at;
     std::array<DeathNotice, kNotices> notices;
     std::atomic<std::uint64_t> principal;  // In a mirror's, the file_id() of its store's lease.
+    alignas(kPulseSize) std::array<std::byte, kPulseSize> pulse;
   };
 
   class Announcement {
@@ -173,6 +178,7 @@ class Lease::Watch {
   [[nodiscard]] bool is_watched() const;
   // The number of the present or last holder. Each has a new one.
   [[nodiscard]] std::uint64_t holder() const { return view_.page().word >> kHolderShift; }
+  [[nodiscard]] std::span<std::byte, kPulseSize> pulse() const { return view_.pulse(); }
 
  private:
   Lease view_;
