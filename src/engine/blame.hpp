@@ -13,7 +13,8 @@ namespace holdfast::engine {
 
 // How the last process ended.
 enum class Death : std::uint8_t {
-  orderly,
+  blameless,  // There was none, or it was fenced, or its store failed.
+  orderly,    // It was told to stop, which is also how an exception that nobody catches looks.
   killed,  // From outside, which an event can cause, as by using up the memory, but seldom does.
   fault,   // By a fault signal, or because it hung.
 };
@@ -21,17 +22,29 @@ enum class Death : std::uint8_t {
 enum class Treatment : std::uint8_t {
   run,
   run_alone,  // So that another death shows whether it is the cause.
-  give_up,    // It is kept for a person, and never given out again.
+  set_aside,
+  give_up,  // It is kept for a person, and never given out again.
 };
 
-// An event that is out or has failed. The host keeps these in memory that outlives the process.
+// An event that is out or has failed. The host keeps these in memory that outlives the process, and
+// that is all zeros at first and after a reboot.
 struct BlameNote {
-  enum class Out : std::uint8_t { no, among_others, alone };
+  enum class State : std::uint8_t {
+    unused,  // So are all that follow it.
+    free,
+    waiting,
+    left,  // Its thread rolled it back, and has not come for another.
+    among_others,
+    alone,
+  };
 
-  EventId event;  // Its kind is `none` if the note is free.
+  EventId event;
+  Time earliest;  // As in Event.
   std::uint32_t deliveries = 0;
-  std::uint16_t strikes = 0;
-  Out out = Out::no;
+  std::uint8_t strikes = 0;
+  State state = State::unused;
+  bool threw = false;     // The last death that counted against it was orderly.
+  bool last_try = false;  // Since then, another subject's event of its kind has succeeded.
 };
 
 class Blame {
@@ -39,38 +52,61 @@ class Blame {
   static constexpr unsigned kKillStrikes = 1;
   static constexpr unsigned kFaultStrikes = 6;
   // From this many strikes on, an event runs alone.
-  static constexpr unsigned kSuspect = 3;
+  static constexpr unsigned kSuspect = kFaultStrikes;
   // It is set aside, unless it is an upstream's, whose link must go on. Only a death while it was
   // alone takes it this far.
   static constexpr unsigned kGuilty = 2 * kFaultStrikes;
   // A session's event is given up. A row or a record never is.
   static constexpr unsigned kHopeless = 6 * kFaultStrikes;
-  // How long after a start it is set aside, which leaves time for a rollback. Each fault doubles
-  // it.
+  // How long it is set aside, which leaves time for a rollback. Each further death doubles that.
   static constexpr Duration kFirstPause = std::chrono::minutes(1);
+  // A fault with more events out than this says so little of each that it counts as a kill.
+  static constexpr std::size_t kMostSuspects = 64;
 
-  Blame(std::span<BlameNote> notes, Death last, Time now);
+  Blame(std::span<BlameNote> notes, Death last);
 
-  [[nodiscard]] Treatment treatment(const Event& event) const;
-  // It is set aside until then.
-  [[nodiscard]] Time not_before(const EventId& event) const;
-  [[nodiscard]] std::size_t capacity() const { return notes_.size(); }
+  [[nodiscard]] Treatment treatment(const EventId& event, bool from_upstream) const;
+  [[nodiscard]] unsigned strikes(const EventId& event) const;
+  // Returns for how long. After that it is run alone.
+  Duration set_aside(const EventId& event);
+  // An exception may come from a failure that hits every event, such as a database's. So such an
+  // event is given up only if it fails again just after another has succeeded.
+  [[nodiscard]] bool awaits_evidence(const EventId& event) const;
+  void allow_last_try(const EventId& event) { notes_[known_.at(event).note].last_try = true; }
 
-  // Returns how often it has been given out. REQUIRES: fewer than capacity() are out.
-  unsigned give(const EventId& event, bool alone);
+  [[nodiscard]] bool can_give(const EventId& event) const;
+  // Fills in its note and its deliveries, and lowers its `earliest` to that of its first.
+  void give(Event& event, bool alone);
   // Another event has been given out beside one that was alone.
-  void has_company(const EventId& event) { known_.at(event)->out = BlameNote::Out::among_others; }
-  void take_back(const EventId& event) { known_.at(event)->out = BlameNote::Out::no; }
-  void forget(const EventId& event);
+  void has_company(std::uint32_t note) { notes_[note].state = BlameNote::State::among_others; }
+  // Returns how often this process has had it back.
+  unsigned take_back(const Claim& claim, bool left);
+  void thread_went_on(const EventId& event);
+  // Its note is free at once, or once the next batch is durable.
+  void forget(const Claim& claim);
+  void forget_when_durable(const Claim& claim);
+  void batch_has_started() { syncing_.swap(committed_); }
+  void batch_is_durable();
+  // The subject is gone.
+  void forget(Subject subject);
 
  private:
-  [[nodiscard]] unsigned strikes(const EventId& event) const;
-  BlameNote& note_for(const EventId& event);
+  struct Known {
+    std::uint32_t note = 0;
+    unsigned returns = 0;
+    bool has_waited = false;
+  };
+
+  void release(std::uint32_t note);
 
   std::span<BlameNote> notes_;
-  Time started_;
-  std::map<EventId, BlameNote*> known_;
-  std::vector<BlameNote*> free_;
+  std::uint32_t used_ = 0;
+  // Otherwise an operator has restarted the process, perhaps with a mended release.
+  bool last_death_had_suspect_ = false;
+  std::map<EventId, Known> known_;  // Those that were inherited, or have been taken back.
+  std::vector<std::uint32_t> free_;
+  std::vector<std::uint32_t> committed_;
+  std::vector<std::uint32_t> syncing_;
 };
 
 }  // namespace holdfast::engine

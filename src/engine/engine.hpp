@@ -1,14 +1,18 @@
 // One store's events and transactions. It makes no system call, has no thread and reads no clock.
-// journal/engine.md has the design, and says what it lacks before it can replace src/server.
+// journal/engine.md has the design.
 #pragma once
 
 #include <chrono>
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
+#include <vector>
 
 #include "engine/blame.hpp"
+#include "engine/memory_budget.hpp"
+#include "engine/probation.hpp"
 #include "engine/sessions.hpp"
 #include "engine/transaction.hpp"
 
@@ -17,82 +21,164 @@ namespace holdfast::engine {
 // The host's loop is:
 //
 //   engine.receive(now);
-//   while (auto event = engine.take(now)) ...    // And commit(), at once or after later turns.
+//   do {
+//     while (auto event = engine.take(now)) ...    // Callbacks, each committed at once.
+//   } while (engine.read(now));
 //   engine.save(now);
 //   // Sleep until due(), or until the wire, the journal or a step has news.
 //
-// So a handler's callback is a step that is committed before the next is taken.
+// Steps are taken and committed by other threads instead, under a lock that the loop holds too.
 class Engine {
  public:
   struct Start {
     ports::Loaded loaded;
-    std::span<BlameNote> notes;  // As many events may be out at a time.
-    Death last_death = Death::orderly;
+    std::span<BlameNote> notes;
+    Death last_death = Death::blameless;
     Time now;
+    Time outage_began = kNever;  // When the last process was known to serve.
+  };
+  struct Health {
+    Time oldest_unhandled = kNever;  // The arrival of acknowledged input that waits.
+    std::size_t sessions = 0;
+    std::size_t set_aside = 0;  // Events that keep ending the process, and sessions that threw.
+    bool records_are_paused = false;  // One of them keeps ending the process.
+    std::uint64_t memory = 0;         // What the sessions held at the last count.
+    std::uint64_t commits = 0;
+    std::uint64_t lost_races = 0;
   };
 
+  // The wire must judge the loaded lines before the first receive().
   Engine(Options options, ports::Wire& wire, ports::Journal& journal, Start start);
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
 
-  // Releases what has become durable, and takes in what the wire has.
-  void receive(Time now);
-  // Starts a batch, if one is due.
-  void save(Time now);
-  [[nodiscard]] Time due() const;
+  // engine.cpp: for the loop's thread.
 
-  // The event is out until it is committed or rolled back.
+  // Takes in the wire's news and new lines, and the deadlines that have passed. Throws
+  // std::runtime_error if exceptions show the release to be unfit.
+  void receive(Time now);
+  // Reads from one line, or carries out the aborts. False if this turn has no more such work.
+  bool read(Time now);
+  // Releases a batch that has become durable, and starts one if that is due.
+  void save(Time now);
+  // For a stop: finishes the batch in flight if it can, or else starts a last one.
+  void save_last(Time now);
+  [[nodiscard]] bool is_syncing() const { return shared_.batches.is_syncing(); }
+  // When the loop has work again. Events that wait to be taken do not count.
+  [[nodiscard]] Time due() const;
+  [[nodiscard]] Health health() const;
+
+  // engine_events.cpp
+
+  [[nodiscard]] bool has_event(Time now) { return choose(now).has_value(); }
+  // The event is out until it is committed, rolled back or has failed.
   std::optional<Event> take(Time now);
+  // Only a `resumed` event, for the time before the application is told that it has started.
+  std::optional<Event> take_resumed(Time now);
+  // Only a `records` event, for a stop. There is none before records_due().
+  std::optional<Event> take_records(Time now);
+  [[nodiscard]] Time records_due() const { return records_at_; }
+  // For a transaction that nothing has prompted. Given a session, it may set that one's state.
+  Event begin(std::uint64_t session, Time now);
+  // How many messages have been framed since the last batch started, and are not done. Each costs
+  // a second sync and a bare acknowledgment if the next batch does not wait for its commit.
+  [[nodiscard]] std::size_t awaited() const { return shared_.load.awaited; }
+
+  // engine_commits.cpp
+
+  // False if the session cannot send. Otherwise its `closed` event waits for this transaction.
+  bool reserve(Transaction& transaction, std::uint64_t session);
   // False if nothing takes effect, because another transaction has changed what this one relies on:
   // a row, the timer or row that is due, or the state of the event's session if this one sets it.
-  // The event then comes again if it still exists.
-  bool commit(const EventId& event, const Transaction& transaction, Time now);
-  // It comes again, after a pause that doubles from 2 ms to 1 s.
-  void roll_back(const EventId& event, Time now);
+  // So it is if a step sends to a session whose `closed` event has been given out. The event then
+  // comes again if it still exists.
+  bool commit(const Claim& claim, const Transaction& transaction, Time now);
+  // Steps still come, but nothing waits for them. A restart ends the pause.
+  void note_paused(std::uint64_t session, bool paused);
 
-  [[nodiscard]] const Rows& rows() const { return rows_; }
-  [[nodiscard]] bool can_send(std::uint64_t session) const;
+  // engine_failures.cpp
+
+  // It comes again, after a pause that doubles from 2 ms to 1 s.
+  void roll_back(const Claim& claim, const Transaction& transaction, Time now);
+  // The thread that rolled that event back has come for another, so no exception is ending it.
+  void thread_went_on(const EventId& event) { blame_.thread_went_on(event); }
+  // A callback has thrown. Its session is reset or set aside, and a row or record comes again.
+  void fail(const Claim& claim, std::string_view what, Time now);
+
+  [[nodiscard]] const Options& options() const { return shared_.options; }
+  [[nodiscard]] const Rows& rows() const { return shared_.rows; }
+  // Null if there is no such session. See Slot::is_usable() and is_known() too.
+  [[nodiscard]] const Slot* find(std::uint64_t session) const { return sessions_.find(session); }
+  [[nodiscard]] const Sessions::Slots& sessions() const { return sessions_.all(); }
 
  private:
   // A step may block, so a suspect waits only so long to be alone, and the others for a suspect.
   // Theirs grows with each delivery, or a slow step could crash the process for ever.
   static constexpr Duration kLongestIsolation = std::chrono::seconds(5);
 
-  struct Out {
-    unsigned deliveries;
-    std::uint64_t state_changes;
-  };
-
+  // engine.cpp
   [[nodiscard]] Slot* slot_of(Subject subject) const;
-  [[nodiscard]] Time next_expiry() const;
+  void note_absence(Time began, Time now);
   void expire_deadlines(Time now);
-  std::optional<Event> next_of(Subject subject);
+  void start_batch(Time now, bool last);
+  bool finish_batch(Time now);
+  void review_backlog();
+
+  // engine_events.cpp
+  std::optional<Event> choose(Time now);
+  std::optional<Event> next_of(Subject subject, Time now);
+  std::optional<Event> next_records(Time now);
   bool must_wait(bool alone, Time now);
-  void set_aside(Subject subject, Time until);
-  void give_up(const Event& event);
-  void give(Event& event, bool alone, Time now);
-  Out come_back(const EventId& event);
-  void take_back(const EventId& event);
+  void give(Event& event, Time now);
+  void hold(const EventId& event);
+  void put_back(const EventId& event);
+  void frame(Slot& slot, Time now);
 
-  [[nodiscard]] bool conflicts(const EventId& event, const Out& out,
-                               const Transaction& transaction) const;
-  void apply(const Transaction& transaction, const Transaction::Entry& entry, Time now);
+  // engine_commits.cpp
+  void come_back(const Claim& claim, const Transaction& transaction);
+  [[nodiscard]] bool conflicts(const Claim& claim, const Transaction& transaction) const;
+  void apply(const Transaction& transaction, const Transaction::Entry& entry, Slot* own, Time now);
+  void apply_to(Slot& slot, const Transaction& transaction, const Transaction::Entry& entry,
+                Time now);
+  void finish_records(const Transaction& transaction, Time now);
+  void forget(Slot& slot);
 
-  Options options_;
-  ports::Journal& journal_;
+  // engine_failures.cpp
+  // Sets the event aside or gives it up, if its deaths call for that.
+  bool is_withheld(const EventId& event, Time now);
+  void give_up(Slot& slot, const EventId& event);
+  void threw(Slot& slot, Kind kind, std::string_view what, Time now);
+  void passed(const EventId& event, Slot* slot);
+  void retry(Time now);
+  void end_probation(Time now);
+
+  ports::Wire& wire_;
+  Shared shared_;
   Blame blame_;
-  order::InputHorizon horizon_;
-  Deadlines deadlines_;
-  Rows rows_;
-  Turns turns_;
+  Probation probation_;
+  MemoryBudget memory_;
+  const bool had_sessions_;
   Sessions sessions_;
 
-  std::map<EventId, Out> out_;
+  const Time started_;
+  const Time outage_began_;
+  Time wake_by_ = kNever;  // A turn that is much later shows that the process was stopped.
+  std::uint64_t next_number_;
+  std::uint64_t reserved_numbers_;
+  std::uint64_t commits_ = 0;
+  std::uint64_t lost_races_ = 0;
+
+  std::size_t out_ = 0;
+  std::optional<std::uint32_t> alone_;  // The note of the suspect that is out with no other event.
+  Time isolation_ends_ = kNever;        // Set while a suspect waits to be alone, or is.
+  // Events that wait to come again. To their subjects they are still out.
+  std::multimap<Time, EventId> retries_;
+  std::map<EventId, Time> set_aside_;  // Those of them that keep ending the process.
+
+  Time records_at_;  // When the reader is next asked. Never while it is out, or has had them all.
+  std::size_t offered_records_ = 0;
+  bool backlog_has_changed_ = true;
   std::vector<Slot*> applied_to_;  // By the transaction in hand.
-  std::optional<EventId> alone_;   // The suspect that is out, while no other event is.
-  Time isolation_ends_ = kNever;   // Set while a suspect waits to be alone, or is.
-  Time batch_started_ = kNever;    // Of the one in flight.
-  Time received_;                  // All input from before this time has been read.
 };
 
 }  // namespace holdfast::engine

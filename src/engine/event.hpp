@@ -28,15 +28,19 @@ struct Subject {
   std::uint64_t id = 0;
 };
 
+// A session's kinds come first, and are numbered for the bits of ports::Progress::threw.
 enum class Kind : std::uint8_t {
-  none,
-  opened,  // A session's first event.
-  message,
-  ended,  // The peer has sent a FIN, and all of its messages are done.
+  opened,   // A session's first event.
+  resumed,  // Its first in this process, if an earlier one has handled `opened`.
+  input,    // Bytes, if there is no framing. Otherwise it names the framing's own work.
+  drained,  // It has room again.
   timer,
+  ended,   // The peer has sent a FIN, and all of its messages are done.
   closed,  // A session's last event.
-  due,     // A row's time has come.
+  message,
+  due,  // A row's time has come.
   records,
+  none,  // Nothing has prompted the transaction.
 };
 
 // The same in every delivery, also after a crash.
@@ -45,21 +49,34 @@ struct EventId {
 
   Subject subject;
   Kind kind = Kind::none;
-  std::uint64_t sequence = 0;  // A message's number from 1, or that of the first record.
+  // A message's number from 1, the offset of input, or the number of the first record.
+  std::uint64_t sequence = 0;
 };
 
-// Its views last until the next call of the engine or its shard.
-struct Event {
+// One delivery of an event. Give it back to the engine exactly once.
+struct Claim {
   EventId id;
-  Time since = kNever;     // When a message arrived, or the deadline of a timer or a row.
-  std::string_view bytes;  // A message, a row's value, or the input that a closed session left.
+  std::uint64_t number = 0;  // As in Step.
+  unsigned deliveries = 1;
+
+  // For the engine.
+  std::uint32_t note = 0;
+  std::uint64_t state_changes = 0;
+};
+
+// Its views last until the next call of the engine that is not const.
+struct Event : Claim {
+  Time since = kNever;     // When the input arrived, or the deadline of a timer or a row.
+  Time earliest = kNever;  // The same, or the start of an outage that may have kept it back.
+  std::string_view bytes;  // A message, input, a row's value, or what a closed session left.
+  std::string_view body;   // The same, less a message's header or delimiter.
   std::string_view key;
   std::string_view state;
   std::span<const Record> records;
   std::error_code reason;  // Of a closed session.
   bool from_upstream = false;
   bool stale = false;  // A row that another copy of the store may have dealt with.
-  unsigned deliveries = 0;
+  bool may_repeat = false;
 };
 
 }  // namespace holdfast::engine

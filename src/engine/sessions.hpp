@@ -1,63 +1,77 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
-#include <map>
+#include <deque>
 #include <memory>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "engine/slot.hpp"
-#include "engine/turns.hpp"
 
 namespace holdfast::engine {
 
-// A store's sessions, between the wire and the journal: each change is saved, and only then
-// released to the peer.
+// A store's sessions, between the wire and the journal, and the lists of those that need something.
 class Sessions {
  public:
-  struct Parts {
-    const Options& options;
-    ports::Wire& wire;
-    ports::Journal& journal;
-    order::InputHorizon& horizon;
-    Deadlines& deadlines;
-    Rows& rows;
-    Turns& turns;
-  };
+  using Slots = std::unordered_map<std::uint64_t, std::unique_ptr<Slot>>;
 
   // Takes the sessions out of `loaded`.
-  Sessions(const Parts& parts, ports::Loaded& loaded);
+  Sessions(Shared& shared, ports::Wire& wire, ports::Loaded& loaded);
 
-  [[nodiscard]] Slot* find(std::uint64_t id) const;
+  [[nodiscard]] Slot* find(std::uint64_t id) const {
+    const auto found = slots_.find(id);
+    return found == slots_.end() ? nullptr : found->second.get();
+  }
+  [[nodiscard]] const Slots& all() const { return slots_; }
   // One of these follows each use of a slot: the first if it has changed what is stored.
   void changed(Slot& slot);
   void touched(Slot& slot);
   void forget(Slot& slot);
+  // It has left that lane of the turns.
+  static void had_turn(Slot& slot, Turns::Lane lane);
 
-  // Resumes, accepts and reads.
-  void receive(Time now);
-  // When receive() has to try again for a session that could not be resumed.
-  [[nodiscard]] Time due() const { return unresumed_.empty() ? kNever : resume_at_; }
-
+  // Takes in the wire's verdicts, news and new lines.
+  void receive();
+  // The next that may owe a `resumed` event, or null.
+  Slot* take_judged();
+  // True if there were any.
+  bool carry_out_aborts();
+  // Reads once for the session whose turn it is, and returns it. Null if none may go on just now.
+  Slot* read();
+  // Whether one of the last two has work.
+  [[nodiscard]] bool has_work() const;
+  void note_absence(Time began);
+  void backlog_has_changed();
   void save();
-  // What save() saw is durable.
-  void release();
 
  private:
-  static constexpr Duration kResumePause = std::chrono::milliseconds(250);
+  enum List : std::uint8_t { kTurn = 1, kBulkTurn = 2, kReaders = 4, kUnsaved = 8, kAborting = 16 };
 
+  static bool enlist(Slot& slot, List list);
   Slot& add(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::Line> line);
-  [[nodiscard]] std::vector<ports::Line*> lines_of(const std::set<std::uint64_t>& ids) const;
-  void notice(std::uint64_t id);
+  void save_later(Slot& slot);
+  void distrust_store();
+  void doubt_records(bool is_stale);
+  void notice(Slot& slot);
+  // False if the session is gone.
+  bool take_verdict(Slot& slot);
+  void drop_refuted(Slot& slot);
 
-  Parts parts_;
-  std::map<std::uint64_t, std::unique_ptr<Slot>> slots_;
-  std::set<std::uint64_t> unresumed_;
-  std::set<std::uint64_t> unsaved_;
-  std::set<std::uint64_t> syncing_;
-  std::vector<std::uint64_t> aborting_;  // Their aborts are in the batch that is in flight.
-  Time resume_at_;
+  Shared& shared_;
+  ports::Wire& wire_;
+  bool is_stale_;
+  bool distrusted_ = false;
+  Slots slots_;
+  std::vector<std::unique_ptr<Slot>> forgotten_;  // Their lines are for the loop's thread to end.
+  std::unique_ptr<ports::StoredSession> next_new_;
+  std::set<std::uint64_t> upstreams_;
+  std::vector<std::uint64_t> news_;
+  std::deque<std::uint64_t> judged_;
+  std::deque<std::uint64_t> quick_readers_;
+  std::deque<std::uint64_t> bulk_readers_;
+  std::vector<std::uint64_t> aborting_;
+  std::vector<std::uint64_t> unsaved_;
 };
 
 }  // namespace holdfast::engine

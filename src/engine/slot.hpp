@@ -4,84 +4,166 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <system_error>
+#include <vector>
 
-#include "engine/event.hpp"
-#include "engine/inbox.hpp"
-#include "engine/rows.hpp"
-#include "order/input_horizon.hpp"
+#include "engine/outbox.hpp"
+#include "engine/shared.hpp"
+#include "holdfast/address.hpp"
+#include "order/peer_backlog.hpp"
 
 namespace holdfast::engine {
-
-struct Options {
-  Framing framing;
-  std::size_t per_connection = 1;  // So many of a session's messages may be out at a time.
-  bool half_close = false;         // Whether a FIN is an event. Otherwise it is answered by ours.
-  // A session's window closes while it has this much input, and a whole message among it.
-  std::size_t most_input = std::size_t{256} << 10;
-};
 
 // One session. Its next event follows from what is stored of it, and is never queued, so a restart
 // cannot lose or repeat one.
 class Slot {
  public:
+  using Phase = ports::Line::Phase;
+
   Slot(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::Line> line,
-       const Options& options, order::InputHorizon& horizon);
+       Shared& shared);
+
+  // For the adapters too.
 
   [[nodiscard]] std::uint64_t id() const { return stored_->streams.id; }
+  [[nodiscard]] Address peer() const {
+    return {stored_->streams.origin.peer_ip, stored_->streams.origin.peer_port};
+  }
+  [[nodiscard]] ports::Line& line() const { return *line_; }
+  [[nodiscard]] bool is_upstream() const { return peer_backlog_ != nullptr; }
+  [[nodiscard]] std::string_view state() const { return stored_->streams.state.view(); }
+  [[nodiscard]] std::string_view input() const {
+    return is_current() ? line_->input() : std::string_view();
+  }
+  // Of the first message, or else of the input's first byte.
+  [[nodiscard]] Time arrival() const { return inbox_.first_arrival(); }
+  [[nodiscard]] bool may_repeat() const { return progress().may_repeat; }
+  // It has been admitted, has finished any handshake, and is not ending.
+  [[nodiscard]] bool is_usable() const;
+  [[nodiscard]] bool can_send() const { return is_usable() && !line_->output_ended(); }
+  [[nodiscard]] std::size_t room() const { return can_send() ? line_->room() : 0; }
+  // Its `opened` event is committed.
+  [[nodiscard]] bool is_known() const { return is_current() && progress().opened; }
+  // None of its input will be handled for now, because of an exception or of deaths.
+  [[nodiscard]] bool is_set_aside() const { return halt_ != Halt::none || set_aside_ > 0; }
+  // How many of its events are out or wait for their turn.
+  [[nodiscard]] std::size_t uncommitted() const;
+  // As in Step.
+  [[nodiscard]] std::vector<std::string> unacknowledged() const { return outbox_.list(); }
+
+  // slot.cpp: its events, and what a transaction does to it.
+
   [[nodiscard]] ports::StoredSession& stored() const { return *stored_; }
   [[nodiscard]] ports::Progress& progress() const { return stored_->progress; }
-  [[nodiscard]] ports::Line& line() const { return *line_; }
-  [[nodiscard]] bool is(ports::Line::Phase phase) const { return line_->phase() == phase; }
-  // Another copy of the store may have handled its events, so it gives none.
-  [[nodiscard]] bool is_refuted() const;
+  [[nodiscard]] Inbox& inbox() { return inbox_; }
+  [[nodiscard]] bool is(Phase phase) const { return line_->phase() == phase; }
   // Whether it may give events, and be changed.
-  [[nodiscard]] bool is_current() const { return !is(ports::Line::Phase::loaded) && !is_refuted(); }
-  [[nodiscard]] bool can_send() const;
+  [[nodiscard]] bool is_current() const { return seen_ != Phase::loaded; }
+  // Its `closed` event has been given out, so it is too late to list another message.
+  [[nodiscard]] bool is_sealed() const { return sealed_; }
+  [[nodiscard]] bool owes_resumed() const { return owes_resumed_ && out_ == 0; }
+  [[nodiscard]] bool is_inherited() const { return inherited_; }
+  [[nodiscard]] bool timer_is_due() const { return timer_is_due_; }
+  [[nodiscard]] std::uint64_t state_changes() const { return state_changes_; }
 
-  // True if there was anything.
-  bool read();
   [[nodiscard]] std::optional<Event> next() const;
+  [[nodiscard]] Event event(Kind kind, std::uint64_t sequence = 0) const;
   void give(const EventId& event);
   void take_back(const EventId& event);
-  void finish(const EventId& event);
-  [[nodiscard]] std::size_t out() const { return out_; }
+  void finish(const EventId& event, std::size_t consumed = 0);
+  // False if this process has seen it pass that kind of event before.
+  bool note_pass(Kind kind);
+  void count_sender(int change) { senders_ += change; }
+  // While any of its events is set aside, nothing waits for its input.
+  void count_set_aside(int change) { set_aside_ += change; }
 
+  void send(std::string_view bytes);
   void set_state(std::string_view state);
-  [[nodiscard]] std::uint64_t state_changes() const { return state_changes_; }
+  void note_record(std::size_t size);
   void set_timer(Time deadline);
   void timer_has_expired() { timer_is_due_ = true; }
-  [[nodiscard]] bool timer_is_due() const { return timer_is_due_; }
+  void pause(bool paused);
   void end_output();
   void close();
-  // The reset follows once this is durable.
+  // The application's own abort.
   void abort();
-  // Moves all input that is not out to rows, for a person to settle, and aborts.
-  void give_up(Rows& rows);
+  // The loop resets the connection in this turn. Input that waits is still handled.
+  void end(std::error_code reason);
+  // The same, but that input becomes rows, for a person to settle.
+  void break_off(std::error_code reason);
+  // An exception has stopped its framing, or all events but `closed`.
+  void halt(bool in_framing);
+  void end_for_exception();
+  // The peer was acknowledged for input that has not been handled, and now cannot be.
+  [[nodiscard]] bool has_stranded_input() const;
+  void keep_input_as_row();
 
-  // While it is set aside, its input holds no deadline back.
-  void set_aside(bool aside) { aside_ = aside; }
-  // Does what follows from any of the above. True if that changes what is stored.
+  // slot_flow.cpp: when its input may be read and handled, and what waits for it.
+
+  [[nodiscard]] bool can_read() const;
+  // True if that has changed what is stored.
+  bool read(std::size_t most);
+  [[nodiscard]] bool wants_framing() const;
+  // What it holds of the memory that is limited, or nothing if ending it would free none.
+  [[nodiscard]] std::optional<std::uint64_t> memory() const;
+  void end_for_memory();
+  void note_absence(Time began);
+  void backlog_has_changed();
+  // Does what follows from any change. True if that changes what is stored.
   bool settle();
   void save();
 
  private:
-  [[nodiscard]] Event event(Kind kind, std::uint64_t sequence = 0) const;
-  [[nodiscard]] bool is_full() const {
-    return !inbox_.empty() && line_->input().size() >= options_.most_input;
-  }
-  [[nodiscard]] bool owes_end() const { return line_->input_ended() && !progress().end_handled; }
+  friend class Sessions;
 
+  enum class Halt : std::uint8_t { none, framing, threw, aborted };
+
+  [[nodiscard]] const Options& options() const { return shared_.options; }
+  [[nodiscard]] std::optional<Event> next_input() const;
+  [[nodiscard]] bool owes_end() const;
+  void keep_messages_as_rows();
+
+  [[nodiscard]] bool is_paused() const { return paused_ && !options().has_steps(); }
+  [[nodiscard]] bool waits_for_room() const;
+  [[nodiscard]] bool waits_for_records() const;
+  // Input waits, and will be handled unless the application says otherwise.
+  [[nodiscard]] bool owes_input() const;
+  [[nodiscard]] bool may_offer() const;
+  [[nodiscard]] bool has_enough_messages() const;
+  [[nodiscard]] bool is_left_unread() const;
+  [[nodiscard]] bool shuts_window() const;
+  [[nodiscard]] bool may_read() const;
+  void tell_others();
+
+  Shared& shared_;
   std::unique_ptr<ports::StoredSession> stored_;
+  Outbox outbox_;  // Ahead of the line, which may still call it as its socket closes.
   std::unique_ptr<ports::Line> line_;
-  const Options& options_;
   Inbox inbox_;
   order::InputHorizon::Source source_;
-  std::size_t out_ = 0;
+  order::InputHorizon::Source unhandled_;
+  std::unique_ptr<order::PeerBacklog> peer_backlog_;  // Of an upstream.
+
+  std::error_code ending_;  // Why the engine has ended it.
   std::uint64_t state_changes_ = 0;
-  Time unread_since_ = kNever;  // Input that a pause has kept from being read is no older.
+  std::uint64_t late_record_bytes_ = 0;  // Appended since the backlog was last low.
+  std::uint32_t out_ = 0;
+  int senders_ = 0;  // Transactions that are out and have reserved it.
+  int set_aside_ = 0;
+  Phase seen_ = Phase::loaded;  // By Sessions.
+  std::uint8_t listed_ = 0;     // In the lists of Sessions, as bits.
+  std::uint8_t passed_ = 0;     // As Progress::threw.
+  Halt halt_ = Halt::none;
+  const bool inherited_;
+  bool owes_resumed_;
+  bool sealed_ = false;
   bool timer_is_due_ = false;
-  bool aside_ = false;
+  bool paused_ = false;
+  // It came while the backlog of records was full. What is acknowledged is owed, and terminals that
+  // give up and dial again would add to that without end.
+  bool came_at_full_backlog_;
 };
 
 }  // namespace holdfast::engine

@@ -25,9 +25,14 @@ class Transaction {
   // No delay cancels it.
   void set_timer(std::uint64_t session, Delay delay) { add(Op::set_timer, session, {}, {}, delay); }
   void end_output(std::uint64_t session) { add(Op::end_output, session); }
-  // Both drop the session's messages that have not been given out.
+  // Both drop the session's input that has not been given out.
   void close(std::uint64_t session) { add(Op::close, session); }
   void abort(std::uint64_t session) { add(Op::abort, session); }
+  // An abort that keeps those messages as rows.
+  void break_off(std::uint64_t session) { add(Op::break_off, session); }
+  void pause_input(std::uint64_t session, bool paused) {
+    add(paused ? Op::pause : Op::unpause, session);
+  }
 
   void put(std::string_view key, std::string_view value, Delay due = {}) {
     add(Op::put, 0, key, value, due);
@@ -39,14 +44,15 @@ class Transaction {
   void append_record(std::uint64_t session, std::string_view bytes) {
     add(Op::append_record, session, {}, bytes);
   }
-  // So many of the event's records are done with.
-  void release_records(std::size_t count) { released_ = count; }
+  // So many of the event's records, or of the bytes of an `input` event, are done with.
+  void consume(std::size_t count) { consumed_ = count; }
 
   // Keeps its memory, so a transaction that is used again allocates nothing.
   void clear() {
     entries_.clear();
     text_.clear();
-    released_ = 0;
+    receivers_.clear();
+    consumed_ = 0;
   }
 
  private:
@@ -59,6 +65,9 @@ class Transaction {
     end_output,
     close,
     abort,
+    break_off,
+    pause,
+    unpause,
     put,
     erase,
     rely_on,
@@ -87,7 +96,8 @@ class Transaction {
 
   std::vector<Entry> entries_;
   std::string text_;
-  std::size_t released_ = 0;
+  std::vector<std::uint64_t> receivers_;  // See Engine::reserve().
+  std::size_t consumed_ = 0;
 };
 
 }  // namespace holdfast::engine

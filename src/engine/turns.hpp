@@ -1,55 +1,59 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
-#include <map>
 #include <optional>
-#include <set>
-#include <utility>
 
+#include "engine/batches.hpp"
 #include "engine/event.hpp"
 
 namespace holdfast::engine {
 
-// The subjects that may have an event, in the order in which they are asked. Each is listed once,
-// so a busy session cannot crowd out the others.
+// The subjects that may have an event, in the order in which they are asked. Each gives one event
+// and goes to the back, so a busy session cannot crowd out the others.
 class Turns {
  public:
-  // This does not shorten a pause.
-  void add(Subject subject) {
-    if (listed_.insert(subject).second) ready_.push_back(subject);
-  }
+  enum class Lane : std::uint8_t {
+    usual,
+    upstream,  // One answers for all the terminals, so it cannot wait its turn among them.
+    bulk,      // For more output. It goes last, and only while the batch is small.
+  };
+  struct Turn {
+    Subject subject;
+    Lane lane;
+  };
 
-  // The subject is not asked before that time.
-  void pause(Subject subject, Time until) {
-    listed_.insert(subject);
-    if (until_.emplace(subject, until).second) paused_.emplace(until, subject);
-  }
+  void add(Subject subject, Lane lane = Lane::usual) { queue(lane).push_back(subject); }
 
-  std::optional<Subject> first(Time now) {
-    while (!ready_.empty() && until_.contains(ready_.front())) ready_.pop_front();
-    while (!paused_.empty() && paused_.begin()->first <= now) {
-      ready_.push_back(paused_.extract(paused_.begin()).value().second);
-      until_.erase(ready_.back());
+  std::optional<Turn> first(Batches& batches) {
+    if (!upstream_.empty() && (usual_.empty() || upstream_turns_ < kUpstreamTurns)) {
+      return Turn{upstream_.front(), Lane::upstream};
     }
-    return ready_.empty() ? std::nullopt : std::optional(ready_.front());
+    if (!usual_.empty()) return Turn{usual_.front(), Lane::usual};
+    if (!bulk_.empty() && batches.admit_bulk()) return Turn{bulk_.front(), Lane::bulk};
+    return std::nullopt;
   }
 
-  void drop_first() {
-    listed_.erase(ready_.front());
-    ready_.pop_front();
+  void drop_first(Lane lane) {
+    upstream_turns_ = lane == Lane::upstream ? upstream_turns_ + 1 : 0;
+    queue(lane).pop_front();
   }
 
-  // When first() may next give one.
-  [[nodiscard]] Time due() const {
-    if (!ready_.empty()) return {};
-    return paused_.empty() ? kNever : paused_.begin()->first;
-  }
+  [[nodiscard]] bool has_bulk() const { return !bulk_.empty(); }
+  [[nodiscard]] bool has_others() const { return !usual_.empty() || !upstream_.empty(); }
 
  private:
-  std::set<Subject> listed_;
-  std::deque<Subject> ready_;
-  std::map<Subject, Time> until_;
-  std::set<std::pair<Time, Subject>> paused_;
+  static constexpr std::uint64_t kUpstreamTurns = 8;
+
+  std::deque<Subject>& queue(Lane lane) {
+    if (lane == Lane::usual) return usual_;
+    return lane == Lane::upstream ? upstream_ : bulk_;
+  }
+
+  std::deque<Subject> usual_;
+  std::deque<Subject> upstream_;
+  std::deque<Subject> bulk_;
+  std::uint64_t upstream_turns_ = 0;  // Since another subject had one.
 };
 
 }  // namespace holdfast::engine

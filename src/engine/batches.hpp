@@ -1,0 +1,73 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+#include "engine/event.hpp"
+
+namespace holdfast::engine {
+
+// The batch that is in flight, and how much more the next one may take.
+//
+// Bulk sessions may add what they would move at a fixed rate during one sync. A fast disk thus gets
+// small batches, which keeps small requests quick, and a slow one still gets its volume.
+class Batches {
+ public:
+  // A session reads this much at once. If it has more, it is a bulk session.
+  static constexpr std::size_t kQuickRead = std::size_t{16} << 10;
+  // Bulk sessions move this much in a turn, and then the wire may say who else is waiting.
+  static constexpr std::size_t kBulkRead = std::size_t{256} << 10;
+
+  explicit Batches(std::uint64_t max_memory)
+      : full_(std::clamp<std::uint64_t>(max_memory / 4, kMostBulk, kFull)) {}
+
+  void add(std::size_t bytes) { total_ += bytes; }
+  // All that has ever been added.
+  [[nodiscard]] std::uint64_t total() const { return total_; }
+  // Nothing more is read or handled then, which bounds memory when the disk stalls.
+  [[nodiscard]] bool is_full() const { return total_ - before_next_ >= full_; }
+  [[nodiscard]] std::size_t bulk_budget() const { return bulk_budget_; }
+  [[nodiscard]] bool takes_bulk() const { return total_ - before_next_ < bulk_budget_; }
+  void begin_turn() { turn_ends_at_ = UINT64_MAX; }
+  // Whether one more piece of bulk work fits into the batch and into this turn.
+  bool admit_bulk() {
+    turn_ends_at_ = std::min(turn_ends_at_, total_ + kBulkRead);
+    return takes_bulk() && total_ < turn_ends_at_;
+  }
+
+  [[nodiscard]] bool is_syncing() const { return started_ != kNever; }
+  // Nothing is acknowledged or sent meanwhile, so to the peers the server is away.
+  [[nodiscard]] bool is_stalled(Time now) const {
+    return is_syncing() && now - started_ > order::kAway;
+  }
+  [[nodiscard]] Time started() const { return started_; }
+  void next_is_empty() { before_next_ = total_; }
+  void start(Time now) {
+    started_ = now;
+    next_is_empty();
+  }
+  void finish(Time now) {
+    usual_sync_ += (now - std::exchange(started_, kNever) - usual_sync_) / 8;
+    const auto microseconds = std::max<std::int64_t>(usual_sync_ / std::chrono::microseconds(1), 0);
+    bulk_budget_ = std::clamp(microseconds * kBulkBytesPerMicrosecond, kLeastBulk, kMostBulk);
+  }
+
+ private:
+  static constexpr std::size_t kBulkBytesPerMicrosecond = 256;
+  static constexpr std::size_t kLeastBulk = std::size_t{1} << 20;
+  static constexpr std::size_t kMostBulk = std::size_t{8} << 20;
+  static constexpr std::size_t kFull = std::size_t{64} << 20;
+
+  std::uint64_t full_;
+  std::uint64_t total_ = 0;
+  std::uint64_t before_next_ = 0;
+  std::uint64_t turn_ends_at_ = UINT64_MAX;
+  std::size_t bulk_budget_ = kLeastBulk;
+  Time started_ = kNever;
+  Duration usual_sync_{};
+};
+
+}  // namespace holdfast::engine

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "holdfast/framing.hpp"
+
+namespace holdfast::engine {
+
+struct Options {
+  enum class Style : std::uint8_t {
+    // Each event is taken and given back on the loop's thread, before the next.
+    callbacks,
+    // Any thread takes events, and may keep them. So messages are framed ahead, deliveries are
+    // counted until their commit is durable, and what is sent is listed until it is acknowledged.
+    steps,
+  };
+
+  [[nodiscard]] bool has_steps() const { return style == Style::steps; }
+  // Null if the application takes bytes.
+  [[nodiscard]] const Framing* framing_for(bool upstream) const {
+    if (upstream && upstream_framing) return &*upstream_framing;
+    return framing ? &*framing : nullptr;
+  }
+  template <typename... Args>
+  void log(fmt::format_string<Args...> format, Args&&... args) const {
+    if (on_log) on_log(fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  Style style = Style::steps;
+  std::optional<Framing> framing;
+  std::optional<Framing> upstream_framing;
+  std::size_t per_connection = 1;  // So many of a session's messages may be out at a time.
+  bool half_close = false;         // Whether a FIN is an event. Otherwise it closes the session.
+
+  // Which events the application has a use for.
+  bool takes_resumed = false;
+  bool takes_due_rows = true;
+  bool takes_records = true;
+  // Otherwise input that was never handled becomes a row when its session's close is committed.
+  bool takes_input_at_close = false;
+
+  // As in ServerOptions.
+  std::size_t max_input = std::size_t{16} << 20;
+  std::uint64_t max_record_backlog = std::uint64_t{1} << 30;
+  std::uint64_t max_memory = std::uint64_t{1} << 30;
+  // A store that is loaded with more than max_memory had a larger share. It may hold twice what it
+  // has, but at most this, until it has shrunk.
+  std::uint64_t undivided_memory = 0;
+  // A session's window closes while this much of its input waits.
+  std::size_t most_waiting = std::size_t{256} << 10;
+
+  // It is called by whichever thread is using the engine.
+  std::function<void(std::string_view line)> on_log;
+};
+
+}  // namespace holdfast::engine

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <utility>
+
+#include "engine/backlog.hpp"
+#include "engine/batches.hpp"
+#include "engine/deadlines.hpp"
+#include "engine/inbox.hpp"
+#include "engine/options.hpp"
+#include "engine/rows.hpp"
+#include "engine/turns.hpp"
+#include "order/input_horizon.hpp"
+
+namespace holdfast::engine {
+
+// What all the sessions of one store have in common.
+struct Shared {
+  Shared(Options chosen, ports::Journal& store, ports::Loaded& loaded, Time start)
+      : options(std::move(chosen)),
+        journal(store),
+        now(start),
+        timers(horizon),
+        due_rows(horizon),
+        rows(store, due_rows, loaded),
+        backlog(options),
+        batches(options.max_memory) {}
+
+  const Options options;
+  ports::Journal& journal;
+  Time now;  // Of the turn. All news from before then has been taken in.
+  order::InputHorizon horizon;
+  order::InputHorizon unhandled;  // Only input that has been saved, and also what is set aside.
+  Deadlines timers;
+  Deadlines due_rows;
+  Rows rows;
+  Turns turns;
+  Backlog backlog;
+  Batches batches;
+  Inbox::Load load;
+};
+
+}  // namespace holdfast::engine
