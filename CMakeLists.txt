@@ -43,7 +43,8 @@ set_target_properties(holdfast PROPERTIES
 target_compile_features(holdfast PUBLIC cxx_std_20)
 set_target_properties(holdfast PROPERTIES VISIBILITY_INLINES_HIDDEN ON)
 target_include_directories(holdfast PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-holdfast_add_directories(src/base src/control src/order src/client src/store src/recovery src/server src/capi src/tls)
+holdfast_add_directories(src/base src/control src/order src/client src/store src/recovery src/engine
+                         src/server src/host src/api src/capi src/tls)
 
 if(HOLDFAST_PROGRAMS)
   include(cmake/bpf.cmake)
@@ -60,7 +61,7 @@ if(HOLDFAST_TESTS)
   set_property(DIRECTORY PROPERTY TEST_INCLUDE_FILES ${PROJECT_SOURCE_DIR}/cmake/heavy-tests.cmake)
   find_package(GTest REQUIRED)
   include(GoogleTest)
-  holdfast_add_directories(src/engine examples/* bench/* tests/*)
+  holdfast_add_directories(examples/* bench/* tests/*)
   holdfast_add_group(fuzzers "_fuzz$")
   holdfast_add_group(generated "^holdfast_filter|^holdfast-jar$")
 endif()

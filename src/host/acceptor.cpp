@@ -1,0 +1,85 @@
+#include "host/acceptor.hpp"
+
+#include <algorithm>
+
+namespace holdfast::host {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kAcceptStep = 32;
+constexpr auto kAcceptRetry = 100ms;
+constexpr auto kBetweenComplaints = 10s;
+
+}  // namespace
+
+void Acceptor::start() {
+  if (state_ != State::stopped || !exchange_.options.listen) return;
+  state_ = State::starting;
+  accept();
+  state_ = State::listening;
+}
+
+// A connection that is still queued would be held, and wait for the daemon to offer it.
+void Acceptor::stop() {
+  if (!listeners_.empty()) accept();
+  close_listeners();
+  state_ = State::stopped;
+}
+
+void Acceptor::step() {
+  if ((ready_.take() || exchange_.now >= accept_at_) && state_ == State::listening) accept();
+}
+
+void Acceptor::accept() {
+  accept_at_ = kNever;
+  accept_on(*exchange_.options.listen);
+  for (const Address& address : exchange_.options.also_listen) accept_on(address);
+}
+
+void Acceptor::accept_on(const Address& address) {
+  std::vector<Session> sessions;
+  try {
+    sessions = exchange_.owner.accept(listen(address), kAcceptStep);
+    // A short list may have been cut by an error, so only an empty one ends the round.
+    if (!sessions.empty()) accept_at_ = kAtOnce;
+  } catch (const std::system_error& error) {
+    const bool may_pass = error.code() == Errc::no_daemon || error.code() == Errc::try_again;
+    const bool loses_nothing = state_ == State::starting && exchange_.lines.empty();
+    if (error.code() == Errc::fenced || (loses_nothing && !may_pass)) throw;
+    complain(error.what());
+    accept_at_ = std::min(accept_at_, exchange_.now + kAcceptRetry);
+  }
+  for (Session& session : sessions) take(std::move(session));
+}
+
+int Acceptor::listen(const Address& address) {
+  auto found = listeners_.find(address);
+  if (found == listeners_.end()) {
+    found = listeners_.try_emplace(address, exchange_.owner.listen(address)).first;
+    exchange_.poller.add(found->second.fd(), EPOLLIN | EPOLLET, ready_);
+  }
+  return found->second.fd();
+}
+
+void Acceptor::close_listeners() {
+  for (const auto& [address, listener] : listeners_) exchange_.poller.remove(listener.fd());
+  listeners_.clear();
+  accept_at_ = kNever;
+}
+
+void Acceptor::take(Session session) {
+  if (exchange_.new_sessions.size() < exchange_.capacity.room_for_sessions()) {
+    return exchange_.new_sessions.push_back({std::move(session)});
+  }
+  complain("the descriptor limit is reached");
+  session.abort();
+}
+
+void Acceptor::complain(std::string_view cause) {
+  if (exchange_.now < next_complaint_) return;
+  exchange_.log("cannot take new sessions: {}", cause);
+  next_complaint_ = exchange_.now + kBetweenComplaints;
+}
+
+}  // namespace holdfast::host

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string_view>
+
+#include "host/exchange.hpp"
+#include "host/listener.hpp"
+
+namespace holdfast::host {
+
+// Listens on the options' addresses, and queues the connections for the engine.
+class Acceptor {
+ public:
+  explicit Acceptor(Exchange& exchange) : exchange_(exchange) {}
+
+  // Throws if it cannot listen, unless the store has sessions, which are never given up for that.
+  void start();
+  // Takes the connections that are queued, and then closes the listeners.
+  void stop();
+  void close_listeners();
+
+  [[nodiscard]] Time due() const { return accept_at_; }
+  void step();
+  // Also for a connection that the daemon has offered.
+  void take(Session session);
+
+ private:
+  enum class State : std::uint8_t { stopped, starting, listening };
+
+  void accept();
+  void accept_on(const Address& address);
+  int listen(const Address& address);
+  void complain(std::string_view cause);
+
+  Exchange& exchange_;
+  State state_ = State::stopped;
+  std::map<Address, Listener> listeners_;
+  ReadyFlag ready_;
+  Time accept_at_ = kNever;
+  Time next_complaint_ = kAtOnce;
+};
+
+}  // namespace holdfast::host

@@ -1,0 +1,223 @@
+#include "host/line.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "host/stored_session.hpp"
+
+namespace holdfast::host {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Every byte that the kernel holds is also held here and in the store.
+constexpr int kUnsentInKernel = 256 << 10;
+// Anyone who can connect can cause one.
+constexpr auto kBetweenTlsComplaints = 1s;
+// It is apart from the state, so that 0.4.0 can continue the session and keep the section
+// unchanged.
+constexpr std::uint32_t kCertificateSection = store::kTlsSection + 1;
+
+std::string_view section_of(const store::SavedSession& saved, std::uint32_t tag) {
+  const auto found = saved.extras.find(tag);
+  return found != saved.extras.end() ? std::string_view(found->second) : std::string_view();
+}
+
+const Tls* tls_to_begin(const ServerOptions& options, const Line& line) {
+  if (!line.is_upstream()) return options.tls ? &*options.tls : nullptr;
+  const auto found = options.upstream_tls.find(line.peer());
+  return found != options.upstream_tls.end() ? &found->second : nullptr;
+}
+
+}  // namespace
+
+Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
+    : exchange_(exchange),
+      saved_(saved),
+      core_(
+          ticket,
+          {.input = saved.input,
+           .output = saved.output,
+           .input_ended = saved.has(store::kInputEnded),
+           .output_ended = saved.has(store::kOutputEnded),
+           .version = saved.version,
+           .tls = {section_of(saved, store::kTlsSection), section_of(saved, kCertificateSection)}},
+          this),
+      loaded_output_end_(saved.output.end()),
+      is_upstream_(ticket.outbound()),
+      is_protected_(ticket.is_protected()),
+      input_is_over_(saved.has(store::kEndDelivered | store::kDiscardsInput)) {
+  if (!is_upstream_ && is_protected_ && saved.input.end() == 0) turn_ = Turn::unasked;
+  exchange_.lines[id()] = this;
+  ++Capacity::sessions;
+}
+
+Line::~Line() {
+  exchange_.read_buffer.forget(core_);
+  exchange_.lines.erase(id());
+  --Capacity::sessions;
+  if (core_.session() != nullptr) --Capacity::sockets;
+}
+
+Line::Phase Line::phase() const {
+  constexpr auto same = [](Phase ours, Core::Phase its) { return ours == static_cast<Phase>(its); };
+  static_assert(same(Phase::loaded, Core::Phase::loaded) && same(Phase::held, Core::Phase::held) &&
+                same(Phase::open, Core::Phase::open) && same(Phase::ended, Core::Phase::ended));
+  return static_cast<Phase>(core_.phase());
+}
+
+void Line::open(Session session) {
+  ++Capacity::sockets;
+  core_.open(std::move(session), tls_to_begin(exchange_.options, *this));
+  watch_socket();
+  if (is_established()) return;
+  const Time deadline = exchange_.now + exchange_.options.tls_handshake_timeout;
+  exchange_.agenda.handshakes.emplace_back(deadline, id());
+}
+
+void Line::judged(Judged verdict) {
+  peer_waited_ = verdict.waiting || !saved_.input.empty();
+  filter_has_input_ = verdict.unanswered;
+  core_.judged(std::move(verdict));
+  if (!saved_.input.empty() || is_upstream_) {
+    filter_has_input_ = ask_filter().arrived > saved_.input.end();
+  }
+  if (was_admitted() && has_ended()) abandon(exchange_.owner, saved_);
+  tell_engine();
+}
+
+void Line::resumed(const ResumeRequest& request, Resumed result) {
+  if (result.session) ++Capacity::sockets;
+  core_.resumed(request, std::move(result));
+  tell_engine();
+  if (phase() != Phase::open) return;
+  filter_has_input_ = false;
+  resumed_at_ = Clock::now();
+  loaded_output_end_ = 0;
+  listed_ &= ~kPutOff;
+  watch_socket();
+}
+
+void Line::watch_socket() {
+  const Session* const session = core_.session();
+  if (session == nullptr) return;
+  const auto set = [&](const SocketOption& option) {
+    setsockopt(session->fd_for_polling(), option.level, option.name, &option.value,
+               sizeof option.value);
+  };
+  set({IPPROTO_TCP, TCP_NODELAY, 1});
+  set({IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentInKernel});
+  set({SOL_SOCKET, SO_KEEPALIVE, 1});  // Nothing else ends the session of a peer that has vanished.
+  std::ranges::for_each(exchange_.options.socket_options, set);
+  exchange_.poller.add(session->fd_for_polling(),
+                       EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
+  ask_for_turn();
+  tell_engine();
+}
+
+void Line::on_closing(int fd) {
+  exchange_.poller.remove(fd);
+  if (keeper_ == nullptr) return;
+  try {
+    may_drop(core_.session()->acknowledged().offset);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the last answer stands.
+  }
+}
+
+void Line::on_closed() {
+  --Capacity::sockets;
+  if (phase() == Phase::held) exchange_.agenda.detached.push_back(id());
+  tell_engine();
+}
+
+void Line::abort(std::error_code reason) {
+  if (phase() == Phase::loaded || phase() == Phase::held) abandon(exchange_.owner, saved_);
+  core_.abort(reason);
+  tell_engine();
+}
+
+void Line::forget() {
+  log_tls_failure();
+  declare({.ended = true});
+}
+
+void Line::log_tls_failure() {
+  if (error() != Errc::tls_failed && error() != Errc::tls_unfinished) return;
+  // A balancer's health check connects and says nothing.
+  const bool silent = !is_upstream_ && saved_.input.end() == 0;
+  if (silent || exchange_.now < exchange_.next_tls_complaint) return;
+  exchange_.next_tls_complaint = exchange_.now + kBetweenTlsComplaints;
+  exchange_.log(
+      "resetting {}: TLS failed: {}", peer().to_string(),
+      core_.tls_failure().empty() ? "the handshake was not completed" : core_.tls_failure());
+}
+
+void Line::on_events(std::uint32_t events) {
+  if (std::exchange(was_polled_, true) && !core_.readable()) {
+    arrivals_.note_empty(exchange_.polled_at);
+  }
+  core_.note_events(events);
+  if ((events & EPOLLRDHUP) != 0) note_fin();
+  ask_for_turn();
+  tell_engine();
+}
+
+bool Line::enlist(Listed list) { return (std::exchange(listed_, listed_ | list) & list) == 0; }
+
+void Line::tell_engine() {
+  if (enlist(kNews)) exchange_.agenda.news.push_back(id());
+}
+
+// Whatever these change is part of the same news.
+void Line::prepare_news() {
+  if (has_ended()) note_fin();
+  flush();
+  listed_ &= ~kNews;
+}
+
+void Line::review() {
+  listed_ &= ~kReviews;
+  core_.reset_if_due();
+  review_wait_for_fin();
+  trim();
+  flush();
+}
+
+void Line::stop_putting_off() {
+  listed_ &= ~kPutOff;
+  if (readable()) tell_engine();
+}
+
+void Line::save() {
+  exchange_.read_buffer.take_back();
+  if (encrypts()) save_tls();
+  const client::Cut cut = core_.now();
+  if (cut.input_ended) saved_.flags |= store::kInputEnded;
+  if (cut.output_ended) saved_.flags |= store::kOutputEnded;
+  if (!was_admitted()) return;
+  saved_.version = core_.next_version();
+  exchange_.agenda.saving.push_back({id(), {saved_.version, cut}, standing_.input_is_over});
+}
+
+void Line::save_tls() {
+  output_end();
+  core_.drop_input_before(consumed());
+  core_.save_tls(saved_.extras[store::kTlsSection]);
+  if (const std::string& certificate = core_.certificate_to_save(); !certificate.empty()) {
+    saved_.extras.try_emplace(kCertificateSection, certificate);
+  }
+  saved_.extras_changed = true;
+}
+
+void Line::confirm(const Saving& saved, client::Release& release) {
+  if (has_ended()) return;
+  input_is_over_ = saved.input_is_over;
+  release.add(core_, saved.streams);
+  if (has_ended()) tell_engine();
+}
+
+}  // namespace holdfast::host

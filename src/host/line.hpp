@@ -1,0 +1,175 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <system_error>
+
+#include "client/release.hpp"
+#include "client/stream_core.hpp"
+#include "host/exchange.hpp"
+#include "order/arrivals.hpp"
+#include "ports/wire.hpp"
+
+namespace holdfast::host {
+
+// One session's StreamCore on a polled socket. The store saves its buffers in place.
+class Line final : public ports::Line, public Watcher, private client::StreamCore::Observer {
+ public:
+  static constexpr std::uint32_t kLeastAllowance = std::uint32_t{64} << 10;
+
+  // It is in exchange.lines for as long as it lives.
+  Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket);
+  Line(const Line&) = delete;
+  Line& operator=(const Line&) = delete;
+  ~Line() override;
+
+  // line.cpp: its life, and its place in a batch.
+
+  [[nodiscard]] std::uint64_t id() const { return saved_.id; }
+  [[nodiscard]] const store::SavedSession& saved() const { return saved_; }
+  [[nodiscard]] const Ticket& ticket() const { return core_.ticket(); }
+  [[nodiscard]] Address peer() const { return {saved_.origin.peer_ip, saved_.origin.peer_port}; }
+  [[nodiscard]] Address local() const { return ticket().local(); }
+  [[nodiscard]] std::optional<ClientCertificate> client_certificate() const {
+    return core_.client_certificate();
+  }
+  [[nodiscard]] Phase phase() const override;
+  [[nodiscard]] bool has_ended() const { return core_.is(Core::Phase::ended); }
+  [[nodiscard]] std::error_code error() const override { return core_.error(); }
+  [[nodiscard]] bool was_admitted() const override { return core_.admitted(); }
+  [[nodiscard]] bool is_established() const override { return !core_.handshaking(); }
+  [[nodiscard]] bool is_upstream() const override { return is_upstream_; }
+  [[nodiscard]] bool is_protected() const override { return is_protected_; }
+  [[nodiscard]] bool encrypts() const override { return core_.encrypts(); }
+
+  // For a session that was just accepted or dialled.
+  void open(Session session);
+  [[nodiscard]] ResumeRequest request() const { return core_.request(); }
+  void judged(Judged verdict);
+  void resumed(const ResumeRequest& request, Resumed result);
+  void abort(std::error_code reason) override;
+  void forget() override;
+
+  void on_events(std::uint32_t events) override;
+  // The Wire calls each of these as it takes the line off that list of the agenda.
+  void prepare_news();
+  void review();
+  void stop_putting_off();
+
+  void save() override;
+  void confirm(const Saving& saved, client::Release& release);
+
+  // line_input.cpp: reading, when the input came, and who has to wait for it.
+
+  [[nodiscard]] bool peer_closed() const override;
+  [[nodiscard]] bool readable() const override;
+  Time read(std::size_t most) override;
+  [[nodiscard]] Time unread_since() const override;
+  [[nodiscard]] Time backlog_until() const override;
+  [[nodiscard]] std::string_view input() const override { return core_.stored_input(); }
+  [[nodiscard]] Offer offer() const override;
+  [[nodiscard]] bool input_ended() const override { return core_.input_ended(); }
+  [[nodiscard]] bool is_bloated() const override { return core_.is_bloated(); }
+  [[nodiscard]] std::uint64_t consumed() const override { return core_.now().consumed; }
+  void consume(std::size_t size) override;
+  void set_standing(const Standing& standing) override;
+  void owe_records(Time arrived) override;
+
+  [[nodiscard]] WaitingInput::Debt debt() const;
+  void declare_debt();
+  void grant_turn();
+
+  // line_output.cpp: writing, and trimming what is acknowledged.
+
+  [[nodiscard]] bool output_ended() const override { return core_.output_ended(); }
+  [[nodiscard]] std::size_t room() const override;
+  // Waiting for half keeps a slow reader from costing a callback for each few bytes.
+  [[nodiscard]] bool has_room_again() const override { return core_.unwritten() <= allowance_ / 2; }
+  [[nodiscard]] std::uint64_t output_in_budget() const override;
+  [[nodiscard]] std::uint64_t unacknowledged() const override;
+  void send(std::string_view bytes) override;
+  void end_output() override { core_.end_output(); }
+  void set_keeper(Keeper& keeper) override { keeper_ = &keeper; }
+  std::uint64_t output_end() override;
+  void trim() override;
+
+  [[nodiscard]] std::uint64_t writable() const { return core_.writable(); }
+  // Writes what is durable, and closes the socket if that was the last.
+  void flush();
+
+ private:
+  using Core = client::StreamCore;
+
+  // The agenda's lists that have the line, as bits.
+  enum Listed : std::uint8_t { kNews = 1, kReviews = 2, kDebts = 4, kPutOff = 8 };
+  // For its first input, among the connections of its peer's address.
+  enum class Turn : std::uint8_t { unasked, waiting, granted };
+  // What is known of a FIN that the socket has not delivered.
+  enum class Fin : std::uint8_t {
+    none,
+    awaited,          // The filter may be hiding one from an outage, and the input waits to see.
+    awaited_to_drop,  // The same, and the input is dropped if there is one.
+    seen,
+    dropped_input,
+  };
+
+  // line.cpp
+  bool enlist(Listed list);
+  void tell_engine();
+  void watch_socket();
+  void on_closing(int fd) override;
+  void on_closed() override;
+  void save_tls();
+  void log_tls_failure();
+
+  // line_input.cpp
+  [[nodiscard]] WaitingInput::Name name() const { return WaitingInput::Name::of(ticket()); }
+  [[nodiscard]] bool will_be_read() const {
+    return core_.readable() && turn_ == Turn::granted && standing_.reads;
+  }
+  WaitingInput::Status ask_filter();
+  Time date_read(std::uint64_t from);
+  void await_fin(bool drops_abandoned);
+  void note_fin();
+  void review_wait_for_fin();
+  void list_debt();
+  void declare(const WaitingInput::Debt& owed);
+  void ask_for_turn();
+
+  // line_output.cpp
+  std::uint64_t may_drop(std::uint64_t offset) override;
+  void on_reply_due() override { write(); }
+  void write();
+  void plan_review();
+
+  Exchange& exchange_;
+  store::SavedSession& saved_;
+  Core core_;
+  Keeper* keeper_ = nullptr;
+  Standing standing_;
+
+  order::Arrivals arrivals_;
+  Time resumed_at_ = kAtOnce;
+  Time awaits_fin_until_;
+  Time records_since_ = kNever;                 // See Debts::add().
+  std::optional<WaitingInput::Debt> declared_;  // By this process.
+
+  // How far the application may run ahead of the socket. It grows while the socket keeps up.
+  std::uint32_t allowance_ = kLeastAllowance;
+  std::uint64_t loaded_output_end_;  // Until it has a socket.
+
+  std::uint8_t listed_ = 0;
+  Turn turn_ = Turn::granted;
+  Fin fin_ = Fin::none;
+  const bool is_upstream_;
+  const bool is_protected_;
+  bool input_is_over_ = false;  // As in the standing, but durably.
+  // What judging has found.
+  bool peer_waited_ = false;
+  bool filter_has_input_ = false;
+  bool was_polled_ = false;  // Before that, an empty socket shows nothing.
+};
+
+}  // namespace holdfast::host

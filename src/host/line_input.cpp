@@ -1,0 +1,147 @@
+// Reading a line, when its input came, and what has to wait for it: deadlines and later
+// connections.
+#include <algorithm>
+
+#include "host/line.hpp"
+
+namespace holdfast::host {
+namespace {
+
+constexpr std::chrono::seconds kLongestWaitForFin{3};
+
+}  // namespace
+
+bool Line::readable() const {
+  return core_.readable() && turn_ == Turn::granted && (listed_ & kPutOff) == 0;
+}
+
+Time Line::read(std::size_t most) {
+  if (!readable()) return kNever;
+  const std::uint64_t from = core_.read_end();
+  Time since = kNever;
+  if (core_.read(exchange_.read_buffer.lend(core_, most))) {
+    since = core_.read_end() > from ? date_read(from) : exchange_.now;
+  }
+  // The socket may have repeated input that became durable since its predecessor broke.
+  core_.commit();
+  if (core_.fin_sent() || core_.reset_at()) tell_engine();
+  return since;
+}
+
+void Line::consume(std::size_t size) {
+  core_.consume(size);
+  core_.drop_input_before(consumed());
+}
+
+Time Line::unread_since() const {
+  const bool has_unread = core_.readable() || (filter_has_input_ && phase() == Phase::held);
+  return has_unread ? arrivals_.unread_since() : kNever;
+}
+
+Time Line::backlog_until() const {
+  return peer_waited_ && phase() == Phase::open ? resumed_at_ + order::kCatchUp : order::kLongAgo;
+}
+
+// A FIN from an outage reaches the socket only when the peer repeats it.
+WaitingInput::Status Line::ask_filter() {
+  const auto status = WaitingInput(exchange_.owner).look(name()).value_or(WaitingInput::Status{});
+  if (status.peer_closed) note_fin();
+  return status;
+}
+
+Time Line::date_read(std::uint64_t from) {
+  const Time now = exchange_.now;
+  if (arrivals_.can_date(from, now)) return arrivals_.unread_since();
+  const WaitingInput::Status status = ask_filter();
+  const bool is_first = arrivals_.unread_since() == kAtOnce;
+  Time since = is_first ? status.uncommitted_since : status.waits_since;
+  // Without the filter, only an absence shows that the input may have waited.
+  if (status.arrived <= from && (is_first || exchange_.returned_at < now)) since = now;
+  arrivals_.note_answer(since, status.arrived, Clock::now());
+  if (is_first && status.may_hide_close) await_fin(status.drops_abandoned);
+  return arrivals_.unread_since();
+}
+
+bool Line::peer_closed() const { return fin_ >= Fin::seen || input_ended() || has_ended(); }
+
+Line::Offer Line::offer() const {
+  if (fin_ == Fin::awaited || fin_ == Fin::awaited_to_drop) return Offer::later;
+  return fin_ == Fin::dropped_input ? Offer::never : Offer::now;
+}
+
+// Meanwhile its input is stored and acknowledged, and not offered.
+void Line::await_fin(bool drops_abandoned) {
+  const bool was_seen = peer_closed();
+  // Older input is owed in any case.
+  fin_ = drops_abandoned && standing_.owed_since == kNever ? Fin::awaited_to_drop : Fin::awaited;
+  awaits_fin_until_ = exchange_.now + kLongestWaitForFin;
+  was_seen ? note_fin() : plan_review();
+}
+
+void Line::note_fin() {
+  if (fin_ >= Fin::seen) return;
+  fin_ = fin_ == Fin::awaited_to_drop ? Fin::dropped_input : Fin::seen;
+  fin_ == Fin::dropped_input ? abort(Errc::reset_by_peer) : tell_engine();
+}
+
+void Line::review_wait_for_fin() {
+  if (offer() != Offer::later) return;
+  const bool may_come = ask_filter().may_hide_close && exchange_.now < awaits_fin_until_;
+  if (peer_closed()) return note_fin();
+  if (may_come) return;
+  fin_ = Fin::none;
+  tell_engine();
+}
+
+void Line::set_standing(const Standing& standing) {
+  standing_ = standing;
+  core_.pause_input(standing.shuts_window);
+  const WaitingInput::Debt owed = debt();
+  // What a predecessor declared can stand until the session is served again.
+  const bool has_had_socket = declared_ || phase() == Phase::open || has_ended();
+  if (declared_ != owed && (has_had_socket || owed.since != kNever)) list_debt();
+}
+
+void Line::owe_records(Time arrived) {
+  if (!peer_closed() && arrived >= exchange_.now - kAway) return;
+  records_since_ = std::min(records_since_, arrived);
+  list_debt();
+}
+
+WaitingInput::Debt Line::debt() const {
+  const bool is_unread = core_.reset_at() || (core_.readable() && !will_be_read());
+  const bool is_aside = standing_.set_aside || core_.reset_at();
+  const Time since = standing_.owed_since;
+  return {since, since == kNever && is_aside && is_unread, has_ended()};
+}
+
+void Line::list_debt() {
+  if (enlist(kDebts)) exchange_.debts.note_change(id());
+}
+
+void Line::declare_debt() {
+  listed_ &= ~kDebts;
+  declare(debt());
+}
+
+void Line::declare(const WaitingInput::Debt& owed) {
+  if (std::exchange(declared_, owed) == owed && records_since_ == kNever) return;
+  exchange_.debts.add(name(), owed, std::exchange(records_since_, kNever));
+}
+
+void Line::ask_for_turn() {
+  if (turn_ != Turn::unasked || !core_.readable()) return;
+  turn_ = Turn::waiting;
+  exchange_.newcomers.add(name());
+}
+
+void Line::grant_turn() {
+  turn_ = Turn::granted;
+  if ((!declared_ || !declared_->set_aside) && !has_ended()) {
+    declared_ = WaitingInput::Debt{};
+    exchange_.debts.watch(name());
+  }
+  tell_engine();
+}
+
+}  // namespace holdfast::host

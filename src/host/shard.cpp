@@ -1,0 +1,137 @@
+#include "host/shard.hpp"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "server/memory_budget.hpp"
+#include "server/store_layout.hpp"
+
+namespace holdfast::host {
+namespace {
+
+constexpr std::chrono::milliseconds kTimeForLastRecords{100};
+
+}  // namespace
+
+Shard::Shard(const Parts& parts, server::Tenure tenure, Application& application)
+    : parts_(parts),
+      application_(application),
+      tenure_(std::move(tenure)),
+      lineage_(parts.options, parts.log, tenure_.owner, tenure_.follower->store_id(),
+               tenure_.accepts_loss, parts.high_water),
+      journal_(
+          std::in_place,
+          Journal::Setup{.lease = *tenure_.lease,
+                         .keys = server::keys_of(parts.options),
+                         .limits = {.most_log_bytes = server::memory_budget(parts.options) / 2},
+                         .follower = tenure_.follower.get(),
+                         .mirror = server::places_of(parts.options).mirror,
+                         .log = [&log = parts.log](std::string_view line) { log("{}", line); }},
+          lineage_, *loaded_),
+      wire_(parts.options, parts.log, tenure_.owner, poller_, journal_->store(),
+            {.at = now_, .handed_over = tenure_.handed_over, .siblings = parts.role.siblings}) {}
+
+Shard::~Shard() {
+  if (!loaded_) application_.detach();
+  journal_.reset();
+  tenure_.owner.release();
+  wire_.close_listeners();
+  tenure_.lease.reset();
+}
+
+void Shard::run(const std::function<void()>& on_serving) {
+  start();
+  while (!parts_.mailbox.stopped() && !lease().asked_to_leave()) {
+    wait();
+    if (lease().fenced()) throw store::Fenced();
+    turn();
+    if (wire_.is_serving() || !wire_.has_presented_all() || !journal_->is_settled()) continue;
+    wire_.start_serving();
+    tenure_.predecessor.reset();
+    tenure_.follower.reset();  // Only now, since freeing its memory takes milliseconds.
+    if (on_serving) on_serving();
+  }
+  wind_down();
+  if (lease().asked_to_leave()) throw store::Fenced();
+}
+
+void Shard::start() {
+  poller_.add(parts_.mailbox.fd(), EPOLLIN, mail_ready_);
+  poller_.add(journal_->store().event_fd(), EPOLLIN, store_ready_);
+  engine::Options options;
+  engine::Engine::Start start{.loaded = *std::exchange(loaded_, {}), .now = Clock::now()};
+  application_.prepare(lease(), options, start);
+  wire_.begin_turn(start.now, true);
+  engine_.emplace(std::move(options), wire_, *journal_, std::move(start));
+  wire_.begin();
+  engine_->receive(now_ = Clock::now());
+  application_.attach(*this);
+  wire_.all_is_durable();  // A splice commits all the input that is stored, so debts come first.
+  if (tenure_.handed_over) wire_.take_over();
+}
+
+void Shard::wait() {
+  const Time due = std::min({wire_.due(), engine_->due(), application_.due()});
+  application_.will_sleep();
+  poller_.wait_until(due);
+  application_.has_woken();
+  const Time last_turn = std::exchange(now_, Clock::now());
+  wire_.begin_turn(now_, now_ - kAway > std::max(due, last_turn));
+  poller_.dispatch();
+}
+
+void Shard::turn() {
+  wire_.receive();
+  engine_->receive(now_);
+  if (mail_ready_.take()) {
+    for (const auto& task : parts_.mailbox.take()) application_.run_task(task);
+  }
+  application_.run(now_);
+  wire_.grant_turns();
+  const bool disk_is_free = store_ready_.take() || !syncing();
+  if (disk_is_free && journal_->has_changes()) application_.before_batch(now_);
+  engine_->save(now_);
+  wire_.resume();
+}
+
+// Leaves the successor no input to replay that has already been handled, and the store no output
+// that has been acknowledged.
+void Shard::wind_down() {
+  wire_.wind_down();
+  engine_->receive(now_);
+  application_.wind_down(now_);
+  if (syncing()) sync_last_changes();
+  sync_last_changes();
+  offer_last_records();
+}
+
+// Finishes the batch that is in flight, or else a new one.
+void Shard::sync_last_changes() {
+  for (engine_->save_last(Clock::now()); syncing(); engine_->save_last(Clock::now())) {
+    if (journal_->store().disk_full()) {
+      throw std::system_error(ENOSPC, std::generic_category(), "save the last changes");
+    }
+    pollfd event{.fd = journal_->store().event_fd(), .events = POLLIN};
+    poll(&event, 1, -1);
+  }
+}
+
+// The peers have been answered for them, and the store may never be opened again. A successor that
+// is waiting must not wait for a slow back end, though.
+void Shard::offer_last_records() {
+  const store::RecordQueue& queue = journal_->store().records();
+  const std::uint64_t released = queue.released();
+  const Time until = Clock::now() + kTimeForLastRecords;
+  while (std::max(engine_->records_due(), Clock::now()) < until && !lease().asked_to_leave()) {
+    std::this_thread::sleep_until(engine_->records_due());
+    application_.run(Clock::now());
+  }
+  if (queue.released() != released || journal_->has_changes()) sync_last_changes();
+  if (const std::uint64_t left = queue.end() - queue.released(); left > 0) {
+    parts_.log("{} records stay in the store, since the back end has not taken them", left);
+  }
+}
+
+}  // namespace holdfast::host

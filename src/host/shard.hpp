@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "engine/engine.hpp"
+#include "host/application.hpp"
+#include "host/journal.hpp"
+#include "host/poller.hpp"
+#include "host/wire.hpp"
+#include "server/lineage.hpp"
+#include "server/mailbox.hpp"
+#include "server/tenure.hpp"
+
+namespace holdfast::host {
+
+// Serves one store on the calling thread. Each turn lets the application handle what has arrived,
+// which fills the next batch, and lets out the acknowledgments and output of one that is durable.
+class Shard {
+ public:
+  // All of these outlive the shard.
+  struct Parts {
+    const ServerOptions& options;
+    const server::Log& log;
+    const server::Role& role;
+    server::Mailbox& mailbox;
+    server::SharedHighWater& high_water;
+  };
+
+  // Has the store admitted, and loads it. From then on its sessions outlast their hold time.
+  Shard(const Parts& parts, server::Tenure tenure, Application& application);
+  Shard(const Shard&) = delete;
+  Shard& operator=(const Shard&) = delete;
+  // Hands the store and the sessions on before it spends time closing sockets.
+  ~Shard();
+
+  // Returns once the mailbox is stopped. Calls `on_serving` when every stored session has been
+  // tried. Throws store::Fenced if a successor has taken over.
+  void run(const std::function<void()>& on_serving);
+
+  // For the application, from Application::attach() on.
+
+  [[nodiscard]] engine::Engine& engine() { return *engine_; }
+  [[nodiscard]] Journal& journal() { return *journal_; }
+  [[nodiscard]] bool syncing() const { return engine_->is_syncing(); }
+  [[nodiscard]] const Line* line(std::uint64_t session) const { return wire_.find(session); }
+  // The id of that upstream's latest session, or zero.
+  [[nodiscard]] std::uint64_t upstream(std::size_t index) const {
+    return wire_.upstreams().session(index);
+  }
+  // It is the number of upstreams if the session's address is no longer among them.
+  [[nodiscard]] std::size_t upstream_index(std::uint64_t session) const {
+    return wire_.upstreams().index_of(*line(session));
+  }
+  [[nodiscard]] store::Lease& lease() const { return *tenure_.lease; }
+  [[nodiscard]] int directory() const { return lease().directory(); }
+
+ private:
+  void start();
+  void wait();
+  void turn();
+  void wind_down();
+  void sync_last_changes();
+  void offer_last_records();
+
+  Parts parts_;
+  Application& application_;
+  Time now_ = Clock::now();
+  server::Tenure tenure_;
+  server::Lineage lineage_;
+  std::optional<ports::Loaded> loaded_{std::in_place};  // Until the application is prepared.
+  std::optional<Journal> journal_;
+  Poller poller_;
+  Wire wire_;
+  std::optional<engine::Engine> engine_;
+
+  ReadyFlag mail_ready_;
+  ReadyFlag store_ready_;
+};
+
+}  // namespace holdfast::host

@@ -1,0 +1,207 @@
+#include "host/wire.hpp"
+
+#include <algorithm>
+
+namespace holdfast::host {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kSmallOutput = std::size_t{16} << 10;
+
+}  // namespace
+
+Wire::Wire(const ServerOptions& options, const server::Log& log, Owner& owner, Poller& poller,
+           store::Store& store, Resumer::Start start)
+    : exchange_{.options = options, .log = log, .owner = owner, .poller = poller, .store = store},
+      resumer_(exchange_, judge_, std::move(start)) {
+  poller.add(owner.event_fd(), EPOLLIN, owner_ready_);
+}
+
+void Wire::begin() {
+  resumer_.begin();
+  upstreams_.place_stored();
+}
+
+// The last holder's listener is still drawing connections, which nobody will accept.
+void Wire::take_over() {
+  resumer_.step();
+  start_accepting();
+}
+
+// New connections, and those that were never stored, do not wait for the idle sessions' splices.
+// Every stored session has been judged, and cannot pass for a new one.
+void Wire::start_accepting() {
+  stage_ = Stage::accepting;
+  // With upstreams the daemon would search its whole table, and the splices would wait for that.
+  if (exchange_.options.upstreams.empty()) exchange_.owner.finish_recovery();
+  acceptor_.start();
+}
+
+void Wire::start_serving() {
+  exchange_.owner.keep_held(false);
+  exchange_.owner.finish_recovery();
+  acceptor_.start();
+  process_owner_events();
+  stage_ = Stage::serving;
+}
+
+void Wire::wind_down() {
+  acceptor_.stop();
+  for (const auto& [time, id] : std::exchange(exchange_.agenda.reviews, {})) {
+    if (Line* const line = find(id)) line->review();
+  }
+  exchange_.store.save_trims();
+}
+
+void Wire::begin_turn(Time now, bool was_away) {
+  exchange_.polled_at = std::exchange(exchange_.now, now);
+  if (was_away) note_absence(exchange_.polled_at);
+}
+
+void Wire::receive() {
+  if (owner_ready_.take()) process_owner_events();
+  acceptor_.step();
+  if (is_serving()) upstreams_.step();
+  run_reviews();
+  end_slow_handshakes();
+}
+
+void Wire::grant_turns() {
+  exchange_.read_buffer.take_back();
+  exchange_.newcomers.step(exchange_);
+}
+
+void Wire::resume() {
+  judge_.step();
+  resumer_.step();
+  if (stage_ == Stage::recovering && resumer_.stage() == Resumer::Stage::idle) start_accepting();
+}
+
+Time Wire::due() const {
+  const Agenda& agenda = exchange_.agenda;
+  if (!agenda.news.empty() || !exchange_.new_sessions.empty()) return kAtOnce;
+  return std::min({judge_.due(), resumer_.due(), acceptor_.due(), exchange_.newcomers.due(),
+                   handshake_due(), agenda.reviews.empty() ? kNever : agenda.reviews.front().first,
+                   is_serving() ? upstreams_.due() : kNever});
+}
+
+void Wire::process_owner_events() {
+  Events events = exchange_.owner.process_events();
+  if (events.fenced) throw store::Fenced();
+  // The filter takes a stored session for a new one if its resume is still being retried. Dropping
+  // it leaves it held for the next try, and opening it would handle its first input twice.
+  for (Session& session : events.accepted) {
+    if (find(session.ticket().id()) == nullptr) acceptor_.take(std::move(session));
+  }
+  for (Session& session : events.connected) {
+    if (find(session.ticket().id()) == nullptr) upstreams_.adopt(std::move(session));
+  }
+}
+
+void Wire::run_reviews() {
+  Agenda::Queue& reviews = exchange_.agenda.reviews;
+  if (reviews.empty() || reviews.front().first > exchange_.now) return;
+  // Looking a little ahead makes one wake-up do for many.
+  while (!reviews.empty() && reviews.front().first <= exchange_.now + 20ms) {
+    Line* const line = find(reviews.front().second);
+    reviews.pop_front();
+    if (line != nullptr) line->review();
+  }
+}
+
+// A peer cannot finish while the server is away, and gets time to do so afterwards.
+Time Wire::handshake_due() const {
+  const Agenda::Queue& handshakes = exchange_.agenda.handshakes;
+  if (handshakes.empty() || sync_began_ < exchange_.now - kAway) return kNever;
+  const Time deadline = handshakes.front().first;
+  const bool was_held_up =
+      exchange_.returned_at > deadline - exchange_.options.tls_handshake_timeout &&
+      exchange_.left_at < deadline;
+  return was_held_up ? std::max(deadline, exchange_.returned_at + order::kCatchUp) : deadline;
+}
+
+void Wire::end_slow_handshakes() {
+  Agenda::Queue& handshakes = exchange_.agenda.handshakes;
+  for (; handshake_due() <= exchange_.now; handshakes.pop_front()) {
+    Line* const line = find(handshakes.front().second);
+    if (line != nullptr && !line->is_established()) line->abort(Errc::tls_unfinished);
+  }
+}
+
+std::unique_ptr<ports::Line> Wire::load(store::SavedSession& session) {
+  std::optional<Ticket> ticket;
+  try {
+    ticket = Ticket::parse(session.origin.ticket);
+  } catch (const std::system_error& error) {
+    resumer_.note_setback(error.code().message());
+    return nullptr;
+  }
+  return std::make_unique<Line>(exchange_, session, *ticket);
+}
+
+std::unique_ptr<ports::Line> Wire::take_new(store::SavedSession& session) {
+  if (exchange_.new_sessions.empty()) return nullptr;
+  NewSession next = std::move(exchange_.new_sessions.front());
+  exchange_.new_sessions.pop_front();
+  const Ticket& ticket = next.session.ticket();
+  const Address peer = ticket.peer();
+  session.id = ticket.id();
+  session.origin = {peer.ip, peer.port, next.upstream_place};
+  std::ranges::copy(ticket.bytes(), session.origin.ticket.begin());
+  auto line = std::make_unique<Line>(exchange_, session, ticket);
+  line->open(std::move(next.session));
+  return line;
+}
+
+void Wire::take_news(std::vector<std::uint64_t>& sessions) {
+  exchange_.read_buffer.take_back();
+  sessions.clear();
+  sessions.swap(exchange_.agenda.news);
+  for (const std::uint64_t id : sessions) {
+    if (Line* const line = find(id)) line->prepare_news();
+  }
+}
+
+void Wire::batch_starts() {
+  exchange_.read_buffer.take_back();
+  // A checkpoint copies all output that has not been dropped.
+  if (exchange_.store.starts_checkpoint(exchange_.now)) {
+    for (const auto& [time, id] : exchange_.agenda.reviews) {
+      Line* const line = find(id);
+      if (line != nullptr && line->unacknowledged() >= kSmallOutput) line->trim();
+    }
+  }
+  exchange_.debts.batch_starts(exchange_);
+  sync_began_ = exchange_.now;
+}
+
+void Wire::batch_is_durable() {
+  const Time began = std::exchange(sync_began_, kNever);
+  if (exchange_.now - began > kAway) note_absence(began);
+  exchange_.debts.batch_is_durable(exchange_.owner);
+  durable_.clear();
+  durable_.swap(exchange_.agenda.saving);
+}
+
+void Wire::note_absence(Time began) {
+  exchange_.left_at = began;
+  exchange_.returned_at = exchange_.now;
+}
+
+void Wire::release(std::size_t most_room) {
+  exchange_.read_buffer.take_back();
+  exchange_.most_room = most_room;
+  released_.clear();
+  for (const Saving& saved : durable_) {
+    Line* const line = find(saved.id);
+    if (line == nullptr) continue;
+    released_.push_back(line);
+    line->confirm(saved, release_);
+  }
+  release_.commit(exchange_.owner);
+  std::ranges::partition(released_, [](Line* line) { return line->writable() <= kSmallOutput; });
+  for (Line* line : released_) line->flush();
+}
+
+}  // namespace holdfast::host

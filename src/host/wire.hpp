@@ -1,0 +1,94 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/release.hpp"
+#include "host/acceptor.hpp"
+#include "host/exchange.hpp"
+#include "host/judge.hpp"
+#include "host/line.hpp"
+#include "host/resumer.hpp"
+#include "host/upstreams.hpp"
+#include "ports/wire.hpp"
+
+namespace holdfast::host {
+
+// The engine's way to the kernel and the filter. journal/real-wire.md has the design.
+class Wire final : public ports::Wire {
+ public:
+  Wire(const ServerOptions& options, const server::Log& log, Owner& owner, Poller& poller,
+       store::Store& store, Resumer::Start start);
+  Wire(const Wire&) = delete;
+  Wire& operator=(const Wire&) = delete;
+  ~Wire() override = default;
+
+  // For the shard, at its start and its end.
+
+  // Has the loaded lines judged.
+  void begin();
+  // Listens ahead of its time, after the most urgent splices.
+  void take_over();
+  // Takes the connections that are queued, stops listening, and drops all acknowledged output.
+  void wind_down();
+  void close_listeners() { acceptor_.close_listeners(); }
+
+  // For the shard, in each turn and in this order.
+
+  // Ahead of Poller::dispatch(). `was_away` says that the turn is much later than it was due.
+  void begin_turn(Time now, bool was_away);
+  // Gathers the engine's news and new lines.
+  void receive();
+  // Lets in the new connections for which the engine has handled all earlier input.
+  void grant_turns();
+  // Splices a few lines, which blocks.
+  void resume();
+  [[nodiscard]] Time due() const;
+
+  [[nodiscard]] Line* find(std::uint64_t id) const { return exchange_.find(id); }
+  [[nodiscard]] const Upstreams& upstreams() const { return upstreams_; }
+  // Every stored session has been presented, and the hold times run again.
+  void start_serving();
+  [[nodiscard]] bool is_serving() const { return stage_ == Stage::serving; }
+
+  // For the engine.
+
+  std::unique_ptr<ports::Line> load(store::SavedSession& session) override;
+  std::unique_ptr<ports::Line> take_new(store::SavedSession& session) override;
+  void take_news(std::vector<std::uint64_t>& sessions) override;
+  [[nodiscard]] bool found_stale_store() const override { return judge_.found_store_stale(); }
+  [[nodiscard]] bool has_presented_all() const override {
+    return resumer_.stage() == Resumer::Stage::retrying;
+  }
+  void batch_starts() override;
+  void batch_is_durable() override;
+  void release(std::size_t most_room) override;
+  void all_is_durable() override { exchange_.debts.declare_now(exchange_); }
+  void reader_rests() override { exchange_.debts.reader_rests(exchange_.owner); }
+
+ private:
+  enum class Stage : std::uint8_t { recovering, accepting, serving };
+
+  void start_accepting();
+  void process_owner_events();
+  void run_reviews();
+  [[nodiscard]] Time handshake_due() const;
+  void end_slow_handshakes();
+  void note_absence(Time began);
+
+  Exchange exchange_;
+  Judge judge_{exchange_};
+  Resumer resumer_;
+  Acceptor acceptor_{exchange_};
+  Upstreams upstreams_{exchange_};
+  Stage stage_ = Stage::recovering;
+  ReadyFlag owner_ready_;
+  Time sync_began_ = kNever;
+
+  // Kept between batches for their memory.
+  std::vector<Saving> durable_;
+  std::vector<Line*> released_;
+  client::Release release_;
+};
+
+}  // namespace holdfast::host
