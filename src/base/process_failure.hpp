@@ -1,6 +1,9 @@
 #pragma once
 
+#include <cxxabi.h>
+
 #include <exception>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -16,5 +19,22 @@ class ProcessFailure : public std::exception {
  private:
   std::string what_;
 };
+
+// Runs the application's code, and gives the text of any other exception from it.
+template <typename Body>
+std::optional<std::string> failure_of(Body body) {
+  try {
+    body();
+    return std::nullopt;
+  } catch (const ProcessFailure&) {
+    throw;
+  } catch (const abi::__forced_unwind&) {  // The thread is being ended, as by pthread_exit().
+    throw;
+  } catch (const std::exception& error) {
+    return error.what();
+  } catch (...) {
+    return "not a std::exception";
+  }
+}
 
 }  // namespace holdfast

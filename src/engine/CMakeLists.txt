@@ -1,5 +1,5 @@
-# Only the simulation in tests/engine links this, until handlers and steps have moved onto it.
-add_library(holdfast_engine STATIC EXCLUDE_FROM_ALL
-  blame.cpp deadlines.cpp engine.cpp engine_commits.cpp engine_events.cpp inbox.cpp rows.cpp
-  sessions.cpp slot.cpp)
+add_library(holdfast_engine STATIC
+  backlog.cpp blame.cpp deadlines.cpp engine.cpp engine_commits.cpp engine_events.cpp
+  engine_failures.cpp inbox.cpp memory_budget.cpp outbox.cpp probation.cpp row_index.cpp rows.cpp
+  sessions.cpp slot.cpp slot_flow.cpp)
 target_link_libraries(holdfast_engine PUBLIC holdfast_order holdfast_store holdfast_control)

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,8 +16,8 @@ namespace holdfast::engine {
 enum class Death : std::uint8_t {
   blameless,  // There was none, or it was fenced, or its store failed.
   orderly,    // It was told to stop, which is also how an exception that nobody catches looks.
-  killed,  // From outside, which an event can cause, as by using up the memory, but seldom does.
-  fault,   // By a fault signal, or because it hung.
+  killed,     // From outside, which an event can cause, as by using up the memory, but seldom does.
+  fault,      // By a fault signal, or because it hung.
 };
 
 enum class Treatment : std::uint8_t {
@@ -89,6 +90,10 @@ class Blame {
   void batch_is_durable();
   // The subject is gone.
   void forget(Subject subject);
+  // Those that no event has claimed, because it was done after all.
+  void forget_inherited();
+  // The number of the last record that a deadly call of the reader began with.
+  [[nodiscard]] std::optional<std::uint64_t> suspect_record() const;
 
  private:
   struct Known {

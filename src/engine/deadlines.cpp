@@ -1,22 +1,26 @@
 #include "engine/deadlines.hpp"
 
+#include <algorithm>
+
 namespace holdfast::engine {
 
-void Deadlines::load(Subject subject, Time deadline) {
+void Deadlines::load(Subject subject, Time deadline, Time back_at) {
   if (deadline == kNever) return;
-  entries_[subject] = {.deadline = deadline};
-  running_.emplace(deadline, subject);
+  entries_[subject.id] = {.deadline = {.due = deadline, .back_at = back_at}, .place = deadline};
+  running_.emplace(deadline, subject.id);
 }
 
 void Deadlines::set(Subject subject, Time deadline, Time now) {
   cancel(subject);
   if (deadline == kNever) return;
-  entries_[subject] = {deadline, now, next_batch_};
-  unbatched_.push_back(subject);
+  entries_[subject.id] = {{.due = deadline, .set_at = now}, kNever, next_batch_};
+  unbatched_.push_back(subject.id);
 }
 
 void Deadlines::cancel(Subject subject) {
-  if (const auto old = entries_.extract(subject)) running_.erase({old.mapped().deadline, subject});
+  if (const auto old = entries_.extract(subject.id)) {
+    running_.erase({old.mapped().place, subject.id});
+  }
 }
 
 void Deadlines::batch_has_started() {
@@ -24,27 +28,48 @@ void Deadlines::batch_has_started() {
   ++next_batch_;
 }
 
-std::vector<std::pair<Time, Subject>> Deadlines::batch_is_durable(Time now) {
-  std::vector<std::pair<Time, Subject>> moved;
-  for (const Subject& subject : syncing_) {
-    const auto found = entries_.find(subject);
+std::vector<std::pair<Time, std::uint64_t>> Deadlines::batch_is_durable(Time now) {
+  std::vector<std::pair<Time, std::uint64_t>> moved;
+  for (const std::uint64_t id : syncing_) {
+    const auto found = entries_.find(id);
     if (found == entries_.end() || found->second.batch != next_batch_ - 1) continue;
-    Entry& entry = found->second;
-    entry.batch = 0;
-    if (now - entry.set_at > order::kAway) {
-      entry.deadline += now - entry.set_at;
-      moved.emplace_back(entry.deadline, subject);
+    auto& [deadline, place, batch] = found->second;
+    batch = 0;
+    if (now - deadline.set_at > order::kAway) {
+      deadline = {.due = deadline.due + (now - deadline.set_at), .set_at = now};
+      moved.emplace_back(deadline.due, id);
     }
-    running_.emplace(entry.deadline, subject);
+    running_.emplace(place = deadline.due, id);
   }
   syncing_.clear();
   return moved;
 }
 
-Subject Deadlines::take_first() {
-  const Subject subject = running_.begin()->second;
-  cancel(subject);
-  return subject;
+order::Deadline Deadlines::deadline_of(std::uint64_t id) const {
+  order::Deadline deadline = entries_.at(id).deadline;
+  deadline.back_at = std::max(deadline.back_at, back_at_);
+  return deadline;
+}
+
+Time Deadlines::due() const {
+  if (running_.empty() || !has_started()) return kNever;
+  const auto [place, id] = *running_.begin();
+  const order::Deadline deadline = deadline_of(id);
+  return horizon_.earliest(deadline) > place ? place
+                                             : std::max(place, horizon_.passes_at(deadline));
+}
+
+std::optional<std::uint64_t> Deadlines::take_passed(Time now) {
+  while (due() <= now) {
+    const auto [place, id] = running_.extract(running_.begin()).value();
+    const Time later = horizon_.earliest(deadline_of(id));
+    if (later <= place) {
+      entries_.erase(id);
+      return id;
+    }
+    running_.emplace(entries_.at(id).place = later, id);
+  }
+  return std::nullopt;
 }
 
 }  // namespace holdfast::engine

@@ -5,70 +5,171 @@
 #include <utility>
 
 namespace holdfast::engine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kDueInATurn = 256;
+// A message that was never durable comes again within this time, if it does at all.
+constexpr auto kNotesKept = 5min;
+
+}  // namespace
 
 Engine::Engine(Options options, ports::Wire& wire, ports::Journal& journal, Start start)
-    : options_(std::move(options)),
-      journal_(journal),
-      blame_(start.notes, start.last_death, start.now),
-      rows_(journal, deadlines_, start.loaded),
-      sessions_({options_, wire, journal, horizon_, deadlines_, rows_, turns_}, start.loaded) {
-  horizon_.note_absence(order::kLongAgo, start.now);
-  turns_.add(Subject::records());
+    : wire_(wire),
+      shared_(std::move(options), journal, start.loaded, start.now),
+      blame_(start.notes, start.last_death),
+      memory_(shared_.options),
+      had_sessions_(!start.loaded.sessions.empty()),
+      sessions_(shared_, wire, start.loaded),
+      started_(start.now),
+      outage_began_(std::min(start.outage_began, start.now)),
+      forget_notes_at_(start.now + kNotesKept),
+      next_number_(start.loaded.next_number),
+      reserved_numbers_(next_number_),
+      records_at_(shared_.options.takes_records ? order::kLongAgo : kNever) {
+  shared_.timers.start_clock(order::kLongAgo);
+  for (const auto& [id, slot] : sessions_.all()) probation_.note_loaded(slot->is_upstream());
 }
 
 void Engine::receive(Time now) {
-  if (batch_started_ != kNever && journal_.finish_batch()) {
-    const Time started = std::exchange(batch_started_, kNever);
-    if (now - started > order::kAway) horizon_.note_absence(started, now);
-    sessions_.release();
-    turns_.add(Subject::records());
-    for (const auto& [deadline, subject] : deadlines_.batch_is_durable(now)) {
-      if (Slot* const slot = slot_of(subject)) {
-        slot->set_timer(deadline);
-        sessions_.changed(*slot);
-      } else {
-        rows_.deadline_has_moved(subject.id, deadline);
-      }
-    }
+  const Time last_turn = std::exchange(shared_.now, now);
+  if (now - order::kAway > std::max(wake_by_, last_turn)) note_absence(last_turn, now);
+  shared_.batches.begin_turn();
+  review_backlog();
+  sessions_.receive();
+  if (!shared_.due_rows.has_started() && wire_.has_presented_all()) {
+    shared_.due_rows.start_clock(had_sessions_ ? now : order::kLongAgo);
   }
-  sessions_.receive(now);
-  received_ = now;
+  if (now >= forget_notes_at_) {
+    forget_notes_at_ = kNever;
+    blame_.forget_inherited();
+  }
+  retry(now);
+  shared_.rows.settle(now);
+  // In a stall of the disk, peers get no ACK and no reply, so their silence means nothing.
+  if (shared_.batches.is_stalled(now)) return;
+  expire_deadlines(now);
+  if (now >= probation_.due()) end_probation(now);
+}
+
+bool Engine::read(Time now) {
+  if (sessions_.carry_out_aborts()) return true;
+  Slot* const slot = sessions_.read();
+  if (slot == nullptr) return false;
+  if (options().has_steps()) frame(*slot, now);
+  sessions_.touched(*slot);
+  return true;
 }
 
 void Engine::save(Time now) {
-  if (batch_started_ != kNever || journal_.due() > now) return;
+  const bool has_finished = finish_batch(now);
+  review_backlog();
+  memory_.enforce(sessions_, shared_.batches);
+  // First, so that the disk works while the replies go out.
+  if (!is_syncing() && shared_.journal.due() <= now) start_batch(now, false);
+  if (has_finished) wire_.release(shared_.batches.bulk_budget());
+  if (!shared_.journal.has_changes()) {
+    // Sessions that have ended may have taken all that was counted with them.
+    shared_.batches.next_is_empty();
+    if (!is_syncing()) wire_.all_is_durable();
+  }
+  if (records_at_ > shared_.now + 1ns) wire_.reader_rests();
+  sessions_.take_news();
+  wake_by_ = due();
+}
+
+void Engine::save_last(Time now) {
+  shared_.now = now;
+  if (!is_syncing()) return start_batch(now, true);
+  if (finish_batch(now)) wire_.release(shared_.batches.bulk_budget());
+}
+
+void Engine::start_batch(Time now, bool last) {
   sessions_.save();
-  deadlines_.batch_has_started();
-  journal_.start_batch(now);
-  batch_started_ = now;
+  wire_.batch_starts();
+  shared_.timers.batch_has_started();
+  shared_.due_rows.batch_has_started();
+  blame_.batch_has_started();
+  shared_.journal.start_batch(now, last);
+  shared_.batches.start(now);
+}
+
+bool Engine::finish_batch(Time now) {
+  if (!is_syncing() || !shared_.journal.finish_batch()) return false;
+  if (shared_.batches.is_stalled(now)) note_absence(shared_.batches.started(), now);
+  shared_.batches.finish(now);
+  wire_.batch_is_durable();
+  blame_.batch_is_durable();
+  for (const auto& [deadline, id] : shared_.timers.batch_is_durable(now)) {
+    Slot& slot = *sessions_.find(id);
+    slot.set_timer(deadline);
+    sessions_.changed(slot);
+  }
+  for (const auto& [deadline, id] : shared_.due_rows.batch_is_durable(now)) {
+    shared_.rows.deadline_has_moved(id, deadline);
+  }
+  if (options().takes_records && records_at_ == kNever && offered_records_ == 0) {
+    records_at_ = order::kLongAgo;
+  } else {
+    backlog_has_changed_ = true;
+  }
+  return true;
+}
+
+// The reader has its turn first, since it usually takes a batch's records at once.
+void Engine::review_backlog() {
+  if (!std::exchange(backlog_has_changed_, false)) return;
+  if (shared_.backlog.review(shared_.journal)) sessions_.backlog_has_changed();
 }
 
 Time Engine::due() const {
-  const Time turn = isolation_ends_ != kNever && !out_.empty() ? isolation_ends_ : Time();
-  return std::min({journal_.due(), sessions_.due(), next_expiry(), std::max(turn, turns_.due())});
+  const Time now = shared_.now;
+  const Batches& batches = shared_.batches;
+  const bool has_callbacks = (shared_.turns.has_others() && !batches.is_full()) ||
+                             (shared_.turns.has_bulk() && batches.takes_bulk());
+  if (sessions_.has_work() || (has_callbacks && !options().has_steps())) return order::kLongAgo;
+  Time due = std::min({shared_.journal.due(), shared_.rows.settlement_due(),
+                       isolation_ends_ > now ? isolation_ends_ : kNever});
+  if (!options().has_steps()) due = std::min(due, records_at_);
+  if (!retries_.empty()) due = std::min(due, retries_.begin()->first);
+  const bool has_deadlines =
+      !shared_.timers.empty() || !shared_.due_rows.empty() || probation_.due() != kNever;
+  if (!has_deadlines || batches.is_stalled(now)) return due;
+  // A loop that slept until a distant deadline could not tell that it was stopped just before it.
+  return std::min(
+      {due, shared_.timers.due(), shared_.due_rows.due(), probation_.due(), now + order::kAway});
 }
 
-bool Engine::can_send(std::uint64_t session) const {
-  const Slot* const slot = sessions_.find(session);
-  return slot != nullptr && slot->can_send();
+Engine::Health Engine::health() const {
+  return {.oldest_unhandled = shared_.unhandled.oldest(),
+          .sessions = sessions_.all().size(),
+          .set_aside = set_aside_.size() + probation_.set_aside(),
+          .records_are_paused = !set_aside_.empty() && set_aside_.rbegin()->kind == Kind::records,
+          .memory = memory_.held() + shared_.load.bytes,
+          .commits = commits_,
+          .lost_races = lost_races_};
 }
 
 Slot* Engine::slot_of(Subject subject) const {
   return subject.type == Subject::Type::session ? sessions_.find(subject.id) : nullptr;
 }
 
-Time Engine::next_expiry() const {
-  // In a stall of the disk, peers get no ACK and no reply, so their silence means nothing.
-  const bool is_stalled = batch_started_ != kNever && received_ - batch_started_ > order::kAway;
-  if (is_stalled || deadlines_.first() == kNever) return kNever;
-  return horizon_.passes_at({.due = deadlines_.first()});
+void Engine::note_absence(Time began, Time now) {
+  shared_.horizon.note_absence(began, now);
+  sessions_.note_absence(began);
 }
 
 void Engine::expire_deadlines(Time now) {
-  while (next_expiry() <= std::min(now, received_)) {
-    const Subject subject = deadlines_.take_first();
-    if (Slot* const slot = slot_of(subject)) slot->timer_has_expired();
-    turns_.add(subject);
+  while (const auto id = shared_.timers.take_passed(now)) {
+    Slot& slot = *sessions_.find(*id);
+    slot.timer_has_expired();
+    sessions_.touched(slot);
+  }
+  for (std::size_t left = kDueInATurn; left > 0; --left) {
+    const auto id = shared_.due_rows.take_passed(now);
+    if (!id) return;
+    if (options().takes_due_rows) shared_.turns.add(Subject::row(*id));
   }
 }
 

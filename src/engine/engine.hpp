@@ -129,9 +129,12 @@ class Engine {
   std::optional<Event> next_of(Subject subject, Time now);
   std::optional<Event> next_records(Time now);
   bool must_wait(bool alone, Time now);
+  void end_turn(const Turns::Turn& turn);
   void give(Event& event, Time now);
   void hold(const EventId& event);
   void put_back(const EventId& event);
+  // Puts the event off or gives it up, if its deaths or the lack of a note call for that.
+  bool is_withheld(const EventId& event, Time now);
   void frame(Slot& slot, Time now);
 
   // engine_commits.cpp
@@ -140,15 +143,20 @@ class Engine {
   void apply(const Transaction& transaction, const Transaction::Entry& entry, Slot* own, Time now);
   void apply_to(Slot& slot, const Transaction& transaction, const Transaction::Entry& entry,
                 Time now);
+  void finish(const EventId& event, const Transaction& transaction, Slot* own, Time now);
   void finish_records(const Transaction& transaction, Time now);
-  void forget(Slot& slot);
+  void forget(Slot& slot, bool input_was_taken);
 
   // engine_failures.cpp
-  // Sets the event aside or gives it up, if its deaths call for that.
-  bool is_withheld(const EventId& event, Time now);
+  // It has come back without ending the process. It keeps any strikes unless it `is_done`.
+  void acquit(const Claim& claim, bool is_done);
+  void note_success(const EventId& event, Slot* own);
+  void withhold_deadly(const EventId& event, Time now);
+  void set_aside(const EventId& event);
+  void end_setting_aside(const EventId& event);
   void give_up(Slot& slot, const EventId& event);
   void threw(Slot& slot, Kind kind, std::string_view what, Time now);
-  void passed(const EventId& event, Slot* slot);
+  void passed(Slot& slot, Kind kind);
   void retry(Time now);
   void end_probation(Time now);
 
@@ -162,6 +170,7 @@ class Engine {
 
   const Time started_;
   const Time outage_began_;
+  Time forget_notes_at_;
   Time wake_by_ = kNever;  // A turn that is much later shows that the process was stopped.
   std::uint64_t next_number_;
   std::uint64_t reserved_numbers_;
@@ -172,11 +181,14 @@ class Engine {
   std::optional<std::uint32_t> alone_;  // The note of the suspect that is out with no other event.
   Time isolation_ends_ = kNever;        // Set while a suspect waits to be alone, or is.
   // Events that wait to come again. To their subjects they are still out.
-  std::multimap<Time, EventId> retries_;
-  std::map<EventId, Time> set_aside_;  // Those of them that keep ending the process.
+  std::set<std::pair<Time, EventId>> retries_;
+  std::map<EventId, Time> await_evidence_;  // Those of them that another's success lets go.
+  std::set<EventId> set_aside_;             // They keep failing, so nothing waits for them.
 
   Time records_at_;  // When the reader is next asked. Never while it is out, or has had them all.
-  std::size_t offered_records_ = 0;
+  std::size_t offered_records_ = 0;  // Above zero while its event is out.
+  // After a death in the reader, records are offered one at a time up to this number.
+  std::optional<std::uint64_t> last_single_record_;
   bool backlog_has_changed_ = true;
   std::vector<Slot*> applied_to_;  // By the transaction in hand.
 };

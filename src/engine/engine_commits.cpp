@@ -2,88 +2,194 @@
 #include <algorithm>
 
 #include "engine/engine.hpp"
+#include "engine/invariant.hpp"
+#include "holdfast/error.hpp"
+#include "ports/undelivered.hpp"
 
 namespace holdfast::engine {
+namespace {
 
-bool Engine::commit(const EventId& event, const Transaction& transaction, Time now) {
-  if (conflicts(event, come_back(event), transaction)) {
-    take_back(event);
-    return false;
-  }
-  blame_.forget(event);
-  Slot* const slot = slot_of(event.subject);
-  if (event.kind == Kind::due) rows_.erase(rows_.find(event.subject.id)->key);
-  if (slot != nullptr) slot->finish(event);
-  for (const Transaction::Entry& entry : transaction.entries_) apply(transaction, entry, now);
-  // Only now, since a session that settles may end its output.
-  for (Slot* const each : applied_to_) sessions_.changed(*each);
-  applied_to_.clear();
+using namespace std::chrono_literals;
 
-  if (event.kind == Kind::records) {
-    const bool has_effects = !transaction.entries_.empty();
-    journal_.release_records(transaction.released_, has_effects);
-    turns_.add(event.subject);
-  } else if (slot != nullptr) {
-    event.kind == Kind::closed ? sessions_.forget(*slot) : sessions_.changed(*slot);
-  }
+constexpr std::uint64_t kNumbersReserved = 1024;
+constexpr auto kRecordsRetry = 5ms;
+constexpr Duration kLongestDelay = std::chrono::years(100);
+
+Time deadline_of(const Transaction::Delay& delay, Time now) {
+  return delay ? now + std::clamp(*delay, {}, kLongestDelay) : kNever;
+}
+
+}  // namespace
+
+bool Engine::reserve(Transaction& transaction, std::uint64_t session) {
+  Slot* const slot = sessions_.find(session);
+  if (slot == nullptr || !slot->can_send()) return false;
+  slot->count_sender(1);
+  transaction.receivers_.push_back(session);
   return true;
 }
 
-bool Engine::conflicts(const EventId& event, const Out& out, const Transaction& transaction) const {
-  const Slot* const slot = slot_of(event.subject);
-  if (event.kind == Kind::due && rows_.find(event.subject.id) == nullptr) return true;
-  if (event.kind == Kind::timer && !slot->timer_is_due()) return true;
-  const bool has_new_state = slot != nullptr && slot->state_changes() != out.state_changes;
+void Engine::come_back(const Claim& claim, const Transaction& transaction) {
+  for (const std::uint64_t id : transaction.receivers_) {
+    Slot& slot = *sessions_.find(id);
+    slot.count_sender(-1);
+    if (slot.is(Slot::Phase::ended)) sessions_.touched(slot);
+  }
+  if (claim.id.kind == Kind::none) return;
+  invariant(out_ > 0, "only an event that is out is committed or rolled back");
+  --out_;
+  if (alone_ != claim.note) return;
+  alone_.reset();
+  isolation_ends_ = kNever;
+}
+
+bool Engine::commit(const Claim& claim, const Transaction& transaction, Time now) {
+  const EventId& event = claim.id;
+  come_back(claim, transaction);
+  if (options().has_steps() && conflicts(claim, transaction)) {
+    ++lost_races_;
+    if (event.kind == Kind::none) return false;
+    blame_.take_back(claim, false);
+    put_back(event);
+    return false;
+  }
+  ++commits_;
+  if (options().has_steps() && claim.number >= reserved_numbers_) {
+    shared_.journal.reserve_numbers(reserved_numbers_ = claim.number + kNumbersReserved);
+  }
+  Slot* const own = slot_of(event.subject);
+  // Taking none of the input shows nothing, and changes nothing.
+  const bool is_incomplete = event.kind == Kind::input && transaction.consumed_ == 0;
+  if (event.kind != Kind::none) {
+    acquit(claim, !is_incomplete);
+    finish(event, transaction, own, now);
+    if (!is_incomplete) note_success(event, own);
+  }
+  for (const Transaction::Entry& entry : transaction.entries_) apply(transaction, entry, own, now);
+  // Only now, since a session that settles may end its output.
+  for (Slot* const each : applied_to_) sessions_.changed(*each);
+  if (own != nullptr && (applied_to_.empty() || applied_to_.front() != own))
+    sessions_.touched(*own);
+  applied_to_.clear();
+
+  if (own != nullptr && is_incomplete) {
+    own->note_incomplete_input();
+    sessions_.touched(*own);
+  }
+  if (own != nullptr && event.kind == Kind::closed) forget(*own, options().takes_input_at_close);
+  return true;
+}
+
+void Engine::finish(const EventId& event, const Transaction& transaction, Slot* own, Time now) {
+  if (event.kind == Kind::records) return finish_records(transaction, now);
+  if (own == nullptr) return shared_.rows.erase(shared_.rows.find(event.subject.id)->key);
+  // A later connection's records must not overtake those of input that came late.
+  const auto is_record = [](const Transaction::Entry& entry) {
+    return entry.op == Transaction::Op::append_record;
+  };
+  if ((event.kind == Kind::input || event.kind == Kind::message) &&
+      (own->line().peer_closed() || own->arrival() < now - order::kAway) &&
+      std::ranges::any_of(transaction.entries_, is_record)) {
+    own->line().owe_records(own->arrival());
+  }
+  own->finish(event, transaction.consumed_);
+  const bool is_stored =
+      event.kind == Kind::input ? transaction.consumed_ > 0 : event.kind != Kind::resumed;
+  if (is_stored) applied_to_.push_back(own);
+}
+
+void Engine::finish_records(const Transaction& transaction, Time now) {
+  const std::size_t offered = std::exchange(offered_records_, 0);
+  invariant(transaction.consumed_ <= offered, "only records that were offered are released");
+  shared_.journal.release_records(transaction.consumed_, !transaction.entries_.empty());
+  records_at_ = transaction.consumed_ < offered ? now + kRecordsRetry : shared_.now + 1ns;
+  if (shared_.journal.records().empty()) records_at_ = kNever;
+  if (shared_.backlog.review(shared_.journal)) sessions_.backlog_has_changed();
+}
+
+bool Engine::conflicts(const Claim& claim, const Transaction& transaction) const {
+  using Op = Transaction::Op;
+  const EventId& event = claim.id;
+  const Slot* const own = slot_of(event.subject);
+  if (event.kind == Kind::due && shared_.rows.find(event.subject.id) == nullptr) return true;
+  if (event.kind == Kind::timer && own != nullptr && !own->timer_is_due()) return true;
+  const auto is_too_late = [&](std::uint64_t session) {
+    if (event.kind != Kind::none && Subject::session(session) == event.subject) return false;
+    const Slot* const slot = sessions_.find(session);
+    return slot == nullptr || slot->is_sealed() || !slot->is_current();
+  };
   return std::ranges::any_of(transaction.entries_, [&](const Transaction::Entry& entry) {
-    if (entry.op == Transaction::Op::set_state) return has_new_state && entry.id == slot->id();
-    if (entry.op != Transaction::Op::rely_on) return false;
-    const Rows::Row* const row = rows_.find(transaction.key_of(entry));
+    if (entry.op == Op::send) return is_too_late(entry.id);
+    if (entry.op == Op::set_state && Subject::session(entry.id) == event.subject) {
+      return is_too_late(entry.id) || own->state_changes() != claim.state_changes;
+    }
+    if (entry.op != Op::rely_on) return false;
+    const Rows::Row* const row = shared_.rows.find(transaction.key_of(entry));
     return entry.id != (row != nullptr ? row->id : 0);
   });
 }
 
-void Engine::apply(const Transaction& transaction, const Transaction::Entry& entry, Time now) {
+void Engine::apply(const Transaction& transaction, const Transaction::Entry& entry, Slot* own,
+                   Time now) {
   using Op = Transaction::Op;
   const std::string_view bytes = transaction.bytes_of(entry);
-  const Time deadline = entry.delay ? now + *entry.delay : kNever;
-  switch (entry.op) {
-    case Op::put:
-      return rows_.put(transaction.key_of(entry), bytes, deadline, now);
-    case Op::erase:
-      return rows_.erase(transaction.key_of(entry));
-    case Op::append_record:
-      return journal_.append_record(entry.id, bytes);
-    case Op::rely_on:
-      return;
-    default:
-      break;
+  if (entry.op == Op::rely_on) return;
+  if (entry.op == Op::erase) return shared_.rows.erase(transaction.key_of(entry));
+  if (entry.op == Op::put) {
+    shared_.batches.add(bytes.size());
+    return shared_.rows.put(transaction.key_of(entry), bytes, deadline_of(entry.delay, now), now);
   }
-  Slot* const slot = sessions_.find(entry.id);
-  if (slot == nullptr || !slot->is_current()) return;
-  applied_to_.push_back(slot);
+  Slot* const slot = own != nullptr && own->id() == entry.id ? own : sessions_.find(entry.id);
+  if (entry.op == Op::append_record) {
+    shared_.batches.add(bytes.size());
+    if (slot != nullptr) slot->note_record(bytes.size());
+    return shared_.journal.append_record(entry.id, bytes);
+  }
+  if (slot == nullptr || !slot->is_current() || slot->is_sealed()) return;
+  if (applied_to_.empty() || applied_to_.back() != slot) applied_to_.push_back(slot);
+  apply_to(*slot, transaction, entry, now);
+}
+
+void Engine::apply_to(Slot& slot, const Transaction& transaction, const Transaction::Entry& entry,
+                      Time now) {
+  using Op = Transaction::Op;
   switch (entry.op) {
     case Op::send:
-      if (slot->can_send()) slot->line().send(bytes);
-      break;
+      return slot.send(transaction.bytes_of(entry));
     case Op::set_timer:
-      slot->set_timer(deadline);
-      deadlines_.set(Subject::session(entry.id), deadline, now);
-      break;
+      slot.set_timer(deadline_of(entry.delay, now));
+      return shared_.timers.set(Subject::session(entry.id), slot.progress().timer, now);
     case Op::set_state:
-      slot->set_state(bytes);
-      break;
+      return slot.set_state(transaction.bytes_of(entry));
     case Op::end_output:
-      slot->end_output();
-      break;
+      return slot.end_output();
     case Op::close:
-      slot->close();
-      break;
+      return slot.close();
     case Op::abort:
-      slot->abort();
-      break;
+      return slot.abort();
+    case Op::break_off:
+      options().log(
+          "resetting {}: the application cannot go on with it; its messages are kept under {}",
+          slot.peer().to_string(), ports::undelivered_prefix(slot.id()));
+      return slot.break_off(Errc::aborted);
     default:
-      break;
+      return slot.pause(entry.op == Op::pause);
   }
+}
+
+void Engine::note_paused(std::uint64_t session, bool paused) {
+  Slot* const slot = sessions_.find(session);
+  if (slot == nullptr) return;
+  slot->pause(paused);
+  sessions_.touched(*slot);
+}
+
+void Engine::forget(Slot& slot, bool input_was_taken) {
+  if (!input_was_taken && slot.has_stranded_input()) slot.keep_input_as_row();
+  const Subject subject = Subject::session(slot.id());
+  blame_.forget(subject);
+  set_aside_.erase(set_aside_.lower_bound({subject, Kind{}}), set_aside_.lower_bound({subject}));
+  sessions_.forget(slot);
 }
 
 }  // namespace holdfast::engine

@@ -1,119 +1,211 @@
 // How the engine chooses the next event.
 #include <algorithm>
 
+#include "base/process_failure.hpp"
 #include "engine/engine.hpp"
-#include "engine/invariant.hpp"
-#include "engine/undelivered.hpp"
+#include "holdfast/error.hpp"
 
 namespace holdfast::engine {
+namespace {
+
+constexpr std::chrono::milliseconds kWaitForNote{50};
+
+}  // namespace
 
 std::optional<Event> Engine::take(Time now) {
-  expire_deadlines(now);
-  while (out_.size() < blame_.capacity()) {
-    const std::optional<Subject> subject = turns_.first(now);
-    if (!subject) break;
-    std::optional<Event> event = next_of(*subject);
-    if (!event) {
-      turns_.drop_first();
-      continue;
-    }
-    const Treatment treatment = blame_.treatment(*event);
-    if (treatment == Treatment::give_up) {
-      give_up(*event);
-    } else if (const Time until = blame_.not_before(event->id); until > now) {
-      set_aside(*subject, until);
-    } else if (must_wait(treatment == Treatment::run_alone, now)) {
-      break;
-    } else {
-      give(*event, treatment == Treatment::run_alone && out_.empty(), now);
-      return event;
-    }
+  std::optional<Event> event = choose(now);
+  if (!event) return event;
+  const auto turn = shared_.turns.first(shared_.batches);
+  give(*event, now);
+  if (turn && event->id.kind != Kind::records) end_turn(*turn);
+  return event;
+}
+
+std::optional<Event> Engine::take_resumed(Time now) {
+  while (const Slot* const slot = sessions_.take_judged()) {
+    Event event = slot->event(Kind::resumed);
+    if (is_withheld(event.id, now)) continue;
+    give(event, now);
+    return event;
   }
   return std::nullopt;
 }
 
-void Engine::roll_back(const EventId& event, Time now) {
-  using namespace std::chrono_literals;
-  const unsigned doublings = std::min(come_back(event).deliveries, 10U);
-  take_back(event);
-  turns_.pause(event.subject, now + std::min(1ms * (1 << doublings), 1000ms));
+std::optional<Event> Engine::take_records(Time now) {
+  std::optional<Event> event = next_records(now);
+  if (event) give(*event, now);
+  return event;
 }
 
-std::optional<Event> Engine::next_of(Subject subject) {
-  if (const Slot* const slot = slot_of(subject)) return slot->next();
-  const auto out = out_.lower_bound({subject});
-  if (out != out_.end() && out->first.subject == subject) return std::nullopt;
-  if (subject.type == Subject::Type::records) {
-    const std::span<const Record> records = journal_.records();
-    if (records.empty()) return std::nullopt;
-    return Event{.id = {subject, Kind::records, records.front().number}, .records = records};
+Event Engine::begin(std::uint64_t session, Time now) {
+  const Slot* const slot = sessions_.find(session);
+  Event event = slot != nullptr && slot->is_current() ? slot->event(Kind::none) : Event();
+  event.id.subject = Subject::session(session);
+  event.since = event.earliest = now;
+  event.number = next_number_++;
+  return event;
+}
+
+std::optional<Event> Engine::choose(Time now) {
+  const auto unless_it_waits = [&](const std::optional<Event>& event) -> std::optional<Event> {
+    if (!event || out_ == 0) return event;
+    const bool alone = blame_.treatment(event->id, event->from_upstream) == Treatment::run_alone;
+    return must_wait(alone, now) ? std::nullopt : event;
+  };
+  retry(now);
+  while (!shared_.batches.is_full()) {
+    const auto turn = shared_.turns.first(shared_.batches);
+    if (!turn) break;
+    const std::optional<Event> event = next_of(turn->subject, now);
+    const bool fits_lane =
+        event && (event->id.kind != Kind::drained || turn->lane == Turns::Lane::bulk);
+    if (fits_lane && !is_withheld(event->id, now)) return unless_it_waits(event);
+    end_turn(*turn);
+    if (Slot* const slot = slot_of(turn->subject)) sessions_.touched(*slot);
   }
-  const Rows::Row* const row =
-      subject.type == Subject::Type::row ? rows_.find(subject.id) : nullptr;
-  if (row == nullptr) return std::nullopt;
-  return Event{.id = {subject, Kind::due},
-               .since = row->due,
-               .bytes = row->value,
-               .key = row->key,
-               .stale = row->stale};
+  // The turn's time keeps a long backlog to one call a turn.
+  return unless_it_waits(next_records(shared_.now));
+}
+
+void Engine::end_turn(const Turns::Turn& turn) {
+  shared_.turns.drop_first(turn.lane);
+  Slot* const slot = slot_of(turn.subject);
+  if (slot == nullptr) return;
+  Sessions::had_turn(*slot, turn.lane);
+  if (options().per_connection > 1) sessions_.touched(*slot);
+}
+
+std::optional<Event> Engine::next_of(Subject subject, Time now) {
+  if (subject.type == Subject::Type::session) {
+    Slot* const slot = sessions_.find(subject.id);
+    if (slot == nullptr) return std::nullopt;
+    if (!options().has_steps()) frame(*slot, now);
+    std::optional<Event> event = slot->next();
+    // The zero window may have kept it with its sender since any time in the outage.
+    if (event && event->id.kind == Kind::message && event->since >= started_ &&
+        event->since < slot->line().backlog_until()) {
+      event->earliest = outage_began_;
+    }
+    return event;
+  }
+  const Rows::Row* const row = shared_.rows.find(subject.id);
+  if (row == nullptr) {
+    end_setting_aside({subject, Kind::due});
+    blame_.forget(subject);
+    return std::nullopt;
+  }
+  Event event;
+  event.id = {subject, Kind::due};
+  event.since = event.earliest = row->due;
+  event.bytes = event.body = row->value;
+  event.key = row->key;
+  event.stale = row->stale;
+  event.may_repeat = row->stale || row->may_repeat;
+  return event;
+}
+
+std::optional<Event> Engine::next_records(Time now) {
+  if (records_at_ > now) return std::nullopt;
+  std::span<const Record> records = shared_.journal.records();
+  if (records.empty()) {
+    records_at_ = kNever;
+    backlog_has_changed_ = true;
+    return std::nullopt;
+  }
+  if (!last_single_record_) {
+    const auto suspect = blame_.suspect_record();
+    last_single_record_ = suspect ? std::max(*suspect, records.back().number) : 0;
+  }
+  if (*last_single_record_ > 0 && records.front().number <= *last_single_record_) {
+    records = records.first(1);
+  }
+  Event event;
+  event.id = {Subject::records(), Kind::records, records.front().number};
+  event.records = records;
+  if (is_withheld(event.id, now)) return std::nullopt;
+  return event;
 }
 
 bool Engine::must_wait(bool alone, Time now) {
-  if (out_.empty() || !(alone || alone_)) return false;
+  if (!alone && !alone_) return false;
   isolation_ends_ = std::min(isolation_ends_, now + kLongestIsolation);
   return now < isolation_ends_;
 }
 
-void Engine::set_aside(Subject subject, Time until) {
-  turns_.drop_first();
-  turns_.pause(subject, until);
-  if (Slot* const slot = slot_of(subject)) {
-    slot->set_aside(true);
+void Engine::give(Event& event, Time now) {
+  const bool is_isolated =
+      out_ == 0 && blame_.treatment(event.id, event.from_upstream) == Treatment::run_alone;
+  if (alone_) blame_.has_company(*alone_);
+  blame_.give(event, is_isolated || !options().has_steps());
+  alone_ = is_isolated ? std::optional(event.note) : std::nullopt;
+  isolation_ends_ = is_isolated ? now + kLongestIsolation * event.deliveries : kNever;
+  event.number = next_number_++;
+  ++out_;
+  hold(event.id);
+  if (event.id.kind == Kind::records) offered_records_ = event.records.size();
+}
+
+void Engine::hold(const EventId& event) {
+  if (Slot* const slot = slot_of(event.subject)) slot->give(event);
+  if (event.kind != Kind::records) return;
+  records_at_ = kNever;
+  offered_records_ = 1;
+}
+
+void Engine::put_back(const EventId& event) {
+  if (event.kind == Kind::records) {
+    records_at_ = order::kLongAgo;
+    offered_records_ = 0;
+  } else if (Slot* const slot = slot_of(event.subject)) {
+    slot->take_back(event);
     sessions_.touched(*slot);
+  } else {
+    shared_.turns.add(event.subject);
   }
 }
 
-void Engine::give_up(const Event& event) {
-  Slot& slot = *slot_of(event.id.subject);
-  const bool is_message = event.id.kind == Kind::message;
-  if (is_message) rows_.put(undelivered_key(slot.id(), event.id.sequence), event.bytes);
-  // Its note stays, in case a crash undoes this.
-  slot.give(event.id);
-  slot.finish(event.id);
-  if (!(is_message && event.from_upstream)) slot.give_up(rows_);
-  event.id.kind == Kind::closed ? sessions_.forget(slot) : sessions_.changed(slot);
+bool Engine::is_withheld(const EventId& event, Time now) {
+  if (!blame_.can_give(event)) {
+    hold(event);
+    retries_.emplace(now + kWaitForNote, event);
+    return true;
+  }
+  if (blame_.strikes(event) == 0) return false;
+  Slot* const slot = slot_of(event.subject);
+  const Treatment treatment = blame_.treatment(event, slot != nullptr && slot->is_upstream());
+  if (treatment == Treatment::give_up && slot != nullptr) give_up(*slot, event);
+  if (treatment == Treatment::set_aside) withhold_deadly(event, now);
+  return treatment >= Treatment::set_aside;
 }
 
-void Engine::give(Event& event, bool alone, Time now) {
-  turns_.drop_first();
-  if (alone_) blame_.has_company(*alone_);
-  alone_ = alone ? std::optional(event.id) : std::nullopt;
-  if (alone && event.id.kind == Kind::records) event.records = event.records.first(1);
-  event.deliveries = blame_.give(event.id, alone);
-  isolation_ends_ = alone ? now + kLongestIsolation * event.deliveries : kNever;
-
-  Slot* const slot = slot_of(event.id.subject);
-  const Out out{event.deliveries, slot != nullptr ? slot->state_changes() : 0};
-  invariant(out_.emplace(event.id, out).second, "no event is out twice at a time");
-  if (slot == nullptr) return;
-  slot->set_aside(false);
-  slot->give(event.id);
-  sessions_.touched(*slot);
-}
-
-Engine::Out Engine::come_back(const EventId& event) {
-  const auto entry = out_.extract(event);
-  invariant(!entry.empty(), "only an event that is out is committed or rolled back");
-  if (alone_ == event) alone_.reset();
-  return entry.mapped();
-}
-
-void Engine::take_back(const EventId& event) {
-  blame_.take_back(event);
-  turns_.add(event.subject);
-  if (Slot* const slot = slot_of(event.subject)) {
-    slot->take_back(event);
-    sessions_.touched(*slot);
+// A framing can be the application's function, so it is blamed as an event is. It takes so little
+// time that a death in it is its own.
+void Engine::frame(Slot& slot, Time now) {
+  while (slot.wants_framing()) {
+    Inbox& inbox = slot.inbox();
+    Event event = slot.event(Kind::input, inbox.rest_offset());
+    if (is_withheld(event.id, now)) return;
+    const std::size_t before = inbox.count();
+    std::error_code error;
+    blame_.give(event, true);
+    const auto failure =
+        failure_of([&] { error = inbox.frame(*options().framing_for(slot.is_upstream())); });
+    const bool is_incomplete = !failure && !error && inbox.count() == before;
+    acquit(event, !is_incomplete);
+    if (failure) {
+      slot.halt(true);
+      threw(slot, Kind::input, *failure, now);
+    } else if (error) {
+      if (slot.is_usable()) {
+        options().log("resetting {}: {}", slot.peer().to_string(), error.message());
+      }
+      slot.halt(true);
+      slot.end(error);
+    } else if (is_incomplete) {
+      slot.note_incomplete_input();
+    } else {
+      passed(slot, Kind::input);
+    }
   }
 }
 

@@ -43,6 +43,8 @@ enum class Kind : std::uint8_t {
   none,  // Nothing has prompted the transaction.
 };
 
+constexpr std::uint8_t bit_of(Kind kind) { return 1U << static_cast<unsigned>(kind); }
+
 // The same in every delivery, also after a crash.
 struct EventId {
   friend auto operator<=>(const EventId&, const EventId&) = default;

@@ -1,112 +1,196 @@
 #include "engine/inbox.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "engine/invariant.hpp"
 
 namespace holdfast::engine {
 
-Inbox::Inbox(ports::Line& line, ports::Progress& progress, const Framing& framing)
-    : line_(line), progress_(progress), framing_(framing) {
-  if (!line.input().empty()) reads_.push_back({line.input().size(), progress.waiting_since});
-  // By their stored sizes, since this release may frame them otherwise.
-  for (const auto& [size, done] : progress.ahead) add(size, done ? State::done : State::returned);
-  look_ahead();
+Inbox::Inbox(ports::Line& line, ports::StoredSession& stored, ports::Journal& journal, Load& load)
+    : line_(line),
+      stored_(stored),
+      journal_(journal),
+      load_(load),
+      lacks_a_message_(stored.carried.size() != stored.progress.carried) {
+  for (ports::Carried& each : std::exchange(stored.carried, {})) {
+    count_in(each.bytes.size());
+    const std::uint64_t sequence = each.sequence;
+    stragglers().carried.emplace(sequence, std::move(each));
+  }
+  stop_awaiting();
+  if (stored.progress.waiting_since != kNever) saved_waiting_end_ = rest_offset() + rest().size();
 }
 
 void Inbox::has_read(Time since) {
-  const std::uint64_t end = consumed_ + line_.input().size();
   // A message arrives with its last byte, so the reads of an unfinished one do not count.
-  if (searched_ > 0) reads_.clear();
-  if (end > framed_end()) reads_.push_back({end, since});
-  look_ahead();
+  if (!rest_is_new_) arrivals_.forget_through(UINT64_MAX);
+  arrivals_.keep(rest_offset() + rest().size(), since);
+  rest_is_new_ = true;
+}
+
+void Inbox::take_rest(std::size_t size) {
+  invariant(framed_count() == 0 && size <= rest().size(), "only unframed input is taken as bytes");
+  if (size > 0) line_.consume(size);
+  arrivals_.forget_through(line_.consumed());
+  rest_is_new_ = size > 0 && !rest().empty();
+  searched_ = 0;
+}
+
+std::error_code Inbox::frame(const Framing& framing) {
+  const std::string_view bytes = rest();
+  const Frame frame = framing.find(bytes, searched_);
+  if (frame.error) return frame.error;
+  searched_ = frame ? 0 : bytes.size();
+  rest_is_new_ = frame && frame.message.size() < bytes.size();
+  if (!frame) return {};
+  const std::uint64_t end = rest_offset() + frame.message.size();
+  framed_.push_back({.end = end,
+                     .size = static_cast<std::uint32_t>(frame.message.size()),
+                     .body_offset = static_cast<std::uint32_t>(frame.body.data() - bytes.data()),
+                     .body_size = static_cast<std::uint32_t>(frame.body.size()),
+                     .arrived = arrivals_.time_of(end)});
+  arrivals_.forget_through(end);
+  count_in(frame.message.size());
+  return {};
 }
 
 std::optional<Inbox::Message> Inbox::next() const {
-  std::uint64_t sequence = progress_.settled;
-  for (const auto& [end, size, state, arrived] : framed_) {
-    ++sequence;
-    if (state == State::fresh || state == State::returned) {
-      return Message{sequence, line_.input().substr(end - size - consumed_, size), arrived};
-    }
+  if (stragglers_ && !stragglers_->returned.empty()) return message(*stragglers_->returned.begin());
+  return next_fresh();
+}
+
+std::optional<Inbox::Message> Inbox::next_fresh() const {
+  if (stragglers_) {
+    const auto found = stragglers_->carried.upper_bound(last_given_);
+    if (found != stragglers_->carried.end()) return message(found->first);
   }
-  return std::nullopt;
+  const std::uint64_t settled = stored_.progress.settled;
+  const std::uint64_t sequence = std::max(last_given_, settled) + 1;
+  if (sequence > settled + framed_count()) return std::nullopt;
+  return message(sequence);
 }
 
 void Inbox::give(std::uint64_t sequence) {
-  at(sequence).state = State::out;
-  look_ahead();
+  if (sequence > last_given_) {
+    last_given_ = sequence;
+  } else {
+    invariant(stragglers().returned.erase(sequence) == 1, "no message is out twice at a time");
+  }
 }
 
-void Inbox::take_back(std::uint64_t sequence) { at(sequence).state = State::returned; }
+void Inbox::take_back(std::uint64_t sequence) { stragglers().returned.insert(sequence); }
 
 void Inbox::finish(std::uint64_t sequence) {
-  at(sequence).state = State::done;
-  auto first = framed_.begin();
-  for (; first != framed_.end() && first->state == State::done; ++first) {
-    consume(first->size);
-    ++progress_.settled;
+  if (sequence <= stored_.progress.settled) {
+    const auto entry = stragglers().carried.extract(sequence);
+    invariant(!entry.empty(), "a message that has left the input is carried until it is done");
+    count_out(sequence, entry.mapped().bytes.size());
+    return journal_.drop_carried(stored_.streams.id, sequence);
   }
-  framed_.erase(framed_.begin(), first);
-  look_ahead();
+  Framed& framed = framed_[index_of(sequence)];
+  framed.done = true;
+  count_out(sequence, framed.size);
+  last_done_ = std::max(last_done_, sequence);
+  while (framed_count() > 0 && framed_[first_].done) settle_first();
 }
 
-void Inbox::close() {
-  // After a restart, the messages that an earlier close spared look as if they were never out.
-  if (progress_.last_wanted != ports::Progress::kAll) return;
-  if (!empty() && framed_.back().state == State::fresh) framed_.pop_back();
-  progress_.last_wanted = progress_.settled + framed_.size();
-  look_ahead();
+void Inbox::unframe() {
+  for (std::uint64_t last = stored_.progress.settled + framed_count();
+       framed_count() > 0 && last > last_given_; --last) {
+    count_out(last, framed_.back().size);
+    framed_.pop_back();
+  }
+  searched_ = 0;
 }
 
-std::string_view Inbox::unframed() const {
-  return wants_more() ? line_.input().substr(framed_end() - consumed_) : std::string_view();
+void Inbox::discard() {
+  unframe();
+  while (const auto carried = next_fresh()) finish(carried->sequence);
+  while (framed_count() > 0) settle_first();
+  take_rest(rest().size());
+}
+
+Time Inbox::first_arrival() const {
+  if (!stragglers_ || stragglers_->carried.empty()) return first_arrival_in_input();
+  return stragglers_->carried.begin()->second.arrived;
+}
+
+Time Inbox::first_arrival_in_input() const {
+  return framed_count() > 0 ? framed_[first_].arrived : arrivals_.time_of(line_.consumed() + 1);
+}
+
+void Inbox::stop_awaiting() {
+  load_.awaited -= std::exchange(awaited_, 0);
+  last_unawaited_ = stored_.progress.settled + framed_count();
 }
 
 void Inbox::save() {
-  progress_.waiting_since = empty() && !reads_.empty() ? reads_.front().since : waiting_since();
-  std::size_t count = framed_.size();
-  while (count > 0 && framed_[count - 1].state != State::done) --count;
-  progress_.ahead.clear();
-  for (const Framed& each : std::span(framed_).first(count)) {
-    progress_.ahead.push_back({each.size, each.state == State::done});
+  ports::Progress& progress = stored_.progress;
+  while (progress.settled < last_done_) settle_first();
+  stop_awaiting();
+  progress.carried = stragglers_ ? stragglers_->carried.size() : 0;
+  // Nothing more is acknowledged once the session has ended.
+  if (line_.phase() != ports::Line::Phase::ended && line_.phase() != ports::Line::Phase::loaded) {
+    saved_waiting_end_ = rest_offset() + (rest_is_new_ ? rest().size() : 0);
   }
+  progress.waiting_since = framed_count() > 0 || was_waiting() ? first_arrival_in_input() : kNever;
 }
 
-Inbox::Framed& Inbox::at(std::uint64_t sequence) {
-  const std::uint64_t index = sequence - progress_.settled - 1;
-  invariant(index < framed_.size() && framed_[index].state != State::done,
+std::size_t Inbox::index_of(std::uint64_t sequence) const {
+  const std::uint64_t index = first_ + (sequence - stored_.progress.settled - 1);
+  invariant(index < framed_.size() && !framed_[index].done,
             "a message is in the inbox until it is done");
-  return framed_[index];
+  return index;
 }
 
-void Inbox::add(std::uint32_t size, State state) {
-  const std::uint64_t end = framed_end() + size;
-  const auto last = std::ranges::lower_bound(reads_, end, {}, &Read::end);
-  invariant(last != reads_.end(), "a message lies within the input");
-  framed_.push_back({end, size, state, last->since});
-  reads_.erase(reads_.begin(), last + (last->end == end ? 1 : 0));
-}
-
-void Inbox::consume(std::size_t size) {
-  line_.consume(size);
-  consumed_ += size;
-}
-
-// One message ahead is enough to know whether any waits, and since when.
-void Inbox::look_ahead() {
-  if (!wants_more()) {
-    reads_.clear();
-    if (empty()) consume(line_.input().size());
-    return;
+Inbox::Message Inbox::message(std::uint64_t sequence) const {
+  if (sequence <= stored_.progress.settled) {
+    const ports::Carried& each = stragglers_->carried.at(sequence);
+    const std::string_view bytes = each.bytes;
+    return {sequence, bytes, bytes.substr(each.body_offset, each.body_size), each.arrived};
   }
-  if (malformed_ || (!empty() && framed_.back().state == State::fresh)) return;
-  const std::string_view rest = unframed();
-  if (rest.size() == searched_) return;
-  const Frame frame = framing_.find(rest, searched_);
-  malformed_ = static_cast<bool>(frame.error);
-  searched_ = frame ? 0 : rest.size();
-  if (frame) add(static_cast<std::uint32_t>(frame.message.size()), State::fresh);
+  const Framed& each = framed_[index_of(sequence)];
+  const std::string_view bytes =
+      line_.input().substr(each.end - each.size - line_.consumed(), each.size);
+  return {sequence, bytes, bytes.substr(each.body_offset, each.body_size), each.arrived};
+}
+
+Inbox::Stragglers& Inbox::stragglers() {
+  if (!stragglers_) stragglers_ = std::make_unique<Stragglers>();
+  return *stragglers_;
+}
+
+void Inbox::count_in(std::size_t size) {
+  ++count_;
+  ++awaited_;
+  ++load_.awaited;
+  bytes_ += size;
+  load_.bytes += size;
+}
+
+void Inbox::count_out(std::uint64_t sequence, std::size_t size) {
+  --count_;
+  bytes_ -= size;
+  load_.bytes -= size;
+  if (sequence <= last_unawaited_) return;
+  --awaited_;
+  --load_.awaited;
+}
+
+void Inbox::settle_first() {
+  const Framed first = framed_[first_++];
+  const std::uint64_t sequence = ++stored_.progress.settled;
+  if (!first.done) {
+    ports::Carried& carried = stragglers().carried[sequence];
+    carried = {sequence, std::string(line_.input().substr(0, first.size)), first.body_offset,
+               first.body_size, first.arrived};
+    journal_.carry(stored_.streams.id, carried);
+  }
+  line_.consume(first.size);
+  if (2 * first_ < framed_.size()) return;
+  framed_.erase(framed_.begin(), framed_.begin() + static_cast<std::ptrdiff_t>(first_));
+  first_ = 0;
 }
 
 }  // namespace holdfast::engine

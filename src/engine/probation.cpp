@@ -20,8 +20,7 @@ constexpr Duration kPatienceForMany = 1h;
 
 }  // namespace
 
-bool Probation::excuses(Kind kind, bool upstream, std::uint64_t session, bool witness,
-                        Time now) {
+bool Probation::excuses(Kind kind, bool upstream, std::uint64_t session, bool witness, Time now) {
   Tally& count = tally(kind, upstream);
   if (kind == Kind::opened || kind == Kind::closed) return false;
   if (count.passes >= loaded_.at(upstream ? 1 : 0)) return false;

@@ -22,8 +22,7 @@ class Probation {
   // True if the session is to be set aside, and false if it is to be reset now. It is a `witness`
   // against the release if it was stored, the process is young, and no earlier one has set it
   // aside for the same.
-  bool excuses(Kind kind, bool upstream, std::uint64_t session, bool witness,
-               Time now);
+  bool excuses(Kind kind, bool upstream, std::uint64_t session, bool witness, Time now);
 
   [[nodiscard]] std::size_t set_aside() const { return set_aside_; }
   [[nodiscard]] Time due() const { return due_; }

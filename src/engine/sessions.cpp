@@ -2,112 +2,269 @@
 
 #include <utility>
 
+#include "base/process_failure.hpp"
 #include "engine/invariant.hpp"
+#include "holdfast/error.hpp"
+#include "ports/undelivered.hpp"
 
 namespace holdfast::engine {
 
 using Phase = ports::Line::Phase;
 
-Sessions::Sessions(const Parts& parts, ports::Loaded& loaded) : parts_(parts) {
+Sessions::Sessions(Shared& shared, ports::Wire& wire, ports::Loaded& loaded)
+    : shared_(shared), wire_(wire), is_stale_(loaded.stale) {
+  slots_.reserve(loaded.sessions.size());
   for (auto& stored : std::exchange(loaded.sessions, {})) {
-    auto line = parts_.wire.load(stored->streams);
+    auto line = wire_.load(stored->streams);
+    if (!line) {
+      shared_.journal.forget(*stored);
+      continue;
+    }
     Slot& slot = add(std::move(stored), std::move(line));
-    unresumed_.insert(slot.id());
-    parts_.deadlines.load(Subject::session(slot.id()), slot.progress().timer);
-    // The first batch makes the store current, so it must also carry this verdict.
-    slot.progress().stale |= loaded.stale;
-    loaded.stale ? changed(slot) : touched(slot);
+    if (loaded.may_repeat && !std::exchange(slot.progress().may_repeat, true)) save_later(slot);
   }
+  // Another service or the daemon has the version records, so no session will be found current.
+  if (loaded.accepted && !is_stale_) doubt_records(false);
 }
 
-Slot* Sessions::find(std::uint64_t id) const {
-  const auto found = slots_.find(id);
-  return found == slots_.end() ? nullptr : found->second.get();
+bool Sessions::enlist(Slot& slot, List list) {
+  return (std::exchange(slot.listed_, slot.listed_ | list) & list) == 0;
+}
+
+void Sessions::had_turn(Slot& slot, Turns::Lane lane) {
+  slot.listed_ &= ~(lane == Turns::Lane::bulk ? kBulkTurn : kTurn);
+}
+
+void Sessions::save_later(Slot& slot) {
+  if (!enlist(slot, kUnsaved)) return;
+  unsaved_.push_back(slot.id());
+  shared_.journal.changed(slot.stored());
 }
 
 void Sessions::changed(Slot& slot) {
-  slot.settle();
-  parts_.turns.add(Subject::session(slot.id()));
-  if (unsaved_.insert(slot.id()).second) parts_.journal.changed(slot.stored());
+  save_later(slot);
+  touched(slot);
 }
 
 void Sessions::touched(Slot& slot) {
-  if (slot.settle()) changed(slot);
-  parts_.turns.add(Subject::session(slot.id()));
+  using Lane = Turns::Lane;
+  if (slot.settle()) save_later(slot);
+  const std::uint64_t id = slot.id();
+  if (slot.ending_ && !slot.is(Phase::ended) && enlist(slot, kAborting)) aborting_.push_back(id);
+
+  // Steps are framed as they are read, and a callback's message as its turn comes.
+  const bool has_steps = shared_.options.has_steps();
+  const bool wants_framing = slot.wants_framing();
+  if ((slot.can_read() || (wants_framing && has_steps)) && enlist(slot, kReaders)) {
+    quick_readers_.push_back(id);
+  }
+  const Kind kind = wants_framing && !has_steps ? Kind::message : slot.next_kind();
+  if (kind == Kind::drained) {
+    if (enlist(slot, kBulkTurn)) shared_.turns.add(Subject::session(id), Lane::bulk);
+  } else if (kind != Kind::none && enlist(slot, kTurn)) {
+    shared_.turns.add(Subject::session(id), slot.is_upstream() ? Lane::upstream : Lane::usual);
+  }
 }
 
 void Sessions::forget(Slot& slot) {
-  invariant(slot.is(Phase::ended) && slot.out() == 0, "only an idle, ended session is forgotten");
+  invariant(slot.is(Phase::ended) && slot.out_ == 0, "only an idle, ended session is forgotten");
   const std::uint64_t id = slot.id();
-  parts_.deadlines.cancel(Subject::session(id));
-  parts_.journal.forget(slot.stored());
-  for (auto* ids : {&unresumed_, &unsaved_, &syncing_}) ids->erase(id);
-  slots_.erase(id);
+  slot.inbox_.stop_awaiting();
+  shared_.load.bytes -= slot.inbox_.bytes();
+  slot.source_.set(kNever);
+  slot.unhandled_.set(kNever);
+  shared_.timers.cancel(Subject::session(id));
+  slot.line().forget();
+  shared_.journal.forget(slot.stored());
+  upstreams_.erase(id);
+  forgotten_.push_back(std::move(slots_.extract(id).mapped()));
 }
 
-void Sessions::receive(Time now) {
-  if (now >= due()) {
-    resume_at_ = now + kResumePause;
-    parts_.wire.resume(lines_of(unresumed_));
-    for (const std::uint64_t id : std::exchange(unresumed_, {})) notice(id);
-  }
-  for (const std::uint64_t id : parts_.wire.take_news()) notice(id);
+void Sessions::receive() {
+  forgotten_.clear();
+  take_news();
+  for (const std::uint64_t id : upstreams_) touched(*find(id));  // Their backlogs end with time.
   for (;;) {
-    auto stored = std::make_unique<ports::StoredSession>();
-    auto line = parts_.wire.take_new(stored->streams);
+    if (!next_new_) next_new_ = std::make_unique<ports::StoredSession>();
+    auto line = wire_.take_new(next_new_->streams);
     if (!line) return;
-    Slot& slot = add(std::move(stored), std::move(line));
-    slot.read();
-    changed(slot);
+    Slot& slot = add(std::move(next_new_), std::move(line));
+    save_later(slot);
+    notice(slot);
   }
 }
 
-void Sessions::save() {
-  invariant(syncing_.empty(), "one batch is in flight at a time");
-  syncing_.swap(unsaved_);
-  for (const std::uint64_t id : syncing_) {
-    Slot& slot = *find(id);
-    slot.save();
-    if (slot.progress().aborted && slot.is_current()) aborting_.push_back(id);
+void Sessions::take_news() {
+  is_stale_ = is_stale_ || wire_.found_stale_store();
+  if (is_stale_ && !std::exchange(distrusted_, true)) distrust_store();
+  wire_.take_news(news_);
+  for (const std::uint64_t id : news_) {
+    if (Slot* const slot = find(id)) notice(*slot);
   }
-  std::erase_if(syncing_, [&](std::uint64_t id) { return find(id)->is(Phase::loaded); });
-}
-
-void Sessions::release() {
-  for (const std::uint64_t id : std::exchange(aborting_, {})) {
-    if (Slot* const slot = find(id)) slot->line().abort();
-    notice(id);
-  }
-  parts_.wire.release(lines_of(std::exchange(syncing_, {})));
 }
 
 Slot& Sessions::add(std::unique_ptr<ports::StoredSession> stored,
                     std::unique_ptr<ports::Line> line) {
-  std::unique_ptr<Slot>& slot = slots_[stored->streams.id];
+  const std::uint64_t id = stored->streams.id;
+  std::unique_ptr<Slot>& slot = slots_[id];
   invariant(!slot, "a stored session is not offered as new");
-  slot = std::make_unique<Slot>(std::move(stored), std::move(line), parts_.options, parts_.horizon);
+  slot = std::make_unique<Slot>(std::move(stored), std::move(line), shared_);
+  if (slot->is_upstream()) upstreams_.insert(id);
   return *slot;
 }
 
-std::vector<ports::Line*> Sessions::lines_of(const std::set<std::uint64_t>& ids) const {
-  std::vector<ports::Line*> lines;
-  lines.reserve(ids.size());
-  for (const std::uint64_t id : ids) lines.push_back(&find(id)->line());
-  return lines;
+// The next start will find the store current, so it needs a note on each row and on each session
+// that has not been admitted.
+void Sessions::distrust_store() {
+  doubt_records(true);
+  shared_.rows.mark_stale();
+  for (const auto& [id, slot] : slots_) {
+    if (!slot->is_current() && !std::exchange(slot->progress().stale, true)) save_later(*slot);
+  }
 }
 
-void Sessions::notice(std::uint64_t id) {
-  Slot* const slot = find(id);
-  if (slot == nullptr) return;
-  if (slot->is_refuted()) {
-    slot->give_up(parts_.rows);
-    return forget(*slot);
+void Sessions::doubt_records(bool is_stale) {
+  const std::size_t count = shared_.journal.doubt_records([&](std::uint64_t session) {
+    const Slot* const slot = find(session);
+    if (slot != nullptr && slot->is(Phase::loaded)) return true;
+    return is_stale && (slot == nullptr || slot->is(Phase::ended));
+  });
+  if (count == 0) return;
+  shared_.options.log("{} records may never have been acknowledged, and count as damaged", count);
+}
+
+void Sessions::notice(Slot& slot) {
+  const Phase phase = slot.line().phase();
+  const Phase before = std::exchange(slot.seen_, phase);
+  if (phase == Phase::loaded || (before == Phase::loaded && !take_verdict(slot))) return;
+  if (phase == Phase::ended && !slot.line().is_established()) return forget(slot);
+  if (phase != before) slot.note_absence(order::kLongAgo);
+  // A stored timer waits for a socket, since until then its peer cannot be heard.
+  const Subject subject = Subject::session(slot.id());
+  if (phase == Phase::open && before != phase && !slot.timer_is_due() &&
+      !shared_.timers.has(subject)) {
+    shared_.timers.load(subject, slot.progress().timer, shared_.now);
   }
-  if (slot->is(Phase::loaded) || slot->is(Phase::held)) unresumed_.insert(id);
-  if (slot->is(Phase::loaded)) return;
-  const bool was_stale = std::exchange(slot->progress().stale, false);
-  const bool owes_reset = slot->progress().aborted && !slot->is(Phase::ended);
-  slot->read() || was_stale || owes_reset ? changed(*slot) : touched(*slot);
+  touched(slot);
+}
+
+// A session that has ended cannot show whether its state is current, so it is taken to be as good
+// as the store.
+bool Sessions::take_verdict(Slot& slot) {
+  ports::Progress& progress = slot.progress();
+  if (slot.is(Phase::ended) && progress.stale) {
+    drop_refuted(slot);
+    return false;
+  }
+  if (slot.line().was_admitted() && (progress.stale || progress.may_repeat)) {
+    progress.stale = progress.may_repeat = false;
+    save_later(slot);
+  }
+  if (progress.given_up && !slot.is(Phase::ended)) {
+    shared_.options.log("resetting {}: the application has been told that it is gone",
+                        slot.peer().to_string());
+    slot.end(Errc::hold_expired);
+  }
+  if (slot.inbox_.lacks_a_message() && !progress.broken) {
+    shared_.options.log(
+        "resetting {}: the store has lost one of its messages; its messages are kept under {}",
+        slot.peer().to_string(), ports::undelivered_prefix(slot.id()));
+    slot.break_off(Errc::input_behind);
+    save_later(slot);
+  }
+  if (slot.owes_resumed()) judged_.push_back(slot.id());
+  return true;
+}
+
+// The application never hears of it, since whatever it would do might already have been done.
+void Sessions::drop_refuted(Slot& slot) {
+  const Framing* const framing = shared_.options.has_steps() ? slot.framing() : nullptr;
+  Inbox& inbox = slot.inbox_;
+  const bool input_waits = inbox.was_waiting() || slot.progress().wants_room;
+  // What cannot be framed is kept as it is.
+  failure_of([&] {
+    while (framing != nullptr && inbox.rest_is_new() && !inbox.frame(*framing)) {
+    }
+  });
+  if (const std::size_t count = slot.keep_messages_as_rows(); count > 0) {
+    shared_.options.log("{} messages of a stale or damaged session are kept under {}", count,
+                        ports::undelivered_prefix(slot.id()));
+  }
+  if (input_waits && inbox.rest_is_new()) slot.keep_input_as_row();
+  forget(slot);
+}
+
+Slot* Sessions::take_judged() {
+  for (; !judged_.empty(); judged_.pop_front()) {
+    Slot* const slot = find(judged_.front());
+    if (slot != nullptr && slot->next_kind() == Kind::resumed) return slot;
+  }
+  return nullptr;
+}
+
+bool Sessions::carry_out_aborts() {
+  if (aborting_.empty()) return false;
+  for (const std::uint64_t id : std::exchange(aborting_, {})) {
+    Slot* const slot = find(id);
+    if (slot == nullptr) continue;
+    slot->line().abort(slot->ending_);
+    notice(*slot);
+  }
+  return true;
+}
+
+Slot* Sessions::read() {
+  while (!shared_.batches.is_full()) {
+    const bool is_bulk = quick_readers_.empty();
+    if (is_bulk && (bulk_readers_.empty() || !shared_.batches.admit_bulk())) break;
+    std::deque<std::uint64_t>& readers = is_bulk ? bulk_readers_ : quick_readers_;
+    Slot* const slot = find(readers.front());
+    readers.pop_front();
+    if (slot == nullptr) continue;
+    const std::uint64_t before = shared_.batches.total();
+    const std::size_t most = is_bulk ? Batches::kBulkRead : Batches::kQuickRead;
+    if (slot->can_read() && slot->read(most)) save_later(*slot);
+    if (shared_.batches.total() > before && slot->line().readable()) {
+      bulk_readers_.push_back(slot->id());
+    } else {
+      slot->listed_ &= ~kReaders;
+    }
+    return slot;
+  }
+  return nullptr;
+}
+
+bool Sessions::has_work() const {
+  if (!aborting_.empty() || !forgotten_.empty()) return true;
+  return (!quick_readers_.empty() && !shared_.batches.is_full()) ||
+         (!bulk_readers_.empty() && shared_.batches.takes_bulk());
+}
+
+void Sessions::note_absence(Time began) {
+  for (const std::uint64_t id : upstreams_) {
+    find(id)->note_absence(began);
+    touched(*find(id));
+  }
+}
+
+void Sessions::backlog_has_changed() {
+  for (const auto& [id, slot] : slots_) {
+    slot->backlog_has_changed();
+    touched(*slot);
+  }
+}
+
+// An abort ends the session's version record before the batch can be written, so no successor can
+// resume a session whose abort was announced to someone else.
+void Sessions::save() {
+  carry_out_aborts();
+  for (const std::uint64_t id : unsaved_) {
+    Slot* const slot = find(id);
+    if (slot == nullptr) continue;
+    slot->listed_ &= ~kUnsaved;
+    slot->save();
+  }
+  unsaved_.clear();
 }
 
 }  // namespace holdfast::engine

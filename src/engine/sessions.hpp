@@ -27,12 +27,15 @@ class Sessions {
   // One of these follows each use of a slot: the first if it has changed what is stored.
   void changed(Slot& slot);
   void touched(Slot& slot);
+  // The first without the second.
+  void save_later(Slot& slot);
   void forget(Slot& slot);
   // It has left that lane of the turns.
   static void had_turn(Slot& slot, Turns::Lane lane);
 
   // Takes in the wire's verdicts, news and new lines.
   void receive();
+  void take_news();
   // The next that may owe a `resumed` event, or null.
   Slot* take_judged();
   // True if there were any.
@@ -50,7 +53,6 @@ class Sessions {
 
   static bool enlist(Slot& slot, List list);
   Slot& add(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::Line> line);
-  void save_later(Slot& slot);
   void distrust_store();
   void doubt_records(bool is_stale);
   void notice(Slot& slot);

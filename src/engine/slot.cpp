@@ -1,94 +1,184 @@
+// A session's events, and what a transaction does to it.
 #include "engine/slot.hpp"
 
+#include <algorithm>
 #include <utility>
 
-#include "engine/undelivered.hpp"
+#include "holdfast/connection.hpp"
 #include "holdfast/error.hpp"
+#include "ports/undelivered.hpp"
 
 namespace holdfast::engine {
 
-using Phase = ports::Line::Phase;
-
 Slot::Slot(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::Line> line,
-           const Options& options, order::InputHorizon& horizon)
-    : stored_(std::move(stored)),
+           Shared& shared)
+    : shared_(shared),
+      stored_(std::move(stored)),
+      outbox_(*stored_),
       line_(std::move(line)),
-      options_(options),
-      inbox_(*line_, stored_->progress, options.framing),
-      source_(horizon, line_->is_upstream()) {}
-
-bool Slot::is_refuted() const {
-  return is(Phase::ended) && (progress().stale || line_->error() == Errc::stale_store);
+      inbox_(*line_, *stored_, shared.journal, shared.load),
+      source_(shared.horizon, line_->is_upstream()),
+      unhandled_(shared.unhandled, false),
+      peer_backlog_(line_->is_upstream() ? std::make_unique<order::PeerBacklog>() : nullptr),
+      seen_(line_->phase()),
+      inherited_(seen_ == Phase::loaded),
+      owes_resumed_(options().takes_resumed && progress().opened),
+      came_at_full_backlog_(!inherited_ && !is_upstream() && shared.backlog.is_full()) {
+  if (!line_->input().empty()) inbox_.has_read(std::min(progress().waiting_since, shared.now));
+  if (options().has_steps() || !stored_->sent.empty()) line_->set_keeper(outbox_);
 }
 
-bool Slot::can_send() const {
-  return (is(Phase::held) || is(Phase::open)) && !line_->output_ended() && !progress().aborted;
+bool Slot::is_usable() const { return is_current() && !is_ending() && line_->is_established(); }
+
+std::size_t Slot::uncommitted() const {
+  const bool has_end = line_->input_ended() && !progress().end_handled;
+  return inbox_.count() + (progress().opened ? 0 : 1) + (has_end || is(Phase::ended) ? 1 : 0);
 }
 
-bool Slot::read() {
-  if (!is_full()) unread_since_ = kNever;
-  const Time since = line_->read();
-  if (since != kNever) inbox_.has_read(since);
-  return since != kNever;
+bool Slot::owes_end() const {
+  if (!line_->input_ended() || progress().end_handled || progress().broken) return false;
+  if (out_ > 0 || inbox_.count() > 0 || inbox_.rest_is_new()) return false;
+  return options().has_steps() || (!is_ending() && may_offer());
+}
+
+Kind Slot::next_input() const {
+  // Steps are held back by not being framed.
+  if (inbox_.count() > 0) {
+    return (options().has_steps() || may_offer()) && inbox_.next() ? Kind::message : Kind::none;
+  }
+  return inbox_.rest_is_new() && framing() == nullptr && may_offer() ? Kind::input : Kind::none;
+}
+
+Kind Slot::next_kind() const {
+  if (!is_current() || !line_->is_established()) return Kind::none;
+  if (out_ >= (progress().opened ? options().per_connection : 1)) return Kind::none;
+  if (halt_ <= Halt::framing) {
+    if (!progress().opened) return Kind::opened;
+    if (owes_resumed_) return Kind::resumed;
+    const bool has_timer =
+        timer_is_due_ && !is_ending() && !source_.holds_back({.due = progress().timer});
+    if (has_timer) return out_ == 0 ? Kind::timer : Kind::none;
+    if (const Kind kind = next_input(); kind != Kind::none) return kind;
+    if (options().half_close && owes_end()) return Kind::ended;
+    if (progress().wants_room && !options().has_steps() && !is_ending() &&
+        line_->has_room_again()) {
+      return Kind::drained;
+    }
+  }
+  const bool is_over = is(Phase::ended) && out_ == 0 && senders_ == 0 && !owes_input();
+  return is_over ? Kind::closed : Kind::none;
 }
 
 Event Slot::event(Kind kind, std::uint64_t sequence) const {
-  return {.id = {Subject::session(id()), kind, sequence},
-          .state = stored_->streams.state.view(),
-          .from_upstream = line_->is_upstream()};
+  Event made;
+  made.id = {Subject::session(id()), kind, sequence};
+  made.state_changes = state_changes_;
+  made.since = made.earliest = shared_.now;
+  made.state = state();
+  made.from_upstream = is_upstream();
+  made.may_repeat = may_repeat();
+  return made;
 }
 
 std::optional<Event> Slot::next() const {
-  if (!is_current() || out_ >= (progress().opened ? options_.per_connection : 1)) return {};
-  if (!progress().opened) return event(Kind::opened);
-  const bool has_timer = timer_is_due_ && !is(Phase::ended) && unread_since_ > progress().timer;
-  if (const auto message = inbox_.next();
-      message && !(has_timer && inbox_.waiting_since() > progress().timer)) {
-    Event next = event(Kind::message, message->sequence);
+  const Kind kind = next_kind();
+  if (kind == Kind::none) return std::nullopt;
+  Event next = event(kind);
+  if (const auto message = kind == Kind::message ? inbox_.next() : std::nullopt) {
+    next.id.sequence = message->sequence;
     next.bytes = message->bytes;
+    next.body = message->body;
     next.since = message->arrived;
-    return next;
-  }
-  if (out_ > 0) return {};
-  if (has_timer) {
-    Event next = event(Kind::timer);
+  } else if (kind == Kind::input) {
+    next.id.sequence = line_->consumed();
+    next.bytes = next.body = line_->input();
+    next.since = arrival();
+  } else if (kind == Kind::timer) {
     next.since = progress().timer;
-    return next;
+  } else if (kind == Kind::closed) {
+    next.bytes = next.body = line_->input();
+    next.reason = line_->error();
   }
-  if (options_.half_close && owes_end()) return event(Kind::ended);
-  if (!is(Phase::ended)) return {};
-  Event last = event(Kind::closed);
-  last.bytes = line_->input();
-  last.reason = line_->error();
-  return last;
+  next.earliest = next.since;
+  return next;
 }
 
 void Slot::give(const EventId& event) {
   ++out_;
   if (event.kind == Kind::message) inbox_.give(event.sequence);
+  if (event.kind == Kind::input) rest_is_out_ = true;
+  if (event.kind == Kind::closed) sealed_ = true;
 }
 
 void Slot::take_back(const EventId& event) {
   --out_;
   if (event.kind == Kind::message) inbox_.take_back(event.sequence);
+  if (event.kind == Kind::input) rest_is_out_ = false;
 }
 
-void Slot::finish(const EventId& event) {
+void Slot::finish(const EventId& event, std::size_t consumed) {
   --out_;
-  if (event.kind == Kind::opened) progress().opened = true;
-  if (event.kind == Kind::message) inbox_.finish(event.sequence);
-  if (event.kind == Kind::ended) progress().end_handled = true;
-  if (event.kind == Kind::timer) set_timer(kNever);
+  switch (event.kind) {
+    case Kind::opened:
+      progress().opened = true;
+      break;
+    case Kind::resumed:
+      owes_resumed_ = false;
+      break;
+    case Kind::input:
+      rest_is_out_ = false;
+      inbox_.take_rest(consumed);
+      break;
+    case Kind::message:
+      inbox_.finish(event.sequence);
+      break;
+    case Kind::drained:
+      progress().wants_room = false;
+      break;
+    case Kind::timer:
+      set_timer(kNever);
+      break;
+    case Kind::ended:
+      progress().end_handled = true;
+      break;
+    default:
+      break;
+  }
+}
+
+bool Slot::note_pass(Kind kind) {
+  return (std::exchange(passed_, passed_ | bit_of(kind)) & bit_of(kind)) == 0;
+}
+
+void Slot::send(std::string_view bytes) {
+  if (bytes.empty()) return;
+  if (can_send() && line_->unacknowledged() + bytes.size() > Connection::kMaxOutput) {
+    end(std::make_error_code(std::errc::no_buffer_space));
+  }
+  const bool is_sent = can_send();
+  if (is_sent) line_->send(bytes);
+  if (options().has_steps()) outbox_.add(bytes, *line_, is_sent);
+  shared_.batches.add(bytes.size());
 }
 
 void Slot::set_state(std::string_view state) {
+  shared_.batches.add(state.size() - std::min(state.size(), stored_->streams.state.size()));
   stored_->streams.state.assign(state);
   ++state_changes_;
+}
+
+void Slot::note_record(std::size_t size) {
+  if (shared_.backlog.counts(is_upstream())) late_record_bytes_ += size;
 }
 
 void Slot::set_timer(Time deadline) {
   progress().timer = deadline;
   timer_is_due_ = false;
+}
+
+void Slot::pause(bool paused) {
+  paused_ = paused;
+  if (!paused && framing() == nullptr) inbox_.renew_rest();
 }
 
 void Slot::end_output() {
@@ -97,46 +187,60 @@ void Slot::end_output() {
 
 void Slot::close() {
   end_output();
-  inbox_.close();
   progress().end_handled = true;
+  // After a restart, the messages that an earlier close spared look as if they were never out.
+  if (!std::exchange(progress().discards_input, true)) inbox_.discard();
 }
 
 void Slot::abort() {
-  progress().aborted = true;
-  close();
+  end(Errc::aborted);
+  if (options().has_steps()) return close();
+  // The `closed` event still shows the input.
+  halt_ = Halt::aborted;
+  progress().discards_input = true;
 }
 
-void Slot::give_up(Rows& rows) {
-  while (const auto message = inbox_.next()) {
-    rows.put(undelivered_key(id(), message->sequence), message->bytes);
-    inbox_.finish(message->sequence);
+void Slot::end(std::error_code reason) {
+  if (!is_ending()) ending_ = reason;
+}
+
+void Slot::break_off(std::error_code reason) {
+  end(reason);
+  if (options().has_steps()) {
+    progress().broken = true;
+  } else {
+    keep_input_as_row();
+    abort();
   }
-  if (!inbox_.unframed().empty()) rows.put(undelivered_input_key(id()), inbox_.unframed());
-  abort();
 }
 
-bool Slot::settle() {
-  const bool is_idle = is_current() && progress().opened && out_ == 0 && inbox_.empty();
-  const bool aborts = is_idle && inbox_.is_malformed() && !progress().aborted;
-  const bool ends = is_idle && owes_end() && !options_.half_close;
-  progress().aborted |= aborts;
-  progress().end_handled |= ends;
-  if (ends) end_output();
-
-  line_->pause_input(is_full());
-  if (!is(Phase::open)) unread_since_ = kNever;
-  if (is(Phase::open) && is_full()) unread_since_ = inbox_.waiting_since();
-  // Nothing is known of what an upstream has sent until it has been spliced.
-  const bool is_unheard = line_->is_upstream() && (is(Phase::loaded) || is(Phase::held));
-  const Time oldest =
-      is_unheard ? order::kLongAgo : std::min(unread_since_, inbox_.waiting_since());
-  source_.set(aside_ ? kNever : oldest);
-  return aborts || ends;
+void Slot::halt(bool in_framing) {
+  halt_ = std::max(halt_, in_framing ? Halt::framing : Halt::threw);
 }
 
-void Slot::save() {
-  inbox_.save();
-  if (!is(Phase::loaded)) line_->save();
+void Slot::end_for_exception() { end(halt_ == Halt::framing ? Errc::bad_message : Errc::aborted); }
+
+bool Slot::has_stranded_input() const {
+  return inbox_.was_waiting() && inbox_.waiting_since() != kNever;
+}
+
+void Slot::keep_input_as_row() {
+  const std::string_view bytes = line_->input();
+  if (bytes.empty() || progress().discards_input) return;
+  options().log("{} bytes from {} were not handled, and are kept under {}", bytes.size(),
+                peer().to_string(), ports::undelivered_prefix(id()));
+  shared_.rows.put(ports::undelivered_input_key(id()), bytes);
+}
+
+std::size_t Slot::keep_messages_as_rows() {
+  std::size_t count = 0;
+  while (const auto message = inbox_.next_fresh()) {
+    shared_.rows.put(ports::undelivered_key(id(), message->sequence), message->bytes);
+    inbox_.give(message->sequence);
+    inbox_.finish(message->sequence);
+    ++count;
+  }
+  return count;
 }
 
 }  // namespace holdfast::engine

@@ -68,6 +68,7 @@ class Slot {
   [[nodiscard]] bool timer_is_due() const { return timer_is_due_; }
   [[nodiscard]] std::uint64_t state_changes() const { return state_changes_; }
 
+  [[nodiscard]] Kind next_kind() const;
   [[nodiscard]] std::optional<Event> next() const;
   [[nodiscard]] Event event(Kind kind, std::uint64_t sequence = 0) const;
   void give(const EventId& event);
@@ -106,6 +107,8 @@ class Slot {
   // True if that has changed what is stored.
   bool read(std::size_t most);
   [[nodiscard]] bool wants_framing() const;
+  // The framing or the application needs more than the input has.
+  void note_incomplete_input();
   // What it holds of the memory that is limited, or nothing if ending it would free none.
   [[nodiscard]] std::optional<std::uint64_t> memory() const;
   void end_for_memory();
@@ -121,9 +124,12 @@ class Slot {
   enum class Halt : std::uint8_t { none, framing, threw, aborted };
 
   [[nodiscard]] const Options& options() const { return shared_.options; }
-  [[nodiscard]] std::optional<Event> next_input() const;
+  [[nodiscard]] const Framing* framing() const { return options().framing_for(is_upstream()); }
+  [[nodiscard]] Kind next_input() const;
   [[nodiscard]] bool owes_end() const;
-  void keep_messages_as_rows();
+  // Returns how many there were.
+  std::size_t keep_messages_as_rows();
+  [[nodiscard]] bool is_ending() const { return ending_ || is(Phase::ended); }
 
   [[nodiscard]] bool is_paused() const { return paused_ && !options().has_steps(); }
   [[nodiscard]] bool waits_for_room() const;
@@ -159,6 +165,7 @@ class Slot {
   const bool inherited_;
   bool owes_resumed_;
   bool sealed_ = false;
+  bool rest_is_out_ = false;
   bool timer_is_due_ = false;
   bool paused_ = false;
   // It came while the backlog of records was full. What is acknowledged is owed, and terminals that

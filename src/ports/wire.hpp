@@ -32,10 +32,10 @@ class Line {
   enum class Offer : std::uint8_t { now, later, never };
   // How the application stands with the input.
   struct Standing {
-    Time owed_since = kNever;   // The arrival of the oldest that is read and waits to be handled.
-    bool set_aside = false;     // Nothing is to wait for this session's input.
-    bool shuts_window = false;  // The peer's window is to grow no further.
-    bool reads = true;          // Otherwise read() will not be called, although it is readable.
+    Time owed_since = kNever;    // The arrival of the oldest that is read and waits to be handled.
+    bool set_aside = false;      // Nothing is to wait for this session's input.
+    bool shuts_window = false;   // The peer's window is to grow no further.
+    bool reads = true;           // Otherwise read() will not be called, although it is readable.
     bool input_is_over = false;  // Once a save() with this is durable, a finished socket may close.
   };
   class Keeper {

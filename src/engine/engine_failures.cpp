@@ -1,0 +1,181 @@
+// What becomes of an event that is rolled back, throws, or ends the process.
+#include <algorithm>
+
+#include "engine/engine.hpp"
+#include "holdfast/error.hpp"
+#include "ports/undelivered.hpp"
+
+namespace holdfast::engine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestPause = 1s;
+constexpr unsigned kRollBacksToTell = 8;
+// These take about 30 s. One bad message must not shut out its whole address for good.
+constexpr unsigned kRollBacksToSetAside = 38;
+
+}  // namespace
+
+void Engine::roll_back(const Claim& claim, const Transaction& transaction, Time now) {
+  come_back(claim, transaction);
+  if (claim.id.kind == Kind::none) return;
+  const unsigned count = blame_.take_back(claim, true);
+  const Duration pause = 1ms * (1U << std::min(count, 16U));
+  retries_.emplace(now + std::min(pause, kLongestPause), claim.id);
+  Slot* const slot = slot_of(claim.id.subject);
+  if (count == kRollBacksToTell) {
+    options().log("a step{} keeps being rolled back, and what follows it may have to wait",
+                  slot == nullptr ? "" : " of " + slot->peer().to_string());
+  }
+  if (slot == nullptr) return;
+  slot->inbox().stop_awaiting();
+  if (count >= kRollBacksToSetAside && !slot->is_upstream()) set_aside(claim.id);
+}
+
+void Engine::fail(const Claim& claim, std::string_view what, Time now) {
+  const EventId& event = claim.id;
+  come_back(claim, {});
+  if (event.kind == Kind::none) return;
+  acquit(claim, true);
+  Slot* const slot = slot_of(event.subject);
+  if (slot == nullptr) {
+    options().log(
+        "{}: the handler threw: {}",
+        event.kind == Kind::due ? "a due row will be tried again" : "records will be offered again",
+        what);
+    retries_.emplace(now + kLongestPause, event);
+    backlog_has_changed_ = true;
+    return;
+  }
+  slot->take_back(event);
+  slot->halt(false);
+  threw(*slot, event.kind == Kind::message ? Kind::input : event.kind, what, now);
+  event.kind == Kind::closed ? forget(*slot, false) : sessions_.touched(*slot);
+}
+
+void Engine::threw(Slot& slot, Kind kind, std::string_view what, Time now) {
+  const bool is_witness = slot.is_inherited() && (slot.progress().threw & bit_of(kind)) == 0 &&
+                          now < started_ + order::kLongestCatchUp;
+  const std::string peer = slot.peer().to_string();
+  if (slot.is_usable() &&
+      probation_.excuses(kind, slot.is_upstream(), slot.id(), is_witness, now)) {
+    options().log("setting {} aside: the handler threw: {}", peer, what);
+    slot.progress().threw |= bit_of(kind);
+    sessions_.changed(slot);
+  } else {
+    options().log("resetting {}: the handler threw: {}", peer, what);
+    slot.end_for_exception();
+  }
+}
+
+void Engine::passed(Slot& slot, Kind kind) {
+  if (!slot.note_pass(kind)) return;
+  probation_.passed(kind, slot.is_upstream());
+  if ((slot.progress().threw & bit_of(kind)) == 0) return;
+  slot.progress().threw &= ~bit_of(kind);
+  sessions_.save_later(slot);
+}
+
+void Engine::end_probation(Time now) {
+  for (const std::uint64_t id : probation_.conclude(now)) {
+    Slot* const slot = sessions_.find(id);
+    if (slot == nullptr) continue;
+    slot->end_for_exception();
+    sessions_.touched(*slot);
+  }
+}
+
+void Engine::acquit(const Claim& claim, bool is_done) {
+  if (!is_done && blame_.strikes(claim.id) > 0) {
+    blame_.take_back(claim, false);
+  } else if (options().has_steps() && claim.id.kind != Kind::input) {
+    blame_.forget_when_durable(claim);
+  } else {
+    blame_.forget(claim);
+  }
+  end_setting_aside(claim.id);
+}
+
+void Engine::note_success(const EventId& event, Slot* own) {
+  if (own != nullptr && !options().has_steps()) {
+    passed(*own, event.kind == Kind::message ? Kind::input : event.kind);
+  }
+  std::erase_if(await_evidence_, [&](const auto& entry) {
+    const auto& [waiting, until] = entry;
+    if (waiting.kind != event.kind || waiting.subject == event.subject) return false;
+    blame_.allow_last_try(waiting);
+    retries_.erase({until, waiting});
+    retries_.emplace(order::kLongAgo, waiting);
+    return true;
+  });
+}
+
+void Engine::retry(Time now) {
+  while (!retries_.empty() && retries_.begin()->first <= now) {
+    const EventId event = retries_.extract(retries_.begin()).value().second;
+    await_evidence_.erase(event);
+    put_back(event);
+  }
+}
+
+void Engine::withhold_deadly(const EventId& event, Time now) {
+  const Duration pause = blame_.set_aside(event);
+  const Slot* const slot = slot_of(event.subject);
+  std::string name = event.kind == Kind::due ? "a due row" : "on_records";
+  if (slot != nullptr) {
+    name = (options().has_steps() ? "a step of " : "a callback of ") + slot->peer().to_string();
+  }
+  if (blame_.awaits_evidence(event)) {
+    options().log("{} keeps ending the process, and waits until another succeeds", name);
+    await_evidence_.emplace(event, now + pause);
+  } else {
+    options().log("{} keeps taking the process down, and waits {}", name,
+                  pause == 1min ? "a minute" : fmt::format("{} minutes", pause / 1min));
+  }
+  hold(event);
+  retries_.emplace(now + pause, event);
+  set_aside(event);
+}
+
+void Engine::set_aside(const EventId& event) {
+  Slot* const slot = slot_of(event.subject);
+  if (!set_aside_.insert(event).second || slot == nullptr) return;
+  slot->count_set_aside(1);
+  slot->inbox().stop_awaiting();
+  sessions_.touched(*slot);
+}
+
+void Engine::end_setting_aside(const EventId& event) {
+  if (set_aside_.erase(event) == 0) return;
+  if (Slot* const slot = slot_of(event.subject)) slot->count_set_aside(-1);
+}
+
+// Its note stays, in case a crash undoes this.
+void Engine::give_up(Slot& slot, const EventId& event) {
+  const std::string peer = slot.peer().to_string();
+  const char* const what = options().has_steps() ? "step" : "callback";
+  if (const auto message = slot.inbox().next();
+      message && event.kind == Kind::message && slot.is_upstream()) {
+    const std::string key = ports::undelivered_key(slot.id(), event.sequence);
+    options().log("a message from {} keeps taking the process down, and is kept as {}", peer, key);
+    shared_.rows.put(key, message->bytes);
+    slot.give(event);
+    slot.finish(event);
+    return sessions_.changed(slot);
+  }
+  options().log(
+      "resetting {}: its {} keeps taking the process down; its messages are kept under {}", peer,
+      what, ports::undelivered_prefix(slot.id()));
+  if (event.kind == Kind::closed) return forget(slot, false);
+  if (event.kind == Kind::input) {
+    slot.halt(true);
+  } else if (event.kind != Kind::message) {
+    slot.give(event);
+    slot.finish(event);
+  }
+  slot.break_off(Errc::crashes_application);
+  sessions_.changed(slot);
+}
+
+}  // namespace holdfast::engine

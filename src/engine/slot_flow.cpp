@@ -1,0 +1,180 @@
+// When a session's input may be read and handled, and what has to wait for it.
+#include <algorithm>
+#include <utility>
+
+#include "engine/slot.hpp"
+#include "holdfast/error.hpp"
+
+namespace holdfast::engine {
+namespace {
+
+// A session's window closes once so many messages wait behind those that may be out.
+constexpr std::size_t kWaitingMessages = 256;
+
+}  // namespace
+
+// An upstream may not read again until its replies are taken, so its input never waits for room.
+bool Slot::waits_for_room() const {
+  return progress().wants_room && !is_upstream() && !is_ending();
+}
+
+// An upstream is not dialled again while its last session waits.
+bool Slot::waits_for_records() const {
+  if (!shared_.backlog.holds_back(is_upstream(), late_record_bytes_)) return false;
+  return !is_ending() || (!is_upstream() && ending_ != std::errc::not_enough_memory);
+}
+
+bool Slot::owes_input() const {
+  if (options().has_steps() && inbox_.count() > 0) return true;
+  return (inbox_.count() > 0 || inbox_.rest_is_new()) && halt_ == Halt::none && !is_paused();
+}
+
+bool Slot::may_offer() const {
+  return halt_ == Halt::none && !is_paused() && !waits_for_room() && !waits_for_records() &&
+         (line_->offer() == ports::Line::Offer::now || is(Phase::ended));
+}
+
+bool Slot::has_enough_messages() const {
+  const Options& chosen = options();
+  if (!chosen.has_steps() || inbox_.count() == 0) return false;
+  if (shared_.load.bytes > chosen.max_memory / 2) return true;
+  return inbox_.count() > chosen.per_connection &&
+         (inbox_.count() - chosen.per_connection >= kWaitingMessages ||
+          inbox_.bytes() >= chosen.most_waiting);
+}
+
+bool Slot::wants_framing() const {
+  if (!inbox_.rest_is_new() || framing() == nullptr || rest_is_out_) return false;
+  if (!is_current() || !line_->is_established() || !may_offer()) return false;
+  if (options().has_steps()) return !has_enough_messages();
+  return inbox_.count() == 0 && out_ == 0 && progress().opened && !owes_resumed_;
+}
+
+// A handler that has just blocked itself gets the same bytes again later.
+void Slot::note_incomplete_input() {
+  if (!may_offer()) return inbox_.renew_rest();
+  if (inbox_.rest().size() >= options().max_input) {
+    end(std::make_error_code(std::errc::message_size));
+  } else if (inbox_.count() == 0 && line_->is_bloated() && !is_ending()) {
+    options().log("resetting {}: its TLS records carry almost no data", peer().to_string());
+    end(Errc::message_too_long);
+  }
+}
+
+bool Slot::is_left_unread() const {
+  return came_at_full_backlog_ && line_->is_established() && !progress().discards_input;
+}
+
+bool Slot::shuts_window() const {
+  if (progress().discards_input) return false;
+  if (is_paused() || is_left_unread() || has_enough_messages()) return true;
+  if (options().has_steps() && inbox_.count() > 0) return inbox_.rest_is_new();
+  return inbox_.waiting_since() != kNever && line_->input().size() >= options().most_waiting &&
+         (!may_offer() || set_aside_ > 0);
+}
+
+bool Slot::may_read() const {
+  if (is_left_unread() || ending_) return false;
+  // What the window has let in is read and committed, or an impatient peer would give up on it.
+  // Without the filter the kernel has acknowledged it, and not reading is what closes the window.
+  return !shuts_window() || (line_->is_protected() && inbox_.rest().size() < options().max_input);
+}
+
+bool Slot::can_read() const { return line_->readable() && is_current() && may_read(); }
+
+bool Slot::read(std::size_t most) {
+  const std::size_t before = line_->input().size();
+  const Time since = line_->read(most);
+  if (since == kNever) return false;
+  const std::size_t count = line_->input().size() - before;
+  if (count > 0) inbox_.has_read(since);
+  shared_.batches.add(count);
+  if (peer_backlog_) peer_backlog_->note_read(count, shared_.now);
+  if (progress().discards_input) inbox_.take_rest(inbox_.rest().size());
+  return true;
+}
+
+// What waits for an upstream has been acknowledged to others, who would never hear of its loss.
+// Messages that wait for steps have a limit of their own.
+std::optional<std::uint64_t> Slot::memory() const {
+  if (is_upstream() || !is_current()) return std::nullopt;
+  if (is_ending() && !(owes_input() && waits_for_records())) return std::nullopt;
+  return state().size() + inbox_.rest().size() + line_->output_in_budget();
+}
+
+// Its input then no longer waits for the reader of records.
+void Slot::end_for_memory() { ending_ = std::make_error_code(std::errc::not_enough_memory); }
+
+void Slot::note_absence(Time began) {
+  if (peer_backlog_) peer_backlog_->note_absence(began, shared_.now);
+}
+
+void Slot::backlog_has_changed() {
+  if (shared_.backlog.is_low()) late_record_bytes_ = 0;
+  if (!shared_.backlog.is_full()) came_at_full_backlog_ = false;
+}
+
+bool Slot::settle() {
+  if (!is_current()) return false;
+  ports::Progress& now = progress();
+  bool changed = false;
+  if (line_->offer() == ports::Line::Offer::never && !now.discards_input) {
+    end(Errc::reset_by_peer);
+    close();
+    changed = true;
+  }
+  if (now.discards_input && halt_ == Halt::none && !inbox_.rest().empty()) {
+    inbox_.take_rest(inbox_.rest().size());
+    changed = true;
+  }
+  if (now.broken && keep_messages_as_rows() > 0) changed = true;
+  if (!options().half_close && now.opened && owes_end()) {
+    close();
+    changed = true;
+  }
+  // A handler that finds no room waits for its `drained` event.
+  if (now.wants_room ? options().has_steps() && line_->has_room_again()
+                     : can_send() && line_->room() == 0) {
+    now.wants_room = !now.wants_room;
+    changed = true;
+  }
+  tell_others();
+  return changed;
+}
+
+// A peer that does not read its replies has set its own input aside.
+void Slot::tell_others() {
+  const bool is_held_up = paused_ || set_aside_ > 0;
+  const bool aside =
+      is_held_up || halt_ != Halt::none || progress().discards_input || waits_for_room();
+  const bool has_steps = options().has_steps() && inbox_.count() > 0 && !is_held_up;
+  const Time waiting_since = inbox_.waiting_since();
+  const ports::Line::Standing standing{
+      .owed_since = has_steps || !aside ? waiting_since : kNever,
+      .set_aside = aside,
+      .shuts_window = shuts_window(),
+      .reads = may_read(),
+      .input_is_over = progress().end_handled || progress().discards_input};
+  line_->set_standing(standing);
+
+  Time oldest = standing.owed_since;
+  if (!aside && !is(Phase::ended)) {
+    oldest = std::min(oldest, line_->unread_since());
+    if (peer_backlog_) {
+      peer_backlog_->note_window(standing.shuts_window, shared_.now);
+      oldest = peer_backlog_->oldest(oldest, shared_.now);
+    }
+  }
+  source_.set(oldest);
+  if (progress().waiting_since != kNever || progress().carried > 0) unhandled_.set(waiting_since);
+}
+
+void Slot::save() {
+  inbox_.save();
+  unhandled_.set(inbox_.waiting_since());
+  if (is(Phase::loaded)) return;
+  if (outbox_.wants_trim()) line_->trim();
+  line_->save();
+}
+
+}  // namespace holdfast::engine
