@@ -7,6 +7,8 @@ namespace {
 
 // Fewer bytes than this cost less to repeat in each image than to move and to erase.
 constexpr std::size_t kShortestPiece = 512;
+// Most rows are soon erased, so a few new ones are not worth a sync of the pieces.
+constexpr std::size_t kShortestFirstPage = std::size_t{8} << 10;
 
 template <typename T>
 std::string_view bytes_of_all(const std::vector<T>& values) {
@@ -36,7 +38,8 @@ BatchEncoder::Cost BatchEncoder::add_image(SavedSession& session, std::uint64_t 
   const Range new_input{before.input_end, session.input.end()};
   const Range new_output{before.output_end, session.output.end()};
   // Most of a first state stays as it is, so it does not go through the log on its way to a piece.
-  if (before.sequence == 0) session.state.logged(true);
+  const bool is_short_page = session.has(kRowPage) && session.state.size() < kShortestFirstPage;
+  if (before.sequence == 0 && !is_short_page) session.state.logged(true);
   pieces_.clear();
   for (const Part& part :
        {Part{kState, {0, session.state.size()}, session.state.view(), session.state.since_image()},

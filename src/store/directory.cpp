@@ -14,18 +14,11 @@
 namespace holdfast::store {
 namespace {
 
-constexpr const char* kIdentityName = "identity";
-
 void require_format(std::uint32_t format) {
-  if (format >= 1 && format <= kFormat) return;
-  throw Unusable(fmt::format(
-      "the store has format version {}, and this program reads versions 1 to {}", format, kFormat));
-}
-
-Identity identity_for(std::uint64_t store_id, std::uint32_t format = kFormat) {
-  return {.format = format,
-          .checksum = checksum(bytes_of(store_id), checksum(bytes_of(format))),
-          .store_id = store_id};
+  if (format >= 1 && format <= kFormatWithPages) return;
+  throw Unusable(
+      fmt::format("the store has format version {}, and this program reads versions 1 to {}",
+                  format, kFormatWithPages));
 }
 
 std::string head_of(int directory, const std::string& name, std::uint64_t length = kBlock) {
@@ -58,6 +51,12 @@ std::array<std::uint64_t, 3> numbers_in(std::string_view name) {
 }
 
 }  // namespace
+
+Identity identity_for(std::uint64_t store_id, std::uint32_t format) {
+  return {.format = format,
+          .checksum = checksum(bytes_of(store_id), checksum(bytes_of(format))),
+          .store_id = store_id};
+}
 
 Heads read_heads(int directory) {
   Heads heads{.store_id = id_in_identity(head_of(directory, kIdentityName))};
@@ -101,13 +100,13 @@ void require_usable(int directory, const Heads& heads, const Keys& keys) {
 
 std::uint64_t prepare_directory(const Lease& lease, const Keys& keys, std::uint64_t new_id) {
   const std::uint64_t store_id = read_store_id(lease.directory(), keys).value_or(new_id);
-  give_identity(lease, store_id);
+  give_identity(lease, store_id, kFormat);
   return store_id;
 }
 
-void give_identity(const Lease& lease, std::uint64_t store_id) {
+void give_identity(const Lease& lease, std::uint64_t store_id, std::uint32_t format) {
   const int directory = lease.directory();
-  const Identity identity = identity_for(store_id);
+  const Identity identity = identity_for(store_id, format);
   bool whole = head_of(directory, kIdentityName) == bytes_of(identity);
   for (const char* name : kFileNames) {
     if (faccessat(directory, name, F_OK, 0) == 0) continue;

@@ -15,6 +15,8 @@
 
 namespace holdfast::store {
 
+constexpr const char* kIdentityName = "identity";
+
 class Lease;
 
 // What the first blocks of a store's files say, which needs no key.
@@ -38,7 +40,8 @@ std::uint64_t prepare_directory(const Lease& lease, const Keys& keys,
                                 std::uint64_t new_id = random_id());
 
 // The same, whatever store the directory has held.
-void give_identity(const Lease& lease, std::uint64_t store_id);
+void give_identity(const Lease& lease, std::uint64_t store_id, std::uint32_t format);
+Identity identity_for(std::uint64_t store_id, std::uint32_t format);
 
 // The sum of the logs' birth times, which no copy of their bytes keeps.
 std::uint64_t births_of(int directory);

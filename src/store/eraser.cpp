@@ -20,6 +20,7 @@ constexpr Clock::duration kLongestSpread = 1s;
 constexpr auto kLookAhead = 20ms;
 // Each spent file costs a sync, so the next batch waits for no more than so many.
 constexpr std::size_t kSpentAtOnce = 2;
+constexpr std::size_t kChunksInASlice = 2;
 // An erased log keeps this much of its room, so that its next use allocates nothing.
 constexpr std::uint64_t kKeptLog = std::uint64_t{32} << 20;
 
@@ -88,7 +89,7 @@ void Eraser::discard(std::span<const Discard> files) {
 void Eraser::take_up_spent(std::size_t most) {
   for (; most > 0 && !spent_.empty(); --most, spent_.pop_front()) {
     const auto& [name, released] = spent_.front();
-    struct stat status{};
+    struct stat status {};
     if (fstatat(lease_.directory(), name.c_str(), &status, 0) < 0) continue;
     targets_[name].released = released;
     schedule(name, {0, static_cast<std::uint64_t>(status.st_size)}, Clock::now());
@@ -100,13 +101,27 @@ void Eraser::cursor_is_durable(std::uint64_t released) {
   remove_finished_files();
 }
 
-void Eraser::erase(Clock::time_point horizon) {
+void Eraser::erase(Clock::time_point horizon, std::uint64_t written) {
   if (horizon < due()) return;
+  slice_ = kChunksInASlice + (2 * written / kChunk);
   take_up_spent(horizon == Clock::time_point::max() ? SIZE_MAX : kSpentAtOnce);
   if (horizon != Clock::time_point::max()) horizon += kLookAhead;
   due_ = Clock::time_point::max();
   for (auto& [name, target] : targets_) erase(name, target, horizon);
   remove_finished_files();
+}
+
+std::uint64_t Eraser::unerased_bytes() const {
+  std::uint64_t bytes = spent_.size() * kChunk;
+  for (const auto& [name, target] : targets_) {
+    for (const auto& [begin, chunk] : target.chunks) bytes += chunk.end - begin;
+  }
+  return bytes;
+}
+
+Clock::time_point Eraser::due() const {
+  const bool is_early = hastens_ && due_ != Clock::time_point::max();
+  return spent_.empty() && !is_early ? due_ : Clock::time_point();
 }
 
 void Eraser::erase_spent_files() {
@@ -139,15 +154,20 @@ void Eraser::erase(const std::string& name, Target& target, Clock::time_point ho
   };
   const std::size_t erased = std::erase_if(target.chunks, [&](const auto& each) {
     const Range range{each.first, each.second.end};
-    if (each.second.due > horizon || (yields_ && lease_.wanted())) {
+    const bool is_due = each.second.due <= horizon;
+    const bool is_sliced = horizon != Clock::time_point::max() && !(in_place && is_due);
+    if (!(is_due || hastens_) || (is_sliced && slice_ == 0) || (yields_ && lease_.wanted())) {
       due_ = std::min(due_, each.second.due);
       return false;
     }
+    if (is_sliced) --slice_;
     change([&](int file) {
       if (!target.released && reads_as_zeros(file, range)) return;
       write_zeros(file, range);
       // A log's first header names a key, which must not be needed again after a power failure.
-      if (index < kPiecesFile && range.begin == 0) sync_data(file, "the store");
+      const bool is_head = index < kPiecesFile && range.begin == 0;
+      // Slices must not pile up in the disk's queue, ahead of a batch.
+      if (is_head || (is_sliced && slice_ == 0)) sync_data(file, "the store");
     });
     return true;
   });

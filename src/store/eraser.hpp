@@ -41,11 +41,15 @@ class Eraser {
   void cursor_is_durable(std::uint64_t released);
   [[nodiscard]] std::uint64_t durable_cursor() const { return durable_cursor_; }
 
-  [[nodiscard]] Clock::time_point due() const {
-    return spent_.empty() ? due_ : Clock::time_point();
-  }
-  // Erases what is due by `horizon`.
-  void erase(Clock::time_point horizon);
+  [[nodiscard]] Clock::time_point due() const;
+  // Erases what is due by `horizon`. A backlog of records can die much faster than a disk writes,
+  // so one call takes only a short slice of that, or twice what was `written` since the last.
+  void erase(Clock::time_point horizon, std::uint64_t written = 0);
+  // From now on nothing waits for its time. What is early goes in slices too.
+  void hasten() { hastens_ = true; }
+  [[nodiscard]] bool hastens() const { return hastens_; }
+  // Roughly.
+  [[nodiscard]] std::uint64_t unerased_bytes() const;
   // For a full disk: frees the room of every spent file now.
   void erase_spent_files();
   // Erases all, and syncs, unless another process asks for the store first.
@@ -75,6 +79,8 @@ class Eraser {
   std::deque<Discard> spent_;  // Under their new names, and not yet among the targets.
   std::uint64_t durable_cursor_ = 0;
   Clock::time_point due_ = Clock::time_point::max();
+  std::size_t slice_ = 0;  // The chunks that are left of it.
+  bool hastens_ = false;
   bool yields_ = false;
   std::string buffer_;
 };

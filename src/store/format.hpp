@@ -32,6 +32,9 @@ class WrongKey : public Unusable {
 
 // Every earlier format is read too.
 constexpr std::uint16_t kFormat = 2;
+// Only `identity` has this format, and only while the store may have pages of rows. A release that
+// cannot read those can thus still take back any other store.
+constexpr std::uint16_t kFormatWithPages = 3;
 constexpr std::size_t kBlock = 4096;
 
 // The files that are overwritten in place: the two logs, and then the pieces.
@@ -106,10 +109,10 @@ constexpr std::uint32_t kFoundStale = 1U << 17;
 constexpr std::uint32_t kInputWaits = 1U << 18;
 // The application was told that it is gone, by a server that could not resume it.
 constexpr std::uint32_t kGivenUp = 1U << 19;
-// A version of it has been confirmed, so it is never offered to another owner as new.
-constexpr std::uint32_t kConfirmed = 1U << 20;
-// It has ended, and this copy of the store is the one to give its last callbacks.
-constexpr std::uint32_t kEndClaimed = 1U << 21;
+// As in DueRow, of a row or of a session that has not been resumed.
+constexpr std::uint32_t kMayRepeat = 1U << 22;
+// Beside kRow, says that the state is a page of several rows.
+constexpr std::uint32_t kRowPage = 1U << 23;
 
 struct Entry {
   std::uint32_t checksum = 0;
@@ -133,7 +136,8 @@ struct Origin {
   std::uint16_t peer_port = 0;
   // Which of the upstreams with this address it was dialled for, from 1, or zero if unknown.
   std::uint16_t upstream_place = 0;
-  std::array<std::uint16_t, 2> reserved{};
+  std::uint16_t most_rows = 0;  // That a page of rows may hold.
+  std::uint16_t reserved = 0;
   std::array<std::byte, Ticket::kSize> ticket{};
 };
 static_assert(sizeof(Origin) == 152);

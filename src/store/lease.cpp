@@ -55,15 +55,17 @@ Lease::~Lease() {
   if (holder_ != 0 && !fenced()) death_notice().give();
 }
 
-// False for a holder of format 1, which locks the whole file.
-bool Lease::take_number() {
+void Lease::take_number() {
   for (std::uint64_t notice = 0; notice < kNotices; ++notice) {
     if (!notice_lock_.try_lock(notice + 1)) continue;
     holder_ = ((random_id() >> kHolderShift | 2 * kNotices) & ~(kNotices - 1)) | notice;
     death_notice().clear();
-    return file_.try_lock(holder_);
+    if (file_.try_lock(holder_)) return;
+    break;
   }
-  return false;
+  throw Unusable(
+      fmt::format("another program has locked {}. If it is a release before 0.3.0, stop it",
+                  (path_ / kLeaseName).string()));
 }
 
 int Lease::with_page(int file) {
@@ -82,8 +84,9 @@ bool Lease::holder_lives(std::uint64_t word) const {
 std::unique_ptr<Lease> Lease::try_acquire(const std::filesystem::path& path) {
   std::unique_ptr<Lease> lease(new Lease(path));
   const std::uint64_t word = lease->page().word;
-  if (!lease->holder_lives(word) && lease->take_number() && lease->replace_holder(word, [] {})) {
-    return lease;
+  if (!lease->holder_lives(word)) {
+    lease->take_number();
+    if (lease->replace_holder(word, [] {})) return lease;
   }
   ++lease->page().requests;
   return nullptr;
@@ -92,26 +95,23 @@ std::unique_ptr<Lease> Lease::try_acquire(const std::filesystem::path& path) {
 std::unique_ptr<Lease> Lease::take_over(const std::filesystem::path& path,
                                         const std::function<void()>& once_fenced) {
   std::unique_ptr<Lease> lease(new Lease(path));
-  if (!lease->take_number()) return nullptr;
+  lease->take_number();
   lease->displace_holder([](std::uint64_t) { return true; }, once_fenced);
   return lease;
 }
 
 std::unique_ptr<Lease> Lease::take_for(const Lease& principal, const std::filesystem::path& path) {
   std::unique_ptr<Lease> lease(new Lease(path));
-  const auto refuse = [&] {
-    throw Unusable(
-        fmt::format("the mirror {} is in use by the server of another directory", path.string()));
-  };
-  if (!lease->take_number()) refuse();
+  lease->take_number();
   const std::uint64_t ours = principal.file_id();
   const auto patience = std::chrono::steady_clock::now() + kSettlingPatience;
   const auto may_fence = [&](std::uint64_t word) {
     principal.check_fence();  // After `word` was read, so that it cannot be a successor's.
     if (!lease->holder_lives(word) || lease->page().principal == ours) return true;
     if ((word & kSettling) != 0) return true;  // It froze before it could say whose it is.
-    if (std::chrono::steady_clock::now() > patience) refuse();
-    return false;
+    if (std::chrono::steady_clock::now() <= patience) return false;
+    throw Unusable(
+        fmt::format("the mirror {} is in use by the server of another directory", path.string()));
   };
   lease->displace_holder(may_fence, [&] { lease->page().principal = ours; });
   return lease;
@@ -128,7 +128,7 @@ void Lease::remove_directory() const {
 }
 
 std::uint64_t Lease::file_id() const {
-  struct stat status{};
+  struct stat status {};
   check(fstat(file_.fd(), &status), "examine a store's lease");
   return std::rotl<std::uint64_t>(status.st_dev, 32) ^ status.st_ino;
 }
@@ -176,9 +176,9 @@ bool Lease::replace_holder(std::uint64_t word, const std::function<void()>& once
 
 void Lease::require_room_to_copy(std::uint64_t files) const {
   for (unsigned file = 0; file < kFileNames.size(); ++file) {
-    struct stat status{};
+    struct stat status {};
     if (!has_bit(files, file) || fstatat(directory(), kFileNames[file], &status, 0) < 0) continue;
-    struct statvfs disk{};
+    struct statvfs disk {};
     check(fstatvfs(directory(), &disk), "examine the disk of {}", path_.string());
     if (disk.f_bavail * disk.f_frsize >= static_cast<std::uint64_t>(status.st_size)) continue;
     throw std::system_error(ENOSPC, std::generic_category(),

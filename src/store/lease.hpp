@@ -54,7 +54,6 @@ class Lease {
   // Both create the directory if it is missing. This gives null while another holder lives.
   static std::unique_ptr<Lease> try_acquire(const std::filesystem::path& path);
   // Calls `once_fenced` when the old holder is fenced. Another takeover waits for that to return.
-  // Gives null only for a holder of format 1, which cannot be fenced.
   static std::unique_ptr<Lease> take_over(const std::filesystem::path& path,
                                           const std::function<void()>& once_fenced);
   // Takes the lease of the mirror in `path`, for the holder of its store's. Earlier holders of that
@@ -97,6 +96,8 @@ class Lease {
   // Room in which the holder shows that it is working. It is zeros until one has.
   [[nodiscard]] std::span<std::byte, kPulseSize> pulse() const { return page().pulse; }
   [[nodiscard]] std::uint64_t holder() const { return holder_; }
+  // How often request_settlement() has been called.
+  [[nodiscard]] std::uint64_t settlements() const { return page().settlements; }
   void note_sync(const BatchHeader& header) const;
   void set_note(const SyncNote& note) const { page().note = note; }
   // Removes the lease's file, and the directory if it is then empty.
@@ -119,6 +120,7 @@ class Lease {
     std::array<DeathNotice, kNotices> notices;
     std::atomic<std::uint64_t> principal;  // In a mirror's, the file_id() of its store's lease.
     alignas(kPulseSize) std::array<std::byte, kPulseSize> pulse;
+    std::atomic<std::uint64_t> settlements;
   };
 
   class Announcement {
@@ -141,7 +143,7 @@ class Lease {
   }
   [[nodiscard]] bool is_in_place() const;
   [[nodiscard]] std::uint64_t file_id() const;
-  bool take_number();
+  void take_number();
   // Fences the holder, as soon as `may_fence` has allowed that for the word in the page.
   void displace_holder(const std::function<bool(std::uint64_t word)>& may_fence,
                        const std::function<void()>& once_fenced);
@@ -174,6 +176,7 @@ class Lease::Watch {
   // Returns early when the holder dies or gives the lease up. It counts as wanting the lease.
   void wait(std::chrono::nanoseconds patience) const;
   void ask_holder_to_leave() const;
+  void note_settlement() const { ++view_.page().settlements; }
   // Whether a process has called wait() in the last tenth of a second.
   [[nodiscard]] bool is_watched() const;
   // The number of the present or last holder. Each has a new one.

@@ -22,9 +22,13 @@ iovec iovec_of(std::string_view bytes) {
   return {const_cast<char*>(bytes.data()), bytes.size()};
 }
 
+std::uint64_t size_of(const WriteJob& job) {
+  return job.pieces.bytes.size() + job.head.size() + (job.records ? job.records->size() : 0);
+}
+
 // Zeros if there is no such file. Asking for its times would make the kernel keep them more finely.
 std::array<std::uint64_t, 3> identity_of(int directory, const char* path) {
-  struct statx facts{};
+  struct statx facts {};
   statx(directory, path, AT_EMPTY_PATH, STATX_INO, &facts);
   return {facts.stx_dev_major, facts.stx_dev_minor, facts.stx_ino};
 }
@@ -90,6 +94,7 @@ void LogWriter::run() try {
     const bool has_discards = !discards_.empty();
     lock.unlock();
     if (has_discards) until_there_is_room([this] { take_discards(); });
+    const std::uint64_t written = job != nullptr ? size_of(*job) : 0;
     if (job != nullptr) {
       write(*job);
       lock.lock();
@@ -97,8 +102,9 @@ void LogWriter::run() try {
       lock.unlock();
       eventfd_write(event_, 1);
     }
-    // All that is due, ahead of the next job: on a disk that is too slow, the sessions wait.
-    eraser_.erase(Clock::now());
+    // Ahead of the next job: on a disk that is too slow, the sessions wait.
+    eraser_.erase(Clock::now(), written);
+    if (eraser_.hastens()) unerased_bytes_ = eraser_.unerased_bytes();
   }
 } catch (...) {
   const std::scoped_lock guard(mutex_);
@@ -117,6 +123,10 @@ void LogWriter::take_discards() {
 }
 
 void LogWriter::write(const WriteJob& job) {
+  if (job.identity) {
+    until_there_is_room(
+        [&] { lease_.publish(kIdentityName, std::array{bytes_of(*job.identity)}); });
+  }
   for (const Spill& spill : job.spills) until_there_is_room([&] { write_spill(spill); });
   if (!job.pieces.places.empty()) {
     until_there_is_room([&] { lease_.change(kPiecesFile, [&] { write_pieces(job.pieces); }); });
@@ -131,6 +141,7 @@ void LogWriter::write(const WriteJob& job) {
   for (const Erasure& each : job.erasures) eraser_.schedule(each.file, each.range, each.due);
   eraser_.cancel(job.log, {job.offset, job.offset + load<BatchHeader>(job.head).length()});
   eraser_.cursor_is_durable(job.released);
+  if (job.hastens) eraser_.hasten();
   if (job.last) eraser_.erase_everything();
 }
 

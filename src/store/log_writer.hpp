@@ -7,6 +7,7 @@
 #include <exception>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -28,6 +29,7 @@ struct Erasure {
 
 struct WriteJob {
   // Written and synced ahead of the batch.
+  std::optional<Identity> identity;
   std::vector<Spill> spills;
   PieceWrites pieces;
 
@@ -40,6 +42,7 @@ struct WriteJob {
   std::vector<Erasure> erasures;
   std::array<std::uint64_t, kFileNames.size()> needed_lengths{};
   std::uint64_t released = 0;
+  bool hastens = false;  // As Eraser::hasten().
   // The job is not done until all that is dead has been erased.
   bool last = false;
 };
@@ -57,6 +60,8 @@ class LogWriter {
 
   [[nodiscard]] int fd(unsigned file) const { return files_[file].fd.get(); }
   [[nodiscard]] bool disk_full() const { return disk_full_; }
+  // The greatest number, until a job that hastens is done.
+  [[nodiscard]] std::uint64_t unerased_bytes() const { return unerased_bytes_; }
   // A disk that has been full for longer than this has failed.
   void set_patience(Clock::duration patience) { patience_ = patience; }
 
@@ -93,6 +98,7 @@ class LogWriter {
   int event_;
   std::atomic<Clock::duration> patience_ = Clock::duration::max();
   std::atomic<bool> disk_full_ = false;
+  std::atomic<std::uint64_t> unerased_bytes_ = UINT64_MAX;
   std::atomic<std::uint64_t> released_ = 0;
   Eraser eraser_;  // The thread's own, as is the next.
   std::unique_ptr<Scrubber> scrubber_;

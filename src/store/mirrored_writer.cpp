@@ -17,7 +17,7 @@ namespace {
 constexpr std::chrono::seconds kFullCopyPatience{2};
 
 dev_t device_of(int directory) {
-  struct stat status{};
+  struct stat status {};
   check(fstat(directory, &status), "examine a store's directory");
   return status.st_dev;
 }
@@ -85,8 +85,10 @@ void MirroredWriter::repair(Side& side, const Copies& copies, const Survey& surv
   const Copy& copy = copies.all[&side - sides_.data()];
   const Copy& chosen = copies.all[survey.chosen];
   if (copy.failure) std::rethrow_exception(copy.failure);
+  const bool has_pages = std::ranges::any_of(
+      survey.found.sessions, [](const SavedSession& each) { return each.has(kRowPage); });
   try {
-    give_identity(*side.lease, store_id_);
+    give_identity(*side.lease, store_id_, has_pages ? kFormatWithPages : kFormat);
     repair_copy(*side.lease, copy, copies, survey);
   } catch (const std::system_error& error) {
     // Half of a new copy is of no use, and may have taken the room that its twin needs.
@@ -143,7 +145,7 @@ std::uint64_t MirroredWriter::length(unsigned file) const {
 std::optional<std::uint64_t> MirroredWriter::room() const {
   std::optional<std::uint64_t> least;
   for (const Side* side : working_) {
-    struct statvfs disk{};
+    struct statvfs disk {};
     if (fstatvfs(side->lease->directory(), &disk) < 0 || disk.f_blocks == 0) continue;
     const std::uint64_t share =
         disk.f_bavail * disk.f_frsize / (share_a_disk_ ? working_.size() : 1);
@@ -170,6 +172,11 @@ bool MirroredWriter::disk_full() const {
   const auto is_full = [](const Side* side) { return side->writer->disk_full(); };
   return share_a_disk_ ? std::ranges::any_of(working_, is_full)
                        : std::ranges::all_of(working_, is_full);
+}
+
+std::uint64_t MirroredWriter::unerased_bytes() const {
+  return std::max(working_.front()->writer->unerased_bytes(),
+                  working_.back()->writer->unerased_bytes());
 }
 
 void MirroredWriter::start(const WriteJob& job) {

@@ -46,6 +46,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   [[nodiscard]] int event_fd() const { return event_.get(); }
   // Whether the job must wait until there is room.
   [[nodiscard]] bool disk_full() const;
+  [[nodiscard]] std::uint64_t unerased_bytes() const;
   // As in LogWriter. poll() throws only what ends the store as a whole.
   void start(const WriteJob& job);
   bool poll();

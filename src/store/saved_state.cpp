@@ -32,6 +32,18 @@ void SavedState::assign(std::string_view bytes) {
   bytes_.assign(bytes);
 }
 
+bool SavedState::append(std::string_view bytes) {
+  const bool moves = size() + bytes.size() > bytes_.capacity();
+  note_change({size(), size() + bytes.size()});
+  bytes_.append(bytes);
+  return moves;
+}
+
+void SavedState::overwrite(std::size_t offset, std::string_view bytes) {
+  note_change({offset, offset + bytes.size()});
+  bytes_.replace(offset, bytes.size(), bytes);
+}
+
 void SavedState::note_change(Range range) {
   since_entry_.add(range);
   since_image_.add(range);

@@ -22,6 +22,11 @@ class SavedState {
   [[nodiscard]] std::size_t size() const { return bytes_.size(); }
   // `bytes` may be a part of view().
   void assign(std::string_view bytes);
+  // True if view() has moved.
+  bool append(std::string_view bytes);
+  // REQUIRES: they end within it.
+  void overwrite(std::size_t offset, std::string_view bytes);
+  void shrink_to_fit() { bytes_.shrink_to_fit(); }
 
   // The rest is for the store.
   [[nodiscard]] const RangeSet& since_entry() const { return since_entry_; }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <system_error>
 
+#include "store/directory.hpp"
+
 namespace holdfast::store {
 namespace {
 
@@ -19,10 +21,12 @@ constexpr std::size_t kKeptBuffer = std::size_t{16} << 20;
 constexpr auto kStretchTime = 100ms;
 // The pieces that one checkpoint frees are erased over this time.
 constexpr Clock::duration kPiecesSpread = 1s;
+constexpr std::uint64_t kLittleToErase = std::uint64_t{1} << 20;
+constexpr auto kHastyCheckpoints = 100ms;
 
 // Removes list[session.*index] by moving the last element there.
 void unlist(std::vector<SavedSession*>& list, SavedSession& session,
-            std::uint32_t SavedSession::* index) {
+            std::uint32_t SavedSession::*index) {
   if (session.*index == SavedSession::kNowhere) return;
   list[session.*index] = list.back();
   list.back()->*index = session.*index;
@@ -91,6 +95,9 @@ void Store::continue_from(Recovered& found) {
 void Store::add(SavedSession& session) {
   session.index = static_cast<std::uint32_t>(sessions_.size());
   sessions_.push_back(&session);
+  if (session.has(kRowPage) && pages_ == Pages::none) {
+    pages_ = session.image.sequence == 0 ? Pages::undeclared : Pages::declared;
+  }
   for (const Piece& piece : session.image.pieces) space_.keep(piece.in_file());
   if (session.image.sequence == 0) {
     changed(session);
@@ -113,6 +120,18 @@ void Store::forget(SavedSession& session) {
   for (const Piece& piece : std::exchange(session.image.pieces, {})) {
     forgotten_pieces_.push_back(piece.in_file());
   }
+}
+
+bool Store::hasten_erasure() {
+  if (!hastens_ && writer_.length(0) + writer_.length(1) <= kLittleToErase) return true;
+  if (!std::exchange(hastens_, true)) {
+    limits_.log_age = limits_.checkpoint_time = kHastyCheckpoints;
+    limits_.log_erasure = limits_.erase_delay = limits_.seal_delay = {};
+    unsealed_ = true;  // Only a batch tells the writer.
+  }
+  const std::uint64_t log_bytes = has_garbage_ ? log_end_ : 0;
+  return !header_.checkpointing() && !retiring_ && log_bytes <= kLittleToErase + 2 * image_bytes_ &&
+         job_.erasures.empty() && writer_.unerased_bytes() <= kLittleToErase;
 }
 
 bool Store::has_changes() const {
@@ -162,11 +181,17 @@ void Store::commit(Clock::time_point now, bool last) {
     auto [file, range] = records_->take_released_bytes();
     erase_in(limits_.erase_delay, std::move(file), range);
   }
+  job_.hastens = hastens_;
   job_.last = last;
   start_job(now);
 }
 
 void Store::start_job(Clock::time_point now) {
+  job_.identity.reset();
+  if (pages_ == Pages::undeclared) {
+    job_.identity = identity_for(id(), kFormatWithPages);
+    pages_ = Pages::declared;
+  }
   job_.pieces = space_.take_writes();
   space_.free(std::exchange(freeing_, {}));  // Only now, so that this batch overwrites none.
   job_.records = records_->seal();

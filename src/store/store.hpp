@@ -66,13 +66,18 @@ class Store {
   void add(SavedSession& session);
   void changed(SavedSession& session);
   void forget(SavedSession& session);
+  [[nodiscard]] std::span<SavedSession* const> sessions() const { return sessions_; }
   // Some output was dropped. That needs no entry, but the store now holds bytes to erase.
   void trimmed() { has_garbage_ = true; }
   // Before a stop: the next batch notes what was dropped, so that it can be erased afterwards.
   void save_trims() { saves_trims_ = true; }
+  // Peers wait while a store is erased after a stop. So ahead of one, serve on and call this every
+  // few milliseconds. It has each byte erased as soon as it dies, and is true once little is left.
+  bool hasten_erasure();
   // From the next batch on. Until it is called, batches say what the last one did.
   void set_plain(bool plain) { header_.flags = plain ? kServedPlain : 0; }
   RecordQueue& records() { return *records_; }
+  [[nodiscard]] const RecordQueue& records() const { return *records_; }
 
   // When commit() next has something to write. Never while a batch is in flight.
   [[nodiscard]] Clock::time_point due() const;
@@ -109,6 +114,9 @@ class Store {
     Clock::time_point began;
   };
 
+  // Whether it has had pages of rows, and whether `identity` says so.
+  enum class Pages : std::uint8_t { none, undeclared, declared };
+
   void continue_from(Recovered& found);
   [[nodiscard]] bool log_is_full() const;
   void start_checkpoint(Clock::time_point now);
@@ -138,10 +146,12 @@ class Store {
   std::vector<Range> forgotten_pieces_;
   RangeSet freeing_;
   std::vector<Durable> in_flight_;
+  Pages pages_ = Pages::none;
   bool syncing_ = false;
   bool unsealed_ = false;  // The latest batch has contents, and no successor to vouch for it.
   bool has_garbage_ = false;
   bool saves_trims_ = false;
+  bool hastens_ = false;
   Clock::time_point committed_at_;
   Clock::time_point encrypt_at_;
 
