@@ -1,67 +1,91 @@
 #include "engine/rows.hpp"
 
+#include <algorithm>
 #include <utility>
 
-#include "engine/invariant.hpp"
+#include "ports/undelivered.hpp"
 
 namespace holdfast::engine {
+namespace {
+
+constexpr std::chrono::milliseconds kSettlementPoll{250};
+
+}  // namespace
 
 Rows::Rows(ports::Journal& journal, Deadlines& deadlines, ports::Loaded& loaded)
-    : journal_(journal), deadlines_(deadlines), next_id_(loaded.next_row_id) {
-  for (Row& stored : std::exchange(loaded.rows, {})) {
-    Row& row = index(std::move(stored));
-    deadlines_.load(Subject::row(row.id), row.due);
-    if (loaded.stale && !std::exchange(row.stale, true)) journal_.put(row);
+    : journal_(journal),
+      deadlines_(deadlines),
+      next_id_(loaded.next_row_id),
+      by_key_(loaded.rows),
+      undelivered_(by_key_.list(ports::kUndelivered).size()) {
+  // In the order of the store, which is roughly that of their ids and due times.
+  for (Row* const row : std::exchange(loaded.rows, {})) {
+    if (row->due == kNever) continue;
+    timed_.emplace(row->id, row);
+    deadlines_.load(Subject::row(row->id), row->due);
   }
-}
-
-const Rows::Row* Rows::find(std::string_view key) const {
-  const auto found = by_key_.find(key);
-  return found == by_key_.end() ? nullptr : found->second;
+  // Damage can bring back a row that had been replaced.
+  for (Row* const twin : by_key_.take_twins()) drop(*twin);
+  if (loaded.stale) mark_stale();
 }
 
 const Rows::Row* Rows::find(std::uint64_t id) const {
-  const auto found = by_id_.find(id);
-  return found == by_id_.end() ? nullptr : &found->second;
+  const auto found = timed_.find(id);
+  return found == timed_.end() ? nullptr : found->second;
 }
 
 std::vector<const Rows::Row*> Rows::list(std::string_view prefix) const {
-  std::vector<const Row*> rows;
-  for (auto at = by_key_.lower_bound(prefix); at != by_key_.end(); ++at) {
-    if (!at->first.starts_with(prefix)) break;
-    rows.push_back(at->second);
-  }
-  return rows;
+  const std::vector<Row*> rows = by_key_.list(prefix);
+  return {rows.begin(), rows.end()};
 }
 
 void Rows::put(std::string_view key, std::string_view value, Time due, Time now) {
-  erase(key);
-  const Row& row = index({next_id_++, std::string(key), std::string(value), due});
+  Row& row = journal_.put({next_id_++, key, value, due});
+  erase(row.key);
+  by_key_.insert(row);
+  if (row.key.starts_with(ports::kUndelivered)) ++undelivered_;
+  if (due == kNever) return;
+  timed_.emplace(row.id, &row);
   deadlines_.set(Subject::row(row.id), due, now);
-  journal_.put(row);
 }
 
 void Rows::erase(std::string_view key) {
-  const auto entry = by_key_.extract(key);
-  if (!entry) return;
-  const std::uint64_t id = entry.mapped()->id;
-  deadlines_.cancel(Subject::row(id));
-  journal_.erase(*entry.mapped());
-  by_id_.erase(id);
+  Row* const row = by_key_.take(key);
+  if (row == nullptr) return;
+  if (key.starts_with(ports::kUndelivered)) --undelivered_;
+  drop(*row);
+}
+
+void Rows::drop(Row& row) {
+  if (timed_.erase(row.id) > 0) deadlines_.cancel(Subject::row(row.id));
+  journal_.erase(row);
 }
 
 void Rows::deadline_has_moved(std::uint64_t id, Time due) {
-  Row& row = by_id_.at(id);
+  Row& row = *timed_.at(id);
   row.due = due;
-  journal_.put(row);
+  journal_.changed(row);
 }
 
-Rows::Row& Rows::index(Row row) {
-  const std::uint64_t id = row.id;
-  const auto [place, has_new_id] = by_id_.emplace(id, std::move(row));
-  Row& kept = place->second;
-  invariant(has_new_id && by_key_.emplace(kept.key, &kept).second, "rows share no id and no key");
-  return kept;
+void Rows::mark_stale() {
+  if (std::exchange(stale_, true)) return;
+  for (Row* const row : by_key_.list("")) {
+    if (!std::exchange(row->stale, true)) journal_.changed(*row);
+  }
+}
+
+void Rows::settle(Time now) {
+  settled_at_ = now;
+  std::vector<std::uint64_t> ids = journal_.take_settled_rows();
+  if (ids.empty()) return;
+  std::ranges::sort(ids);
+  for (const Row* const row : by_key_.list(ports::kUndelivered)) {
+    if (std::ranges::binary_search(ids, row->id)) erase(row->key);
+  }
+}
+
+Time Rows::settlement_due() const {
+  return undelivered_ > 0 ? settled_at_ + kSettlementPoll : kNever;
 }
 
 }  // namespace holdfast::engine

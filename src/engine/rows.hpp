@@ -1,17 +1,19 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
-#include <map>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
 
 #include "engine/deadlines.hpp"
+#include "engine/row_index.hpp"
 #include "ports/journal.hpp"
 
 namespace holdfast::engine {
 
 // A store's table. It keeps the journal and the deadlines in step with itself.
+// A row's key and value may move when any row is put or erased.
 class Rows {
  public:
   using Row = ports::StoredRow;
@@ -19,22 +21,36 @@ class Rows {
   // Takes the rows out of `loaded`.
   Rows(ports::Journal& journal, Deadlines& deadlines, ports::Loaded& loaded);
 
-  [[nodiscard]] const Row* find(std::string_view key) const;
+  [[nodiscard]] std::size_t size() const { return by_key_.size(); }
+  // How many wait for a person to settle them.
+  [[nodiscard]] std::size_t undelivered() const { return undelivered_; }
+  [[nodiscard]] const Row* find(std::string_view key) const { return by_key_.find(key); }
+  // Only among the rows that have a due time.
   [[nodiscard]] const Row* find(std::uint64_t id) const;
   [[nodiscard]] std::vector<const Row*> list(std::string_view prefix) const;
 
+  // The key and the value may be those of rows.
   void put(std::string_view key, std::string_view value, Time due = kNever, Time now = {});
   void erase(std::string_view key);
   void deadline_has_moved(std::uint64_t id, Time due);
+  // The rows so far are from an old copy of the store. Only the first call counts.
+  void mark_stale();
+  // Erases the undelivered rows that an operator has settled. Nothing announces that, so call it in
+  // each turn, and have a turn by settlement_due().
+  void settle(Time now);
+  [[nodiscard]] Time settlement_due() const;
 
  private:
-  Row& index(Row row);
+  void drop(Row& row);
 
   ports::Journal& journal_;
   Deadlines& deadlines_;
   std::uint64_t next_id_;
-  std::unordered_map<std::uint64_t, Row> by_id_;
-  std::map<std::string_view, const Row*> by_key_;
+  RowIndex by_key_;
+  std::unordered_map<std::uint64_t, Row*> timed_;
+  std::size_t undelivered_;
+  Time settled_at_;
+  bool stale_ = false;
 };
 
 }  // namespace holdfast::engine

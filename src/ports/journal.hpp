@@ -58,31 +58,33 @@ struct StoredSession {
 
   store::SavedSession streams;
   Progress progress;
-  std::vector<Carried> carried;  // As they were loaded, in order. The engine takes them.
-  std::vector<Sent> sent;        // Only ever added to at the back, and dropped from the front.
-  std::size_t first_sent = 0;    // Those before this index have been dropped.
+  std::vector<Carried> carried;    // As they were loaded, in order. The engine takes them.
+  std::vector<Sent> sent;          // Only ever added to at the back, and dropped from the front.
+  std::size_t first_sent = 0;      // Those before this index have been dropped.
   std::uint64_t dropped_sent = 0;  // How many have been since the session was loaded.
   std::uint32_t listed_at = ~0U;   // The journal's own note.
 };
 
-// A row is never changed, but replaced by one with another id.
+// A row is never changed, but replaced by one with another id. The journal has its bytes, and may
+// move them whenever it puts or erases a row.
 struct StoredRow {
   std::uint64_t id = 0;
-  std::string key;
-  std::string value;
+  std::string_view key;
+  std::string_view value;
   Time due = kNever;
   bool stale = false;
+  bool may_repeat = false;  // As in DueRow, where a stale row counts too.
 };
 
 // What an admitted store held. Its times have been moved to this boot's clock.
 struct Loaded {
   std::vector<std::unique_ptr<StoredSession>> sessions;
-  std::vector<StoredRow> rows;
+  std::vector<StoredRow*> rows;
   bool stale = false;             // It is an old copy, whose loss an operator has accepted.
   bool accepted = false;          // An operator has let it serve, for that or another reason.
   bool may_repeat = false;        // As in DueRow, for the sessions that are not admitted.
-  std::uint64_t next_row_id = 0;  // No copy of the store has used this or a higher one.
-  std::uint64_t next_number = 1;  // The same, of Step::number().
+  std::uint64_t next_row_id = 0;  // The ids from here on are free.
+  std::uint64_t next_number = 1;  // No copy has given a step this or a higher one.
 };
 
 // A batch has every change since the last, and survives a crash whole or not at all.
@@ -97,8 +99,14 @@ class Journal {
   virtual void drop_carried(std::uint64_t session, std::uint64_t sequence) = 0;
   // The next start's Loaded::next_number is to be at least this.
   virtual void reserve_numbers(std::uint64_t next) = 0;
-  virtual void put(const StoredRow& row) = 0;
-  virtual void erase(const StoredRow& row) = 0;
+
+  // Gives the journal's copy, which stays where it is until erase().
+  virtual StoredRow& put(const StoredRow& row) = 0;
+  // It has a new flag, or the due time that it had has moved.
+  virtual void changed(StoredRow& row) = 0;
+  virtual void erase(StoredRow& row) = 0;
+  // The ids of rows that an operator has settled, for the next batch to erase.
+  virtual std::vector<std::uint64_t> take_settled_rows() = 0;
 
   virtual void append_record(std::uint64_t session, std::string_view bytes) = 0;
   // Some of the oldest durable records, valid until the next call of any kind.

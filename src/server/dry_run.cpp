@@ -1,8 +1,11 @@
 #include <bit>
 #include <unordered_map>
 
+#include "base/random.hpp"
+#include "host/capacity.hpp"
+#include "host/journal.hpp"
+#include "host/stored_session.hpp"
 #include "server/examiner.hpp"
-#include "server/link.hpp"
 #include "server/preflight.hpp"
 #include "server/store_layout.hpp"
 #include "server/tenure.hpp"
@@ -24,12 +27,7 @@ std::size_t count_store(const ServerOptions& options, Owner& owner, std::uint64_
     if (!options.accept_loss) server::refuse(options.directory, verdict);
     server::Log({}, options.directory)("a start would accept the loss: {}", describe(verdict));
   }
-  const auto is_message = [](const store::SavedSession& each) {
-    return server::stored_key_of(each).starts_with(stored_key(server::KeySpace::message));
-  };
-  if (!takes_steps && std::ranges::any_of(found.sessions, is_message)) {
-    throw store::Unusable(server::kMessagesWaitForSteps);
-  }
+  if (!takes_steps) host::require_no_steps(found);
   std::erase_if(found.sessions, [](const auto& each) { return each.has(store::kRow); });
   // An operator may now destroy a key that this has not needed.
   store::sync_copies(server::places_of(options), server::keys_of(options));
@@ -38,7 +36,7 @@ std::size_t count_store(const ServerOptions& options, Owner& owner, std::uint64_
 
   std::vector<ResumeRequest> requests;
   requests.reserve(found.sessions.size());
-  for (const auto& session : found.sessions) requests.push_back(server::resume_request(session));
+  for (const auto& session : found.sessions) requests.push_back(host::resume_request(session));
   const std::vector<std::error_code> verdicts = owner.dry_run(requests);
   std::size_t current = 0;
   std::unordered_map<std::uint64_t, std::uint64_t> refused;  // Their progress, by id.
@@ -57,7 +55,7 @@ std::size_t count_store(const ServerOptions& options, Owner& owner, std::uint64_
       if (before != refused.end() && before->second < progress_of(session)) ++current;
     }
   }
-  const std::size_t resumable = std::min(current, server::most_sockets());
+  const std::size_t resumable = std::min(current, host::most_sockets());
   counts.resumable += resumable;
   return current - resumable;
 }
@@ -84,7 +82,7 @@ void server::rehearse_store(ServerOptions options, bool takes_steps) {
     throw store::Unusable(fmt::format(
         "this server could not resume {} of the {} sessions in {}: check its limit on open files, "
         "which allows {} sessions",
-        lost, counts.sessions, options.directory.string(), most_sockets()));
+        lost, counts.sessions, options.directory.string(), host::most_sockets()));
   }
 }
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "server/row_table.hpp"
+#include "host/opening.hpp"
 #include "server/store_layout.hpp"
 #include "server/tenure.hpp"
 #include "store/copies.hpp"
@@ -13,8 +13,6 @@
 
 namespace holdfast::server {
 namespace {
-
-constexpr std::uint64_t kMostWaiting = (std::uint64_t{1} << 30) - 1;
 
 // Its text is whole sentences, to which std::system_error would add the code's.
 class Refusal final : public std::system_error {
@@ -31,8 +29,8 @@ recovery::Witness witness_of(const StoreMarks& marks, const ServerOptions& optio
   recovery::Witness witness{.records_file = marks.file_id(),
                             .mark = marks.get(Mark::change),
                             .sequence = marks.get(Mark::application),
-                            .forked = BacklogMark::of(marks.get(Mark::backlog)).forked};
-  witness.retired = marks.get(Mark::opening) == retirement_mark(witness.mark);
+                            .forked = host::BacklogMark::of(marks.get(Mark::backlog)).forked};
+  witness.retired = marks.get(Mark::opening) == host::retirement_mark(witness.mark);
   for (const Address& place : marks.places()) {
     witness.places.push_back(std::uint64_t{store::checksum(place.to_string())} + 1);
   }
@@ -41,24 +39,6 @@ recovery::Witness witness_of(const StoreMarks& marks, const ServerOptions& optio
     witness.high_water = std::max(witness.high_water.value_or(0), each.position);
   }
   return witness;
-}
-
-// All but the counts of its sessions.
-recovery::Copy copy_of(const store::Recovered& found) {
-  const std::string key = stored_key(KeySpace::lineage);
-  const auto row = std::ranges::find_if(found.sessions, [&](const store::SavedSession& each) {
-    return each.has(store::kRow) && stored_key_of(each) == key;
-  });
-  std::string bytes(row != found.sessions.end() ? row->state.view() : "");
-  auto last = store::load<recovery::Opening>(bytes.append(sizeof(recovery::Opening), '\0'));
-  // A store with no base that release 0.3.0 has served since its plain openings has only the bare
-  // sequence number again.
-  const bool was_plain = found.last && (found.last->header.flags & store::kServedPlain) != 0;
-  if (last.start == 0 && !was_plain) last.base = last.frozen = 0;
-  return {.last = last,
-          .sequence = found.last ? found.last->header.sequence : 0,
-          .damaged = found.is_damaged(),
-          .births = {found.births, found.twin_births}};
 }
 
 std::optional<store::BatchHeader> header_at(const UniqueFd& log, std::uint64_t offset) {
@@ -98,26 +78,11 @@ store::Recovered read_settled(const ServerOptions& options, std::uint64_t store_
 
 }  // namespace
 
-BacklogMark BacklogMark::of(std::uint64_t word) {
-  return {static_cast<std::uint32_t>(word), word >> 32 & kMostWaiting, (word >> 62 & 1) != 0};
-}
-
-std::uint64_t BacklogMark::word() const {
-  return std::uint64_t{forked ? 3U : 2U} << 62 | std::min(waiting, kMostWaiting) << 32 | end;
-}
-
-// It is far below any Mark::change, and so is evicted before those are.
-std::uint64_t opening_mark(std::uint64_t opening, std::uint64_t base) {
-  return std::uint64_t{store::checksum(store::bytes_of(std::array{opening, base}))} + 1;
-}
-
-std::uint64_t retirement_mark(std::uint64_t mark) { return opening_mark(0, mark); }
-
 Examiner::Examiner(const ServerOptions& options, Owner& owner, std::uint64_t store_id)
     : marks_(owner, store_id), admission_(witness_of(marks_, options, store_id), options.plain) {}
 
 recovery::Copy Examiner::describe(const store::Recovered& found) const {
-  recovery::Copy copy = copy_of(found);
+  recovery::Copy copy = host::copy_of(found);
   if (!admission_.needs_sessions(copy)) return copy;
   for (const store::SavedSession& session : found.sessions) {
     if (session.has(store::kRow)) continue;
@@ -133,7 +98,7 @@ recovery::Copy Examiner::describe(const store::Recovered& found) const {
 }
 
 bool Examiner::refutes(const store::Recovered& found) const {
-  return admission_.refutes(copy_of(found));
+  return admission_.refutes(host::copy_of(found));
 }
 
 bool Examiner::ends_at_marks(const std::filesystem::path& directory) const {
@@ -142,8 +107,8 @@ bool Examiner::ends_at_marks(const std::filesystem::path& directory) const {
   const store::BatchHeader last = last_header(directory);
   if (witness.records_file == 0) return (last.flags & store::kServedPlain) != 0;
   return last.sequence >= witness.sequence &&
-         marks_.get(Mark::opening) ==
-             opening_mark(last.opening ^ witness.records_file, witness.mark - witness.sequence);
+         marks_.get(Mark::opening) == host::opening_mark(last.opening ^ witness.records_file,
+                                                         witness.mark - witness.sequence);
 }
 
 std::optional<Owner> former_owner(const ServerOptions& options, const recovery::Copy& copy,

@@ -12,21 +12,6 @@
 
 namespace holdfast::server {
 
-// Mark::backlog: the records that the last copy to serve had yet to hand over.
-struct BacklogMark {
-  static BacklogMark of(std::uint64_t word);
-  [[nodiscard]] std::uint64_t word() const;
-
-  std::uint32_t end = 0;  // The low bits of the next record's number.
-  std::uint64_t waiting = 0;
-  bool forked = false;  // Record numbers have gone back, so two copies' cannot be compared.
-};
-
-// The values of Mark::opening: for the opening that has that base, and for a store that was retired
-// at that mark. Each is void once an earlier release, which does not know them, has moved the mark.
-std::uint64_t opening_mark(std::uint64_t opening, std::uint64_t base);
-std::uint64_t retirement_mark(std::uint64_t mark);
-
 class Examiner {
  public:
   // Reads the marks. Beside a running server, do that before reading the store.

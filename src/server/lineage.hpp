@@ -1,16 +1,14 @@
-// One opening of a store: admits it before anything is written, and then keeps its marks, by which
-// the next opening is judged. docs/ticket-format.md has their layout.
+// What the daemon and the operator know of one store, as its journal needs it.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
 #include <optional>
 
+#include "host/registry.hpp"
+#include "server/copy_watch.hpp"
 #include "server/examiner.hpp"
 #include "server/log.hpp"
-#include "server/row_table.hpp"
-#include "store/copies.hpp"
-#include "store/store.hpp"
 
 namespace holdfast::server {
 
@@ -20,38 +18,27 @@ struct SharedHighWater {
   std::atomic<std::uint64_t> position = 0;
 };
 
-class Lineage {
+class Lineage final : public host::Registry {
  public:
   // REQUIRES: `owner` is active, so that no other copy can still move the marks.
   Lineage(const ServerOptions& options, const Log& log, Owner& owner, std::uint64_t store_id,
           bool accepts_loss, SharedHighWater& high_water);
 
-  // For the store's constructor. It throws Errc::store_refused.
-  [[nodiscard]] store::Gate gate();
-  // Puts this opening's base in its first batch. If the store is an old copy, that batch also
-  // reports the records that it lacks.
-  void open(store::Store& store, RowTable& table, const store::Recovered& loaded);
-
-  [[nodiscard]] bool is_stale() const { return admission().is_stale(copy_); }
-  [[nodiscard]] bool may_repeat() const { return admission().may_repeat(copy_); }
-  // An operator has let it serve, although it would have been refused.
-  [[nodiscard]] bool was_accepted() const { return verdict_ != recovery::Verdict::admitted; }
-  // False until the next opening needs no operator.
-  [[nodiscard]] bool is_settled() const { return opened_ || !was_accepted(); }
-
-  // Ahead of anything that the batch releases.
-  void batch_is_durable();
-  // After records have been released.
-  void note_backlog();
-  // After the last batch of a store that has nothing left to do. It may be deleted now.
-  void note_retirement();
+  [[nodiscard]] host::Boot boot() const override { return host::this_boot(); }
+  [[nodiscard]] std::uint64_t time_of_day_us() const override;
+  [[nodiscard]] bool refutes(const store::Recovered& found) const override;
+  // Throws Errc::store_refused.
+  Admitted admit(const store::Recovered& found) override;
+  void store_is_open(store::Store& store, const store::Recovered& found) override;
+  [[nodiscard]] std::uint64_t mark(Mark kind) override { return marks().get(kind); }
+  void set_mark(Mark kind, std::uint64_t value) override { marks().set(kind, value); }
+  void batch_is_durable(std::uint64_t position) override;
+  [[nodiscard]] bool has_ticket(const store::SavedSession& session) const override;
+  void reset(const store::SavedSession& session) override;
+  std::size_t reset_missing(const std::function<bool(std::uint64_t)>& is_stored) override;
 
  private:
-  [[nodiscard]] const recovery::Admission& admission() const { return examiner_->admission(); }
   [[nodiscard]] StoreMarks marks() { return StoreMarks(former_ ? *former_ : owner_); }
-  void admit(const store::Recovered& found);
-  void report_lost_records();
-  void set_marks(std::uint64_t sequence);
 
   const ServerOptions& options_;
   const Log& log_;
@@ -61,12 +48,8 @@ class Lineage {
   SharedHighWater& high_water_;
   std::optional<Owner> former_;  // See former_owner(). It goes with the first batch.
   std::optional<Examiner> examiner_;
-  recovery::Copy copy_;
-  recovery::Verdict verdict_ = recovery::Verdict::admitted;
-  store::Store* store_ = nullptr;
-  std::uint64_t base_ = 0;
-  bool opened_ = false;  // The base is durable.
-  bool forked_ = false;  // As in BacklogMark.
+  std::optional<CopyWatch> copy_watch_;
+  std::uint64_t found_at_ = 0;  // The position of the copy that was admitted.
 };
 
 }  // namespace holdfast::server

@@ -1,0 +1,106 @@
+#include "host/opening.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "host/row_format.hpp"
+
+namespace holdfast::host {
+namespace {
+
+constexpr std::uint64_t kMostWaiting = (std::uint64_t{1} << 30) - 1;
+
+}  // namespace
+
+BacklogMark BacklogMark::of(std::uint64_t word) {
+  return {static_cast<std::uint32_t>(word), word >> 32 & kMostWaiting, (word >> 62 & 1) != 0};
+}
+
+std::uint64_t BacklogMark::word() const {
+  return std::uint64_t{forked ? 3U : 2U} << 62 | std::min(waiting, kMostWaiting) << 32 | end;
+}
+
+// It is far below any Mark::change, and so is evicted before those are.
+std::uint64_t opening_mark(std::uint64_t opening, std::uint64_t base) {
+  return std::uint64_t{store::checksum(store::bytes_of(std::array{opening, base}))} + 1;
+}
+
+std::uint64_t retirement_mark(std::uint64_t mark) { return opening_mark(0, mark); }
+
+recovery::Copy copy_of(const store::Recovered& found) {
+  std::string bytes;
+  for (const store::SavedSession& each : found.sessions) {
+    if (!each.has(store::kRow)) continue;
+    const auto row = SingleRow::of(each);
+    if (row && row->space == KeySpace::lineage) bytes = row->value;
+  }
+  auto last = store::load<recovery::Opening>(bytes.append(sizeof(recovery::Opening), '\0'));
+  // A store with no base that release 0.3.0 has served since its plain openings has only the bare
+  // sequence number again.
+  const bool was_plain = found.last && (found.last->header.flags & store::kServedPlain) != 0;
+  if (last.start == 0 && !was_plain) last.base = last.frozen = 0;
+  return {.last = last,
+          .sequence = found.last ? found.last->header.sequence : 0,
+          .damaged = found.is_damaged(),
+          .births = {found.births, found.twin_births}};
+}
+
+store::Gate Opening::gate() {
+  return {.refutes = [this](const store::Recovered& found) { return registry_.refutes(found); },
+          .admit = [this](const store::Recovered& found) { found_ = registry_.admit(found); }};
+}
+
+recovery::Opening Opening::begin(store::Store& store) {
+  store_ = &store;
+  forked_ = found_.admission.witness().forked;
+  const recovery::Opening next =
+      found_.admission.next_opening(found_.copy, registry_.time_of_day_us(), store.births());
+  base_ = next.base;
+  store.set_plain(next.frozen != 0);
+  return next;
+}
+
+// They get new names, since the back end may know the lost ones' numbers from this copy. The cursor
+// is left alone, because a fork's numbers name other records.
+std::optional<std::uint64_t> Opening::report_lost_records() {
+  if (!found_.admission.refutes(found_.copy)) return std::nullopt;
+  store::RecordQueue& records = store_->records();
+  const auto backlog = BacklogMark::of(registry_.mark(Mark::backlog));
+  const std::uint32_t missing = backlog.end - static_cast<std::uint32_t>(records.end());
+  // Plain openings have used the lost records' numbers too.
+  const std::uint64_t lost = forked_ || found_.copy.last.frozen != 0
+                                 ? backlog.waiting
+                                 : std::min<std::uint64_t>(backlog.waiting, missing);
+  for (std::uint64_t i = 0; i < lost; ++i) records.append(store::kInDoubt, {});
+  forked_ = true;
+  return lost;
+}
+
+std::uint64_t Opening::least_number() const {
+  return found_.admission.keeps_numbers(found_.copy) ? 0 : base_ + found_.copy.sequence;
+}
+
+void Opening::batch_is_durable() {
+  if (!std::exchange(is_durable_, true)) {
+    const std::uint64_t records_file = found_.admission.witness().records_file;
+    registry_.set_mark(Mark::opening, opening_mark(store_->opening() ^ records_file, base_));
+  }
+  // A plain opening moves the marks once, which makes every earlier copy an old one.
+  const std::uint64_t sequence =
+      std::exchange(found_.leaves_service, false) ? found_.copy.sequence : store_->last_change();
+  note_backlog();
+  registry_.set_mark(Mark::application, sequence);
+  registry_.set_mark(Mark::change, base_ + sequence);
+  registry_.batch_is_durable(base_ + store_->last_change());
+}
+
+// Until the first batch is durable, the mark is all that remembers what a stale copy lacks.
+void Opening::note_backlog() {
+  if (!is_durable_) return;
+  const store::Range waiting = store_->records().waiting();
+  registry_.set_mark(
+      Mark::backlog,
+      BacklogMark{static_cast<std::uint32_t>(waiting.end), waiting.size(), forked_}.word());
+}
+
+}  // namespace holdfast::host

@@ -1,0 +1,66 @@
+// One opening of a store: it has the store admitted before anything is written, and then keeps the
+// marks by which the next opening is judged. docs/ticket-format.md has their layout.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "host/registry.hpp"
+
+namespace holdfast::host {
+
+// Mark::backlog: the records that the last copy to serve had yet to hand over.
+struct BacklogMark {
+  static BacklogMark of(std::uint64_t word);
+  [[nodiscard]] std::uint64_t word() const;
+
+  std::uint32_t end = 0;  // The low bits of the next record's number.
+  std::uint64_t waiting = 0;
+  bool forked = false;  // Record numbers have gone back, so two copies' cannot be compared.
+};
+
+// The values of Mark::opening: for the opening that has that base, and for a store that was retired
+// at that mark. Each is void once an earlier release, which does not know them, has moved the mark.
+std::uint64_t opening_mark(std::uint64_t opening, std::uint64_t base);
+std::uint64_t retirement_mark(std::uint64_t mark);
+
+// All but the counts of its sessions.
+recovery::Copy copy_of(const store::Recovered& found);
+
+class Opening {
+ public:
+  explicit Opening(Registry& registry) : registry_(registry) {}
+
+  // For the store's constructor.
+  [[nodiscard]] store::Gate gate();
+  // Gives the row that the first batch must have.
+  recovery::Opening begin(store::Store& store);
+  // Appends a damaged record for each that an old copy lacks. Nothing if it is no old copy.
+  std::optional<std::uint64_t> report_lost_records();
+  // No step may get a lower number.
+  [[nodiscard]] std::uint64_t least_number() const;
+
+  [[nodiscard]] bool is_stale() const { return found_.admission.is_stale(found_.copy); }
+  [[nodiscard]] bool may_repeat() const { return found_.admission.may_repeat(found_.copy); }
+  // An operator has let it serve, although it would have been refused.
+  [[nodiscard]] bool was_accepted() const {
+    return found_.admission.verdict(found_.copy) != recovery::Verdict::admitted;
+  }
+  // False until the next opening needs no operator.
+  [[nodiscard]] bool is_settled() const { return is_durable_ || !was_accepted(); }
+
+  // Ahead of anything that the batch releases.
+  void batch_is_durable();
+  // After records have been released.
+  void note_backlog();
+
+ private:
+  Registry& registry_;
+  Registry::Admitted found_{{{}, false}, {}};
+  store::Store* store_ = nullptr;
+  std::uint64_t base_ = 0;
+  bool is_durable_ = false;
+  bool forked_ = false;  // As in BacklogMark.
+};
+
+}  // namespace holdfast::host
