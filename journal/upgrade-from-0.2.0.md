@@ -31,3 +31,13 @@ owners, and if none answers, looks for processes that have the old library mappe
 0.2.0's daemon takes over any table by name, and would read this one with the renamed fields as zero. It
 cannot be changed, but it does refuse a table whose mark differs from its own, and asks for a detach. That is
 the right advice, so the new label gives that one field another name.
+
+## Removed in 0.5.0
+
+The conversion set the window's states from 0.2.0's flags, so every change to `src/protocol` had to keep it right. It cost 194 lines, and
+the gate built 0.2.0 and booted a guest for it. Release 0.3.0 has the same code, and its own table converts by the names of its fields. So a
+host on 0.2.0 now upgrades twice. The daemon, `check`, `detach` and the packages refuse, and name that way.
+
+Stores are another matter, since they outlive any table. `tests/store/sample_test.cpp` still opens one of format 1, and `tests/releases/test_too_old.py` a whole
+directory that 0.2.0's gateway wrote. The way through 0.3.0 was run once with the real 0.2.0: 20 sessions outlived the three refusals, both upgrades and a table loss. The tests of
+old programs now use 0.3.0's. One test went with no successor: that of 0.2.0's counter, whose rows had no versions.

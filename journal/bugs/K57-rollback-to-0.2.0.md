@@ -14,6 +14,5 @@ records.
 write a record for each entry, but 0.2.0 saved no version to put in it. After a table loss only offsets would be left to admit the store, and those cannot
 tell it from a stale one.
 
-**Test.** `test_sessions_outlast_a_rollback_to_0_2_0` and
-`test_sessions_of_0_2_0_outlast_a_table_loss_before_their_first_resume` in `tests/known/test_procedures.py`,
-which are expected to fail.
+**Test.** None since 0.5.0, which [no longer upgrades from 0.2.0](../upgrade-from-0.2.0.md#removed-in-050) and does not build it. Release
+0.4.0 has two expected failures in `tests/known/test_procedures.py`.

@@ -229,6 +229,12 @@ void check_kernel(Checkup& checkup, const Config& config) {
   }
   check_links(checkup, config);
   if (find_running().empty()) return;
+  if (!checkup.run("upgrade", Level::error, "see \"Upgrade\" in holdfast-operations(7)", [] {
+        refuse_old_filter();
+        return "this version can read the running filter's tables";
+      })) {
+    return;
+  }
   checkup.run("sessions", Level::error, "correct the file before the daemon is restarted", [&] {
     refuse_unfit(config, Tables::of(find_running().at(0)));
     return "those in the table can go on under this file";

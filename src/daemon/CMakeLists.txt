@@ -41,7 +41,6 @@ add_library(holdfast_daemon STATIC
   datapath/tables.cpp
   datapath/tcp_options.cpp
   datapath/turn.cpp
-  datapath/upgrade.cpp
   owners/addresses.cpp
   owners/client.cpp
   owners/commit_pages.cpp

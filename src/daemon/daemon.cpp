@@ -19,7 +19,6 @@
 #include "daemon/admin/detach.hpp"
 #include "daemon/admin/metrics.hpp"
 #include "daemon/datapath/self_test.hpp"
-#include "daemon/datapath/upgrade.hpp"
 #include "daemon/sessions/collector.hpp"
 #include "daemon/sessions/handshakes.hpp"
 #include "daemon/sessions/mark_saver.hpp"
@@ -303,7 +302,7 @@ class Daemon {
 void run(const std::string& config_file) {
   const Config config = load_config_to_start(config_file);
   require_root();
-  refuse_unsafe_upgrade();
+  refuse_old_filter();
   use_hard_descriptor_limit();  // Owners pass their sockets by the hundred.
   const auto detached = Daemon(std::filesystem::absolute(config_file), config).serve();
   if (detached) remove_files(*detached);
@@ -317,7 +316,7 @@ std::uint64_t detach_alone(const std::string& config_file, bool reset) {
   if (find_running().empty()) {
     datapath.remove();
   } else {
-    refuse_unsafe_upgrade();
+    refuse_old_filter();
     make_socket_folder(config);
     datapath.commit(datapath.prepare(config, Datapath::State::keep));
     count = detach_filter(datapath, reset);

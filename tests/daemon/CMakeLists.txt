@@ -52,7 +52,7 @@ holdfast_add_pytest(FILES test_under_load.py LABELS heavy ENVIRONMENT
 if(HOLDFAST_SANITIZE)
   return()
 endif()
-foreach(version IN ITEMS 0.2.0 0.3.0 0.4.0)
+foreach(version IN ITEMS 0.3.0 0.4.0)
   string(REPLACE . _ name ${version})
   add_test(NAME daemon.build_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/build-release ${version}
                                              ${PROJECT_BINARY_DIR}/release-${version})
@@ -60,6 +60,3 @@ foreach(version IN ITEMS 0.2.0 0.3.0 0.4.0)
                        COST 300)
 endforeach()
 set_property(TEST daemon.test_under_load APPEND PROPERTY FIXTURES_REQUIRED release_0_3_0)
-holdfast_add_pytest(JOBS 4 FILES test_from_0_2_0.py)
-set_property(TEST daemon.test_from_0_2_0 daemon.test_under_load APPEND PROPERTY FIXTURES_REQUIRED
-             release_0_2_0)

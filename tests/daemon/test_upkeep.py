@@ -1,12 +1,9 @@
 """What an operator or the host does to a daemon that is serving, or is about to restart."""
 import itertools
-import mmap
-import os
 import select
 import socket
 import struct
 import time
-from pathlib import Path
 
 import pytest
 
@@ -267,28 +264,6 @@ def test_a_daemon_starts_with_an_input_copy_too_small_for_what_is_held(rig, stag
         talk.app_commits()
     rig.cli("reload")
     talks[0].verify()
-
-
-@pytest.mark.parametrize("status", ["""echo '{"version":"0.2.0","services":[{"owners":[]}]}'""",
-                                    "exit 1"], ids=["first-package", "later-package"])
-def test_all_packages_judge_the_upgrade_from_0_2_0_alike(rig, status):
-    """It runs the script with a stand-in for the command, and installs nothing."""
-    script, command = rig.dir / "preinst", rig.dir / "holdfast"
-    script.write_text((Path(__file__).parents[2] / "packaging/debian/preinst").read_text()
-                      .replace("/usr/lib", str(rig.dir)))
-    command.write_text(f"#!/bin/sh\n{status}\n")
-    command.chmod(0o755)
-    library = rig.dir / "libholdfast.so.0.2.0"
-    library.write_bytes(bytes(4096))
-
-    def upgrade():
-        return rig.spawn("sh", script, "upgrade", "0.2.0",
-                         env={"PATH": f"{rig.dir}:{os.environ['PATH']}"})
-
-    assert upgrade().wait() == 0
-    with library.open("r+b") as file, mmap.mmap(file.fileno(), 0):
-        refused = upgrade()
-        assert refused.wait() == 1 and str(os.getpid()) in refused.output().split()
 
 
 def test_another_service_does_not_keep_a_hold_from_ending(rig):

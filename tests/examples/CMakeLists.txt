@@ -15,10 +15,8 @@ target_link_libraries(example-fix-initiator PRIVATE PkgConfig::quickfix Threads:
 
 holdfast_add_pytest(JOBS 3 FILES test_echo.py test_fix_acceptor.py)
 # Neither the interpreter nor an old program can load a sanitized library.
-holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_resp_counter.py test_old_programs.py
-                                              test_old_snapshots.py)
-set_tests_properties(examples.test_old_programs examples.test_old_snapshots PROPERTIES
-                     FIXTURES_REQUIRED release_0_2_0)
+holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_resp_counter.py test_old_programs.py)
+set_tests_properties(examples.test_old_programs PROPERTIES FIXTURES_REQUIRED release_0_3_0)
 holdfast_add_pytest(JOBS 4 FILES test_late_commit.py test_postgres_faults.py test_postgres_sessions.py)
 # Programs built as the manual says cannot load one either.
 holdfast_add_pytest(JOBS 3 LABELS nosan FILES test_manual.py)

@@ -1,4 +1,4 @@
-"""Programs written for release 0.2.0, on today's library."""
+"""Programs written for release 0.3.0, on today's library."""
 import os
 import re
 import subprocess
@@ -11,7 +11,7 @@ from harness.network import endpoint
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ["HOLDFAST_BUILD_DIR"]).resolve()
-OLD = BUILD / "release-0.2.0"
+OLD = BUILD / "release-0.3.0"
 
 
 def output(*argv, **options):

@@ -15,4 +15,3 @@ holdfast_add_pytest(JOBS 4 LABELS nosan FILES
   test_server_fixes.py
   test_stores.py
   test_waits.py)
-set_tests_properties(known.test_procedures PROPERTIES FIXTURES_REQUIRED release_0_2_0)

@@ -1,15 +1,10 @@
 """Documented procedures that lose sessions, or that report what is not so."""
-import contextlib
-import os
 import time
-from pathlib import Path
-
-import pytest
 
 from harness import HOST
 from harness.network import endpoint
 from harness.rig import program
-from known import exchange_all, known_issue, served, wait_for_line
+from known import exchange_all, served, wait_for_line
 
 
 def test_sessions_outlast_a_change_to_more_workers(rig):
@@ -29,37 +24,4 @@ def test_sessions_outlast_a_change_to_more_workers(rig):
     gateway.terminate()
     start(workers=4)
     time.sleep(2)
-    exchange_all(terminals)
-
-
-@contextlib.contextmanager
-def release_0_2_0():
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("HOLDFAST_BUILD_DIR",
-                     str(Path(os.environ["HOLDFAST_BUILD_DIR"], "release-0.2.0/build").resolve()))
-        yield
-
-
-@known_issue("K57", "going back to 0.2.0 resets every session")
-def test_sessions_outlast_a_rollback_to_0_2_0(rig):
-    daemon, gateway = rig.start_daemon(), rig.start_gateway()
-    terminals = served(rig, 3)
-    gateway.terminate()
-    daemon.terminate()
-    with release_0_2_0():
-        rig.start_daemon()
-        rig.start_gateway()
-    exchange_all(terminals)
-
-
-@known_issue("K57", "a table loss between the upgrade from 0.2.0 and the first resume resets all")
-def test_sessions_of_0_2_0_outlast_a_table_loss_before_their_first_resume(rig):
-    with release_0_2_0():
-        daemon, gateway = rig.start_daemon(), rig.start_gateway()
-    terminals = served(rig, 3)
-    gateway.terminate()
-    daemon.terminate()
-    rig.start_daemon()
-    rig.drop_state()
-    rig.start_gateway()
     exchange_all(terminals)

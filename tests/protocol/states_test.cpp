@@ -6,7 +6,6 @@
 #include <map>
 #include <sstream>
 
-#include "protocol/layout4.hpp"
 #include "trace.hpp"
 
 namespace holdfast::protocol {
@@ -70,48 +69,6 @@ TEST(States, TheQueueIsAsDocumented) {
   walk<Queue, QueueEvent>(
       "Queue", {"none", "limited", "reopening", "request", "output", "released"},
       {"postponed", "no_reply", "deferred", "turn", "sent", "replied", "opened", "leave"});
-}
-
-// A held session of 0.2.0 that has told a retrying peer a zero window from one past its output.
-Session converted(const std::map<std::string, i64>& changes) {
-  std::map<std::string, i64> old{{"in.released", 6}, {"in.taken", 13},    {"out.relayed", 20},
-                                 {"out.lead", 21},   {"out.vouched", 20}, {"closed", 1},
-                                 {"firm", 1}};
-  for (const auto& [name, value] : changes) old[name] = value;
-  Session s{.in = {.committed = 6, .received = 13, .edge = 1000, .promised = 1000, .fin = kNever},
-            .out = {.acked = 20, .sent = 20, .edge = 1020, .fin = kNever},
-            .store_id = 1,
-            .deadline = 60'000,
-            .phase = Phase::held};
-  convert_from_layout4([&](const char* name) { return old[name]; }, s);
-  EXPECT_STREQ(check_invariants(s), nullptr);
-  return s;
-}
-
-TEST(Layout4, TheZeroWindowGoesOnFromTheSameSeq) {
-  Session s = converted({});
-  Segment retry{.seq = input_seq(s, 6), .ack = output_seq(s, 20), .length = 7, .window = 1000};
-  retry.flags = kAck;
-  Arrival arrival{};
-  from_peer(s, retry, {.now = 1}, arrival);
-  EXPECT_EQ(retry.seq, output_seq(s, 21));
-  EXPECT_EQ(retry.ack, input_seq(s, 6));
-  EXPECT_EQ(retry.window, 0);
-  EXPECT_EQ(objection(s, {.input = 6}, {.output_begin = 20, .output_end = 20}), Reason::none);
-  EXPECT_EQ(objection(s, {.input = 5}, {.output_end = 20}), Reason::input_behind);
-}
-
-TEST(Layout4, EachFlagFindsItsState) {
-  EXPECT_EQ(converted({{"in_flight", 1}}).window, Window::zero_retrying);
-  EXPECT_EQ(converted({{"unheard", 1}}).window, Window::zero_unheard);
-  EXPECT_EQ(converted({{"closed", 0}, {"waking", 1}}).window, Window::reopened);
-  EXPECT_EQ(converted({{"closed", 0}}).window, Window::open);
-  EXPECT_EQ(converted({{"on_offer", 1}}).store_id, 0U);
-}
-
-TEST(Layout4, AStoreThatWasNotYetProvedIsNotBelieved) {
-  const Session s = converted({{"provisional", 1}});
-  EXPECT_EQ(objection(s, {.input = 6}, {.output_begin = 20, .output_end = 20}), Reason::unproven);
 }
 
 }  // namespace

@@ -48,11 +48,5 @@ add_guests(clsact LINUX 6.1 COUNT 3
 add_guests(tunnels LINUX 6.12 COUNT 2
            PYTEST tests/hosts/test_tunnels.py tests/qemu/test_queueing.py tests/qemu/test_neighbours.py)
 
-# 0.2.0 does not start on 6.1. The upgrade from it begins where the removal of the packages ends.
-set(systemd tests/qemu/test_systemd.py)
-set(removal ${systemd}::test_removal_waits_for_the_sessions_and_leaves_nothing)
-set(upgrade
-    ${systemd}::test_the_upgrade_from_0_2_0_waits_for_the_gateway_to_stop_and_loses_no_session)
-set(installed FIXTURES packages release_0_2_0 ENVIRONMENT PACKAGES=${PROJECT_BINARY_DIR}/packages)
-add_guests(systemd LINUX 6.1 ${installed} PYTEST ${systemd} --deselect=${upgrade})
-add_guests(upgrade LINUX 6.12 ${installed} PYTEST ${removal} ${upgrade})
+add_guests(systemd LINUX 6.1 FIXTURES packages ENVIRONMENT PACKAGES=${PROJECT_BINARY_DIR}/packages
+           PYTEST tests/qemu/test_systemd.py)

@@ -228,27 +228,3 @@ def test_removal_waits_for_the_sessions_and_leaves_nothing(terminal):
     assert run("nft", "list", "ruleset").stdout == ""
     wait_until(lambda: "hf_" not in run("bpftool", "prog").stdout, "the filter to go")
     assert not any(map(os.path.exists, ["/var/lib/holdfast", "/run/holdfast"]))
-
-
-def test_the_upgrade_from_0_2_0_waits_for_the_gateway_to_stop_and_loses_no_session(outside):
-    old = [*Path(os.environ["HOLDFAST_BUILD_DIR"], "release-0.2.0/build/packages").glob("*.deb")]
-    new = list(Path("/packages").glob("*.deb"))
-    shutil.rmtree("/var/lib/gateway")
-    shutil.rmtree("/var/lib/gateway-mirror", ignore_errors=True)
-    run("dpkg", "--install", *old)
-    terminal = start_gateway_and_connect(outside)
-    daemon = show("holdfast", "MainPID")
-    refused = run("dpkg", "--install", *new, check=False)
-    assert refused.returncode != 0 and refused.stderr.count("Stop the gateway") == len(old)
-    assert show("holdfast", "MainPID") == daemon
-    run("systemctl", "kill", "--signal=KILL", "gateway")
-    terminal.exchange()
-    run("systemctl", "stop", "holdfast")
-    assert run("dpkg", "--install", *new, check=False).stderr.count("Stop the gateway") == len(old)
-
-    run("systemctl", "stop", "gateway")
-    terminal.send()
-    run("dpkg", "--install", *new)
-    assert not json.loads(run("holdfast", "status", "--json").stdout)["version"].startswith("0.2")
-    run("systemctl", "start", "gateway")
-    terminal.exchange()

@@ -10,3 +10,5 @@ set_tests_properties(releases.test_unrelated_ids PROPERTIES FIXTURES_REQUIRED re
 holdfast_add_pytest(JOBS 6 FILES test_shifted_sockets.py)
 set_tests_properties(releases.test_shifted_sockets PROPERTIES
                      FIXTURES_REQUIRED "release_0_3_0;release_0_4_0")
+holdfast_add_pytest(FILES test_too_old.py)
+set_tests_properties(releases.test_too_old PROPERTIES FIXTURES_REQUIRED release_0_3_0)

@@ -7,7 +7,6 @@
 #include "daemon/datapath/move.hpp"
 #include "daemon/datapath/refill.hpp"
 #include "daemon/datapath/table_ids.hpp"
-#include "daemon/datapath/upgrade.hpp"
 #include "daemon/sys/log.hpp"
 #include "filter/stamps.hpp"
 
@@ -242,12 +241,9 @@ void Datapath::hand_over(const Change& change, const Survey& found) {
     tables.turn().write(filter::turn_of(tables.generation()));
     return;
   }
-  const bool upgrades = is_from_0_2(*change.replaced);
-  if (upgrades) record_0_2_sessions(*change.replaced, *change.setup, records_);
   const Millis began_at = now();
   move_sessions(*change.replaced, tables);
   log("moved the sessions to new tables, pausing them for {} ms", now() - began_at);
-  if (upgrades) remove_0_2_files(change.setup->config);
 }
 
 protocol::Status Datapath::call_on(control::CallSocket& socket, protocol::Op op,

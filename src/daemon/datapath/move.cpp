@@ -6,8 +6,6 @@
 #include <mutex>
 #include <numeric>
 
-#include "daemon/datapath/upgrade.hpp"
-
 namespace holdfast::daemon {
 namespace {
 
@@ -52,7 +50,6 @@ class Column {
     if (old != from.layout().end() && wanted != to.layout().end()) {
       converter_.emplace(old->second, wanted->second);
       lacks_held_at_ = record == "hf_sessions" && !old->second.contains("session.held_at");
-      if (record == "hf_sessions" && is_from_0_2(from)) layout_0_2_ = &old->second;
     } else if (from_size != to_size) {
       fail("{} has changed size, and cannot be converted", record);
     }
@@ -67,9 +64,6 @@ class Column {
         protocol::Session& s = reinterpret_cast<filter::Entry&>(converted_[i * to_size_]).session;
         s.held_at = s.changed_at;
       }
-      if (!layout_0_2_) continue;
-      convert_0_2_entry(*layout_0_2_, items + i * from_size_,
-                        reinterpret_cast<filter::Entry&>(converted_[i * to_size_]));
     }
     if (visit) visit(converted_.data(), count);
     return converted_.data();
@@ -79,8 +73,7 @@ class Column {
   u32 from_size_;
   u32 to_size_;
   std::optional<Converter> converter_;
-  const Fields* layout_0_2_ = nullptr;  // If these are the entries of that release.
-  bool lacks_held_at_ = false;          // These are the entries of a release before 0.5.0.
+  bool lacks_held_at_ = false;  // These are the entries of a release before 0.5.0.
   std::vector<std::byte> converted_;
 };
 
@@ -163,9 +156,8 @@ void queue_leftovers(const Tables& from, const Tables& to) {
   });
 }
 
-// A smaller array lacks the last slots, and 0.2.0 has none.
+// A smaller array lacks the last slots.
 void copy_slots(const Tables& from, const Tables& to, Lease& lease) {
-  if (!from.has("hf_slots")) return;
   const Map& slots = to["hf_slots"];
   from["hf_slots"].for_each<u32, filter::Slot>([&](u32 index, const filter::Slot& slot) {
     if (slot.session_id == 0) return;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control/convert.hpp"
+#include "daemon/datapath/hooks.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -154,6 +155,16 @@ void refuse_new_mark(const Config& config, u32 running) {
   if (running == config.mark) return;
   fail("mark cannot change from {:#x} while the filter is attached: run `holdfast detach` first",
        running);
+}
+
+void refuse_old_filter() {
+  constexpr u32 kLayoutOf030 = 5;
+  const std::vector<Program> running = find_running();
+  if (running.empty() || Tables::of(running.front()).settings().layout_version >= kLayoutOf030)
+    return;
+  fail(
+      "the filter is that of Holdfast 0.2.0 or earlier, whose sessions this version cannot read, "
+      "so nothing was changed: start the old daemon again, and upgrade to 0.3.0 first");
 }
 
 void refuse_unfit(const Config& config, const Tables& tables) {

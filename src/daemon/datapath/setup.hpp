@@ -36,6 +36,8 @@ std::map<u8, ServiceConfig> number_services(const Config& config, const Tables* 
 // Throws if a session in `tables` would be left without its service, port or upstream.
 void refuse_stranding(const Setup& setup, const Tables& tables);
 
+// Throws, saying what to do, if the running filter is from before release 0.3.0.
+void refuse_old_filter();
 void refuse_new_mark(const Config& config, u32 running);
 // Throws if a daemon with this configuration could not take these tables over.
 void refuse_unfit(const Config& config, const Tables& tables);
