@@ -11,6 +11,7 @@
 
 #include "holdfast/address.hpp"
 #include "holdfast/error.hpp"
+#include "holdfast/health.hpp"
 #include "holdfast/session.hpp"
 #include "holdfast/ticket.hpp"
 #include "holdfast/unique_fd.hpp"
@@ -171,6 +172,11 @@ class Owner {
 
   // Session::commit() for many of this owner's sessions, with one system call for each 64.
   void commit(std::span<Commit> commits);
+
+  // Shows the daemon these figures. Neither call makes a system call.
+  void publish(const Health& health);
+  // While an operator drains the host: how many sessions a second to close. Otherwise zero.
+  [[nodiscard]] double drain_rate() const;
 
   // For the library's own use.
   [[nodiscard]] Impl& impl() const { return *impl_; }

@@ -9,6 +9,7 @@
 #include <span>
 #include <system_error>
 
+#include "holdfast/health.hpp"
 #include "holdfast/ticket.hpp"
 #include "holdfast/version_record.hpp"
 
@@ -96,7 +97,7 @@ class Session {
 
   // Resets the connection. The ticket may then be deleted. Also the way to let go of a session
   // whose read or write has failed. Does nothing to a session that a successor has taken.
-  void abort() noexcept;
+  void abort(ResetCause cause = ResetCause::aborted) noexcept;
 
   // Why the session ended, after a read or write has failed. No error while it lives.
   [[nodiscard]] std::error_code end_reason() const;

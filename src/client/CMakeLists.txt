@@ -3,6 +3,7 @@ target_sources(holdfast PRIVATE
   commit_page.cpp
   daemon_link.cpp
   framing.cpp
+  health_writer.cpp
   judge.cpp
   listeners.cpp
   lost_entry.cpp

@@ -73,7 +73,8 @@ DaemonLink::DaemonLink(const OwnerOptions& options, int call_socket)
              .port = options.port,
              .if_taken =
                  options.passive ? control::kPassive : static_cast<std::uint8_t>(options.if_taken),
-             .wants_place = 1} {
+             .wants_place = 1,
+             .wants_health_page = static_cast<std::uint8_t>(observer_ ? 0 : 1)} {
   if (options.service.size() >= sizeof hello_.service) {
     throw std::system_error(Errc::unknown_service, "the service's name is too long");
   }
@@ -206,6 +207,7 @@ std::error_code DaemonLink::take_welcome(control::Message& message) {
   const UniqueFd& page = message.descriptors.front();
   try {
     if (page) service->page = std::make_unique<CommitPage>(page.get());
+    health_->move_to(message.descriptors.size() > 2 ? message.descriptors[1].get() : -1);
     const auto header = control::RecordHeader::of(file.get());
     if (!records_ || !header || header->id != records_->id()) {
       records_ = std::make_shared<control::RecordMap>(file.get());

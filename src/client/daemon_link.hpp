@@ -10,6 +10,7 @@
 #include <mutex>
 #include <vector>
 
+#include "client/health_writer.hpp"
 #include "client/service_info.hpp"
 #include "control/channel.hpp"
 #include "control/record_map.hpp"
@@ -58,6 +59,7 @@ class DaemonLink {
   [[nodiscard]] std::shared_ptr<const ServiceInfo> service() const;
   // Mapped at the file's present size.
   [[nodiscard]] std::shared_ptr<const control::RecordMap> records();
+  [[nodiscard]] const std::shared_ptr<HealthWriter>& health() const { return health_; }
   // Counts the welcomes, from one. It is zero while the connection is down.
   [[nodiscard]] std::uint64_t joined() const { return joined_; }
   // Counts the messages from the daemon.
@@ -121,6 +123,7 @@ class DaemonLink {
   const bool observer_;  // To the daemon, it owns an empty store of its own.
   const UniqueFd poller_;
   const UniqueFd timer_;
+  const std::shared_ptr<HealthWriter> health_ = std::make_shared<HealthWriter>();
   std::atomic<Role> role_ = Role::standby;
   std::atomic<std::uint64_t> joined_ = 0;
   std::atomic<std::uint64_t> messages_ = 0;

@@ -42,8 +42,8 @@ std::uint64_t output_bound(const HeldRecord& held, const Position& stored) {
 
 VersionRecord hold(Shim& shim, std::shared_ptr<const control::RecordMap> map,
                    const HeldRecord& held) {
-  return VersionRecord(
-      std::make_shared<VersionRecord::Impl>(shim.weak_from_this(), std::move(map), held));
+  return VersionRecord(std::make_shared<VersionRecord::Impl>(shim.weak_from_this(), std::move(map),
+                                                             held, shim.link().health()));
 }
 
 void abort_session(Shim& shim, const TicketContents& ticket, Reason reason) {

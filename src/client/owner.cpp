@@ -80,6 +80,14 @@ Events Owner::process_events() {
   return events;
 }
 
+void Owner::publish(const Health& health) {
+  if (impl_->shim && !impl_->fork_guard.forked()) impl_->shim->link().health()->publish(health);
+}
+
+double Owner::drain_rate() const {
+  return impl_->shim ? impl_->shim->link().health()->drain_rate() : 0;
+}
+
 Judged client::judge_by_any_owner(const ResumeRequest& request) {
   Judged result{.error = Errc::standing_by};
   for (const auto& each : Owners::copy()) {

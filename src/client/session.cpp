@@ -257,7 +257,7 @@ void Session::close() {
   self.let_go(Errc::finished, self.state_.is_protected);
 }
 
-void Session::abort() noexcept {
+void Session::abort(ResetCause cause) noexcept {
   Impl& self = *impl_;
   if (self.unusable()) return;
   try {
@@ -266,7 +266,7 @@ void Session::abort() noexcept {
         (self.state_.owns_fd() || self.shim_->is_held(self.state_.call()))) {
       self.shim_->link().pump();  // An owner that was fenced leaves the record to its successor.
       if (!self.shim_->refusal()) self.record().end(Reason::aborted);
-      static_cast<void>(self.shim_->end(Op::abort, self.state_));
+      static_cast<void>(self.shim_->end(Op::abort, self.state_, cause));
     }
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     // The session is held instead, and reset when the hold time ends.

@@ -210,10 +210,10 @@ std::error_code Shim::shut_down(SessionState& session) {
   return refusal();
 }
 
-std::error_code Shim::end(Op op, SessionState& session) {
+std::error_code Shim::end(Op op, SessionState& session, ResetCause cause) {
   if (const auto refused = refusal()) return refused;
   Call call = session.call();
-  if (op == Op::abort) call.reason = protocol::Reason::aborted;
+  if (op == Op::abort) call.reason = control::reason_of(cause);
   const Call asked = call;
   if (calls_.call_one(op, call) == Status::ok) return {};
   if (call.status == Status::untouched && !session.is_protected) return {};  // After a detach.

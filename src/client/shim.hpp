@@ -87,7 +87,7 @@ class Shim : public std::enable_shared_from_this<Shim> {
   // filter would take an earlier FIN for a crash.
   std::error_code shut_down(SessionState& session);
   // Closes or aborts. A call that is missed is kept, and made when the filter answers again.
-  std::error_code end(protocol::Op op, SessionState& session);
+  std::error_code end(protocol::Op op, SessionState& session, ResetCause cause = {});
 
  private:
   struct Ending {

@@ -124,8 +124,10 @@ void StreamCore::fail(std::error_code why) {
   if (!is(Phase::ended)) stop(admitted() ? Phase::held : Phase::loaded, why);
 }
 
-void StreamCore::abort(std::error_code reason) {
-  if (!is(Phase::ended)) stop(Phase::ended, tls_ ? tls_verdict(reason) : reason);
+void StreamCore::abort(std::error_code reason, std::optional<ResetCause> cause) {
+  if (is(Phase::ended)) return;
+  if (tls_) reason = tls_verdict(reason);
+  stop(Phase::ended, reason, cause.value_or(cause_of(reason)));
 }
 
 // Neither the filter nor the record knows of TLS, so this follows from the saved state alone, and a
@@ -149,7 +151,7 @@ std::uint64_t StreamCore::last_acknowledged() {
   return output_.begin();
 }
 
-void StreamCore::stop(Phase phase, std::error_code why) {
+void StreamCore::stop(Phase phase, std::error_code why, ResetCause cause) {
   phase_ = phase;
   error_ = why;
   reading_ = Reading::drained;
@@ -157,7 +159,7 @@ void StreamCore::stop(Phase phase, std::error_code why) {
   if (session_) {
     const int fd = session_->fd_for_polling();
     if (observer_ != nullptr && fd >= 0) observer_->on_closing(fd);
-    if (is(Phase::ended)) session_->abort();
+    if (is(Phase::ended)) session_->abort(cause);
     session_.reset();
     if (observer_ != nullptr) observer_->on_closed();
   }

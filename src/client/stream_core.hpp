@@ -111,7 +111,8 @@ class StreamCore {
   // Lets go of the socket for that reason, and ends the session if session_ended(why).
   void fail(std::error_code why);
   // Resets the connection. Without a socket, the caller must also have the Owner abandon it.
-  void abort(std::error_code reason);
+  // The operator is shown `cause`, or else what follows from the reason.
+  void abort(std::error_code reason, std::optional<ResetCause> cause = {});
 
   // The application's side. REQUIRES: admitted(), but for the calls that are const.
 
@@ -267,7 +268,7 @@ class StreamCore {
   void receive_records();
   std::error_code tls_verdict(std::error_code reason);
   std::uint64_t last_acknowledged();
-  void stop(Phase phase, std::error_code why);
+  void stop(Phase phase, std::error_code why, ResetCause cause = {});
   std::optional<Commit> take_due_commit();
 
   StreamWindow& input_;

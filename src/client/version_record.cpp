@@ -197,7 +197,11 @@ std::error_code VersionRecord::confirm(const Position& position) noexcept {
       furthest(held.progress(), progress) != progress) {
     return Errc::bad_position;
   }
+  const Progress before = held.progress();
   if (self.swap(*next) && self.swap(progress)) {
+    if (self.health_) {
+      self.health_->count(progress.input > before.input, progress.output_end > before.output_end);
+    }
     return held.is_orphaned() ? self.check_fence() : std::error_code();
   }
   const std::error_code loss = self.loss();

@@ -12,16 +12,18 @@
 
 namespace holdfast {
 namespace client {
+class HealthWriter;
 class Shim;
-}
+}  // namespace client
 
 class VersionRecord::Impl {
  public:
   // For a session that is plain TCP: it counts versions, and keeps them nowhere.
   Impl() = default;
   Impl(std::weak_ptr<client::Shim> shim, std::shared_ptr<const control::RecordMap> map,
-       const control::HeldRecord& held)
+       const control::HeldRecord& held, std::shared_ptr<client::HealthWriter> health = {})
       : shim_(std::move(shim)),
+        health_(std::move(health)),
         maps_{std::move(map)},
         held_(held),
         incarnation_(held.state().incarnation) {}
@@ -76,6 +78,7 @@ class VersionRecord::Impl {
 
   const client::ForkGuard fork_guard_;
   const std::weak_ptr<client::Shim> shim_;
+  const std::shared_ptr<client::HealthWriter> health_;
   mutable std::mutex mutex_;  // Guards the next two, and changes to held_.
   // The last one has the record.
   std::vector<std::shared_ptr<const control::RecordMap>> maps_;

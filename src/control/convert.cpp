@@ -30,9 +30,18 @@ bool accepts(const Address& bound, const Address& local) {
                                       (bound.ip == any_ipv4.ip && local.family() == AF_INET));
 }
 
+protocol::Reason reason_of(ResetCause cause) {
+  using protocol::Reason;
+  constexpr int kShift = static_cast<int>(Reason::abandoned);
+  static_assert(static_cast<int>(ResetCause::socket_misused) + kShift ==
+                static_cast<int>(Reason::socket_misused));
+  return cause == ResetCause::aborted ? Reason::aborted
+                                      : static_cast<Reason>(static_cast<int>(cause) + kShift);
+}
+
 Errc errc_of(protocol::Reason reason) {
   using protocol::Reason;
-  switch (reason) {
+  switch (protocol::without_cause(reason)) {
     case Reason::finished:
       return Errc::finished;
     case Reason::reset_by_peer:

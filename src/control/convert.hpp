@@ -5,6 +5,7 @@
 
 #include "holdfast/address.hpp"
 #include "holdfast/error.hpp"
+#include "holdfast/health.hpp"
 #include "protocol/facts.hpp"
 
 namespace holdfast::control {
@@ -21,5 +22,6 @@ bool accepts(const Address& bound, const Address& local);
 
 // Errc::gone for Reason::none and for a reason that this version does not know.
 Errc errc_of(protocol::Reason reason);
+protocol::Reason reason_of(ResetCause cause);
 
 }  // namespace holdfast::control

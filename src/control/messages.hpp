@@ -20,8 +20,8 @@ constexpr std::size_t kMaxRefs = 256;
 
 enum class Kind : std::uint16_t {
   // Requests.
-  hello = 1,  // Hello and the call socket. The reply has a Welcome, a commit page and
-              // the version records.
+  hello = 1,  // Hello and the call socket. The reply has a Welcome, a commit page, a health page
+              // if that was wanted and the daemon has such, and the version records.
   protect,    // TCP sockets, not yet listening or connected, to be marked. `value` is a Purpose.
   evict,      // Refs of sessions armed for this owner, whose address pairs old sockets still hold.
               // With it come the new sockets that could not bind, for the daemon to bind.
@@ -68,7 +68,8 @@ struct Hello {
   std::uint16_t port;
   std::uint8_t if_taken;  // One of the four values above.
   std::uint8_t wants_place;
-  std::uint8_t unused[4];
+  std::uint8_t wants_health_page;
+  std::uint8_t unused[3];
 
   // Where the owner will listen, or zero. It lies behind the end of an empty name, where a daemon
   // of release 0.3.0 passes over it.

@@ -202,7 +202,7 @@ void RecordFile::end(std::uint64_t id, protocol::Reason reason) const {
   const auto index = index_of(id);
   auto record = index ? record_at(*index) : std::nullopt;
   if (!index || !record || record->state.ended != protocol::Reason::none) return;
-  record->state.ended = reason;
+  record->state.ended = protocol::without_cause(reason);
   put(fd(), cell_of(id, record->state),
       RecordHeader::offset_of(*index) + offsetof(RecordSlot, state));
 }

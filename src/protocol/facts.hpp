@@ -86,7 +86,22 @@ enum class Reason : u8 {
   no_record,    // The version record is missing or damaged.
   rebooted,     // The ticket is from an earlier boot of the host.
   abandoned,    // Its peer closed behind input that no store had, and the service drops such.
+  // The rest are `aborted` with a holdfast::ResetCause, in that order. They are for the operator.
+  message_too_long,
+  bad_message,
+  handler_failed,
+  crashes_application,
+  over_limit,
+  timed_out,
+  tls_failed,
+  socket_misused,
 };
+
+// What owners and version records are told, since a library of any release may read it.
+HOLDFAST_INLINE constexpr Reason without_cause(Reason reason) {
+  const bool is_cause = reason >= Reason::message_too_long && reason <= Reason::socket_misused;
+  return is_cause ? Reason::aborted : reason;
+}
 
 static_assert(sizeof(Flow) == 36 && sizeof(Facts) == 32, "padding would reach keys and tickets");
 

@@ -75,7 +75,7 @@ HOLDFAST_INLINE Status close(Session& s, const World& world, Made& made) {
 }
 
 HOLDFAST_INLINE Status reset(Session& s, Reason reason, const World& world, Made& made) {
-  const bool is_ours = reason > Reason::reset_by_peer && reason <= Reason::rebooted;
+  const bool is_ours = reason > Reason::reset_by_peer && without_cause(reason) <= Reason::rebooted;
   end(s, is_ours ? reason : Reason::aborted, world);
   if (reason != Reason::rebooted) announce_reset(s, made);  // Those are left to the timer's pace.
   return Status::ok;
@@ -291,7 +291,7 @@ HOLDFAST_INLINE void serve(Session& s, Op op, const Claimant& who, Call& call, D
   made.prompts = false;
   call.status = dispatch(s, op, who, call, detail, world, made);
   if (call.status == Status::not_found || call.status == Status::not_yours) return;
-  if (s.phase == Phase::ended) call.reason = s.reason;
+  if (s.phase == Phase::ended) call.reason = without_cause(s.reason);
   if (op == Op::update && outgrows_seq_band(s)) {
     call.flags |= kSeqAhead;
     call.seq_bands = last_seq_band(s);

@@ -208,6 +208,8 @@ std::size_t StoreMarks::reset_missing(
   return 0;
 }
 
+void Owner::publish(const Health& /*health*/) {}
+double Owner::drain_rate() const { return 0; }
 void Owner::keep_held(bool /*keep*/) {}  // The keeper has no hold time.
 
 // The server calls it once it has judged every stored session, and again once it has resumed them.
@@ -276,7 +278,7 @@ void Session::close() {
   impl_->socket.reset();
 }
 
-void Session::abort() noexcept {
+void Session::abort(ResetCause /*cause*/) noexcept {
   if (impl_->socket) client::disconnect(fd());
   close();
 }

@@ -5,11 +5,29 @@
 namespace holdfast::daemon {
 
 const char* name_of(Reason reason) {
-  static constexpr std::array kNames{"none",         "finished",          "reset_by_peer",
-                                     "aborted",      "reset_by_operator", "hold_expired",
-                                     "input_behind", "input_ahead",       "output_missing",
-                                     "unproven",     "filter_bypassed",   "stale_store",
-                                     "no_record",    "rebooted",          "abandoned"};
+  static constexpr std::array kNames{"none",
+                                     "finished",
+                                     "reset_by_peer",
+                                     "aborted",
+                                     "reset_by_operator",
+                                     "hold_expired",
+                                     "input_behind",
+                                     "input_ahead",
+                                     "output_missing",
+                                     "unproven",
+                                     "filter_bypassed",
+                                     "stale_store",
+                                     "no_record",
+                                     "rebooted",
+                                     "abandoned",
+                                     "message_too_long",
+                                     "bad_message",
+                                     "handler_failed",
+                                     "crashes_application",
+                                     "over_limit",
+                                     "timed_out",
+                                     "tls_failed",
+                                     "socket_misused"};
   static_assert(kNames.size() == kReasonCount);
   const auto index = static_cast<std::size_t>(reason);
   return index < kNames.size() ? kNames[index] : "unknown";

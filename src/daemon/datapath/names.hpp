@@ -8,7 +8,7 @@ namespace holdfast::daemon {
 
 using protocol::Phase;
 
-constexpr std::size_t kReasonCount = static_cast<std::size_t>(Reason::abandoned) + 1;
+constexpr std::size_t kReasonCount = static_cast<std::size_t>(Reason::socket_misused) + 1;
 const char* name_of(Reason reason);
 const char* name_of(filter::Counter counter);
 
