@@ -3,7 +3,8 @@
 // FAULT_CALL and FAULT_STEP stop a worker at one call: step 2n is just before its nth use (from 0)
 // and step 2n + 1 just after. FAULT_SIGNAL is raised there, SIGKILL unless set. Calls on a store's
 // inner mirror are not counted, so a step finds that anywhere in its own writing of the batch.
-// FAULT_TEXT kills the gateway as soon as it has written a batch with that text.
+// FAULT_TEXT kills the gateway as soon as it has written a batch with that text. That too
+// leaves out the mirror, since a start may drop a last batch that only the mirror has.
 // FAULT_NO_ROUTES makes so many of a worker's first splices fail to connect.
 //
 // While these files exist in FAULT_DIR, the disk is
@@ -77,7 +78,7 @@ ssize_t pwritev(int fd, const iovec* parts, int count, off_t offset) {
   if (disk_is("full")) return fail_with(ENOSPC);
   const ssize_t written = STEPPED_ON_DISK(pwritev, fd, parts, count, offset);
   static const char* const text = secure_getenv("FAULT_TEXT");
-  for (int i = 0; text != nullptr && i < count; ++i) {
+  for (int i = 0; text != nullptr && !is_in_mirror(fd) && i < count; ++i) {
     const std::string_view part(static_cast<const char*>(parts[i].iov_base), parts[i].iov_len);
     if (part.find(text) != std::string_view::npos) kill(0, SIGKILL);
   }
