@@ -47,6 +47,7 @@ class Transaction {
   // So many of the event's records, or of the bytes of an `input` event, are done with.
   void consume(std::size_t count) { consumed_ = count; }
 
+  [[nodiscard]] std::size_t capacity() const { return text_.capacity(); }
   // Keeps its memory, so a transaction that is used again allocates nothing.
   void clear() {
     entries_.clear();
