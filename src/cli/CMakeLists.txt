@@ -7,3 +7,6 @@ target_link_libraries(holdfast_checkup PUBLIC holdfast_daemon)
 add_executable(holdfast_cli commands.cpp main.cpp request.cpp show.cpp)
 set_target_properties(holdfast_cli PROPERTIES OUTPUT_NAME holdfast)
 target_link_libraries(holdfast_cli PRIVATE holdfast_checkup CLI11::CLI11)
+
+target_sources(holdfast_cli PRIVATE store_command.cpp store_reading.cpp ../base/key.cpp)
+target_link_libraries(holdfast_cli PRIVATE holdfast_journal)

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.hpp"
+#include "cli/store_command.hpp"
 #include "daemon/admin/selection.hpp"
 #include "daemon/daemon.hpp"
 #include "daemon/datapath/census.hpp"
@@ -136,6 +137,7 @@ int run(int argc, char** argv) {
       .config();
   add_readers(app, options);
   add_changers(app, options);
+  add_store_command(app);
   app.add_subcommand(daemon::kListRulesetCommand)
       ->group("")  // Leaves it out of the help.
       ->callback(daemon::print_ruleset_and_exit);
