@@ -44,7 +44,8 @@ target_compile_features(holdfast PUBLIC cxx_std_20)
 set_target_properties(holdfast PROPERTIES VISIBILITY_INLINES_HIDDEN ON)
 target_include_directories(holdfast PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 holdfast_add_directories(src/base src/control src/order src/client src/store src/recovery src/engine
-                         src/server src/host src/api src/capi src/tls)
+                         src/server src/capi src/tls)
+holdfast_add_directories(src/host src/api src/watch)  # These add to a target of src/server.
 
 if(HOLDFAST_PROGRAMS)
   include(cmake/bpf.cmake)

@@ -1,6 +1,6 @@
-include(journal.cmake OPTIONAL)
+include(journal.cmake)
 
 target_sources(holdfast_server PRIVATE
   acceptor.cpp debts.cpp judge.cpp line.cpp line_input.cpp line_output.cpp listener.cpp newcomers.cpp
-  poller.cpp resumer.cpp shard.cpp upstreams.cpp wire.cpp)
+  poller.cpp prober.cpp resumer.cpp shard.cpp upstreams.cpp wire.cpp)
 target_link_libraries(holdfast_server PUBLIC holdfast_engine holdfast_journal)

@@ -29,6 +29,26 @@ void Acceptor::stop() {
 
 void Acceptor::step() {
   if ((ready_.take() || exchange_.now >= accept_at_) && state_ == State::listening) accept();
+  review_room();
+}
+
+std::size_t Acceptor::room() const {
+  const std::size_t room = exchange_.capacity.room_for_sessions();
+  return room - std::min(room, exchange_.new_sessions.size());
+}
+
+// The connections that are queued at a listener which closes are held, and offered by the daemon.
+void Acceptor::review_room() {
+  if (state_ == State::listening && room() == 0) {
+    state_ = State::full;
+    close_listeners();
+    complain("the descriptor limit is reached");
+    accept_at_ = exchange_.now + kAcceptRetry;
+  } else if (state_ == State::full && exchange_.now >= accept_at_) {
+    if (room() > 0) state_ = State::listening;
+    accept_at_ = state_ == State::full ? exchange_.now + kAcceptRetry : kAtOnce;
+  }
+  exchange_.prober.set_full(state_ == State::full);
 }
 
 void Acceptor::accept() {
@@ -38,9 +58,11 @@ void Acceptor::accept() {
 }
 
 void Acceptor::accept_on(const Address& address) {
+  const std::size_t most = std::min(kAcceptStep, room());
+  if (most == 0) return;
   std::vector<Session> sessions;
   try {
-    sessions = exchange_.owner.accept(listen(address), kAcceptStep);
+    sessions = exchange_.owner.accept(listen(address), most);
     // A short list may have been cut by an error, so only an empty one ends the round.
     if (!sessions.empty()) accept_at_ = kAtOnce;
   } catch (const std::system_error& error) {
@@ -50,7 +72,7 @@ void Acceptor::accept_on(const Address& address) {
     complain(error.what());
     accept_at_ = std::min(accept_at_, exchange_.now + kAcceptRetry);
   }
-  for (Session& session : sessions) take(std::move(session));
+  for (Session& session : sessions) exchange_.new_sessions.push_back({std::move(session)});
 }
 
 int Acceptor::listen(const Address& address) {
@@ -66,14 +88,6 @@ void Acceptor::close_listeners() {
   for (const auto& [address, listener] : listeners_) exchange_.poller.remove(listener.fd());
   listeners_.clear();
   accept_at_ = kNever;
-}
-
-void Acceptor::take(Session session) {
-  if (exchange_.new_sessions.size() < exchange_.capacity.room_for_sessions()) {
-    return exchange_.new_sessions.push_back({std::move(session)});
-  }
-  complain("the descriptor limit is reached");
-  session.abort();
 }
 
 void Acceptor::complain(std::string_view cause) {

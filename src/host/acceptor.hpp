@@ -8,7 +8,9 @@
 
 namespace holdfast::host {
 
-// Listens on the options' addresses, and queues the connections for the engine.
+// Listens on the options' addresses, and queues the connections for the engine. It does not
+// listen while the process has no room, so that the kernel and the daemon give new connections to
+// other workers.
 class Acceptor {
  public:
   explicit Acceptor(Exchange& exchange) : exchange_(exchange) {}
@@ -21,13 +23,14 @@ class Acceptor {
 
   [[nodiscard]] Time due() const { return accept_at_; }
   void step();
-  // Also for a connection that the daemon has offered.
-  void take(Session session);
+  // How many more sessions the process can take.
+  [[nodiscard]] std::size_t room() const;
 
  private:
-  enum class State : std::uint8_t { stopped, starting, listening };
+  enum class State : std::uint8_t { stopped, starting, listening, full };
 
   void accept();
+  void review_room();
   void accept_on(const Address& address);
   int listen(const Address& address);
   void complain(std::string_view cause);

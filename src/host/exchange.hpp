@@ -14,6 +14,7 @@
 #include "host/debts.hpp"
 #include "host/newcomers.hpp"
 #include "host/poller.hpp"
+#include "host/prober.hpp"
 #include "host/read_buffer.hpp"
 #include "server/log.hpp"
 #include "store/store.hpp"
@@ -75,6 +76,7 @@ struct Exchange {
   ReadBuffer read_buffer;
   Newcomers newcomers;
   Debts debts;
+  Prober prober;
   std::size_t most_room = std::size_t{1} << 20;  // See ports::Wire::release().
 
   Time now = Clock::now();  // When this turn began.

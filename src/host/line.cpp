@@ -58,8 +58,7 @@ Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
 
 Line::~Line() {
   exchange_.read_buffer.forget(core_);
-  exchange_.lines.erase(id());
-  --Capacity::sessions;
+  unlist();
   if (core_.session() != nullptr) --Capacity::sockets;
 }
 
@@ -69,6 +68,8 @@ Line::Phase Line::phase() const {
                 same(Phase::open, Core::Phase::open) && same(Phase::ended, Core::Phase::ended));
   return static_cast<Phase>(core_.phase());
 }
+
+int Line::socket() { return core_.session() != nullptr ? core_.session()->fd_for_polling() : -1; }
 
 void Line::open(Session session) {
   ++Capacity::sockets;
@@ -97,24 +98,23 @@ void Line::resumed(const ResumeRequest& request, Resumed result) {
   if (phase() != Phase::open) return;
   filter_has_input_ = false;
   resumed_at_ = Clock::now();
+  exchange_.prober.note_resumed(id(), resumed_at_);
   loaded_output_end_ = 0;
   listed_ &= ~kPutOff;
   watch_socket();
 }
 
 void Line::watch_socket() {
-  const Session* const session = core_.session();
-  if (session == nullptr) return;
+  const int fd = socket();
+  if (fd < 0) return;
   const auto set = [&](const SocketOption& option) {
-    setsockopt(session->fd_for_polling(), option.level, option.name, &option.value,
-               sizeof option.value);
+    setsockopt(fd, option.level, option.name, &option.value, sizeof option.value);
   };
   set({IPPROTO_TCP, TCP_NODELAY, 1});
   set({IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentInKernel});
   set({SOL_SOCKET, SO_KEEPALIVE, 1});  // Nothing else ends the session of a peer that has vanished.
   std::ranges::for_each(exchange_.options.socket_options, set);
-  exchange_.poller.add(session->fd_for_polling(),
-                       EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
+  exchange_.poller.add(fd, EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
   ask_for_turn();
   tell_engine();
 }
@@ -143,7 +143,10 @@ void Line::abort(std::error_code reason) {
 void Line::forget() {
   log_tls_failure();
   declare({.ended = true});
+  unlist();
 }
+
+void Line::unlist() { Capacity::sessions -= exchange_.lines.erase(id()); }
 
 void Line::log_tls_failure() {
   if (error() != Errc::tls_failed && error() != Errc::tls_unfinished) return;

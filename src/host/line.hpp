@@ -19,7 +19,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
  public:
   static constexpr std::uint32_t kLeastAllowance = std::uint32_t{64} << 10;
 
-  // It is in exchange.lines for as long as it lives.
+  // It is in exchange.lines until it is forgotten or destroyed.
   Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket);
   Line(const Line&) = delete;
   Line& operator=(const Line&) = delete;
@@ -43,6 +43,9 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   [[nodiscard]] bool is_upstream() const override { return is_upstream_; }
   [[nodiscard]] bool is_protected() const override { return is_protected_; }
   [[nodiscard]] bool encrypts() const override { return core_.encrypts(); }
+
+  // It is negative unless the phase is `open`.
+  [[nodiscard]] int socket();
 
   // For a session that was just accepted or dialled.
   void open(Session session);
@@ -77,6 +80,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void set_standing(const Standing& standing) override;
   void owe_records(Time arrived) override;
 
+  // When its last input came, if the filter knows and that was before its resume. Otherwise kNever.
+  Time silent_since_before_resume();
   [[nodiscard]] WaitingInput::Debt debt() const;
   void declare_debt();
   void grant_turn();
@@ -116,6 +121,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   };
 
   // line.cpp
+  void unlist();
   bool enlist(Listed list);
   void tell_engine();
   void watch_socket();

@@ -42,6 +42,12 @@ Time Line::backlog_until() const {
   return peer_waited_ && phase() == Phase::open ? resumed_at_ + order::kCatchUp : order::kLongAgo;
 }
 
+Time Line::silent_since_before_resume() {
+  const WaitingInput::Status status = ask_filter();
+  const Time last = std::max(status.opened_at, status.waits_since);
+  return last != order::kLongAgo && last < resumed_at_ ? last : kNever;
+}
+
 // A FIN from an outage reaches the socket only when the peer repeats it.
 WaitingInput::Status Line::ask_filter() {
   const auto status = WaitingInput(exchange_.owner).look(name()).value_or(WaitingInput::Status{});

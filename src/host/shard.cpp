@@ -11,6 +11,8 @@
 namespace holdfast::host {
 namespace {
 
+constexpr std::chrono::seconds kTimeForErasure{2};
+constexpr std::chrono::milliseconds kErasurePoll{5};
 constexpr std::chrono::milliseconds kTimeForLastRecords{100};
 
 }  // namespace
@@ -28,7 +30,8 @@ Shard::Shard(const Parts& parts, server::Tenure tenure, Application& application
                          .limits = {.most_log_bytes = server::memory_budget(parts.options) / 2},
                          .follower = tenure_.follower.get(),
                          .mirror = server::places_of(parts.options).mirror,
-                         .log = [&log = parts.log](std::string_view line) { log("{}", line); }},
+                         .log = [&log = parts.log](std::string_view line) { log("{}", line); },
+                         .steps = parts.role.takes_steps},
           lineage_, *loaded_),
       wire_(parts.options, parts.log, tenure_.owner, poller_, journal_->store(),
             {.at = now_, .handed_over = tenure_.handed_over, .siblings = parts.role.siblings}) {}
@@ -44,8 +47,7 @@ Shard::~Shard() {
 void Shard::run(const std::function<void()>& on_serving) {
   start();
   while (!parts_.mailbox.stopped() && !lease().asked_to_leave()) {
-    wait();
-    if (lease().fenced()) throw store::Fenced();
+    wait(kNever);
     turn();
     if (wire_.is_serving() || !wire_.has_presented_all() || !journal_->is_settled()) continue;
     wire_.start_serving();
@@ -53,6 +55,7 @@ void Shard::run(const std::function<void()>& on_serving) {
     tenure_.follower.reset();  // Only now, since freeing its memory takes milliseconds.
     if (on_serving) on_serving();
   }
+  serve_until_erased();
   wind_down();
   if (lease().asked_to_leave()) throw store::Fenced();
 }
@@ -66,23 +69,26 @@ void Shard::start() {
   wire_.begin_turn(start.now, true);
   engine_.emplace(std::move(options), wire_, *journal_, std::move(start));
   wire_.begin();
+  if (wire_.found_stale_store()) journal_->found_stale();
   engine_->receive(now_ = Clock::now());
   application_.attach(*this);
   wire_.all_is_durable();  // A splice commits all the input that is stored, so debts come first.
   if (tenure_.handed_over) wire_.take_over();
 }
 
-void Shard::wait() {
-  const Time due = std::min({wire_.due(), engine_->due(), application_.due()});
+void Shard::wait(Time latest) {
+  const Time due = std::min({wire_.due(), engine_->due(), application_.due(), latest});
   application_.will_sleep();
   poller_.wait_until(due);
   application_.has_woken();
   const Time last_turn = std::exchange(now_, Clock::now());
   wire_.begin_turn(now_, now_ - kAway > std::max(due, last_turn));
   poller_.dispatch();
+  if (lease().fenced()) throw store::Fenced();
 }
 
 void Shard::turn() {
+  if (wire_.found_stale_store()) journal_->found_stale();
   wire_.receive();
   engine_->receive(now_);
   if (mail_ready_.take()) {
@@ -94,6 +100,19 @@ void Shard::turn() {
   if (disk_is_free && journal_->has_changes()) application_.before_batch(now_);
   engine_->save(now_);
   wire_.resume();
+}
+
+// Peers would wait for whatever is erased after the stop, in this worker or in any other.
+void Shard::serve_until_erased() {
+  const server::Siblings& siblings = parts_.role.siblings;
+  const Time until = now_ + kTimeForErasure;
+  for (bool is_erased = false; wire_.is_serving() && !lease().wanted() && now_ < until; turn()) {
+    is_erased |= journal_->store().hasten_erasure();
+    siblings.set_behind(!is_erased);
+    if (is_erased && !siblings.any_behind()) break;
+    wait(now_ + kErasurePoll);
+  }
+  siblings.set_behind(false);
 }
 
 // Leaves the successor no input to replay that has already been handled, and the store no output

@@ -59,8 +59,9 @@ class Shard {
 
  private:
   void start();
-  void wait();
+  void wait(Time latest);
   void turn();
+  void serve_until_erased();
   void wind_down();
   void sync_last_changes();
   void offer_last_records();

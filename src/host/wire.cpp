@@ -64,6 +64,7 @@ void Wire::receive() {
   acceptor_.step();
   if (is_serving()) upstreams_.step();
   run_reviews();
+  exchange_.prober.step(exchange_);
   end_slow_handshakes();
 }
 
@@ -82,7 +83,8 @@ Time Wire::due() const {
   const Agenda& agenda = exchange_.agenda;
   if (!agenda.news.empty() || !exchange_.new_sessions.empty()) return kAtOnce;
   return std::min({judge_.due(), resumer_.due(), acceptor_.due(), exchange_.newcomers.due(),
-                   handshake_due(), agenda.reviews.empty() ? kNever : agenda.reviews.front().first,
+                   exchange_.prober.due(), handshake_due(),
+                   agenda.reviews.empty() ? kNever : agenda.reviews.front().first,
                    is_serving() ? upstreams_.due() : kNever});
 }
 
@@ -92,7 +94,8 @@ void Wire::process_owner_events() {
   // The filter takes a stored session for a new one if its resume is still being retried. Dropping
   // it leaves it held for the next try, and opening it would handle its first input twice.
   for (Session& session : events.accepted) {
-    if (find(session.ticket().id()) == nullptr) acceptor_.take(std::move(session));
+    if (find(session.ticket().id()) == nullptr)
+      exchange_.new_sessions.push_back({std::move(session)});
   }
   for (Session& session : events.connected) {
     if (find(session.ticket().id()) == nullptr) upstreams_.adopt(std::move(session));
