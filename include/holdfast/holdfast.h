@@ -126,9 +126,11 @@ enum holdfast_number_option {
   /* For steps. */
   HOLDFAST_OPTION_STEPS_PER_CONNECTION, /* Out at one time. The default is 1, which keeps order. */
   HOLDFAST_OPTION_HALF_CLOSE,
+  HOLDFAST_OPTION_STEP_LIMIT_MS,
   HOLDFAST_OPTION_ENCRYPT_CLEAR_STORE = 56, /* For a server, in the start with its first key. */
   HOLDFAST_OPTION_ACCEPT_LOSS = 57,         /* For a server, in one start on a refused store. */
   HOLDFAST_OPTION_NO_MIRROR = 58,           /* For a server whose volume is mirrored already. */
+  HOLDFAST_OPTION_HANG_LIMIT_MS = 62,       /* For a server. */
   HOLDFAST_OPTION_TLS_HANDSHAKE_MS = 64,    /* For a server. */
   HOLDFAST_OPTION_WITHOUT_VERSIONS = 96     /* For an owner. */
 };
@@ -284,8 +286,6 @@ int holdfast_session_ticket(const holdfast_session* session, void* out);
 /* Read once from every session that you are given: carried input does not show in a poll. */
 ssize_t holdfast_session_read(holdfast_session* session, void* buffer, size_t size);
 ssize_t holdfast_session_write(holdfast_session* session, const void* bytes, size_t size);
-/* Does nothing. Release 0.2.0 asked for this call before a write to the descriptor. */
-int holdfast_session_will_write(holdfast_session* session, uint64_t end);
 /* For those who read the descriptor themselves. Returns the size. */
 ssize_t holdfast_session_carried_input(const holdfast_session* session, const void** bytes);
 int holdfast_session_drop_carried_input(holdfast_session* session);

@@ -155,6 +155,11 @@ struct ServerOptions {
   // What the back end has kept of Server::high_water(). A store that is behind it is refused, and
   // one that reaches it marks no repeats after a reboot. Those of other stores are ignored.
   std::vector<HighWater> high_water;
+
+  // A loop that is frozen, or stays in one callback, for this long is replaced by its supervisor,
+  // a standby or systemd's watchdog. Zero means never. Waits for the disk or a processor do not
+  // count, nor do on_resume and on_start.
+  std::chrono::milliseconds hang_limit{2000};
 };
 
 // One event loop on one store, which is `directory` itself.
@@ -189,10 +194,11 @@ class Server {
 };
 
 // A whole program: runs Servers on `directory`/store-N in `workers` child processes, and restarts
-// one that dies, until SIGTERM or SIGINT. Returns the exit status, having logged any failure.
+// one that dies or hangs, until SIGTERM or SIGINT. Returns the exit status, having logged any
+// failure.
 //
-// Call it before starting threads. Stores left by a run with more workers get a process each, which
-// takes new sessions only while it has undelivered rows.
+// Call it before starting threads. If a run with more workers has left more stores, a worker runs
+// several Servers, each on its own thread and with its own on_start. Their callbacks never overlap.
 int serve(const ServerOptions& options, const Handler& handler, unsigned workers = 1);
 
 struct DryRun {

@@ -65,8 +65,6 @@ class Session {
   // beyond the confirmed position gives -EPERM.
   ssize_t read(std::span<std::byte> buffer);
   ssize_t write(std::span<const std::byte> bytes);
-  // Does nothing. Release 0.2.0 asked for this call before a write to fd().
-  void will_write(std::uint64_t /*end*/) {}
 
   // The offset of the first byte to write to this Session: zero unless it was resumed.
   [[nodiscard]] std::uint64_t output_start() const;

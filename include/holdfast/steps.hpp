@@ -121,6 +121,8 @@ struct StepOptions {
   bool half_close = false;
   // As in Handler.
   std::function<void(std::string_view line)> on_log;
+  // If this is set, a step that is out for longer ends the process, and is blamed as for a crash.
+  std::chrono::milliseconds step_limit{0};
 };
 
 // A Server on a thread of its own, whose events any thread takes as steps.

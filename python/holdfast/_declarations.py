@@ -133,7 +133,6 @@ SIGNATURES = {
     "session_record": "ipp",
     "session_set_option": "ipiii",
     "session_ticket": "ipp",
-    "session_will_write": "ipq",
     "session_write": "Zppz",
     "set_result": "vZ",
     "snapshot_decode": "ipzp",
@@ -347,9 +346,11 @@ class Option(enum.IntEnum):
     LONGEST_RETRY_MS = 41
     STEPS_PER_CONNECTION = 42
     HALF_CLOSE = 43
+    STEP_LIMIT_MS = 44
     ENCRYPT_CLEAR_STORE = 56
     ACCEPT_LOSS = 57
     NO_MIRROR = 58
+    HANG_LIMIT_MS = 62
     TLS_HANDSHAKE_MS = 64
     WITHOUT_VERSIONS = 96
 

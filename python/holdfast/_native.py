@@ -45,6 +45,14 @@ def function(name: str, waits: bool = True) -> Callable[..., Any]:
     return found
 
 
+def let_every_call_wait() -> None:
+    """The library calls a framing function under the lock that calls on steps take. So a thread
+    that kept the interpreter's lock during one of those could deadlock with it."""
+    global _library_under_lock
+    _library_under_lock = _library
+    function.cache_clear()
+
+
 @functools.cache
 def callback_type(name: str) -> Any:
     return ctypes.CFUNCTYPE(*(TYPES[letter] for letter in CALLBACKS[name]))

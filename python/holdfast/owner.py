@@ -89,9 +89,6 @@ class Session(Handle):
         count = function("session_write")(self.handle, *native.sized(data))
         return 0 if count == -errno.EAGAIN else native.check(count)
 
-    def will_write(self, end: int) -> None:
-        """Does nothing. Release 0.2.0 asked for this call before a write to fileno()."""
-
     def commit(self, offset: int, input_ended: bool = False, reply_follows: bool = False) -> None:
         call("session_commit", self.handle, unsigned(offset),
              _commit_flags(input_ended, reply_follows))

@@ -105,6 +105,7 @@ class ServerOptions:
     longest_retry_ms: int | None = None
     accept_loss: bool = False  # For the one start that is to serve from a refused store.
     high_water: Sequence[tuple[int, int]] = ()  # What the back end has kept of high_water().
+    hang_limit_ms: int | None = None  # A loop that hangs for longer is replaced. Zero is never.
 
 
 class DryRun(NamedTuple):

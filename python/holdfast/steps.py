@@ -29,9 +29,7 @@ _KINDS = {each.value: each for each in StepKind}
 # The longest that next() stays in the library, where Python's signal handlers cannot run.
 _LONGEST_WAIT = 0.1
 
-_next, _next_at_once = function("steps_next"), function("steps_next", waits=False)
-_commit, _reply = function("step_commit"), function("step_reply")
-_roll_back = function("step_roll_back")
+
 
 
 def _field(name: str) -> Any:
@@ -148,23 +146,23 @@ class Step(Table):
         """False if nothing takes effect: after a stop, or because another step has changed what
         this one read. It then comes again, unless it was begun or its due row is gone."""
         handle, self.handle = self.handle, None
-        return _committed(_commit(handle))
+        return _committed(function("step_commit")(handle))
 
     def reply(self, data: bytes, state: bytes | None = None) -> bool:
         """Sends to the step's own connection, sets its state if one is given, and commits."""
         data, size = sized(data)
         state, state_size = (None, 0) if state is None else sized(state)
         handle, self.handle = self.handle, None
-        return _committed(_reply(handle, data, size, state, state_size))
+        return _committed(function("step_reply")(handle, data, size, state, state_size))
 
     def roll_back(self) -> None:
         handle, self.handle = self.handle, None
         if handle:
-            _roll_back(handle)
+            function("step_roll_back")(handle)
 
     def __del__(self) -> None:
         if getattr(self, "handle", None):
-            _roll_back(self.handle)
+            function("step_roll_back")(self.handle)
 
     def __enter__(self) -> Self:
         return self
@@ -174,7 +172,7 @@ class Step(Table):
             self.roll_back()
             return
         handle, self.handle = self.handle, None
-        result = _commit(handle)
+        result = function("step_commit")(handle)
         if not _committed(result) and self.kind == StepKind.BEGUN:
             raise Error(result or declared.Status.TRY_AGAIN, b"a begun step was not committed")
 
@@ -198,18 +196,22 @@ class Steps(Handle):
     """A server on a thread of the library's, whose events any thread takes as steps.
 
     Iterating gives steps until stop(). `per_connection` is how many messages of one connection may
-    be out at a time. With `half_close`, a peer's FIN is an ENDED step and closes nothing.
+    be out at a time. With `half_close`, a peer's FIN is an ENDED step and closes nothing. With
+    `step_limit_ms`, a step that is out for longer ends the process, as a crash would.
     """
 
     def __init__(self, options: ServerOptions, *, per_connection: int = 1,
-                 half_close: bool = False) -> None:
+                 half_close: bool = False, step_limit_ms: int = 0) -> None:
         self._options = options  # A framing's callback lives as long as they do.
         self._users: set[int] = set()  # The threads that are in the library.
         self._wakes: list[None] = []
         self.stopped = False
+        if any(each and each._function for each in (options.framing, options.upstream_framing)):
+            native.let_every_call_wait()
         with native_options(options) as given:
             call("options_set_number", given, Option.STEPS_PER_CONNECTION, unsigned(per_connection))
             call("options_set_number", given, Option.HALF_CLOSE, half_close)
+            call("options_set_number", given, Option.STEP_LIMIT_MS, unsigned(step_limit_ms))
             super().__init__("steps", native.create("steps_open", given))
         _open.add(self)
 
@@ -222,11 +224,11 @@ class Steps(Handle):
         """None after stop() or wake(), or if the time ran out."""
         out = _ONE_POINTER()
         try:
-            count = _next_at_once(self.handle, 0, out, 1) or self._wait(timeout, out)
+            count = function("steps_next", False)(self.handle, 0, out, 1) or self._wait(timeout, out)
             if count > 0:
                 return Step(out)
         except BaseException:  # A signal handler's, perhaps just after the library gave a step.
-            _roll_back(out[0])
+            function("step_roll_back")(out[0])
             raise
         if count == -errno.ESHUTDOWN or (count < 0 and self.handle is None):
             self.stopped = True
@@ -240,7 +242,7 @@ class Steps(Handle):
         try:
             while not self._take_wake() and (left := deadline - time.monotonic()) > 0:
                 wait_ms = round(min(left, _LONGEST_WAIT) * 1000)
-                if count := _next(self.handle, wait_ms, out, 1):
+                if count := function("steps_next")(self.handle, wait_ms, out, 1):
                     return int(count)
             return 0
         finally:

@@ -113,6 +113,12 @@ int holdfast_options_set_number(holdfast_options* options, int option, uint64_t 
       case HOLDFAST_OPTION_STEPS_PER_CONNECTION:
         options->steps.per_connection = number;
         break;
+      case HOLDFAST_OPTION_HANG_LIMIT_MS:
+        server.hang_limit = std::chrono::milliseconds(at_most(number, INT32_MAX));
+        break;
+      case HOLDFAST_OPTION_STEP_LIMIT_MS:
+        options->steps.step_limit = std::chrono::milliseconds(at_most(number, INT32_MAX));
+        break;
       case HOLDFAST_OPTION_HALF_CLOSE:
         options->steps.half_close = number != 0;
         break;

@@ -49,10 +49,6 @@ ssize_t holdfast_session_write(holdfast_session* session, const void* bytes, siz
   return guarded([&] { return noted(need(session).session.write(bytes_of(bytes, size))); });
 }
 
-int holdfast_session_will_write(holdfast_session* session, uint64_t end) {
-  return guarded([&] { need(session).session.will_write(end); });
-}
-
 ssize_t holdfast_session_carried_input(const holdfast_session* session, const void** bytes) {
   return guarded([&] { return lend(need(session).session.carried_input(), bytes); });
 }

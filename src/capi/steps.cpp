@@ -1,14 +1,13 @@
 #include "holdfast/steps.h"
 
+#include "api/steps_impl.hpp"
 #include "capi/certificate.hpp"
 #include "capi/handles.hpp"
 #include "capi/rows.hpp"
 #include "holdfast/steps_layer.h"
-#include "server/steps/steps_impl.hpp"
 
 using namespace holdfast;
 using namespace holdfast::capi;
-using server::Action;
 
 struct holdfast_steps {  // NOLINT(readability-identifier-naming): the C interface names it.
   Steps::Impl impl;
@@ -16,22 +15,24 @@ struct holdfast_steps {  // NOLINT(readability-identifier-naming): the C interfa
 
 namespace {
 
+using Ends = api::StepQueue::Ends;
+
 Step::Impl& of(holdfast_step* step) { return static_cast<Step::Impl&>(need(step)); }
-server::StepQueue& queue_of(holdfast_steps* steps) { return need(steps).impl.queue(); }
+api::StepQueue& queue_of(holdfast_steps* steps) { return need(steps).impl.queue(); }
 
 int fail_as_stopped() {
   return fail({ESHUTDOWN, std::generic_category()}, "the steps have stopped");
 }
 
 int commit(Step::Impl& step) {
-  const server::Outcome outcome = step.commit();
-  if (outcome == server::Outcome::stopped) return fail_as_stopped();
-  return outcome == server::Outcome::committed ? 1 : 0;
+  const api::Outcome outcome = step.commit();
+  if (outcome == api::Outcome::stopped) return fail_as_stopped();
+  return outcome == api::Outcome::committed ? 1 : 0;
 }
 
-int give_end(char* out, const std::optional<Address>& address) {
-  if (!address) return fail(make_error_code(std::errc::not_connected), "no such connection");
-  give(&need(out), *address);
+int give_end(char* out, const std::optional<Ends>& ends, Address Ends::* which) {
+  if (!ends) return fail(make_error_code(std::errc::not_connected), "no such connection");
+  give(&need(out), (*ends).*which);
   return 0;
 }
 
@@ -54,9 +55,8 @@ ssize_t holdfast_steps_next(holdfast_steps* steps, int timeout_ms, holdfast_step
                             size_t room) {
   return guarded([&]() -> ssize_t {
     if (room == 0) throw std::invalid_argument("there is no room for a step");
-    const auto deadline = timeout_ms < 0
-                              ? server::kNever
-                              : server::Clock::now() + std::chrono::milliseconds(timeout_ms);
+    const auto deadline =
+        timeout_ms < 0 ? host::kNever : host::Clock::now() + std::chrono::milliseconds(timeout_ms);
     const auto count = queue_of(steps).next(deadline, need(out, room));
     if (!count) return fail_as_stopped();
     for (holdfast_step* const step : need(out, *count)) step->status = status_of(of(step).reason);
@@ -88,18 +88,18 @@ uint64_t holdfast_steps_upstream(holdfast_steps* steps, size_t index) {
 }
 
 int holdfast_steps_peer(holdfast_steps* steps, uint64_t connection, char* peer) {
-  return guarded([&] { return give_end(peer, queue_of(steps).peer(connection)); });
+  return guarded([&] { return give_end(peer, queue_of(steps).ends(connection), &Ends::peer); });
 }
 
 int holdfast_steps_local(holdfast_steps* steps, uint64_t connection, char* local) {
-  return guarded([&] { return give_end(local, queue_of(steps).local(connection)); });
+  return guarded([&] { return give_end(local, queue_of(steps).ends(connection), &Ends::local); });
 }
 
 ssize_t holdfast_steps_client_certificate(holdfast_steps* steps, uint64_t connection,
                                           char* fingerprint, char* subject, size_t room) {
   return guarded([&] {
-    const auto certificate = queue_of(steps).client_certificate(connection);
-    return give_certificate(certificate, fingerprint, subject, room);
+    const auto ends = queue_of(steps).ends(connection);
+    return give_certificate(ends ? ends->certificate : std::nullopt, fingerprint, subject, room);
   });
 }
 
@@ -133,25 +133,26 @@ int holdfast_step_set_state(holdfast_step* step, const void* bytes, size_t size)
 }
 
 int holdfast_step_end_output(holdfast_step* step, uint64_t connection) {
-  return guarded([&] { of(step).act(Action::kEndOutput, connection); });
+  return guarded([&] { of(step).writes.end_output(connection); });
 }
 
 int holdfast_step_close(holdfast_step* step, uint64_t connection) {
-  return guarded([&] { of(step).act(Action::kClose, connection); });
+  return guarded([&] { of(step).writes.close(connection); });
 }
 
 int holdfast_step_abort(holdfast_step* step, uint64_t connection) {
-  return guarded([&] { of(step).act(Action::kAbort, connection); });
+  return guarded([&] { of(step).writes.abort(connection); });
 }
 
 int holdfast_step_break_off(holdfast_step* step, uint64_t connection) {
-  return guarded([&] { of(step).act(Action::kBreakOff, connection); });
+  return guarded([&] { of(step).writes.break_off(connection); });
 }
 
 int holdfast_step_put(holdfast_step* step, const void* key, size_t key_size, const void* value,
                       size_t value_size, int64_t due_ms) {
-  return guarded(
-      [&] { of(step).put(text_of(key, key_size), text_of(value, value_size), delay_of(due_ms)); });
+  return guarded([&] {
+    of(step).writes.put_row(text_of(key, key_size), text_of(value, value_size), delay_of(due_ms));
+  });
 }
 
 ssize_t holdfast_step_get(holdfast_step* step, const void* key, size_t key_size,
@@ -170,9 +171,8 @@ ssize_t holdfast_step_take(holdfast_step* step, const void* key, size_t key_size
 ssize_t holdfast_step_rows(holdfast_step* step, const void* prefix, size_t prefix_size,
                            const holdfast_row** rows) {
   return guarded([&] {
-    server::Effects& effects = of(step).effects;
-    const auto& listed = effects.lent_rows.emplace_front(
-        list_rows(of(step).rows(text_of(prefix, prefix_size)), effects.lent_bytes));
+    const auto& listed = of(step).lent_rows.emplace_front(
+        list_rows(of(step).rows(text_of(prefix, prefix_size)), of(step).lent_bytes));
     need(rows) = listed.data();
     return std::ssize(listed);
   });

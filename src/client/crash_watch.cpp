@@ -3,7 +3,9 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
+#include <memory>
 #include <mutex>
 
 #include "control/record_map.hpp"
@@ -14,6 +16,35 @@ namespace {
 // With any other model, a thread's first access may allocate, which a signal handler must not.
 [[gnu::tls_model(
     "initial-exec")]] thread_local std::optional<std::atomic_ref<std::uint32_t>> charged;
+
+// One for each store that a process may have.
+std::array<std::atomic<std::atomic<bool>*>, 1024> crash_flags;
+
+void replace_crash_flag(std::atomic<bool>* old, std::atomic<bool>* with) {
+  for (auto& place : crash_flags) {
+    if (auto* expected = old; place.compare_exchange_strong(expected, with)) return;
+  }
+}
+
+// For a thread that has none. Its pages are not touched unless a signal comes.
+class SignalStack {
+ public:
+  SignalStack() {
+    stack_t stack{};
+    if (sigaltstack(nullptr, &stack) != 0 || (stack.ss_flags & SS_DISABLE) == 0) return;
+    memory_ = std::make_unique_for_overwrite<Memory>();
+    stack = {.ss_sp = memory_->data(), .ss_flags = 0, .ss_size = memory_->size()};
+    sigaltstack(&stack, nullptr);
+  }
+  ~SignalStack() {
+    const stack_t none{.ss_flags = SS_DISABLE};
+    if (memory_) sigaltstack(&none, nullptr);
+  }
+
+ private:
+  using Memory = std::array<char, std::size_t{128} << 10>;
+  std::unique_ptr<Memory> memory_;
+};
 
 struct sigaction programs_bus_action;  // Set once, before on_bus_error() can run.
 
@@ -47,6 +78,9 @@ void on_fatal_signal(int signal, siginfo_t* info, void* /*context*/) {
   if (absorb(signal, *info)) return;
   const bool own = info->si_code > 0 || info->si_pid == getpid();
   if (own && charged) *charged += kStrikesForACrash - kStrikesForADeath;
+  for (const auto& place : crash_flags) {
+    if (std::atomic<bool>* const flag = place; own && flag != nullptr) *flag = true;
+  }
   std::signal(signal, SIG_DFL);
   raise(signal);  // It is delivered on return, with its default action.
 }
@@ -60,8 +94,14 @@ void take(int signal) {
 }
 
 void take_fatal_signals() {
-  pthread_atfork(nullptr, nullptr, [] { charged.reset(); });
-  for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP}) take(signal);
+  static std::once_flag taken;
+  std::call_once(taken, [] {
+    pthread_atfork(nullptr, nullptr, [] {
+      charged.reset();
+      for (auto& place : crash_flags) place = nullptr;
+    });
+    for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP}) take(signal);
+  });
 }
 
 }  // namespace
@@ -74,10 +114,19 @@ void watch_bus_errors() {
 }
 
 void charge_crashes_to(std::optional<std::atomic_ref<std::uint32_t>> counter) {
-  static std::once_flag taken;
-  std::call_once(taken, take_fatal_signals);
+  take_fatal_signals();
   charged.reset();
   if (counter) charged.emplace(*counter);
 }
+
+CrashFlag::CrashFlag(std::atomic<bool>& flag) : flag_(flag) {
+  take_fatal_signals();
+  give_thread_a_stack();
+  replace_crash_flag(nullptr, &flag_);
+}
+
+CrashFlag::~CrashFlag() { replace_crash_flag(&flag_, nullptr); }
+
+void CrashFlag::give_thread_a_stack() { thread_local const SignalStack stack; }
 
 }  // namespace holdfast::client

@@ -1,33 +1,41 @@
 // serve(): one process that holds the directory, and starts and restarts the workers. A standby
 // is the same without the directory, and its workers follow their stores.
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 #include <cstdio>
+#include <map>
+#include <set>
 #include <stdexcept>
 #include <thread>
 
+#include "api/server_impl.hpp"
+#include "host/poller.hpp"
 #include "server/dying.hpp"
 #include "server/memory_budget.hpp"
-#include "server/poller.hpp"
 #include "server/preflight.hpp"
-#include "server/server_impl.hpp"
 #include "server/signals.hpp"
 #include "server/store_family.hpp"
 #include "server/store_layout.hpp"
 #include "server/tenure.hpp"
 #include "server/worker.hpp"
+#include "watch/systemd_feeder.hpp"
+#include "watch/vitals.hpp"
+#include "watch/watchdog.hpp"
 
 namespace holdfast {
 namespace server {
 namespace {
 
 using namespace std::chrono_literals;
+using host::Clock;
+using host::kAtOnce;
 
-constexpr auto kLockCheck = 200ms;
+constexpr auto kLockCheck = 100ms;
 constexpr auto kStandbyCheck = 50ms;
 // A standby that was asked to leave a store takes it again if nobody has it after this long.
 constexpr auto kTimeToTakeBack = 1s;
@@ -39,7 +47,7 @@ constexpr auto kStopPatience = 10s;
 // A worker that lived this long is restarted at once. Otherwise the delay doubles.
 constexpr auto kHealthyLife = 1s;
 constexpr Clock::duration kFirstDelay = 5ms;
-// Short after a crash, since three of those get rid of a session that causes them.
+// Short after a crash, since two of those set aside a request that causes them.
 constexpr Clock::duration kLongestDelayAfterCrash = 100ms;
 constexpr Clock::duration kLongestDelayAfterError = 1s;
 constexpr const char* kDirectoryTaken =
@@ -48,6 +56,13 @@ constexpr const char* kDirectoryTaken =
 std::string describe(int status) {
   return WIFSIGNALED(status) ? fmt::format("was killed by signal {}", WTERMSIG(status))
                              : fmt::format("exited with status {}", WEXITSTATUS(status));
+}
+
+std::shared_ptr<watch::Pulse> share_pulse() {
+  void* const place = mmap(nullptr, sizeof(watch::Pulse), PROT_READ | PROT_WRITE,
+                           MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  check(place == MAP_FAILED ? -1 : 0, "map memory for a worker");
+  return {new (place) watch::Pulse{}, [](watch::Pulse* pulse) { munmap(pulse, sizeof *pulse); }};
 }
 
 class Supervisor {
@@ -65,17 +80,19 @@ class Supervisor {
   ~Supervisor() { stop_workers(); }
 
   void run() {
+    const std::jthread feeder = watch::feed_systemd([] { return false; });
     if (!lock_directory()) return;
     plan_workers();
     while (!signals_.stop_asked()) {
       if (lock_ && !lock_->current()) throw std::system_error(Errc::fenced);
       if (!lock_) try_succession();
       read_reports();
+      show_life();
+      end_stuck_workers();
       reap();
-      if (lock_) review_retired();
       review_start();
       report_readiness();
-      poller_.wait_until(start_due_workers());
+      sleep_until(start_due_workers());
     }
     if (!stop_workers()) throw std::runtime_error("a worker did not stop cleanly");
   }
@@ -83,15 +100,8 @@ class Supervisor {
  private:
   // How far the workers of one store have got.
   enum class Stage : std::uint8_t { starting, standing_by, serving };
-  // What a worker tells its supervisor. An exit status could be the application's own.
-  enum class News : std::uint8_t {
-    standing_by,
-    serving,
-    fenced,   // It is ending, which says nothing against its store.
-    refused,  // It is ending, since another copy of its store is being served.
-    retired,  // It is ending, since its store is a spare one and is now empty.
-  };
 
+  // One store. Those that share a worker have the same `pid`.
   struct Slot {
     unsigned store = 0;
     pid_t pid = 0;
@@ -99,7 +109,8 @@ class Supervisor {
     Clock::duration delay{};
     Stage stage = Stage::starting;
     std::optional<News> news;  // The last from this worker, or from the one that has just ended.
-    std::uint64_t last_holder = 0;  // Of the store's lease, when it was retired.
+    std::shared_ptr<watch::Pulse> pulse;  // Null once its worker has been killed.
+    watch::Watchdog watchdog;
     bool failed = false;
     bool takes_over = false;
     bool accepts_loss = false;  // Until the store has served, here or elsewhere.
@@ -107,8 +118,14 @@ class Supervisor {
 
   struct Report {
     pid_t pid;
+    unsigned store;
     News news;
   };
+
+  void sleep_until(Clock::time_point time) {
+    poller_.wait_until(time);
+    poller_.dispatch();
+  }
 
   // A standby goes on without the lock.
   bool lock_directory() {
@@ -123,7 +140,7 @@ class Supervisor {
       if (signals_.stop_asked()) return false;
       // The old supervisor finds itself fenced before it starts another worker.
       lock_ = store::Lease::take_over(options_.directory, [] {});
-      if (!lock_) poller_.wait_until(Clock::now() + kLockPoll);
+      if (!lock_) sleep_until(Clock::now() + kLockPoll);
     }
     return true;
   }
@@ -134,7 +151,7 @@ class Supervisor {
     while (options_.if_taken == IfTaken::refuse && is_held(options_.directory)) {
       if (signals_.stop_asked()) return false;
       if (Clock::now() > patience) throw std::runtime_error(kDirectoryTaken);
-      poller_.wait_until(Clock::now() + kLockPoll);
+      sleep_until(Clock::now() + kLockPoll);
     }
     return true;
   }
@@ -149,6 +166,8 @@ class Supervisor {
   void try_succession() {
     if (!watch_ || !watch_->current()) watch_.emplace(options_.directory);
     if (!watch_->is_held()) lock_ = store::Lease::try_acquire(options_.directory);
+    rival_is_stuck_ = rival_watchdog_.judge(watch::Pulse::in(watch_->pulse()), watch_->process()) !=
+                      watch::Verdict::turning;
     if (!lock_) return;
     for (Slot& slot : slots_) {
       if (slot.pid == 0) slot = {.store = slot.store};
@@ -156,8 +175,7 @@ class Supervisor {
     plan_workers();
   }
 
-  // Stores left by a run with more workers keep a process each until they are empty. Sharing one
-  // could put more sessions in it than it may open descriptors.
+  // Every store is served, also if there are fewer workers than there were.
   void plan_workers() {
     family_.emplace(options_);
     auto [accepts_loss, stores] = std::exchange(clearance_, {});
@@ -191,7 +209,11 @@ class Supervisor {
     } catch (const std::runtime_error& error) {
       log_("the stores' ids are not listed until the next start: {}", error.what());
     }
-    log_("serving with {} of {} workers", serving, slots_.size());
+    std::set<unsigned> failing;
+    for (const Slot& slot : slots_) {
+      if (slot.stage != Stage::serving) failing.insert(worker_of(slot));
+    }
+    log_("serving with {} of {} workers", workers_ - failing.size(), workers_);
     started_ = true;
   }
 
@@ -214,30 +236,35 @@ class Supervisor {
     if (told_standing_by_) log_("standing by");
   }
 
-  // The number of the store's last holder, or nothing while it has one.
-  [[nodiscard]] std::optional<std::uint64_t> holder_if_free(const Slot& slot) const {
-    const std::filesystem::path path = store_path(options_.directory, slot.store);
-    if (!is_store(path)) return slot.last_holder;
-    const store::Lease::Watch watch(path);
-    return watch.is_held() ? std::nullopt : std::optional(watch.holder());
+  [[nodiscard]] unsigned worker_of(const Slot& slot) const { return slot.store % workers_; }
+
+  // So that a standby can tell that the directory's holder is frozen, and will start no worker.
+  void show_life() {
+    if (lock_ && !vitals_) vitals_.emplace(*lock_, pulse_, options_.hang_limit);
+    if (vitals_) vitals_->enter(watch::Phase::library);
   }
 
-  // A standby with more workers takes a retired store, and may leave sessions in it.
-  void review_retired() {
+  void end_stuck_workers() {
     for (Slot& slot : slots_) {
-      if (slot.start_at == kNever && holder_if_free(slot) != slot.last_holder) {
-        slot.start_at = kAtOnce;
+      if (slot.pid == 0 || !slot.pulse) continue;
+      const watch::Verdict verdict = slot.watchdog.judge(*slot.pulse, slot.pid);
+      if (verdict == watch::Verdict::turning) continue;
+      log_("worker {} {}, and is replaced", worker_of(slot), watch::describe(verdict));
+      if (verdict == watch::Verdict::hung) {
+        watch::report_hang(*slot.pulse, store_path(options_.directory, slot.store));
       }
+      kill(slot.pid, SIGKILL);
+      slot.pulse.reset();
     }
   }
 
   // A standby's worker needs someone to follow. A free store is for the directory's holder to open,
-  // unless that has asked for it and cannot.
+  // unless that is frozen, or has asked for it and cannot.
   [[nodiscard]] bool may_start(const Slot& slot) const {
     if (lock_) return true;
     const std::filesystem::path path = store_path(options_.directory, slot.store);
     return is_store(path) &&
-           (store::Lease::Watch(path).is_held() ||
+           (store::Lease::Watch(path).is_held() || rival_is_stuck_ ||
             (slot.news == News::fenced && Clock::now() > slot.start_at + kTimeToTakeBack));
   }
 
@@ -249,73 +276,79 @@ class Supervisor {
     }
   }
 
+  // A store that has to be started again by itself gets a process of its own.
   Clock::time_point start_due_workers() {
-    Clock::time_point next = Clock::now() + (lock_ ? kLockCheck : kStandbyCheck);
+    const Clock::time_point now = Clock::now();
+    Clock::time_point next = now + (lock_ ? kLockCheck : kStandbyCheck);
+    std::map<unsigned, std::vector<Slot*>> due;
     for (Slot& slot : slots_) {
       if (slot.pid != 0) continue;
-      if (slot.start_at > Clock::now()) {
+      if (slot.start_at > now) {
         next = std::min(next, slot.start_at);
-        continue;
+      } else if (may_start(slot)) {
+        due[worker_of(slot)].push_back(&slot);
       }
-      if (!may_start(slot)) continue;
-      const pid_t parent = getpid();
-      std::fflush(nullptr);
-      siblings_.seen_by(slot.store).set_behind(lock_ != nullptr);
-      slot.pid = check(fork(), "start a worker");
-      if (slot.pid == 0) be_worker(slot, parent);
-      slot.news.reset();
-      slot.start_at = Clock::now();
     }
+    for (const auto& [worker, slots] : due) start_worker(slots);
     return next;
   }
 
-  [[nodiscard]] ServerOptions options_for(const Slot& slot) const {
-    ServerOptions options = options_of_store(options_, slot.store);
-    options.max_memory = memory_budget(options_, workers_);
-    options.if_taken = slot.takes_over ? IfTaken::take_over : IfTaken::stand_by;
-    options.accept_loss = slot.accepts_loss;
-    return options;
+  void start_worker(const std::vector<Slot*>& slots) {
+    std::vector<Assignment> assignments;
+    for (Slot* const slot : slots) {
+      slot->pulse = share_pulse();
+      siblings_.seen_by(slot->store).set_behind(lock_ != nullptr);
+      assignments.push_back(assignment_for(*slot));
+    }
+    const pid_t parent = getpid();
+    std::fflush(nullptr);
+    const pid_t pid = check(fork(), "start a worker");
+    if (pid == 0) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      const int status = getppid() == parent ? run_worker(assignments, handler_) : 1;
+      std::fflush(nullptr);
+      _exit(status);
+    }
+    for (const Clock::time_point now = Clock::now(); Slot* const slot : slots) {
+      slot->pid = pid;
+      slot->news.reset();
+      slot->start_at = now;
+    }
   }
 
-  [[noreturn]] void be_worker(const Slot& slot, pid_t parent) const {
-    const ServerOptions options = options_for(slot);
-    const Log log(handler_, options.directory);
+  [[nodiscard]] Assignment assignment_for(const Slot& slot) const {
+    ServerOptions options = options_of_store(options_, slot.store);
+    options.max_memory = memory_budget(options_, slots_.size());
+    options.if_taken = slot.takes_over ? IfTaken::take_over : IfTaken::stand_by;
+    options.accept_loss = slot.accepts_loss;
     // It cannot fail while the supervisor lives, which reads the pipe at once.
-    const auto tell = [&](News news) {
-      const Report report{getpid(), news};
-      std::ignore = write(reporter_.get(), &report, sizeof report);
+    const auto tell = [pipe = reporter_.get(), store = slot.store](News news) {
+      const Report report{getpid(), store, news};
+      std::ignore = write(pipe, &report, sizeof report);
     };
-    int status = 1;
-    try {
-      prctl(PR_SET_PDEATHSIG, SIGKILL);
-      if (getppid() != parent) _exit(status);
-      const bool retired = run_worker(options, handler_,
-                                      {.on_standing_by = [&] { tell(News::standing_by); },
-                                       .on_serving = [&] { tell(News::serving); },
-                                       .spare = slot.store >= workers_,
-                                       .undivided_memory = memory_budget(options_),
-                                       .siblings = siblings_.seen_by(slot.store),
-                                       .new_store_id = family_->id_of(slot.store)});
-      if (retired) tell(News::retired);
-      status = 0;
-    } catch (const std::exception& error) {
-      log("{}", error.what());
-      const auto* const failure = dynamic_cast<const std::system_error*>(&error);
-      if (failure != nullptr && failure->code() == Errc::fenced) tell(News::fenced);
-      if (failure != nullptr && failure->code() == Errc::store_taken) tell(News::refused);
-    } catch (...) {
-      log("a callback threw something that is not a std::exception");
-    }
-    std::fflush(nullptr);
-    _exit(status);
+    return {std::move(options),
+            {.undivided_memory = memory_budget(options_),
+             .siblings = siblings_.seen_by(slot.store),
+             .new_store_id = family_->id_of(slot.store),
+             .pulse = slot.pulse},
+            tell};
   }
 
   void read_reports() {
     for (Report report{}; read(reports_.get(), &report, sizeof report) == sizeof report;) {
-      const auto slot = std::ranges::find(slots_, report.pid, &Slot::pid);
-      if (slot == slots_.end()) continue;
+      const auto slot = std::ranges::find(slots_, report.store, &Slot::store);
+      if (slot == slots_.end() || slot->pid != report.pid) continue;
+      if (report.news == News::gone) {
+        log_("store {} has left worker {}", slot->store, worker_of(*slot));
+        plan_restart(*slot, false, Clock::now());
+        continue;
+      }
       slot->news = report.news;
-      if (report.news != News::standing_by) slot->accepts_loss = false;
+      if (report.news != News::standing_by && report.news != News::crowded) {
+        slot->accepts_loss = false;
+      }
+      was_refused_ |= report.news == News::refused;
+      takeover_failed_ |= report.news == News::refused && slot->takes_over && !started_;
       if (report.news != News::serving && report.news != News::standing_by) continue;
       slot->stage = report.news == News::serving ? Stage::serving : Stage::standing_by;
       slot->failed = false;
@@ -326,43 +359,30 @@ class Supervisor {
 
   void reap() {
     std::erase_if(dumping_, [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
-    for (Slot& slot : slots_) {
-      if (slot.pid == 0) continue;
+    for (const Slot& slot : slots_) {
+      const pid_t pid = slot.pid;
+      if (pid == 0) continue;
       int status = 0;
-      if (waitpid(slot.pid, &status, WNOHANG) == 0) {
-        if (!lock_ || !is_dumping_core(slot.pid)) continue;
-        log_("worker {} is dumping core", slot.store);
-        dumping_.push_back(slot.pid);
-        plan_restart(slot, true, false);
-        continue;
-      }
+      const bool has_ended = waitpid(pid, &status, WNOHANG) != 0;
+      if (!has_ended && !(lock_ && is_dumping_core(pid))) continue;
+      if (!has_ended) dumping_.push_back(pid);
       read_reports();  // Its last may have come just now.
-      if (slot.news == News::refused && slot.takes_over && !started_) {
-        slot.pid = 0;
-        throw std::runtime_error("the takeover is refused");
-      }
-      was_refused_ |= slot.news == News::refused;
-      if (slot.news == News::retired) {
-        log_("store {} is empty, and needs no worker", slot.store);
-        slot.pid = 0;
-        slot.start_at = kNever;
-        slot.last_holder = holder_if_free(slot).value_or(0);
-      } else {
-        log_("worker {} {}", slot.store, describe(status));
-        const bool crashed = WIFSIGNALED(status);
-        plan_restart(slot, crashed, !crashed && slot.news != News::fenced);
+      log_("worker {} {}", worker_of(slot), has_ended ? describe(status) : "is dumping core");
+      for (const Clock::time_point now = Clock::now(); Slot & each : slots_) {
+        if (each.pid == pid) plan_restart(each, !has_ended || WIFSIGNALED(status), now);
       }
     }
+    if (takeover_failed_) throw std::runtime_error("the takeover is refused");
   }
 
   // A standby may have the store by now. It is asked back after a lone crash, and keeps it from a
   // release that gives up or keeps crashing.
-  void plan_restart(Slot& slot, bool crashed, bool failed) const {
+  void plan_restart(Slot& slot, bool crashed, Clock::time_point now) const {
     const auto longest = crashed ? kLongestDelayAfterCrash : kLongestDelayAfterError;
-    const bool healthy = Clock::now() - slot.start_at > kHealthyLife;
+    const bool healthy = now - slot.start_at > kHealthyLife;
     slot.delay = healthy ? Clock::duration{} : std::clamp(2 * slot.delay, kFirstDelay, longest);
-    slot.start_at = Clock::now() + slot.delay;
-    slot.failed = failed;
+    slot.start_at = now + slot.delay;
+    slot.failed = !crashed && slot.news != News::fenced && slot.news != News::crowded;
     siblings_.seen_by(slot.store).set_behind(false);
     slot.takes_over =
         lock_ && (slot.stage == Stage::serving ? crashed && healthy : slot.takes_over);
@@ -378,31 +398,36 @@ class Supervisor {
 
   // False if one had to be killed, or was serving and has failed to save its last changes.
   bool stop_workers() {
+    std::set<pid_t> workers;
     for (const Slot& slot : slots_) {
-      if (slot.pid == 0) continue;
+      if (slot.pid == 0 || !workers.insert(slot.pid).second) continue;
       const bool hands_over = slot.stage == Stage::serving && is_followed(slot);
       kill(slot.pid, SIGTERM);
       if (hands_over)
         std::this_thread::sleep_for(
             std::min<Clock::duration>(kHandOverGap, kLongestHandOver / slots_.size()));
     }
+    vitals_.reset();
     lock_.reset();
     const Clock::time_point patience = Clock::now() + kStopPatience;
     bool clean = true;
-    for (const Slot& slot : slots_) {
+    for (const pid_t pid : workers) {
       int status = 0;
-      while (slot.pid != 0 && waitpid(slot.pid, &status, WNOHANG) == 0) {
-        if (Clock::now() > patience) kill(slot.pid, SIGKILL);
-        poller_.wait_until(Clock::now() + kLockCheck);
+      while (waitpid(pid, &status, WNOHANG) == 0) {
+        if (Clock::now() > patience) kill(pid, SIGKILL);
+        sleep_until(Clock::now() + kLockCheck);
         signals_.stop_asked();
         read_reports();
       }
       read_reports();
-      if (WIFSIGNALED(status) && Clock::now() > patience) {
-        log_("store {} was not given up in time, which is like a crash", slot.store);
-        clean = false;
+      for (const Slot& slot : slots_) {
+        if (slot.pid != pid) continue;
+        if (WIFSIGNALED(status) && Clock::now() > patience) {
+          log_("store {} was not given up in time, which is like a crash", slot.store);
+          clean = false;
+        }
+        clean &= !WIFEXITED(status) || WEXITSTATUS(status) == 0 || slot.news != News::serving;
       }
-      clean &= !WIFEXITED(status) || WEXITSTATUS(status) == 0 || slot.news != News::serving;
     }
     slots_.clear();
     return clean;
@@ -420,14 +445,19 @@ class Supervisor {
   bool told_ready_ = false;
   bool started_ = false;
   bool was_refused_ = false;  // Some store of this directory is served from another.
+  bool takeover_failed_ = false;
   Siblings siblings_ = Siblings::share();
   Signals signals_;
-  Poller poller_;
-  ReadyFlag woken_;
+  host::Poller poller_;
+  host::ReadyFlag woken_;
   UniqueFd reports_;  // Workers write a Report here.
   UniqueFd reporter_;
   std::optional<store::Lease::Watch> watch_;
   std::unique_ptr<store::Lease> lock_;  // Null while it is a standby.
+  watch::Pulse pulse_{};
+  std::optional<watch::Vitals> vitals_;  // While it has the lock.
+  watch::Watchdog rival_watchdog_;
+  bool rival_is_stuck_ = false;
 };
 
 }  // namespace

@@ -4,19 +4,24 @@
 #include <systemd/sd-daemon.h>
 
 #include <algorithm>
+#include <csignal>
 #include <thread>
 
 #include "base/random.hpp"
+#include "host/clock.hpp"
 #include "server/dying.hpp"
 #include "server/examiner.hpp"
-#include "server/poller.hpp"
 #include "server/preflight.hpp"
 #include "server/store_layout.hpp"
 #include "store/directory.hpp"
 #include "store/store.hpp"
+#include "watch/watchdog.hpp"
 
 namespace holdfast::server {
 namespace {
+
+using host::Clock;
+using host::kNever;
 
 constexpr std::chrono::milliseconds kDaemonPoll{20};
 // What a standby has yet to read when the holder dies is at most this old.
@@ -26,6 +31,8 @@ constexpr std::chrono::milliseconds kFollowingGap{10};
 constexpr std::chrono::milliseconds kTimeToLeave{50};
 // Time for a standby to take the store, which it then erases without holding up the sessions.
 constexpr std::chrono::milliseconds kStandbyGrace{100};
+// A worker's own supervisor gets this long to replace it first.
+constexpr std::chrono::milliseconds kSupervisorsTurn{250};
 
 // Any port will do to show that the address is this host's, and takes nobody's connections.
 void try_address(const Address& listen) {
@@ -95,12 +102,28 @@ class Acquisition {
           predecessor_.reset();
           std::this_thread::sleep_for(kLockPoll);
         }
-      } else if (Clock::now() > fence_at || is_dumping_core(watch_->process())) {
+      } else if (Clock::now() > fence_at || is_dumping_core(watch_->process()) ||
+                 (told && holder_is_stuck())) {
         fence_holder();
       }
       if (lease_) return true;
     }
     return false;
+  }
+
+  // One that hangs would never learn that it is fenced, so it is ended. A frozen one may be thawed.
+  bool holder_is_stuck() {
+    watch::Pulse& pulse = watch::Pulse::in(watch_->pulse());
+    const pid_t process = watch_->process();
+    if (pulse.holder != watch_->holder()) return false;  // It is starting, or an earlier release.
+    const watch::Verdict verdict = watchdog_.judge(pulse, process);
+    if (verdict == watch::Verdict::turning) return false;
+    log_("the active server {}, and is replaced", describe(verdict));
+    if (verdict == watch::Verdict::hung) {
+      pulse.faulted = true;
+      if (process > 0 && process != getpid()) kill(process, SIGKILL);
+    }
+    return true;
   }
 
   // A worker that replaces a crashed one has no time to read its store twice.
@@ -204,6 +227,7 @@ class Acquisition {
   const Mailbox& mailbox_;
   const Role& role_;
   std::optional<store::Lease::Watch> watch_;
+  watch::Watchdog watchdog_{kSupervisorsTurn};
   std::unique_ptr<store::Follower> follower_;
   std::unique_ptr<store::Lease> lease_;
   SpareHeap spare_heap_;
@@ -261,8 +285,10 @@ bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
 void report_ready() { sd_notify(0, "READY=1"); }
 
 void erase_after_stop(const ServerOptions& options, const Log& log) {
-  std::this_thread::sleep_for(kStandbyGrace);
   try {
+    if (is_store(options.directory) && store::Lease::Watch(options.directory).is_watched()) {
+      std::this_thread::sleep_for(kStandbyGrace);
+    }
     store::erase_dead_data(options.directory, keys_of(options), places_of(options).mirror);
   } catch (const store::Fenced&) {  // Whoever took the store will erase it.
   } catch (const std::exception& error) {

@@ -2,22 +2,31 @@
 
 #include <atomic>
 #include <csignal>
+#include <deque>
+#include <stdexcept>
+#include <thread>
 
-#include "server/server_impl.hpp"
+#include "api/server_impl.hpp"
+#include "host/capacity.hpp"
+#include "server/log.hpp"
 
 namespace holdfast::server {
 namespace {
 
-std::atomic<Server*> running = nullptr;
+std::atomic<std::deque<Server>*> running = nullptr;
+std::atomic<bool> stopping = false;
 
-// Makes SIGTERM and SIGINT stop a server for as long as it lives.
+// Makes SIGTERM and SIGINT stop the servers for as long as it lives.
 class StopOnSignal {
  public:
-  explicit StopOnSignal(Server& server) {
-    running = &server;
+  explicit StopOnSignal(std::deque<Server>& servers) {
+    running = &servers;
     for (const int signal : {SIGTERM, SIGINT}) {
       std::signal(signal, [](int) {
-        if (Server* const current = running) current->stop();
+        stopping = true;
+        if (std::deque<Server>* const current = running) {
+          for (Server& server : *current) server.stop();
+        }
       });
     }
     sigset_t none;
@@ -27,14 +36,91 @@ class StopOnSignal {
   ~StopOnSignal() { running = nullptr; }
 };
 
+struct Crowded : std::runtime_error {
+  Crowded() : runtime_error("its sessions need more descriptors than its worker has left") {}
+};
+
+// False if it has failed.
+bool run_shard(Server& server, const Assignment& assignment, const Handler& handler) {
+  const Log log(handler, assignment.options.directory);
+  try {
+    server.run();
+    return true;
+  } catch (const std::exception& error) {
+    log("{}", error.what());
+    const auto* const failure = dynamic_cast<const std::system_error*>(&error);
+    if (failure != nullptr && failure->code() == Errc::fenced) assignment.tell(News::fenced);
+    if (failure != nullptr && failure->code() == Errc::store_taken) assignment.tell(News::refused);
+    if (dynamic_cast<const Crowded*>(&error) != nullptr) assignment.tell(News::crowded);
+  } catch (...) {
+    log("a callback threw something that is not a std::exception");
+  }
+  return false;
+}
+
+class Worker {
+ public:
+  Worker(const std::vector<Assignment>& assignments, const Handler& handler)
+      : assignments_(assignments), handler_(handler), left_(assignments.size()) {
+    if (handler.on_log) {
+      handler_.on_log = [this, &handler](std::string_view line) {
+        const std::scoped_lock lock(callbacks_);
+        handler.on_log(line);
+      };
+    }
+    for (const Assignment& assignment : assignments) {
+      Role& role = Server::Impl::of(servers_.emplace_back(assignment.options, handler_)).role;
+      role = assignment.role;
+      role.on_standing_by = [&assignment] { assignment.tell(News::standing_by); };
+      role.on_serving = [&assignment] { assignment.tell(News::serving); };
+      role.on_loaded = [this](std::size_t sessions) { make_room(sessions); };
+      if (assignments.size() > 1) role.callbacks = &callbacks_;
+    }
+  }
+
+  int run() {
+    const StopOnSignal stop_on_signal(servers_);
+    {
+      std::vector<std::jthread> threads;
+      for (std::size_t i = 1; i < servers_.size(); ++i) threads.emplace_back([this, i] { run(i); });
+      run(0);
+    }
+    return failed_ ? 1 : 0;
+  }
+
+ private:
+  void run(std::size_t index) {
+    const bool clean = run_shard(servers_[index], assignments_[index], handler_);
+    if (--left_ > 0 && !stopping) {
+      assignments_[index].tell(News::gone);
+    } else if (!clean) {
+      failed_ = true;
+    }
+  }
+
+  void make_room(std::size_t sessions) {
+    const std::size_t others = stored_.fetch_add(sessions);
+    if (others == 0 || sessions == 0 || others + sessions <= host::most_sockets()) return;
+    stored_ -= sessions;
+    throw Crowded();
+  }
+
+  const std::vector<Assignment>& assignments_;
+  std::recursive_mutex callbacks_;
+  Handler handler_;
+  std::deque<Server> servers_;
+  std::atomic<std::size_t> left_;
+  std::atomic<std::size_t> stored_ = 0;
+  std::atomic<bool> failed_ = false;
+};
+
 }  // namespace
 
-bool run_worker(ServerOptions options, const Handler& handler, Role role) {
-  Server server(std::move(options), handler);
-  Server::Impl::of(server).role = std::move(role);
-  const StopOnSignal stop_on_signal(server);
-  server.run();
-  return !Server::Impl::of(server).mailbox.stopped();
+int run_worker(const std::vector<Assignment>& assignments, const Handler& handler) try {
+  return Worker(assignments, handler).run();
+} catch (const std::exception& error) {
+  Log(handler, assignments.front().options.directory)("{}", error.what());
+  return 1;
 }
 
 }  // namespace holdfast::server

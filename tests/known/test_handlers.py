@@ -1,6 +1,6 @@
-"""What a frozen gateway and a silent upstream still cost."""
+"""What a silent upstream still costs."""
 from harness import TERMINAL, receive
-from known import PROMPTLY, known_issue, served, start_python, wait_for_line
+from known import PROMPTLY, known_issue, start_python
 
 WATCHDOG = """
 import holdfast, sys
@@ -15,17 +15,6 @@ options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1]
                                  upstreams=[sys.argv[2]])
 sys.exit(holdfast.serve(options, Watchdog()))
 """
-
-
-@known_issue("K29", "a standby never replaces a frozen gateway")
-def test_a_standby_serves_the_sessions_of_a_frozen_gateway(rig):
-    rig.start_daemon()
-    active = rig.start_gateway(workers=1)
-    terminal, = served(rig, 1)
-    wait_for_line(rig.start_gateway("--standby", workers=1, wait=False), "standing by")
-    active.freeze()
-    terminal.socket.settimeout(PROMPTLY)
-    terminal.exchange()
 
 
 @known_issue("U83", "a closed upstream keeps its place until TCP gives up", timing=True)

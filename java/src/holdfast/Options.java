@@ -36,9 +36,11 @@ public final class Options {
   private static final int LONGEST_RETRY_MS = 41;
   private static final int STEPS_PER_CONNECTION = 42;
   private static final int HALF_CLOSE = 43;
+  private static final int STEP_LIMIT_MS = 44;
   private static final int ENCRYPT_CLEAR_STORE = 56;
   private static final int ACCEPT_LOSS = 57;
   private static final int NO_MIRROR = 58;
+  private static final int HANG_LIMIT_MS = 62;
   private static final int TLS_HANDSHAKE_MS = 64;
 
   private interface Setting {
@@ -111,6 +113,12 @@ public final class Options {
   }
 
   public boolean halfClose() { return halfClose; }
+
+  /** A step that is out for longer ends the process, as a crash would. By default none does. */
+  public Options stepLimit(Duration limit) { return number(STEP_LIMIT_MS, limit.toMillis()); }
+
+  /** A standby replaces a server that is frozen for longer. The default is 2 s, and zero never. */
+  public Options hangLimit(Duration limit) { return number(HANG_LIMIT_MS, limit.toMillis()); }
 
   /** A file of 32 raw bytes, with which the store is encrypted. */
   public Options storeKey(Path file) { return text(STORE_KEY, file.toString()); }

@@ -4,10 +4,12 @@
 
 #include <stdexcept>
 
+#include "api/callbacks.hpp"
 #include "base/descriptors.hpp"
-#include "server/loop.hpp"
-#include "server/server_impl.hpp"
+#include "host/shard.hpp"
 #include "server/store_layout.hpp"
+#include "watch/systemd_feeder.hpp"
+#include "watch/watchdog.hpp"
 
 namespace holdfast {
 namespace {
@@ -21,6 +23,15 @@ void try_socket_options(const ServerOptions& options) {
     throw std::invalid_argument(fmt::format("socket option {} of level {} cannot be {}: {}", name,
                                             level, value, std::generic_category().message(errno)));
   }
+}
+
+// In a worker this does nothing, since systemd watches only its supervisor.
+std::jthread watch_for_systemd(const Server::Impl& server) {
+  return watch::feed_systemd([&server, watchdog = watch::Watchdog()]() mutable {
+    if (watchdog.judge(*server.role.pulse, getpid()) != watch::Verdict::hung) return false;
+    watch::report_hang(*server.role.pulse, server.options.directory);
+    return true;
+  });
 }
 
 }  // namespace
@@ -71,6 +82,9 @@ void server::validate(const ServerOptions& options, const Handler& handler) {
   require(options.tls_handshake_timeout.count() > 0 &&
               options.tls_handshake_timeout <= std::chrono::hours(24),
           "tls_handshake_timeout must be from 1 ms to a day");
+  require(options.hang_limit.count() == 0 ||
+              (options.hang_limit.count() >= 100 && options.hang_limit <= std::chrono::hours(24)),
+          "hang_limit must be zero, or from 100 ms to a day");
   try_socket_options(options);
 }
 
@@ -84,20 +98,20 @@ Server::~Server() = default;
 
 void Server::run() try {
   const server::Log log(impl_->handler, impl_->options.directory);
+  const std::jthread feeder = watch_for_systemd(*impl_);
   grow_descriptor_table();  // Now, since a standby has time to spare.
   server::check_store(impl_->options);
   auto tenure = server::Tenure::acquire(impl_->options, log, impl_->mailbox, impl_->role);
   if (!tenure) return;
   {
-    server::Loop loop(*this, impl_->options, impl_->handler, log, std::move(*tenure));
-    const std::unique_ptr<Impl, void (*)(Impl*)> unset(impl_.get(),
-                                                       [](Impl* impl) { impl->loop = nullptr; });
-    impl_->loop = &loop;
-    const auto on_serving = [this] {
+    api::Callbacks callbacks(*this);
+    host::Shard shard({impl_->options, log, impl_->role, impl_->mailbox, impl_->high_water},
+                      std::move(*tenure),
+                      impl_->application != nullptr ? *impl_->application : callbacks);
+    shard.run([this] {
       if (impl_->role.on_serving) impl_->role.on_serving();
       if (!impl_->role.on_standing_by) server::report_ready();
-    };
-    loop.run(impl_->mailbox, on_serving, impl_->role.spare);
+    });
   }
   server::erase_after_stop(impl_->options, log);
 } catch (const store::Fenced&) {
@@ -109,22 +123,25 @@ void Server::stop() noexcept { impl_->mailbox.stop(); }
 void Server::post(std::function<void()> task) { impl_->mailbox.post(std::move(task)); }
 
 HighWater Server::high_water() const {
-  return {.store = impl_->high_water.store, .position = impl_->high_water.position};
+  const api::Callbacks* const callbacks = api::Callbacks::running_for(*impl_);
+  const auto& mark = (callbacks != nullptr ? callbacks->server() : *impl_).high_water;
+  return {.store = mark.store, .position = mark.position};
 }
 
 Connection* Server::find(std::uint64_t id) {
-  server::Link* const link = impl_->loop != nullptr ? impl_->loop->find(id) : nullptr;
-  return link != nullptr && link->usable() ? link : nullptr;
-}
-
-Table& Server::table() {
-  if (impl_->loop == nullptr) throw std::logic_error("table() is for callbacks only");
-  return impl_->loop->table();
+  api::Callbacks* const callbacks = api::Callbacks::running_for(*impl_);
+  return callbacks != nullptr ? callbacks->find(id) : nullptr;
 }
 
 Connection* Server::upstream(std::size_t index) {
-  server::Link* const link = impl_->loop != nullptr ? impl_->loop->upstream(index) : nullptr;
-  return link != nullptr && link->can_send() ? link : nullptr;
+  api::Callbacks* const callbacks = api::Callbacks::running_for(*impl_);
+  return callbacks != nullptr ? callbacks->upstream(index) : nullptr;
+}
+
+Table& Server::table() {
+  api::Callbacks* const callbacks = api::Callbacks::running_for(*impl_);
+  if (callbacks == nullptr) throw std::logic_error("table() is for callbacks only");
+  return *callbacks;
 }
 
 }  // namespace holdfast

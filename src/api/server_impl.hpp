@@ -6,10 +6,11 @@
 #include "server/worker.hpp"
 
 namespace holdfast {
-namespace server {
+namespace host {
+class Application;
+}
 
-class Companion;
-class Loop;
+namespace server {
 
 // Throws std::invalid_argument.
 void validate(const ServerOptions& options, const Handler& handler);
@@ -23,10 +24,9 @@ class Server::Impl {
   ServerOptions options;
   Handler handler;
   server::Role role;
-  server::Companion* companion = nullptr;
+  host::Application* application = nullptr;  // In place of the handler.
   server::Mailbox mailbox;
   server::SharedHighWater high_water;
-  server::Loop* loop = nullptr;  // Set while run() is serving.
 };
 
 }  // namespace holdfast

@@ -1,0 +1,52 @@
+#include "api/adapter.hpp"
+
+#include "server/log.hpp"
+#include "server/memory_budget.hpp"
+
+namespace holdfast::api {
+
+using watch::Phase;
+
+void Adapter::prepare(store::Lease& lease, engine::Options& options, engine::Engine::Start& start) {
+  const ServerOptions& given = server_.options;
+  options.framing = given.framing;
+  options.upstream_framing = given.upstream_framing;
+  options.max_input = given.max_input;
+  options.max_record_backlog = given.max_record_backlog;
+  options.max_memory = server::memory_budget(given);
+  options.undivided_memory = server_.role.undivided_memory;
+  options.on_log = [log = server::Log(server_.handler, given.directory)](std::string_view line) {
+    log("{}", line);
+  };
+
+  if (server_.role.on_loaded) server_.role.on_loaded(start.loaded.sessions.size());
+  start.notes = notes_.emplace(lease.directory(), most_out_).notes();
+  start.outage_began = notes_->served_at();
+  start.last_death = vitals_.emplace(lease, *server_.role.pulse, given.hang_limit).last_death();
+}
+
+void Adapter::detach() noexcept { vitals_.reset(); }
+
+Time Adapter::due() const { return last_turn_ + vitals_->longest_sleep(); }
+
+void Adapter::will_sleep() {
+  if (vitals_->phase() != Phase::unwatched) vitals_->enter(Phase::sleeping);
+}
+
+void Adapter::has_woken() {
+  if (vitals_->phase() != Phase::unwatched) vitals_->enter(Phase::library);
+}
+
+void Adapter::wind_down(Time /*now*/) {
+  stopping_ = true;
+  vitals_->enter(Phase::unwatched);
+  vitals_->will_end_as(engine::Death::orderly);
+}
+
+void Adapter::note_turn(Time now) {
+  if (now - last_turn_ > 2 * watch::Vitals::kLongestSleep) turning_since_ = now;
+  notes_->served_at() = last_turn_ = now;
+  if (!stopping_) vitals_->enter(Phase::library);
+}
+
+}  // namespace holdfast::api

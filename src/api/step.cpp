@@ -1,0 +1,137 @@
+#include "api/step.hpp"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "api/step_queue.hpp"
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono_literals;
+using api::require_at_most;
+
+constexpr std::size_t kSmallBytes = 4096;
+
+Step::Kind kind_of(engine::Kind kind) {
+  switch (kind) {
+    case engine::Kind::opened:
+      return Step::Kind::opened;
+    case engine::Kind::message:
+      return Step::Kind::message;
+    case engine::Kind::ended:
+      return Step::Kind::ended;
+    case engine::Kind::closed:
+      return Step::Kind::closed;
+    case engine::Kind::due:
+      return Step::Kind::due;
+    default:
+      return Step::Kind::begun;
+  }
+}
+
+}  // namespace
+
+void Step::Impl::start(const engine::Event& event, engine::Time now) {
+  const Kind which = kind_of(event.id.kind);
+  const bool is_row = which == Kind::due;
+  const bool is_message = which == Kind::message;
+  const char* const text = text_.assign(event.bytes).append(event.key).append(event.state).data();
+  static_cast<holdfast_step&>(*this) = {
+      .kind = static_cast<int>(which),
+      .upstream = -1,
+      .deliveries = event.deliveries,
+      .connection = is_row ? 0 : event.id.subject.id,
+      .sequence = is_row ? event.id.subject.id : event.id.sequence,
+      .number = event.number,
+      .age_ms =
+          static_cast<std::uint64_t>((now - std::min({now, event.since, event.earliest})) / 1ms),
+      .bytes = text,
+      .size = event.bytes.size(),
+      .body = is_message ? text + (event.body.data() - event.bytes.data()) : text,
+      .body_size = is_message ? event.body.size() : event.bytes.size(),
+      .key = text + event.bytes.size(),
+      .key_size = event.key.size(),
+      .state = text + event.bytes.size() + event.key.size(),
+      .state_size = event.state.size(),
+      .stale = event.stale ? 1 : 0,
+      .may_repeat = event.may_repeat ? 1 : 0};
+  claim = static_cast<const engine::Claim&>(event);
+  reason = event.reason;
+  writes.start(event);
+  given_at = now;
+  given_to = std::this_thread::get_id();
+  sent_ = 0;
+}
+
+bool Step::Impl::is_small() const {
+  return std::max(text_.capacity(), writes.capacity()) <= kSmallBytes && lost.empty();
+}
+
+void Step::Impl::add_output(std::uint64_t to, std::string_view message) {
+  writes.send(to, message);
+  sent_ += message.size();
+}
+
+bool Step::Impl::send(std::uint64_t to, std::string_view message, bool add_framing) {
+  require_at_most(sent_ + message.size(), Connection::kMaxOutput, "output");
+  const Framing* const framing = queue->prepare_to_send(*this, to);
+  if (framing == nullptr) return false;
+  std::string framed;
+  if (add_framing) framing->append_message(framed, message);
+  add_output(to, add_framing ? std::string_view(framed) : message);
+  return true;
+}
+
+void Step::Impl::set_state(std::string_view new_state) {
+  if (connection == 0) throw std::logic_error("this step has no connection");
+  require_at_most(new_state.size(), Connection::kMaxState, "a connection's state");
+  writes.set_state(connection, new_state);
+}
+
+void Step::Impl::add_reply(std::string_view message, std::optional<std::string_view> new_state) {
+  if (connection == 0) throw std::logic_error("this step has no connection");
+  require_at_most(sent_ + message.size(), Connection::kMaxOutput, "output");
+  if (new_state) set_state(*new_state);
+  if (claim.id.kind != engine::Kind::closed) add_output(connection, message);
+}
+
+const std::string* Step::Impl::get(std::string_view row_key) {
+  if (const api::WriteSet::Value* const changed = writes.find_change(row_key)) {
+    return *changed ? &lent_bytes.emplace_front(**changed) : nullptr;
+  }
+  auto read = reads_.find(row_key);
+  if (read == reads_.end()) read = reads_.emplace(row_key, queue->read_row(*this, row_key)).first;
+  const api::WriteSet::Value& value = read->second;
+  return value ? &*value : nullptr;
+}
+
+const std::string* Step::Impl::take(std::string_view row_key) {
+  const std::string* const value = get(row_key);
+  if (value != nullptr) writes.erase_row(row_key);
+  return value;
+}
+
+std::vector<Row> Step::Impl::rows(std::string_view prefix) const {
+  return queue->list_rows(*this, prefix);
+}
+
+// The queue may be the last thing that keeps this step in existence.
+std::shared_ptr<api::StepQueue> Step::Impl::end_delivery() noexcept {
+  reads_.clear();
+  lent_bytes.clear();
+  lent_rows.clear();
+  return std::exchange(queue, nullptr);
+}
+
+api::Outcome Step::Impl::commit() {
+  const auto from = end_delivery();
+  return from->is_inherited() ? api::Outcome::stopped : from->commit(*this);
+}
+
+void Step::Impl::roll_back() noexcept {
+  const auto from = end_delivery();
+  if (!from->is_inherited()) from->roll_back(*this);
+}
+
+}  // namespace holdfast

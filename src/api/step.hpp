@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <forward_list>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <system_error>
+#include <thread>
+#include <vector>
+
+#include "api/write_set.hpp"
+#include "holdfast/steps.h"
+#include "holdfast/steps.hpp"
+
+namespace holdfast {
+namespace api {
+
+class StepQueue;
+
+using StepList = std::list<Step::Impl>;
+enum class Outcome : std::uint8_t { committed, conflict, stopped };
+
+}  // namespace api
+
+// A copy of an event, which outlasts the engine's views, and the transaction that answers it. The C
+// interface's struct is the part that the application reads.
+class Step::Impl : public holdfast_step {
+ public:
+  Impl() : holdfast_step{} {}
+  void start(const engine::Event& event, engine::Time now);
+  // Whether it holds so little memory that it is worth keeping for another event.
+  [[nodiscard]] bool is_small() const;
+
+  // For the thread that has the step. The last two give it back to its queue.
+  bool send(std::uint64_t to, std::string_view message, bool add_framing);
+  void set_state(std::string_view new_state);
+  // Null if there is no such row. It lasts as long as the delivery.
+  const std::string* get(std::string_view row_key);
+  const std::string* take(std::string_view row_key);
+  [[nodiscard]] std::vector<Row> rows(std::string_view prefix) const;
+  // Whether or not the connection can still send, so that its closed step lists the reply.
+  void add_reply(std::string_view message, std::optional<std::string_view> new_state);
+  api::Outcome commit();
+  void roll_back() noexcept;
+
+  engine::Claim claim;
+  std::error_code reason;
+  std::vector<std::string> lost;
+  api::WriteSet writes;
+  // For the pointers that the C interface gives out.
+  std::forward_list<std::string> lent_bytes;
+  std::forward_list<std::vector<holdfast_row>> lent_rows;
+
+  // For its queue.
+  std::shared_ptr<api::StepQueue> queue;
+  api::StepList::iterator place;
+  engine::Time given_at;
+  std::thread::id given_to;
+
+ private:
+  void add_output(std::uint64_t to, std::string_view message);
+  std::shared_ptr<api::StepQueue> end_delivery() noexcept;
+
+  std::string text_;  // The bytes, the key and the state.
+  std::map<std::string, api::WriteSet::Value, std::less<>> reads_;
+  std::size_t sent_ = 0;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,189 @@
+// The life of a step: taken, and then committed or rolled back.
+#include "api/step_queue.hpp"
+
+#include <cxxabi.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "host/shard.hpp"
+
+namespace holdfast::api {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Waking a thread costs more than a quicker step does, so one thread takes all such steps. The loop
+// wakes another if that one falls behind. See journal/steps.md.
+constexpr Clock::duration kWorthAThread = 25us;
+// So that one stall does not make all steps seem slow.
+constexpr Clock::duration kLongestCounted = 1ms;
+constexpr std::size_t kSpareSteps = 4096;
+
+}  // namespace
+
+template <typename Use>
+bool StepQueue::use_engine(const Use& use) {
+  if (!serving()) return false;
+  try {
+    use();
+    return true;
+  } catch (const abi::__forced_unwind&) {
+    throw;
+  } catch (...) {
+    failure_ = std::current_exception();
+    server_.mailbox.wake();
+    return false;
+  }
+}
+
+bool StepQueue::steps_are_quick() const { return usual_step_ < kWorthAThread; }
+
+bool StepQueue::claims_a_thread(Time now) {
+  if (idle_threads_ == 0 || thread_is_waking_) return false;
+  use_engine([&] { thread_is_waking_ = engine_->has_event(now); });
+  return thread_is_waking_;
+}
+
+// The end of a sync wakes the loop anyway, and a commit could not have got into that batch.
+void StepQueue::wake_loop_if_needed() {
+  if (!loop_sleeps_until_ || engine_->due() >= *loop_sleeps_until_) return;
+  loop_sleeps_until_.reset();
+  server_.mailbox.wake();
+}
+
+void StepQueue::await_start() {
+  Lock lock(mutex_);
+  has_started_.wait(lock, [this] { return stopped_ || ready_; });
+  if (stopped_ && failure_) std::rethrow_exception(failure_);
+}
+
+std::optional<std::size_t> StepQueue::next(Time deadline, std::span<holdfast_step*> steps) {
+  client::CrashFlag::give_thread_a_stack();
+  Lock lock(mutex_);
+  for (std::size_t count = 0; !stopped_;) {
+    const Time now = Clock::now();
+    use_engine([&] {
+      note_return();
+      for (; count < steps.size(); ++count) {
+        const std::optional<engine::Event> event = engine_->take(now);
+        if (!event) break;
+        steps[count] = &give_out(*event, now);
+      }
+      wake_loop_if_needed();
+    });
+    if (count > 0 || wakes_ > 0 || now >= deadline) {
+      if (count == 0 && wakes_ > 0) --wakes_;
+      // This thread may have been woken for a wake().
+      const bool wakes_another = wakes_ > 0 || (!steps_are_quick() && claims_a_thread(now));
+      lock.unlock();
+      if (wakes_another) has_steps_.notify_one();
+      return count;
+    }
+    ++idle_threads_;
+    if (deadline == kNever) {
+      has_steps_.wait(lock);
+    } else {
+      has_steps_.wait_until(lock, deadline);
+    }
+    --idle_threads_;
+    thread_is_waking_ = false;
+  }
+  if (failure_) std::rethrow_exception(failure_);
+  return std::nullopt;
+}
+
+Step::Impl& StepQueue::begin(std::uint64_t connection) {
+  const Lock lock(mutex_);
+  require_serving();
+  const Time now = Clock::now();
+  Step::Impl& step = give_out(engine_->begin(connection, now), now);
+  step.sequence = next_begun_++;
+  return step;
+}
+
+Step::Impl& StepQueue::give_out(const engine::Event& event, Time now) {
+  if (spare_.empty()) spare_.emplace_back();
+  out_.splice(out_.end(), spare_, spare_.begin());
+  Step::Impl& step = out_.back();
+  step.start(event, now);
+  step.place = std::prev(out_.end());
+  step.queue = shared_from_this();
+  const engine::Slot* const slot = engine_->find(step.connection);
+  if (slot == nullptr) return step;
+  if (slot->is_upstream()) step.upstream = static_cast<int>(shard_->upstream_index(slot->id()));
+  step.peer_closed = slot->line().peer_closed() ? 1 : 0;
+  if (event.id.kind == engine::Kind::closed) step.lost = slot->unacknowledged();
+  step.unacknowledged = step.lost.size();
+  return step;
+}
+
+void StepQueue::take_in(Step::Impl& step) {
+  if (spare_.size() < kSpareSteps && step.is_small()) {
+    spare_.splice(spare_.begin(), out_, step.place);
+  } else {
+    out_.erase(step.place);
+  }
+}
+
+Outcome StepQueue::commit(Step::Impl& step) {
+  const Clock::duration took = Clock::now() - step.given_at;
+  Lock lock(mutex_);
+  const Time now = Clock::now();
+  usual_step_ += (std::min(took, kLongestCounted) - usual_step_) / 16;
+  Outcome outcome = Outcome::stopped;
+  bool completes_a_batch = false;
+  use_engine([&] {
+    const bool committed = engine_->commit(step.claim, step.writes, now);
+    outcome = committed ? Outcome::committed : Outcome::conflict;
+    completes_a_batch = engine_->awaited() == 0;
+    wake_loop_if_needed();
+  });
+  const bool comes_back = steps_are_quick() && step.given_to == std::this_thread::get_id();
+  take_in(step);
+  const bool wakes_another = !comes_back && claims_a_thread(now);
+  lock.unlock();
+  if (completes_a_batch) has_commits_.notify_one();
+  if (wakes_another) has_steps_.notify_one();
+  return outcome;
+}
+
+void StepQueue::roll_back(Step::Impl& step) noexcept {
+  const Lock lock(mutex_);
+  const Time now = Clock::now();
+  use_engine([&] {
+    if (step.claim.id.kind != engine::Kind::none) {
+      note_return();
+      left_[std::this_thread::get_id()] = step.claim.id;
+    }
+    engine_->roll_back(step.claim, step.writes, now);
+    wake_loop_if_needed();
+  });
+  take_in(step);
+  if (claims_a_thread(now)) has_steps_.notify_one();
+}
+
+// Whatever made this thread roll its last step back has not ended it.
+void StepQueue::note_return() {
+  if (left_.empty()) return;
+  if (const auto left = left_.extract(std::this_thread::get_id())) {
+    engine_->thread_went_on(left.mapped());
+  }
+}
+
+void StepQueue::note_paused(std::uint64_t connection, bool paused) {
+  const Lock lock(mutex_);
+  use_engine([&] {
+    engine_->note_paused(connection, paused);
+    wake_loop_if_needed();
+  });
+}
+
+void StepQueue::wake() {
+  Lock lock(mutex_);
+  wakes_ = std::min(wakes_, idle_threads_) + 1;
+  lock.unlock();
+  has_steps_.notify_one();
+}
+
+}  // namespace holdfast::api

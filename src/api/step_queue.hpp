@@ -1,0 +1,138 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstddef>
+#include <cstdint>
+#include <exception>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <thread>
+#include <unordered_map>
+#include <vector>
+
+#include "api/adapter.hpp"
+#include "api/step.hpp"
+#include "base/random.hpp"
+#include "client/fork_guard.hpp"
+
+namespace holdfast::api {
+
+// Lets any thread take the engine's events and commit them. One lock guards the engine, and the
+// loop holds it except while it sleeps. Steps keep this alive, so it can outlive its server.
+class StepQueue final : public Adapter, public std::enable_shared_from_this<StepQueue> {
+ public:
+  // What is known of a connection's two ends.
+  struct Ends {
+    Address peer;
+    Address local;
+    std::optional<ClientCertificate> certificate;
+  };
+
+  StepQueue(Server::Impl& server, StepOptions options);
+
+  // step_queue_loop.cpp: for the loop's thread.
+
+  void prepare(store::Lease& lease, engine::Options& options,
+               engine::Engine::Start& start) override;
+  void attach(host::Shard& shard) override;
+  void detach() noexcept override;
+  void run(Time now) override;
+  void run_task(const std::function<void()>& /*task*/) override {}
+  [[nodiscard]] Time due() const override;
+  void will_sleep() override;
+  void has_woken() override;
+  void before_batch(Time now) override;
+  // The loop has ended, with that failure if any.
+  void stop(std::exception_ptr failure);
+
+  // step_queue.cpp: for the application's threads.
+
+  // Throws if the server has failed first.
+  void await_start();
+  // Gives as many as are ready, and returns their number, or nothing after a stop.
+  std::optional<std::size_t> next(Time deadline, std::span<holdfast_step*> steps);
+  Step::Impl& begin(std::uint64_t connection);
+  Outcome commit(Step::Impl& step);
+  void roll_back(Step::Impl& step) noexcept;
+  void note_paused(std::uint64_t connection, bool paused);
+  void wake();
+
+  // step_queue_lookups.cpp
+
+  [[nodiscard]] bool stopped() const;
+  // Null if that connection cannot send.
+  const Framing* prepare_to_send(Step::Impl& step, std::uint64_t connection);
+  [[nodiscard]] WriteSet::Value read_row(Step::Impl& step, std::string_view key) const;
+  [[nodiscard]] std::vector<Row> list_rows(const Step::Impl& step, std::string_view prefix) const;
+  [[nodiscard]] std::uint64_t upstream(std::size_t index) const;
+  [[nodiscard]] std::optional<Ends> ends(std::uint64_t connection) const;
+  [[nodiscard]] std::size_t uncommitted(std::uint64_t connection) const;
+  [[nodiscard]] std::vector<std::uint64_t> connections() const;
+
+  // In a forked child its lock may be held for good, and its notes are the parent's.
+  [[nodiscard]] bool is_inherited() const { return fork_guard_.forked(); }
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  // All of these need the lock.
+  [[nodiscard]] bool serving() const;
+  void require_serving() const;
+  [[nodiscard]] bool steps_are_quick() const;
+  [[nodiscard]] std::optional<Ends> find_ends(std::uint64_t connection) const;
+  // False if it was not called, or threw. The loop then ends with that exception.
+  template <typename Use>
+  bool use_engine(const Use& use);
+  Step::Impl& give_out(const engine::Event& event, Time now);
+  void take_in(Step::Impl& step);
+  void note_return();
+  void end_overdue_step(Time now);
+  void wake_loop_if_needed();
+  // Whether an event waits for a thread that is idle, which the caller then has to notify.
+  bool claims_a_thread(Time now);
+
+  // The application's log may call steps, so it gets no line while the loop has the lock.
+  void log(std::string_view line);
+  void flush_log(bool defer_the_next) noexcept;
+
+  const StepOptions options_;
+  const Framing framing_;
+  const Framing upstream_framing_;
+  const client::ForkGuard fork_guard_;
+
+  mutable std::mutex mutex_;
+  Lock loop_lock_{mutex_, std::defer_lock};
+  std::condition_variable has_steps_;
+  std::condition_variable has_commits_;
+  std::condition_variable has_started_;
+
+  const store::Lease* lease_ = nullptr;
+  host::Shard* shard_ = nullptr;
+  engine::Engine* engine_ = nullptr;  // Null unless it is attached.
+  bool started_ = false;
+  bool ready_ = false;  // It listens, or has sessions.
+  bool stopped_ = false;
+  std::exception_ptr failure_;
+
+  StepList out_;  // Oldest first.
+  StepList spare_;
+  std::unordered_map<std::thread::id, engine::EventId> left_;  // What each has just rolled back.
+  std::map<std::uint64_t, Ends> last_ends_;  // For the steps that were out at the stop.
+  std::uint64_t next_begun_ = (random_id() >> 2) + 1;
+
+  std::size_t idle_threads_ = 0;
+  std::size_t wakes_ = 0;
+  bool thread_is_waking_ = false;
+  std::optional<Time> loop_sleeps_until_;  // The engine's due() as the loop went to sleep.
+  Time woke_a_thread_at_;
+  Clock::duration usual_step_{};
+
+  std::mutex log_mutex_;
+  std::optional<std::vector<std::string>> deferred_lines_;
+};
+
+}  // namespace holdfast::api

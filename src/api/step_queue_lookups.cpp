@@ -1,0 +1,85 @@
+// What a step can read.
+#include <cerrno>
+
+#include "api/step_queue.hpp"
+#include "host/shard.hpp"
+
+namespace holdfast::api {
+
+bool StepQueue::stopped() const {
+  const Lock lock(mutex_);
+  return stopped_;
+}
+
+// Once it is fenced, the notes of blame are its successor's.
+bool StepQueue::serving() const {
+  return engine_ != nullptr && !stopping_ && !failure_ && !lease_->fenced();
+}
+
+void StepQueue::require_serving() const {
+  if (!started_ && !stopped_) throw std::system_error(Errc::standing_by);
+  if (!serving()) {
+    throw std::system_error(ESHUTDOWN, std::generic_category(), "the steps have stopped");
+  }
+}
+
+const Framing* StepQueue::prepare_to_send(Step::Impl& step, std::uint64_t connection) {
+  const Lock lock(mutex_);
+  if (engine_ == nullptr || !engine_->reserve(step.writes, connection)) return nullptr;
+  return engine_->find(connection)->is_upstream() ? &upstream_framing_ : &framing_;
+}
+
+WriteSet::Value StepQueue::read_row(Step::Impl& step, std::string_view key) const {
+  const Lock lock(mutex_);
+  require_serving();
+  const auto* const row = engine_->rows().find(key);
+  step.writes.rely_on(key, row != nullptr ? row->id : 0);
+  return row == nullptr ? WriteSet::Value() : std::string(row->value);
+}
+
+std::vector<Row> StepQueue::list_rows(const Step::Impl& step, std::string_view prefix) const {
+  const Lock lock(mutex_);
+  require_serving();
+  return step.writes.list(engine_->rows(), prefix);
+}
+
+std::uint64_t StepQueue::upstream(std::size_t index) const {
+  const Lock lock(mutex_);
+  if (engine_ == nullptr) return 0;
+  const engine::Slot* const slot = engine_->find(shard_->upstream(index));
+  // Nothing may overtake what the opened step sends, such as a sign-on.
+  return slot != nullptr && slot->is_known() && slot->can_send() ? slot->id() : 0;
+}
+
+std::optional<StepQueue::Ends> StepQueue::find_ends(std::uint64_t connection) const {
+  if (engine_ == nullptr) {
+    const auto found = last_ends_.find(connection);
+    return found == last_ends_.end() ? std::nullopt : std::optional(found->second);
+  }
+  const host::Line* const line = shard_->line(connection);
+  if (line == nullptr || engine_->find(connection) == nullptr) return std::nullopt;
+  return Ends{line->peer(), line->ticket().local(), line->client_certificate()};
+}
+
+std::optional<StepQueue::Ends> StepQueue::ends(std::uint64_t connection) const {
+  const Lock lock(mutex_);
+  return find_ends(connection);
+}
+
+std::size_t StepQueue::uncommitted(std::uint64_t connection) const {
+  const Lock lock(mutex_);
+  const engine::Slot* const slot = engine_ != nullptr ? engine_->find(connection) : nullptr;
+  return slot == nullptr ? 0 : slot->uncommitted();
+}
+
+std::vector<std::uint64_t> StepQueue::connections() const {
+  const Lock lock(mutex_);
+  require_serving();
+  std::vector<std::uint64_t> ids;
+  for (const auto& [id, slot] : engine_->sessions()) {
+    if (slot->is_known()) ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace holdfast::api

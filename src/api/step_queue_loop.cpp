@@ -1,0 +1,158 @@
+// How the loop shares the engine with the application's threads.
+#include <algorithm>
+#include <utility>
+
+#include "api/step_queue.hpp"
+#include "host/shard.hpp"
+#include "server/log.hpp"
+
+namespace holdfast::api {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMostOut = 65536;
+// A batch waits this long for commits, and again while they keep coming. A request whose commit
+// misses the batch costs a second sync and a bare acknowledgment. See journal/steps.md.
+constexpr auto kWaitForCommits = 500us;
+constexpr int kMostWaits = 4;
+// It does not wait at all while steps usually take this long.
+constexpr auto kTooSlowToAwait = 400us;
+// How soon the loop wakes another thread for steps that nobody has taken.
+constexpr auto kLookAgain = 1ms;
+
+}  // namespace
+
+StepQueue::StepQueue(Server::Impl& server, StepOptions options)
+    : Adapter(server, kMostOut),
+      options_(std::move(options)),
+      framing_(server.options.framing.value()),
+      upstream_framing_(server.options.upstream_framing.value_or(framing_)) {
+  server.application = this;
+  server.role.takes_steps = true;
+  server.role.on_serving = [this] {  // The loop has the lock.
+    ready_ = true;
+    has_started_.notify_all();
+  };
+  if (options_.on_log) server.handler.on_log = [this](std::string_view line) { log(line); };
+}
+
+void StepQueue::prepare(store::Lease& lease, engine::Options& options,
+                        engine::Engine::Start& start) {
+  options.per_connection = options_.per_connection;
+  options.half_close = options_.half_close;
+  options.takes_records = false;
+  lease_ = &lease;
+  Adapter::prepare(lease, options, start);
+}
+
+void StepQueue::attach(host::Shard& shard) {
+  flush_log(true);
+  loop_lock_.lock();
+  shard_ = &shard;
+  engine_ = &shard.engine();
+  started_ = true;
+  // Stored sessions must not wait for their threads until the last of them has been resumed.
+  ready_ = !engine_->sessions().empty();
+  has_started_.notify_all();
+}
+
+void StepQueue::detach() noexcept {
+  if (!loop_lock_) loop_lock_.lock();
+  for (const Step::Impl& step : out_) {
+    if (auto found = find_ends(step.connection)) last_ends_[step.connection] = std::move(*found);
+  }
+  engine_ = nullptr;
+  loop_lock_.unlock();
+  flush_log(false);
+  Adapter::detach();
+}
+
+void StepQueue::run(Time now) {
+  note_turn(now);
+  if (stopping_) return;
+  end_overdue_step(now);
+  while (engine_->read(now)) {
+  }
+}
+
+void StepQueue::end_overdue_step(Time now) {
+  if (options_.step_limit == 0s || out_.empty()) return;
+  if (now - std::max(out_.front().given_at, turning_since()) <= options_.step_limit) return;
+  server::Log(server_.handler, server_.options.directory)(
+      "a step has been out for over {} ms, so the process ends", options_.step_limit.count());
+  stopping_ = true;
+  loop_lock_.unlock();
+  flush_log(false);
+  vitals_->die_of_hang();
+}
+
+Time StepQueue::due() const {
+  const Time now = Clock::now();
+  const bool must_look = idle_threads_ > 0 && serving() && engine_->has_event(now);
+  return must_look ? now + kLookAgain : Adapter::due();
+}
+
+void StepQueue::will_sleep() {
+  const Time now = Clock::now();
+  // During a sync, quick steps gather for the next batch, so that one wake-up does for them all.
+  const bool gathers =
+      engine_->is_syncing() && steps_are_quick() && now < woke_a_thread_at_ + kLookAgain;
+  const bool wakes_a_thread = !gathers && claims_a_thread(now);
+  if (!gathers) woke_a_thread_at_ = now;
+  loop_sleeps_until_ = engine_->due();
+  loop_lock_.unlock();
+  if (wakes_a_thread) has_steps_.notify_one();
+  flush_log(true);
+  Adapter::will_sleep();
+}
+
+void StepQueue::has_woken() {
+  Adapter::has_woken();
+  loop_lock_.lock();
+  loop_sleeps_until_.reset();
+  if (failure_) std::rethrow_exception(failure_);
+}
+
+void StepQueue::before_batch(Time now) {
+  if (!serving() || usual_step_ >= kTooSlowToAwait) return;
+  for (int waits = 0; waits < kMostWaits && engine_->awaited() > 0; ++waits) {
+    const std::size_t before = engine_->awaited();
+    woke_a_thread_at_ = now;
+    if (claims_a_thread(now)) {
+      loop_lock_.unlock();
+      has_steps_.notify_one();
+      loop_lock_.lock();
+    }
+    has_commits_.wait_for(loop_lock_, kWaitForCommits, [&] { return engine_->awaited() == 0; });
+    if (failure_) std::rethrow_exception(failure_);
+    if (engine_->awaited() == before) return;
+  }
+}
+
+void StepQueue::stop(std::exception_ptr failure) {
+  const Lock lock(mutex_);
+  stopped_ = true;
+  failure_ = std::move(failure);
+  has_steps_.notify_all();
+  has_started_.notify_all();
+}
+
+void StepQueue::log(std::string_view line) {
+  if (const Lock lock(log_mutex_); deferred_lines_) {
+    deferred_lines_->emplace_back(line);
+    return;
+  }
+  options_.on_log(line);
+}
+
+void StepQueue::flush_log(bool defer_the_next) noexcept {
+  if (!options_.on_log) return;
+  Lock lock(log_mutex_);
+  const auto lines = std::exchange(deferred_lines_, std::nullopt);
+  if (defer_the_next) deferred_lines_.emplace();
+  lock.unlock();
+  if (lines) std::ranges::for_each(*lines, std::cref(options_.on_log));
+}
+
+}  // namespace holdfast::api

@@ -1,0 +1,176 @@
+// The C++ interface to steps.
+#include "holdfast/steps.hpp"
+
+#include <cxxabi.h>
+
+#include <csignal>
+#include <stdexcept>
+
+#include "api/steps_impl.hpp"
+
+namespace holdfast {
+namespace {
+
+ServerOptions checked(ServerOptions options, const StepOptions& given) {
+  if (!options.framing) throw std::invalid_argument("steps need a framing");
+  if (given.per_connection == 0) throw std::invalid_argument("per_connection must be at least 1");
+  if (given.step_limit.count() < 0 || given.step_limit > host::kLongestTimer) {
+    throw std::invalid_argument("step_limit must be from zero to 100 years");
+  }
+  return options;
+}
+
+// So that the application's signals go to its own threads.
+void block_signals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) sigdelset(&signals, fault);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+Step::Impl& present(Step::Impl* step) {
+  if (step == nullptr) throw std::logic_error("the step is empty, committed or rolled back");
+  return *step;
+}
+
+std::string_view view(const void* bytes, std::size_t size) {
+  return {static_cast<const char*>(bytes), size};
+}
+
+std::optional<std::string> copy(const std::string* value) {
+  return value == nullptr ? std::nullopt : std::optional(*value);
+}
+
+}  // namespace
+
+Steps::Impl::Impl(ServerOptions options, StepOptions step_options)
+    : server_(checked(std::move(options), step_options),
+              {.on_message = [](Connection&, const Frame&) {}}),
+      queue_(std::make_shared<api::StepQueue>(Server::Impl::of(server_), std::move(step_options))) {
+  const bool stands_by = Server::Impl::of(server_).options.if_taken == IfTaken::stand_by;
+  thread_ = std::jthread([this] {
+    block_signals();
+    std::exception_ptr failure;
+    try {
+      server_.run();
+    } catch (const abi::__forced_unwind&) {
+      queue_->stop(nullptr);
+      throw;
+    } catch (...) {
+      failure = std::current_exception();
+    }
+    queue_->stop(failure);
+  });
+  if (!stands_by) queue_->await_start();
+}
+
+Steps::Impl::~Impl() { stop(); }
+
+Steps::Steps(ServerOptions options, StepOptions step_options)
+    : impl_(std::make_unique<Impl>(std::move(options), std::move(step_options))) {}
+
+Steps::~Steps() = default;
+
+HighWater Steps::high_water() const { return impl_->high_water(); }
+
+Step Steps::next(std::optional<std::chrono::milliseconds> timeout) {
+  holdfast_step* step = nullptr;
+  impl_->queue().next(
+      timeout ? host::Clock::now() + std::min(*timeout, host::kLongestTimer) : host::kNever,
+      {&step, 1});
+  return Step(static_cast<Step::Impl*>(step));
+}
+
+Step Steps::begin(std::uint64_t connection) { return Step(&impl_->queue().begin(connection)); }
+void Steps::wake() { impl_->queue().wake(); }
+void Steps::stop() noexcept { impl_->stop(); }
+bool Steps::stopped() const { return impl_->queue().stopped(); }
+std::uint64_t Steps::upstream(std::size_t index) const { return impl_->queue().upstream(index); }
+std::vector<std::uint64_t> Steps::connections() const { return impl_->queue().connections(); }
+
+std::optional<Address> Steps::peer(std::uint64_t connection) const {
+  const auto ends = impl_->queue().ends(connection);
+  return ends ? std::optional(ends->peer) : std::nullopt;
+}
+
+std::optional<ClientCertificate> Steps::client_certificate(std::uint64_t connection) const {
+  const auto ends = impl_->queue().ends(connection);
+  return ends ? ends->certificate : std::nullopt;
+}
+
+Step& Step::operator=(Step&& other) noexcept {
+  if (this != &other) {
+    roll_back();
+    impl_ = std::exchange(other.impl_, nullptr);
+  }
+  return *this;
+}
+
+Step::Kind Step::kind() const { return static_cast<Kind>(present(impl_).kind); }
+std::uint64_t Step::connection() const { return present(impl_).connection; }
+std::uint64_t Step::sequence() const { return present(impl_).sequence; }
+std::uint64_t Step::number() const { return present(impl_).number; }
+unsigned Step::deliveries() const { return present(impl_).deliveries; }
+std::string_view Step::bytes() const { return view(present(impl_).bytes, present(impl_).size); }
+std::string_view Step::body() const { return view(present(impl_).body, present(impl_).body_size); }
+std::string_view Step::key() const { return view(present(impl_).key, present(impl_).key_size); }
+bool Step::stale() const { return present(impl_).stale != 0; }
+bool Step::may_repeat() const { return present(impl_).may_repeat != 0; }
+std::error_code Step::reason() const { return present(impl_).reason; }
+const std::vector<std::string>& Step::unacknowledged() const { return present(impl_).lost; }
+
+std::string_view Step::state() const {
+  return view(present(impl_).state, present(impl_).state_size);
+}
+
+bool Step::peer_closed() const { return present(impl_).peer_closed != 0; }
+
+std::chrono::milliseconds Step::age() const {
+  return std::chrono::milliseconds(present(impl_).age_ms);
+}
+
+std::optional<std::size_t> Step::upstream() const {
+  const int index = present(impl_).upstream;
+  return index < 0 ? std::nullopt : std::optional<std::size_t>(index);
+}
+
+bool Step::send(std::uint64_t connection, std::string_view bytes) {
+  return present(impl_).send(connection, bytes, false);
+}
+
+bool Step::send_body(std::uint64_t connection, std::string_view body) {
+  return present(impl_).send(connection, body, true);
+}
+
+void Step::set_state(std::string_view state) { present(impl_).set_state(state); }
+void Step::close(std::uint64_t connection) { present(impl_).writes.close(connection); }
+void Step::abort(std::uint64_t connection) { present(impl_).writes.abort(connection); }
+
+void Step::end_output(std::uint64_t connection) { present(impl_).writes.end_output(connection); }
+
+void Step::put(std::string_view key, std::string_view value, Table::Delay due) {
+  present(impl_).writes.put_row(key, value, due);
+}
+
+std::optional<std::string> Step::get(std::string_view key) { return copy(present(impl_).get(key)); }
+
+std::optional<std::string> Step::take(std::string_view key) {
+  return copy(present(impl_).take(key));
+}
+
+std::vector<Row> Step::rows(std::string_view prefix) { return present(impl_).rows(prefix); }
+
+bool Step::commit() {
+  return present(std::exchange(impl_, nullptr)).commit() == api::Outcome::committed;
+}
+
+bool Step::reply(std::string_view bytes, std::optional<std::string_view> state) {
+  present(impl_).add_reply(bytes, state);
+  return commit();
+}
+
+void Step::roll_back() noexcept {
+  if (impl_ != nullptr) std::exchange(impl_, nullptr)->roll_back();
+}
+
+}  // namespace holdfast

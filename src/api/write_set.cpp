@@ -1,0 +1,61 @@
+#include "api/write_set.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "host/clock.hpp"
+
+namespace holdfast::api {
+
+void require_at_most(std::size_t size, std::size_t limit, std::string_view what) {
+  if (size <= limit) return;
+  throw std::length_error(fmt::format("{} of {} bytes is over the limit of {}", what, size, limit));
+}
+
+engine::Duration bounded(std::chrono::milliseconds delay) {
+  return std::clamp(delay, {}, host::kLongestTimer);
+}
+
+void WriteSet::start(const engine::Event& event) {
+  clear();
+  changes_.clear();
+  if (event.id.kind == engine::Kind::due) changes_.emplace(event.key, Value());
+}
+
+void WriteSet::put_row(std::string_view key, std::string_view value, Table::Delay due) {
+  if (key.size() > Table::kMaxKey || value.size() > Table::kMaxValue) {
+    throw std::length_error(fmt::format("a row of {} and {} bytes is over the limits of {} and {}",
+                                        key.size(), value.size(), Table::kMaxKey,
+                                        Table::kMaxValue));
+  }
+  put(key, value, due ? Delay(bounded(*due)) : Delay());
+  changes_[std::string(key)] = std::string(value);
+}
+
+void WriteSet::erase_row(std::string_view key) {
+  erase(key);
+  changes_[std::string(key)].reset();
+}
+
+const WriteSet::Value* WriteSet::find_change(std::string_view key) const {
+  const auto found = changes_.find(key);
+  return found == changes_.end() ? nullptr : &found->second;
+}
+
+std::vector<Row> WriteSet::list(const engine::Rows& rows, std::string_view prefix) const {
+  std::vector<Row> listed;
+  for (const auto* const row : rows.list(prefix)) {
+    if (changes_.contains(row->key)) continue;
+    listed.push_back({std::string(row->key), std::string(row->value)});
+  }
+  const auto unchanged = std::ssize(listed);
+  for (const auto& [key, value] : changes_) {
+    if (value && key.starts_with(prefix)) listed.push_back({key, *value});
+  }
+  std::ranges::inplace_merge(listed, listed.begin() + unchanged, {}, &Row::key);
+  return listed;
+}
+
+}  // namespace holdfast::api

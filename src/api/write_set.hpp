@@ -1,0 +1,41 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "engine/rows.hpp"
+#include "engine/transaction.hpp"
+#include "holdfast/table.hpp"
+
+namespace holdfast::api {
+
+// Throws std::length_error.
+void require_at_most(std::size_t size, std::size_t limit, std::string_view what);
+// Not negative, and too short to overflow a clock.
+engine::Duration bounded(std::chrono::milliseconds delay);
+
+// A transaction whose own changes to rows can be read back.
+class WriteSet : public engine::Transaction {
+ public:
+  using Value = std::optional<std::string>;  // None if there is no such row.
+
+  // Empties it for that event. A row that is due counts as taken.
+  void start(const engine::Event& event);
+
+  void put_row(std::string_view key, std::string_view value, Table::Delay due);
+  void erase_row(std::string_view key);
+  // Null if this has not changed that row.
+  [[nodiscard]] const Value* find_change(std::string_view key) const;
+  [[nodiscard]] std::vector<Row> list(const engine::Rows& rows, std::string_view prefix) const;
+
+ private:
+  std::map<std::string, Value, std::less<>> changes_;
+};
+
+}  // namespace holdfast::api

@@ -1,0 +1,41 @@
+// What a loop shows of itself to those who watch it. See journal/watchdog.md.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "engine/blame.hpp"
+
+namespace holdfast::watch {
+
+// What the loop's thread is doing.
+enum class Phase : std::uint8_t {
+  unwatched,    // Starting or stopping.
+  sleeping,     // Waiting for events, for a fraction of a second.
+  library,      // It may have to wait for the disk or the daemon.
+  application,  // A callback, which must not block.
+};
+
+// It lives in shared memory, and all zeros mean that there is no loop.
+struct Pulse {
+  static constexpr unsigned kPhaseBits = 2;
+  static Phase phase_of(std::uint64_t beat) {
+    return static_cast<Phase>(beat & ((1U << kPhaseBits) - 1));
+  }
+  static Pulse& in(std::span<std::byte, 64> bytes) {
+    return *reinterpret_cast<Pulse*>(bytes.data());
+  }
+
+  std::atomic<std::uint64_t> holder;  // Its number in the store's lease.
+  std::atomic<std::uint64_t> beat;    // A count of the changes of phase, and below it the phase.
+  std::atomic<std::uint32_t> limit_ms;
+  std::atomic<std::int32_t> thread;
+  // These two tell a successor how the loop ended.
+  std::atomic<engine::Death> death;
+  std::atomic<bool> faulted;
+};
+static_assert(sizeof(Pulse) <= 64);
+
+}  // namespace holdfast::watch

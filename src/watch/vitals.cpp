@@ -1,0 +1,49 @@
+#include "watch/vitals.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+
+namespace holdfast::watch {
+namespace {
+
+engine::Death death_of(const Pulse& pulse) {
+  const engine::Death death = pulse.death;
+  return death == engine::Death::killed && pulse.faulted ? engine::Death::fault : death;
+}
+
+}  // namespace
+
+Vitals::Vitals(const store::Lease& lease, Pulse& own, std::chrono::milliseconds limit)
+    : lease_(lease),
+      shared_(Pulse::in(lease.pulse())),
+      own_(own),
+      last_death_(death_of(shared_)),
+      longest_sleep_(limit.count() == 0 ? kLongestSleep : std::min(kLongestSleep, limit / 4)),
+      crash_flag_(shared_.faulted),
+      beat_(lease.holder() << Pulse::kPhaseBits) {  // So that no two holders have the same beats.
+  enter(Phase::unwatched);
+  for (Pulse* const pulse : {&own_, &shared_}) {
+    if (pulse == &shared_ && lease.fenced()) continue;
+    pulse->holder = lease.holder();
+    pulse->limit_ms = limit.count();
+    pulse->thread = gettid();
+    pulse->faulted = false;
+    pulse->death = engine::Death::killed;
+  }
+}
+
+Vitals::~Vitals() {
+  enter(Phase::unwatched);
+  if (!lease_.fenced()) shared_.death = ending_;
+}
+
+void Vitals::die_of_hang() {
+  if (!lease_.fenced()) shared_.faulted = true;
+  kill(getpid(), SIGKILL);
+  _exit(EXIT_FAILURE);  // The first process of a container cannot kill itself.
+}
+
+}  // namespace holdfast::watch
