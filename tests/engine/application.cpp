@@ -20,7 +20,7 @@ void Application::run() {
       steps_.erase(first);
     } else if (const auto event = engine_.take(now)) {
       steps_.push_back(begin(*event));
-    } else {
+    } else if (!engine_.read(now)) {
       return;
     }
   }
@@ -33,9 +33,18 @@ Time Application::due() const {
 Application::Step Application::begin(const engine::Event& event) {
   const std::uint64_t id = event.id.subject.id;
   const Duration longest = habits_.longest_step / (dice_.one_in(8) ? 1 : 100);
-  Step step{.commit = {.event = event.id, .text = std::string(event.bytes), .stale = event.stale},
+  Step step{.claim = event,
+            .commit = {.event = event.id, .text = std::string(event.bytes), .stale = event.stale},
             .ends = machine::now() + dice_.up_to(longest)};
-  switch (event.id.kind) {
+  if (engine_.options().has_steps()) {
+    checker_.delivered(event);
+  } else if (event.id.kind == Kind::input || event.id.kind == Kind::message) {
+    name_message(step);
+  }
+  switch (step.commit.event.kind) {
+    case Kind::closed:
+      if (engine_.options().has_steps()) checker_.listed(id, engine_.find(id)->unacknowledged());
+      break;
     case Kind::opened:
       if (event.from_upstream) step.transaction.put(kIssuerRow, std::to_string(id));
       break;
@@ -62,6 +71,17 @@ Application::Step Application::begin(const engine::Event& event) {
   return step;
 }
 
+// A handler gets bytes, or messages whose numbers start again in each process.
+void Application::name_message(Step& step) {
+  Commit& commit = step.commit;
+  const std::uint64_t id = commit.event.subject.id;
+  commit.text.resize(commit.text.find('\n') + 1);
+  if (commit.text.empty()) return;
+  step.transaction.consume(commit.text.size());
+  commit.event.kind = Kind::message;
+  commit.event.sequence = checker_.sequence_at(id, engine_.find(id)->line().consumed());
+}
+
 void Application::handle(Step& step) {
   Commit& commit = step.commit;
   const std::uint64_t id = commit.event.subject.id;
@@ -71,18 +91,19 @@ void Application::handle(Step& step) {
       if (const auto* const issuer = get(step, kIssuerRow)) {
         commit.began_payment = std::string(kPaymentRows) + name;
         step.transaction.put(commit.began_payment, std::to_string(id), kPaymentTimeOut);
-        commit.sent.emplace_back(std::stoul(issuer->value), commit.began_payment + "\n");
+        commit.sent.emplace_back(std::stoul(std::string(issuer->value)),
+                                 commit.began_payment + "\n");
       }
       break;
     case '=':
       if (const auto* const payment = get(step, commit.text.substr(1, commit.text.size() - 2))) {
         step.transaction.erase(payment->key);
-        commit.sent.emplace_back(std::stoul(payment->value), "approved\n");
+        commit.sent.emplace_back(std::stoul(std::string(payment->value)), "approved\n");
       }
       break;
     case 'n': {
       const auto* const counter = get(step, kCounterRow);
-      const std::size_t count = counter != nullptr ? std::stoul(counter->value) : 0;
+      const std::size_t count = counter != nullptr ? std::stoul(std::string(counter->value)) : 0;
       step.transaction.put(kCounterRow, std::to_string(count + 1));
       commit.counted = true;
       break;
@@ -109,10 +130,10 @@ void Application::handle(Step& step) {
 
 void Application::read_records(const engine::Event& event, Step& step) {
   for (const Record& record : event.records) {
-    require(!record.damaged, "damage: a record on a sound disk has some");
+    require(!record.damaged || checker_.has_lost(), "damage: a record on a sound disk has some");
     step.commit.forwarded.emplace_back(record.bytes);
   }
-  step.transaction.release_records(event.records.size());
+  step.transaction.consume(event.records.size());
 }
 
 const engine::Rows::Row* Application::get(Step& step, std::string_view key) {
@@ -122,25 +143,32 @@ const engine::Rows::Row* Application::get(Step& step, std::string_view key) {
 }
 
 void Application::end(Step& step) {
-  auto& [transaction, commit, ends] = step;
+  auto& [claim, transaction, commit, ends] = step;
   const Time now = machine::now();
   const bool reads_records = commit.event.kind == Kind::records;
   const bool is_message = commit.event.kind == Kind::message;
   if (is_message && commit.text.front() == '!' && habits_.has_bug) {
+    if (habits_.bug_throws) {
+      checker_.threw(commit.event.subject.id);
+      return engine_.fail(claim, "the bug", now);
+    }
     checker_.crashed(commit.event);
     throw Crash();
   }
-  if (dice_.one_in(30) || (reads_records && now < habits_.back_end_returns)) {
-    return engine_.roll_back(commit.event, now);
+  if ((engine_.options().has_steps() && dice_.one_in(30)) ||
+      (reads_records && now < habits_.back_end_returns)) {
+    engine_.roll_back(claim, transaction, now);
+    return engine_.thread_went_on(claim.id);
   }
   if (reads_records && !habits_.forwards_records) {
     for (std::string& record : commit.forwarded) checker_.back_end_has(std::move(record));
-    engine_.commit(commit.event, transaction, now);
+    engine_.commit(claim, transaction, now);
     return;
   }
 
+  std::erase_if(commit.sent,
+                [&](const auto& each) { return !engine_.reserve(step.transaction, each.first); });
   for (const auto& [session, bytes] : commit.sent) transaction.send(session, bytes);
-  std::erase_if(commit.sent, [&](const auto& each) { return !engine_.can_send(each.first); });
   const bool aborts = is_message && commit.text.front() == 'a';
   aborts ? transaction.abort(commit.closed) : transaction.close(commit.closed);
   for (const Step& other : steps_) {
@@ -148,7 +176,7 @@ void Application::end(Step& step) {
     if (event.subject.id == commit.closed) commit.spared.insert(event.sequence);
   }
   transaction.put(kCommitsRow, std::to_string(checker_.history().size() + 1));
-  if (engine_.commit(commit.event, transaction, now)) checker_.committed(std::move(commit));
+  if (engine_.commit(claim, transaction, now)) checker_.committed(std::move(commit));
 }
 
 }  // namespace holdfast::simulated

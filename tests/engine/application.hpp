@@ -19,6 +19,7 @@ struct Habits {
   Duration longest_step{};        // Zero for a handler, which commits each event as it takes it.
   bool forwards_records = false;  // Whether the records' reader changes the store.
   bool has_bug = false;
+  bool bug_throws = false;  // Otherwise it crashes. Only a handler can throw.
   Time back_end_returns;
 };
 
@@ -33,12 +34,14 @@ class Application {
 
  private:
   struct Step {
+    engine::Claim claim;
     engine::Transaction transaction;
     Commit commit;
     Time ends;
   };
 
   Step begin(const engine::Event& event);
+  void name_message(Step& step);
   void handle(Step& step);
   void read_records(const engine::Event& event, Step& step);
   const engine::Rows::Row* get(Step& step, std::string_view key);

@@ -21,7 +21,7 @@ std::vector<std::string_view> messages_in(std::string_view bytes) {
 
 std::size_t number_in(const engine::Rows& rows, std::string_view key) {
   const auto* const row = rows.find(key);
-  return row == nullptr ? 0 : std::stoul(row->value);
+  return row == nullptr ? 0 : std::stoul(std::string(row->value));
 }
 
 bool is_poison(std::string_view bytes) { return bytes.find('!') != std::string_view::npos; }
@@ -35,7 +35,7 @@ bool Checker::has(std::uint64_t session, Kind kind, std::uint64_t sequence) cons
 
 void Checker::committed(Commit commit) {
   const auto& [subject, kind, sequence] = commit.event;
-  if (kind != Kind::timer && kind != Kind::records) {
+  if (kind == Kind::opened || (kind >= Kind::ended && kind <= Kind::due)) {
     require(std::ranges::count(history_, commit.event, &Commit::event) == 0 &&
                 (commit.stale || !ever_released_.contains(commit.event)),
             "twice: event {} of {} was committed again", sequence, subject.id);
@@ -67,6 +67,9 @@ void Checker::check_time_out(const Commit& commit) const {
   for (const Connection& peer : network_.connections | std::views::values) {
     const std::size_t at = peer.sent.find(answer);
     if (at == std::string::npos || (peer.error && peer.acknowledged < at + answer.size())) continue;
+    // What follows a message that has cost the link is never handled.
+    if (throwers_.contains(peer.id) || (!options_.framing && is_poison(peer.sent.substr(0, at))))
+      continue;
     require(peer.arrivals.lower_bound(at + answer.size())->second >= commit.deadline,
             "overtaken: {} timed out although it was answered in time", commit.text);
   }
@@ -76,6 +79,26 @@ void Checker::crashed(const engine::EventId& cause) {
   const int most = network_.connections.at(cause.subject.id).upstream ? 2 : 6;
   require(++crashes_[cause] <= most, "crash loop: message {} of {} has ended too many processes",
           cause.sequence, cause.subject.id);
+}
+
+void Checker::delivered(const engine::Event& event) {
+  if (event.id.kind != Kind::message || has_lost()) return;
+  require(event.deliveries == ++deliveries_[event.id], "count: message {} of {} has the wrong one",
+          event.id.sequence, event.id.subject.id);
+}
+
+void Checker::listed(std::uint64_t session, const std::vector<std::string>& unacknowledged) const {
+  std::string all;
+  for (const std::string& each : unacknowledged) all += each;
+  const std::string sent = committed_for(session);
+  require(sent.ends_with(all) &&
+              network_.connections.at(session).received.size() + all.size() >= sent.size(),
+          "unlisted: the close of {} does not say what it never got", session);
+}
+
+std::uint64_t Checker::sequence_at(std::uint64_t session, std::uint64_t offset) const {
+  return 1 + messages_in(std::string_view(network_.connections.at(session).sent).substr(0, offset))
+                 .size();
 }
 
 void Checker::batch_is_released() {
@@ -103,8 +126,9 @@ void Checker::ended(const engine::Rows& rows) const {
   for (const Connection& peer : network_.connections | std::views::values) {
     if (peer.id <= lost_through_) continue;
     const bool was_closed = std::ranges::count(history_, peer.id, &Commit::closed) > 0;
-    require(peer.error != Errc::stale_store && (peer.error != Errc::aborted || was_closed ||
-                                                (!peer.upstream && is_poison(peer.sent))),
+    require(peer.error != Errc::stale_store &&
+                (peer.error != Errc::aborted || was_closed || throwers_.contains(peer.id) ||
+                 ((!peer.upstream || !options_.framing) && is_poison(peer.sent))),
             "lost session: {} was reset for no fault of its own", peer.id);
     require(has(peer.id, Kind::opened) == has(peer.id, Kind::closed),
             "unfinished: {} was never closed", peer.id);
@@ -120,24 +144,36 @@ void Checker::ended(const engine::Rows& rows) const {
 
 void Checker::check_messages(const Connection& peer, const engine::Rows& rows) const {
   const auto close = std::ranges::find(history_, peer.id, &Commit::closed);
+  const auto own_rows = rows.list(fmt::format("holdfast/undelivered/{}/", peer.id));
   std::uint64_t sequence = 0;
   for (const auto message : messages_in(std::string_view(peer.sent).substr(0, peer.acknowledged))) {
     const bool handled = has(peer.id, Kind::message, ++sequence);
     const auto* kept = rows.find(fmt::format("holdfast/undelivered/{}/{:020}", peer.id, sequence));
+    // A handler's rows have all the input that was left, or numbers of their own.
+    const bool is_in_a_row = std::ranges::any_of(own_rows, [&](const engine::Rows::Row* row) {
+      return row->value.find(message) != std::string_view::npos;
+    });
+    const bool is_kept = options_.has_steps() ? kept != nullptr : is_in_a_row && !handled;
     const bool dropped = close != history_.end() && !close->spared.contains(sequence);
-    require(handled || kept != nullptr || dropped,
+    require(handled || is_kept || dropped,
             "lost message: number {} of {} was acknowledged and never handled", sequence, peer.id);
-    const bool may_be_kept = !handled && is_poison(peer.upstream ? message : peer.sent);
-    require(kept == nullptr || (may_be_kept && kept->value == message),
+    const bool link_goes_on = peer.upstream && options_.framing && !throwers_.contains(peer.id);
+    const bool may_be_kept = !handled && is_poison(link_goes_on ? message : peer.sent);
+    require(!is_kept || (may_be_kept && (!options_.has_steps() || kept->value == message)),
             "undelivered: message {} of {} was kept without cause", sequence, peer.id);
   }
 }
 
-void Checker::check_output(const Connection& peer) const {
+std::string Checker::committed_for(std::uint64_t session) const {
   std::string sent;
   for (const Commit& commit : history_) {
-    for (const auto& [session, bytes] : commit.sent) sent += session == peer.id ? bytes : "";
+    for (const auto& [receiver, bytes] : commit.sent) sent += receiver == session ? bytes : "";
   }
+  return sent;
+}
+
+void Checker::check_output(const Connection& peer) const {
+  const std::string sent = committed_for(peer.id);
   require(peer.received_fin ? sent == peer.received : sent.starts_with(peer.received),
           "bytes: {} did not get what was committed for it", peer.id);
 }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "engine/event.hpp"
+#include "engine/options.hpp"
 #include "engine/rows.hpp"
 #include "network.hpp"
 
@@ -40,12 +41,23 @@ using History = std::vector<Commit>;
 
 class Checker {
  public:
-  explicit Checker(const Network& network) : network_(network) {}
+  Checker(const Network& network, const engine::Options& options)
+      : network_(network), options_(options) {}
 
   [[nodiscard]] const History& history() const { return history_; }
   void committed(Commit commit);
   void crashed(const engine::EventId& cause);
-  void rebooted() { crashes_.clear(); }
+  void threw(std::uint64_t session) { throwers_.insert(session); }
+  // These two are for steps alone.
+  void delivered(const engine::Event& event);
+  void listed(std::uint64_t session, const std::vector<std::string>& unacknowledged) const;
+  // Of the message that starts at that offset.
+  [[nodiscard]] std::uint64_t sequence_at(std::uint64_t session, std::uint64_t offset) const;
+  [[nodiscard]] bool has_lost() const { return lost_through_ > 0; }
+  void rebooted() {
+    crashes_.clear();
+    deliveries_.clear();
+  }
   void back_end_has(std::string record) { back_end_.insert(std::move(record)); }
 
   void batch_has_started() { batched_ = history_.size(); }
@@ -60,12 +72,14 @@ class Checker {
   void check_order(const Commit& commit) const;
   void check_time_out(const Commit& commit) const;
   void check_messages(const Connection& peer, const engine::Rows& rows) const;
+  [[nodiscard]] std::string committed_for(std::uint64_t session) const;
   void check_output(const Connection& peer) const;
   void check_records() const;
   [[nodiscard]] bool has(std::uint64_t session, engine::Kind kind,
                          std::uint64_t sequence = 0) const;
 
   const Network& network_;
+  const engine::Options& options_;
   History history_;
   std::size_t batched_ = 0;
   std::size_t released_ = 0;
@@ -73,8 +87,10 @@ class Checker {
   std::map<std::string, Time> requests_left_;  // Those of this process, by payment.
   std::set<std::string> back_end_;
   std::map<engine::EventId, int> crashes_;
-  std::uint64_t lost_through_ =
-      0;  // An accepted loss may have touched the sessions up to this one.
+  std::map<engine::EventId, unsigned> deliveries_;
+  std::set<std::uint64_t> throwers_;
+  // An accepted loss may have touched the sessions up to this one.
+  std::uint64_t lost_through_ = 0;
 };
 
 }  // namespace holdfast::simulated

@@ -1,6 +1,9 @@
 #include "network.hpp"
 
+#include <algorithm>
+#include <optional>
 #include <ranges>
+#include <tuple>
 
 #include "holdfast/error.hpp"
 
@@ -11,7 +14,7 @@ class Wire::Line final : public ports::Line {
   Line(Wire& wire, store::SavedSession& saved, Phase phase)
       : wire_(wire), peer_(wire.network_.connections.at(saved.id)), saved_(saved), phase_(phase) {
     wire_.lines_[saved.id] = this;
-    released_ = cut_ = here();
+    released_ = here();
   }
   Line(const Line&) = delete;
   Line& operator=(const Line&) = delete;
@@ -19,49 +22,86 @@ class Wire::Line final : public ports::Line {
 
   [[nodiscard]] Phase phase() const override { return phase_; }
   [[nodiscard]] std::error_code error() const override { return peer_.error; }
+  [[nodiscard]] bool was_admitted() const override { return admitted_; }
+  [[nodiscard]] bool is_established() const override { return true; }
   [[nodiscard]] bool is_upstream() const override { return peer_.upstream; }
-  [[nodiscard]] std::string_view input() const override { return saved_.input.view(); }
-  [[nodiscard]] bool input_ended() const override { return saved_.has(store::kInputEnded); }
-  [[nodiscard]] bool output_ended() const override { return saved_.has(store::kOutputEnded); }
+  [[nodiscard]] bool is_protected() const override { return true; }
+  [[nodiscard]] bool peer_closed() const override { return input_ended(); }
 
-  Time read() override {
-    reopened_ = false;
-    if (!is_readable()) return kNever;
-    const auto first = peer_.arrivals.upper_bound(saved_.input.end());
-    saved_.input.append(std::string_view(peer_.sent).substr(saved_.input.end()));
-    if (peer_.sent_fin) saved_.flags |= store::kInputEnded;
-    return first == peer_.arrivals.end() ? machine::now() : first->second;
+  [[nodiscard]] bool readable() const override {
+    return phase_ == Phase::open && !standing_.shuts_window && !peer_.error && !wire_.fenced_ &&
+           (saved_.input.end() < peer_.sent.size() || input_ended() != peer_.sent_fin);
   }
-  void consume(std::size_t size) override { saved_.input.drop_before(saved_.input.begin() + size); }
-  void pause_input(bool paused) override { reopened_ |= std::exchange(paused_, paused) && !paused; }
+  Time read(std::size_t most) override {
+    require(readable(), "port: session {} was read with nothing to read", peer_.id);
+    const Time since = std::min(unread_since(), machine::now());
+    saved_.input.append(std::string_view(peer_.sent).substr(saved_.input.end(), most));
+    if (peer_.sent_fin && unread_since() == kNever) saved_.flags |= store::kInputEnded;
+    return since;
+  }
+  [[nodiscard]] Time unread_since() const override {
+    const auto first = peer_.arrivals.upper_bound(saved_.input.end());
+    return first == peer_.arrivals.end() ? kNever : first->second;
+  }
+  [[nodiscard]] Time backlog_until() const override { return {}; }
+  [[nodiscard]] std::string_view input() const override { return saved_.input.view(); }
+  [[nodiscard]] Offer offer() const override { return Offer::now; }
+  [[nodiscard]] bool input_ended() const override { return saved_.has(store::kInputEnded); }
+  [[nodiscard]] bool is_bloated() const override { return false; }
+  [[nodiscard]] std::uint64_t consumed() const override { return saved_.input.begin(); }
+  void consume(std::size_t size) override { saved_.input.drop_before(consumed() + size); }
+  void set_standing(const Standing& standing) override { standing_ = standing; }
+  void owe_records(Time /*arrived*/) override {}
+
+  [[nodiscard]] bool output_ended() const override { return saved_.has(store::kOutputEnded); }
+  [[nodiscard]] std::size_t room() const override { return kRoom - std::min(kRoom, unsent()); }
+  [[nodiscard]] bool has_room_again() const override { return unsent() == 0; }
+  [[nodiscard]] std::uint64_t output_in_budget() const override { return unacknowledged(); }
+  [[nodiscard]] std::uint64_t unacknowledged() const override { return saved_.output.size(); }
   void send(std::string_view bytes) override { saved_.output.append(bytes); }
   void end_output() override { saved_.flags |= store::kOutputEnded; }
-
-  void abort() override {
+  void abort(std::error_code /*reason*/) override {
     if (!wire_.fenced_) peer_.end(Errc::aborted);
     phase_ = Phase::ended;
   }
 
+  void set_keeper(Keeper& keeper) override { keeper_ = &keeper; }
+  [[nodiscard]] bool encrypts() const override { return false; }
+  std::uint64_t output_end() override { return saved_.output.end(); }
+  void trim() override {
+    if (phase_ != Phase::open) return;
+    const std::uint64_t offset = peer_.received.size();
+    saved_.output.drop_before(keeper_ != nullptr ? keeper_->acknowledged(offset) : offset);
+  }
+
   void save() override {
     require(phase_ != Phase::loaded, "version: session {} was saved unjudged", peer_.id);
-    saved_.version = control::version_after(peer_.record, saved_.version);
-    cut_ = here();
+    if (admitted_) saved_.version = control::version_after(peer_.record, saved_.version);
+    next_ = here();
   }
+  void forget() override {}
 
-  [[nodiscard]] bool has_news() const {
-    return phase_ == Phase::open && (peer_.error || reopened_ || is_readable());
-  }
+  [[nodiscard]] bool has_news() const { return told_ != sight(); }
 
   void notice() {
-    if (wire_.network_.is_faulty && wire_.dice_.one_in(100)) phase_ = Phase::held;
-    if (peer_.error) phase_ = Phase::ended;
+    if (phase_ == Phase::open && wire_.network_.is_faulty && wire_.dice_.one_in(100)) {
+      phase_ = Phase::held;
+    }
+    if (phase_ != Phase::loaded && peer_.error) phase_ = Phase::ended;
+    told_ = sight();
   }
+
+  void batch_starts() { syncing_ = std::exchange(next_, {}); }
+  void batch_is_durable() { durable_ = std::exchange(syncing_, {}); }
+  [[nodiscard]] bool awaits_resume() const { return phase_ <= Phase::held; }
 
   void resume() {
     if (phase_ == Phase::loaded && machine::now() < wire_.network_.address_comes) return;
     if (phase_ == Phase::loaded && !peer_.error) {
       peer_.record = control::after_load(peer_.record, saved_.version);
-      if (peer_.record.ended != protocol::Reason::none) peer_.end(Errc::stale_store);
+      admitted_ = peer_.record.ended == protocol::Reason::none;
+      wire_.found_stale_ |= !admitted_;
+      if (!admitted_) peer_.end(Errc::stale_store);
     }
     phase_ = wire_.network_.is_faulty && wire_.dice_.one_in(4) ? Phase::held : Phase::open;
     if (peer_.error) phase_ = Phase::ended;
@@ -69,30 +109,41 @@ class Wire::Line final : public ports::Line {
   }
 
   void release() {
-    if (peer_.error) return;
-    const auto record = control::after_confirm(peer_.record, cut_.version);
+    const std::optional<Cut> cut = std::exchange(durable_, {});
+    if (!cut || peer_.error) return;
+    const auto record = control::after_confirm(peer_.record, cut->version);
     require(record.has_value(), "version: session {} confirmed one that is not its own", peer_.id);
     peer_.record = *record;
-    released_ = cut_;
+    released_ = *cut;
     transmit();
   }
 
  private:
+  static constexpr std::size_t kRoom = 40;
+
   struct Cut {
     std::uint64_t version;
     std::uint64_t input;
     std::uint64_t output;
     bool input_ended;
     bool output_ended;
+    bool input_is_over;
   };
 
   [[nodiscard]] Cut here() const {
-    return {saved_.version, saved_.input.end(), saved_.output.end(), input_ended(), output_ended()};
+    return {saved_.version, saved_.input.end(), saved_.output.end(),
+            input_ended(),  output_ended(),     standing_.input_is_over};
   }
 
-  [[nodiscard]] bool is_readable() const {
-    return phase_ == Phase::open && !paused_ && !peer_.error && !wire_.fenced_ &&
-           (saved_.input.end() < peer_.sent.size() || input_ended() != peer_.sent_fin);
+  // All that can change without the engine's doing.
+  using Sight = std::tuple<Phase, std::size_t, bool, std::size_t, bool>;
+  [[nodiscard]] Sight sight() const {
+    return {phase_, peer_.sent.size(), peer_.sent_fin, peer_.received.size(), !peer_.error};
+  }
+
+  [[nodiscard]] std::size_t unsent() const {
+    return saved_.output.end() -
+           std::min<std::uint64_t>(saved_.output.end(), peer_.received.size());
   }
 
   void transmit() {
@@ -103,21 +154,25 @@ class Wire::Line final : public ports::Line {
             "early: session {} was acknowledged or answered ahead of the disk", peer_.id);
     require(cut.input >= peer_.acknowledged && cut.output >= from && saved_.output.begin() <= from,
             "offset: session {} went on from the wrong one", peer_.id);
-    if (wire_.dice_.one_in(2)) saved_.output.drop_before(from);
+    if (wire_.dice_.one_in(2)) trim();
     peer_.acknowledged = cut.input;
     peer_.received += saved_.output.from(from).substr(0, cut.output - from);
     peer_.received_fin = cut.output_ended;
-    if (cut.input_ended && cut.output_ended) peer_.end(Errc::finished);
+    if (cut.input_ended && cut.output_ended && cut.input_is_over) peer_.end(Errc::finished);
   }
 
   Wire& wire_;
   Connection& peer_;
   store::SavedSession& saved_;
   Phase phase_;
-  Cut cut_{};
+  bool admitted_ = phase_ == Phase::open;
+  Standing standing_;
+  Keeper* keeper_ = nullptr;
+  Sight told_;
+  std::optional<Cut> next_;
+  std::optional<Cut> syncing_;
+  std::optional<Cut> durable_;
   Cut released_{};
-  bool paused_ = false;
-  bool reopened_ = false;
 };
 
 std::unique_ptr<ports::Line> Wire::load(store::SavedSession& session) {
@@ -139,28 +194,39 @@ std::unique_ptr<ports::Line> Wire::take_new(store::SavedSession& session) {
   return nullptr;
 }
 
-void Wire::resume(std::span<ports::Line* const> lines) {
-  if (fenced_) return;
-  for (ports::Line* line : lines) static_cast<Line*>(line)->resume();
-}
-
-void Wire::release(std::span<ports::Line* const> lines) {
-  if (fenced_) return;
-  for (ports::Line* line : lines) static_cast<Line*>(line)->release();
-}
-
-std::vector<std::uint64_t> Wire::take_news() {
-  std::vector<std::uint64_t> ids = news();
-  for (const std::uint64_t id : ids) lines_.at(id)->notice();
-  return ids;
-}
-
-std::vector<std::uint64_t> Wire::news() const {
-  std::vector<std::uint64_t> ids;
-  for (const auto& [id, line] : lines_) {
-    if (!fenced_ && line->has_news()) ids.push_back(id);
+void Wire::resume() {
+  if (fenced_ || machine::now() < resume_at_) return;
+  resume_at_ = machine::now() + 250ms;
+  for (Line* line : lines_ | std::views::values) {
+    if (line->awaits_resume()) line->resume();
   }
-  return ids;
+}
+
+Time Wire::due() const {
+  const auto lines = lines_ | std::views::values;
+  if (std::ranges::any_of(lines, &Line::has_news)) return {};
+  return std::ranges::any_of(lines, &Line::awaits_resume) ? resume_at_ : kNever;
+}
+
+void Wire::take_news(std::vector<std::uint64_t>& sessions) {
+  sessions.clear();
+  for (const auto& [id, line] : lines_) {
+    if (fenced_ || !line->has_news()) continue;
+    line->notice();
+    sessions.push_back(id);
+  }
+}
+
+void Wire::batch_starts() {
+  std::ranges::for_each(lines_ | std::views::values, &Line::batch_starts);
+}
+
+void Wire::batch_is_durable() {
+  std::ranges::for_each(lines_ | std::views::values, &Line::batch_is_durable);
+}
+
+void Wire::release(std::size_t /*most_room*/) {
+  if (!fenced_) std::ranges::for_each(lines_ | std::views::values, &Line::release);
 }
 
 }  // namespace holdfast::simulated

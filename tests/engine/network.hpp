@@ -50,23 +50,30 @@ class Wire final : public ports::Wire {
 
   // A successor has taken over, so the filter ignores this process.
   void fence() { fenced_ = true; }
-  [[nodiscard]] bool has_news() const { return !news().empty(); }
+  // Judges the lines that are loaded, and splices some of those that are held.
+  void resume();
+  [[nodiscard]] Time due() const;
 
   std::unique_ptr<ports::Line> load(store::SavedSession& session) override;
   std::unique_ptr<ports::Line> take_new(store::SavedSession& session) override;
-  void resume(std::span<ports::Line* const> lines) override;
-  void release(std::span<ports::Line* const> lines) override;
-  std::vector<std::uint64_t> take_news() override;
+  void take_news(std::vector<std::uint64_t>& sessions) override;
+  [[nodiscard]] bool found_stale_store() const override { return found_stale_; }
+  [[nodiscard]] bool has_presented_all() const override { return resume_at_ != Time(); }
+  void batch_starts() override;
+  void batch_is_durable() override;
+  void release(std::size_t most_room) override;
+  void all_is_durable() override {}
+  void reader_rests() override {}
 
  private:
   class Line;
 
-  [[nodiscard]] std::vector<std::uint64_t> news() const;
-
   Network& network_;
   Dice& dice_;
   std::map<std::uint64_t, Line*> lines_;
+  Time resume_at_;
   bool fenced_ = false;
+  bool found_stale_ = false;
 };
 
 }  // namespace holdfast::simulated

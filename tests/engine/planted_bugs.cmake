@@ -18,23 +18,27 @@ function(plant_in_engine name message source from to)
 endfunction()
 
 # Bugs that the server layer or the store once had. journal/bugs has each under this name.
-plant_in_engine(E1 "lost message" engine/slot.cpp
-  "message && !(has_timer" "message && !is(Phase::ended) && !(has_timer")
+plant_in_engine(E1 "lost message" engine/slot_flow.cpp
+  "&& halt_ == Halt::none && !is_paused()" "&& !is_ending()")
 plant_in_engine(E5 "lost message" engine/inbox.cpp
-  "progress_(progress)" "progress_((progress.last_wanted = progress.end_handled ? 0 : -1, progress))")
+  "std::exchange(stored.carried, {})"
+  "stored.progress.end_handled ? std::vector<ports::Carried>() : std::exchange(stored.carried, {})")
 plant_in_engine(S1 "lost record" engine/engine_commits.cpp "!transaction.entries_.empty()" "false")
-plant_in_engine(S2 "lost message" engine/slot.cpp
-  "message && !(has_timer" "message && line_->error() != Errc::rebooted && !(has_timer")
+plant_in_engine(S2 "undelivered" engine/sessions.cpp
+  "&& progress.stale)" "&& (progress.stale || slot.line().error() == Errc::rebooted))")
 plant_in_engine(O1 "rolled back" recovery/admission.cpp
   "return Verdict::old_copy" "return Verdict::admitted")
-plant_in_engine(V2 "twice" engine/sessions.cpp "loaded.stale ? changed" "false ? changed")
+plant_in_engine(V2 "twice" engine/sessions.cpp
+  "!std::exchange(slot->progress().stale, true)" "!(slot->progress().stale = true)")
 plant_in_engine(R3 "hasty time-out" engine/deadlines.cpp "> order::kAway" "> Duration::max()")
 plant_in_engine(P1 "refused" store/disk_reader.cpp "!(answered && disk_answers())" "false")
 
 # One for each check that those leave untried.
 plant_in_engine(early_ack "early" engine/engine.cpp
-  "batch_started_ = now" "sessions_.release(), batch_started_ = now")
-plant_in_engine(overtaking "overtaken" engine/slot.cpp "aside_ ? kNever" "true ? kNever")
+  "wire_.batch_starts()" "wire_.batch_starts(), wire_.batch_is_durable(), wire_.release(0)")
+plant_in_engine(overtaking "overtaken" engine/slot_flow.cpp "source_.set(oldest)" "source_.set(kNever)")
+plant_in_engine(miscount "count" engine/engine_failures.cpp "blame_.forget_when_durable" "blame_.forget")
+plant_in_engine(unlisted "unlisted" engine/outbox.cpp "list[first].end <= offset" "true")
 plant_in_engine(lost_update "conflict" engine/engine_commits.cpp
   "entry.op != Transaction::Op::rely_on" "true")
-plant_in_engine(crash_loop "crash loop" engine/blame.cpp "death == Death::orderly" "true")
+plant_in_engine(crash_loop "crash loop" engine/blame.cpp "death == Death::blameless" "true")

@@ -26,30 +26,41 @@ struct Host {
 
   Dice dice;
   Network network;
-  Checker checker{network};
-  recovery::Witness witness{.records_file = 1};
-  std::array<engine::BlameNote, 64> notes{};
-  engine::Options options{.framing = Framing::delimiter("\n"),
-                          .per_connection = dice.one_in(2) ? 1U : 3U,
-                          .half_close = dice.one_in(2),
-                          .most_input = dice.one_in(2) ? 16U : 4096U};
-  Habits habits{.longest_step = std::array{0ms, 300ms, 4000ms}[dice.below(3)],
+  Marks marks;
+  std::array<engine::BlameNote, 1024> notes{};
+  bool has_steps = !dice.one_in(3);
+  engine::Options options{
+      .style = has_steps ? engine::Options::Style::steps : engine::Options::Style::callbacks,
+      .framing =
+          has_steps || dice.one_in(2) ? std::optional(Framing::delimiter("\n")) : std::nullopt,
+      .per_connection = has_steps && dice.one_in(2) ? 3U : 1U,
+      .half_close = !has_steps || dice.one_in(2),
+      .takes_resumed = !has_steps && dice.one_in(2),
+      .max_record_backlog = !has_steps && dice.one_in(2) ? 64U : 1U << 30,
+      .most_waiting = dice.one_in(2) ? 16U : 4096U};
+  Checker checker{network, options};
+  Habits habits{.longest_step = has_steps ? std::array{0ms, 300ms, 4000ms}[dice.below(3)] : 0ms,
                 .forwards_records = dice.one_in(2),
                 .has_bug = dice.one_in(4),
+                .bug_throws = !has_steps && dice.one_in(2),
                 .back_end_returns = machine::now() + dice.up_to(6s)};
 };
 
 struct Process {
   Process(Host& host, const Journal::Start& start, Death last_death)
-      : journal(start, host.witness, host.network, loaded),
+      : journal(start, host.marks, host.network, loaded),
         wire(host.network, host.dice),
         engine(host.options, wire, journal,
                {std::move(loaded), host.notes, last_death, machine::now()}),
-        application(engine, host.checker, host.habits, host.dice) {}
+        application(engine, host.checker, host.habits, host.dice) {
+    wire.resume();
+    engine.receive(machine::now());
+  }
 
-  [[nodiscard]] Time due() const {
-    if (wire.has_news()) return {};
-    return std::min({engine.due(), journal.synced_at(), application.due()});
+  [[nodiscard]] Time due() {
+    if (engine.has_event(machine::now())) return {};
+    const Time records = engine.records_due() > machine::now() ? engine.records_due() : kNever;
+    return std::min({wire.due(), engine.due(), records, journal.synced_at(), application.due()});
   }
 
   ports::Loaded loaded;
@@ -111,8 +122,8 @@ class Schedule : Host {
       require(start({}), "refused: the store that served last was not admitted");
     }
     if (!process_) return;
+    process_->wire.resume();
     process_->engine.receive(machine::now());
-    if (process_->journal.synced_at() == kNever) checker.batch_is_released();
     const std::size_t before = checker.history().size();
     process_->application.run();
     is_ambushed(before) ? kill(false) : save();
@@ -122,7 +133,7 @@ class Schedule : Host {
     die(Death::fault);
   } catch (const std::system_error& error) {
     require(machine::now() < reads_may_fail_until_, "failed: {}", error.what());
-    die(Death::orderly);
+    die(Death::blameless);
   }
 
   // A fault at a random time would seldom meet the commit of a rare kind of event.
@@ -138,9 +149,11 @@ class Schedule : Host {
   void save() {
     const bool stalls = network.is_faulty && dice.one_in(50);
     process_->journal.set_sync_time(dice.up_to(stalls ? 8s : 20ms));
-    const Time before = process_->journal.synced_at();
+    const Journal& journal = process_->journal;
+    const auto [started, finished] = std::pair(journal.started(), journal.finished());
     process_->engine.save(machine::now());
-    if (process_->journal.synced_at() == before) return;
+    if (journal.finished() > finished) checker.batch_is_released();
+    if (journal.started() == started) return;
     checker.batch_has_started();
     tally_["stalls"] += stalls ? 1 : 0;
   }
@@ -149,6 +162,7 @@ class Schedule : Host {
   bool start(Journal::Start how, const History* history = nullptr) try {
     how.directory = store();
     how.mirrored = mirrored_;
+    how.steps = has_steps;
     process_ = std::make_unique<Process>(static_cast<Host&>(*this), how, last_death_);
     checker.started(history != nullptr ? *history : checker.history(), process_->engine.rows(),
                     how.accepts_loss);
@@ -210,7 +224,7 @@ class Schedule : Host {
     for (const fs::path& copy : {store(), store() / store::kInnerMirror})
       fs::remove(copy / "lease");
     for (auto& [id, peer] : network.connections) peer.end(Errc::rebooted);
-    ++witness.records_file;
+    ++marks.boot;
     notes = {};
     checker.rebooted();
     if (dice.one_in(2)) network.address_comes = restart_at_ + dice.up_to(3s);
@@ -227,7 +241,7 @@ class Schedule : Host {
     frozen->journal.set_sync_time({});
     try {
       frozen->engine.receive(machine::now());
-      if (frozen->journal.synced_at() != kNever) return;
+      if (frozen->journal.synced_at() > machine::now() && frozen->engine.is_syncing()) return;
       frozen->journal.append_record(1, "from a fenced process");
       frozen->engine.save(machine::now());
       require(!frozen->journal.finish_batch(), "fence: a replaced process has written");
@@ -269,7 +283,7 @@ class Schedule : Host {
   Tally& tally_;
   bool mirrored_ = dice.one_in(2);
   std::uint64_t faults_left_ = dice.below(kMostFaults + 1);
-  engine::Kind ambushed_kind_ = static_cast<engine::Kind>(dice.below(16));  // Half are no kind.
+  engine::Kind ambushed_kind_ = static_cast<engine::Kind>(dice.below(20));  // Half are no kind.
   Peers peers_{network, dice};
   std::unique_ptr<Process> process_;
   Death last_death_ = Death::orderly;
