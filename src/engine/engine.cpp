@@ -129,8 +129,7 @@ Time Engine::due() const {
   const bool has_callbacks = (shared_.turns.has_others() && !batches.is_full()) ||
                              (shared_.turns.has_bulk() && batches.takes_bulk());
   if (sessions_.has_work() || (has_callbacks && !options().has_steps())) return order::kLongAgo;
-  Time due = std::min({shared_.journal.due(), shared_.rows.settlement_due(),
-                       isolation_ends_ > now ? isolation_ends_ : kNever});
+  Time due = std::min(shared_.journal.due(), isolation_ends_ > now ? isolation_ends_ : kNever);
   if (!options().has_steps()) due = std::min(due, records_at_);
   if (!retries_.empty()) due = std::min(due, retries_.begin()->first);
   const bool has_deadlines =

@@ -157,11 +157,7 @@ void Engine::give_up(Slot& slot, const EventId& event) {
   const char* const what = options().has_steps() ? "step" : "callback";
   if (const auto message = slot.inbox().next();
       message && event.kind == Kind::message && slot.is_upstream()) {
-    // A handler's messages are numbered afresh by each process.
-    std::string key = ports::undelivered_key(slot.id(), event.sequence);
-    for (std::uint64_t next = event.sequence; shared_.rows.find(key) != nullptr;) {
-      key = ports::undelivered_key(slot.id(), ++next);
-    }
+    const std::string key = ports::undelivered_key(slot.id(), event.sequence);
     options().log("a message from {} keeps taking the process down, and is kept as {}", peer, key);
     shared_.rows.put(key, message->bytes);
     slot.give(event);

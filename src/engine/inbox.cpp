@@ -95,6 +95,11 @@ void Inbox::finish(std::uint64_t sequence) {
   while (framed_count() > 0 && framed_[first_].done) settle_first();
 }
 
+void Inbox::recall() {
+  last_given_ = stored_.progress.settled;
+  if (stragglers_) stragglers_->returned.clear();
+}
+
 void Inbox::unframe() {
   for (std::uint64_t last = stored_.progress.settled + framed_count();
        framed_count() > 0 && last > last_given_; --last) {

@@ -25,6 +25,7 @@ Slot::Slot(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::
       owes_resumed_(options().takes_resumed && progress().opened),
       came_at_full_backlog_(!inherited_ && !is_upstream() && shared.backlog.is_full()) {
   if (!line_->input().empty()) inbox_.has_read(std::min(progress().waiting_since, shared.now));
+  source_.set(progress().carried > 0 ? inbox_.waiting_since() : progress().waiting_since);
   if (options().has_steps() || !stored_->sent.empty()) line_->set_keeper(outbox_);
 }
 
@@ -112,7 +113,8 @@ void Slot::give(const EventId& event) {
 
 void Slot::take_back(const EventId& event) {
   --out_;
-  if (event.kind == Kind::message) inbox_.take_back(event.sequence);
+  const bool is_dropped = progress().discards_input && !options().has_steps();
+  if (event.kind == Kind::message && !is_dropped) inbox_.take_back(event.sequence);
   if (event.kind == Kind::input) rest_is_out_ = false;
 }
 
@@ -189,7 +191,10 @@ void Slot::close() {
   end_output();
   progress().end_handled = true;
   // After a restart, the messages that an earlier close spared look as if they were never out.
-  if (!std::exchange(progress().discards_input, true)) inbox_.discard();
+  if (std::exchange(progress().discards_input, true)) return;
+  // A handler's message can be out only because it is set aside.
+  if (!options().has_steps()) inbox_.recall();
+  inbox_.discard();
 }
 
 void Slot::abort() {

@@ -6,7 +6,7 @@ find_package(CLI11 REQUIRED)
 
 add_library(engine_models OBJECT application.cpp checker.cpp journal.cpp machine.cpp main.cpp
             network.cpp peers.cpp schedule.cpp ${PROJECT_SOURCE_DIR}/src/client/framing.cpp)
-target_link_libraries(engine_models PUBLIC holdfast_engine holdfast_recovery CLI11::CLI11)
+target_link_libraries(engine_models PUBLIC holdfast_engine holdfast_journal CLI11::CLI11)
 foreach(call pread pwrite pwritev fsync fdatasync ftruncate renameat unlinkat getrandom nanosleep
              _ZNSt6chrono3_V212steady_clock3nowEv)
   target_link_options(engine_models PUBLIC LINKER:--wrap=${call})

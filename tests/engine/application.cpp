@@ -38,7 +38,7 @@ Application::Step Application::begin(const engine::Event& event) {
             .ends = machine::now() + dice_.up_to(longest)};
   if (engine_.options().has_steps()) {
     checker_.delivered(event);
-  } else if (event.id.kind == Kind::input || event.id.kind == Kind::message) {
+  } else if (event.id.kind == Kind::input) {
     name_message(step);
   }
   switch (step.commit.event.kind) {
@@ -71,7 +71,7 @@ Application::Step Application::begin(const engine::Event& event) {
   return step;
 }
 
-// A handler gets bytes, or messages whose numbers start again in each process.
+// A handler without a framing finds the message by itself.
 void Application::name_message(Step& step) {
   Commit& commit = step.commit;
   const std::uint64_t id = commit.event.subject.id;

@@ -35,6 +35,8 @@ bool Checker::has(std::uint64_t session, Kind kind, std::uint64_t sequence) cons
 
 void Checker::committed(Commit commit) {
   const auto& [subject, kind, sequence] = commit.event;
+  trace("commits kind {} of {}, number {}: {:?}", static_cast<int>(kind), subject.id, sequence,
+        commit.text.substr(0, 20));
   if (kind == Kind::opened || (kind >= Kind::ended && kind <= Kind::due)) {
     require(std::ranges::count(history_, commit.event, &Commit::event) == 0 &&
                 (commit.stale || !ever_released_.contains(commit.event)),
@@ -42,6 +44,8 @@ void Checker::committed(Commit commit) {
   }
   if (subject.type == engine::Subject::Type::session) check_order(commit);
   if (kind == Kind::due && !commit.stale) check_time_out(commit);
+  // An abort does not wait for the disk, so a crash can undo the rest of its commit.
+  if (kind == Kind::message && commit.text.starts_with('a')) aborted_.insert(subject.id);
   history_.push_back(std::move(commit));
 }
 
@@ -125,9 +129,9 @@ void Checker::started(const History& before, const engine::Rows& rows, bool loss
 void Checker::ended(const engine::Rows& rows) const {
   for (const Connection& peer : network_.connections | std::views::values) {
     if (peer.id <= lost_through_) continue;
-    const bool was_closed = std::ranges::count(history_, peer.id, &Commit::closed) > 0;
     require(peer.error != Errc::stale_store &&
-                (peer.error != Errc::aborted || was_closed || throwers_.contains(peer.id) ||
+                (peer.error != Errc::aborted || aborted_.contains(peer.id) ||
+                 throwers_.contains(peer.id) ||
                  ((!peer.upstream || !options_.framing) && is_poison(peer.sent))),
             "lost session: {} was reset for no fault of its own", peer.id);
     require(has(peer.id, Kind::opened) == has(peer.id, Kind::closed),
@@ -149,7 +153,7 @@ void Checker::check_messages(const Connection& peer, const engine::Rows& rows) c
   for (const auto message : messages_in(std::string_view(peer.sent).substr(0, peer.acknowledged))) {
     const bool handled = has(peer.id, Kind::message, ++sequence);
     const auto* kept = rows.find(fmt::format("holdfast/undelivered/{}/{:020}", peer.id, sequence));
-    // A handler's rows have all the input that was left, or numbers of their own.
+    // A handler's rows have all the input that was left.
     const bool is_in_a_row = std::ranges::any_of(own_rows, [&](const engine::Rows::Row* row) {
       return row->value.find(message) != std::string_view::npos;
     });

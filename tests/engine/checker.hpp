@@ -89,6 +89,7 @@ class Checker {
   std::map<engine::EventId, int> crashes_;
   std::map<engine::EventId, unsigned> deliveries_;
   std::set<std::uint64_t> throwers_;
+  std::set<std::uint64_t> aborted_;
   // An accepted loss may have touched the sessions up to this one.
   std::uint64_t lost_through_ = 0;
 };

@@ -39,7 +39,7 @@ recovery::Admission Journal::admission() const {
 
 Journal::Admitted Journal::admit(const store::Recovered& found) {
   Admitted result{admission(), host::copy_of(found)};
-  result.copy.births = {};  // They come from the real clock.
+  result.copy.births = result.copy.last.births = {};  // They come from the real clock.
   const bool admitted = result.admission.verdict(result.copy) == recovery::Verdict::admitted;
   if (!admitted && !accepts_loss_) throw Refused();
   return result;

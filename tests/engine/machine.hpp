@@ -56,4 +56,14 @@ void revive_disk();
 void fail_reads_until(Time time);
 
 }  // namespace machine
+
+inline bool traces = false;
+
+template <typename... Args>
+void trace(fmt::format_string<Args...> format, Args&&... args) {
+  if (!traces) return;
+  const std::chrono::duration<double> time = machine::now().time_since_epoch() % 24h;
+  fmt::print("{:.4f} {}\n", time.count(), fmt::format(format, std::forward<Args>(args)...));
+}
+
 }  // namespace holdfast::simulated

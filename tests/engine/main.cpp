@@ -6,6 +6,7 @@
 #include <exception>
 #include <string>
 
+#include "machine.hpp"
 #include "schedule.hpp"
 
 int main(int count, char** arguments) {
@@ -16,6 +17,7 @@ int main(int count, char** arguments) {
   app.add_option("--seed", first, "The first schedule's seed");
   app.add_option("--schedules", schedules, "How many to run");
   app.add_option("--until", until, "Stop at a failure that starts with this");
+  app.add_flag("--trace", holdfast::simulated::traces, "Print each commit, batch and death");
   CLI11_PARSE(app, count, arguments);
 
   const std::filesystem::path folder = fmt::format("/dev/shm/holdfast-engine-{}", getpid());

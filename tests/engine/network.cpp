@@ -14,6 +14,7 @@ class Wire::Line final : public ports::Line {
   Line(Wire& wire, store::SavedSession& saved, Phase phase)
       : wire_(wire), peer_(wire.network_.connections.at(saved.id)), saved_(saved), phase_(phase) {
     wire_.lines_[saved.id] = this;
+    standing_.input_is_over = saved.has(store::kEndDelivered | store::kDiscardsInput);
     released_ = here();
   }
   Line(const Line&) = delete;

@@ -37,7 +37,8 @@ struct Host {
       .half_close = !has_steps || dice.one_in(2),
       .takes_resumed = !has_steps && dice.one_in(2),
       .max_record_backlog = !has_steps && dice.one_in(2) ? 64U : 1U << 30,
-      .most_waiting = dice.one_in(2) ? 16U : 4096U};
+      .most_waiting = dice.one_in(2) ? 16U : 4096U,
+      .on_log = [](std::string_view line) { trace("logs: {}", line); }};
   Checker checker{network, options};
   Habits habits{.longest_step = has_steps ? std::array{0ms, 300ms, 4000ms}[dice.below(3)] : 0ms,
                 .forwards_records = dice.one_in(2),
@@ -154,6 +155,7 @@ class Schedule : Host {
     process_->engine.save(machine::now());
     if (journal.finished() > finished) checker.batch_is_released();
     if (journal.started() == started) return;
+    trace("starts a batch");
     checker.batch_has_started();
     tally_["stalls"] += stalls ? 1 : 0;
   }
@@ -163,6 +165,8 @@ class Schedule : Host {
     how.directory = store();
     how.mirrored = mirrored_;
     how.steps = has_steps;
+    trace("starts: steps {}, framing {}, takeover {}, accepts {}", has_steps,
+          options.framing.has_value(), how.takes_over, how.accepts_loss);
     process_ = std::make_unique<Process>(static_cast<Host&>(*this), how, last_death_);
     checker.started(history != nullptr ? *history : checker.history(), process_->engine.rows(),
                     how.accepts_loss);
@@ -172,6 +176,7 @@ class Schedule : Host {
   }
 
   void die(Death death) {
+    trace("dies: {}", static_cast<int>(death));
     if (process_) last_death_ = death;
     process_.reset();
     machine::revive_disk();
