@@ -91,6 +91,7 @@ void Engine::start_batch(Time now, bool last) {
   shared_.timers.batch_has_started();
   shared_.due_rows.batch_has_started();
   blame_.batch_has_started();
+  isolation_.batch_has_started();
   shared_.journal.start_batch(now, last);
   shared_.batches.start(now);
 }
@@ -101,6 +102,7 @@ bool Engine::finish_batch(Time now) {
   shared_.batches.finish(now);
   wire_.batch_is_durable();
   blame_.batch_is_durable();
+  isolation_.batch_is_durable(now);
   for (const auto& [deadline, id] : shared_.timers.batch_is_durable(now)) {
     Slot& slot = *sessions_.find(id);
     slot.set_timer(deadline);
@@ -129,7 +131,7 @@ Time Engine::due() const {
   const bool has_callbacks = (shared_.turns.has_others() && !batches.is_full()) ||
                              (shared_.turns.has_bulk() && batches.takes_bulk());
   if (sessions_.has_work() || (has_callbacks && !options().has_steps())) return order::kLongAgo;
-  Time due = std::min(shared_.journal.due(), isolation_ends_ > now ? isolation_ends_ : kNever);
+  Time due = std::min(shared_.journal.due(), isolation_.ends() > now ? isolation_.ends() : kNever);
   if (!options().has_steps()) due = std::min(due, records_at_);
   if (!retries_.empty()) due = std::min(due, retries_.begin()->first);
   const bool has_deadlines =

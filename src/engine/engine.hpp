@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "engine/blame.hpp"
+#include "engine/isolation.hpp"
 #include "engine/memory_budget.hpp"
 #include "engine/probation.hpp"
 #include "engine/sessions.hpp"
@@ -112,10 +113,6 @@ class Engine {
   [[nodiscard]] const Sessions::Slots& sessions() const { return sessions_.all(); }
 
  private:
-  // A step may block, so a suspect waits only so long to be alone, and the others for a suspect.
-  // Theirs grows with each delivery, or a slow step could crash the process for ever.
-  static constexpr Duration kLongestIsolation = std::chrono::seconds(5);
-
   // engine.cpp
   [[nodiscard]] Slot* slot_of(Subject subject) const;
   void note_absence(Time began, Time now);
@@ -128,7 +125,8 @@ class Engine {
   std::optional<Event> choose(Time now);
   std::optional<Event> next_of(Subject subject, Time now);
   std::optional<Event> next_records(Time now);
-  bool must_wait(bool alone, Time now);
+  [[nodiscard]] bool is_suspect(const Event& event) const;
+  bool must_wait(const Event& event, Time now);
   void end_turn(const Turns::Turn& turn);
   void give(Event& event, Time now);
   void hold(const EventId& event);
@@ -138,7 +136,7 @@ class Engine {
   void frame(Slot& slot, Time now);
 
   // engine_commits.cpp
-  void come_back(const Claim& claim, const Transaction& transaction);
+  void come_back(const Claim& claim, const Transaction& transaction, bool commits = false);
   [[nodiscard]] bool conflicts(const Claim& claim, const Transaction& transaction) const;
   void apply(const Transaction& transaction, const Transaction::Entry& entry, Slot* own, Time now);
   void apply_to(Slot& slot, const Transaction& transaction, const Transaction::Entry& entry,
@@ -178,8 +176,7 @@ class Engine {
   std::uint64_t lost_races_ = 0;
 
   std::size_t out_ = 0;
-  std::optional<std::uint32_t> alone_;  // The note of the suspect that is out with no other event.
-  Time isolation_ends_ = kNever;        // Set while a suspect waits to be alone, or is.
+  Isolation isolation_;
   // Events that wait to come again. To their subjects they are still out.
   std::set<std::pair<Time, EventId>> retries_;
   std::map<EventId, Time> await_evidence_;  // Those of them that another's success lets go.

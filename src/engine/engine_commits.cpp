@@ -29,7 +29,7 @@ bool Engine::reserve(Transaction& transaction, std::uint64_t session) {
   return true;
 }
 
-void Engine::come_back(const Claim& claim, const Transaction& transaction) {
+void Engine::come_back(const Claim& claim, const Transaction& transaction, bool commits) {
   for (const std::uint64_t id : transaction.receivers_) {
     Slot& slot = *sessions_.find(id);
     slot.count_sender(-1);
@@ -38,15 +38,14 @@ void Engine::come_back(const Claim& claim, const Transaction& transaction) {
   if (claim.id.kind == Kind::none) return;
   invariant(out_ > 0, "only an event that is out is committed or rolled back");
   --out_;
-  if (alone_ != claim.note) return;
-  alone_.reset();
-  isolation_ends_ = kNever;
+  if (isolation_.alone() == claim.note) commits ? isolation_.has_committed() : isolation_.end();
 }
 
 bool Engine::commit(const Claim& claim, const Transaction& transaction, Time now) {
   const EventId& event = claim.id;
-  come_back(claim, transaction);
-  if (options().has_steps() && conflicts(claim, transaction)) {
+  const bool commits = !options().has_steps() || !conflicts(claim, transaction);
+  come_back(claim, transaction, commits);
+  if (!commits) {
     ++lost_races_;
     if (event.kind == Kind::none) return false;
     blame_.take_back(claim, false);

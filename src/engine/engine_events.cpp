@@ -48,9 +48,7 @@ Event Engine::begin(std::uint64_t session, Time now) {
 
 std::optional<Event> Engine::choose(Time now) {
   const auto unless_it_waits = [&](const std::optional<Event>& event) -> std::optional<Event> {
-    if (!event || out_ == 0) return event;
-    const bool alone = blame_.treatment(event->id, event->from_upstream) == Treatment::run_alone;
-    return must_wait(alone, now) ? std::nullopt : event;
+    return event && must_wait(*event, now) ? std::nullopt : event;
   };
   retry(now);
   while (!shared_.batches.is_full()) {
@@ -126,19 +124,20 @@ std::optional<Event> Engine::next_records(Time now) {
   return event;
 }
 
-bool Engine::must_wait(bool alone, Time now) {
-  if (!alone && !alone_) return false;
-  isolation_ends_ = std::min(isolation_ends_, now + kLongestIsolation);
-  return now < isolation_ends_;
+bool Engine::is_suspect(const Event& event) const {
+  return options().has_steps() &&
+         blame_.treatment(event.id, event.from_upstream) == Treatment::run_alone;
+}
+
+bool Engine::must_wait(const Event& event, Time now) {
+  return (isolation_.is_on() || (out_ > 0 && is_suspect(event))) && isolation_.keeps_back(now);
 }
 
 void Engine::give(Event& event, Time now) {
-  const bool is_isolated =
-      out_ == 0 && blame_.treatment(event.id, event.from_upstream) == Treatment::run_alone;
-  if (alone_) blame_.has_company(*alone_);
+  const bool is_isolated = out_ == 0 && is_suspect(event);
+  if (const auto note = isolation_.alone()) blame_.has_company(*note);
   blame_.give(event, is_isolated || !options().has_steps());
-  alone_ = is_isolated ? std::optional(event.note) : std::nullopt;
-  isolation_ends_ = is_isolated ? now + kLongestIsolation * event.deliveries : kNever;
+  is_isolated ? isolation_.begin(event, now) : isolation_.end();
   event.number = next_number_++;
   ++out_;
   hold(event.id);

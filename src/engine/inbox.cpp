@@ -91,7 +91,6 @@ void Inbox::finish(std::uint64_t sequence) {
   Framed& framed = framed_[index_of(sequence)];
   framed.done = true;
   count_out(sequence, framed.size);
-  last_done_ = std::max(last_done_, sequence);
   while (framed_count() > 0 && framed_[first_].done) settle_first();
 }
 
@@ -112,7 +111,7 @@ void Inbox::unframe() {
 void Inbox::discard() {
   unframe();
   while (const auto carried = next_fresh()) finish(carried->sequence);
-  while (framed_count() > 0) settle_first();
+  carry_all();
   take_rest(rest().size());
 }
 
@@ -130,9 +129,12 @@ void Inbox::stop_awaiting() {
   last_unawaited_ = stored_.progress.settled + framed_count();
 }
 
+void Inbox::carry_all() {
+  while (framed_count() > 0) settle_first();
+}
+
 void Inbox::save() {
   ports::Progress& progress = stored_.progress;
-  while (progress.settled < last_done_) settle_first();
   stop_awaiting();
   progress.carried = stragglers_ ? stragglers_->carried.size() : 0;
   // Nothing more is acknowledged once the session has ended.

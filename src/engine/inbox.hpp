@@ -19,8 +19,8 @@
 namespace holdfast::engine {
 
 // A session's input, seen as messages and then the rest. Messages are given out in order, and may
-// be done in any order. Each stays in the input, where it was acknowledged, so the end of the
-// connection takes none away. Only one that a later one has overtaken is stored by itself.
+// be done in any order. Each stays in the input until it is done or carried, so the end of the
+// connection takes none away.
 class Inbox {
  public:
   struct Message {
@@ -77,6 +77,8 @@ class Inbox {
 
   // The next batch need not wait for any of its messages.
   void stop_awaiting();
+  // Has each message stored by itself, so that damage to one spares the others and the session.
+  void carry_all();
   // Brings the Progress up to date.
   void save();
 
@@ -118,7 +120,6 @@ class Inbox {
   std::unique_ptr<Stragglers> stragglers_;
   order::Arrivals arrivals_;
   std::uint64_t last_given_ = 0;
-  std::uint64_t last_done_ = 0;
   std::uint64_t last_unawaited_ = 0;
   std::uint64_t saved_waiting_end_ = 0;
   std::uint64_t bytes_ = 0;

@@ -170,6 +170,7 @@ void Slot::tell_others() {
 }
 
 void Slot::save() {
+  if (options().has_steps()) inbox_.carry_all();
   inbox_.save();
   unhandled_.set(inbox_.waiting_since());
   if (is(Phase::loaded)) return;
