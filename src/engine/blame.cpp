@@ -17,7 +17,8 @@ bool is_out(const BlameNote& note) { return note.state >= State::among_others; }
 bool charge(BlameNote& note, Death death) {
   if (death == Death::blameless || note.state < State::left) return false;
   note.threw = death == Death::orderly || !is_out(note);
-  unsigned earned = death == Death::fault ? Blame::kFaultStrikes : Blame::kKillStrikes;
+  const bool is_telling = death == Death::fault || note.strikes >= Blame::kGuilty;
+  unsigned earned = is_telling ? Blame::kFaultStrikes : Blame::kKillStrikes;
   unsigned most = note.state == State::alone ? Blame::kHopeless : Blame::kSuspect;
   if (note.threw) {
     earned = note.last_try ? Blame::kHopeless : Blame::kKillStrikes;
@@ -36,7 +37,9 @@ Blame::Blame(std::span<BlameNote> notes, Death last)
   if (last == Death::fault && out > kMostSuspects) last = Death::killed;
   for (std::uint32_t index = used_; index-- > 0;) {
     BlameNote& note = notes[index];
-    last_death_had_suspect_ |= charge(note, last) && note.strikes >= kSuspect;
+    // An operator's kill finds a busy process with many events out, each for the first time.
+    last_death_had_suspect_ |=
+        charge(note, last) && (note.strikes > kKillStrikes || (last == Death::killed && out == 1));
     note.last_try = false;
     const bool is_kept = note.state != State::free && known_.size() < notes.size() / 2 &&
                          known_.emplace(note.event, Known{index}).second;

@@ -14,6 +14,15 @@ def stored_clients(bed, count):
     return clients
 
 
+def use_up_its_tries(bed, **options):
+    """A request that is set aside gets another try at each restart, and its sixth is its last."""
+    for _ in range(4):
+        wait_until(lambda: "the process down, and waits" in bed.process.output(), "its next wait")
+        bed.process.kill()
+        bed.spawn(**options)
+    wait_until(lambda: "resetting" in bed.process.output(), "the verdict")
+
+
 @pytest.mark.parametrize("poison", ["crash", "timer 300"])
 def test_a_session_that_crashes_the_worker_is_found_although_each_life_greets_it(rig, poison):
     bed = Bed(rig)
@@ -23,7 +32,7 @@ def test_a_session_that_crashes_the_worker_is_found_although_each_life_greets_it
     bed.start(env={"FLAW": "crashes on timers"})
     assert guilty.hear() == "tick"
     guilty.say(poison)
-    wait_until(lambda: "keeps taking the process down" in bed.process.output(), "the verdict")
+    use_up_its_tries(bed, env={"FLAW": "crashes on timers"})
     expect_reset(guilty.socket)
     assert other.ask("count") == "2"
 
@@ -87,6 +96,7 @@ def test_a_session_that_is_reset_for_crashing_gets_on_resume_before_on_close(rig
     guilty = bed.client()
     assert guilty.ask("tick-on-resume", "echo stored") == "stored"
     guilty.say("crash")
+    use_up_its_tries(bed)
     expect_reset(guilty.socket)
     wait_until(lambda: "closed" in "".join(bed.records()), "on_close")
     assert bed.records()[0] == "it was resumed"

@@ -145,11 +145,14 @@ def test_a_message_that_crashes_the_handler_costs_only_its_session(bed, stored, 
     for poisoner in poisoners:
         poisoner.say(poison)
     bed.process.thaw()
-    for poisoner in poisoners:
-        assert expect_reset(poisoner.socket) == b""
+    verdicts = [f"{each.socket.getsockname()[1]} keeps taking the process down"
+                for each in poisoners]
+    wait_until(lambda: all(each in bed.process.output() for each in verdicts), "both verdicts")
     assert [other.ask("count") for other in others] == ["2"] * 10
-    wait_until(lambda: "keeps taking the process down" in bed.process.output())
-    assert bed.process.output().count("was killed by signal") == {"crash": 6, "die": 24}[poison]
+    assert bed.process.output().count("was killed by signal") == {"crash": 4, "die": 24}[poison]
+    bed.process.kill()
+    bed.start(env={"FLAW": "is mended"})
+    assert [each.hear() for each in poisoners] == ["2" if stored else "1"] * 2
 
 
 def test_records_wait_for_a_stopped_reader_and_then_hold_up_input(bed):

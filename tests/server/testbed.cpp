@@ -186,7 +186,7 @@ std::size_t on_input(Connection& connection, std::string_view input) {
     connection.set_timer(std::chrono::milliseconds(10));
     return 0;
   }
-  kCommands.at(name)(connection, argument);
+  kCommands.at(has_flaw("is mended") ? "count" : name)(connection, argument);
   return end + 1;
 }
 
