@@ -112,6 +112,8 @@ HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, Millis now, 
     raise(s.in.fragment_bound, max(in.start, s.in.socket_rcv_nxt) + kMaxWindowField);
   }
   if (segment.span() == 0) return;
+  note_repeat(s, in.start, in.start + segment.span(), now);
+  merge_paths();
   begin_wait(s, now);
   raise(s.in.received, in.start + (segment.partial ? segment.length : segment.span()));
 }

@@ -80,6 +80,7 @@ HOLDFAST_INLINE void establish(Session& s, const Opening& opening, u64 id, u64 t
                     .sack = ours.permits_sack && theirs.permits_sack,
                     .timestamps = ours.has_timestamps && theirs.has_timestamps,
                     .outbound = opening.outbound};
+  s.kin = theirs.kin;
   s.in.edge = s.in.offered = s.in.promised = ours.window;
   s.in.fin = s.out.fin = kNever;
   s.out.edge = theirs.window;

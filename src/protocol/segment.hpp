@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/facts.hpp"
+#include "protocol/kin.hpp"
 #include "protocol/meter.hpp"
 
 namespace holdfast::protocol {
@@ -33,7 +34,7 @@ struct Segment {
   bool permits_sack;
   u16 mss;
   u8 scale;
-  u8 unused;
+  Kin kin;
   SackBlock sacks[kMaxSackBlocks];
 
   [[nodiscard]] HOLDFAST_INLINE bool has(u8 flag) const { return (flags & flag) != 0; }

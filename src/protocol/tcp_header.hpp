@@ -52,6 +52,7 @@ HOLDFAST_INLINE void read_one(const u8* at, u32 bytes, Segment& segment) {
     segment.has_timestamps = true;
     segment.tsval = read32(at + 2);
     segment.tsecr = read32(at + 6);
+    if (segment.has_scale && segment.permits_sack) segment.kin = Kin::other;
   } else if (kind == kSack && bytes % sizeof(SackBlock) == 2) {
     segment.sack_count = static_cast<u8>(bytes / sizeof(SackBlock));
     for (u64 i = 0; i < kMaxSackBlocks; ++i) {
@@ -62,6 +63,7 @@ HOLDFAST_INLINE void read_one(const u8* at, u32 bytes, Segment& segment) {
   } else if (kind == kScale && bytes == 3) {
     segment.has_scale = true;
     segment.scale = min(at[2], kMaxScale);
+    if (segment.permits_sack) segment.kin = Kin::linux_like;
   } else if (kind == kPermitSack && bytes == 2) {
     segment.permits_sack = true;
   }

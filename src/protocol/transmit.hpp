@@ -1,7 +1,7 @@
 // What the peer is told. Every ACK number that reaches the wire is written in this file.
 #pragma once
 
-#include "protocol/clock.hpp"
+#include "protocol/echo.hpp"
 #include "protocol/timer.hpp"
 
 namespace holdfast::protocol {
@@ -28,9 +28,7 @@ HOLDFAST_INLINE Offset due_ack(const Session& s) {
 // REQUIRES: last_ack_sent <= ack <= committed.
 HOLDFAST_INLINE void acknowledge(Session& s, Segment& segment, Offset seq, Offset ack, Millis now,
                                  bool pulse = false) {
-  if (ack > s.in.last_ack_sent || is_waking(s)) {
-    if (const i64 age = echo_age(s.clock, now); age != 0) segment.tsecr = s.clock.echo + age;
-  }
+  choose_echo(s, segment, ack, now);
   merge_paths();
   segment.seq = output_seq(s, seq);
   segment.ack = input_seq(s, ack);

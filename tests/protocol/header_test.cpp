@@ -33,6 +33,17 @@ TEST(TcpOptions, ASynKeepsFourOptionsAndLosesFastOpen) {
             (Octets{2, 4, 5, 180, 1, 3, 3, 7, 4, 2, 8, 10, 0, 0, 1, 2, 0, 0, 0, 0}));
 }
 
+TEST(TcpOptions, TheirOrderShowsTheKindOfStack) {
+  const auto kin = [](const Octets& options) { return with_options(options, kSyn).kin; };
+  EXPECT_EQ(kin({4, 2, 8, 10, 0, 0, 0, 1, 0, 0, 0, 0, 1, 3, 3, 7}), Kin::linux_like);
+  EXPECT_EQ(kin({1, 1, 4, 2, 1, 3, 3, 0}), Kin::linux_like);
+  EXPECT_EQ(kin({1, 3, 3, 8, 4, 2, 8, 10, 0, 0, 0, 1, 0, 0, 0, 0}), Kin::other);
+  // Linux without SACK, Linux behind this filter, and lwIP.
+  EXPECT_EQ(kin({1, 1, 8, 10, 0, 0, 0, 1, 0, 0, 0, 0, 1, 3, 3, 7}), Kin::unknown);
+  EXPECT_EQ(kin({1, 3, 3, 7, 1, 1, 8, 10, 0, 0, 0, 1, 0, 0, 0, 0}), Kin::unknown);
+  EXPECT_EQ(kin({1, 3, 3, 2, 1, 1, 4, 2}), Kin::unknown);
+}
+
 TEST(TcpOptions, AScaleAboveFourteenCountsAsFourteen) {
   EXPECT_EQ(with_options({3, 3, 15, 0}, kSyn).scale, 14);
 }

@@ -40,15 +40,28 @@ struct Stored {
   u16 seq_bands = 0;
 };
 
+// What the peer's SYN says, once the filter has restricted it.
+struct Stack {
+  bool sack = false;
+  bool timestamps = true;
+  Kin kin = Kin::unknown;
+  std::optional<u8> scale;
+};
+
 // Each step returns what came of it, in words: "peer: seq 0 ack 6 win 994", "socket: ..." or "".
 class Trace {
  public:
   static constexpr Millis kHoldMs = 60'000;
 
   // The first socket is not `shifted` if a release before 0.5.0 has opened it.
-  explicit Trace(bool claimed = true, bool shifted = true)
+  explicit Trace(bool claimed = true, bool shifted = true, const Stack& stack = {.sack = true})
       : first_peer_isn_(kPeerIsn - peer_shift(shifted)) {
     Opening opening{.ours = syn(kLocalIsn), .theirs = syn(kPeerIsn)};
+    opening.theirs.permits_sack = stack.sack;
+    opening.theirs.has_timestamps = stack.timestamps;
+    opening.theirs.kin = stack.kin;
+    opening.ours.has_scale = opening.theirs.has_scale = stack.scale.has_value();
+    opening.theirs.scale = stack.scale.value_or(0);
     opening.ours_at = opening.theirs_at = world_.now;
     opening.ifindex = opening.service = 1;
     opening.protect = true;
@@ -58,6 +71,7 @@ class Trace {
     detail_.splice.cookie = cookie_;
     if (claimed) call(Op::claim);
   }
+  explicit Trace(const Stack& stack) : Trace(true, true, stack) {}
 
   [[nodiscard]] const Session& session() const { return session_; }
   [[nodiscard]] Status status() const { return status_; }

@@ -132,15 +132,16 @@ def test_options_that_cannot_be_carried_are_not_agreed(rig, link):
     carries_on(peer, stage.replace(stage.app.accept()))
 
 
-@pytest.mark.parametrize("asked", [False, True], ids=["turned-off", "default"])
-def test_sack_is_agreed_unless_the_service_turns_it_off(rig, tun, asked):
+@pytest.mark.parametrize("asked", [False, True], ids=["default", "turned-on"])
+def test_sack_is_agreed_only_if_the_service_turns_it_on(rig, tun, asked):
     stage = Stage(rig, ask_for_sack=asked)
     peer, session = stage.script(tun)
     assert peer.agreed(SACK_PERMITTED) == asked
     carries_on(peer, stage.replace(session))
 
 
-def test_sack_is_not_agreed_without_timestamps(tun, stage):
+def test_sack_is_not_agreed_without_timestamps(rig, tun):
+    stage = Stage(rig, ask_for_sack=True)
     peer, session = stage.script(tun, Offer(timestamps=False))
     assert not peer.agreed(SACK_PERMITTED)
     carries_on(peer, stage.replace(session))

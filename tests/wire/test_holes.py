@@ -3,8 +3,13 @@ import time
 
 import pytest
 
-from harness import LEGACY, pattern, wait_until
+from harness import LEGACY, Stage, pattern, wait_until
 from support import NO_DELAY, carries_on, idle, say, timers_of
+
+
+@pytest.fixture
+def stage(rig):
+    return Stage(rig, ask_for_sack=True)
 
 
 def fill_a_hole(peer, session):

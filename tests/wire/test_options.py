@@ -106,7 +106,7 @@ def test_an_old_duplicate_from_an_earlier_lap_is_not_kept(tun, stage, held):
 @pytest.mark.parametrize("count", [1, 2, 3, 4])
 def test_the_peers_sack_blocks_are_translated(rig, tun, address, count):
     rig.net.host.sysctl("ipv4.tcp_early_retrans", 0)
-    stage = Stage(rig, address)
+    stage = Stage(rig, address, ask_for_sack=True)
     peer, session = spliced(stage, tun, offer=Offer(mss=501))
     assert peer.agreed(4), "SACK is not offered"
     peer.attentive = False
@@ -123,7 +123,8 @@ def test_the_peers_sack_blocks_are_translated(rig, tun, address, count):
     peer.expect_stream(pattern(0, 100 + 9 * size))
 
 
-def test_sack_blocks_for_what_only_the_old_socket_sent_do_no_harm(tun, stage):
+def test_sack_blocks_for_what_only_the_old_socket_sent_do_no_harm(rig, tun):
+    stage = Stage(rig, ask_for_sack=True)
     peer, session = stage.script(tun)
     say(peer, session, 100)
     ignore_output(peer, session, 10_000)
@@ -147,7 +148,7 @@ def test_timestamps_stay_honest_while_a_rebuild_gets_no_answer(rig, stage):
 
 def test_sack_is_not_agreed_by_a_host_without_timestamps(rig, tun):
     rig.net.host.sysctl("ipv4.tcp_timestamps", 0)
-    stage = Stage(rig)
+    stage = Stage(rig, ask_for_sack=True)
     peer, session = stage.script(tun)
     assert not peer.agreed(SACK_PERMITTED)
     carries_on(peer, stage.replace(session))

@@ -31,7 +31,10 @@ struct ServiceConfig {
   uid_t uid = 0;
   bool lacks_user = false;  // The host did not know that name when the daemon started.
   u32 hold_seconds = 60;
-  bool sack = true;
+  // With SACK the peer's blocks speed up downloads under loss, up to twice. It is off because the
+  // filter can send no blocks in return, so that each lost segment of input waits for a time-out.
+  // Use it for a service whose peers send little and fetch much. See journal/sack.md.
+  bool sack = false;
   bool drain = false;
   bool serve_unprotectable = false;
   // `detect` finds out which terminals hung up in an outage, and `drop` also discards their last

@@ -64,12 +64,12 @@ class Rig:
         return subprocess.CompletedProcess(arguments, status, output, errors)
 
     def write_config(self, top: str = MODEST_TABLES, service: str = "", hold_seconds: int = 60,
-                     ask_for_sack: bool = True) -> Path:
+                     ask_for_sack: bool = False) -> Path:
         """One service, "gateway". `top` and `service` are more TOML for those two places."""
         self.config_path.write_text(
             f'socket = "{self.socket_path}"\nstate_dir = "{self.dir}/state"\n{top}\n'
             f'[[service]]\nname = "gateway"\nport = {PORT}\nhold_seconds = {hold_seconds}\n'
-            + ("" if ask_for_sack else "sack = false\n")
+            + ("sack = true\n" if ask_for_sack else "")
             + ("" if service.startswith("user") else 'user = "root"\n') + service + "\n")
         return self.config_path
 

@@ -1,0 +1,43 @@
+// The TSecr of segments for the peer.
+//
+// Linux undoes a time-out if an ACK echoes a TSval from before its retransmission. Without SACK,
+// that can leave its count of retransmitted segments wrong for good. It then keeps the time of that
+// retransmission, and judges every later time-out by it, so that a short stall ends the connection.
+// The ACK that does the harm leaves before the time-out, so no sign of trouble can warn of it.
+// Such a peer therefore gets a TSecr of zero, which it takes for none, unless the ACK answers a
+// retransmission. Only there does it need an echo, to end its back-off. See journal/echo.md.
+#pragma once
+
+#include "protocol/clock.hpp"
+#include "protocol/window.hpp"
+
+namespace holdfast::protocol {
+
+// Input after so long a silence may be a retransmission whose earlier copies were all lost. gVisor
+// times only by the echo, so without one here its timer would double at each such loss for ever.
+constexpr Millis kSilenceMs = 3000;
+
+// REQUIRES: the session does not yet count the input [start, stop).
+HOLDFAST_INLINE void note_repeat(Session& s, Offset start, Offset stop, Millis now) {
+  if (start < s.in.received || now - s.in.waiting_since >= kSilenceMs) raise(s.in.repeated, stop);
+}
+
+HOLDFAST_INLINE constexpr bool is_harmed_by_echo(const Session& s) {
+  return !s.facts.agreed.sack && s.kin != Kin::other;
+}
+
+// Sets the TSecr of a segment that is to acknowledge `ack`.
+HOLDFAST_INLINE void choose_echo(const Session& s, Segment& segment, Offset ack, Millis now) {
+  const bool moves = ack > s.in.last_ack_sent;
+  const i64 age = moves || is_waking(s) ? echo_age(s.clock, now) : 0;
+  if (age == 0 && !is_harmed_by_echo(s)) return;
+  segment.tsecr = s.clock.echo + age;
+  if (age != 0) return;
+  merge_paths();
+  // The path may lose the first ACK for a retransmission, so its repeats have the echo too.
+  const bool answers_repeat = s.in.last_ack_sent < s.in.repeated || ack == s.in.repeated ||
+                              (!moves && s.window == Window::reopened);
+  if (!answers_repeat) segment.tsecr = {0};
+}
+
+}  // namespace holdfast::protocol
