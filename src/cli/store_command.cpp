@@ -110,7 +110,7 @@ class StoreCommand {
     for (const std::string& file : options_.key_files) keys.push_back(Key::read(file));
     for (const store::Places& places : stores_in(options_.directory, options_.mirror)) {
       try {
-        StoreReading reading(places, Keys(std::nullopt, keys));
+        StoreReading reading(places, keys.empty() ? Keys() : Keys(keys.front(), keys));
         (this->*action)(reading);
       } catch (const std::runtime_error& error) {
         complain(places.directory, error.what());

@@ -85,8 +85,9 @@ Progress SessionFormat::progress_of(const store::SavedSession& saved) const {
   }
   if (const auto ms = static_cast<std::int64_t>(saved.timer_ms & ~kMonotonic);
       saved.timer_ms != 0) {
-    progress.timer =
-        (saved.timer_ms & kMonotonic) != 0 ? from_milliseconds(ms) : boot.time_of_day(ms);
+    progress.timer = (saved.timer_ms & kMonotonic) != 0
+                         ? from_milliseconds(ms)
+                         : std::max(boot.time_of_day(ms), ports::Time());
   }
   return progress;
 }

@@ -1,0 +1,71 @@
+"""`holdfast store`, beside a running server and without one."""
+import json
+from typing import Any
+
+from harness import HOST, Process, Rig
+from harness.network import endpoint
+from harness.rig import program
+
+UNDELIVERED = "holdfast/undelivered/"
+
+
+def listed(rig: Rig, command: str, *more: Any) -> Any:
+    return json.loads(rig.cli("store", command, rig.dir / "store", "--json", *more).stdout)
+
+
+def start_testbed(rig: Rig) -> Process:
+    testbed = rig.spawn(program("holdfast-testbed"), endpoint(HOST), rig.dir / "store")
+    testbed.wait_for("serving")
+    return testbed
+
+
+def test_it_lists_what_waits_and_settles_messages(rig: Rig) -> None:
+    rig.start_daemon()
+    (rig.dir / "store.hold").touch()
+    testbed = start_testbed(rig)
+    peer = rig.connect()
+    lines = peer.makefile("r")
+    peer.sendall(b"record card \x1b[2J\x9b\\\nkeep a\x07\nkeep b\nid\n")
+    session = f"{int(lines.readline()):016x}"
+
+    assert [each["id"] for each in listed(rig, "sessions")] == [session]
+    [record] = listed(rig, "records", "--payload")
+    assert (record["session"], bytes.fromhex(record["value_hex"])) == (session, b"card \x1b[2J\x9b\\")
+    assert "card" not in rig.cli("store", "records", rig.dir / "store").stdout
+    shown = rig.cli("store", "records", rig.dir / "store", "--payload").stdout
+    assert shown.endswith("card \\x1b[2J\\x9b\\x5c\n")
+    keys = [each["key"] for each in listed(rig, "undelivered")]
+    assert keys == [UNDELIVERED + "a\\x07", UNDELIVERED + "b"]
+    assert listed(rig, "rows", "--prefix", "other") == []
+
+    assert [each["state"] for each in listed(rig, "settle", keys[0])] == ["settled"]
+    assert [each["key"] for each in listed(rig, "undelivered")] == keys[1:]
+    again = rig.cli("store", "settle", rig.dir / "store", keys[0], check=False)
+    assert again.returncode == 1 and "no undelivered message has the key" in again.stderr
+    testbed.kill()
+    assert [each["state"] for each in listed(rig, "settle", keys[1])] == ["requested"]
+    start_testbed(rig)
+    peer.sendall(b"echo back\n")
+    assert lines.readline() == "back\n"
+    assert listed(rig, "undelivered") == []
+
+
+def test_it_verifies_each_copy_with_the_key(rig: Rig) -> None:
+    rig.start_daemon()
+    (rig.dir / "key").write_bytes(bytes(range(32)))
+    key = ["--store-key", str(rig.dir / "key")]
+    gateway = rig.start_gateway(*key, "--state-bytes", "4096", workers=1)
+    terminal = rig.terminal()
+    terminal.exchange()
+
+    def verify() -> tuple[int, str]:
+        done = rig.cli("store", "verify", rig.dir / "store", "--json", *key, check=False)
+        return done.returncode, json.loads(done.stdout)[0]["state"]
+
+    assert verify() == (0, "sound")
+    keyless = rig.cli("store", "sessions", rig.dir / "store", check=False)
+    assert keyless.returncode == 1 and "no key was given" in keyless.stderr
+    assert gateway.terminate() == 0
+    for copy, state in (("store-0/mirror", "repairable"), ("store-0", "damaged")):
+        (rig.dir / "store" / copy / "pieces").write_bytes(b"")
+        assert verify() == (1, state)
