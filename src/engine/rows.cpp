@@ -6,11 +6,6 @@
 #include "ports/undelivered.hpp"
 
 namespace holdfast::engine {
-namespace {
-
-constexpr std::chrono::milliseconds kSettlementPoll{250};
-
-}  // namespace
 
 Rows::Rows(ports::Journal& journal, Deadlines& deadlines, ports::Loaded& loaded)
     : journal_(journal),
@@ -74,18 +69,13 @@ void Rows::mark_stale() {
   }
 }
 
-void Rows::settle(Time now) {
-  settled_at_ = now;
+void Rows::settle(Time /*now*/) {
   std::vector<std::uint64_t> ids = journal_.take_settled_rows();
   if (ids.empty()) return;
   std::ranges::sort(ids);
   for (const Row* const row : by_key_.list(ports::kUndelivered)) {
     if (std::ranges::binary_search(ids, row->id)) erase(row->key);
   }
-}
-
-Time Rows::settlement_due() const {
-  return undelivered_ > 0 ? settled_at_ + kSettlementPoll : kNever;
 }
 
 }  // namespace holdfast::engine

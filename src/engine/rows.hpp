@@ -35,10 +35,8 @@ class Rows {
   void deadline_has_moved(std::uint64_t id, Time due);
   // The rows so far are from an old copy of the store. Only the first call counts.
   void mark_stale();
-  // Erases the undelivered rows that an operator has settled. Nothing announces that, so call it in
-  // each turn, and have a turn by settlement_due().
-  void settle(Time now);
-  [[nodiscard]] Time settlement_due() const;
+  // Erases the undelivered rows that an operator has settled. Call it in each turn.
+  void settle(Time now = {});
 
  private:
   void drop(Row& row);
@@ -49,7 +47,6 @@ class Rows {
   RowIndex by_key_;
   std::unordered_map<std::uint64_t, Row*> timed_;
   std::size_t undelivered_;
-  Time settled_at_;
   bool stale_ = false;
 };
 

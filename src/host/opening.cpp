@@ -57,6 +57,13 @@ recovery::Opening Opening::begin(store::Store& store) {
       found_.admission.next_opening(found_.copy, registry_.time_of_day_us(), store.births());
   base_ = next.base;
   store.set_plain(next.frozen != 0);
+  // The last holder may have died before it marked its last batch, which a splice now releases.
+  const recovery::Witness& witness = found_.admission.witness();
+  const bool has_bare_sequence = witness.mark == 0 && witness.sequence != 0;
+  if (!was_accepted() && found_.copy.was_protected() && found_.copy.position() > witness.mark &&
+      !has_bare_sequence) {
+    set_marks(found_.copy.last.base, found_.copy.sequence);
+  }
   return next;
 }
 
@@ -88,15 +95,22 @@ void Opening::batch_is_durable() {
   // A plain opening moves the marks once, which makes every earlier copy an old one.
   const std::uint64_t sequence =
       std::exchange(found_.leaves_service, false) ? found_.copy.sequence : store_->last_change();
-  note_backlog();
-  registry_.set_mark(Mark::application, sequence);
-  registry_.set_mark(Mark::change, base_ + sequence);
+  set_marks(base_, sequence);
   registry_.batch_is_durable(base_ + store_->last_change());
+}
+
+void Opening::set_marks(std::uint64_t base, std::uint64_t sequence) {
+  set_backlog_mark();
+  registry_.set_mark(Mark::application, sequence);
+  registry_.set_mark(Mark::change, base + sequence);
 }
 
 // Until the first batch is durable, the mark is all that remembers what a stale copy lacks.
 void Opening::note_backlog() {
-  if (!is_durable_) return;
+  if (is_durable_) set_backlog_mark();
+}
+
+void Opening::set_backlog_mark() {
   const store::Range waiting = store_->records().waiting();
   registry_.set_mark(
       Mark::backlog,

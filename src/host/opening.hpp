@@ -55,6 +55,9 @@ class Opening {
   void note_backlog();
 
  private:
+  void set_marks(std::uint64_t base, std::uint64_t sequence);
+  void set_backlog_mark();
+
   Registry& registry_;
   Registry::Admitted found_{{{}, false}, {}};
   store::Store* store_ = nullptr;
