@@ -33,9 +33,12 @@ def test_steps_go_on_where_the_other_release_stopped(rig: Rig, first: Path, seco
     rig.start_daemon()
     holder = start(rig, first)
     holder.wait_for("ready")
-    peer, gone = rig.connect(), rig.connect()
+    # A connection's first input waits for all earlier input from its address.
+    gone = rig.connect()
+    assert ask(gone, b"quick\n") == b"1 quick\n"
+    peer = rig.connect()
     assert ask(peer, b"slow one\nquick\nha") == b"2 quick\n"
-    assert ask(gone, b"slow two\nquick\n") == b"2 quick\n"
+    assert ask(gone, b"slow two\nquick\n") == b"3 quick\n"
     gone.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes([1, 0, 0, 0, 0, 0, 0, 0]))
     gone.close()
 
@@ -45,7 +48,7 @@ def test_steps_go_on_where_the_other_release_stopped(rig: Rig, first: Path, seco
         holder.kill()
     assert ask(peer, b"") == b"1 slow one\n"
     assert ask(peer, b"lf\n") == b"3 half\n"
-    successor.wait_for("closed with [b'1 slow two\\n']")
+    successor.wait_for("closed with [b'2 slow two\\n']")
     assert "handled quick" not in successor.output()
 
 
