@@ -1,3 +1,7 @@
+add_executable(engine_test blame_test.cpp)
+target_link_libraries(engine_test PRIVATE holdfast_engine GTest::gtest_main)
+gtest_discover_tests(engine_test TEST_PREFIX engine.)
+
 # The store's threads take turns by sleeping, which ThreadSanitizer does not count as an order.
 if(HOLDFAST_SANITIZE STREQUAL thread)
   return()
