@@ -46,7 +46,7 @@ void Engine::receive(Time now) {
     blame_.forget_inherited();
   }
   retry(now);
-  shared_.rows.settle(now);
+  shared_.rows.settle();
   // In a stall of the disk, peers get no ACK and no reply, so their silence means nothing.
   if (shared_.batches.is_stalled(now)) return;
   expire_deadlines(now);
