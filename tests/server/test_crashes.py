@@ -155,14 +155,14 @@ def test_restart_with_other_numbers_of_workers(rig):
     rig.start_daemon()
     terminals, most = [], 0
     for workers in (4, 1, 3, 7, 2):
-        most = max(most, workers)  # Every store that has a session keeps a process.
+        most = max(most, workers)  # Every store goes on serving.
         gateway = rig.start_gateway(workers=workers)
         wait_until(lambda: "serving" in gateway.output())
         terminals += connect_all(rig, 100)  # Enough to leave no store empty.
         exchange_all(terminals)
         listeners = rig.net.host.run("ss", "-Hlt", f"sport = {PORT}")
-        assert len(listeners.splitlines()) == workers
-        assert len(gateway.children()) == most
+        assert len(listeners.splitlines()) == most
+        assert len(gateway.children()) == workers
         gateway.kill()
 
 

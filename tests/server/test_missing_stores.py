@@ -69,13 +69,12 @@ def test_a_directory_that_lacks_a_store_is_refused_until_that_is_back(rig, store
     exchange_all(terminals)
 
 
-def test_a_store_that_has_been_retired_may_be_deleted(rig):
+def test_a_store_may_be_deleted_once_its_loss_is_accepted(rig):
     rig.start_daemon()
     assert start_serving(rig).terminate() == 0
-    gateway = start_serving(rig, workers=1)
-    gateway.wait_for("store 1 is empty")
-    assert gateway.terminate() == 0
     shutil.rmtree(rig.dir / "store/store-1")
+    expect_gateway_refused(rig)
+    accept_loss(rig.dir / "store")
     for workers in (1, 2, 2):
         gateway = start_serving(rig, workers=workers)
         assert f"serving with {workers} of {workers}" in gateway.output()

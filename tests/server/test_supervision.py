@@ -2,7 +2,6 @@
 import os
 import signal
 import socket
-import time
 
 import pytest
 from harness import HOST, PORT, wait_until
@@ -10,7 +9,7 @@ from harness.network import endpoint
 from harness.rig import program
 from python_programs import start_relay, start_steps
 from terminals import connect_all, exchange_all, wait_acknowledged
-from test_standby import listening_pids, start, start_standby
+from test_standby import start, start_standby
 from testbed import UPSTREAM, Client
 
 
@@ -26,35 +25,6 @@ def test_a_worker_is_restarted_whatever_status_it_exits_with(rig, daemon, status
     first = terminal.ask("one")
     assert terminal.ask(f"exit {status}") not in ("", first)
     wait_until(lambda: f"exited with status {status}" in server.output())
-
-
-def test_a_retired_store_gets_a_worker_again_once_a_standby_has_served_it(rig, daemon):
-    gateway = start(rig, line="serving", workers=2)
-    keeps_it = connect_all(rig, 30)
-    gateway.terminate()
-    gateway = start(rig, line="serving", workers=1)
-    standby = start_standby(rig, workers=2)
-    for terminal in keeps_it:
-        terminal.socket.close()
-    wait_until(lambda: "needs no worker" in gateway.output(), "the retirement")
-    wait_until(lambda: len(listening_pids(rig)) == 2, "the standby's listener")
-    terminals = connect_all(rig, 30)
-    standby.kill()
-    exchange_all(terminals)
-
-
-def test_a_gateway_and_its_standby_let_an_empty_store_rest(rig, daemon):
-    gateway = start(rig, line="serving", workers=2)
-    terminals = connect_all(rig, 30)
-    gateway.terminate()
-    gateway = start(rig, line="serving", workers=1)
-    standby = start_standby(rig, workers=1)
-    for terminal in terminals:
-        terminal.socket.close()
-    wait_until(lambda: gateway.output().count("needs no worker") == 2, "the second retirement")
-    time.sleep(3)
-    assert (len(gateway.children()), len(standby.children())) == (1, 1)
-    assert standby.wait_for("needs no worker").count("needs no worker") == 1
 
 
 def test_a_standby_takes_back_a_store_that_its_successor_cannot_serve(rig, daemon):

@@ -105,7 +105,7 @@ def test_a_silent_upstream_gets_new_attempts(rig, daemon):
     accept_in_order(listener, 1)
 
 
-def test_a_spare_store_dials_its_upstream_until_its_records_are_gone(rig, daemon):
+def test_each_store_of_one_worker_dials_its_upstream_and_delivers_its_records(rig, daemon):
     server = start_relay(rig, 2)
     workers, payments = set(), set()
     while len(workers) < 2:
@@ -121,9 +121,7 @@ def test_a_spare_store_dials_its_upstream_until_its_records_are_gone(rig, daemon
     listener = listen_upstream(rig)
     links = [accept(listener), accept(listener)]
     wait_until(lambda: set(re.findall(r"delivered (\d+)", server.output())) == payments, "records")
-    for link in links:
-        link.socket.shutdown(socket.SHUT_WR)
-    wait_until(lambda: "needs no worker" in server.output(), "the spare worker to go")
+    assert (len(links), len(server.children())) == (2, 1)
 
 
 FORWARDS = """

@@ -25,6 +25,7 @@
 // step puts the row "closed-CONN", with its status and state and the size and start of each
 // unacknowledged message.
 #include <fmt/format.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 #include <filesystem>
@@ -52,6 +53,10 @@ std::string run_own(Step& step, const std::string& name, const std::string& firs
     while (!std::filesystem::exists(first)) std::this_thread::sleep_for(milliseconds(2));
   }
   if (name == "die" && step.deliveries() <= std::stoul(first)) static_cast<void>(raise(SIGKILL));
+  if (name == "crash" && !std::filesystem::exists(first)) {
+    prctl(PR_SET_DUMPABLE, 0);
+    std::abort();
+  }
   if (name == "throw" && !std::filesystem::exists(first)) throw std::domain_error("as asked");
   if (name == "add") step.put(first, std::to_string(std::stoi(step.get(first).value_or("0")) + 1));
   if (name == "next") {
@@ -145,7 +150,7 @@ void handle(Steps& steps, Step& step) {
 int main(int count, char** arguments) try {
   const std::vector<std::string> words(arguments, arguments + count);
   std::map<std::string, std::string> given{
-      {"per_connection", "1"}, {"first_retry", "250"}, {"threads", "4"}};
+      {"per_connection", "1"}, {"first_retry", "250"}, {"threads", "4"}, {"step_limit", "0"}};
   for (const std::string& word : std::span(words).subspan(4)) {
     given[word.substr(0, word.find('='))] = word.substr(word.find('=') + 1);
   }
@@ -162,7 +167,8 @@ int main(int count, char** arguments) try {
   if (given.contains("source")) options.upstream_source = holdfast::Address::parse(given["source"]);
   if (given.contains("standby")) options.if_taken = holdfast::IfTaken::stand_by;
   Steps steps(options, {.per_connection = std::stoul(given["per_connection"]),
-                        .half_close = given.contains("half_close")});
+                        .half_close = given.contains("half_close"),
+                        .step_limit = milliseconds(std::stoi(given["step_limit"]))});
   running = &steps;
   static_cast<void>(signal(SIGTERM, [](int) { running->stop(); }));
   std::cerr << "ready\n";

@@ -68,11 +68,35 @@ def test_a_step_that_always_kills_the_process_costs_only_its_own_connection(rig)
         if death == 2:
             gate.open()
         bed.process = bed.spawn()
-    expect_reset(guilty.socket)
+    bed.process.wait_for("waits a minute")
     assert innocent.hear() == "ok;spared"
+    # Each restart by an operator, who may have mended the program, gives it another try.
+    for _ in range(4):
+        assert innocent.ask("echo served") == "served"
+        bed.process.wait_for("keeps taking the process down, and waits")
+        bed.process.kill()
+        assert bed.spawn().wait(20) == -signal.SIGKILL
+        bed.start()
+    expect_reset(guilty.socket)
     assert closed_step_of(guilty, innocent).startswith(f"{CRASHES_APPLICATION}|")
     assert innocent.ask("get past-the-gap") == "none"
     assert undelivered(guilty, innocent) == ["die 1000", "put past-the-gap x -1"]
+
+
+@pytest.mark.parametrize("command, death", [("crash", signal.SIGABRT), ("await", signal.SIGKILL)])
+def test_a_step_that_crashes_or_passes_its_limit_twice_waits_for_a_rollback(rig, command, death):
+    bed, mended = ScriptBed(rig, "step_limit=2000"), rig.dir / "mended"
+    guilty, innocent = bed.client(), bed.client()
+    guilty.say(f"{command} {mended};echo saved")
+    assert bed.process.wait(20) == -death
+    assert bed.spawn().wait(20) == -death
+    bed.options = ()
+    bed.start()
+    bed.process.wait_for("waits a minute")
+    assert innocent.ask("echo served") == "served"
+    mended.touch()
+    bed.crash()
+    assert guilty.hear() == "ok;saved"
 
 
 def test_of_two_steps_that_take_a_row_one_gets_it(rig):
