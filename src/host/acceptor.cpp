@@ -16,6 +16,7 @@ constexpr auto kBetweenComplaints = 10s;
 void Acceptor::start() {
   if (state_ != State::stopped || !exchange_.options.listen) return;
   state_ = State::starting;
+  if (is_drained() || room() == 0) return;
   accept();
   state_ = State::listening;
 }
@@ -29,7 +30,7 @@ void Acceptor::stop() {
 
 void Acceptor::step() {
   if ((ready_.take() || exchange_.now >= accept_at_) && state_ == State::listening) accept();
-  review_room();
+  review();
 }
 
 std::size_t Acceptor::room() const {
@@ -38,15 +39,19 @@ std::size_t Acceptor::room() const {
 }
 
 // The connections that are queued at a listener which closes are held, and offered by the daemon.
-void Acceptor::review_room() {
-  if (state_ == State::listening && room() == 0) {
-    state_ = State::full;
+void Acceptor::review() {
+  if (state_ == State::stopped) return;
+  if (is_drained()) {
+    stop();
+    state_ = State::drained;
+  } else if (room() == 0) {
     close_listeners();
+    state_ = State::full;
     complain("the descriptor limit is reached");
-    accept_at_ = exchange_.now + kAcceptRetry;
-  } else if (state_ == State::full && exchange_.now >= accept_at_) {
-    if (room() > 0) state_ = State::listening;
+  } else if (state_ != State::listening) {
+    // A worker whose sessions come and go at its limit would otherwise listen anew for each.
     accept_at_ = state_ == State::full ? exchange_.now + kAcceptRetry : kAtOnce;
+    state_ = State::listening;
   }
   exchange_.prober.set_full(state_ == State::full);
 }

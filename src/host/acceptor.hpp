@@ -10,7 +10,7 @@ namespace holdfast::host {
 
 // Listens on the options' addresses, and queues the connections for the engine. It does not
 // listen while the process has no room, so that the kernel and the daemon give new connections to
-// other workers.
+// other workers. Nor does it while the host is drained.
 class Acceptor {
  public:
   explicit Acceptor(Exchange& exchange) : exchange_(exchange) {}
@@ -27,10 +27,11 @@ class Acceptor {
   [[nodiscard]] std::size_t room() const;
 
  private:
-  enum class State : std::uint8_t { stopped, starting, listening, full };
+  enum class State : std::uint8_t { stopped, starting, listening, full, drained };
 
   void accept();
-  void review_room();
+  void review();
+  [[nodiscard]] bool is_drained() const { return exchange_.owner.drain_rate() > 0; }
   void accept_on(const Address& address);
   int listen(const Address& address);
   void complain(std::string_view cause);

@@ -50,6 +50,7 @@ Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
       loaded_output_end_(saved.output.end()),
       is_upstream_(ticket.outbound()),
       is_protected_(ticket.is_protected()),
+      is_established_(!core_.handshaking()),
       input_is_over_(saved.has(store::kEndDelivered | store::kDiscardsInput)) {
   if (!is_upstream_ && is_protected_ && saved.input.end() == 0) turn_ = Turn::unasked;
   exchange_.lines[id()] = this;
@@ -74,6 +75,7 @@ int Line::socket() { return core_.session() != nullptr ? core_.session()->fd_for
 void Line::open(Session session) {
   ++Capacity::sockets;
   core_.open(std::move(session), tls_to_begin(exchange_.options, *this));
+  is_established_ = !core_.handshaking();
   watch_socket();
   if (is_established()) return;
   const Time deadline = exchange_.now + exchange_.options.tls_handshake_timeout;

@@ -39,7 +39,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   [[nodiscard]] bool has_ended() const { return core_.is(Core::Phase::ended); }
   [[nodiscard]] std::error_code error() const override { return core_.error(); }
   [[nodiscard]] bool was_admitted() const override { return core_.admitted(); }
-  [[nodiscard]] bool is_established() const override { return !core_.handshaking(); }
+  [[nodiscard]] bool is_established() const override { return is_established_; }
   [[nodiscard]] bool is_upstream() const override { return is_upstream_; }
   [[nodiscard]] bool is_protected() const override { return is_protected_; }
   [[nodiscard]] bool encrypts() const override { return core_.encrypts(); }
@@ -80,6 +80,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void set_standing(const Standing& standing) override;
   void owe_records(Time arrived) override;
 
+  // It has a socket and no input, and its peer seems to wait for no answer.
+  [[nodiscard]] bool is_quiet(Time now) const;
   // When its last input came, if the filter knows and that was before its resume. Otherwise kNever.
   Time silent_since_before_resume();
   [[nodiscard]] WaitingInput::Debt debt() const;
@@ -171,6 +173,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   Fin fin_ = Fin::none;
   const bool is_upstream_;
   const bool is_protected_;
+  bool is_established_;  // Not if the read that finished the handshake also ended the session.
   bool input_is_over_ = false;  // As in the standing, but durably.
   // What judging has found.
   bool peer_waited_ = false;

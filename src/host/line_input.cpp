@@ -20,6 +20,7 @@ Time Line::read(std::size_t most) {
   const std::uint64_t from = core_.read_end();
   Time since = kNever;
   if (core_.read(exchange_.read_buffer.lend(core_, most))) {
+    is_established_ |= !core_.handshaking() && !has_ended();
     since = core_.read_end() > from ? date_read(from) : exchange_.now;
   }
   // The socket may have repeated input that became durable since its predecessor broke.
@@ -40,6 +41,10 @@ Time Line::unread_since() const {
 
 Time Line::backlog_until() const {
   return peer_waited_ && phase() == Phase::open ? resumed_at_ + order::kCatchUp : order::kLongAgo;
+}
+
+bool Line::is_quiet([[maybe_unused]] Time now) const {
+  return phase() == Phase::open && input().empty() && !core_.readable();
 }
 
 Time Line::silent_since_before_resume() {

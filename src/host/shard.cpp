@@ -47,7 +47,7 @@ Shard::~Shard() {
 void Shard::run(const std::function<void()>& on_serving) {
   start();
   while (!parts_.mailbox.stopped() && !lease().asked_to_leave()) {
-    wait(kNever);
+    wait(now_ + Health::kInterval);
     turn();
     if (wire_.is_serving() || !wire_.has_presented_all() || !journal_->is_settled()) continue;
     wire_.start_serving();
@@ -68,6 +68,7 @@ void Shard::start() {
   application_.prepare(lease(), options, start);
   wire_.begin_turn(start.now, true);
   engine_.emplace(std::move(options), wire_, *journal_, std::move(start));
+  health_.emplace(parts_.options, *engine_, wire_, journal_->store());
   wire_.begin();
   if (wire_.found_stale_store()) journal_->found_stale();
   engine_->receive(now_ = Clock::now());
@@ -77,7 +78,8 @@ void Shard::start() {
 }
 
 void Shard::wait(Time latest) {
-  const Time due = std::min({wire_.due(), engine_->due(), application_.due(), latest});
+  const Time due =
+      std::min({wire_.due(), engine_->due(), application_.due(), drainer_.due(), latest});
   application_.will_sleep();
   poller_.wait_until(due);
   application_.has_woken();
@@ -95,11 +97,13 @@ void Shard::turn() {
     for (const auto& task : parts_.mailbox.take()) application_.run_task(task);
   }
   application_.run(now_);
+  drainer_.step(tenure_.owner.drain_rate(), *engine_, wire_, now_);
   wire_.grant_turns();
   const bool disk_is_free = store_ready_.take() || !syncing();
   if (disk_is_free && journal_->has_changes()) application_.before_batch(now_);
   engine_->save(now_);
   wire_.resume();
+  tenure_.owner.publish(health_->after_turn(now_));
 }
 
 // Peers would wait for whatever is erased after the stop, in this worker or in any other.

@@ -7,6 +7,8 @@
 
 #include "engine/engine.hpp"
 #include "host/application.hpp"
+#include "host/drainer.hpp"
+#include "host/health_report.hpp"
 #include "host/journal.hpp"
 #include "host/poller.hpp"
 #include "host/wire.hpp"
@@ -45,6 +47,8 @@ class Shard {
   [[nodiscard]] engine::Engine& engine() { return *engine_; }
   [[nodiscard]] Journal& journal() { return *journal_; }
   [[nodiscard]] bool syncing() const { return engine_->is_syncing(); }
+  // A request can cross the drain's FIN, and it is no fault to answer that.
+  [[nodiscard]] bool is_draining() const { return drainer_.is_on(); }
   [[nodiscard]] const Line* line(std::uint64_t session) const { return wire_.find(session); }
   // The id of that upstream's latest session, or zero.
   [[nodiscard]] std::uint64_t upstream(std::size_t index) const {
@@ -76,6 +80,8 @@ class Shard {
   Poller poller_;
   Wire wire_;
   std::optional<engine::Engine> engine_;
+  std::optional<HealthReport> health_;
+  Drainer drainer_;
 
   ReadyFlag mail_ready_;
   ReadyFlag store_ready_;

@@ -116,7 +116,7 @@ void Wire::run_reviews() {
 // A peer cannot finish while the server is away, and gets time to do so afterwards.
 Time Wire::handshake_due() const {
   const Agenda::Queue& handshakes = exchange_.agenda.handshakes;
-  if (handshakes.empty() || sync_began_ < exchange_.now - kAway) return kNever;
+  if (handshakes.empty() || syncs_.began < exchange_.now - kAway) return kNever;
   const Time deadline = handshakes.front().first;
   const bool was_held_up =
       exchange_.returned_at > deadline - exchange_.options.tls_handshake_timeout &&
@@ -176,11 +176,13 @@ void Wire::batch_starts() {
     }
   }
   exchange_.debts.batch_starts(exchange_);
-  sync_began_ = exchange_.now;
+  syncs_.began = exchange_.now;
 }
 
 void Wire::batch_is_durable() {
-  const Time began = std::exchange(sync_began_, kNever);
+  const Time began = std::exchange(syncs_.began, kNever);
+  syncs_.time += exchange_.now - began;
+  ++syncs_.count;
   if (exchange_.now - began > kAway) note_absence(began);
   exchange_.debts.batch_is_durable(exchange_.owner);
   durable_.clear();

@@ -17,6 +17,13 @@ namespace holdfast::host {
 // The engine's way to the kernel and the filter. journal/real-wire.md has the design.
 class Wire final : public ports::Wire {
  public:
+  struct Syncs {
+    Time began = kNever;  // The one in flight.
+    // Those that have finished.
+    Clock::duration time{};
+    std::uint64_t count = 0;
+  };
+
   Wire(const ServerOptions& options, const server::Log& log, Owner& owner, Poller& poller,
        store::Store& store, Resumer::Start start);
   Wire(const Wire&) = delete;
@@ -47,6 +54,7 @@ class Wire final : public ports::Wire {
 
   [[nodiscard]] Line* find(std::uint64_t id) const { return exchange_.find(id); }
   [[nodiscard]] const Upstreams& upstreams() const { return upstreams_; }
+  [[nodiscard]] const Syncs& syncs() const { return syncs_; }
   // Every stored session has been presented, and the hold times run again.
   void start_serving();
   [[nodiscard]] bool is_serving() const { return stage_ == Stage::serving; }
@@ -83,7 +91,7 @@ class Wire final : public ports::Wire {
   Upstreams upstreams_{exchange_};
   Stage stage_ = Stage::recovering;
   ReadyFlag owner_ready_;
-  Time sync_began_ = kNever;
+  Syncs syncs_;
 
   // Kept between batches for their memory.
   std::vector<Saving> durable_;

@@ -107,9 +107,17 @@ def test_sessions_past_the_descriptor_limit_are_refused_and_the_rest_go_on(rig):
     rig.start_daemon()
     gateway = rig.start_gateway(workers=1, preexec_fn=few_descriptors)
     terminals = connect_all(rig, 100)
-    with pytest.raises(ConnectionResetError):
-        rig.connect().recv(1)
-    wait_until(lambda: "descriptor limit" in gateway.output())
+    gateway.wait_for("descriptor limit")
+
+    def is_refused():
+        try:
+            rig.connect().close()  # The filter answers until the daemon sees that nobody listens.
+        except ConnectionRefusedError:
+            return True
+        return False
+
+    wait_until(is_refused)
+    assert rig.status()["live"] == 100
     gateway.kill()
-    rig.start_gateway(workers=1, preexec_fn=few_descriptors)
+    rig.start_gateway(workers=1, preexec_fn=few_descriptors, wait=False)
     exchange_all(terminals)

@@ -170,7 +170,7 @@ def test_dry_run_counts_no_more_sessions_than_there_are_descriptors_for(rig):
     assert "80 of 80 sessions" in dry_run(rig, workers=1)
     assert "70 of 80 sessions" in dry_run(rig, workers=1, preexec_fn=few_descriptors)
     gateway.kill()
-    rig.start_gateway(workers=1, preexec_fn=few_descriptors)
+    rig.start_gateway(workers=1, preexec_fn=few_descriptors, wait=False)
     rig.wait_status(live=70, held=10)
 
 
