@@ -4,6 +4,8 @@ JOBS ?= $(shell nproc)
 # Cases at a time. Most only wait for TCP's timers.
 TEST_JOBS ?= $(shell echo $$(($(JOBS) * 3 + 4)))
 FUZZ_SECONDS ?= 20
+# With arm64, `make package` and `make image` build for that on an x86-64 machine.
+CROSS ?=
 # More arguments for ctest, such as TESTS='-R wire'.
 TESTS ?=
 # The groups that `make test` and `make asan` run, in turn. docs/development.md describes them.
@@ -41,8 +43,8 @@ run_groups = status=0; $(foreach group,$2,$(CTEST) --test-dir $1 \
 CHECKED = -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS='-O1 -g1'
 CLANG = -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
 
-.PHONY: all product test demo package lint sanitize asan tsan fuzz clean dependencies releases \
-        build build-asan build-tsan build-clang
+.PHONY: all product test demo package image lint sanitize asan tsan fuzz clean dependencies \
+        releases build build-asan build-tsan build-clang
 
 all: build
 
@@ -69,11 +71,26 @@ releases: dependencies
 demo: product
 	build/bin/holdfast-drill run scenarios/tollgate.toml --fit
 
+ifeq ($(CROSS),)
+PACKAGES = build/packages
+
 package: product
 	@tools/install-packages --package
 	$(CONFIGURE) -B build -DHOLDFAST_JAVA=ON
 	cmake --build build --parallel $(JOBS)
 	cpack --config build/CPackConfig.cmake
+else ifeq ($(CROSS),arm64)
+PACKAGES = build-arm64/packages
+
+package:
+	@tools/install-packages --package
+	tools/cross-build
+else
+$(error CROSS can only be arm64)
+endif
+
+image: package
+	tools/make-image $(PACKAGES)
 
 build-asan: dependencies
 	$(CONFIGURE) -B $@ $(CHECKED) -DHOLDFAST_SANITIZE=address,undefined
@@ -104,4 +121,4 @@ lint: build-clang
 	tools/lint $(LINT_PATHS)
 
 clean:
-	rm -rf build build-asan build-tsan build-clang
+	rm -rf build build-arm64 build-asan build-tsan build-clang

@@ -1,4 +1,4 @@
-# What `cmake --install` gives. Each component becomes one Debian package; see package.cmake.
+# What `cmake --install` gives. Each component becomes one package; see package.cmake.
 include(CMakePackageConfigHelpers)
 
 set(packaging ${PROJECT_SOURCE_DIR}/packaging)
@@ -56,12 +56,15 @@ install(FILES ${packaging}/holdfast.service DESTINATION lib/systemd/system COMPO
 install(FILES ${packaging}/holdfast.toml ${packaging}/gateway.service ${packaging}/alerts.yml
               ${packaging}/dashboard.json
         DESTINATION ${share} COMPONENT daemon)
-install(FILES ${packaging}/gateway@.service DESTINATION ${share} COMPONENT daemon)
+install(FILES ${packaging}/gateway@.service ${packaging}/kubernetes.yml
+        DESTINATION ${share} COMPONENT daemon)
 install(PROGRAMS ${packaging}/gateway-switch DESTINATION ${share} COMPONENT daemon)
 holdfast_install_manual(holdfast.8 "keep TCP connections through a server's crash"
                         docs/cli.md daemon)
 holdfast_install_manual(holdfast.toml.5 "the Holdfast daemon's configuration"
                         docs/configuration.md daemon)
+holdfast_install_manual(holdfast-installing.7 "put Holdfast on a host or in a container"
+                        docs/installing.md daemon)
 holdfast_install_manual(holdfast-operations.7 "run Holdfast in production"
                         docs/operations.md daemon)
 holdfast_install_manual(holdfast-hosts.7 "firewalls, balancers and tunnels on a Holdfast host"
@@ -77,5 +80,6 @@ holdfast_install_manual(holdfast-gateway.1 "Holdfast's reference application"
                         packaging/holdfast-gateway.md drill)
 
 if(PROJECT_IS_TOP_LEVEL)
+  add_subdirectory(src/portable)
   include(cmake/package.cmake)
 endif()

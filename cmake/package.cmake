@@ -1,5 +1,5 @@
-# The Debian packages that `make package` builds, one for each component of install.cmake.
-set(CPACK_GENERATOR DEB)
+# The packages that `make package` builds, one for each component of install.cmake.
+set(CPACK_GENERATOR DEB RPM)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/cpack)
 set(CPACK_OUTPUT_FILE_PREFIX ${PROJECT_BINARY_DIR}/packages)
 set(CPACK_PACKAGE_CONTACT "The Holdfast project" CACHE STRING "The packages' maintainer")
@@ -50,4 +50,5 @@ file(WRITE ${PROJECT_BINARY_DIR}/shlibs
 list(APPEND CPACK_DEBIAN_LIBRARY_PACKAGE_CONTROL_EXTRA ${PROJECT_BINARY_DIR}/shlibs)
 list(APPEND CPACK_DEBIAN_DAEMON_PACKAGE_CONTROL_EXTRA
      ${packaging}/debian/postinst ${packaging}/debian/prerm ${packaging}/debian/postrm)
+include(${CMAKE_CURRENT_LIST_DIR}/rpm.cmake)
 include(CPack)

@@ -11,8 +11,10 @@
 #include <future>
 
 #include "base/check.hpp"
+#include "base/memory_limit.hpp"
 #include "cli/host_rules.hpp"
 #include "cli/kernel_features.hpp"
+#include "control/record_layout.hpp"
 #include "daemon/datapath/firewall.hpp"
 #include "daemon/datapath/hooks.hpp"
 #include "daemon/datapath/obstacles.hpp"
@@ -28,6 +30,8 @@ using Level = Finding::Level;
 
 constexpr u64 kMiB = 1 << 20;
 constexpr u64 kEntryOverheadBytes = 128;  // The kernel's share of a hash entry, with its bucket.
+constexpr u64 kRecordBytes = sizeof(control::RecordSlot) * 5 / 4;  // With the file's spare slots.
+constexpr u64 kDaemonBytes = 128 * kMiB;  // Its own memory, and the verifier's while it loads.
 constexpr const char* kPrivileges = "allow it CAP_SYS_ADMIN, CAP_NET_ADMIN and the bpf system call";
 
 class Checkup {
@@ -85,14 +89,21 @@ std::string check_firewall(const Config& config) {
   return "no nftables rule is known to stop protected sessions";
 }
 
-std::string check_memory(const Sizes& sizes) {
-  const u64 needed =
+// A control group is charged for the tables, and for the version records on their tmpfs.
+std::string check_memory(const Config& config) {
+  const Sizes& sizes = config.sizes;
+  const u64 tables =
       sizes.sessions * (sizeof(filter::Entry) + sizeof(filter::Line) + 2 * kEntryOverheadBytes) +
       sizes.handshakes * 2 * kEntryOverheadBytes + sizes.input_copy_mib * kMiB * 3 / 2;
+  const u64 needed = tables + config.services.size() * sizes.sessions * kRecordBytes + kDaemonBytes;
   const u64 available = number_in("/proc/meminfo", "MemAvailable:") * 1024;
-  const auto text = fmt::format("the tables take about {} MiB, and {} MiB are available",
-                                needed / kMiB, available / kMiB);
-  if (needed > available) fail("{}", text);
+  const u64 limit = memory_limit();
+  const auto text = fmt::format(
+      "the tables take about {} MiB, or {} MiB with the daemon and its records, and {}",
+      tables / kMiB, needed / kMiB,
+      limit < available ? fmt::format("this container or unit is limited to {} MiB", limit / kMiB)
+                        : fmt::format("{} MiB are available", available / kMiB));
+  if (needed > std::min(limit, available)) fail("{}", text);
   return text;
 }
 
@@ -265,8 +276,8 @@ std::vector<Finding> check_host(const std::string& config_file) {
     return checkup.take();
   }
   check_kernel(checkup, config);
-  checkup.run("memory", Level::warning, "lower max_sessions or input_copy_mib",
-              [&] { return check_memory(config.sizes); });
+  checkup.run("memory", Level::warning, "lower max_sessions or input_copy_mib, or allow more",
+              [&] { return check_memory(config); });
   checkup.run("files", Level::warning, "raise LimitNOFILE for the daemon and for the gateway",
               check_descriptors);
   checkup.run("backlog", Level::warning, "sysctl net.core.somaxconn=4096", check_backlog);

@@ -8,8 +8,9 @@ asm(".pushsection .rodata\n"
     "holdfast_filter_end:\n"
     ".popsection");
 
-extern "C" const std::byte holdfast_filter_begin[];
-extern "C" const std::byte holdfast_filter_end[];
+// Unless they are hidden, the two get the same address on arm64.
+extern "C" [[gnu::visibility("hidden")]] const std::byte holdfast_filter_begin[];
+extern "C" [[gnu::visibility("hidden")]] const std::byte holdfast_filter_end[];
 
 namespace holdfast::filter {
 

@@ -1,0 +1,27 @@
+# CPack runs this on the staged files. It moves those that RHEL 9 looks for elsewhere than Debian.
+cmake_policy(VERSION 3.25)
+if(NOT CPACK_GENERATOR STREQUAL RPM)
+  return()
+endif()
+
+function(move component from to)
+  set(usr ${CPACK_TEMPORARY_DIRECTORY}/${component}/usr)
+  if(component IN_LIST CPACK_COMPONENTS_ALL)
+    file(RENAME ${usr}/${from} ${usr}/moving)
+    file(REMOVE_RECURSE ${usr}/lib)
+    file(MAKE_DIRECTORY ${usr}/${to})
+    file(RENAME ${usr}/moving ${usr}/${to})
+  endif()
+endfunction()
+
+move(library lib lib64)
+move(development lib lib64)
+move(java lib/jni lib64)
+move(python lib/python3/dist-packages lib/python3.11/site-packages)
+
+file(GLOB imports ${CPACK_TEMPORARY_DIRECTORY}/development/usr/lib64/cmake/holdfast/*.cmake)
+foreach(import IN LISTS imports)
+  file(READ ${import} text)
+  string(REPLACE /lib/libholdfast /lib64/libholdfast text "${text}")
+  file(WRITE ${import} "${text}")
+endforeach()

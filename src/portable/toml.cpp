@@ -1,0 +1,3 @@
+// What toml++'s shared library would supply.
+#define TOML_IMPLEMENTATION
+#include <toml++/toml.h>
