@@ -120,6 +120,9 @@ class Owner {
   // That is also where the library rejoins a new daemon and restores a lost table.
   [[nodiscard]] int event_fd() const;
   Events process_events();
+  // The same, but it takes at most `room` of the connections that the daemon offers. The rest stay
+  // held, and are offered again to the owners that listen.
+  Events process_events(std::size_t room);
 
   // A non-blocking SO_REUSEPORT listener whose connections are protected.
   UniqueFd listen(const Address& address);

@@ -66,14 +66,16 @@ void Owner::release() noexcept { impl_->release(); }
 
 int Owner::event_fd() const { return impl_->event_fd(); }
 
-Events Owner::process_events() {
+Events Owner::process_events() { return process_events(SIZE_MAX); }
+
+Events Owner::process_events(std::size_t room) {
   impl_->require_parent("process events");
   if (!impl_->shim) return {};
   const client::Notices notices = impl_->shim->link().take_notices();
   impl_->shim->catch_up();
   Events events{.activated = notices.activated, .fenced = notices.fenced};
   if (active()) impl_->shim->tender().advance();
-  for (Session& session : impl_->retries->advance()) {
+  for (Session& session : impl_->retries->advance(room)) {
     (session.ticket().outbound() ? events.connected : events.accepted)
         .push_back(std::move(session));
   }

@@ -63,7 +63,7 @@ void RetryQueue::take_offers() {
   }
 }
 
-std::vector<Session> RetryQueue::advance() {
+std::vector<Session> RetryQueue::advance(std::size_t room) {
   const std::scoped_lock lock(mutex_);
   take_offers();
   if (shim_->refusal()) {
@@ -74,7 +74,7 @@ std::vector<Session> RetryQueue::advance() {
   std::vector<Session> sessions;
   if (!sockets_.empty()) claim_sockets(sessions);
   if (offers_.empty()) return sessions;
-  begin_attempts();
+  begin_attempts(room);
   const Splicer::Next next = splicer_.step(attempts_);
   const auto over = std::ranges::partition(attempts_, std::not_fn(&Attempt::is_over));
   for (Attempt& attempt : over) {
@@ -96,8 +96,15 @@ void RetryQueue::claim_sockets(std::vector<Session>& sessions) {
   if (!sockets_.empty()) shim_->link().wake_after(kClaimGap);
 }
 
-void RetryQueue::begin_attempts() {
+void RetryQueue::begin_attempts(std::size_t room) {
   const auto now = Clock::now();
+  // One that has been tried may already count as ours, and nobody else is offered an upstream's.
+  for (auto at = offers_.begin(); offers_.size() > room && at != offers_.end();) {
+    const Offer& offer = at->second;
+    const bool is_anyones = offer.due == Clock::time_point{} && !offer.claimed &&
+                            !shim_->link().service()->has_upstream(control::peer_of(offer.flow));
+    at = is_anyones ? offers_.erase(at) : std::next(at);
+  }
   for (auto& [id, offer] : offers_) {
     if (offer.due > now) continue;
     offer.due = Clock::time_point::max();

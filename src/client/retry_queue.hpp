@@ -28,8 +28,8 @@ class RetryQueue {
   // Whether a connection that a predecessor opened to that upstream is on its way.
   bool expects(const Address& upstream);
 
-  // Takes every step that is due and needs no waiting.
-  std::vector<Session> advance();
+  // Takes every step that is due and needs no waiting. It declines new offers beyond `room`.
+  std::vector<Session> advance(std::size_t room);
 
  private:
   struct Offer {
@@ -46,7 +46,7 @@ class RetryQueue {
   void add_claimed(const control::Ref& session);
   void take_offers();
   void claim_sockets(std::vector<Session>& sessions);
-  void begin_attempts();
+  void begin_attempts(std::size_t room);
   void conclude(const Attempt& attempt);
   void schedule(Splicer::Next next);
 

@@ -95,6 +95,7 @@ Owner::~Owner() {
 bool Owner::active() const { return impl_->active; }
 void Owner::release() noexcept { shutdown(impl_->channel.get(), SHUT_WR); }
 int Owner::event_fd() const { return impl_->channel.get(); }
+Events Owner::process_events(std::size_t /*room*/) { return process_events(); }
 Events Owner::process_events() { return {.activated = impl_->collect(false)}; }
 void Owner::commit(std::span<Commit> /*commits*/) {}
 void Owner::abandon(const Ticket& ticket) { impl_->forget(ticket.id()); }
