@@ -23,7 +23,9 @@ groups:
             If that will take longer than the hold time, run `holdfast hold --seconds 600` now.
 
       - alert: HoldfastSessionsLost
-        expr: increase(holdfast_resets_total{reason!~"reset_by_peer|aborted|reset_by_operator"}[5m]) > 0
+        expr: >
+          increase(holdfast_resets_total{reason!~"reset_by_peer|timed_out|reset_by_operator",
+          reason!~"aborted|message_too_long|bad_message|handler_failed|over_limit|tls_failed"}[5m]) > 0
         labels: {severity: critical}
         annotations:
           summary: Sessions of {{ $labels.service }} were reset as {{ $labels.reason }}.
@@ -32,6 +34,107 @@ groups:
             stale_store, input_behind, input_ahead, output_missing: check that the gateway has the right store.
             no_record: find what deletes or changes the files beside the daemon's socket.
             filter_bypassed: find what detaches BPF programs on this host.
+
+      - alert: HoldfastResetsSurged
+        expr: >
+          sum without (reason) (increase(holdfast_resets_total{reason!="reset_by_operator"}[2m]))
+          > 10 + sum without (state) (holdfast_sessions{state!="ended"}) / 20
+        labels: {severity: critical}
+        annotations:
+          summary: Over a twentieth of the sessions of {{ $labels.service }} on {{ $labels.instance }} were reset in two minutes.
+          action: |
+            Stop any rollout. `holdfast resets --last 20` gives the causes.
+            reset_by_peer: terminals gave up, and `holdfast why PEER` says what they waited for.
+            Any other cause after an upgrade: run `gateway-switch --back`.
+
+      - alert: HoldfastSessionsFell
+        expr: >
+          sum without (state) (holdfast_sessions{state!="ended"})
+          < 0.8 * sum without (state) (holdfast_sessions{state!="ended"} offset 1m) - 10
+          unless holdfast_drain_sessions_left
+        labels: {severity: warning}
+        annotations:
+          summary: A fifth of the sessions of {{ $labels.service }} on {{ $labels.instance }} ended in a minute.
+          action: |
+            If `holdfast resets` lists none, they were closed in order, by the gateway or by their peers.
+
+      - alert: HoldfastRestartingOften
+        expr: increase(holdfast_recoveries_total[5m]) > 5
+        labels: {severity: critical}
+        annotations:
+          summary: The gateway of {{ $labels.service }} on {{ $labels.instance }} keeps restarting.
+          action: |
+            Terminals stall each time. Read the gateway's log, and roll back a new release.
+
+      - alert: HoldfastInputUnhandled
+        expr: holdfast_oldest_unhandled_seconds > 5
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Messages to {{ $labels.service }} on {{ $labels.instance }} wait over 5 s for the application.
+          action: |
+            A step hangs, or the application is overloaded. Look at what it calls, such as its database.
+            A restart loses nothing, and delivers the messages again.
+
+      - alert: HoldfastGatewayFrozen
+        expr: holdfast_loop_silent_seconds > 5
+        labels: {severity: critical}
+        annotations:
+          summary: A worker of {{ $labels.service }} on {{ $labels.instance }} has not run for over 5 s.
+          action: |
+            It is stopped, starved, or stuck in a callback. The daemon's log names the process. Kill it.
+
+      - alert: HoldfastDiskStalled
+        expr: holdfast_sync_wait_seconds - holdfast_loop_silent_seconds > 5 or holdfast_full_disk_stores > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of {{ $labels.service }} on {{ $labels.instance }} is full, or has not finished a sync for over 5 s.
+          action: |
+            Sessions wait, and nothing is lost. Make room, or mend the disk. A restart does not help.
+
+      - alert: HoldfastStallingOften
+        expr: increase(holdfast_stalls_total[10m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: Terminals of {{ $labels.service }} on {{ $labels.instance }} keep waiting over 1 s ({{ $labels.cause }}).
+          action: |
+            `holdfast why PEER` lists each stall, with its process and its length.
+
+      - alert: HoldfastUpstreamDown
+        expr: holdfast_upstream_links{state="down"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A link from {{ $labels.service }} on {{ $labels.instance }} to {{ $labels.upstream }} is down.
+          action: |
+            The gateway keeps dialling, and its log has the error.
+
+      - alert: HoldfastEventsSetAside
+        expr: holdfast_events_set_aside > 0 or holdfast_paused_record_readers > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: The application of {{ $labels.service }} on {{ $labels.instance }} keeps failing on some events or records.
+          action: |
+            Its log names them. If that began with an upgrade, run `gateway-switch --back`.
+
+      - alert: HoldfastMessagesUndelivered
+        expr: holdfast_undelivered_messages > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Messages to {{ $labels.service }} on {{ $labels.instance }} were acknowledged and could not be handled.
+          action: |
+            They are rows under holdfast/undelivered/ in the store. Have a person settle each.
+
+      - alert: HoldfastNearALimit
+        expr: holdfast_memory_ratio > 0.8 or holdfast_record_backlog_ratio > 0.8 or holdfast_loop_load_ratio > 0.9
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A worker of {{ $labels.service }} on {{ $labels.instance }} is near its limit of memory, records or time.
+          action: |
+            `holdfast status` shows which. At max_memory the largest sessions are reset, and at
+            max_record_backlog all sessions wait for the back end. A busy loop needs more workers.
 
       - alert: HoldfastNoOwner
         expr: holdfast_owners{role="active"} == 0

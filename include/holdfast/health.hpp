@@ -72,6 +72,9 @@ inline ResetCause cause_of(std::error_code error) {
   if (error == Errc::timed_out) return ResetCause::timed_out;
   if (error == Errc::tls_failed || error == Errc::tls_unfinished) return ResetCause::tls_failed;
   if (error == Errc::socket_misused) return ResetCause::socket_misused;
+  if (error == std::errc::not_enough_memory || error == std::errc::no_buffer_space) {
+    return ResetCause::over_limit;
+  }
   return ResetCause::aborted;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <system_error>
@@ -47,6 +48,9 @@ class VersionRecord {
   // For a session that was just accepted or connected: nothing will be committed or written until
   // a version is confirmed. It then survives the loss of the table even before its first save.
   void promise_versions() noexcept;
+
+  // Whether input was confirmed in the last 30 s, and no output since. A drain waits for that.
+  [[nodiscard]] bool may_await_answer(std::chrono::steady_clock::time_point now) const;
 
   // For the library.
   [[nodiscard]] Impl& impl() const { return *impl_; }

@@ -1,6 +1,6 @@
 # V82. gateway-switch keeps a release that answers nobody
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the operator's procedures, by a model that had not written them.
 
@@ -15,6 +15,6 @@ terminals were reset. It also says so of a release whose `on_resume` or `on_inpu
 
 **Cost.** The first switch takes a running unit named `gateway` for the one that it replaces.
 
-**What is left.** The release that throws is still kept, so `test_a_release_that_throws_for_every_session_leaves_them_held` in `tests/known/test_daemon.py` is expected to fail. Such a worker exits once, and the
-script could take a changed process id for a failure. We did not build that, because a sound worker is also replaced, after a lone crash or when a crashed predecessor asks for its store back. `--back` could
-then return to the bad release. A cure needs the server to tell the daemon which sessions it has set aside.
+**The release that throws** was kept until 0.5.0. Such a worker exits once, and the script could have taken a changed process id for a failure. We did not build that, because a sound worker is also
+replaced after a lone crash. The server now tells the daemon how many events it has set aside, and the script watches the release with [`holdfast verify`](../verify.md).
+`test_a_release_that_throws_for_every_session_is_taken_back_with_no_loss` in `tests/daemon/test_fleet.py` replaces the expected failure, which asked for the sessions to be listed as held. They are still listed as live.

@@ -4,6 +4,6 @@ find_package(CLI11 REQUIRED)
 add_library(holdfast_checkup STATIC checkup.cpp host_rules.cpp kernel_features.cpp)
 target_link_libraries(holdfast_checkup PUBLIC holdfast_daemon)
 
-add_executable(holdfast_cli commands.cpp main.cpp request.cpp show.cpp)
+add_executable(holdfast_cli commands.cpp health_commands.cpp main.cpp moment.cpp request.cpp show.cpp)
 set_target_properties(holdfast_cli PROPERTIES OUTPUT_NAME holdfast)
 target_link_libraries(holdfast_cli PRIVATE holdfast_checkup CLI11::CLI11)

@@ -20,15 +20,21 @@ struct Options {
   bool all = false;
   double interval = 0.5;
   unsigned count = 0;
+  std::string since = "24h";
+  unsigned watch = 0;
+  unsigned patience = 60;
 };
 
 void status(const Options& options);
 void sessions(const Options& options);
 void resets(const Options& options);
+void why(const Options& options);
+void verify(const Options& options);
 void watch(const Options& options);
 void check(const Options& options);
 void reset(const Options& options);
 void hold(const Options& options);
+void drain(const Options& options);
 void reload(const Options& options);
 void drop_state(const Options& options);
 void detach(const Options& options);

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.hpp"
+#include "cli/moment.hpp"
 #include "daemon/admin/selection.hpp"
 #include "daemon/daemon.hpp"
 #include "daemon/datapath/census.hpp"
@@ -59,8 +60,20 @@ class Command {
     return *this;
   }
 
-  Command& selectors() {
+  CLI::Option* since() {
+    return app_
+        ->add_option("--since", options_.since, "Such as 10m, @1800000000 or an RFC 3339 time")
+        ->type_name("MOMENT")
+        ->check(readable_by([](const auto& text) { parse_moment(text, daemon::wall_clock()); }));
+  }
+
+  Command& service() {
     pass<std::string>("service", "Only this service")->type_name("NAME");
+    return *this;
+  }
+
+  Command& selectors() {
+    service();
     pass<std::string>("peer", "Only this address, address:port or subnet")
         ->type_name("ADDRESS")
         ->check(readable_by(daemon::Selection::parse_peer));
@@ -90,6 +103,19 @@ void add_readers(CLI::App& app, Options& options) {
       .selectors()
       .pass<unsigned>("last", "Only the newest N")
       ->type_name("N");
+  Command asking(app, options, "why", "Say why a peer waited or was dropped", why);
+  asking.json().service().since()->capture_default_str();
+  asking
+      ->add_option_function<std::string>(
+          "peer", [&](const std::string& peer) { options.request["peer"] = peer; },
+          "An address, address:port or subnet")
+      ->check(readable_by(daemon::Selection::parse_peer))
+      ->required();
+  Command verifying(app, options, "verify", "Succeed only if this host has been well", verify);
+  verifying.json().service().since()->required();
+  verifying->add_option("--watch", options.watch, "Keep judging for this long")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0U, 86'400U));
   Command watching(app, options, "watch", "Follow the services, and any recovery, live", watch);
   watching.json()
       ->add_option("--interval", options.interval, "Seconds between looks")
@@ -112,6 +138,18 @@ void add_changers(CLI::App& app, Options& options) {
       .pass<unsigned>("seconds", "Hold them for this long from now")
       ->check(CLI::Range(1U, daemon::kMaxHoldSeconds))
       ->required();
+  Command draining(app, options, "drain", "Refuse new sessions, and close the rest in order",
+                   drain);
+  CLI::Option* const rate = draining.service()
+                                .pass<double>("rate", "At most this many a second")
+                                ->check(CLI::Range(0.1, 1e9));
+  draining->add_option("--patience", options.patience, "Fail if no session closes for this long")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(1U, 86'400U))
+      ->capture_default_str();
+  draining->add_flag_callback(
+              "--cancel", [&] { options.request["rate"] = 0; }, "End the drain")
+      ->excludes(rate);
   const Command reloading(app, options, "reload", "Make the daemon read its configuration again",
                           reload);
   Command(app, options, "drop-state", "Lose the session table, as a rehearsal", drop_state)

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <map>
+
 #include "control/convert.hpp"
 #include "daemon/datapath/names.hpp"
 #include "daemon/sys/log.hpp"
@@ -41,6 +43,17 @@ std::string nonzero(const Json& counts) {
 }
 
 std::string explain(const std::string& reason) {
+  // The application hears of these as other errors, or as none.
+  static const std::map<std::string, const char*> kCauses{
+      {"message_too_long", "a message was over the application's limit"},
+      {"bad_message", "the input broke the rule of its framing"},
+      {"handler_failed", "the application's code failed on the session's event"},
+      {"crashes_application", "the application kept crashing while it served the session"},
+      {"over_limit", "the application had no memory or descriptor left for the session"},
+      {"timed_out", "the host's TCP gave up on the peer"},
+      {"tls_failed", "the TLS handshake failed or was interrupted, or a record was bad"},
+      {"socket_misused", "the application used the socket behind the library's back"}};
+  if (kCauses.contains(reason)) return fmt::format("{}: {}", reason, kCauses.at(reason));
   for (std::size_t i = 0; i < daemon::kReasonCount; ++i) {
     const auto known = static_cast<protocol::Reason>(i);
     if (reason != daemon::name_of(known)) continue;
@@ -66,6 +79,38 @@ std::string counts_text(const Json& service) {
                      cell(service, "held"), cell(service, "unprotected"));
 }
 
+void print_health(const Json& service) {
+  static constexpr std::array<std::pair<const char*, const char*>, 4> kWarnings{
+      {{"undelivered", "undelivered messages wait to be settled"},
+       {"set_aside", "events are set aside, because they failed"},
+       {"records_paused", "of its stores deliver no records, because one crashes its reader"},
+       {"disk_full", "of its stores have a full disk"}}};
+  const Json& health = service["health"];
+  const double syncs = std::max(service["totals"]["syncs"].get<double>(), 1.0);
+  fmt::print("  loops: busiest at {:.0f}%, oldest unhandled message {}\n",
+             100 * health["loop_load"].get<double>(),
+             duration(service["oldest_unhandled_seconds"]));
+  fmt::print("  stores: {} of {} mirrored, mean sync {:.2f} ms, {} lost races\n",
+             cell(health, "mirrored"), cell(health, "owners"),
+             1000 * service["totals"]["sync_seconds"].get<double>() / syncs,
+             cell(service["totals"], "lost_races"));
+  fmt::print("  memory: {} in sessions, and {} of records wait\n", bytes(health["memory_bytes"]),
+             bytes(health["record_backlog_bytes"]));
+  for (const Json& each : health["upstreams"]) {
+    fmt::print("  upstream {}: {} of {} connected\n", cell(each, "address"),
+               cell(each, "connected"), cell(each, "wanted"));
+  }
+  fmt::print("  stalls: {}\n", nonzero(service["stalls"]));
+  if (health["silent_seconds"] >= 1) {
+    fmt::print("  warning: an owner has been frozen for {}\n", duration(health["silent_seconds"]));
+  } else if (health["sync_wait_seconds"] >= 1) {
+    fmt::print("  warning: a sync has taken {} so far\n", duration(health["sync_wait_seconds"]));
+  }
+  for (const auto& [key, text] : kWarnings) {
+    if (health[key] != 0) fmt::print("  warning: {} {}\n", cell(health, key), text);
+  }
+}
+
 void print_service(const Json& service) {
   const Json& owners = service["owners"];
   const auto active =
@@ -78,6 +123,11 @@ void print_service(const Json& service) {
   fmt::print("  uncommitted: {}, longest wait {}\n", bytes(service["uncommitted_bytes"]),
              duration(service["commit_lag_seconds"]));
   fmt::print("  resets: {}\n", nonzero(service["resets"]));
+  if (!service.value("health", Json()).is_null()) print_health(service);
+  if (const Json drain = service.value("drain", Json()); !drain.is_null()) {
+    fmt::print("  draining: {} sessions left, at {} a second\n", cell(drain, "left"),
+               cell(drain, "rate"));
+  }
   if (const unsigned failed = service.value("failed_store_copies", 0U); failed != 0) {
     fmt::print("  warning: {} of its stores have lost one of their two copies\n", failed);
   }
@@ -127,7 +177,7 @@ void Table::print() const {
 
 Table session_table() {
   return Table({"SERVICE", "PEER", "STATE", "AGE", "COMMITTED", "UNCOMMITTED", "ACKED", "SENT",
-                "DEADLINE", "ID"});
+                "LAST-IN", "LAST-OUT", "DEADLINE", "ID"});
 }
 
 Table::Row session_row(const Json& session) {
@@ -142,6 +192,8 @@ Table::Row session_row(const Json& session) {
           cell(session, "uncommitted_bytes"),
           cell(session, "output_acknowledged"),
           cell(session, "output_sent"),
+          time("last_input_seconds"),
+          time("last_output_seconds"),
           time("deadline_seconds"),
           cell(session, "id")};
 }
@@ -151,6 +203,29 @@ Table reset_table() { return Table({"TIME", "SERVICE", "PEER", "REASON"}); }
 Table::Row reset_row(const Json& reset) {
   return {cell(reset, "time"), cell(reset, "service"), cell(reset, "peer"),
           explain(cell(reset, "reason"))};
+}
+
+void print_story(const Json& story) {
+  Table sessions = session_table();
+  for (const Json& each : story["sessions"]) sessions.add(session_row(each));
+  story["sessions"].empty() ? fmt::print("That peer has no session on this host now.\n")
+                            : sessions.print();
+  std::multimap<std::string, Table::Row> rows;
+  for (const Json& each : story["events"]) {
+    rows.insert({cell(each, "time"),
+                 {cell(each, "time"), cell(each, "service"),
+                  each["bearing"] == "certain" ? "its store" : "perhaps", cell(each, "text")}});
+  }
+  for (const Json& each : story["resets"]) {
+    rows.insert({cell(each, "time"),
+                 {cell(each, "time"), cell(each, "service"), cell(each, "peer"),
+                  "reset, as " + explain(cell(each, "reason"))}});
+  }
+  if (rows.empty()) return fmt::print("\nThe daemon knows of no stall or reset in that time.\n");
+  Table table({"TIME", "SERVICE", "CONCERNS", "WHAT HAPPENED"});
+  for (auto& [time, row] : rows) table.add(std::move(row));
+  fmt::print("\n");
+  table.print();
 }
 
 void print_status(const Json& status) {

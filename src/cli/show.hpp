@@ -27,6 +27,8 @@ Table::Row session_row(const Json& session);
 Table reset_table();
 Table::Row reset_row(const Json& reset);
 
+// The answer to `why`.
+void print_story(const Json& story);
 void print_status(const Json& status);
 // One line: a service's counts, and a bar while it is recovering.
 std::string progress_line(const Json& service);

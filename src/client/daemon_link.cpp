@@ -74,7 +74,8 @@ DaemonLink::DaemonLink(const OwnerOptions& options, int call_socket)
              .if_taken =
                  options.passive ? control::kPassive : static_cast<std::uint8_t>(options.if_taken),
              .wants_place = 1,
-             .wants_health_page = static_cast<std::uint8_t>(observer_ ? 0 : 1)} {
+             .wants_health_page = static_cast<std::uint8_t>(observer_ ? 0 : 1),
+             .is_observer = static_cast<std::uint8_t>(observer_ ? 1 : 0)} {
   if (options.service.size() >= sizeof hello_.service) {
     throw std::system_error(Errc::unknown_service, "the service's name is too long");
   }

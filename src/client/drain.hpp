@@ -46,4 +46,27 @@ class Drain {
   Time due_ = order::kNever;
 };
 
+// Guesses whether a peer waits for an answer, from the order in which its session's input and
+// output were confirmed. A switch has finished with a request long before its issuer answers.
+class Question {
+ public:
+  // Input that has had no output for this long is taken to need none.
+  static constexpr std::chrono::seconds kLongestWait{30};
+
+  Question() = default;
+  // Nothing says whether a predecessor had answered its last input.
+  Question(bool has_input, order::Time now)
+      : open_until_(has_input ? now + kLongestWait : order::kLongAgo) {}
+
+  void note_input(order::Time now, bool was_ever_answered) {
+    // A stream that is never answered would otherwise keep its question open for ever.
+    if (was_ever_answered || open_until_ == order::kLongAgo) open_until_ = now + kLongestWait;
+  }
+  void note_output() { open_until_ = order::kLongAgo; }
+  [[nodiscard]] bool is_open(order::Time now) const { return now < open_until_; }
+
+ private:
+  order::Time open_until_ = order::kLongAgo;
+};
+
 }  // namespace holdfast::client

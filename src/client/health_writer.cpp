@@ -47,7 +47,9 @@ void HealthWriter::count(bool has_input, bool has_output) {
 
 double HealthWriter::drain_rate() {
   const std::scoped_lock lock(mutex_);
-  return page_ ? static_cast<double>(page_->drain_rate) / 1000 : 0;
+  if (!page_) return 0;
+  set(page_->heeds_drain, 1);
+  return static_cast<double>(page_->drain_rate) / 1000;
 }
 
 void HealthWriter::publish(const Health& health) {

@@ -87,7 +87,8 @@ void Owner::publish(const Health& health) {
 }
 
 double Owner::drain_rate() const {
-  return impl_->shim ? impl_->shim->link().health()->drain_rate() : 0;
+  if (!impl_->shim || impl_->fork_guard.forked()) return 0;
+  return impl_->shim->link().health()->drain_rate();
 }
 
 Judged client::judge_by_any_owner(const ResumeRequest& request) {

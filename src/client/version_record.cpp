@@ -32,6 +32,21 @@ Progress client::progress_of(const Position& position) {
   return {position.input, position.output_end, position.input_ended, position.output_ended};
 }
 
+bool VersionRecord::may_await_answer(order::Time now) const {
+  return impl_->question_.is_open(now);
+}
+
+void VersionRecord::Impl::note_confirmed(const Progress& before, const Progress& after) {
+  const bool has_input = after.input > before.input;
+  const bool has_output = after.output_end > before.output_end;
+  if (health_) health_->count(has_input, has_output);
+  if (has_output) {
+    question_.note_output();
+  } else if (has_input) {
+    question_.note_input(order::Time::clock::now(), after.output_end != 0);
+  }
+}
+
 void VersionRecord::Impl::move_to(const std::shared_ptr<const control::RecordMap>& map,
                                   bool still_owned) {
   const std::scoped_lock lock(mutex_);
@@ -185,23 +200,24 @@ std::uint64_t VersionRecord::next_version() {
 std::error_code VersionRecord::confirm(const Position& position) noexcept {
   Impl& self = *impl_;
   if (self.fork_guard_.forked()) return Errc::forked;
-  if (!self.held_) return {};
+  const Progress progress = client::progress_of(position);
+  if (!self.held_) {
+    self.note_confirmed(std::exchange(self.plain_progress_, progress), progress);
+    return {};
+  }
   const control::HeldRecord& held = *self.held_;
   if (held.state().ended != Reason::none) return control::errc_of(held.state().ended);
   if (position.version != 0 && position.version <= held.state().version) {
     return held.is_orphaned() ? self.check_fence() : self.loss();
   }
   const auto next = control::after_confirm(held.state(), position.version);
-  const Progress progress = client::progress_of(position);
   if (!next || position.version > self.last_version_ ||
       furthest(held.progress(), progress) != progress) {
     return Errc::bad_position;
   }
   const Progress before = held.progress();
   if (self.swap(*next) && self.swap(progress)) {
-    if (self.health_) {
-      self.health_->count(progress.input > before.input, progress.output_end > before.output_end);
-    }
+    self.note_confirmed(before, progress);
     return held.is_orphaned() ? self.check_fence() : std::error_code();
   }
   const std::error_code loss = self.loss();

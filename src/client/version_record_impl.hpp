@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/drain.hpp"
 #include "client/fork_guard.hpp"
 #include "control/record_map.hpp"
 #include "holdfast/version_record.hpp"
@@ -26,7 +27,8 @@ class VersionRecord::Impl {
         health_(std::move(health)),
         maps_{std::move(map)},
         held_(held),
-        incarnation_(held.state().incarnation) {}
+        incarnation_(held.state().incarnation),
+        question_(held.progress().input != 0, order::Time::clock::now()) {}
 
   // Whether a commit or a write may reach that far. It must have been confirmed, unless the
   // session has no versions and may do without.
@@ -71,6 +73,9 @@ class VersionRecord::Impl {
   template <typename Change>
   bool change(const Change& change);
 
+  // For the operator's sake: the counts of requests and replies, and a drain.
+  void note_confirmed(const control::Progress& before, const control::Progress& after);
+
   // The record as it is now, since the daemon or a judge may have ended it.
   [[nodiscard]] std::optional<control::HeldRecord> find_again() const;
   // A record whose file is ruined cannot show that a successor has come, so this asks the table.
@@ -88,6 +93,8 @@ class VersionRecord::Impl {
   const std::uint32_t incarnation_ = 0;
   std::uint64_t last_version_ = 0;
   bool keeps_bounds_ = false;
+  client::Question question_;
+  control::Progress plain_progress_{};  // Of a session that has no record.
 };
 
 namespace client {

@@ -29,6 +29,7 @@ struct HealthPage {
 
   // From the daemon: the sessions to close in 1,000 s, or zero unless the host is being drained.
   Word drain_rate;
+  Word heeds_drain;  // The owner has read that.
 
   // Microseconds of CLOCK_MONOTONIC, or zero for none.
   Word at;

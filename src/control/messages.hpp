@@ -69,7 +69,8 @@ struct Hello {
   std::uint8_t if_taken;  // One of the four values above.
   std::uint8_t wants_place;
   std::uint8_t wants_health_page;
-  std::uint8_t unused[3];
+  std::uint8_t is_observer;  // Its store is made up, and of no interest to an operator.
+  std::uint8_t unused[2];
 
   // Where the owner will listen, or zero. It lies behind the end of an empty name, where a daemon
   // of release 0.3.0 passes over it.

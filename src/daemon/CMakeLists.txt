@@ -13,6 +13,7 @@ add_library(holdfast_daemon STATIC
   admin/admin.cpp
   admin/control_server.cpp
   admin/detach.cpp
+  admin/inquiries.cpp
   admin/listing.cpp
   admin/metrics.cpp
   admin/page_server.cpp
@@ -41,6 +42,13 @@ add_library(holdfast_daemon STATIC
   datapath/tables.cpp
   datapath/tcp_options.cpp
   datapath/turn.cpp
+  health/drains.cpp
+  health/events.cpp
+  health/figures.cpp
+  health/lookout.cpp
+  health/monitor.cpp
+  health/stalls.cpp
+  health/verdict.cpp
   owners/addresses.cpp
   owners/client.cpp
   owners/commit_pages.cpp
@@ -49,6 +57,8 @@ add_library(holdfast_daemon STATIC
   owners/owner_files.cpp
   owners/owner_service.cpp
   owners/owners.cpp
+  owners/owners_joining.cpp
+  owners/owners_upkeep.cpp
   sessions/collector.cpp
   sessions/ended_outages.cpp
   sessions/expiring_holds.cpp
@@ -76,6 +86,7 @@ add_library(holdfast_daemon STATIC
   sys/nft_listing.cpp
   sys/object.cpp
   sys/process.cpp
+  sys/rolling_log.cpp
   sys/secret.cpp
   sys/sockets.cpp
   sys/subnet.cpp

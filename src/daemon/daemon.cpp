@@ -19,6 +19,7 @@
 #include "daemon/admin/detach.hpp"
 #include "daemon/admin/metrics.hpp"
 #include "daemon/datapath/self_test.hpp"
+#include "daemon/health/lookout.hpp"
 #include "daemon/sessions/collector.hpp"
 #include "daemon/sessions/handshakes.hpp"
 #include "daemon/sessions/mark_saver.hpp"
@@ -99,6 +100,7 @@ class Daemon {
         state_dir_(claim_state_dir(config.state_dir)),
         self_test_problem_(start_datapath(datapath_, config)),
         history_(config.state_dir),
+        monitor_(config.state_dir),
         control_(config.socket, datapath_, owners_, nudges_,
                  [this](const Client& client, const std::string& text) {
                    started_.wait();
@@ -265,10 +267,12 @@ class Daemon {
   UniqueFd state_dir_;
   std::string self_test_problem_;
   History history_;
+  Monitor monitor_;
   Recoveries recoveries_{history_};
   Nudges nudges_;
   Handshakes handshakes_{datapath_};
   Owners owners_{datapath_,
+                 monitor_,
                  {[this](u8 service) {
                     recoveries_.begin(service, now());
                     handshakes_.owner_lost();
@@ -276,8 +280,10 @@ class Daemon {
                     nudges_.sweep_soon();
                   },
                   [this] { nudges_.offer_orphans(); }}};
-  Sources sources_{datapath_, owners_, history_, recoveries_, self_test_problem_};
+  Sources sources_{datapath_, owners_, history_, recoveries_, monitor_, self_test_problem_};
   Sweeper sweeper_{datapath_, owners_, history_, recoveries_, nudges_};
+  Lookout lookout_{datapath_, owners_, recoveries_, monitor_,
+                   [this] { return sweeper_.is_pacing(); }};
   Collector collector_{datapath_};
   Neighbours neighbours_;
   MarkSaver mark_saver_{datapath_};
@@ -285,11 +291,12 @@ class Daemon {
   std::mutex changing_;  // One change of the datapath at a time. Guards the next two as well.
   bool detached_ = false;
   std::unique_ptr<MetricsServer> metrics_;
-  Admin admin_{datapath_,
-               history_,
-               sources_,
-               {[this] { reload(); }, [this] { drop_state(); },
-                [this](bool reset) { return detach(reset); }, [] { kill(getpid(), SIGTERM); }}};
+  Admin admin_{
+      datapath_,
+      history_,
+      sources_,
+      {[this] { reload(); }, [this] { drop_state(); }, [this](bool reset) { return detach(reset); },
+       [] { kill(getpid(), SIGTERM); }, [this] { nudges_.sweep_soon(); }}};
   std::latch started_{1};  // Owners are admitted sooner than commands.
   ControlServer control_;
   Millis patrolled_at_ = 0;

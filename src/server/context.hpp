@@ -108,6 +108,7 @@ struct Context {
   std::size_t most_sockets = 0;
   std::size_t sockets = 0;
   Backlog backlog = Backlog::low;
+  bool is_draining = false;
 };
 
 }  // namespace holdfast::server

@@ -210,15 +210,15 @@ void Link::on_closed() {
   wake();
 }
 
-void Link::end(std::error_code reason) {
+void Link::end(std::error_code reason, std::optional<ResetCause> cause) {
   if (core_.is(Phase::loaded) || core_.is(Phase::held)) abandon(context_.owner, saved_);
-  core_.abort(reason);
+  core_.abort(reason, cause);
   wake();
 }
 
 void Link::end_for_exception() {
   threw_while_input_waited_ = saved_.has(store::kInputWaits);
-  end(in_framing_ ? Errc::bad_message : Errc::aborted);
+  in_framing_ ? end(Errc::bad_message) : end(Errc::aborted, ResetCause::handler_failed);
 }
 
 void Link::end_for_memory() {

@@ -54,7 +54,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void announce();
   void resumed(const ResumeRequest& request, Resumed result);
   // Resets the session now. The handler hears of it on the link's next turn.
-  void end(std::error_code reason);
+  void end(std::error_code reason, std::optional<ResetCause> cause = {});
   // The same, for the exception that had it set aside.
   void end_for_exception();
   // The same, to free its memory. Its input then no longer waits for the reader of records.
@@ -66,6 +66,7 @@ class Link final : public Connection, public Watcher, private client::StreamCore
   void discard();
   [[nodiscard]] bool ending() const { return aborting_ || core_.is(Phase::ended); }
   [[nodiscard]] bool is_set_aside() const { return standing_ == Standing::set_aside; }
+  [[nodiscard]] bool has_event_set_aside() const { return is_set_aside() || step_is_set_aside_; }
   [[nodiscard]] bool usable() const {
     return core_.admitted() && !ending() && !core_.handshaking();
   }

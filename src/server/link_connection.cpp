@@ -73,6 +73,7 @@ void Link::send(std::string_view bytes) {
   if (!can_send()) {
     // Nor is it a fault to answer input that is offered after the session's end.
     if (bystander || !core_.admitted() || offering_late_) return;
+    if (context_.is_draining && !outbound_) return;  // The request has crossed the drain's FIN.
     throw std::logic_error("send() on a session whose output has ended");
   }
   const std::size_t unacknowledged = saved_.output.size() + core_.unsealed() + bytes.size();

@@ -132,7 +132,7 @@ Clock::time_point Loop::next_due() const {
   if (!agenda.quick.empty() && !batch_is_full()) return kAtOnce;
   if (!agenda.bulk.empty() && context_.batch_bytes < context_.bulk_budget) return kAtOnce;
   return std::min({store_->due(), resumer_->due(), accept_at_, records_at_, next_deadline(),
-                   context_.newcomers.due(),
+                   context_.newcomers.due(), vitals_.due(),
                    context_.companion != nullptr ? context_.companion->due() : kNever,
                    retirement_ ? retirement_->due() : kNever,
                    agenda.trims.empty() ? kNever : agenda.trims.front().first,
@@ -170,6 +170,7 @@ void Loop::turn() {
   if (store_ready_.take()) finish_batch();
   run_bulk();
   if (context_.companion != nullptr) context_.companion->step();
+  if (vitals_.drain(context_) && (accepting_ || serving_)) accept();
   memory_.enforce(context_);
   context_.newcomers.step(context_);
   start_batch();
@@ -177,6 +178,13 @@ void Loop::turn() {
   if (!store_->syncing() && !store_->has_changes()) context_.debts.declare_now(context_);
   if (records_at_ != kAtOnce) context_.debts.reader_rests(context_.owner);
   resumer_->step();
+  vitals_.health.sync_began = store_->syncing() ? batch_started_ : kNever;
+  vitals_.health.memory_budget_bytes = memory_.bytes();
+  vitals_.health.record_limit_bytes = context_.options.max_record_backlog;
+  vitals_.health.records_paused =
+      told_reader_paused_ && context_.now < context_.started + kPauseForDeadlyRow;
+  vitals_.health.disk_full = told_disk_full_;
+  vitals_.publish(context_, *upstreams_);
 }
 
 // Leaves the successor no input to replay that has already been handled, and the store no output
@@ -254,7 +262,7 @@ void Loop::process_owner_events() {
 // A spare store takes sessions only while it has rows for a person, who may list them through one.
 void Loop::accept() {
   accept_at_ = kNever;
-  const bool wanted = !spare_ || has_undelivered(table_);
+  const bool wanted = !context_.is_draining && (!spare_ || has_undelivered(table_));
   if (!context_.options.listen || (!wanted && listeners_.empty())) return;
   accept_on(*context_.options.listen);
   for (const Address& address : context_.options.also_listen) accept_on(address);
@@ -287,7 +295,7 @@ void Loop::open(Session session) {
     return;
   }
   complain_of_accept("the descriptor limit is reached");
-  session.abort();
+  session.abort(ResetCause::over_limit);
 }
 
 void Loop::complain_of_accept(std::string_view cause) {
@@ -355,6 +363,8 @@ void Loop::finish_batch() {
   context_.debts.batch_is_durable(context_.owner);
   context_.synced_batch = context_.next_batch - 1;
   table_.batch_is_durable(context_.now);
+  ++vitals_.health.syncs;
+  vitals_.health.sync_time += context_.now - batch_started_;
   usual_sync_ += (context_.now - batch_started_ - usual_sync_) / 8;
   context_.bulk_budget =
       std::clamp(usual_sync_ / 1us * kBulkBytesPerMicrosecond, kLeastBulkBudget, kMostBulkBudget);

@@ -16,6 +16,7 @@
 #include "server/retirement.hpp"
 #include "server/tenure.hpp"
 #include "server/upstreams.hpp"
+#include "server/vitals.hpp"
 
 namespace holdfast::server {
 
@@ -93,6 +94,7 @@ class Loop {
   std::optional<Resumer> resumer_;
   std::optional<Upstreams> upstreams_;
   std::optional<Retirement> retirement_;
+  Vitals vitals_;
 
   bool spare_ = false;
   bool had_outage_ = false;

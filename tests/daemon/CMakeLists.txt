@@ -2,7 +2,9 @@ include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 
 add_executable(daemon_test config_test.cpp history_test.cpp host_rules_test.cpp layout_test.cpp
                            pacer_test.cpp process_test.cpp table_ids_test.cpp handshakes_test.cpp
-                           hold_rule_test.cpp record_revocation_test.cpp)
+                           hold_rule_test.cpp record_revocation_test.cpp drain_test.cpp
+                           health_test.cpp verdict_test.cpp ${PROJECT_SOURCE_DIR}/src/cli/moment.cpp
+                           ${PROJECT_SOURCE_DIR}/src/client/health_writer.cpp)
 target_link_libraries(daemon_test PRIVATE holdfast_checkup GTest::gmock_main)
 gtest_discover_tests(daemon_test)
 
@@ -14,6 +16,9 @@ if(HOLDFAST_FUZZ)
 endif()
 
 include(next_version.cmake)
+
+add_executable(daemon-release release.cpp)
+target_link_libraries(daemon-release PRIVATE holdfast)
 
 # It is preloaded, so it would come ahead of a sanitizer's runtime.
 add_library(daemon-faults MODULE faults.cpp)
@@ -28,6 +33,7 @@ holdfast_add_pytest(JOBS 6 FILES
   test_dashboard.py
   test_deferred_output.py
   test_failing_kernel.py
+  test_health.py
   test_hooks.py
   test_includes.py
   test_input_copy.py
@@ -46,6 +52,7 @@ holdfast_add_pytest(JOBS 6 FILES
   test_unclaimed.py
   test_upgrade.py
   test_upkeep.py)
+holdfast_add_pytest(JOBS 2 FILES test_fleet.py LABELS nosan)
 holdfast_add_pytest(FILES test_under_load.py LABELS heavy ENVIRONMENT
                     PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/harness:${PROJECT_SOURCE_DIR}/tests/drill)
 

@@ -8,6 +8,14 @@ tests:
       - {series: 'up{job="holdfast"}', values: 1x20}
       - {series: holdfast_recovery_seconds, values: 2x20}
       - {series: 'holdfast_resets_total{reason="reset_by_peer"}', values: 0+9x20}
+      - {series: 'holdfast_resets_total{service="a",reason="bad_message"}', values: 0+2x20}
+      - {series: 'holdfast_sessions{service="a",state="live"}', values: 200x20}
+      - {series: holdfast_oldest_unhandled_seconds, values: 0.3x20}
+      - {series: holdfast_loop_silent_seconds, values: 0.25x20}
+      - {series: holdfast_sync_wait_seconds, values: 0.3x20}
+      - {series: holdfast_loop_load_ratio, values: 0.7x20}
+      - {series: 'holdfast_upstream_links{state="up"}', values: 1x20}
+      - {series: 'holdfast_upstream_links{state="down"}', values: 0x20}
       - {series: 'holdfast_resets_total{reason="hold_expired"}', values: 4x20}
       - {series: holdfast_commit_lag_seconds, values: 0.01x20}
       - {series: holdfast_failed_store_copies, values: 0x20}
@@ -33,6 +41,13 @@ tests:
       - {series: holdfast_recovery_seconds, values: 11x20}
       - {series: 'holdfast_resets_total{reason="hold_expired"}', values: 0+1x20}
       - {series: holdfast_commit_lag_seconds, values: 3x20}
+      - {series: holdfast_loop_silent_seconds, values: 6x20}
+      - {series: holdfast_sync_wait_seconds, values: 12x20}
+      - {series: 'holdfast_stalls_total{cause="frozen"}', values: 0+1x20}
+      - {series: 'holdfast_upstream_links{state="down"}', values: 1x20}
+      - {series: holdfast_paused_record_readers, values: 1x20}
+      - {series: holdfast_undelivered_messages, values: 1x20}
+      - {series: holdfast_record_backlog_ratio, values: 0.9x20}
       - {series: holdfast_failed_store_copies, values: 1x20}
       - {series: holdfast_table_entries, values: 90x20}
       - {series: holdfast_table_capacity, values: 100x20}
@@ -47,4 +62,30 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 20}]
+  - name: four faults that terminals feel, beside an upgrade and a drain
+    interval: 10s
+    input_series:
+      - {series: 'holdfast_resets_total{instance="bad_release",reason="message_too_long"}', values: 0x8 200x9}
+      # Its terminals dial again at once.
+      - {series: 'holdfast_sessions{instance="bad_release",state="live"}', values: 200x18}
+      - {series: 'holdfast_resets_total{instance="gave_up",reason="reset_by_peer"}', values: 0x8 200x9}
+      - {series: 'holdfast_sessions{instance="gave_up",state="live"}', values: 200x8 0x9}
+      - {series: 'holdfast_recoveries_total{instance="flapping"}', values: 0+1x18}
+      - {series: 'holdfast_oldest_unhandled_seconds{instance="hung"}', values: 0+10x18}
+      - {series: 'holdfast_sessions{instance="upgraded",state="live"}', values: 200x11 0 200x5}
+      - {series: 'holdfast_sessions{instance="upgraded",state="held"}', values: 0x11 200 0x5}
+      - {series: 'holdfast_recoveries_total{instance="upgraded"}', values: 0x10 2x7}
+      - {series: 'holdfast_oldest_unhandled_seconds{instance="upgraded"}', values: 0x11 8 0x5}
+      - {series: 'holdfast_upstream_links{instance="upgraded",state="down"}', values: 0x11 1 0x5}
+      - {series: 'holdfast_sessions{instance="drained",state="live"}', values: 200x8 0x9}
+      - {series: 'holdfast_drain_sessions_left{instance="drained"}', values: _x8 0x10}
+    promql_expr_test:
+      - expr: count by (instance, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="bad_release",alertname="HoldfastResetsSurged"}', value: 1}
+          - {labels: '{instance="gave_up",alertname="HoldfastResetsSurged"}', value: 1}
+          - {labels: '{instance="gave_up",alertname="HoldfastSessionsFell"}', value: 1}
+          - {labels: '{instance="flapping",alertname="HoldfastRestartingOften"}', value: 1}
+          - {labels: '{instance="hung",alertname="HoldfastInputUnhandled"}', value: 1}

@@ -7,7 +7,7 @@ import shutil
 import threading
 from pathlib import Path
 
-from harness import wait_until
+from harness import receive, wait_until
 from harness.hooks import EGRESS, INGRESS, Hook  # noqa: F401
 from harness.rig import program
 
@@ -45,6 +45,20 @@ def start_other_daemon(rig, binary, **options):
     daemon = rig.spawn(binary, "daemon", "--config", rig.config_path, **options)
     wait_until(lambda: "is serving" in daemon.output() or not daemon.running(), "the daemon")
     return daemon
+
+
+def start_release(rig, name, *upstream):
+    """One of release.cpp's. Returns once it listens and has published its health."""
+    process = rig.spawn(program("daemon-release"), name, rig.dir / "store", *upstream)
+    wait_until(lambda: f"pid={process.pid}," in rig.net.host.run("ss", "-Hltnp"), "its listener")
+    wait_until(lambda: rig.status()["health"], "its health")
+    return process
+
+
+def echo(peer, line=b"pay\n"):
+    peer.sendall(line)
+    assert receive(peer, len(line)) == line
+    return peer
 
 
 def with_faults(rig):

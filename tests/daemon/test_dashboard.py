@@ -4,11 +4,13 @@ import re
 from pathlib import Path
 
 from harness import wait_until
+from operating import reload, start_release
 from test_metrics import promtool, scrape
 
 DASHBOARD = Path(__file__).parents[2] / "packaging/dashboard.json"
 HOSTS = [f"host{number}" for number in range(40)]
 DOWN = "host39"
+UPSTREAM = "198.18.0.2:9000"
 GATEWAY = 'service="gateway"'
 
 # A value for each minute, on every host or on one, in place of the page's own.
@@ -19,6 +21,8 @@ EVERYWHERE = {
     f"commit_lag_seconds{{{GATEWAY}}}": "0x10",
     f"hold_remaining_seconds{{{GATEWAY}}}": "_",
     f"last_recovery_seconds{{{GATEWAY}}}": "_",
+    f"oldest_unhandled_seconds{{{GATEWAY}}}": "0x10",
+    f'upstream_links{{{GATEWAY},upstream="{UPSTREAM}",state="down"}}': "1x10",
     "table_entries": "90000x10", "table_capacity": "360000x10",
     "input_copy_bytes": "0x10", "input_copy_capacity_bytes": "1024x10",
 }
@@ -35,6 +39,16 @@ ON_ONE = {
               f"last_recovery_seconds{{{GATEWAY}}}": "0.5x10",
               f"commit_lag_seconds{{{GATEWAY}}}": "3x10",
               "table_entries": "270000x10", "input_copy_bytes": "512x10"},
+    "host4": {f"oldest_unhandled_seconds{{{GATEWAY}}}": "9x10",
+              f'stalls_total{{{GATEWAY},cause="frozen"}}': "0+30x10",
+              f"replies_total{{{GATEWAY}}}": "0+600x10",
+              f"syncs_total{{{GATEWAY}}}": "0+120x10",
+              f"sync_seconds_total{{{GATEWAY}}}": "0+30x10",
+              f"loop_load_ratio{{{GATEWAY}}}": "1x10",
+              f"memory_ratio{{{GATEWAY}}}": "0.5x10",
+              f"record_backlog_bytes{{{GATEWAY}}}": "4096x10",
+              f"undelivered_messages{{{GATEWAY}}}": "2x10",
+              f"lost_races_total{{{GATEWAY}}}": "0+120x10"},
 }
 
 
@@ -58,6 +72,16 @@ def expected(version):
         "Fullest input copy": {"": 0.5},
         "Services by mode": {'mode="protect"': 38, 'mode="drain"': 1},
         "Hosts by version": {version: 39},
+        "Oldest unhandled message": {"": 9},
+        "Stalls a minute": {'cause="frozen"': 30},
+        "Replies a second": {"": 10},
+        "Mean sync": {"": 0.25},
+        "Busiest loop": {"": 1},
+        "Fullest memory budget": {"": 0.5},
+        "Backlog of records": {"": 4096},
+        "Undelivered messages": {'instance="host4"': 2},
+        "Lost races a second": {"": 2},
+        "Upstream links down": {f'upstream="{UPSTREAM}"': 39},
     }
 
 
@@ -80,7 +104,11 @@ def test_every_panel_sums_up_forty_hosts(rig, stage):
     during = scrape(rig)
     stage.restart()
     wait_until(lambda: "\nholdfast_last_recovery_seconds" in scrape(rig), "its end")
-    # Some metrics exist only during a recovery, and some only after one.
+    stage.crash()
+    reload(rig, service=f'upstreams = ["{UPSTREAM}"]')
+    start_release(rig, "sound", UPSTREAM)
+    wait_until(lambda: "\nholdfast_upstream_links" in scrape(rig), "the gateway's health")
+    # Some metrics exist only during a recovery, some only after one, and some only with a server.
     page = dict(re.findall(r"^holdfast_(\S+) (\S+)$", during + scrape(rig), re.MULTILINE))
     version, = re.findall(r'version="[^"]+"', " ".join(page))
     panels = {each["title"]: each["targets"][0]["expr"]

@@ -51,12 +51,13 @@ class Host:
                 self.start(unit)
         return 0
 
-    def switch(self, name, patience=30, interrupt_when=lambda: False):
+    def switch(self, name, patience=30, watch=0, interrupt_when=lambda: False):
         self.write("switch", SCRIPT.read_text().replace("/etc/gateway", f"{self.rig.dir}/links")
                    .replace("patience=30", f"patience={patience}"))
         path = f"{self.rig.dir}:{Path(program('holdfast')).parent}:{os.environ['PATH']}"
         argument = name if name == "--back" else self.rig.dir / name
-        script = self.rig.spawn(self.rig.dir / "switch", argument, env={"PATH": path})
+        script = self.rig.spawn(self.rig.dir / "switch", "--watch", str(watch), argument,
+                                env={"PATH": path})
         while script.running():
             if select.select([self.asked], [], [], 0.05)[0]:
                 words = os.read(self.asked, 4096).decode().replace("gateway@", "").split()

@@ -8,18 +8,7 @@ from harness import wait_until
 from harness.hooks import EGRESS, Hook
 from harness.network import Namespace
 from harness.rig import MODEST_TABLES, program
-from known import PROMPTLY, ROOT, known_issue, served, start_python, wait_for_line
-
-THROWING = """
-import holdfast, sys
-class Throwing(holdfast.Handler):
-    def on_resume(self, connection):
-        raise RuntimeError("a bad release")
-    def on_input(self, connection, data):
-        raise RuntimeError("a bad release")
-options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1])
-sys.exit(holdfast.serve(options, Throwing(), 1))
-"""
+from known import PROMPTLY, ROOT, known_issue
 
 
 @known_issue("D2", "an interface that leaves for a container keeps the host's tables in memory")
@@ -47,16 +36,6 @@ def test_a_daemon_that_moves_the_table_admits_gateways_meanwhile(rig):
     client = rig.net.host.open_socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     wait_until(lambda: client.connect_ex(str(rig.socket_path)) == 0, "the control socket", 60)
     assert "moved the sessions" not in daemon.output()
-
-
-@known_issue("V82", "gateway-switch takes sessions that are set aside for resumed", timing=True)
-def test_a_release_that_throws_for_every_session_leaves_them_held(rig):
-    rig.start_daemon()
-    gateway = rig.start_gateway(workers=1)
-    served(rig, 1)
-    assert gateway.terminate() == 0
-    wait_for_line(start_python(rig, THROWING), "aside")
-    wait_until(lambda: rig.status()["held"] == 1, "a held session", PROMPTLY)
 
 
 @known_issue("V85", "an owner that joined under 0.3.0 loses new connections to a takeover",

@@ -55,6 +55,9 @@ class VersionRecord::Impl {
 
 std::uint64_t VersionRecord::next_version() { return ++impl_->last_version; }
 std::error_code VersionRecord::confirm(const Position& /*position*/) noexcept { return {}; }
+bool VersionRecord::may_await_answer(std::chrono::steady_clock::time_point /*now*/) const {
+  return false;
+}
 void VersionRecord::promise_versions() noexcept {}
 
 class Session::Impl {

@@ -8,6 +8,7 @@
 #include <unordered_set>
 
 #include "control/convert.hpp"
+#include "daemon/admin/inquiries.hpp"
 #include "daemon/admin/listing.hpp"
 #include "daemon/datapath/holds.hpp"
 #include "daemon/sys/log.hpp"
@@ -94,8 +95,8 @@ std::string who_is(const Client& client) {
 }  // namespace
 
 Json parse_request(const std::string& text) {
-  static constexpr std::array kOptions{"command", "service", "peer",    "state", "id",
-                                       "last",    "rate",    "seconds", "reset", "dry_run"};
+  static constexpr std::array kOptions{"command", "service", "peer",  "state",   "id",   "last",
+                                       "rate",    "seconds", "reset", "dry_run", "since"};
   return Json::parse(text, [](int depth, Json::parse_event_t event, const Json& part) {
     // Or a request could nest deeply enough to exhaust the stack.
     if (depth > 1) fail("a request is a flat JSON object");
@@ -139,7 +140,8 @@ void Admin::serve(const Client& client, const std::string& text) {
   const Json request = parse_request(text);
   const std::string command = request.at("command");
   Answer answer(client);
-  if (command == "status" || command == "sessions" || command == "resets") {
+  if (command == "status" || command == "sessions" || command == "resets" || command == "why" ||
+      command == "verify") {
     read(command, request, client.uid, answer);
   } else {
     answer.add(to_text(change(command, request, client)) + '\n');
@@ -154,7 +156,14 @@ void Admin::read(const std::string& command, const Json& request, uid_t uid, Ans
   const auto setup = datapath_.setup();
   const Selection selection(request, *setup, uid);
   if (command == "sessions") {
-    return selection.for_each([&](const Selected& each) { answer.add(describe(each, *setup)); });
+    Sockets sockets;
+    return selection.for_each(
+        [&](const Selected& each) { answer.add(describe(each, *setup, sockets)); });
+  }
+  if (command == "why" || command == "verify") {
+    const auto since = std::clamp<Millis>(request.at("since").get<Millis>(), 0, wall_clock());
+    const auto inquire = command == "why" ? tell_story : verify;
+    return answer.add(to_text(inquire(sources_, *setup, selection, since)) + '\n');
   }
   const auto last = request.value("last", SIZE_MAX);
   std::deque<Reset> newest;
@@ -173,6 +182,8 @@ Json Admin::change(const std::string& command, const Json& request, const Client
   if (command == "detach") return {{"reset", actions_.detach(request.value("reset", false))}};
   if (command == "reload") {
     actions_.reload();
+  } else if (command == "drain") {
+    drain(request);
   } else if (command == "drop-state") {
     actions_.drop_state();
   } else {
@@ -260,6 +271,33 @@ u64 Admin::hold(const Json& request) {
   }
   log("an operator is holding {} sessions for {} s from now", count, length);
   return count;
+}
+
+void Admin::drain(const Json& request) {
+  const auto setup = datapath_.setup();
+  const Selection selection(request, *setup, 0);
+  const double rate = request.at("rate");
+  if (rate < 0 || rate > 1e9) fail("that rate is out of range");
+  const auto owners = sources_.owners.list();
+  Drains changes;
+  for (const ServiceConfig& service : setup->config.services) {
+    if (!selection.has_service(service.name)) continue;
+    changes[service.name] = rate;
+    const bool is_owned = std::ranges::any_of(owners, [&](const Owners::Summary& each) {
+      return each.record.service == service.name && !each.listeners.empty();
+    });
+    if (rate > 0 && is_owned && sources_.monitor.health_of(service.name).heeding_drain == 0) {
+      fail(
+          "the program of service {} cannot be drained, since it does not ask for the rate: "
+          "`holdfast reset --rate` can end its sessions",
+          service.name);
+    }
+  }
+  change_drains(setup->config, changes);
+  actions_.sweep_soon();
+  for (const auto& [service, its_rate] : changes) {
+    if (its_rate > 0) sources_.monitor.record({EventKind::drain, service, wall_clock()});
+  }
 }
 
 }  // namespace holdfast::daemon

@@ -23,6 +23,7 @@ class Admin {
     std::function<void()> drop_state;
     std::function<u64(bool reset)> detach;  // Returns the number of sessions that it reset.
     std::function<void()> stop;
+    std::function<void()> sweep_soon;
   };
 
   Admin(Datapath& datapath, History& history, Sources sources, Actions actions)
@@ -39,6 +40,7 @@ class Admin {
   u64 reset(const Json& request, const Client& client);
   u64 reset_unprotected(const std::vector<Selected>& chosen);
   u64 hold(const Json& request);
+  void drain(const Json& request);
 
   Datapath& datapath_;
   History& history_;

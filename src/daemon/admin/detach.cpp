@@ -6,6 +6,7 @@
 
 #include "daemon/datapath/holds.hpp"
 #include "daemon/datapath/table_ids.hpp"
+#include "daemon/health/drains.hpp"
 #include "daemon/sessions/ticker.hpp"
 #include "daemon/sys/sockets.hpp"
 #include "protocol/handshake.hpp"
@@ -96,7 +97,7 @@ u64 detach_filter(Datapath& datapath, bool reset) {
 }
 
 void remove_files(const Config& config) {
-  for (const char* name : {"resets", "resets.old", kLockFile}) {
+  for (const char* name : {"resets", "resets.old", "events", "events.old", kLockFile}) {
     fs::remove_all(config.state_dir / name);
   }
   for (const ServiceConfig& service : config.services) fs::remove(marks_path(config, service));
@@ -107,6 +108,7 @@ void remove_files(const Config& config) {
   }
   fs::remove(table_count_path(config));
   fs::remove(holds_path(config));
+  fs::remove(drains_path(config));
   fs::remove_all(config.beside_socket("owners"));
   if (fs::is_socket(config.socket)) fs::remove(config.socket);
   if (config.socket == control::kDefaultSocket)

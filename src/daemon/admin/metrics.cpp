@@ -48,7 +48,7 @@ struct ServiceMetric {
   const char* help;
 };
 
-constexpr std::array<ServiceMetric, 8> kServiceMetrics{{
+constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"provisional_sessions", "/provisional",
      "Sessions that are held since the table was refilled."},
     {"uncommitted_bytes", "/uncommitted_bytes", "Input that has arrived and is not committed."},
@@ -60,7 +60,52 @@ constexpr std::array<ServiceMetric, 8> kServiceMetrics{{
     {"hold_remaining_seconds", "/recovery/first_deadline_seconds",
      "Time until the first held session is reset."},
     {"last_recovery_seconds", "/last_recovery/seconds", "How long the last recovery took."},
-}};
+    {"requests_total", "/totals/requests", "Commits of a session that had new input."},
+    {"replies_total", "/totals/replies", "Commits of a session that had new output."},
+    {"owner_deaths_total", "/totals/owner_deaths", "Owners that died while they had a store."},
+    {"syncs_total", "/totals/syncs", "Syncs of the stores."},
+    {"sync_seconds_total", "/totals/sync_seconds", "The time that those syncs took."},
+    {"lost_races_total", "/totals/lost_races", "Commits that lost to another."},
+    {"oldest_unhandled_seconds", "/oldest_unhandled_seconds",
+     "The longest present wait of a message for the application."},
+    {"loop_silent_seconds", "/health/silent_seconds", "The longest time since a loop's last turn."},
+    {"loop_load_ratio", "/health/loop_load", "The share of its time that the busiest loop works."},
+    {"sync_wait_seconds", "/health/sync_wait_seconds", "The age of the oldest unfinished sync."},
+    {"record_backlog_bytes", "/health/record_backlog_bytes", "Records that wait for their reader."},
+    {"record_backlog_ratio", "/health/record_backlog_use",
+     "The fullest backlog's share of its limit."},
+    {"memory_bytes", "/health/memory_bytes", "The memory that sessions hold."},
+    {"memory_ratio", "/health/memory_use", "The fullest store's share of its memory budget."},
+    {"undelivered_messages", "/health/undelivered", "Messages that wait for a person."},
+    {"events_set_aside", "/health/set_aside", "Events that wait because they failed."},
+    {"paused_record_readers", "/health/records_paused",
+     "Stores whose next record crashes its reader."},
+    {"full_disk_stores", "/health/disk_full", "Stores that wait for room on their disk."},
+    {"mirrored_stores", "/health/mirrored", "Stores that are written to two copies."},
+    {"drain_sessions_left", "/drain/left", "Sessions that a drain has yet to close."},
+});
+
+void add_stalls_and_upstreams(Page& page, const Json& services) {
+  page.family("stalls_total", "Waits of over a second, by cause.");
+  for (const Json& service : services) {
+    for (const auto& each : service["stalls"].items()) {
+      page.sample({{"service", service["name"]}, {"cause", each.key()}}, each.value());
+    }
+  }
+  page.family("upstream_links", "Connections to each upstream, by state.");
+  for (const Json& service : services) {
+    if (service["health"].is_null()) continue;
+    for (const Json& each : service["health"]["upstreams"]) {
+      const u64 up = each["connected"];
+      for (const bool is_up : {true, false}) {
+        page.sample({{"service", service["name"]},
+                     {"upstream", each["address"]},
+                     {"state", is_up ? "up" : "down"}},
+                    is_up ? up : each["wanted"].get<u64>() - up);
+      }
+    }
+  }
+}
 
 void add_services(Page& page, const Json& services) {
   page.family("sessions", "Sessions by state.");
@@ -134,6 +179,7 @@ void add_host(Page& page, const Json& status) {
 std::string format_metrics(const Json& status) {
   Page page;
   add_services(page, status["services"]);
+  add_stalls_and_upstreams(page, status["services"]);
   add_host(page, status);
   return page.take();
 }

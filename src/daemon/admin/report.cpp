@@ -65,6 +65,53 @@ void add_recovery(Json& out, const Recoveries::Record& record, const Tally& tall
   }
 }
 
+// Null if no owner publishes its health.
+Json describe_loops(const ServiceHealth& health) {
+  if (health.reporting == 0) return nullptr;
+  const Levels& levels = health.levels;
+  Json upstreams = Json::array();
+  for (const auto& [address, links] : levels.upstreams) {
+    upstreams.push_back({{"address", address.to_string()},
+                         {"connected", links.connected},
+                         {"wanted", links.wanted}});
+  }
+  return {{"owners", health.reporting},
+          {"silent_seconds", seconds(health.silence)},
+          {"loop_load", health.loop_load},
+          {"sync_wait_seconds", seconds(health.sync_wait)},
+          {"record_backlog_bytes", levels.record_backlog_bytes},
+          {"record_backlog_use", levels.record_backlog_use},
+          {"memory_bytes", levels.memory_bytes},
+          {"memory_use", levels.memory_use},
+          {"undelivered", levels.undelivered},
+          {"set_aside", levels.set_aside},
+          {"records_paused", levels.records_paused},
+          {"disk_full", levels.disk_full},
+          {"mirrored", levels.mirrored},
+          {"upstreams", upstreams}};
+}
+
+void add_health(Json& out, const ServiceHealth& health) {
+  const Totals& totals = health.totals;
+  out["oldest_unhandled_seconds"] =
+      health.reporting > 0 ? Json(seconds(health.oldest_unhandled)) : Json();
+  out["health"] = describe_loops(health);
+  out["totals"] = {{"requests", totals.requests},
+                   {"replies", totals.replies},
+                   {"syncs", totals.syncs},
+                   {"sync_seconds", static_cast<double>(totals.sync_us) / 1e6},
+                   {"lost_races", totals.lost_races},
+                   {"owner_deaths", health.owner_deaths}};
+  for (std::size_t i = 0; i < kStallKinds; ++i) {
+    out["stalls"][name_of(static_cast<EventKind>(i))] = health.stalls.at(i);
+  }
+}
+
+Json describe_drain(const Drains& drains, const std::string& service, const Tally& tally) {
+  if (!drains.contains(service)) return nullptr;
+  return {{"rate", drains.at(service)}, {"left", tally.awaited + tally.unprotected_inbound}};
+}
+
 const char* mode_of(const ServiceConfig& service) {
   if (service.drain) return "drain";
   return service.canary ? "canary" : "protect";
@@ -154,6 +201,7 @@ Json make_status(const Sources& sources, uid_t uid) {
   const Census census = take_census(*setup->tables, sources.recoveries.since());
   std::map<u8, u64> ordinary = counting.get();
   const auto owners = sources.owners.list();
+  const Drains drains = read_drains(setup->config);
 
   const std::string& problem = sources.self_test_problem;
   Json status{{"version", HOLDFAST_VERSION},
@@ -171,6 +219,8 @@ Json make_status(const Sources& sources, uid_t uid) {
         count_failed_copies(owners, service.name, sources.datapath.records());
     described["resets"] = sources.history.counts(service.name);
     add_recovery(described, sources.recoveries.record_of(index), tally);
+    add_health(described, sources.monitor.health_of(service.name));
+    described["drain"] = describe_drain(drains, service.name, tally);
     status["services"].push_back(std::move(described));
   }
   if (uid == 0) add_host(status, sources, *setup, census);

@@ -10,8 +10,9 @@ namespace holdfast::daemon {
 struct Sources {
   Datapath& datapath;
   const Owners& owners;
-  const History& history;
+  History& history;
   const Recoveries& recoveries;
+  Monitor& monitor;
   const std::string& self_test_problem;
 };
 

@@ -48,9 +48,12 @@ bool Selection::matches(const Address& peer, u64 id) const {
          (peer_port_ == 0 || peer.port == peer_port_);
 }
 
+bool Selection::has_service(const std::string& name) const {
+  return any_service_ || services_.at(setup_.index_of(name));
+}
+
 bool Selection::matches(const Reset& reset) const {
-  return (any_service_ || services_.at(setup_.index_of(reset.service))) &&
-         matches(reset.peer, reset.id);
+  return has_service(reset.service) && matches(reset.peer, reset.id);
 }
 
 void Selection::for_each(const std::function<void(const Selected&)>& visit) const {

@@ -23,6 +23,7 @@ class Selection {
   static std::pair<Subnet, u16> parse_peer(const std::string& text);
   static u64 parse_id(const std::string& text);
 
+  [[nodiscard]] bool has_service(const std::string& name) const;
   [[nodiscard]] bool matches(const Reset& reset) const;
   [[nodiscard]] std::optional<State> state() const { return state_; }
   // Tombstones are left out unless they are asked for.

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "control/convert.hpp"
+#include "daemon/health/drains.hpp"
 #include "daemon/sys/sockets.hpp"
 #include "protocol/phase.hpp"
 
@@ -17,6 +18,7 @@ void add(Tally& tally, const Session& session, State state, Millis since, Millis
   ++tally.by_state.at(static_cast<u8>(state));
   const bool is_served = state == State::live || (state == State::held && session.store_id != 0);
   if (is_served && !session.facts.agreed.outbound) ++tally.awaited;
+  if (state == State::unprotected && !session.facts.agreed.outbound) ++tally.unprotected_inbound;
   if (state != State::live && state != State::held) return;
   const u64 waiting = uncommitted_bytes(session);
   tally.uncommitted_bytes += waiting;
@@ -124,15 +126,17 @@ void write_prospects(const Setup& setup, const Census& census, const ServiceSet&
   const bool no_timestamps = std::ranges::count(sysctls_off, "net.ipv4.tcp_timestamps") != 0;
   const ServiceSet starting = find_starting(setup);  // First, since a listener ends that.
   const std::vector<SocketInfo> listeners = Sockets().listeners();
+  const Drains drains = read_drains(setup.config);
   for (const auto& [index, service] : setup.services) {
     const Map& prospects = (*setup.tables)["hf_prospects"];
     const auto last = prospects.find<filter::Prospect>(u32{index}).value_or(filter::Prospect{});
     // While connections can open, only the filter knows that none has. So that is left as it is.
     const bool may_open = listened.test(index) || starting.test(index) ||
                           is_listening(service, listeners, setup.settings.mark);
-    const filter::Prospect next{
-        census.services.at(index).awaited == 0 && (last.vacant || !may_open), !sysctls_off.empty(),
-        true, has_fallback(setup, index, listeners), no_timestamps};
+    const bool is_empty = census.services.at(index).awaited == 0 && (last.vacant || !may_open);
+    // A terminal that a drain has closed must be refused, so that it tries another host.
+    const filter::Prospect next{is_empty || drains.contains(service.name), !sysctls_off.empty(),
+                                true, has_fallback(setup, index, listeners), no_timestamps};
     if (std::memcmp(&next, &last, sizeof next) != 0) prospects.put(u32{index}, next);
   }
 }

@@ -27,12 +27,6 @@ void write_stamp(const RecordFile& file, u32 stamp) {
   std::ignore = pwrite(file.fd(), &stamp, sizeof stamp, kTableStampAt);
 }
 
-const std::string& boot_id() {
-  static const std::string id(
-      absl::StripAsciiWhitespace(read_to_end("/proc/sys/kernel/random/boot_id")));
-  return id;
-}
-
 // The socket's folder may be open to others, so only a file that root made there is taken.
 UniqueFd open_existing(const fs::path& path) {
   UniqueFd file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));

@@ -75,6 +75,11 @@ bool send_reply(const Client& client, u32 error, std::string_view text, Millis p
   }
 }
 
+void hang_up(std::shared_ptr<Client>& client) {
+  if (client) shutdown(client->socket.get(), SHUT_RDWR);
+  client.reset();
+}
+
 void notify(const Client& client, control::Kind kind, control::Bytes body,
             std::span<const int> descriptors) {
   std::ignore = control::send(client.socket.get(), kind, 0, body, descriptors);
@@ -94,7 +99,7 @@ void send_refs(const Client& client, control::Kind kind, std::span<const control
 
 void send_welcome(const Client& client, const control::Hello& hello, const Setup& setup,
                   const ServiceConfig& service, const RecordFile& records, const Map& page,
-                  bool active) {
+                  const UniqueFd& health_page, bool active) {
   const control::Welcome welcome{.table_id = setup.settings.table_id,
                                  .ports = static_cast<u16>(service.ports.size()),
                                  .active = active,
@@ -116,7 +121,9 @@ void send_welcome(const Client& client, const control::Hello& hello, const Setup
   for (const Address& upstream : service.upstreams) {
     append(control::Upstream{control::ip_of(upstream), upstream.port});
   }
-  notify(client, control::Kind::reply, body, std::array{page.fd(), records.fd()});
+  std::vector descriptors{page.fd(), records.fd()};
+  if (health_page) descriptors.insert(descriptors.begin() + 1, health_page.get());
+  notify(client, control::Kind::reply, body, descriptors);
 }
 
 }  // namespace holdfast::daemon

@@ -26,6 +26,9 @@ bool wait_for(const Client& client, short events, Millis patience);
 // Sends a reply, waiting while the client reads earlier ones. False if it has gone or stalled.
 bool send_reply(const Client& client, u32 error, std::string_view text, Millis patience);
 
+// Ends the connection, if there is one, and lets go of it.
+void hang_up(std::shared_ptr<Client>& client);
+
 // None of these waits. A client that has gone is dealt with by its own thread, and one that has
 // stopped reading learns its standing when its next call is refused.
 void notify(const Client& client, control::Kind kind, control::Bytes body = {},
@@ -33,6 +36,6 @@ void notify(const Client& client, control::Kind kind, control::Bytes body = {},
 void send_refs(const Client& client, control::Kind kind, std::span<const control::Ref> refs);
 void send_welcome(const Client& client, const control::Hello& hello, const Setup& setup,
                   const ServiceConfig& service, const RecordFile& records, const Map& page,
-                  bool active);
+                  const UniqueFd& health_page, bool active);
 
 }  // namespace holdfast::daemon

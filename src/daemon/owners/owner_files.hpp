@@ -34,6 +34,10 @@ struct OwnerRecord {
   u64 first_records_id = 0;
 };
 
+inline bool same_store(const OwnerRecord& a, const OwnerRecord& b) {
+  return a.store_id == b.store_id && a.service == b.service;
+}
+
 // Failures to write are logged, not thrown: a full disk must not stop a recovery.
 class OwnerFiles {
  public:

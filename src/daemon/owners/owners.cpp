@@ -1,3 +1,4 @@
+// The list of owners, and what follows when one gains or loses its store.
 #include "daemon/owners/owners.hpp"
 
 #include <algorithm>
@@ -11,20 +12,10 @@ namespace {
 
 using control::Kind;
 
-constexpr std::size_t kMaxOwnersOfService = 512;
 constexpr std::size_t kMaxDiallers = 1024;
 constexpr Millis kSocketCheckMs = 1000;
 
-bool same_store(const OwnerRecord& a, const OwnerRecord& b) {
-  return a.store_id == b.store_id && a.service == b.service;
-}
-
 HoldRule::Store store_of(const OwnerRecord& owner) { return {owner.store_id, owner.service}; }
-
-void hang_up(std::shared_ptr<Client>& client) {
-  if (client) shutdown(client->socket.get(), SHUT_RDWR);
-  client.reset();
-}
 
 void expect_listener(const Setup& setup, u8 service, bool expected) {
   const auto found = setup.services.find(service);
@@ -33,28 +24,11 @@ void expect_listener(const Setup& setup, u8 service, bool expected) {
   (*setup.tables)["hf_starting"].put(u32{service}, expected ? until : Millis{0});
 }
 
-// A frozen process keeps them open, and another user cannot bind beside them.
-void close_former_users_listeners(const Setup& setup, const ServiceConfig& service) {
-  const std::optional<uid_t> former = last_user(setup.config, service);
-  if (!former || former == service.uid) return;
-  Sockets sockets;
-  std::vector<ListenerId> closing;
-  for (const SocketInfo& each : sockets.listeners()) {
-    const Address bound = control::local_of(each.flow);
-    const bool is_in_the_way =
-        service.has_port(bound.port) &&
-        (service.listens_on(bound) || control::accepts(bound, {service.address.ip, bound.port}));
-    if (is_in_the_way && each.uid == former && (each.mark & setup.settings.mark) != 0) {
-      closing.push_back({each.cookie, each.uid, bound});
-    }
-  }
-  sockets.destroy_listeners(closing);
-}
-
 }  // namespace
 
-Owners::Owners(Datapath& datapath, Listeners listeners)
+Owners::Owners(Datapath& datapath, Monitor& monitor, Listeners listeners)
     : datapath_(datapath),
+      monitor_(monitor),
       listeners_(std::move(listeners)),
       files_(datapath.setup()->config.beside_socket("owners")) {
   adopt();
@@ -140,13 +114,18 @@ void Owners::publish(const Owner& owner) {
       owner.cookie, filter::Caller{owner.store_id, setup->index_of(owner.service), role});
 }
 
-void Owners::retire(Owner& owner, Standing standing) {
+void Owners::note(const Owner& owner, EventKind kind) {
+  if (owner.hello.is_observer == 0) monitor_.note(owner, kind);
+}
+
+void Owners::retire(Owner& owner, Standing standing, EventKind why) {
   const auto setup = datapath_.setup();
   const bool was_active = std::exchange(owner.standing, standing) == Standing::active;
   // The file first: if the daemon dies in between, the next one finishes the job.
   files_.save(owner);
   (*setup->tables)["hf_callers"].erase(owner.cookie);
   if (!was_active) return;
+  note(owner, why);
   hold_rule_.lose_owner(store_of(owner), now());
   listeners_.owner_lost(setup->index_of(owner.service));
 }
@@ -158,7 +137,7 @@ void Owners::abandon_listeners(Owner& owner) {
 void Owners::fence(Owner& owner) {
   abandon_listeners(owner);
   const bool had_store = owner.standing != Standing::standby;
-  retire(owner, Standing::fenced);
+  retire(owner, Standing::fenced, EventKind::owner_replaced);
   if (had_store) datapath_.records().rescue(owner.service, owner.store_id);
   const auto records = datapath_.records().of(owner.service);
   if (!records || records->id() != owner.first_records_id)
@@ -199,6 +178,7 @@ void Owners::activate(Owner& owner) {
     if (other.standing == Standing::active || other.standing == Standing::away) fence(other);
   }
   if (std::exchange(owner.standing, Standing::active) != Standing::active) {
+    note(owner, EventKind::owner_started);
     const auto setup = datapath_.setup();
     expect_listener(*setup, setup->index_of(owner.service), true);
   }
@@ -237,6 +217,7 @@ void Owners::forget_if(const std::function<bool(const Owner&)>& is_gone) {
     if (owner.standing != Standing::active) continue;
     datapath_.records().rescue(owner.service, owner.store_id);
     abandon_listeners(owner);
+    note(owner, EventKind::owner_died);
     hold_rule_.lose_owner(store_of(owner), now());
     listeners_.owner_lost(setup->index_of(owner.service));
     promote_standby(owner);
@@ -255,132 +236,6 @@ void Owners::reap() {
   const std::lock_guard lock(mutex_);
   forget_if([](const Owner& owner) { return !owner.client && owner.process.has_exited(); });
   if (now() - sockets_checked_at_ >= kSocketCheckMs) forget_closed();
-}
-
-void Owners::check_rejoin(const OwnerRecord& joiner, const Owner* known) {
-  if (known && (!same_store(*known, joiner) || known->standing == Standing::fenced)) {
-    throw Refusal(Errc::fenced, "another owner has had store {:016x} since", joiner.store_id);
-  }
-  if (known) return;
-  // Those that have closed since the last check, as a start's observers do, take no room.
-  if (owners_.size() >= kMaxOwnersOfService) forget_closed();
-  const auto peers = std::ranges::count(owners_, joiner.service, &Owner::service);
-  if (static_cast<std::size_t>(peers) >= kMaxOwnersOfService) {
-    throw Refusal(Errc::table_full, "a service has at most {} owners", kMaxOwnersOfService);
-  }
-  if (owners_.size() >= filter::kMaxOwners) {
-    throw Refusal(Errc::table_full, "a host has at most {} owners", filter::kMaxOwners);
-  }
-}
-
-const Owners::Owner* Owners::live_rival(const OwnerRecord& joiner) {
-  const auto rival = [&]() -> const Owner* {
-    for (const Owner* each : owners_of(joiner)) {
-      if (each->standing == Standing::active && each->cookie != joiner.cookie) return each;
-    }
-    return nullptr;
-  };
-  if (const Owner* away = rival(); away && !away->client) forget_closed();
-  if (const Owner* dying = rival(); dying && dying->process.is_doomed()) {
-    forget_if([&](const Owner& each) { return &each == dying; });
-  }
-  return rival();
-}
-
-Standing Owners::standing_for(const OwnerRecord& joiner, const control::Hello& hello) {
-  if (hello.if_taken == control::kPassive) return Standing::standby;
-  const Owner* rival = live_rival(joiner);
-  if (!rival) return Standing::active;
-  if (hello.rejoin_table_id != 0) {
-    throw Refusal(Errc::fenced, "process {} has store {:016x} now", rival->pid, joiner.store_id);
-  }
-  if (hello.if_taken == control::kRefuseIfTaken) {
-    throw Refusal(Errc::store_taken, "process {} has store {:016x}", rival->pid, joiner.store_id);
-  }
-  return hello.if_taken == control::kStandByIfTaken ? Standing::standby : Standing::active;
-}
-
-void Owners::join(const std::shared_ptr<Client>& client, const control::Hello& hello, u64 cookie) {
-  const std::lock_guard lock(mutex_);
-  if (stopping_) throw Refusal(Errc::no_daemon, "the daemon is stopping");
-  const auto setup = datapath_.setup();
-  const Owner* const known = find(cookie);
-  const ServiceConfig& service = authorise(*setup, hello, client->uid, known ? known->service : "");
-  if (hello.store_id == 0) throw Refusal(Errc::not_permitted, "a store id cannot be zero");
-  datapath_.records().provide(setup->config, service);
-  datapath_.records().hand_over(setup->config, service);
-  const auto records = datapath_.records().of(service.name);
-  const OwnerRecord joiner{cookie, hello.store_id, service.name};
-  check_rejoin(joiner, known);
-  const Standing standing = standing_for(joiner, hello);
-
-  Owner* owner = find(cookie);
-  if (owner && owner->standing == Standing::active)
-    datapath_.records().leave_to_owner(service.name, hello.store_id);
-  if (!owner) owner = &add({joiner});
-  hang_up(owner->client);
-  owner->client = client;
-  client->owner = cookie;
-  owner->hello = hello;
-  owner->records_id = records->id();
-  if (hello.rejoin_table_id == 0) owner->first_records_id = records->id();
-  owner->process = Process(client->process.pid(), client->process.started());
-  owner->uid = client->uid;
-  owner->pid = owner->process.pid();
-  owner->started = owner->process.started();
-  if (standing == Standing::active) {
-    activate(*owner);
-  } else {
-    owner->standing = standing;
-    publish(*owner);
-  }
-  send_welcome(*client, hello, *setup, service, *records, *pages_.provide(cookie),
-               standing == Standing::active);
-  if (!owner->listeners.empty() || owner->recovered) listeners_.taker_ready();
-}
-
-void Owners::disconnected(const Client& client) {
-  const std::lock_guard lock(mutex_);
-  Owner* owner = find(client);
-  if (!owner) return;
-  if (owner->standing == Standing::standby || owner->process.is_doomed()) {
-    forget_if([&](const Owner& each) { return &each == owner; });
-    return;
-  }
-  owner->client.reset();
-  if (owner->standing != Standing::active) return;
-  retire(*owner, Standing::away);
-  promote_standby(*owner);
-}
-
-void Owners::hang_up_all() {
-  const std::lock_guard lock(mutex_);
-  stopping_ = true;
-  for (Owner& owner : owners_) hang_up(owner.client);
-}
-
-void Owners::take_over(const Client& client, control::Force force) {
-  const std::lock_guard lock(mutex_);
-  Owner& owner = owner_of(client);
-  if (const Owner* rival = force == control::Force::if_free ? live_rival(owner) : nullptr) {
-    throw Refusal(Errc::store_taken, "process {} has store {:016x}", rival->pid, owner.store_id);
-  }
-  activate(owner);
-}
-
-void Owners::require_free(const Client& client, u64 store_id) {
-  const std::lock_guard lock(mutex_);
-  const Owner& owner = owner_of(client);
-  if (const Owner* rival = live_rival({owner.cookie, store_id, owner.service})) {
-    throw Refusal(Errc::store_taken, "process {} has store {:016x}", rival->pid, store_id);
-  }
-}
-
-void Owners::release(const Client& client) {
-  const std::lock_guard lock(mutex_);
-  Owner& owner = owner_of(client);
-  retire(owner, Standing::fenced);
-  promote_standby(owner);
 }
 
 std::vector<ListenerId> Owners::note_listeners(const Client& client,
@@ -441,68 +296,6 @@ bool Owners::is_out_of_reach(const protocol::Session& session) const {
   if (!fenced_with_other_file_.contains(session.owner)) return false;
   const auto records = datapath_.records().of(datapath_.setup()->name_at(session.service));
   return !records || !records->find(session.facts.id);
-}
-
-void Owners::refuse_ambiguity(const Setup& next) const {
-  const std::lock_guard lock(mutex_);
-  for (const Owner& owner : owners_) {
-    if (owner.standing == Standing::fenced) continue;
-    if (services_for(next, owner.hello, owner.uid).size() <= 1) continue;
-    fail(
-        "process {} asks for service \"{}\" by its port alone, and could not tell it from another "
-        "after a restart: first make that program name its service, or listen on its address",
-        owner.pid, owner.service);
-  }
-}
-
-void Owners::across(const std::function<void()>& commit) {
-  const std::lock_guard lock(mutex_);
-  const auto before = datapath_.setup();
-  commit();
-  const auto after = datapath_.setup();
-  for (Owner& owner : owners_) {
-    if (owner.standing == Standing::fenced) continue;  // Its service may have gone and come back.
-    const u8 index = after->index_of(owner.service);
-    if (index == 0 || after->services.at(index).uid != owner.uid) {
-      fence(owner);
-      continue;
-    }
-    // The library rejoins, and so learns of the new table, port or upstreams.
-    const ServiceConfig& was = before->services.at(index);
-    const ServiceConfig& is = after->services.at(index);
-    if (before->settings.table_id != after->settings.table_id || was.address != is.address ||
-        was.ports != is.ports || was.upstreams != is.upstreams) {
-      hang_up(owner.client);
-    }
-  }
-  for (const auto& [index, service] : after->services)
-    close_former_users_listeners(*after, service);
-}
-
-void Owners::mend_records() {
-  const std::lock_guard lock(mutex_);
-  datapath_.records().close_emptied();
-  const auto setup = datapath_.setup();
-  for (const auto& [index, service] : setup->services) {
-    std::set<u64> served;
-    bool recovering = false;
-    for (const Owner& owner : owners_) {
-      if (owner.service != service.name || owner.standing != Standing::active) continue;
-      served.insert(owner.store_id);
-      recovering |= !owner.recovered;
-    }
-    try {
-      datapath_.records().provide(setup->config, service);
-      if (!recovering) datapath_.records().replace_if_deleted(setup->config, service, served);
-      datapath_.records().hand_over(setup->config, service);
-      const u64 id = datapath_.records().of(service.name)->id();
-      for (Owner& owner : owners_) {
-        if (owner.service == service.name && owner.records_id != id) hang_up(owner.client);
-      }
-    } catch (const std::exception&) {
-      continue;  // The status names the cause.
-    }
-  }
 }
 
 std::vector<Owners::Summary> Owners::list() const {

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "daemon/datapath/datapath.hpp"
+#include "daemon/health/monitor.hpp"
 #include "daemon/owners/addresses.hpp"
 #include "daemon/owners/client.hpp"
 #include "daemon/owners/commit_pages.hpp"
@@ -25,7 +26,7 @@ class Owners {
   };
 
   // Takes over the owners that earlier daemons admitted, less those that have died since.
-  Owners(Datapath& datapath, Listeners listeners);
+  Owners(Datapath& datapath, Monitor& monitor, Listeners listeners);
 
   // Sends the welcome itself, so that no notice can overtake it.
   void join(const std::shared_ptr<Client>& client, const control::Hello& hello, u64 cookie);
@@ -93,7 +94,8 @@ class Owners {
   Standing standing_for(const OwnerRecord& joiner, const control::Hello& hello);
   void publish(const Owner& owner);
   void activate(Owner& owner);
-  void retire(Owner& owner, Standing standing);
+  void note(const Owner& owner, EventKind kind);
+  void retire(Owner& owner, Standing standing, EventKind why);
   void fence(Owner& owner);
   void end_dials(const Owner& owner);
   void promote_standby(const OwnerRecord& store);
@@ -101,6 +103,7 @@ class Owners {
   void forget_closed();
 
   Datapath& datapath_;
+  Monitor& monitor_;
   CommitPages pages_{datapath_};
   ListenAddresses addresses_{datapath_};
   Listeners listeners_;

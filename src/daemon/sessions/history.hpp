@@ -2,16 +2,15 @@
 #pragma once
 
 #include <array>
-#include <condition_variable>
 #include <filesystem>
 #include <functional>
 #include <map>
 #include <mutex>
-#include <thread>
 #include <unordered_set>
 #include <vector>
 
 #include "daemon/sys/common.hpp"
+#include "daemon/sys/rolling_log.hpp"
 #include "holdfast/address.hpp"
 #include "holdfast/unique_fd.hpp"
 
@@ -33,9 +32,7 @@ std::string describe(const ResetCounts& counts);
 u64 total(const ResetCounts& counts);
 ResetCounts operator-(ResetCounts later, const ResetCounts& earlier);
 
-// Two text files of bounded size, the older of which is dropped when the newer is full.
-// Safe from any thread. A thread of its own writes and syncs them, so that recording a reset never
-// waits for the disk. What was recorded is written before the destructor returns.
+// Safe from any thread. Recording a reset never waits for the disk.
 class History {
  public:
   static constexpr std::size_t kFileBytes = std::size_t{32} << 20;
@@ -56,26 +53,14 @@ class History {
 
  private:
   bool knows(u64 id);
-  void run(const std::stop_token& stop);
-  void write_waiting(bool sync);
-  void append(std::string_view lines);
 
-  std::array<std::filesystem::path, 2> paths_;  // Older, newer.
-  std::size_t file_bytes_;
+  RollingLog lines_;
   mutable std::mutex mutex_;
   // The ids last asked about in the previous generation, and in this one.
   std::array<std::unordered_set<u64>, 2> recent_;
   Millis generation_began_at_ = now();
   bool loaded_ = false;
   std::map<std::string, ResetCounts> counts_;
-  std::vector<std::string> waiting_;  // The lines of each call of record().
-  std::size_t waiting_bytes_ = 0;
-  bool unsynced_ = false;
-  std::condition_variable_any recorded_;
-
-  std::mutex files_mutex_;  // Taken before mutex_, which is never held across a write.
-  bool failing_ = false;
-  std::jthread writer_;
 };
 
 }  // namespace holdfast::daemon

@@ -27,6 +27,7 @@ class Sweeper {
 
   // When it last finished a round. It does so at least once a second, unless it is stuck.
   [[nodiscard]] Millis alive_at() const { return std::min(alive_at_.load(), reader_.alive_at()); }
+  [[nodiscard]] bool is_pacing() const { return reader_.pacing().is_pressed; }
 
  private:
   void run(const std::stop_token& stop);

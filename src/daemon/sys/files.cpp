@@ -1,5 +1,6 @@
 #include "daemon/sys/files.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -27,6 +28,12 @@ UniqueFd open_folder(const std::filesystem::path& path, mode_t mode) {
     check(chmod(path.c_str(), mode), "setting the mode of {}", path.native());
   }
   return open_directory(path);
+}
+
+const std::string& boot_id() {
+  static const std::string id(
+      absl::StripAsciiWhitespace(read_to_end("/proc/sys/kernel/random/boot_id")));
+  return id;
 }
 
 }  // namespace holdfast::daemon

@@ -1,4 +1,4 @@
-// What the daemon needs beyond base/file.hpp. Both throw std::system_error naming the path.
+// What the daemon needs beyond base/file.hpp. All throw std::system_error naming the path.
 #pragma once
 
 #include <sys/types.h>
@@ -17,5 +17,8 @@ std::string read_to_end(const std::filesystem::path& path, std::size_t limit = 1
 // Makes the folder with `mode` if it is missing, and opens it. Parents that are missing get the
 // usual mode, since they may be on the way to the control socket as well.
 UniqueFd open_folder(const std::filesystem::path& path, mode_t mode);
+
+// The kernel's name for this boot.
+const std::string& boot_id();
 
 }  // namespace holdfast::daemon

@@ -71,6 +71,29 @@ std::optional<SocketInfo> Sockets::find(const Flow& flow, u32 ifindex) {
   return found && found->state != TCP_LISTEN ? found : std::nullopt;
 }
 
+QuietTimes Sockets::quiet_times(const Flow& flow, u32 ifindex) {
+  // The C library's tcp_info ends before the kernel's later fields.
+  struct Info {
+    tcp_info early;
+    std::array<std::byte, 152 - sizeof(tcp_info)> skipped;
+    u32 data_segs_in;
+    u32 data_segs_out;
+  } info{};
+  inet_diag_req_v2 request = request_for(flow, ifindex, kAnyCookie);
+  request.idiag_ext = 1U << (INET_DIAG_INFO - 1);
+  netlink_.request(SOCK_DIAG_BY_FAMILY, 0, request);
+  netlink_.exchange([&](const nlmsghdr& message) {
+    const nlattr* found = find_attribute(message, sizeof(inet_diag_msg), INET_DIAG_INFO);
+    if (found && mnl_attr_get_payload_len(found) >= sizeof info) {
+      std::memcpy(&info, mnl_attr_get_payload(found), sizeof info);
+    }
+  });
+  QuietTimes times;
+  if (info.data_segs_in != 0) times.input = info.early.tcpi_last_data_recv;
+  if (info.data_segs_out != 0) times.output = info.early.tcpi_last_data_sent;
+  return times;
+}
+
 void Sockets::destroy(const Flow& flow, u32 ifindex, u64 cookie) {
   netlink_.request(SOCK_DESTROY, NLM_F_ACK, request_for(flow, ifindex, cookie));
   const int error = netlink_.exchange([](const nlmsghdr&) {});

@@ -18,6 +18,12 @@ struct SocketInfo {
   u8 state = 0;     // TCP_ESTABLISHED and so on.
 };
 
+// How long ago a socket last received and sent data, if it ever has.
+struct QuietTimes {
+  std::optional<Millis> input;
+  std::optional<Millis> output;
+};
+
 struct ListenerId {
   u64 cookie = 0;  // Zero if its owner could not bind it.
   uid_t uid = 0;
@@ -34,6 +40,7 @@ class Sockets {
   // The connection, in any state, that holds this address pair. One that is bound to an interface
   // is found only with that `ifindex`.
   std::optional<SocketInfo> find(const Flow& flow, u32 ifindex);
+  QuietTimes quiet_times(const Flow& flow, u32 ifindex);
   // Destroys that socket, and no later one on the same address pair.
   void destroy(const Flow& flow, u32 ifindex, u64 cookie);
   // Those that still listen, and are that user's. Their waiting connections are aborted.

@@ -1,0 +1,93 @@
+"""What an operator sees of a gateway's stalls and resets, and the drain of a host."""
+from harness import TERMINAL, expect_reset, receive, wait_until
+from operating import SMALL, ask, echo, peer_of, reasons, refusal, start_release
+
+
+def story(rig, kind):
+    return [each for each in ask(rig, "why", TERMINAL)["events"] if each["kind"] == kind]
+
+
+def is_refused(rig):
+    try:
+        rig.connect().close()
+    except ConnectionRefusedError:
+        return True
+    except ConnectionResetError:  # It met the listener as that closed.
+        pass
+    return False
+
+
+def test_why_tells_of_a_freeze_a_death_and_a_reset_after_the_daemons_restart(rig):
+    daemon = rig.start_daemon(top=SMALL)
+    gateway = start_release(rig, "sound")
+    peer = echo(rig.connect())
+    gateway.freeze()
+    wait_until(lambda: any(each["seconds"] >= 1.5 and not each["over"]
+                           for each in story(rig, "frozen")), "the freeze")
+    assert "frozen" in rig.cli("verify", "--since", "0s", check=False).stdout
+    gateway.thaw()
+    echo(peer)
+    session, = ask(rig, "sessions")
+    assert max(session["last_input_seconds"], session["last_output_seconds"]) < (
+        session["age_seconds"] - 1)
+    gateway.kill()
+    start_release(rig, "resetting")
+    wait_until(lambda: story(rig, "recovery"), "the recovery's end")
+    assert [(each["pid"], each["bearing"]) for each in story(rig, "owner_died")] == [
+        (gateway.pid, "certain")]
+    address = peer_of(peer)
+    peer.sendall(b"a long payment\n")
+    assert reasons(rig, peer) == ["message_too_long"]
+    expect_reset(peer)
+    daemon.terminate()
+    rig.start_daemon()
+    told = rig.cli("why", address).stdout
+    assert told.index("was frozen for") < told.index("died") < told.index("message_too_long")
+    assert "not well" in refusal(rig, "verify", "--since", "1h")
+
+
+def test_a_step_that_hangs_shows_although_its_input_is_committed(rig):
+    rig.start_daemon(top=SMALL)
+    start_release(rig, "sound")
+    peer = echo(rig.connect())
+    (rig.dir / "store.stuck").touch()
+    peer.sendall(b"pay\n")
+    wait_until(lambda: rig.status()["oldest_unhandled_seconds"] > 1, "the message's age")
+    wait_until(lambda: story(rig, "slow_handling"), "the stall")
+    (rig.dir / "store.stuck").unlink()
+    assert receive(peer, 4) == b"pay\n"
+    rig.wait_status(oldest_unhandled_seconds=0)
+
+
+def test_a_program_without_a_server_shows_its_traffic_and_cannot_be_drained(rig, stage):
+    stage.open().exchange()
+    status = rig.status()
+    assert status["totals"]["requests"] > 0 and status["totals"]["replies"] > 0
+    assert status["health"] is None and status["oldest_unhandled_seconds"] is None
+    assert "cannot be drained" in refusal(rig, "drain", "--rate", "10")
+
+
+def test_a_drain_closes_each_session_between_messages_and_outlasts_the_daemon(rig):
+    daemon = rig.start_daemon(top=SMALL)
+    start_release(rig, "sound")
+    idle, typing, waiting = (echo(rig.connect()) for _ in range(3))
+    typing.sendall(b"no")
+    waiting.sendall(b"later\n")
+    wait_until(lambda: sum(each["input_committed"] for each in ask(rig, "sessions")) == 20)
+    assert "sessions are left" in refusal(rig, "drain", "--rate", "1000", "--patience", "1")
+    assert idle.recv(1) == b""
+    idle.sendall(b"it crossed the FIN\n")
+    idle.close()
+    wait_until(lambda: is_refused(rig), "a refusal")
+    typing.sendall(b"w\n")
+    for peer, answer in (typing, b"now\n"), (waiting, b"later\n"):
+        assert receive(peer, len(answer)) == answer and peer.recv(1) == b""
+        peer.close()
+    assert "sessions left: 0" in rig.cli("drain", "--rate", "1000").stdout
+    daemon.terminate()
+    rig.start_daemon()
+    wait_until(lambda: rig.status()["health"], "the gateway's return")
+    assert is_refused(rig)
+    rig.cli("drain", "--cancel")
+    wait_until(lambda: not is_refused(rig), "the listener")
+    echo(rig.connect())
