@@ -66,14 +66,16 @@ void Owner::release() noexcept { impl_->release(); }
 
 int Owner::event_fd() const { return impl_->event_fd(); }
 
-Events Owner::process_events() {
+Events Owner::process_events() { return process_events(SIZE_MAX); }
+
+Events Owner::process_events(std::size_t room) {
   impl_->require_parent("process events");
   if (!impl_->shim) return {};
   const client::Notices notices = impl_->shim->link().take_notices();
   impl_->shim->catch_up();
   Events events{.activated = notices.activated, .fenced = notices.fenced};
   if (active()) impl_->shim->tender().advance();
-  for (Session& session : impl_->retries->advance()) {
+  for (Session& session : impl_->retries->advance(room)) {
     (session.ticket().outbound() ? events.connected : events.accepted)
         .push_back(std::move(session));
   }
@@ -85,7 +87,8 @@ void Owner::publish(const Health& health) {
 }
 
 double Owner::drain_rate() const {
-  return impl_->shim ? impl_->shim->link().health()->drain_rate() : 0;
+  if (!impl_->shim || impl_->fork_guard.forked()) return 0;
+  return impl_->shim->link().health()->drain_rate();
 }
 
 Judged client::judge_by_any_owner(const ResumeRequest& request) {

@@ -55,6 +55,9 @@ class VersionRecord::Impl {
 
 std::uint64_t VersionRecord::next_version() { return ++impl_->last_version; }
 std::error_code VersionRecord::confirm(const Position& /*position*/) noexcept { return {}; }
+bool VersionRecord::may_await_answer(std::chrono::steady_clock::time_point /*now*/) const {
+  return false;
+}
 void VersionRecord::promise_versions() noexcept {}
 
 class Session::Impl {
@@ -95,6 +98,7 @@ Owner::~Owner() {
 bool Owner::active() const { return impl_->active; }
 void Owner::release() noexcept { shutdown(impl_->channel.get(), SHUT_WR); }
 int Owner::event_fd() const { return impl_->channel.get(); }
+Events Owner::process_events(std::size_t /*room*/) { return process_events(); }
 Events Owner::process_events() { return {.activated = impl_->collect(false)}; }
 void Owner::commit(std::span<Commit> /*commits*/) {}
 void Owner::abandon(const Ticket& ticket) { impl_->forget(ticket.id()); }
