@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestPause = 1s;
 constexpr unsigned kRollBacksToTell = 8;
 // These take about 30 s. One bad message must not shut out its whole address for good.
-constexpr unsigned kRollBacksToSetAside = 38;
+constexpr unsigned kRollBacksToSetAside = 39;
 
 }  // namespace
 

@@ -209,7 +209,7 @@ bool Sessions::carry_out_aborts() {
   for (const std::uint64_t id : std::exchange(aborting_, {})) {
     Slot* const slot = find(id);
     if (slot == nullptr) continue;
-    slot->line().abort(slot->ending_);
+    slot->line().abort(slot->ending_, slot->reset_cause());
     notice(*slot);
   }
   return true;

@@ -127,6 +127,7 @@ class Slot {
   [[nodiscard]] const Framing* framing() const { return options().framing_for(is_upstream()); }
   [[nodiscard]] Kind next_input() const;
   [[nodiscard]] bool owes_end() const;
+  [[nodiscard]] std::optional<ResetCause> reset_cause() const;
   // Returns how many there were.
   std::size_t keep_messages_as_rows();
   [[nodiscard]] bool is_ending() const { return ending_ || is(Phase::ended); }

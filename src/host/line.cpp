@@ -136,9 +136,9 @@ void Line::on_closed() {
   tell_engine();
 }
 
-void Line::abort(std::error_code reason) {
+void Line::abort(std::error_code reason, std::optional<ResetCause> cause) {
   if (phase() == Phase::loaded || phase() == Phase::held) abandon(exchange_.owner, saved_);
-  core_.abort(reason);
+  core_.abort(reason, cause);
   tell_engine();
 }
 

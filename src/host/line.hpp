@@ -52,7 +52,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   [[nodiscard]] ResumeRequest request() const { return core_.request(); }
   void judged(Judged verdict);
   void resumed(const ResumeRequest& request, Resumed result);
-  void abort(std::error_code reason) override;
+  void abort(std::error_code reason, std::optional<ResetCause> cause) override;
   void forget() override;
 
   void on_events(std::uint32_t events) override;

@@ -92,7 +92,7 @@ void Line::await_fin(bool drops_abandoned) {
 void Line::note_fin() {
   if (fin_ >= Fin::seen) return;
   fin_ = fin_ == Fin::awaited_to_drop ? Fin::dropped_input : Fin::seen;
-  fin_ == Fin::dropped_input ? abort(Errc::reset_by_peer) : tell_engine();
+  fin_ == Fin::dropped_input ? abort(Errc::reset_by_peer, {}) : tell_engine();
 }
 
 void Line::review_wait_for_fin() {

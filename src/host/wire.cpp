@@ -128,7 +128,7 @@ void Wire::end_slow_handshakes() {
   Agenda::Queue& handshakes = exchange_.agenda.handshakes;
   for (; handshake_due() <= exchange_.now; handshakes.pop_front()) {
     Line* const line = find(handshakes.front().second);
-    if (line != nullptr && !line->is_established()) line->abort(Errc::tls_unfinished);
+    if (line != nullptr && !line->is_established()) line->abort(Errc::tls_unfinished, {});
   }
 }
 

@@ -4,10 +4,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <system_error>
 #include <vector>
 
+#include "holdfast/health.hpp"
 #include "ports/time.hpp"
 #include "store/saved_session.hpp"
 
@@ -93,8 +95,8 @@ class Line {
   [[nodiscard]] virtual std::uint64_t unacknowledged() const = 0;
   virtual void send(std::string_view bytes) = 0;
   virtual void end_output() = 0;
-  // Resets the connection at once, unless it has ended.
-  virtual void abort(std::error_code reason) = 0;
+  // Resets the connection at once, unless it has ended. The reason usually implies the cause.
+  virtual void abort(std::error_code reason, std::optional<ResetCause> cause) = 0;
 
   // The keeper hears of each trim, and of the last acknowledgment before a socket closes.
   virtual void set_keeper(Keeper& keeper) = 0;

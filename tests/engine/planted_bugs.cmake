@@ -20,7 +20,7 @@ endfunction()
 # Bugs that the server layer or the store once had. journal/bugs has each under this name.
 plant_in_engine(E1 "lost message" engine/slot_flow.cpp
   "&& halt_ == Halt::none && !is_paused()" "&& !is_ending()")
-plant_in_engine(E5 "lost message" engine/inbox.cpp
+plant_in_engine(E5 "undelivered" engine/inbox.cpp
   "std::exchange(stored.carried, {})"
   "stored.progress.end_handled ? std::vector<ports::Carried>() : std::exchange(stored.carried, {})")
 plant_in_engine(S1 "lost record" engine/engine_commits.cpp "!transaction.entries_.empty()" "false")
@@ -40,5 +40,5 @@ plant_in_engine(overtaking "overtaken" engine/slot_flow.cpp "source_.set(oldest)
 plant_in_engine(miscount "count" engine/engine_failures.cpp "blame_.forget_when_durable" "blame_.forget")
 plant_in_engine(unlisted "unlisted" engine/outbox.cpp "list[first].end <= offset" "true")
 plant_in_engine(lost_update "conflict" engine/engine_commits.cpp
-  "entry.op != Transaction::Op::rely_on" "true")
+  "entry.op != Op::rely_on" "true")
 plant_in_engine(crash_loop "crash loop" engine/blame.cpp "death == Death::blameless" "true")
