@@ -226,9 +226,6 @@ void Slot::halt(bool in_framing) {
 void Slot::end_for_exception() { end(halt_ == Halt::framing ? Errc::bad_message : Errc::aborted); }
 
 std::optional<ResetCause> Slot::reset_cause() const {
-  if (ending_ == std::errc::not_enough_memory || ending_ == std::errc::no_buffer_space) {
-    return ResetCause::over_limit;
-  }
   if (ending_ == std::errc::message_size) return ResetCause::message_too_long;
   return halt_ == Halt::threw ? std::optional(ResetCause::handler_failed) : std::nullopt;
 }
