@@ -37,6 +37,17 @@ bool StepQueue::use_engine(const Use& use) {
   }
 }
 
+StepQueue::Lock StepQueue::enter() const {
+  Lock lock(mutex_, std::try_to_lock);
+  if (!lock) {
+    ++blocked_threads_;
+    lock.lock();
+    --blocked_threads_;
+  }
+  ++entries_;
+  return lock;
+}
+
 bool StepQueue::steps_are_quick() const { return usual_step_ < kWorthAThread; }
 
 bool StepQueue::claims_a_thread(Time now) {
@@ -53,14 +64,14 @@ void StepQueue::wake_loop_if_needed() {
 }
 
 void StepQueue::await_start() {
-  Lock lock(mutex_);
+  Lock lock = enter();
   has_started_.wait(lock, [this] { return stopped_ || ready_; });
   if (stopped_ && failure_) std::rethrow_exception(failure_);
 }
 
 std::optional<std::size_t> StepQueue::next(Time deadline, std::span<holdfast_step*> steps) {
   client::CrashFlag::give_thread_a_stack();
-  Lock lock(mutex_);
+  Lock lock = enter();
   for (std::size_t count = 0; !stopped_;) {
     const Time now = Clock::now();
     use_engine([&] {
@@ -94,7 +105,7 @@ std::optional<std::size_t> StepQueue::next(Time deadline, std::span<holdfast_ste
 }
 
 Step::Impl& StepQueue::begin(std::uint64_t connection) {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   require_serving();
   const Time now = Clock::now();
   Step::Impl& step = give_out(engine_->begin(connection, now), now);
@@ -108,6 +119,7 @@ Step::Impl& StepQueue::give_out(const engine::Event& event, Time now) {
   Step::Impl& step = out_.back();
   step.start(event, now);
   step.place = std::prev(out_.end());
+  step.locked_before = locked_for_;
   step.queue = shared_from_this();
   const engine::Slot* const slot = engine_->find(step.connection);
   if (slot == nullptr) return step;
@@ -127,9 +139,10 @@ void StepQueue::take_in(Step::Impl& step) {
 }
 
 Outcome StepQueue::commit(Step::Impl& step) {
-  const Clock::duration took = Clock::now() - step.given_at;
-  Lock lock(mutex_);
+  Lock lock = enter();
   const Time now = Clock::now();
+  const Clock::duration took = now - step.given_at - (locked_for_ - step.locked_before);
+  ++commits_;
   usual_step_ += (std::min(took, kLongestCounted) - usual_step_) / 16;
   Outcome outcome = Outcome::stopped;
   bool completes_a_batch = false;
@@ -149,7 +162,7 @@ Outcome StepQueue::commit(Step::Impl& step) {
 }
 
 void StepQueue::roll_back(Step::Impl& step) noexcept {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   const Time now = Clock::now();
   use_engine([&] {
     if (step.claim.id.kind != engine::Kind::none) {
@@ -172,7 +185,7 @@ void StepQueue::note_return() {
 }
 
 void StepQueue::note_paused(std::uint64_t connection, bool paused) {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   use_engine([&] {
     engine_->note_paused(connection, paused);
     wake_loop_if_needed();
@@ -180,7 +193,7 @@ void StepQueue::note_paused(std::uint64_t connection, bool paused) {
 }
 
 void StepQueue::wake() {
-  Lock lock(mutex_);
+  Lock lock = enter();
   wakes_ = std::min(wakes_, idle_threads_) + 1;
   lock.unlock();
   has_steps_.notify_one();

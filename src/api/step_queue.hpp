@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
@@ -79,7 +80,11 @@ class StepQueue final : public Adapter, public std::enable_shared_from_this<Step
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  // Takes the lock for a thread of the application's.
+  [[nodiscard]] Lock enter() const;
+
   // All of these need the lock.
+  void give_way();
   [[nodiscard]] bool serving() const;
   void require_serving() const;
   [[nodiscard]] bool steps_are_quick() const;
@@ -105,6 +110,8 @@ class StepQueue final : public Adapter, public std::enable_shared_from_this<Step
   const client::ForkGuard fork_guard_;
 
   mutable std::mutex mutex_;
+  mutable std::atomic<std::size_t> blocked_threads_ = 0;
+  mutable std::uint64_t entries_ = 0;
   Lock loop_lock_{mutex_, std::defer_lock};
   std::condition_variable has_steps_;
   std::condition_variable has_commits_;
@@ -129,7 +136,11 @@ class StepQueue final : public Adapter, public std::enable_shared_from_this<Step
   bool thread_is_waking_ = false;
   std::optional<Time> loop_sleeps_until_;  // The engine's due() as the loop went to sleep.
   Time woke_a_thread_at_;
-  Clock::duration usual_step_{};
+  std::uint64_t commits_ = 0;
+  Clock::duration usual_step_{};  // Less the time for which the loop had the lock.
+  Clock::duration locked_for_{};  // By the loop, in all.
+  Time locked_at_;
+  Time gives_way_until_;
 
   std::mutex log_mutex_;
   std::optional<std::vector<std::string>> deferred_lines_;

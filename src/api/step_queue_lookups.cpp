@@ -7,7 +7,7 @@
 namespace holdfast::api {
 
 bool StepQueue::stopped() const {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   return stopped_;
 }
 
@@ -24,13 +24,13 @@ void StepQueue::require_serving() const {
 }
 
 const Framing* StepQueue::prepare_to_send(Step::Impl& step, std::uint64_t connection) {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   if (engine_ == nullptr || !engine_->reserve(step.writes, connection)) return nullptr;
   return engine_->find(connection)->is_upstream() ? &upstream_framing_ : &framing_;
 }
 
 WriteSet::Value StepQueue::read_row(Step::Impl& step, std::string_view key) const {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   require_serving();
   const auto* const row = engine_->rows().find(key);
   step.writes.rely_on(key, row != nullptr ? row->id : 0);
@@ -38,13 +38,13 @@ WriteSet::Value StepQueue::read_row(Step::Impl& step, std::string_view key) cons
 }
 
 std::vector<Row> StepQueue::list_rows(const Step::Impl& step, std::string_view prefix) const {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   require_serving();
   return step.writes.list(engine_->rows(), prefix);
 }
 
 std::uint64_t StepQueue::upstream(std::size_t index) const {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   if (engine_ == nullptr) return 0;
   const engine::Slot* const slot = engine_->find(shard_->upstream(index));
   // Nothing may overtake what the opened step sends, such as a sign-on.
@@ -62,18 +62,18 @@ std::optional<StepQueue::Ends> StepQueue::find_ends(std::uint64_t connection) co
 }
 
 std::optional<StepQueue::Ends> StepQueue::ends(std::uint64_t connection) const {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   return find_ends(connection);
 }
 
 std::size_t StepQueue::uncommitted(std::uint64_t connection) const {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   const engine::Slot* const slot = engine_ != nullptr ? engine_->find(connection) : nullptr;
   return slot == nullptr ? 0 : slot->uncommitted();
 }
 
 std::vector<std::uint64_t> StepQueue::connections() const {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   require_serving();
   std::vector<std::uint64_t> ids;
   for (const auto& [id, slot] : engine_->sessions()) {

@@ -15,11 +15,14 @@ constexpr std::size_t kMostOut = 65536;
 // A batch waits this long for commits, and again while they keep coming. A request whose commit
 // misses the batch costs a second sync and a bare acknowledgment. See journal/steps.md.
 constexpr auto kWaitForCommits = 500us;
-constexpr int kMostWaits = 4;
+constexpr int kMostWaits = 32;
 // It does not wait at all while steps usually take this long.
 constexpr auto kTooSlowToAwait = 400us;
 // How soon the loop wakes another thread for steps that nobody has taken.
 constexpr auto kLookAgain = 1ms;
+// The threads are done with the lock if none has taken it for this long.
+constexpr auto kQuiet = 100us;
+constexpr Clock::duration kLongestGivingWay = 16ms;
 
 }  // namespace
 
@@ -49,6 +52,7 @@ void StepQueue::prepare(store::Lease& lease, engine::Options& options,
 void StepQueue::attach(host::Shard& shard) {
   flush_log(true);
   loop_lock_.lock();
+  locked_at_ = Clock::now();
   shard_ = &shard;
   engine_ = &shard.engine();
   started_ = true;
@@ -101,6 +105,8 @@ void StepQueue::will_sleep() {
   const bool wakes_a_thread = !gathers && claims_a_thread(now);
   if (!gathers) woke_a_thread_at_ = now;
   loop_sleeps_until_ = engine_->due();
+  locked_for_ += now - locked_at_;
+  gives_way_until_ = now + std::min(now - locked_at_, kLongestGivingWay);
   loop_lock_.unlock();
   if (wakes_a_thread) has_steps_.notify_one();
   flush_log(true);
@@ -111,13 +117,29 @@ void StepQueue::has_woken() {
   Adapter::has_woken();
   loop_lock_.lock();
   loop_sleeps_until_.reset();
+  give_way();
+  locked_at_ = Clock::now();
   if (failure_) std::rethrow_exception(failure_);
 }
 
+// A loop that never sleeps, as in a recovery, would have the lock again before any thread that waits
+// for it could run. So while threads use it, they may have it for as long as the loop last did.
+void StepQueue::give_way() {
+  for (std::uint64_t before = entries_;
+       (blocked_threads_ > 0 || thread_is_waking_ || entries_ != before) &&
+       Clock::now() + kQuiet < gives_way_until_;) {
+    before = entries_;
+    loop_lock_.unlock();
+    std::this_thread::sleep_for(kQuiet);
+    loop_lock_.lock();
+  }
+}
+
 void StepQueue::before_batch(Time now) {
-  if (!serving() || usual_step_ >= kTooSlowToAwait) return;
+  if (!serving() || usual_step_ >= kTooSlowToAwait || engine_->awaited() == 0) return;
+  locked_for_ += Clock::now() - locked_at_;
   for (int waits = 0; waits < kMostWaits && engine_->awaited() > 0; ++waits) {
-    const std::size_t before = engine_->awaited();
+    const std::uint64_t before = commits_;
     woke_a_thread_at_ = now;
     if (claims_a_thread(now)) {
       loop_lock_.unlock();
@@ -126,8 +148,9 @@ void StepQueue::before_batch(Time now) {
     }
     has_commits_.wait_for(loop_lock_, kWaitForCommits, [&] { return engine_->awaited() == 0; });
     if (failure_) std::rethrow_exception(failure_);
-    if (engine_->awaited() == before) return;
+    if (commits_ == before) break;
   }
+  locked_at_ = Clock::now();
 }
 
 void StepQueue::stop(std::exception_ptr failure) {
