@@ -135,3 +135,21 @@ event at once. A loop that polls only for reading and asks neither still hung, s
 
 The socket's own descriptor still does not show such input. The second one shows it because a newly
 watched socket reports that it is writable, so with a full send buffer it waits until the peer reads or sends.
+
+## Sharing the engine
+Since 0.5.0 a thread takes its step from [the engine](engine.md) and commits it there, under one lock that the loop holds except while it sleeps. The earlier queue copied each connection's
+state and kept a second table of changes, so that the loop could read and write meanwhile. Keeping that would have meant a second set of rules for conflicts and blame.
+
+The first version made Python and Netty twice as dear. The likely reason is that their threads could not run during the loop's turn, so most commits missed the 2 ms that a batch waited, and
+that waits for the lock made the steps look too slow to wait for. A batch now waits for up to 16 ms while commits keep coming, and the loop's time is left out of a step's. The two changes were not timed apart.
+This is the CPU for a request at 1,000 sessions, in µs, with a load average near 50 on 32 cores:
+
+| | Handler | C++ steps | Python | Netty |
+|---|---|---|---|---|
+| Before the engine | 24, 22 | 32, 25 | 40, 26 | 35, 36 |
+| The first version | 23, 25 | 34, 33 | 64, 74 | 62, 66 |
+| With the longer wait | 24, 26, 25 | 27, 29, 29 | 33, 42, 33 | 33, 31, 35 |
+
+A loop that never sleeps also gives way to waiting threads, for as long as it last had the lock. That is a precaution for recoveries, and has not been timed by itself.
+
+The framing function runs under the lock. Python's calls keep the interpreter's lock to save time, which could deadlock with a framing that is written in Python, so with one they give it up.

@@ -29,9 +29,8 @@ namespace holdfast {
 // thread.
 //
 // An exception from a session's callback undoes all that the callback did, and resets that session.
-// So does a callback that crashes the process three times running. If a callback throws for most of
-// the stored sessions, Server::run() ends instead and they stay held. An exception from on_start or
-// from a posted task ends Server::run().
+// An exception from on_start or from a posted task ends Server::run(). A callback must not block:
+// see ServerOptions::hang_limit. docs/server.md has the rules for crashes and for a bad release.
 struct Handler {
   // Gets the unconsumed input and returns how much of it is consumed. It is called again while it
   // consumes something, so one message a call will do. The rest is kept, durably.

@@ -20,3 +20,5 @@ counts from the last traffic never ends on a link with heartbeats.
 `test_mishaps.py` expected our FIN. It now has the upstream close, after a crash and a late answer, and checks the rest as before.
 
 **Cost.** A left-over store keeps its process and its upstream connections until either end closes them.
+
+**Since 0.5.0** [no store is left over](../shards.md), so these rules have gone, and `tests/server/test_shards.py` tests what replaced them.

@@ -15,3 +15,5 @@ terminal's request still could not reach them. It now listens for as long as it 
 asked one connection to list both stores' rows, which does not hold with two workers either, since each store has its own table.
 
 **Cost.** A program that never takes those rows keeps one more worker.
+
+**Since 0.5.0** [no store is left over](../shards.md), so these rules have gone, and `tests/server/test_shards.py` tests what replaced them.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `test_a_gateway_and_its_standby_let_an_empty_store_rest` in `tests/server/test_supervision.py`.
 
 **Cost.** None.
+
+**Since 0.5.0** [no store is left over](../shards.md), so these rules have gone, and `tests/server/test_shards.py` tests what replaced them.

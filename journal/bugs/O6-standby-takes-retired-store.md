@@ -16,3 +16,5 @@ Letting a standby open any free store, which would cure [O7](O7-standby-with-new
 **Test.** `test_a_retired_store_gets_a_worker_again_once_a_standby_has_served_it` in `tests/server/test_supervision.py`.
 
 **Cost.** While such a standby runs, the gateway keeps one waiting process for each store that the standby has taken.
+
+**Since 0.5.0** [no store is left over](../shards.md), so these rules have gone, and `tests/server/test_shards.py` tests what replaced them.

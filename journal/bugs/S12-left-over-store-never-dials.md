@@ -14,3 +14,5 @@ which would otherwise keep the store from retiring.
 **Test.** `test_a_spare_store_dials_its_upstream_until_its_records_are_gone` in `tests/server/test_upstreams.py`.
 
 **Cost.** None.
+
+**Since 0.5.0** [no store is left over](../shards.md), so these rules have gone, and `tests/server/test_shards.py` tests what replaced them.
