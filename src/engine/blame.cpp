@@ -37,12 +37,13 @@ Blame::Blame(std::span<BlameNote> notes, Death last)
   if (last == Death::fault && out > kMostSuspects) last = Death::killed;
   for (std::uint32_t index = used_; index-- > 0;) {
     BlameNote& note = notes[index];
+    const bool has_faulted = last == Death::fault && is_out(note);
     // An operator's kill finds a busy process with many events out, each for the first time.
     last_death_had_suspect_ |=
         charge(note, last) && (note.strikes > kKillStrikes || (last == Death::killed && out == 1));
     note.last_try = false;
     const bool is_kept = note.state != State::free && known_.size() < notes.size() / 2 &&
-                         known_.emplace(note.event, Known{index}).second;
+                         known_.emplace(note.event, Known{index, has_faulted}).second;
     note.state = State::waiting;
     if (!is_kept) release(index);
   }
@@ -65,6 +66,7 @@ Treatment Blame::treatment(const EventId& event, bool from_upstream) const {
   const Known& known = known_.at(event);
   const bool is_deadly = count >= kGuilty && last_death_had_suspect_;
   if (!known.has_waited && (is_deadly || awaits_evidence(event))) return Treatment::set_aside;
+  if (known.has_just_faulted && !known.has_waited) return Treatment::put_off;
   // One that has come back has shown that it need not end the process.
   return known.returns == 0 ? Treatment::run_alone : Treatment::run;
 }

@@ -23,6 +23,7 @@ enum class Death : std::uint8_t {
 enum class Treatment : std::uint8_t {
   run,
   run_alone,  // So that another death shows whether it is the cause.
+  put_off,    // For a moment, so that the others are served between two faults.
   set_aside,
   give_up,  // It is kept for a person, and never given out again.
 };
@@ -68,6 +69,7 @@ class Blame {
 
   [[nodiscard]] Treatment treatment(const EventId& event, bool from_upstream) const;
   [[nodiscard]] unsigned strikes(const EventId& event) const;
+  void put_off(const EventId& event) { known_.at(event).has_just_faulted = false; }
   // Returns for how long. After that it is run alone.
   Duration set_aside(const EventId& event);
   // An exception may come from a failure that hits every event, such as a database's. So such an
@@ -98,6 +100,7 @@ class Blame {
  private:
   struct Known {
     std::uint32_t note = 0;
+    bool has_just_faulted = false;
     unsigned returns = 0;
     bool has_waited = false;
   };

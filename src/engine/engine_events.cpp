@@ -174,7 +174,12 @@ bool Engine::is_withheld(const EventId& event, Time now) {
   const Treatment treatment = blame_.treatment(event, slot != nullptr && slot->is_upstream());
   if (treatment == Treatment::give_up && slot != nullptr) give_up(*slot, event);
   if (treatment == Treatment::set_aside) withhold_deadly(event, now);
-  return treatment >= Treatment::set_aside;
+  if (treatment == Treatment::put_off) {
+    blame_.put_off(event);
+    hold(event);
+    retries_.emplace(started_ + order::kCatchUp, event);
+  }
+  return treatment >= Treatment::put_off;
 }
 
 // A framing can be the application's function, so it is blamed as an event is. It takes so little

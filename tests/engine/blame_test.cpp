@@ -36,6 +36,8 @@ class BlameTest : public testing::Test {
 
 TEST_F(BlameTest, TwoFaultsSetATerminalsMessageAsideAndGiveAnUpstreamsUp) {
   die_in(1, Death::fault);
+  EXPECT_EQ(treatment(1), Treatment::put_off);
+  blame.put_off(message_of(1));
   EXPECT_EQ(treatment(1), Treatment::run_alone);
   die_in(1, Death::fault);
   EXPECT_EQ(treatment(1), Treatment::set_aside);
@@ -67,6 +69,7 @@ TEST_F(BlameTest, DeathsAmongOthersConvictNobody) {
     give(2, false);
     restart(Death::fault);
   }
+  blame.put_off(message_of(1));
   EXPECT_EQ(treatment(1, true), Treatment::run_alone);
 }
 
