@@ -30,7 +30,7 @@ bool charge(BlameNote& note, Death death) {
 
 }  // namespace
 
-Blame::Blame(std::span<BlameNote> notes, Death last)
+Blame::Blame(std::span<BlameNote> notes, Death last, bool may_be_mended)
     : notes_(notes),
       used_(std::ranges::find(notes, State::unused, &BlameNote::state) - notes.begin()) {
   const std::size_t out = std::ranges::count_if(notes.first(used_), is_out);
@@ -47,6 +47,7 @@ Blame::Blame(std::span<BlameNote> notes, Death last)
     note.state = State::waiting;
     if (!is_kept) release(index);
   }
+  last_death_had_suspect_ &= !may_be_mended;
 }
 
 unsigned Blame::strikes(const EventId& event) const {

@@ -65,7 +65,7 @@ class Blame {
   // A fault with more events out than this says so little of each that it counts as a kill.
   static constexpr std::size_t kMostSuspects = 64;
 
-  Blame(std::span<BlameNote> notes, Death last);
+  Blame(std::span<BlameNote> notes, Death last, bool may_be_mended = false);
 
   [[nodiscard]] Treatment treatment(const EventId& event, bool from_upstream) const;
   [[nodiscard]] unsigned strikes(const EventId& event) const;

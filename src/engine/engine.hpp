@@ -37,6 +37,8 @@ class Engine {
     Death last_death = Death::blameless;
     Time now;
     Time outage_began = kNever;  // When the last process was known to serve.
+    // It is not the last process's program, so what was set aside is tried at once.
+    bool may_be_mended = false;
   };
   struct Health {
     Time oldest_unhandled = kNever;  // The arrival of acknowledged input that waits.

@@ -87,6 +87,13 @@ TEST_F(BlameTest, OnlyAnOperatorsRestartGivesAnEarlyTry) {
   EXPECT_EQ(treatment(1), Treatment::run_alone);
 }
 
+TEST_F(BlameTest, AnotherReleaseGetsAnEarlyTryEvenAfterAFault) {
+  die_in(1, Death::fault, 2);
+  give(2, true);
+  blame = Blame(notes, Death::fault, true);
+  EXPECT_EQ(treatment(1), Treatment::run_alone);
+}
+
 TEST_F(BlameTest, AFenceCountsAgainstNothing) {
   die_in(1, Death::blameless, 20);
   EXPECT_EQ(treatment(1), Treatment::run);
