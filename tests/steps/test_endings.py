@@ -2,6 +2,7 @@
 import os
 import re
 import signal
+import socket
 import ssl
 import statistics
 import sys
@@ -118,7 +119,8 @@ def test_what_follows_a_damaged_message_is_kept_and_never_handled(rig):
 
 def test_a_row_is_not_due_before_it_is_durable(rig):
     bed = faulty_bed(rig, "per_connection=2")
-    client, gate = bed.client(), Gate(bed)
+    # Nagle's rule would keep the second message back until the first is acknowledged.
+    client, gate = bed.client(options=[(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)]), Gate(bed)
     (rig.dir / "full").touch()
     client.say(f"put row {client.id} 0")
     wait_until(lambda: "the disk is full" in bed.process.output())
