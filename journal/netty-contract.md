@@ -45,7 +45,8 @@ Committing the step keeps half a call's work. Undoing it and then giving only `e
 So the step runs again, without the one call that threw (`Thrown`). The handlers before that call therefore run twice, as they do after a lost race.
 
 A future's stage hides its exception, so no asynchronous stage runs in a step. `CurrentStep.await()` takes a limit, which replaces the garbage collector. `hold()` and `carry()` are gone,
-since nothing can tell that their task will not come. A stage that is added to a complete future runs inside the handler, and if the program drops the result, it has caught that exception. No library can see this.
+since nothing can tell that their task will not come. A stage that is added to a complete future runs inside the handler, and if the program drops the result, it has caught that exception. No library can see this: `CompletableFuture` keeps the exception in an object that only the program has, and calls nobody. To the channel,
+that handler is the same as one with an empty `catch`. Only a debugger's agent, loaded with the JVM, hears of caught exceptions, and it could not tell this one from those that are caught on purpose.
 
 ## Timers
 

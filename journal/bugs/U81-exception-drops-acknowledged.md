@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Cured by** [the contract](../netty-contract.md). The message that threw is kept too. Those behind a terminal's first are kept while less than 4 MiB of such rows wait, and a drop beyond that is logged. Its test is `test_what_follows_a_first_message_that_throws_is_kept_while_there_is_room` in `tests/java/test_netty_resets.py`. What follows is the account from before that, whose code and tests are mostly gone.
+**Cured by** [the contract](../netty-contract.md). The message that threw is kept too. So is a terminal's first message, with all behind it, which for a time were dropped. Its test is `test_a_first_message_that_throws_is_kept_with_all_that_follows_it` in `tests/java/test_netty_resets.py`. What follows is the account from before that, whose code and tests are mostly gone.
 
 **Found by** an independent test of the clients, by a model that had not written them.
 

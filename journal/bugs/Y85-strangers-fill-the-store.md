@@ -1,6 +1,6 @@
 # Y85. Any peer whose lines made a handler throw could fill the store for good
 
-Status: fixed
+Status: open
 
 **Found by** an independent test of the fixes in the Netty channel, by a model that had not written them.
 
@@ -8,8 +8,11 @@ Status: fixed
 
 **Cause.** The fix of [U81](U81-exception-drops-acknowledged.md) kept as rows all that was behind a message that threw.
 
-**Fix.** Nothing is kept if a terminal's first message throws, since the program has then never accepted anything from it. An upstream's messages are always kept.
+**The fix that was taken back.** A terminal's first message was dropped if it threw, and so were those behind it while 4 MiB of such rows waited. But they had been acknowledged, and nothing tells a stranger's junk from
+a real terminal's payment that met a bug. Losing that is worse than using room, so all are kept.
 
-**Test.** `tests/java/test_netty_resets.py`: `test_a_stranger_whose_first_message_throws_leaves_nothing_in_the_store`. U81's test showed those rows being kept before this fix.
+**How to avoid it.** A handler that takes the exception and closes the channel has dealt with the message, and leaves no row.
 
-**Cost.** U81 remains for a real terminal's first message. A peer that has had one message accepted can still leave rows with each connection, until the program takes them.
+**To try.** Leave a terminal's first message unacknowledged until its step has committed. It could then be dropped with no loss.
+
+**Test.** `test_a_first_message_that_throws_is_kept_with_all_that_follows_it` in `tests/java/test_netty_resets.py` shows the rows. No test expects a failure, since keeping them is the rule.

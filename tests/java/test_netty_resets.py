@@ -23,7 +23,7 @@ def test_the_messages_behind_one_that_throws_are_kept_as_rows(rig, variant, coun
 
 
 @pytest.mark.parametrize("variant", ["group", "concurrent"])
-def test_what_follows_a_first_message_that_throws_is_kept_while_there_is_room(rig, variant):
+def test_a_first_message_that_throws_is_kept_with_all_that_follows_it(rig, variant):
     site = Tills(rig, variant)
     behind = ["x" * 200_000]
     for number in range(23):
@@ -35,7 +35,7 @@ def test_what_follows_a_first_message_that_throws_is_kept_while_there_is_room(ri
         site.wait("closed, and lost", number + 1)
     asker = site.connect()
     send(asker, "rows")
-    expect(asker, "rows 21")  # The first to make more than 4 MiB.
+    expect(asker, "rows 46")
 
 
 def test_a_message_whose_lost_race_resets_its_session_is_kept_with_those_behind_it(rig):

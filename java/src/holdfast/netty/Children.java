@@ -86,7 +86,7 @@ final class Children {
     if (mustWait(connection, child)) {
       handBack(step);
     } else if (step.kind() == Step.Kind.MESSAGE && brokenOff.contains(connection)) {
-      keepUndelivered(step, child);
+      keepUndelivered(step);
     } else if (server.probation().hasNoPipeline(connection)) {
       serveWithNoPipeline(step);
     } else if (step.kind() == Step.Kind.OPENED) {
@@ -107,20 +107,16 @@ final class Children {
   }
 
   /**
-   * Resets the connection, and may keep as rows the messages that it has not handled. Its channel
+   * Resets the connection, and keeps as rows the messages that it has not handled. Its channel
    * closes with the CLOSED step.
    */
-  void abort(long connection, boolean keepsInput) {
+  void abort(long connection) {
     if (!server.isActive() || server.steps().peer(connection) == null) return;
     try (Step step = server.steps().begin()) {
-      if (keepsInput) {
-        Closes.breakOff(step, connection);
-      } else {
-        step.abort(connection);
-      }
+      Closes.breakOff(step, connection);
       step.commit();
     }
-    if (keepsInput && !isClosed(connection)) brokenOff.add(connection);
+    if (!isClosed(connection)) brokenOff.add(connection);
     noteClosed(connection);
   }
 
@@ -154,9 +150,8 @@ final class Children {
     }
   }
 
-  /** The child may be null. */
-  private static void keepUndelivered(Step step, HoldfastChannel child) {
-    if (child == null || !child.input().isJunk(step)) Undelivered.keep(step);
+  private static void keepUndelivered(Step step) {
+    Undelivered.keep(step);
     step.commit();
   }
 

@@ -202,7 +202,7 @@ public final class HoldfastChannel extends PipedChannel {
   void reset(String why) {
     if (!isActive()) return;
     Log.warn("Resetting " + peer + ": " + why, null);
-    server.children().abort(connection, true);
+    server.children().abort(connection);
   }
 
   boolean isRetired() { return isRetired; }

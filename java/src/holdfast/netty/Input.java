@@ -33,8 +33,6 @@ final class Input {
   private int open;
   private long handled;
   private long lastReadNanos = System.nanoTime();
-  private boolean isAtFirstMessage;
-  private boolean hasFailed;
 
   Input(HoldfastChannel channel) {
     this.channel = channel;
@@ -78,12 +76,6 @@ final class Input {
   }
 
   boolean hasOpenSteps() { return open > 0; }
-
-  /** Whether this is a terminal whose first message has been read, and is not committed. */
-  boolean isStranger() { return isAtFirstMessage && channel.upstream() < 0; }
-
-  /** Whether that is a terminal's first message, and its handler has failed. */
-  boolean isJunk(Step message) { return message.sequence() == 1 && isStranger() && hasFailed; }
 
   /** Runs a timer that was set with that delay, once the input that is here has been handled. */
   void afterInput(long delayNanos, Runnable task) {
@@ -150,15 +142,13 @@ final class Input {
     Scope scope = new Scope(server, isMessage ? Scope.Cause.INPUT : Scope.Cause.ENDED, step);
     open++;
     lastReadNanos = System.nanoTime();
-    isAtFirstMessage |= placeOf(step) == 1;
     scope.beforeCommit(() -> {
       if (!scope.ends(channel)) requireNoPartOfAMessage();
     });
     scope.afterwards(committed -> {
-      hasFailed |= scope.failed();
       // One that may go on failing need not hold up those that can run beside it.
       if (!committed && (!scope.failed() || channel.state().needsTurns())) owed.add(placeOf(step));
-      finish(placeOf(step), committed);
+      finish(committed);
     });
     channel.start(scope, () -> {
       if (isMessage) {
@@ -170,10 +160,9 @@ final class Input {
     });
   }
 
-  private void finish(long place, boolean committed) {
+  private void finish(boolean committed) {
     if (committed) {
       handled++;
-      isAtFirstMessage &= place != 1;
     } else {
       readAsked = true;
     }

@@ -211,9 +211,7 @@ final class Probation {
 
   private void convict(long connection, Scope.Cause cause) {
     if (cause == Scope.Cause.OPENED || cause == Scope.Cause.CLOSED) withNoPipeline.add(connection);
-    HoldfastChannel child = server.children().get(connection);
-    boolean isStranger = cause == Scope.Cause.INPUT && child != null && child.input().isStranger();
-    server.children().abort(connection, !isStranger || Undelivered.hasRoomFor(child));
+    server.children().abort(connection);
   }
 
   /** The notes keep a few bad messages from stopping every later process too. */
