@@ -60,7 +60,9 @@ the chosen one has been admitted.
 
 The store goes on with the other, until its next opening. The marks already refute the failed copy, but reach the daemon's disk only twice a second.
 So the server waits for the daemon to save them, at the batch in which the copy failed and at the next change, since the first may have
-reached both copies. That is a stall of up to 1 s. It gives up after 3 s and says so, because `state_dir` may be on the very disk that has died.
+reached both copies. That is a stall of up to 1 s. At first it gave up after 3 s and served on, because `state_dir` may be on the very disk that has died. That left a power failure free to hide the loss. Now the worker
+exits after 20 s with nothing released, and its successor waits in the same way. So if `state_dir` dies together with a copy, the store stops until the daemon has another disk. A disk that is only full
+should still take the marks, since they are written in place.
 
 A full disk is waited for if both copies share it, since dropping one would free nothing. A copy on a disk of its own gets 2 s.
 

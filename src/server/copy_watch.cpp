@@ -1,5 +1,6 @@
 #include "server/copy_watch.hpp"
 
+#include <stdexcept>
 #include <thread>
 
 #include "control/copy_marks.hpp"
@@ -10,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // The daemon may be away, or keep its state on the very disk that has failed.
-constexpr auto kPatience = 3s;
+constexpr auto kPatience = 20s;
 constexpr auto kPoll = 2ms;
 
 }  // namespace
@@ -21,6 +22,8 @@ CopyWatch::CopyWatch(Owner& owner, store::Store& store, const Log& log)
   if (!store.lacks_copy()) return;
   failed_at_ = store.last_change();
   if (marks_.get(Mark::copies) == control::kCopyFailureSaved) saved_ = UINT64_MAX;
+  // The predecessor ended while it waited, and a resume would release its last batch.
+  if (marks_.get(Mark::copies) == control::kCopyFailed) have_marks_saved();
 }
 
 void CopyWatch::batch_is_durable() {
@@ -33,23 +36,24 @@ void CopyWatch::batch_is_durable() {
   if (!failed_at_) failed_at_ = store_.last_change();
   if (saved_ > failed_at_ || saved_ == store_.last_change()) return;
   saved_ = store_.last_change();
-  if (have_marks_saved()) return;
-  saved_ = UINT64_MAX;
-  log_("the daemon has yet to save the failure of that copy, so a power failure could hide it");
+  have_marks_saved();
 }
 
 void CopyWatch::log_notices() {
   for (const std::string& notice : store_.take_notices()) log_("{}", notice);
 }
 
-bool CopyWatch::have_marks_saved() const {
+void CopyWatch::have_marks_saved() const {
   marks_.set(Mark::copies, control::kCopyFailed);
   const auto patience = store::Clock::now() + kPatience;
   while (marks_.get(Mark::copies) == control::kCopyFailed) {
-    if (store::Clock::now() > patience) return false;
+    if (store::Clock::now() > patience) {
+      throw std::runtime_error(
+          "a copy of the store has failed, and the daemon has not saved that in its state_dir. "
+          "Nothing more is acknowledged until it has: start the daemon, or give it a sound disk");
+    }
     std::this_thread::sleep_for(kPoll);
   }
-  return true;
 }
 
 }  // namespace holdfast::server

@@ -18,13 +18,13 @@ class CopyWatch {
  public:
   CopyWatch(Owner& owner, store::Store& store, const Log& log);
 
-  // After that batch's marks are set, and ahead of anything that it releases. It may wait.
+  // After that batch's marks are set, and ahead of anything that it releases. It may wait or throw.
   void batch_is_durable();
 
  private:
   void log_notices();
-  // False if the daemon has not done so in time.
-  [[nodiscard]] bool have_marks_saved() const;
+  // Throws if the daemon does not do so in time.
+  void have_marks_saved() const;
 
   StoreMarks marks_;
   store::Store& store_;

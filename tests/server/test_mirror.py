@@ -1,6 +1,7 @@
 """Whatever happens to one of a store's two copies, nothing that was acknowledged is lost."""
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -136,6 +137,21 @@ def test_a_failed_copy_is_refused_although_the_power_fails_at_once(rig):
     rig.start_daemon()
     shop.spawn()
     shop.process.wait_for("Nothing was changed")
+
+
+def test_nothing_is_answered_without_a_copy_until_the_daemon_has_saved_its_failure(rig):
+    shop = Shop(rig)
+    shop.start()
+    shop.pay()
+    shop.daemon.freeze()
+    (rig.dir / "twin").rename(rig.dir / "failed")
+    with ThreadPoolExecutor(1) as pool:
+        # The first may still reach both copies.
+        answers = pool.submit(lambda: [shop.clients[0].ask("keep more", "echo ok") for _ in "12"])
+        is_answered = bool(wait([answers], 5).done)
+        shop.daemon.thaw()
+        assert not is_answered
+        assert answers.result() == ["ok", "ok"]
 
 
 def test_a_mirror_whose_own_disk_is_full_does_not_stop_the_service(rig):
