@@ -26,7 +26,9 @@ An acceptance is final, so nothing keeps a way back.
 | Ignore the option if the last start had it needlessly | The option would sometimes not do what it says, in the middle of a restore. |
 | **A file that the start removes, and an option that warns** | Chosen. The file works for any program, and under `Restart=always` it needs no edit. The option logs a warning at each start that does not need it, and covers no restart of a worker. |
 
-These were weighed, and only the last was built. A worker reports that it serves only once an accepted store's first batch is durable, since a crash before that needs the acceptance again.
+These were weighed, and only the last was built. A warning did not keep an option that was left in a unit file from accepting every later loss. So the option now lapses once every start has had it for
+15 minutes, and a start without it makes it good again. Spending it at its first use would refuse the operator's second try, and two restores in a row. The time is a mark, since a restore replaces the
+directory. A plain server with no daemon has no marks, and no verdict from them either. A worker reports that it serves only once an accepted store's first batch is durable, since a crash before that needs the acceptance again.
 
 ## What vouches for a store after a reboot
 

@@ -22,6 +22,8 @@ enum class Mark : std::uint64_t {
   backlog = 0x4846'4241'434b'4c47,  // Its records for the back end. The top bit is always set.
   opening = 0x4846'4f50'454e'494e,  // Which opening made that change, or that it was the last.
   copies = 0x4846'434f'5049'4553,   // Not zero while the store serves without one of its copies.
+  // When the starts began to have accept_loss. It is kept for a directory, and an observer sets it.
+  acceptance = 0x4846'4143'4345'5054,
 };
 
 // For a plain owner, each call does nothing and gives zero. Only is_served() waits.

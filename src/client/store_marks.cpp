@@ -12,7 +12,10 @@ std::uint64_t StoreMarks::get(Mark kind) const {
 }
 
 void StoreMarks::set(Mark kind, std::uint64_t value) const {
-  if (const auto& shim = owner_.impl().shim) shim->set_mark(kind, value);
+  const auto& shim = owner_.impl().shim;
+  if (!shim) return;
+  kind == Mark::acceptance ? shim->link().records()->set_mark(observed_, kind, value)
+                           : shim->set_mark(kind, value);
 }
 
 bool StoreMarks::is_served() const {

@@ -6,6 +6,7 @@
 #include <future>
 #include <thread>
 
+#include "recovery/acceptance.hpp"
 #include "recovery/start.hpp"
 #include "server/examiner.hpp"
 #include "server/store_family.hpp"
@@ -21,6 +22,28 @@ using recovery::Verdict;
 
 std::filesystem::path acceptance_file(const ServerOptions& options) {
   return options.directory / "accept-loss";
+}
+
+// It is kept outside the directory, which a restore replaces.
+StoreMarks marks_of_directory(const ServerOptions& options, Owner& observer) {
+  const std::filesystem::path path = absolute(acceptance_file(options)).lexically_normal();
+  return StoreMarks(observer, std::uint64_t{store::checksum(path.string())} + 1);
+}
+
+recovery::Acceptance option_at_start(const ServerOptions& options, const StoreMarks& marks) {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return recovery::Acceptance::at_start(
+      options.accept_loss, marks.get(Mark::acceptance),
+      static_cast<std::uint64_t>(now / std::chrono::microseconds(1)));
+}
+
+std::string step_to_accept(const ServerOptions& options) {
+  const std::string touch = fmt::format("`touch {}`", acceptance_file(options).string());
+  if (!options.accept_loss) return "start once with accept_loss (--accept-loss), or after " + touch;
+  return fmt::format(
+      "start after {}. The option accept_loss (--accept-loss) no longer counts, because every "
+      "start has had it for over {} minutes. Take it out",
+      touch, recovery::Acceptance::kLifetime.count());
 }
 
 // A store's worker judges it again before it writes. So one that has a holder, or cannot be read,
@@ -69,17 +92,17 @@ Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
     throw std::system_error(Errc::store_taken,
                             takes_over ? kOldCopyTakesNothing : kServedElsewhere);
   }
-  const bool accepts = operator_accepts_loss(options);
+  const StoreMarks marks = marks_of_directory(options, observer);
+  const recovery::Acceptance option = option_at_start(options, marks);
+  if (option.since != marks.get(Mark::acceptance)) marks.set(Mark::acceptance, option.since);
+  const bool accepts = option.counts || exists(acceptance_file(options));
   for (std::size_t i = 0; i < stores.size() && start == Start::loses_data && !accepts; ++i) {
     if (candidates[i].verdict == Verdict::admitted || candidates[i].served_elsewhere) continue;
-    refuse(stores[i].options.directory, candidates[i].verdict,
-           fmt::format("start once with accept_loss (--accept-loss), or after `touch {}`",
-                       acceptance_file(options).string()));
+    refuse(stores[i].options.directory, candidates[i].verdict, step_to_accept(options));
   }
   if (accepts) remove(acceptance_file(options));
   if (options.accept_loss && start == Start::admitted) {
-    log("warning: accept_loss (--accept-loss) is set, and no store needs it. Take it out, or a "
-        "later start on a wrong store will lose data instead of being refused");
+    log("warning: accept_loss (--accept-loss) is set, and no store needs it. Take it out");
   }
   Clearance clearance{.accepts_loss = accepts};
   for (std::size_t i = 0; i < stores.size(); ++i) {
@@ -116,7 +139,10 @@ bool is_held(const std::filesystem::path& directory) {
 }
 
 bool operator_accepts_loss(const ServerOptions& options) {
-  return options.accept_loss || exists(acceptance_file(options));
+  if (exists(acceptance_file(options))) return true;
+  if (!options.accept_loss) return false;
+  Owner observer = observe(options, random_id());
+  return option_at_start(options, marks_of_directory(options, observer)).counts;
 }
 
 Clearance preflight(const ServerOptions& options, bool of_serve, const Log& log,

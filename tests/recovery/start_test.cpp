@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "recovery/acceptance.hpp"
+
 #include <vector>
 
 namespace holdfast::recovery {
@@ -44,6 +46,19 @@ TEST(Start, OnlyAWhollyCurrentCopyTakesOverFromARunningServer) {
   EXPECT_EQ(takeover({elsewhere(kCurrent), elsewhere(kCurrent)}), Start::admitted);
   EXPECT_EQ(takeover({elsewhere(kCurrent), elsewhere(kMissing)}), Start::served_elsewhere);
   EXPECT_EQ(takeover({elsewhere(kCurrent), kOld}), Start::served_elsewhere);
+}
+
+TEST(Acceptance, TheOptionLapsesUnlessAStartHasBeenWithoutIt) {
+  constexpr std::uint64_t kMinute = 60'000'000;
+  const Acceptance first = Acceptance::at_start(true, 0, 100 * kMinute);
+  EXPECT_TRUE(first.counts);
+  const Acceptance retried = Acceptance::at_start(true, first.since, 110 * kMinute);
+  EXPECT_TRUE(retried.counts);
+  EXPECT_FALSE(Acceptance::at_start(true, retried.since, 120 * kMinute).counts);
+  EXPECT_FALSE(Acceptance::at_start(true, retried.since, 90 * kMinute).counts);
+  const Acceptance without = Acceptance::at_start(false, retried.since, 120 * kMinute);
+  EXPECT_FALSE(without.counts);
+  EXPECT_TRUE(Acceptance::at_start(true, without.since, 121 * kMinute).counts);
 }
 
 }  // namespace

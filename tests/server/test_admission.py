@@ -2,6 +2,7 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 from harness import wait_until
@@ -40,6 +41,25 @@ def test_a_protected_store_is_refused_under_plain(rig: Rig) -> None:
     start_serving(rig, "--plain", "--accept-loss")
     assert not any(survives(each) for each in terminals)
     connect_all(rig, 10)
+
+
+def test_an_option_that_was_left_in_accepts_no_later_loss(rig: Rig) -> None:
+    rig.start_daemon()
+    began = time.time_ns() // 1000
+    gateway = start_serving(rig, "--accept-loss", workers=1)
+    copy_store(rig, gateway, "old")
+    connect_all(rig, 1)
+    gateway.kill()
+    (rig.dir / "store").rename(rig.dir / "real")
+    (rig.dir / "old").rename(rig.dir / "store")
+    (records,) = rig.socket_path.parent.glob("*.records")
+    with records.open("r+b") as file:  # An hour passes. A mark's key ends with half of its kind.
+        file.seek(file.read(4096).index(b"CAFH") + 4)
+        file.write((began - 3_600_000_000).to_bytes(8, "little"))
+    for flags in ([], ["--dry-run"]):
+        expect_gateway_refused(rig, "--accept-loss", *flags, workers=1)
+    expect_gateway_refused(rig, workers=1)
+    start_serving(rig, "--accept-loss", workers=1)
 
 
 @pytest.mark.parametrize("needed", [False, True])
