@@ -27,3 +27,5 @@ A backup from the last half second before a power failure also passes, unless ev
 **Since [stores are admitted or refused](../admission.md).** What was counted as stale is refused. After a reboot, any copy of the files is refused even if it reaches
 the saved marks, which closes the last half second unless the restore is in place. For a rollback of all disks, a back end can give its high-water mark, and without
 one what may be a repeat is marked. The tests are in `tests/server/test_host_restores.py` and `test_high_water.py`.
+
+[No program on this host can cure the rest](../beyond-this-host.md).

@@ -26,3 +26,5 @@ only if the rest of the directory is an old copy. Otherwise the real one may mer
 **Since [stores are admitted or refused](../admission.md).** A directory that lacks a store is refused, so a mislaid one can be put back at no cost. It is made again only
 after an acceptance, and then resets its sessions at once. A tester found that this left out every upgraded host, whose stores have random ids. The supervisor now lists those in a file of the
 directory (`tests/releases/test_unrelated_ids.py`). Only a backup from before the upgrade lacks that list.
+
+[No program on this host can cure the rest](../beyond-this-host.md).
