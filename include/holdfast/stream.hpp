@@ -158,7 +158,9 @@ class Stream {
   // Changes StreamLimits::patience.
   void set_patience(std::chrono::seconds patience);
 
-  // Reads and writes until the socket would block.
+  // Reads and writes until the socket would block. An accepted session's first input stays unread
+  // until what was waiting on its address's earlier connections, when it opened, has been consumed
+  // and confirmed, or is paused or incomplete. An event follows then.
   void pump();
   // Input waits although the socket may not show it, because it was in the row or came during the
   // outage. Treat it as an event: pump(), and look at input().

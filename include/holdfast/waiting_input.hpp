@@ -11,9 +11,9 @@
 namespace holdfast {
 
 // What the filter knows of input that is yet to be handled, by any worker of the service. The
-// server layer uses it to tell the input's age, and to order the connections of one address. No
-// call needs the daemon. One that gives nothing, or false, found the filter busy, and is to be
-// repeated.
+// server layer and Streams use it to tell the input's age, and to order the connections of one
+// address. No call needs the daemon. One that gives nothing, or false, found the filter busy or its
+// table lost, and is to be repeated.
 class WaitingInput {
  public:
   using Time = std::chrono::steady_clock::time_point;
@@ -26,7 +26,7 @@ class WaitingInput {
     Address peer;
   };
 
-  // An owner's word on its own session. It outlasts both that owner and the session's end.
+  // An owner's word on its own session. It outlasts that owner, the session and the table.
   struct Debt {
     // When the oldest input came that is committed, or about to be, and is not durably handled.
     Time since = Time::max();
@@ -37,6 +37,9 @@ class WaitingInput {
   };
 
   struct Status {
+    // As `arrived`: a lost table may have had input that has yet to come to light.
+    static constexpr std::uint64_t kUnknown = UINT64_MAX;
+
     Name session;  // Its id is zero if the filter does not have the session.
     Time opened_at;
     std::uint64_t number = 0;   // Orders those of one address that opened at the same time.
@@ -51,6 +54,7 @@ class WaitingInput {
     bool drops_abandoned = false;
     bool had_outage = false;  // It is held, or has been resumed.
     bool is_ours = false;     // This owner's store has claimed the session.
+    Time all_handled_before;  // No input of the service from before then waits. Only from look().
   };
 
   explicit WaitingInput(Owner& owner) : owner_(owner) {}

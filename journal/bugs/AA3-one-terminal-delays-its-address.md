@@ -11,11 +11,10 @@ Status: partly fixed
 - One message whose step was always rolled back kept a new connection waiting for all of the 45 s that the test watched.
 - So did the input of a store that never came back, for two hold times, or for one after `holdfast reset`.
 
-**Fix.** In a long queue, fresh input no longer holds anybody back, and the first case recovers in 12 s. A step is set aside after 30 s of roll-backs, and the second case
+**Fix.** A long queue [goes to the workers in runs](../order-of-connections.md#a-crowd-behind-one-address), and the first case recovers in 3 to 18 s, in strict order. A step is set aside after 30 s of roll-backs, and the second case
 was answered after 28 s. The third now ends with the hold, or at once after the operator's reset.
 
 **What is left.** Input whose step is merely slow still holds its address's new connections back without limit. The input of a lost
-store whose peer has reset does so for a hold time. And behind a busy address, a terminal that gives up within 0.5 s can be overtaken while a worker is stalled: that
-happened to 49 of 4,195 requests when terminals gave up after 0.4 s, and to none of 39,893 when they waited 2 s.
+store whose peer has reset does so for a hold time. An address whose terminals dial faster than their first requests can be handled, one at a time, does not catch up.
 
-**Test.** There is no expected failure, since [the manual](../../docs/server.md#late-requests) states the first and the last as the rule.
+**Test.** `test_a_crowd_from_one_address_is_handled_in_order` in `tests/order/test_connections.py`. There is no expected failure, since what is left follows from [the rule](../../docs/server.md#late-requests).

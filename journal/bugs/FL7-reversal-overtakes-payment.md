@@ -1,6 +1,6 @@
 # FL7. After an outage, a later connection's request was carried out first
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model that put a fleet of impatient terminals through an outage of 0.4.0.
 
@@ -10,8 +10,6 @@ Status: partly fixed
 
 **Fix.** [A new connection's input waits](../order-of-connections.md) for the earlier connections of its address. The same trial now has none out of order.
 
-**What is left.** Streams are not ordered, and a loss of the table forgets the order.
-
-**Test.** `tests/order/test_connections.py`. No test expects the failure of Streams, whose order is that of the application's own loop.
+**Test.** `tests/order/test_connections.py`. It covers handlers, steps and Streams, which were ordered later.
 
 **Cost.** A few calls to the filter for each new connection. One slow request delays the new connections of its address.

@@ -8,11 +8,13 @@ target_sources(holdfast PRIVATE
   listeners.cpp
   lost_entry.cpp
   marked_sockets.cpp
+  owed_input.cpp
   owner.cpp
   owner_connections.cpp
   owner_recovery.cpp
   resume.cpp
   retry_queue.cpp
+  runs.cpp
   service_info.cpp
   session.cpp
   session_commit.cpp
@@ -28,6 +30,8 @@ target_sources(holdfast PRIVATE
   stream_ages.cpp
   stream_events.cpp
   stream_impl.cpp
+  stream_order.cpp
+  stream_turns.cpp
   suspect.cpp
   tcp_socket.cpp
   tender.cpp

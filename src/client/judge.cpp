@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "client/version_record_impl.hpp"
+#include "client/waiting_input.hpp"
 #include "control/convert.hpp"
 
 namespace holdfast::client {
@@ -389,14 +390,15 @@ std::size_t reset_missing(Shim& shim, const std::function<bool(std::uint64_t)>& 
 Judged make_record(Shim& shim, const TicketContents& ticket, std::uint32_t mark,
                    const VersionState& first) {
   const auto map = shim.link().records();
-  const control::Record record{.origin = {.facts = ticket.facts,
-                                          .store_id = shim.link().store_id(),
-                                          .made_at_ns = control::monotonic_ns(),
-                                          .flow = ticket.flow,
-                                          .timestamp = ticket.timestamp,
-                                          .scope = ticket.scope,
-                                          .mark = mark},
-                               .state = first};
+  control::Record record{.origin = {.facts = ticket.facts,
+                                    .store_id = shim.link().store_id(),
+                                    .made_at_ns = control::monotonic_ns(),
+                                    .flow = ticket.flow,
+                                    .timestamp = ticket.timestamp,
+                                    .scope = ticket.scope,
+                                    .mark = mark},
+                         .state = first};
+  date_from_opening(shim, record.origin);
   const auto is_forgotten = [&](const control::Origin& origin) {
     protocol::Call call{.flow = origin.flow, .id = origin.facts.id};
     return shim.calls().call_one(protocol::Op::inspect, call) == protocol::Status::not_found;

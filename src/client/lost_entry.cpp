@@ -1,5 +1,8 @@
 #include "client/lost_entry.hpp"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include "base/random.hpp"
 #include "client/session_state.hpp"
 #include "protocol/handshake.hpp"
@@ -38,6 +41,14 @@ std::optional<Opened> how_opened(int socket) {
   const bool is_shifted = is_protected && protocol::swap(tcp.urgent) == protocol::kShiftedSyn;
   return Opened{is_protected, is_shifted,
                 protocol::Seq{protocol::swap(tcp.seq)} + protocol::peer_shift(is_shifted)};
+}
+
+// In milliseconds. REQUIRES: the socket has sent no data.
+std::uint32_t age_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_last_data_sent;
 }
 
 // The filter reads the socket without its lock, so an answer counts only if no input arrived
@@ -87,6 +98,7 @@ void adopt_unclaimed(control::CallSocket& calls, int socket, const control::Deta
   if (!adoption || adoption->detail.sent != 0) return;
   // Input that was acknowledged at once would never come again after a crash.
   const bool in_doubt = chosen && !opened && adoption->detail.received != 0;
+  adoption->call.age_ms = age_of(socket);
   calls.call(protocol::Op::adopt, std::span(&*adoption, 1));
   protocol::Call abort = state.call();
   abort.reason = protocol::Reason::aborted;

@@ -6,6 +6,7 @@
 
 #include "client/claim.hpp"
 #include "client/owner_impl.hpp"
+#include "client/runs.hpp"
 #include "control/convert.hpp"
 
 namespace holdfast {
@@ -122,6 +123,7 @@ std::vector<Session> Owner::accept(int listener, std::size_t limit) {
         "accept on a listener that this Owner did not make: call listen(), and use no socket "
         "unit or descriptor store, since Holdfast itself answers while the application is away");
   }
+  if (impl_->shim) client::steer(*impl_->shim->link().records(), listener);
   std::vector<Session> sessions;
   // The caller takes an empty list to mean that nothing is queued.
   while (sessions.empty()) {

@@ -279,6 +279,7 @@ bool Shim::adopt(std::span<SessionState* const> sessions, std::span<Call> result
   }
   for (const control::DetailedCall& adoption : adoptions) tender_.add(adoption.call);
   if (!answered) return false;
+  owed_input_.repeat_for(adoptions);
   // The socket's next read fails, which is how the application finds out.
   for (const std::size_t i : concerned) {
     if (results[i].status != Status::ok && sessions[i]->is_protected) disconnect(sessions[i]->fd);
@@ -301,7 +302,7 @@ bool Shim::send_all_states() {
       batch[i]->record.impl().move_to(records, results[i].status == Status::ok);
     }
   }
-  return true;
+  return owed_input_.repeat_all();
 }
 
 bool Shim::send_endings() {

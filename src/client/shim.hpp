@@ -16,8 +16,10 @@
 #include "client/daemon_link.hpp"
 #include "client/listeners.hpp"
 #include "client/marked_sockets.hpp"
+#include "client/owed_input.hpp"
 #include "client/session_state.hpp"
 #include "client/spare_descriptor.hpp"
+#include "client/stream_turns.hpp"
 #include "client/tender.hpp"
 #include "client/transaction_order.hpp"
 #include "control/call_socket.hpp"
@@ -40,6 +42,8 @@ class Shim : public std::enable_shared_from_this<Shim> {
   Listeners& listeners() { return listeners_; }
   BindMeter& binds() { return binds_; }
   Tender& tender() { return tender_; }
+  OwedInput& owed_input() { return owed_input_; }
+  StreamTurns& stream_turns() { return stream_turns_; }
   SpareDescriptor& spare_descriptor() { return spare_descriptor_; }
   // Settled once every ticket in the store has been presented.
   Place& recovery() { return recovery_; }
@@ -111,6 +115,8 @@ class Shim : public std::enable_shared_from_this<Shim> {
   Listeners listeners_;
   BindMeter binds_;
   Tender tender_{calls_, link_};
+  OwedInput owed_input_{calls_};
+  StreamTurns stream_turns_{*this};
   SpareDescriptor spare_descriptor_;
   const bool without_versions_;
   Place recovery_{Sequence::make(), this};

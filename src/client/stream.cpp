@@ -128,6 +128,7 @@ std::string_view Stream::input() const {
   if (!impl_->shows_input()) return {};
   if (!core.input().empty() && !core.is(Phase::ended)) impl_->suspect.begin_handling();
   impl_->note_shown();
+  impl_->unconsumed.note_look({core.now().consumed, impl_->shown_end});
   return core.input();
 }
 
@@ -142,6 +143,7 @@ Frame Stream::message(const Framing& framing) {
   const bool goes_on =
       self.searched.begin == begin && self.searched.delimiter == framing.delimiter_;
   const Frame frame = framing.find(bytes, goes_on ? self.searched.size : 0);
+  if (frame) self.unconsumed.note_message();
   if (!frame && !frame.error) self.overlooked = false;  // Only part of a message is left.
   self.searched = {begin, frame || frame.error ? 0 : bytes.size(), framing.delimiter_};
   // Without a socket there is nothing to reset yet, and the same input is there after resume().
@@ -212,6 +214,7 @@ void Stream::pause_input(bool paused) {
   const bool was_paused = std::exchange(impl_->paused, paused);
   impl_->core.pause_input(impl_->wants_pause());
   if (paused || was_paused) impl_->restart_patience();
+  impl_->declare_debt();
 }
 
 bool Stream::changed() const {
@@ -220,8 +223,11 @@ bool Stream::changed() const {
   const bool changed = self.core.admitted() &&
                        (!StreamCore::is_version(last.version) || last.cut != self.core.now());
   if (!changed && self.pending.empty()) self.turn_away();  // Otherwise a save follows, or goes on.
-  if (!changed) self.suspect.end_handling();
-  return changed;
+  if (changed) return true;
+  self.suspect.end_handling();
+  self.unconsumed.end_turn(self.core.now().consumed);
+  self.declare_debt();
+  return false;
 }
 
 Snapshot Stream::snapshot() {
@@ -232,6 +238,7 @@ Snapshot Stream::snapshot() {
     self.core.trim();
     self.core.seal();
     self.note_shown();
+    self.saved_end = self.shown_end;
     saved = {self.core.next_version(), self.core.now()};
     self.add_pending(saved);
   }
@@ -251,8 +258,10 @@ void Stream::confirm(std::uint64_t version) {
   if (const Saved* const saved = self.find_pending(version)) self.core.confirm(*saved);
   self.forget_confirmed();
   self.withhold_confirmed();
+  self.declare_debt();
   self.core.commit();
   self.advance();
+  self.let_others_on();
 }
 
 void Stream::confirm(Owner& owner, std::span<const Confirmation> confirmations) {
@@ -267,8 +276,10 @@ void Stream::confirm(Owner& owner, std::span<const Confirmation> confirmations) 
   }
   for (const Confirmation& each : confirmations) each.stream->impl_->forget_confirmed();
   for (const Confirmation& each : confirmations) each.stream->impl_->withhold_confirmed();
+  for (const Confirmation& each : confirmations) each.stream->impl_->declare_debt();
   release.commit(owner);
   for (const Confirmation& each : confirmations) each.stream->impl_->advance();
+  for (const Confirmation& each : confirmations) each.stream->impl_->let_others_on();
 }
 
 void Stream::roll_back() {

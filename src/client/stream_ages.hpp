@@ -21,6 +21,11 @@ class StreamAges {
   void note_read(StreamCore& core, std::uint64_t from);
   void forget_through(std::uint64_t consumed) { arrivals_.forget_through(consumed); }
 
+  // Of the byte at that offset, or long ago if that is not known.
+  [[nodiscard]] Clock::time_point arrival_of(std::uint64_t offset) const {
+    const Clock::time_point arrival = arrivals_.time_of(offset + 1);
+    return arrival != order::kNever ? arrival : order::kLongAgo;
+  }
   [[nodiscard]] std::chrono::milliseconds of_input(const StreamCore& core) const;
   [[nodiscard]] bool peer_closed(const StreamCore& core) const {
     return peer_closed_ || core.input_ended() || core.is(StreamCore::Phase::ended);

@@ -61,6 +61,7 @@ void Stream::Impl::open(Session session, const Tls* tls) {
   core.record().impl().bound_output(0);
   if (!suspect.admit(core.record(), 0)) core.abort(Errc::crashes_application);
   take_socket();
+  declare_debt();
 }
 
 void Stream::Impl::judged_as_ended(const Judged& verdict) {
@@ -111,6 +112,8 @@ void Stream::Impl::resumed(const ResumeRequest& request, Resumed result,
   }
   take_socket();
   ages.note_resumed(core);
+  saved_end = input_end();
+  declare_debt();
   stuck_since.reset();
   unseen = !core.input().empty() || core.input_ended();
   write();
@@ -137,6 +140,7 @@ void Stream::Impl::take_socket() {
   if (core.session() == nullptr) return;
   const int fd = core.session()->fd_for_polling();
   setsockopt(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentInSocket, sizeof(int));
+  turn.attach(core);
   if (!events.attach(fd)) core.fail(Errc::try_again);
 }
 
@@ -156,7 +160,9 @@ void Stream::Impl::receive() {
                       client::has_hard_error(core.session()->fd_for_polling());
   core.note_events(EPOLLIN | EPOLLRDHUP | EPOLLOUT | (failed ? EPOLLERR : 0U));
   std::array<char, kReadSize> chunk;  // NOLINT(*-member-init): filled by the kernel.
-  ages.begin_reading(core);
+  const bool may_read = turn.may_read(core);
+  if (!turn.ask_again_at()) ages.begin_reading(core);
+  if (!may_read) return core.note_drained();
   while (core.readable()) {
     const std::uint64_t before = input.end();
     if (!core.read(chunk)) continue;
@@ -171,7 +177,8 @@ void Stream::Impl::receive() {
 
 bool Stream::Impl::readable() {
   const Session* const session = core.session();
-  return session != nullptr && !core.reset_at() && (unseen || !session->carried_input().empty());
+  return session != nullptr && !core.reset_at() && !turn.ask_again_at() &&
+         (unseen || !session->carried_input().empty());
 }
 
 // The record always knows how far the Stream itself has written, so a write behind its back shows
@@ -244,6 +251,28 @@ void Stream::Impl::release_withheld() {
   }
 }
 
+void Stream::Impl::declare_debt() {
+  // The filter sees the rest of the input for as long as the session lasts.
+  const bool ended = core.is(Phase::ended);
+  const std::uint64_t begin = core.durable().cut.consumed;
+  const bool aside = ended ? !gives_messages() : is_set_aside() || core.reset_at();
+  const bool owes = !aside && unconsumed.may_have_message({begin, ended ? input_end() : saved_end});
+  turn.declare({.since = owes ? ages.arrival_of(begin) : order::kNever,
+                .set_aside = !ended && !owes && (aside || (is_full() && saved_end == input_end())),
+                .ended = ended});
+}
+
+void Stream::Impl::let_others_on() {
+  turn.let_others_on();
+  if (core.session() == nullptr || is_set_aside() || core.ticket().outbound() ||
+      !unconsumed.needs_look({core.now().consumed, saved_end})) {
+    return;
+  }
+  // If the peer stops in the middle of a message, no other event would come.
+  client::signal_output(core.session()->fd_for_polling());
+  client::StandIn::pass_on_events();
+}
+
 void Stream::Impl::advance() {
   core.reset_if_due();
   write();
@@ -256,6 +285,7 @@ void Stream::Impl::advance() {
   core.pause_input(wants_pause());
   end_if_stuck();
   set_timer();
+  declare_debt();
   settle_if_ended();
 }
 
@@ -277,6 +307,7 @@ void Stream::Impl::vouch_if_ended() {
 void Stream::Impl::settle_if_ended() {
   if (!core.is(Phase::ended)) return;
   vouch_if_ended();
+  declare_debt();
   for (Pending& each : pending) each.place.settle();
   loaded.reset();
 }
@@ -309,6 +340,7 @@ void Stream::Impl::set_timer() {
   if (!withheld.empty()) wake_by(withheld.front().deadline);
   if (stuck_since)
     wake_by(*stuck_since + std::min<std::chrono::seconds>(limits.patience, kForEver));
+  wake_by(turn.ask_again_at());
   if (suspect.is_hidden()) wake_by(suspect.look_again());
   // A socket that has room is reported anyway, when it joins a set.
   if (readable() && !client::has_room(core.session()->fd_for_polling())) {
@@ -317,10 +349,12 @@ void Stream::Impl::set_timer() {
   if (!events.ring_at(first)) core.fail(Errc::try_again);
 }
 
+bool Stream::Impl::wants_pause() { return is_set_aside() || is_full(); }
+
 // Limits count unwritten and not unacknowledged output, because an event comes when it can shrink.
 // An upstream may not read again until its replies are taken, so it never waits for that.
-bool Stream::Impl::wants_pause() {
-  return paused || suspect.is_hidden() || is_full() ||
+bool Stream::Impl::is_set_aside() const {
+  return paused || suspect.is_hidden() ||
          (core.unwritten() >= limits.output && !core.ticket().outbound());
 }
 

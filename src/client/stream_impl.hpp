@@ -8,10 +8,12 @@
 #include "client/stream_ages.hpp"
 #include "client/stream_core.hpp"
 #include "client/stream_events.hpp"
+#include "client/stream_order.hpp"
 #include "client/suspect.hpp"
 #include "client/tls_vault.hpp"
 #include "client/transaction_order.hpp"
 #include "holdfast/stream.hpp"
+#include "order/unconsumed.hpp"
 
 namespace holdfast {
 
@@ -56,9 +58,13 @@ class Stream::Impl final : client::StreamCore::Observer {
   void turn_away() {
     client::Suspect::end_for_this_thread();
     suspect.end_handling();
+    unconsumed.end_turn(core.now().consumed);
   }
   void receive();
-  void note_shown() { shown_end = core.now().consumed + core.input().size(); }
+  [[nodiscard]] std::uint64_t input_end() const {
+    return core.now().consumed + core.input().size();
+  }
+  void note_shown() { shown_end = input_end(); }
   [[nodiscard]] bool readable();
   // Whether the application may see the input.
   bool shows_input() {
@@ -77,6 +83,10 @@ class Stream::Impl final : client::StreamCore::Observer {
   // These two follow a confirmation. For several Streams, call the first for all of them first.
   void forget_confirmed();
   void withhold_confirmed();
+  // Tells later connections what they have to wait for. It must come before each commit.
+  void declare_debt();
+  // It follows the commit of a confirmation.
+  void let_others_on();
   // Everything that follows from a commit.
   void advance();
   // No row can resume a session that has ended, so nothing need wait for its confirmations.
@@ -96,6 +106,9 @@ class Stream::Impl final : client::StreamCore::Observer {
   Socket socket{*this};
   client::Suspect suspect;
   client::StreamAges ages;
+  client::StreamOrder turn;
+  order::Unconsumed unconsumed;
+  std::uint64_t saved_end = 0;   // Of the input in the last snapshot.
   std::uint64_t released;        // The input that is durably consumed.
   client::Cut ordered;           // Output below this has its place in `withheld`, or is free.
   std::vector<Pending> pending;  // Snapshots that are not confirmed, oldest first.
@@ -124,6 +137,7 @@ class Stream::Impl final : client::StreamCore::Observer {
   void judged_as_held(Judged verdict);
   void judged_as_ended(const Judged& verdict);
   void take_socket();
+  [[nodiscard]] bool is_set_aside() const;
   [[nodiscard]] bool is_full() const {
     return core.input().size() >= limits.input || core.is_bloated();
   }

@@ -1,6 +1,7 @@
 #include "client/waiting_input.hpp"
 
 #include "client/owner_impl.hpp"
+#include "client/runs.hpp"
 #include "control/convert.hpp"
 #include "protocol/waiting.hpp"
 
@@ -43,6 +44,10 @@ Status session_of(const WaitingCall& entry) {
   status.arrived = static_cast<std::uint64_t>(waiting.arrived);
   status.committed = static_cast<std::uint64_t>(waiting.committed);
   status.may_hide_close = waiting.may_hide_fin;
+  if (waiting.may_hide_input) {
+    status.arrived = Status::kUnknown;
+    status.uncommitted_since = status.waits_since;
+  }
   status.had_outage = waiting.had_outage;
   status.drops_abandoned = waiting.abandoned == protocol::Abandoned::drop;
   status.is_ours = waiting.is_callers;
@@ -54,15 +59,104 @@ protocol::Call call_for(const WaitingInput::Name& session) {
   return {.flow = control::flow_of(session.local, session.peer), .id = session.id};
 }
 
+// An owner that has been fenced, or whose host has no filter any more, will never have an answer.
+bool is_to_be_repeated(client::Shim& shim, CallStatus result) {
+  if (result == CallStatus::untouched) return !shim.is_detached();
+  if (result != CallStatus::unknown_caller) return result == CallStatus::busy;
+  shim.link().pump();
+  return !shim.refusal();
+}
+
+// See daemon/sessions/strays.hpp.
+bool may_have_strays(client::Shim& shim, const Address& peer) {
+  const auto records = shim.link().records();
+  const auto strays =
+      static_cast<std::uint64_t>(records->word(control::HeaderWord::stray_addresses));
+  return (strays & control::stray_bit(call_for({.peer = peer}).flow.peer)) != 0 &&
+         !records->is_ruined() &&
+         WaitingInput::Time::clock::now() <
+             time_of(records->word(control::HeaderWord::strays_until));
+}
+
+WaitingInput::Time handled_before(const control::RecordMap& records) {
+  return time_of(records.is_ruined() ? 0
+                                     : records.word(control::HeaderWord::handled_before).load());
+}
+
+// What the next table is going to presume. See protocol::presume_wait().
+std::optional<Status> presumed(client::Shim& shim, const WaitingInput::Name& session) {
+  const auto records = shim.link().records();
+  const auto record = records->find(session.id);
+  if (!record) return std::nullopt;
+  const WaitingInput::Time opened_at = floor<milliseconds>(
+      WaitingInput::Time(std::chrono::nanoseconds(record->origin().made_at_ns)));
+  const WaitingInput::Time since = std::max(opened_at, handled_before(*records));
+  return Status{.session = session,
+                .opened_at = opened_at,
+                .waits_since = since,
+                .uncommitted_since = since,
+                .arrived = Status::kUnknown,
+                .debt = {since}};
+}
+
 }  // namespace
 
 std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name& session) {
   if (shim == nullptr) return Status{};
   WaitingCall entry{call_for(session)};
-  if (shim->calls().call(Op::look, std::span(&entry, 1)) == CallStatus::busy) return std::nullopt;
+  const CallStatus result = shim->calls().call(Op::look, std::span(&entry, 1));
+  if (result == CallStatus::busy) return std::nullopt;
+  if (is_to_be_repeated(*shim, result)) return presumed(*shim, session);
   if (entry.call.status != CallStatus::ok) return Status{};
-  if (entry.waiting.id == session.id) return session_of(entry);
-  return entry.waiting.forerunner.id == session.id ? forerunner_of(entry) : Status{};
+  if (entry.waiting.id != session.id) {
+    return entry.waiting.forerunner.id == session.id ? forerunner_of(entry) : Status{};
+  }
+  Status status = session_of(entry);
+  const auto records = shim->link().records();
+  status.all_handled_before = handled_before(*records);
+  prolong_runs_if_late(*records, status);
+  return status;
+}
+
+std::optional<std::vector<Status>> client::survey_input(Shim* shim, const Address& peer) {
+  if (shim != nullptr && may_have_strays(*shim, peer)) return {};
+  std::vector<Status> found;
+  for (WaitingCall entry{call_for({.peer = peer})}; shim != nullptr;) {
+    if (is_to_be_repeated(*shim, shim->calls().call(Op::survey, std::span(&entry, 1)))) return {};
+    if (entry.call.status == CallStatus::unfinished) continue;
+    if (entry.call.status != CallStatus::ok) break;
+    found.push_back(session_of(entry));
+    if (entry.waiting.forerunner.wait.owed_since > 0) found.push_back(forerunner_of(entry));
+  }
+  if (shim != nullptr) begin_runs_if_crowded(*shim->link().records(), found);
+  return found;
+}
+
+bool client::declare_input(Shim* shim, std::span<const Declaration> debts) {
+  if (shim == nullptr || debts.empty()) return true;
+  std::vector<protocol::Call> calls;
+  calls.reserve(debts.size());
+  for (const auto& [session, debt] : debts) {
+    protocol::Call& call = calls.emplace_back(call_for(session));
+    if (debt.ended) call.flags = protocol::kInputEnded;
+    if (debt.set_aside) call.input = Wait::kSetAside;
+    if (debt.since != WaitingInput::Time::max()) {
+      call.input = std::max<protocol::Millis>(debt.since.time_since_epoch() / milliseconds(1), 1);
+    }
+  }
+  return shim->owed_input().declare(calls);
+}
+
+void client::date_from_opening(Shim& shim, control::Origin& origin) {
+  WaitingCall entry{{.flow = origin.flow}};
+  shim.calls().call(Op::look, std::span(&entry, 1));
+  if (entry.call.status != CallStatus::ok || entry.waiting.id != origin.facts.id) return;
+  constexpr std::uint64_t kNanosInMilli = 1'000'000;
+  const std::uint64_t made_at = origin.made_at_ns / kNanosInMilli;
+  const auto opened_at = static_cast<std::uint64_t>(entry.waiting.wait.opened_at);
+  const std::uint64_t age = made_at - std::min(made_at, opened_at);
+  origin.made_at_ns -= age * kNanosInMilli;
+  origin.timestamp.raw -= static_cast<std::uint32_t>(age);
 }
 
 std::optional<Status> WaitingInput::look(const Name& session) const {
@@ -70,35 +164,11 @@ std::optional<Status> WaitingInput::look(const Name& session) const {
 }
 
 std::optional<std::vector<Status>> WaitingInput::survey(const Address& peer) const {
-  std::vector<Status> found;
-  const auto& shim = owner_.impl().shim;
-  for (WaitingCall entry{call_for({.peer = peer})}; shim;) {
-    if (shim->calls().call(Op::survey, std::span(&entry, 1)) == CallStatus::busy)
-      return std::nullopt;
-    if (entry.call.status == CallStatus::unfinished) continue;
-    if (entry.call.status != CallStatus::ok) break;
-    found.push_back(session_of(entry));
-    if (entry.waiting.forerunner.wait.owed_since > 0) found.push_back(forerunner_of(entry));
-  }
-  return found;
+  return client::survey_input(owner_.impl().shim.get(), peer);
 }
 
 bool WaitingInput::declare(std::span<const std::pair<Name, Debt>> debts) const {
-  const auto& shim = owner_.impl().shim;
-  if (!shim || debts.empty()) return true;
-  std::vector<protocol::Call> calls;
-  calls.reserve(debts.size());
-  for (const auto& [session, debt] : debts) {
-    protocol::Call& call = calls.emplace_back(call_for(session));
-    if (debt.ended) call.flags = protocol::kInputEnded;
-    if (debt.set_aside) call.input = Wait::kSetAside;
-    if (debt.since != Time::max()) {
-      call.input = std::max<protocol::Millis>(debt.since.time_since_epoch() / milliseconds(1), 1);
-    }
-  }
-  // Only the second waits for a table that is being moved.
-  return shim->calls().call_quietly(Op::owe, calls) != CallStatus::busy ||
-         shim->calls().call(Op::owe, std::span(calls)) != CallStatus::busy;
+  return client::declare_input(owner_.impl().shim.get(), debts);
 }
 
 }  // namespace holdfast

@@ -1,12 +1,19 @@
 #pragma once
 
+#include "control/record_layout.hpp"
 #include "holdfast/waiting_input.hpp"
 
 namespace holdfast::client {
 
 class Shim;
 
-// As WaitingInput::look(). `shim` is null for a plain owner.
+using Declaration = std::pair<WaitingInput::Name, WaitingInput::Debt>;
+
+// As the calls of WaitingInput. `shim` is null for a plain owner.
 std::optional<WaitingInput::Status> look_at_input(Shim* shim, const WaitingInput::Name& session);
+std::optional<std::vector<WaitingInput::Status>> survey_input(Shim* shim, const Address& peer);
+bool declare_input(Shim* shim, std::span<const Declaration> debts);
+// Dates a new record back to its connection's opening, which a later table then knows.
+void date_from_opening(Shim& shim, control::Origin& origin);
 
 }  // namespace holdfast::client

@@ -5,10 +5,13 @@
 // frees them with system calls (record_file.hpp).
 #pragma once
 
+#include <unistd.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 
 #include "control/version_rule.hpp"
 #include "protocol/facts.hpp"
@@ -122,6 +125,41 @@ struct RecordHeader {
  private:
   static std::uint64_t place(std::uint64_t session, std::uint32_t probe, std::uint64_t slots);
 };
+
+// Words at the end of the header, by their offsets. Each is zero in a new file.
+enum class HeaderWord : std::uint8_t {
+  runs_until = 88,  // The owners'. See client/runs.hpp.
+  listeners = 96,   // The daemon's: how many owners listen.
+  // The daemon's. The peers' addresses that may have input which the table lacks, each as its
+  // stray_bit(), and the time until which that holds.
+  stray_addresses = 104,
+  strays_until = 112,
+  // The daemon's, in milliseconds of CLOCK_MONOTONIC: no input from before then is unhandled.
+  handled_before = 120,
+};
+
+// For the daemon. A word that cannot be read is zero, and one that cannot be written stays behind.
+inline std::int64_t header_word(int file, HeaderWord word) {
+  std::int64_t value = 0;
+  return pread(file, &value, sizeof value, static_cast<off_t>(word)) == sizeof value ? value : 0;
+}
+
+inline void set_header_word(int file, HeaderWord word, std::int64_t value) {
+  std::ignore = pwrite(file, &value, sizeof value, static_cast<off_t>(word));
+}
+
+inline std::uint64_t stray_bit(const protocol::Ip& peer) {
+  std::uint32_t hash = 0;
+  for (const std::uint32_t word : peer.words) hash = (hash ^ word ^ word >> 16) * 0x9e37'79b1;
+  return std::uint64_t{1} << (hash >> 26);
+}
+
+// It has to be repeated, so that new connections do not wait for a daemon that has died.
+inline void announce_strays(int file, std::uint64_t addresses, protocol::Millis now) {
+  constexpr protocol::Millis kLastsMs = 3000;
+  set_header_word(file, HeaderWord::strays_until, now + kLastsMs);
+  set_header_word(file, HeaderWord::stray_addresses, static_cast<std::int64_t>(addresses));
+}
 
 std::uint64_t monotonic_ns();
 

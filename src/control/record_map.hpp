@@ -107,6 +107,10 @@ class RecordMap {
   // The ids of all sessions whose records have not ended.
   [[nodiscard]] std::vector<std::uint64_t> open_sessions() const;
 
+  [[nodiscard]] std::atomic_ref<std::int64_t> word(HeaderWord word) const {
+    return std::atomic_ref(*reinterpret_cast<std::int64_t*>(start_ + static_cast<int>(word)));
+  }
+
   // Zero if the store has none.
   [[nodiscard]] std::uint64_t mark(std::uint64_t store_id, Mark kind) const;
   void set_mark(std::uint64_t store_id, Mark kind, std::uint64_t value) const;

@@ -87,6 +87,11 @@ HOLDFAST_STEP int hf_answer_about_waiting(Packet* packet) {
     x.line_key.number = next_number(x);
     x.call.status = Status::unfinished;
     kernel::repeat(hf_read_line, packet, kLinesInACall);
+  } else if (x.call_header.op == Op::owe && x.call.id == 0) {
+    if (Caller* caller = kernel::find<Caller>(&hf_callers, x.world.cookie)) {
+      caller->has_named_debts = true;
+    }
+    x.call.status = Status::ok;
   } else {
     const bool found = hf_look(packet) != 0;
     x.call.status = found || x.call_header.op == Op::owe ? Status::ok : Status::not_found;

@@ -6,11 +6,9 @@ namespace holdfast::order {
 
 OpeningOrder::OpeningOrder(const std::vector<Standing>& waiting, std::vector<Newcomer> newcomers)
     : newcomers_(std::move(newcomers)) {
-  const bool is_crowded = std::ranges::count_if(waiting, &Standing::is_queued) > kCrowd;
   earlier_.reserve(waiting.size());
   for (const Standing& each : waiting) {
     earlier_.push_back({each.id, each.opening, each.waits_since, each.arrived});
-    if (is_crowded && each.is_queued) earlier_.back().waits_since += kLeastPatience;
   }
   std::ranges::sort(earlier_, {}, &Earlier::opening);
   std::ranges::sort(newcomers_, {}, &Newcomer::opening);
@@ -19,6 +17,7 @@ OpeningOrder::OpeningOrder(const std::vector<Standing>& waiting, std::vector<New
 // What it has taken since is newer, so a connection that is never idle holds nobody back for good.
 bool OpeningOrder::is_handled(Earlier& earlier, const Standing& standing) {
   if (standing.set_aside) return true;
+  if (earlier.end == Standing::kUnknown) earlier.end = standing.arrived;
   if (standing.taken < std::min(earlier.end, standing.arrived)) return false;
   earlier.taken_by = std::min(earlier.taken_by, standing.seen_at);
   return standing.owed_since > earlier.taken_by;

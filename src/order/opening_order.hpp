@@ -20,16 +20,16 @@ struct Opening {
 
 // One connection's unhandled input, as the filter or its own worker saw it.
 struct Standing {
+  static constexpr std::uint64_t kUnknown = UINT64_MAX;
+
   std::uint64_t id = 0;
   Opening opening;
   Time seen_at;               // No earlier than the look that gave the rest.
   Time waits_since;           // It has had unhandled input without a break since then.
-  std::uint64_t arrived = 0;  // The offset up to which input has come.
+  std::uint64_t arrived = 0;  // The offset up to which input has come, or kUnknown.
   std::uint64_t taken = 0;    // What lies below this is either handled or owed.
   Time owed_since = kNever;   // No later than the reading of the oldest input that is owed.
   bool set_aside = false;
-  // It is new, nothing of it is committed, it has met no outage, and its peer has not closed.
-  bool is_queued = false;
 };
 
 // Holds new connections back until the input is handled that was waiting, on earlier connections of
@@ -38,12 +38,6 @@ struct Standing {
 // and after a crash it is simply held back again.
 class OpeningOrder {
  public:
-  // Strict order serves an address's new connections one at a time, so a busy NAT's queue would
-  // never drain. Once more than kCrowd are queued, their input counts as waiting only after
-  // kLeastPatience, since no terminal gives up sooner.
-  static constexpr std::ptrdiff_t kCrowd = 32;
-  static constexpr std::chrono::milliseconds kLeastPatience{500};
-
   struct Newcomer {
     std::uint64_t id = 0;
     Opening opening;
@@ -59,6 +53,10 @@ class OpeningOrder {
   // that hold back a newcomer whom no earlier one does, so a long chain costs one look.
   std::vector<std::uint64_t> advance(const Look& look);
   [[nodiscard]] bool done() const { return newcomers_.empty(); }
+  // Of the earliest that still waits. REQUIRES: !done().
+  [[nodiscard]] Opening first() const { return newcomers_.front().opening; }
+  // How many earlier connections are not yet known to be handled.
+  [[nodiscard]] std::size_t ahead() const { return earlier_.size(); }
 
  private:
   struct Earlier {

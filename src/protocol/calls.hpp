@@ -47,7 +47,8 @@ enum class Op : u8 {
   answer,
   guard,    // For the daemon alone: names a live session's socket to filter/exit_guard.hpp.
   owe,      // For the owner: sets Wait::owed_since, even of a session that has ended. In: input,
-            // and kInputEnded once it will read no more.
+            // and kInputEnded once it will read no more. An id of zero says that the owner has
+            // named all that its store owes.
   forgive,  // For the daemon alone: clears that, if `input` is still the Wait::debtor.
 
   // Entries are a Call and a Detail. A position is input, output_begin, output_end, kInputEnded
@@ -71,7 +72,8 @@ enum class Op : u8 {
                // output_end. Out: kShiftKept.
   refill,      // For the daemon alone: makes a held entry from a version record, unless the flow
                // has one. In: facts, input, output_end, kInputEnded, kOutputEnded, ts_now,
-               // store_id, ifindex, mark, seq_bands, hop_limit, kFresh, kVersioned.
+               // store_id, ifindex, mark, seq_bands, hop_limit, kFresh, kVersioned, past, and
+               // a reason if the peer has reset it.
 
   // Entries are a Call and a Waiting. These take any session of the caller's service.
   look = 48,  // Describes the session that has the flow, whatever its id.
@@ -146,6 +148,7 @@ struct Call {
   u32 ifindex;   // The interface of a link-local peer, whom no route can find. Otherwise zero.
   union {
     u32 delay_ms;   // From now until the next tick, or the deadline.
+    u32 age_ms;     // Of a connection that is adopted before it was claimed.
     u32 length;     // Of a deposit.
     u16 seq_bands;  // As in Detail.
   };
@@ -180,7 +183,20 @@ struct Detail {
     u32 ifindex;
     u16 scale;
     u16 shifted;  // As Session::shifted. Earlier releases carry it as a part of `scale`.
-  } splice;
+  };
+  // What the order of connections needs of the lost table.
+  struct Past {
+    Millis opened_at;
+    Millis handled_before;  // No older input was waiting.
+    // The session that had the flow before, if this one may still have to wait for it.
+    u64 forerunner_id;
+    u64 forerunner_store_id;
+    Millis forerunner_opened_at;
+  };
+  union {
+    Link splice;
+    Past past;
+  };
 };
 
 HOLDFAST_INLINE constexpr bool has_flag(const Call& call, u16 flags) {

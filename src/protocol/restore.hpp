@@ -4,6 +4,7 @@
 
 #include "protocol/copy.hpp"
 #include "protocol/resume.hpp"
+#include "protocol/waiting.hpp"
 
 namespace holdfast::protocol {
 
@@ -55,6 +56,7 @@ HOLDFAST_INLINE void refill(Session& s, u8 service, const Call& call, const Deta
   s.window = Window::zero_unheard;
   s.zero_at = world.now - kReorderMs;  // The lost table may just have sent one.
   s.may_hide_input = true;
+  presume_wait(s, call, detail, world);
 }
 
 // The session had finished. Its peer may have missed the ACK for its FIN, and behind a zero window

@@ -6,6 +6,7 @@
 #include "protocol/calls.hpp"
 #include "protocol/copy.hpp"
 #include "protocol/numbers.hpp"
+#include "protocol/phase.hpp"
 
 namespace holdfast::protocol {
 
@@ -24,15 +25,46 @@ struct Waiting {
   bool may_hide_fin;
   bool had_outage;
   Abandoned abandoned;  // The service's option.
-  u8 unused[11];
+  bool may_hide_input;
+  u8 unused[10];
 };
 static_assert(sizeof(Waiting) == sizeof(Detail));
+
+// A peer has this long after the resume to send again what was lost with the table.
+constexpr Millis kResendMs = 1000;
+
+HOLDFAST_INLINE bool hides_input(const Session& s, Millis now) {
+  const bool is_back = s.phase == Phase::live && now - s.changed_at < kResendMs;
+  return is_refilled(s) || (s.may_hide_input && (is_held(s) || is_back));
+}
 
 // Call it before Input::received grows.
 HOLDFAST_INLINE void begin_wait(Session& s, Millis now) {
   if (s.in.received > s.in.committed) return;
   s.in.waiting_since = now;
-  if (s.wait.owed_since <= 0) s.wait.began_at = now;
+  if (s.wait.owed_since <= 0 && !hides_input(s, now)) s.wait.began_at = now;
+}
+
+// For an entry that is made again. Whatever the lost table knew of its input, this
+// presumes the worst: that the input is as old as it can be, and that its store owes some. The
+// store's id stands for the debtor until an owner speaks.
+HOLDFAST_INLINE void presume_wait(Session& s, const Call& call, const Detail& detail,
+                                  const World& world) {
+  s.wait.opened_at = world.now - call.age_ms;
+  s.wait.began_at = min(s.wait.opened_at, s.born_at - 1);
+  if (detail.store_id == 0) return;  // It is not from a version record.
+  const Detail::Past& past = detail.past;
+  s.wait.opened_at = past.opened_at;
+  s.wait.began_at = min(max(past.opened_at, past.handled_before), s.born_at - 1);
+  if (s.facts.agreed.outbound) return;
+  s.wait.owed_since = s.wait.began_at;
+  s.wait.debtor = s.store_id;
+  if (call.reason == Reason::reset_by_peer) end(s, call.reason, world);
+  if (past.forerunner_id == 0) return;
+  const Millis since = past.forerunner_opened_at;
+  s.forerunner.wait = {since, since, since, past.forerunner_store_id, false};
+  s.forerunner.id = past.forerunner_id;
+  s.forerunner.until = world.now + world.hold_ms;
 }
 
 // `s` is about to replace `last`, whose messages a store may have and not yet have handled.
@@ -48,12 +80,19 @@ HOLDFAST_INLINE void note_owed(Session& s, const Call& call, const World& world)
     s.wait.debtor = world.cookie;
     s.wait.watched = !has_flag(call, kInputEnded);
   }
-  if (call.id == s.forerunner.id) s.forerunner.wait.owed_since = call.input;
+  if (call.id == s.forerunner.id) {
+    s.forerunner.wait.owed_since = call.input;
+    s.forerunner.wait.debtor = world.cookie;
+  }
 }
 
 // The store has a new owner, which has not found that input in it.
 HOLDFAST_INLINE void forgive(Session& s, const Call& call) {
   if (call.id == s.facts.id && s.wait.debtor == static_cast<u64>(call.input)) s.wait.owed_since = 0;
+  Wait& earlier = s.forerunner.wait;
+  if (call.id == s.forerunner.id && earlier.debtor == static_cast<u64>(call.input)) {
+    earlier.owed_since = 0;
+  }
 }
 
 HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& world) {
@@ -67,7 +106,10 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
   out.peer_closed = s.in.fin != kNever || s.reason == Reason::reset_by_peer;
   out.may_hide_fin = may_hide_fin(s, world);
   merge_paths();
-  out.uncommitted_since = s.in.received > s.in.committed ? s.in.waiting_since : 0;
+  out.may_hide_input = hides_input(s, world.now);
+  merge_paths();
+  const Millis since = s.wait.began_at < s.born_at ? s.wait.began_at : s.in.waiting_since;
+  out.uncommitted_since = s.in.received > s.in.committed ? since : 0;
   merge_paths();
   // What lies behind a hole may never be whole. A held session's copy may only have lacked room.
   const Offset in_order = in_order_end(s);
@@ -86,7 +128,7 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
 
 HOLDFAST_INLINE bool has_input(const Waiting& waiting) {
   return waiting.arrived > waiting.committed || waiting.wait.owed_since > 0 ||
-         waiting.forerunner.wait.owed_since > 0;
+         waiting.forerunner.wait.owed_since > 0 || waiting.may_hide_input;
 }
 
 }  // namespace holdfast::protocol

@@ -1,121 +1,49 @@
 #include "server/newcomers.hpp"
 
-#include <algorithm>
-
 #include "server/link.hpp"
 
 namespace holdfast::server {
 namespace {
 
-using namespace std::chrono_literals;
+using Status = WaitingInput::Status;
 
-// An address with many sessions gets no more than this part of the loop's time for its surveys.
-constexpr int kRestAfterSurvey = 8;
-// A survey that was slow because the process was held up says nothing of the next.
-constexpr Clock::duration kLongestRest = 100ms;
-// No event comes from another worker, so the filter is asked again, ever less often.
-constexpr Clock::duration kShortestGap = 50us;
-constexpr Clock::duration kLongestGap = 50ms;
-constexpr int kGapsInAWait = 4;
-constexpr std::size_t kMostRememberedSurveys = 16'384;
+class Links final : public order::Turnstile::Host {
+ public:
+  explicit Links(Context& context) : context_(context) {}
 
-// A session of this store need not be durable first, since its batches are in order.
-order::Standing standing_of(const Context& context, const WaitingInput::Status& status) {
-  const Link* const link = context.find(status.session.id);
-  WaitingInput::Debt debt = status.is_ours ? WaitingInput::Debt{} : status.debt;
-  if (link != nullptr) debt = link->debt();
-  return {.id = status.session.id,
-          .opening = {status.opened_at, status.number},
-          .seen_at = Clock::now(),
-          .waits_since = status.waits_since,
-          .arrived = debt.ended ? 0 : status.arrived,
-          .taken = link != nullptr ? link->saved().input.end() : status.committed,
-          .owed_since = debt.since,
-          .set_aside = debt.set_aside,
-          .is_queued = status.committed == 0 && !status.had_outage && !status.peer_closed};
-}
+  order::Time now() override { return Clock::now(); }
+  std::optional<Status> look(const WaitingInput::Name& session) override {
+    return WaitingInput(context_.owner).look(session);
+  }
+  std::optional<std::vector<Status>> survey(const Address& peer) override {
+    return WaitingInput(context_.owner).survey(peer);
+  }
+  // A session of this store need not be durable first, since its batches are in order.
+  order::Standing standing_of(const Status& status) override {
+    const Link* const link = context_.find(status.session.id);
+    Status known = status;
+    if (status.is_ours) known.debt = {};
+    if (link != nullptr) known.debt = link->debt();
+    order::Standing standing = Host::standing_of(known);
+    if (known.debt.ended) standing.arrived = 0;
+    if (link != nullptr) standing.taken = link->saved().input.end();
+    return standing;
+  }
+  void grant(std::uint64_t id) override {
+    if (Link* const link = context_.find(id)) link->grant_turn();
+  }
+
+ private:
+  Context& context_;
+};
 
 }  // namespace
 
-void Newcomers::add(const WaitingInput::Name& session) {
-  Arrived& arrived = arrived_[{session.peer.ip}];
-  arrived.sessions.push_back(session);
-  due_ = std::min(due_, arrived.survey_at);
-}
-
 void Newcomers::step(Context& context) {
-  if (context.now < due_) return;
-  due_ = kNever;
-  std::erase_if(arrived_, [&](const auto& each) {
-    return each.second.sessions.empty() && each.second.survey_at <= context.now;
-  });
-  for (auto& [address, arrived] : arrived_) {
-    pass_the_early(context, address, arrived);
-    if (arrived.sessions.empty()) continue;
-    if (arrived.survey_at <= context.now) survey(context, address, arrived);
-    if (!arrived.sessions.empty()) due_ = std::min(due_, arrived.survey_at);
-  }
-  for (Group& group : groups_) {
-    if (group.look_at <= context.now) advance(context, group);
-    if (!group.order.done()) due_ = std::min(due_, group.look_at);
-  }
+  if (context.now < due()) return;
+  Links links(context);
+  turnstile_.step(links);
   context.debts.send(context.owner);
-  groups_.remove_if([](const Group& group) { return group.order.done(); });
-}
-
-// A survey costs as much as the address has sessions, so those that have long been silent share
-// one.
-void Newcomers::pass_the_early(Context& context, const Address& address, Arrived& arrived) const {
-  const auto handled = handled_before_.find(address);
-  if (handled == handled_before_.end() || arrived.survey_at > context.now) return;
-  std::erase_if(arrived.sessions, [&](const WaitingInput::Name& session) {
-    const auto own = WaitingInput(context.owner).look(session);
-    if (!own || own->opened_at >= handled->second) return false;
-    if (Link* const link = context.find(session.id)) link->grant_turn();
-    return true;
-  });
-}
-
-void Newcomers::survey(Context& context, const Address& address, Arrived& arrived) {
-  const WaitingInput filter(context.owner);
-  const Clock::time_point began = Clock::now();
-  const auto found = filter.survey(address);
-  const Clock::time_point ended = Clock::now();
-  arrived.survey_at = ended + std::min(kRestAfterSurvey * (ended - began), kLongestRest);
-  if (!found) return;
-  std::vector<order::OpeningOrder::Newcomer> newcomers;
-  for (const WaitingInput::Name& session : arrived.sessions) {
-    const auto own = filter.look(session);
-    if (!own) return;
-    newcomers.push_back({session.id, {own->opened_at, own->number}});
-  }
-  arrived.sessions.clear();
-  std::vector<order::Standing> waiting;
-  std::unordered_map<std::uint64_t, WaitingInput::Name> earlier;
-  Clock::time_point oldest = began - order::kAway;  // The filter's clock is coarser than ours.
-  for (const WaitingInput::Status& status : *found) {
-    oldest = std::min(oldest, status.waits_since);
-    waiting.push_back(standing_of(context, status));
-    earlier.emplace(status.session.id, status.session);
-  }
-  if (handled_before_.size() >= kMostRememberedSurveys) handled_before_.clear();
-  handled_before_[address] = oldest;
-  groups_.push_back({{waiting, std::move(newcomers)}, std::move(earlier), context.now});
-}
-
-void Newcomers::advance(Context& context, Group& group) {
-  const auto released = group.order.advance([&](std::uint64_t id) {
-    const auto status = WaitingInput(context.owner).look(group.earlier.at(id));
-    if (!status) return order::Standing{.seen_at = kNever, .owed_since = kAtOnce};
-    // A link outlives its entry, if its steps take long enough.
-    return standing_of(context, status->session.id == id ? *status : WaitingInput::Status{{id}});
-  });
-  for (const std::uint64_t id : released) {
-    if (Link* const link = context.find(id)) link->grant_turn();
-  }
-  if (!released.empty()) group.moved_at = context.now;
-  const Clock::duration gap = (context.now - group.moved_at) / kGapsInAWait;
-  group.look_at = context.now + std::clamp(gap, kShortestGap, kLongestGap);
 }
 
 }  // namespace holdfast::server

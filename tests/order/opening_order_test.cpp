@@ -104,17 +104,17 @@ TEST_F(Openings, AChainWithinOneMillisecondGoesOneByOneAtTwoLooksEach) {
   EXPECT_LE(looks, 200);
 }
 
-TEST_F(Openings, ACrowdGoesInWavesAndStillWaitsForInputFromAnOutage) {
-  Standing& payment = open(1000, -1, -1);
-  Ids ids;
-  for (int ms = 0; ms < 1000; ms += 10) {
-    ids.push_back(ids.size() + 1);
-    open(ids.back(), ms, ms).is_queued = true;
-  }
-  OpeningOrder order = survey(ids);
-  EXPECT_EQ(advance(order, 1000), Ids{});
-  payment.taken = 10;
-  EXPECT_EQ(advance(order, 1001), Ids(ids.begin(), ids.begin() + 50));
+TEST_F(Openings, InputThatALostTableMayHaveHadHoldsUntilItsEndIsKnown) {
+  open(1, 0, 5).arrived = Standing::kUnknown;
+  open(2, 100, 101);
+  OpeningOrder order = survey({2});
+  all[1].taken = 10;
+  EXPECT_EQ(advance(order, 200), Ids{});
+  all[1].arrived = 20;
+  EXPECT_EQ(advance(order, 201), Ids{});
+  all[1].arrived = 30;
+  all[1].taken = 20;
+  EXPECT_EQ(advance(order, 202), Ids{2});
 }
 
 }  // namespace

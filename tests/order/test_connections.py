@@ -8,6 +8,7 @@ from harness.rig import Rig
 from tills_and_book import QUIET_SECONDS, Caller, Tills
 
 both_kinds = pytest.mark.parametrize("kind", ["handler", "steps"])
+every_kind = pytest.mark.parametrize("kind", ["handler", "steps", "streams"])
 
 
 def send_reversal(tills: Tills, number: int = 1, source_port: int = 0) -> Caller:
@@ -19,7 +20,7 @@ def send_reversal(tills: Tills, number: int = 1, source_port: int = 0) -> Caller
     return caller
 
 
-@both_kinds
+@every_kind
 @pytest.mark.parametrize("opened", ["before", "in_the_outage"])
 def test_a_reversal_waits_for_a_worker_that_is_down(rig: Rig, kind: str, opened: str) -> None:
     tills = Tills(rig, kind)
@@ -73,8 +74,9 @@ def test_it_waits_for_an_acknowledged_step_through_a_second_crash(rig: Rig, endi
     assert tills.verbs() == ["hold", "payment", "reversal"]
 
 
-def test_it_waits_for_a_callback_whose_peer_has_reset(rig: Rig) -> None:
-    tills = Tills(rig, "handler")
+@pytest.mark.parametrize("kind", ["handler", "streams"])
+def test_it_waits_for_a_callback_whose_peer_has_reset(rig: Rig, kind: str) -> None:
+    tills = Tills(rig, kind)
     first, _ = tills.start(0), tills.start(1)
     payer, hold = tills.call(0), tills.make_hold()
     payer.say(f"hold {hold}")
@@ -143,8 +145,9 @@ def test_an_operators_reset_ends_the_wait_for_a_store_that_is_gone(rig: Rig) -> 
     assert tills.call(1).ask("later")[0] == "later"
 
 
-def test_paused_input_holds_nobody_back(rig: Rig) -> None:
-    tills = Tills(rig, "handler")
+@pytest.mark.parametrize("kind", ["handler", "streams"])
+def test_paused_input_holds_nobody_back(rig: Rig, kind: str) -> None:
+    tills = Tills(rig, kind)
     tills.start(0)
     tills.start(1)
     tills.call(0).say("pause", "payment")
@@ -152,7 +155,7 @@ def test_paused_input_holds_nobody_back(rig: Rig) -> None:
         assert tills.call(number).ask("later")[0] == "later"
 
 
-@both_kinds
+@every_kind
 def test_half_a_message_holds_nobody_back(rig: Rig, kind: str) -> None:
     tills = Tills(rig, kind)
     tills.start(0)
@@ -162,7 +165,7 @@ def test_half_a_message_holds_nobody_back(rig: Rig, kind: str) -> None:
     assert tills.call(1).ask("reversal")[0] == "reversal"
 
 
-@both_kinds
+@every_kind
 def test_redials_of_an_outage_are_handled_in_order_by_both_workers(rig: Rig, kind: str) -> None:
     tills = Tills(rig, kind)
     workers = [tills.start(0), tills.start(1)]
@@ -177,6 +180,19 @@ def test_redials_of_an_outage_are_handled_in_order_by_both_workers(rig: Rig, kin
     tills.start(0)
     tills.wait_for("59")
     assert tills.verbs()[2:] == [str(number) for number in range(60)]
+
+
+def test_a_crowd_from_one_address_is_handled_in_order(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    first, _ = tills.start(0), tills.start(1)
+    hold = tills.make_hold()
+    tills.call(0).say(f"hold {hold}")
+    first.wait_for("holding")
+    for number in range(100):
+        tills.call(number % 2).say(str(number))
+    hold.unlink()
+    wait_until(lambda: len(tills.verbs()) == 101, "all the entries", 60)
+    assert tills.verbs()[1:] == [str(number) for number in range(100)]
 
 
 @both_kinds

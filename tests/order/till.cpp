@@ -1,21 +1,25 @@
 // Writes each line that it handles to a book, which several of these processes can share.
-// Usage: order-till handler|steps ADDR:PORT DIR BOOK [UPSTREAM]
+// Usage: order-till handler|steps|streams ADDR:PORT DIR BOOK [UPSTREAM]
 //
 // A line is answered, and booked, as "LINE AGE_MS PEER_CLOSED". Some lines do more:
 //   hold FILE   takes as long as that file exists, and prints "holding" first
-//   pause       pauses a handler's input, until `unpause`
+//   pause       pauses a handler's or a Stream's input, until `unpause`
 //   poison      has its step rolled back every time
 //   row MS      puts a row that books "timed-out" after that time, unless `answer` takes it first
 //   timer MS    sets a handler's timer, which books "tick"
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <iostream>
+#include <list>
 #include <sstream>
 #include <thread>
 
 #include "holdfast/steps.hpp"
+#include "holdfast/stream.hpp"
 
 namespace {
 
@@ -41,15 +45,19 @@ struct Line {
   std::string argument;
 };
 
-template <typename Table>
-std::string handle(const Line& line, Table& table, milliseconds age, bool peer_closed) {
+std::string handle(const Line& line, milliseconds age, bool peer_closed) {
   if (line.verb == "hold") {
     std::cerr << "holding\n";
     while (std::filesystem::exists(line.argument)) usleep(1000);
   }
+  return book(fmt::format("{} {} {:d}", line.verb, age.count(), peer_closed));
+}
+
+template <typename Table>
+std::string handle(const Line& line, Table& table, milliseconds age, bool peer_closed) {
   if (line.verb == "row") table.put("payment", "", line.delay());
   if (line.verb == "answer") table.take("payment");
-  return book(fmt::format("{} {} {:d}", line.verb, age.count(), peer_closed));
+  return handle(line, age, peer_closed);
 }
 
 void serve_with_handler(const holdfast::ServerOptions& options) {
@@ -88,6 +96,79 @@ void serve_with_steps(const holdfast::ServerOptions& options) {
   work();
 }
 
+// Each Stream's row is a file. As with steps, input is acknowledged before it is handled.
+class Streams {
+ public:
+  explicit Streams(const holdfast::ServerOptions& options, const holdfast::Address& address)
+      : directory_(options.directory), owner_({.port = address.port, .store_id = address.port}) {
+    create_directories(directory_);
+    std::vector<Stream*> loaded;
+    for (const auto& row : std::filesystem::directory_iterator(directory_)) {
+      if (row.path().has_extension()) continue;
+      std::ostringstream blob;
+      blob << std::ifstream(row.path()).rdbuf();
+      loaded.push_back(&streams_.emplace_back(holdfast::Snapshot::decode(blob.str())));
+    }
+    Stream::resume(owner_, loaded);
+    serve_all();
+    owner_.finish_recovery();
+    listener_ = owner_.listen(address);
+  }
+
+  void run() {
+    for (;;) {
+      std::vector<pollfd> polled{{owner_.event_fd(), POLLIN}, {listener_.get(), POLLIN}};
+      for (Stream& stream : streams_) polled.push_back({stream.event_fd(), POLLIN});
+      poll(polled.data(), polled.size(), -1);
+      for (auto& each : owner_.process_events().accepted) streams_.emplace_back(std::move(each));
+      for (auto& each : owner_.accept(listener_.get())) streams_.emplace_back(std::move(each));
+      serve_all();
+    }
+  }
+
+ private:
+  using Stream = holdfast::Stream;
+
+  // The newest goes first, so that nothing but the library puts them in order.
+  void serve_all() {
+    std::for_each(streams_.rbegin(), streams_.rend(), [&](Stream& each) { serve(each); });
+    streams_.remove_if([&](const Stream& each) {
+      if (each.error()) remove(row_of(each));
+      return static_cast<bool>(each.error());
+    });
+  }
+
+  void serve(Stream& stream) {
+    stream.pump();
+    save(stream);
+    while (const holdfast::Frame frame = stream.message(framing_)) {
+      const Line line(frame.body);
+      if (line.verb == "pause") return stream.pause_input(true);
+      stream.send(handle(line, stream.input_age(), stream.peer_closed()));
+      stream.consume(frame.message.size());
+    }
+    save(stream);
+  }
+
+  void save(Stream& stream) {
+    if (!stream.changed()) return;
+    const holdfast::Snapshot snapshot = stream.snapshot();
+    std::ofstream(directory_ / "row.new") << snapshot.encode();
+    rename(directory_ / "row.new", row_of(stream));
+    stream.confirm(snapshot.version);
+  }
+
+  [[nodiscard]] std::filesystem::path row_of(const Stream& stream) const {
+    return directory_ / std::to_string(stream.ticket().id());
+  }
+
+  holdfast::Framing framing_ = holdfast::Framing::delimiter("\n");
+  std::filesystem::path directory_;
+  holdfast::Owner owner_;
+  holdfast::UniqueFd listener_;
+  std::list<Stream> streams_;
+};
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -96,5 +177,9 @@ int main(int argc, char** argv) {
                                   .framing = holdfast::Framing::delimiter("\n")};
   book_file = open(argv[4], O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   if (argc > 5) options.upstreams = {holdfast::Address::parse(argv[5])};
+  if (std::string_view(argv[1]) == "streams") {
+    std::cerr << "ready\n";
+    Streams(options, holdfast::Address::parse(argv[2])).run();
+  }
   std::string_view(argv[1]) == "steps" ? serve_with_steps(options) : serve_with_handler(options);
 }

@@ -14,10 +14,13 @@ namespace holdfast::daemon {
 namespace {
 
 using control::DetailedCall;
-using control::Record;
 using protocol::Call;
 using protocol::Op;
 using protocol::Status;
+
+struct Record : control::Record {
+  protocol::Detail::Past past;
+};
 
 using Lists = std::vector<std::vector<Record>>;
 
@@ -38,11 +41,16 @@ Lists read_share(const Setup& setup, const Records& records, RecordFile::Share s
   Lists found(share.of);
   for (const auto& each : setup.services) {
     const ServiceConfig& service = each.second;
-    records.for_each(service.name, share, [&](const Record& record) {
+    const auto file = records.of(service.name);
+    const Millis handled_before =
+        file ? control::header_word(file->fd(), control::HeaderWord::handled_before) : 0;
+    records.for_each(service.name, share, [&](const control::Record& record) {
       const Flow& flow = record.origin.flow;
       if (!serves(service, flow, record.origin.facts.agreed.outbound)) return;
+      const auto opened_at = static_cast<Millis>(record.origin.made_at_ns / 1'000'000);
       // Linux connects from even ports.
-      found[((flow.local_port ^ flow.peer_port) / 2) % share.of].push_back(record);
+      found[((flow.local_port ^ flow.peer_port) / 2) % share.of].push_back(
+          {record, {opened_at, handled_before}});
     });
   }
   return found;
@@ -57,14 +65,24 @@ void keep_latest(std::vector<Record>& found) {
     const int order = compare_flows(a, b);
     return order != 0 ? order < 0 : a.origin.made_at_ns > b.origin.made_at_ns;
   });
+  for (std::size_t i = 1; i < found.size(); ++i) {
+    Record& later = found[i - 1];
+    if (compare_flows(later, found[i]) != 0 || later.progress.input != 0) continue;
+    later.past.forerunner_id = found[i].origin.facts.id;
+    later.past.forerunner_store_id = found[i].origin.store_id;
+    later.past.forerunner_opened_at = found[i].past.opened_at;
+  }
   const auto earlier = std::ranges::unique(
       found, [&](const Record& a, const Record& b) { return compare_flows(a, b) == 0; });
   found.erase(earlier.begin(), earlier.end());
 }
 
+bool is_reset_by_peer(const Record& record) { return record.state.ended == Reason::reset_by_peer; }
+
 // The peer may not have heard our RST yet, or the ACK for its FIN, unless it has connected again.
+// And a terminal's next connection waits for the messages that its store may still have.
 bool needs_tombstone(const Record& record, Sockets& sockets) {
-  if (record.state.ended == Reason::reset_by_peer) return false;
+  if (is_reset_by_peer(record) && record.origin.facts.agreed.outbound) return false;
   const auto socket = sockets.find(record.origin.flow, record.origin.scope);
   return !socket || socket->state == TCP_TIME_WAIT;
 }
@@ -80,7 +98,8 @@ u16 default_hop_limit(int family) {
 }
 
 DetailedCall refill_of(const Record& record, u16 usual_hop_limit) {
-  const auto& [origin, state, progress, seq_bands, hop_limit] = record;
+  const auto& [origin, state, progress, seq_bands, hop_limit] =
+      static_cast<const control::Record&>(record);
   const auto age_ms = static_cast<u32>((control::monotonic_ns() - origin.made_at_ns) / 1'000'000);
   const auto flags = static_cast<u16>((progress.input_ended ? protocol::kInputEnded : 0) |
                                       (progress.output_ended ? protocol::kOutputEnded : 0) |
@@ -88,6 +107,7 @@ DetailedCall refill_of(const Record& record, u16 usual_hop_limit) {
                                       (control::is_unsaved(state) ? protocol::kFresh : 0));
   return {{.flow = origin.flow,
            .flags = flags,
+           .reason = is_reset_by_peer(record) ? state.ended : Reason::none,
            .id = origin.facts.id,
            .input = static_cast<protocol::Offset>(progress.input),
            .ifindex = origin.scope},
@@ -97,7 +117,8 @@ DetailedCall refill_of(const Record& record, u16 usual_hop_limit) {
            .ts_now = {origin.timestamp.raw + age_ms},
            .mark = origin.mark,
            .seq_bands = seq_bands,
-           .hop_limit = hop_limit != 0 ? u16{hop_limit} : usual_hop_limit}};
+           .hop_limit = hop_limit != 0 ? u16{hop_limit} : usual_hop_limit,
+           .past = record.past}};
 }
 
 template <typename Entry>
@@ -143,6 +164,18 @@ u64 refill_from(std::span<const Record> records, const LostCopy* copy, control::
   return held;
 }
 
+// Until the sweeper has looked (sessions/strays.hpp), any listener may have some.
+void presume_strays(const Setup& setup, const Records& records) {
+  for (const SocketInfo& listener : Sockets().listeners()) {
+    for (const auto& [index, service] : setup.services) {
+      const auto file = records.of(service.name);
+      if (file && std::ranges::count(service.ports, listener.flow.local_port) > 0) {
+        control::announce_strays(file->fd(), UINT64_MAX, now());
+      }
+    }
+  }
+}
+
 }  // namespace
 
 u64 refill_table(const Setup& setup, const Records& records, const LostCopy* copy,
@@ -166,6 +199,7 @@ u64 refill_table(const Setup& setup, const Records& records, const LostCopy* cop
     std::erase_if(ended[i], [&](const Record& each) { return !needs_tombstone(each, sockets); });
     refill_from(ended[i], nullptr, calls[i]);
   });
+  presume_strays(setup, records);
   return held;
 }
 

@@ -78,8 +78,12 @@ bool Collector::collect(const Setup& setup) {
     crowded |= taken > file->slots() / 2;
   }
   if (unmatched.empty()) return crowded;
-  tables.for_each_session(
-      [&](const filter::Entry& entry) { unmatched.erase(entry.session.facts.id); });
+  tables.for_each_session([&](const filter::Entry& entry) {
+    unmatched.erase(entry.session.facts.id);
+    // Only its record would tell a new table that the flow's connection has to wait for it.
+    const protocol::Forerunner& earlier = entry.session.forerunner;
+    if (earlier.wait.owed_since > 0 && now() < earlier.until) unmatched.erase(earlier.id);
+  });
   // Tables that have been replaced lack the sessions that began since.
   if (filter::generation_in(tables.turn().read()) != tables.generation()) return true;
   for (const auto& each : unmatched) {

@@ -1,5 +1,7 @@
 #include "daemon/sessions/orphans.hpp"
 
+#include <algorithm>
+
 #include "control/convert.hpp"
 
 namespace holdfast::daemon {
@@ -29,6 +31,31 @@ Taker* choose(std::vector<Taker>& takers, const Orphan& orphan, bool outbound, s
   return nullptr;
 }
 
+struct Offer {
+  Orphan orphan;
+  Millis opened_at;
+  u64 line;
+  bool is_out_of_reach;
+};
+
+// Each address's in the order of their opening.
+std::map<Address, std::vector<Offer>> by_address(const std::vector<Orphan>& orphans,
+                                                 const Tables& tables, const Owners& owners) {
+  std::map<Address, std::vector<Offer>> offers;
+  for (const Orphan& orphan : orphans) {
+    // Most have been resumed from their tickets by now.
+    const auto s = tables.find(orphan.ref.flow, orphan.ref.id);
+    if (!s || !protocol::is_on_offer(*s)) continue;
+    offers[{control::peer_of(orphan.ref.flow).ip}].push_back(
+        {orphan, s->wait.opened_at, s->line, owners.is_out_of_reach(*s)});
+  }
+  for (auto& [address, its] : offers) {
+    std::ranges::sort(its, {},
+                      [](const Offer& each) { return std::pair(each.opened_at, each.line); });
+  }
+  return offers;
+}
+
 }  // namespace
 
 void Orphans::retry_waiting() {
@@ -50,38 +77,54 @@ void Orphans::report_socketless() {
   socketless_.clear();
 }
 
-void Orphans::offer() {
-  if (fresh_.empty()) return;
+bool Orphans::offer() {
+  if (fresh_.empty()) return false;
   const auto setup = datapath_.setup();
   std::map<u8, std::vector<Taker>> takers;
   for (const Owners::Summary& owner : owners_.list_listening()) {
     if (owner.record.standing != Standing::active || !owner.client) continue;
     takers[setup->index_of(owner.record.service)].push_back({owner});
   }
-  for (const Orphan& orphan : std::exchange(fresh_, {})) {
-    const control::Ref& ref = orphan.ref;
+  const auto taker_for = [&](const Orphan& orphan, std::size_t& turn) {
     const auto service = setup->services.find(orphan.service);
     const bool outbound = service != setup->services.end() &&
-                          !service->second.listens_on(control::local_of(ref.flow));
-    Taker* taker = choose(takers[orphan.service], orphan, outbound, turn_);
-    if (!taker) {
-      waiting_[ref.id] = orphan;
-      continue;
+                          !service->second.listens_on(control::local_of(orphan.ref.flow));
+    return choose(takers[orphan.service], orphan, outbound, turn);
+  };
+  std::erase_if(fresh_, [&](const Orphan& orphan) {
+    std::size_t turn = 0;
+    if (taker_for(orphan, turn) != nullptr) return false;
+    waiting_[orphan.ref.id] = orphan;
+    return true;
+  });
+  bool has_offered = false;
+  // A connection waits for a sync if the one before it is another worker's. So an address's are
+  // shared out in runs.
+  for (const auto& [address, offers] :
+       by_address(std::exchange(fresh_, {}), *setup->tables, owners_)) {
+    std::size_t in_run = 0;
+    for (const Offer& offer : offers) {
+      const control::Ref& ref = offer.orphan.ref;
+      if (offer.is_out_of_reach) {
+        protocol::Call reset{.flow = ref.flow, .reason = Reason::no_record, .id = ref.id};
+        datapath_.call(protocol::Op::reset, {&reset, 1});
+        continue;
+      }
+      std::size_t next_turn = turn_;
+      taker_for(offer.orphan, next_turn)->refs.push_back(ref);
+      has_offered = true;
+      if (++in_run * takers[offer.orphan.service].size() < offers.size() &&
+          &offer != &offers.back())
+        continue;
+      in_run = 0;
+      turn_ = next_turn;
     }
-    // Most have been resumed from their tickets by now.
-    const auto session = setup->tables->find(ref.flow, ref.id);
-    if (!session || !protocol::is_on_offer(*session)) continue;
-    if (owners_.is_out_of_reach(*session)) {
-      protocol::Call reset{.flow = ref.flow, .reason = Reason::no_record, .id = ref.id};
-      datapath_.call(protocol::Op::reset, {&reset, 1});
-      continue;
-    }
-    taker->refs.push_back(ref);
   }
   for (const auto& [service, each] : takers) {
     for (const Taker& taker : each)
       send_refs(*taker.owner.client, control::Kind::orphans, taker.refs);
   }
+  return has_offered;
 }
 
 }  // namespace holdfast::daemon

@@ -25,8 +25,9 @@ class Orphans {
   // For a sweep, which adds them all again.
   void forget_waiting() { waiting_.clear(); }
 
-  // Offers what has been added, sharing it out among the owners that may take it.
-  void offer();
+  // Offers what has been added, sharing it out among the owners that may take it. True if any was
+  // sent.
+  bool offer();
 
   // A session whose socket has gone although its owner lives, which may have closed it by mistake.
   void add_socketless(u64 owner, const control::Ref& ref);

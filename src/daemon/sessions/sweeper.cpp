@@ -39,6 +39,19 @@ bool may_have_record(u64 store_id, Reason reason) {
   return store_id != 0 && reason != Reason::rebooted;
 }
 
+void publish_listeners(const Setup& setup, const Records& records, const Owners& owners) {
+  std::map<std::string, std::int64_t> counts;
+  for (const Owners::Summary& each : owners.list()) {
+    if (each.record.standing == Standing::active && !each.listeners.empty())
+      ++counts[each.record.service];
+  }
+  for (const auto& [index, service] : setup.services) {
+    if (const auto file = records.of(service.name)) {
+      set_header_word(file->fd(), control::HeaderWord::listeners, counts[service.name]);
+    }
+  }
+}
+
 filter::Notice notice_of_end(const filter::Entry& entry) {
   const protocol::Session& s = entry.session;
   return {.flow = entry.flow,
@@ -93,7 +106,8 @@ void Sweeper::round() {
   }
   // A table that is being refilled would seem to have lost its sessions.
   if (sweep_is_due() && setup_->tables->settings().refilling == 0) sweep();
-  orphans_.offer();
+  unsettled_ |= orphans_.offer();  // A worker that is full declines, and says nothing.
+  if (setup_ == datapath_.setup()) strays_.review(*setup_, datapath_.records(), sockets_);
 }
 
 void Sweeper::wait() {
@@ -188,7 +202,7 @@ void Sweeper::sweep() {
   std::vector<Call> due;
   std::vector<std::pair<u8, u64>> spent;  // The tombstones that this sweep removes.
   Pacer::Survey survey;
-  LapsedDebts lapsed(owners_);
+  LapsedDebts lapsed(owners_, *setup_->tables);
   bool is_any_held = false;
   auto listeners =
       find_listeners();  // First, so that an owner that dies meanwhile counts somewhere.
@@ -202,6 +216,7 @@ void Sweeper::sweep() {
       ticker_.follow(entry.flow, s.facts.id);
     ended_outages_.add(entry);
     lapsed.add(entry);
+    handled_.add(s, time);
     survey.add(entry.flow, s, state_of(s, alive) == State::held, time);
     const auto its = listeners.find(s.service);
     if (its != listeners.end() && state_of(s, alive) == State::held && s.store_id != 0) {
@@ -238,6 +253,10 @@ void Sweeper::sweep() {
   std::vector<Call> unwanted = ended_outages_.take_resets(census, listened);
   datapath_.call_widely(protocol::Op::reset, unwanted);
   lapsed.forgive(datapath_);
+  unsettled_ |= lapsed.awaits_owners();
+  handled_.save(*setup_, datapath_.records(), time);
+  // Workers that are away are likely to be back before the next sweep.
+  if (!is_any_held) publish_listeners(*setup_, datapath_.records(), owners_);
   orphans_.report_socketless();
   for (const auto& tombstone : spent) {
     datapath_.records().change(setup_->name_at(tombstone.first),

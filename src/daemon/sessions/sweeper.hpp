@@ -8,10 +8,12 @@
 #include "daemon/owners/nudges.hpp"
 #include "daemon/sessions/ended_outages.hpp"
 #include "daemon/sessions/expiring_holds.hpp"
+#include "daemon/sessions/handled_marks.hpp"
 #include "daemon/sessions/missed_segments.hpp"
 #include "daemon/sessions/notice_reader.hpp"
 #include "daemon/sessions/orphans.hpp"
 #include "daemon/sessions/recoveries.hpp"
+#include "daemon/sessions/strays.hpp"
 #include "daemon/sessions/ticker.hpp"
 #include "daemon/sys/sockets.hpp"
 
@@ -49,6 +51,8 @@ class Sweeper {
   std::shared_ptr<const Setup> setup_;
   EndedOutages ended_outages_;
   ExpiringHolds expiring_;
+  HandledMarks handled_;
+  Strays strays_;
   MissedSegments missed_{datapath_};
   Ticker ticker_{datapath_};
   NoticeReader reader_{datapath_, nudges_};

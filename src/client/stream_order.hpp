@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "client/fork_guard.hpp"
+#include "client/stream_core.hpp"
+#include "holdfast/waiting_input.hpp"
+#include "order/time.hpp"
+
+namespace holdfast::client {
+
+class Shim;
+
+// A Stream's part in the order of its address's connections: its first input waits for earlier
+// connections, and later ones wait for what it owes. See journal/order-of-connections.md.
+class StreamOrder {
+ public:
+  StreamOrder() = default;
+  StreamOrder(const StreamOrder&) = delete;
+  StreamOrder& operator=(const StreamOrder&) = delete;
+  ~StreamOrder();
+
+  // The Stream has got a socket.
+  void attach(StreamCore& core);
+  // False while its first input has to wait, or could come unnoticed.
+  [[nodiscard]] bool may_read(StreamCore& core);
+  // Set while its input waits.
+  [[nodiscard]] std::optional<order::Time> ask_again_at() const { return ask_again_at_; }
+  // Call it ahead of the commit of the input that is owed. Repeating it costs nothing.
+  void declare(const WaitingInput::Debt& debt);
+  // Call it after a commit.
+  void let_others_on();
+
+ private:
+  // Null in a forked child, and for a session that has no order.
+  [[nodiscard]] std::shared_ptr<Shim> shim() const;
+
+  const ForkGuard fork_guard_;
+  std::weak_ptr<Shim> shim_;
+  WaitingInput::Name name_;
+  bool has_turn_ = true;
+  std::optional<order::Time> ask_again_at_;
+  std::optional<WaitingInput::Debt> declared_;
+};
+
+}  // namespace holdfast::client

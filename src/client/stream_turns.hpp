@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+
+#include "order/turnstile.hpp"
+
+namespace holdfast::client {
+
+class Shim;
+
+// One owner's Streams whose first input waits for its turn. There is no loop of ours to look after
+// them, so whichever is pumped or confirmed does that for all. Safe from any thread.
+class StreamTurns final : order::Turnstile::Host {
+ public:
+  explicit StreamTurns(Shim& shim) : shim_(shim) {}
+
+  // Nothing once the session has its turn. Otherwise ask again at that time, or at an earlier event
+  // of the socket.
+  std::optional<order::Time> ask(const WaitingInput::Name& session, int socket);
+  void forget(std::uint64_t id);
+  // Input that others may wait for has been handled.
+  void note_progress();
+
+ private:
+  struct Asker {
+    int socket = -1;
+    bool has_turn = false;
+  };
+
+  order::Time now() override { return order::Time::clock::now(); }
+  std::optional<WaitingInput::Status> look(const WaitingInput::Name& session) override;
+  std::optional<std::vector<WaitingInput::Status>> survey(const Address& peer) override;
+  void grant(std::uint64_t id) override;
+
+  Shim& shim_;
+  std::atomic<bool> has_askers_ = false;
+  std::mutex mutex_;
+  order::Turnstile turnstile_;
+  std::unordered_map<std::uint64_t, Asker> askers_;
+  order::Time last_appointment_;
+};
+
+}  // namespace holdfast::client

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "daemon/datapath/records.hpp"
+#include "order/handled_mark.hpp"
+#include "protocol/waiting.hpp"
+
+namespace holdfast::daemon {
+
+// Keeps each service's order::HandledMark in its file of records. Use one for each table.
+class HandledMarks {
+ public:
+  void add(const protocol::Session& s, Millis began_at) {
+    order::HandledMark& mark = marks_[s.service];
+    if (s.wait.owed_since > 0) mark.add_owed(time_of(s.wait.owed_since));
+    if (protocol::hides_input(s, began_at)) mark.add_owed(time_of(s.wait.began_at));
+    if (s.forerunner.wait.owed_since > 0 && began_at < s.forerunner.until) {
+      mark.add_owed(time_of(s.forerunner.wait.owed_since));
+    }
+    const bool is_read = s.phase == Phase::ended ? s.wait.watched : s.phase != Phase::unprotected;
+    const protocol::Offset arrived = std::min(s.in.received, s.in.fin);
+    if (!is_read || arrived <= s.in.committed) return;
+    mark.add_uncommitted(s.facts.id, time_of(s.wait.began_at), static_cast<u64>(s.in.committed),
+                         static_cast<u64>(arrived), time_of(began_at));
+  }
+
+  void save(const Setup& setup, const Records& records, Millis began_at) {
+    for (const auto& [index, service] : setup.services) {
+      // The filter's clock is coarser than ours.
+      const order::Time mark = marks_[index].finish(time_of(began_at)) - kClockTick;
+      const auto file = records.of(service.name);
+      if (file && control::header_word(file->fd(), control::HeaderWord::stray_addresses) == 0) {
+        control::set_header_word(file->fd(), control::HeaderWord::handled_before,
+                                 mark.time_since_epoch() / std::chrono::milliseconds(1));
+      }
+    }
+  }
+
+ private:
+  static constexpr std::chrono::milliseconds kClockTick{20};
+
+  static order::Time time_of(Millis time) { return order::Time(std::chrono::milliseconds(time)); }
+
+  std::map<u8, order::HandledMark> marks_;
+};
+
+}  // namespace holdfast::daemon

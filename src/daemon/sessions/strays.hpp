@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "daemon/datapath/records.hpp"
+#include "daemon/sys/sockets.hpp"
+
+namespace holdfast::daemon {
+
+// A connection that nobody had claimed when the table was lost has no entry until somebody does, so
+// no survey finds its input. Meanwhile this tells the owners which addresses have such connections.
+// For one thread.
+class Strays {
+ public:
+  // Call it often. It costs little once none is left.
+  void review(const Setup& setup, const Records& records, Sockets& sockets) {
+    const Millis began_at = now();
+    if (began_at < review_at_) return;
+    std::map<u8, std::shared_ptr<const RecordFile>> files;
+    for (const auto& [index, service] : setup.services) {
+      const auto file = records.of(service.name);
+      if (file && header_word(file->fd(), Word::stray_addresses) != 0) files[index] = file;
+    }
+    if (files.empty()) return;
+    const std::vector<SocketInfo> unread = sockets.connections_with_input(setup.config.mark);
+    for (const auto& [index, file] : files) {
+      const ServiceConfig& service = setup.services.at(index);
+      // After the hold time, a claim resets it.
+      const bool may_return =
+          began_at < setup.tables->settings().born_at + Millis{service.hold_seconds} * 1000;
+      u64 addresses = 0;
+      for (const SocketInfo& each : unread) {
+        if (may_return && serves(service, each.flow, false) &&
+            !(*setup.tables)["hf_sessions"].find<filter::Entry>(each.flow)) {
+          addresses |= control::stray_bit(each.flow.peer);
+        }
+      }
+      control::announce_strays(file->fd(), addresses, now());
+    }
+    review_at_ = now() + std::min(kRestFactor * (now() - began_at), kLongestRestMs);
+  }
+
+ private:
+  using Word = control::HeaderWord;
+  static constexpr Millis kRestFactor = 4;
+  static constexpr Millis kLongestRestMs = 1000;
+
+  Millis review_at_ = 0;
+};
+
+}  // namespace holdfast::daemon

@@ -1,0 +1,176 @@
+#include "order/turnstile.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace holdfast::order {
+namespace {
+
+using namespace std::chrono_literals;
+
+// An address with many sessions gets no more than this part of the time for its surveys.
+constexpr int kRestAfterWork = 8;
+// A survey that was slow because the process was held up says nothing of the next.
+constexpr Time::duration kLongestRest = 100ms;
+// Surveys follow each other at once until they are owed this much rest.
+constexpr Time::duration kRestOwed = 200ms;
+// No event comes from another worker, so the filter is asked again, ever less often.
+constexpr Time::duration kShortestGap = 50us;
+constexpr Time::duration kLongestGap = 50ms;
+constexpr int kGapsInAWait = 4;
+constexpr Time::duration kGapWithoutFilter = 10ms;
+constexpr std::size_t kMostRememberedSurveys = 16'384;
+
+static_assert(Standing::kUnknown == Turnstile::Status::kUnknown);
+
+Time::duration rest_after(Time::duration work) {
+  return std::min(kRestAfterWork * work, kLongestRest);
+}
+
+Opening opening_of(const Turnstile::Status& status) { return {status.opened_at, status.number}; }
+
+}  // namespace
+
+Standing Turnstile::Host::standing_of(const Status& status) {
+  return {.id = status.session.id,
+          .opening = opening_of(status),
+          .seen_at = now(),
+          .waits_since = status.waits_since,
+          .arrived = status.arrived,
+          .taken = status.committed,
+          .owed_since = status.debt.since,
+          .set_aside = status.debt.set_aside};
+}
+
+void Turnstile::add(const Name& session) {
+  Queue& queue = queues_[{session.peer.ip}];
+  queue.arrived.push_back(session);
+  due_ = std::min(due_, queue.survey_at);
+}
+
+void Turnstile::hurry() {
+  for (auto& [address, queue] : queues_) {
+    if (queue.waiting.empty()) continue;
+    queue.look_at = std::min(queue.look_at, hurry_at_);
+    due_ = std::min(due_, queue.look_at);
+  }
+}
+
+void Turnstile::step(Host& host) {
+  if (due_ == kNever) return;
+  const Time now = host.now();
+  if (now < due_) return;
+  due_ = kNever;
+  for (auto& [address, queue] : queues_) {
+    advance(host, queue, now);
+    if (queue.survey_at <= now) line_up(host, address, queue);
+    if (queue.survey_at <= now && queue.needs_survey()) {
+      reorder(host, address, queue);
+      advance(host, queue, now);
+    }
+    if (!queue.arrived.empty() || queue.needs_survey()) due_ = std::min(due_, queue.survey_at);
+    if (!queue.waiting.empty()) due_ = std::min(due_, queue.look_at);
+  }
+  std::erase_if(queues_, [&](const auto& each) {
+    const Queue& queue = each.second;
+    return queue.arrived.empty() && queue.behind.empty() && queue.waiting.empty() &&
+           queue.survey_at <= now;
+  });
+  hurry_at_ = now + rest_after(host.now() - now);
+}
+
+// A survey costs as much as the address has sessions, so those that have long been silent do
+// without.
+void Turnstile::line_up(Host& host, const Address& address, Queue& queue) {
+  const auto handled = handled_before_.find(address);
+  const Time handled_before = handled != handled_before_.end() ? handled->second : kLongAgo;
+  for (const Name& session : std::exchange(queue.arrived, {})) {
+    const auto own = queue.arrived.empty() ? host.look(session) : std::nullopt;
+    if (!own) {
+      queue.arrived.push_back(session);
+      queue.survey_at = host.now() + kGapWithoutFilter;
+    } else if (own->opened_at < std::max(handled_before, own->all_handled_before)) {
+      host.grant(session.id);
+    } else {
+      queue.behind.emplace(opening_of(*own), session);
+    }
+  }
+}
+
+void Turnstile::reorder(Host& host, const Address& address, Queue& queue) {
+  const auto found = survey(host, address, queue);
+  if (!found) {
+    queue.survey_at = host.now() + kGapWithoutFilter;
+    return;
+  }
+  std::vector<Standing> standings;
+  queue.earlier.clear();
+  for (const Status& status : *found) {
+    standings.push_back(host.standing_of(status));
+    queue.earlier[status.session.id] = {status.session, opening_of(status)};
+  }
+  for (const auto& [opening, name] : std::exchange(queue.behind, {})) {
+    queue.waiting[name.id] = {name, opening};
+  }
+  std::vector<OpeningOrder::Newcomer> newcomers;
+  for (const auto& [id, own] : queue.waiting) {
+    const auto seen = queue.earlier.find(id);  // The table may have been replaced since the look.
+    newcomers.push_back({id, (seen != queue.earlier.end() ? seen->second : own).opening});
+  }
+  queue.order = {standings, std::move(newcomers)};
+  queue.has_lost_one = false;
+  queue.moved_at = host.now();
+  queue.look_at = kLongAgo;
+}
+
+std::optional<std::vector<Turnstile::Status>> Turnstile::survey(Host& host, const Address& address,
+                                                                Queue& queue) {
+  const Time began = host.now();
+  auto found = host.survey(address);
+  const Time ended = host.now();
+  rested_at_ = std::max(rested_at_, ended) + rest_after(ended - began);
+  if (rested_at_ > ended + kRestOwed) {
+    rested_at_ = ended + kRestOwed;
+    queue.survey_at = ended + rest_after(ended - began);
+  }
+  if (!found) return found;
+  Time oldest = began - kAway;  // The filter's clock is coarser than ours.
+  for (const Status& status : *found) oldest = std::min(oldest, status.waits_since);
+  if (handled_before_.size() >= kMostRememberedSurveys) handled_before_.clear();
+  handled_before_[address] = oldest;
+  return found;
+}
+
+// A queue moves only as fast as it notices that it may, so it looks often while anything ahead
+// moves.
+void Turnstile::advance(Host& host, Queue& queue, Time now) {
+  if (queue.waiting.empty() || now < queue.look_at) return;
+  const std::size_t ahead = queue.order.ahead();
+  bool is_renumbered = false;
+  const auto released = queue.order.advance([&](std::uint64_t id) {
+    const Seen& seen = queue.earlier.at(id);
+    const auto status = host.look(seen.name);
+    if (!status) {
+      return Standing{.seen_at = kNever, .arrived = Standing::kUnknown, .owed_since = kLongAgo};
+    }
+    queue.has_lost_one = queue.has_lost_one || status->session.id != id;
+    // Its worker can outlive its entry, if its steps take long enough.
+    if (status->session.id != id) return host.standing_of({{id}});
+    is_renumbered = is_renumbered || opening_of(*status) != seen.opening;
+    return host.standing_of(*status);
+  });
+  for (const std::uint64_t id : released) {
+    queue.has_lost_one ? queue.arrived.push_back(queue.waiting.at(id).name) : host.grant(id);
+    queue.waiting.erase(id);
+  }
+  // A new table may break a tie the other way. Two workers would then wait for each other.
+  if (is_renumbered) {
+    for (const auto& [id, own] : std::exchange(queue.waiting, {}))
+      queue.arrived.push_back(own.name);
+  }
+  if (queue.order.ahead() != ahead) queue.moved_at = now;
+  const Time::duration gap = (now - queue.moved_at) / kGapsInAWait;
+  queue.look_at = now + std::clamp(gap, kShortestGap, kLongestGap);
+}
+
+}  // namespace holdfast::order

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "holdfast/waiting_input.hpp"
+#include "order/opening_order.hpp"
+
+namespace holdfast::order {
+
+// The accepted sessions whose first input waits for its turn, unread. It decides what to ask the
+// filter, and when, so that OpeningOrder has what it needs.
+class Turnstile {
+ public:
+  using Name = WaitingInput::Name;
+  using Status = WaitingInput::Status;
+
+  class Host {
+   public:
+    [[nodiscard]] virtual Time now() = 0;
+    // As those of WaitingInput.
+    [[nodiscard]] virtual std::optional<Status> look(const Name& session) = 0;
+    [[nodiscard]] virtual std::optional<std::vector<Status>> survey(const Address& peer) = 0;
+    // The filter's word on a session. A host that knows better of its own sessions overrides it.
+    [[nodiscard]] virtual Standing standing_of(const Status& status);
+    // That session's input may be read.
+    virtual void grant(std::uint64_t id) = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  void add(const Name& session);
+  [[nodiscard]] Time due() const { return due_; }
+  void step(Host& host);
+  // Some input has been handled, so the next step is due as soon as it can be afforded.
+  void hurry();
+
+ private:
+  struct Seen {
+    Name name;
+    Opening opening;
+  };
+  // Those of one address.
+  struct Queue {
+    std::vector<Name> arrived;
+    // They have had no survey. What holds a connection back holds all later ones too, so they need
+    // none for as long as an earlier one waits.
+    std::multimap<Opening, Name> behind;
+    Time survey_at = kLongAgo;
+    // These three are from the last survey.
+    OpeningOrder order{{}, {}};
+    std::unordered_map<std::uint64_t, Seen> earlier;
+    std::unordered_map<std::uint64_t, Seen> waiting;
+    // An earlier connection has gone. If that was with the table, it may be back under another id.
+    bool has_lost_one = false;
+    Time moved_at;
+    Time look_at;
+
+    [[nodiscard]] bool needs_survey() const {
+      return !behind.empty() && (waiting.empty() || behind.begin()->first <= order.first());
+    }
+  };
+
+  void line_up(Host& host, const Address& address, Queue& queue);
+  void reorder(Host& host, const Address& address, Queue& queue);
+  std::optional<std::vector<Status>> survey(Host& host, const Address& address, Queue& queue);
+  static void advance(Host& host, Queue& queue, Time now);
+
+  std::map<Address, Queue> queues_;
+  // A survey of that address has shown that all input from before this time is handled.
+  std::map<Address, Time> handled_before_;
+  Time rested_at_ = kLongAgo;  // When the surveys so far have all had their rest.
+  Time hurry_at_ = kLongAgo;
+  Time due_ = kNever;
+};
+
+}  // namespace holdfast::order

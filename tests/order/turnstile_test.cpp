@@ -1,0 +1,99 @@
+#include "order/turnstile.hpp"
+
+#include <gtest/gtest.h>
+
+#include "times.hpp"
+
+namespace holdfast::order {
+namespace {
+
+using Ids = std::vector<std::uint64_t>;
+using Status = WaitingInput::Status;
+
+// A filter with the connections of one address. Each opens at the millisecond of its id.
+class Turns : public testing::Test, public Turnstile::Host {
+ public:
+  Status& open(std::uint64_t id) {
+    const Time opened = at(static_cast<int>(id));
+    return all[id] = {.session = {id}, .opened_at = opened, .waits_since = opened, .arrived = 10};
+  }
+  void arrive(std::uint64_t id) { turnstile.add(open(id).session); }
+  // Gives those that were let through in that time.
+  Ids run_for(std::chrono::microseconds span) {
+    for (const Time end = time + span; (time = std::clamp(turnstile.due(), time, end)) < end;) {
+      turnstile.step(*this);
+    }
+    return std::exchange(granted, {});
+  }
+  Ids run() { return run_for(std::chrono::seconds(1)); }
+
+  Time now() override { return time; }
+  std::optional<Status> look(const Turnstile::Name& session) override {
+    return answers ? std::optional(all[session.id]) : std::nullopt;
+  }
+  std::optional<std::vector<Status>> survey(const Address& /*peer*/) override {
+    ++surveys;
+    std::vector<Status> found;
+    for (const auto& [id, status] : all) {
+      if (status.arrived > status.committed) found.push_back(status);
+    }
+    return found;
+  }
+  void grant(std::uint64_t id) override { granted.push_back(id); }
+
+  Turnstile turnstile;
+  std::map<std::uint64_t, Status> all;
+  Time time = at(10'000);
+  bool answers = true;
+  int surveys = 0;
+  Ids granted;
+};
+
+TEST_F(Turns, ACrowdOfFreshRequestsGoesStrictlyInOrderAndWithoutPauses) {
+  for (std::uint64_t id = 2; id <= 200; id += 2) {
+    open(id - 1);  // Another worker's.
+    arrive(id);
+    ASSERT_EQ(run(), Ids{});
+  }
+  all[1].committed = 10;
+  time = turnstile.due();
+  ASSERT_EQ(run_for(std::chrono::milliseconds(1)), Ids{2});
+  for (std::uint64_t id = 4; id <= 200; id += 2) {
+    all[id - 2].committed = all[id - 1].committed = 10;
+    ASSERT_EQ(run_for(std::chrono::milliseconds(1)), Ids{id});
+  }
+  EXPECT_EQ(surveys, 2);
+}
+
+TEST_F(Turns, NobodyPassesWhileTheFilterDoesNotAnswer) {
+  open(1);
+  arrive(2);
+  ASSERT_EQ(run(), Ids{});
+  answers = false;
+  arrive(3);
+  all[1].committed = all[2].committed = 10;
+  EXPECT_EQ(run(), Ids{});
+  answers = true;
+  EXPECT_EQ(run().size(), 2);
+}
+
+TEST_F(Turns, ATieThatANewTableBreaksTheOtherWayHoldsNobodyForGood) {
+  open(1);
+  Status& ours = open(2);
+  ours.opened_at = at(1);
+  ours.number = 1;
+  turnstile.add(ours.session);
+  ASSERT_EQ(run(), Ids{});
+  all[1].number = 2;
+  EXPECT_EQ(run(), Ids{2});
+}
+
+TEST_F(Turns, AConnectionFromBeforeAllWaitingInputNeedsNoSurvey) {
+  arrive(1);
+  all[1].all_handled_before = at(2);
+  EXPECT_EQ(run(), Ids{1});
+  EXPECT_EQ(surveys, 0);
+}
+
+}  // namespace
+}  // namespace holdfast::order
