@@ -158,7 +158,7 @@ struct ServerOptions {
   // A loop that is frozen, or stays in one callback, for this long is replaced by its supervisor,
   // a standby or systemd's watchdog. Zero means never. Waits for the disk or a processor do not
   // count, nor do on_resume and on_start.
-  std::chrono::milliseconds hang_limit{2000};
+  std::chrono::milliseconds hang_limit{1500};
 };
 
 // One event loop on one store, which is `directory` itself.

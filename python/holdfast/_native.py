@@ -17,7 +17,7 @@ TYPES: dict[str, Any] = {
 _STANDARD_ERROR = 2
 
 _library = ctypes.CDLL("libholdfast.so.0")
-_library_under_lock = ctypes.PyDLL("libholdfast.so.0")
+_library_under_lock: ctypes.CDLL = ctypes.PyDLL("libholdfast.so.0")
 
 
 class Error(OSError):

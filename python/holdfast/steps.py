@@ -30,8 +30,6 @@ _KINDS = {each.value: each for each in StepKind}
 _LONGEST_WAIT = 0.1
 
 
-
-
 def _field(name: str) -> Any:
     index = _NAMES.index(name)
     return property(lambda step: step._fields[index])
@@ -224,7 +222,8 @@ class Steps(Handle):
         """None after stop() or wake(), or if the time ran out."""
         out = _ONE_POINTER()
         try:
-            count = function("steps_next", False)(self.handle, 0, out, 1) or self._wait(timeout, out)
+            count = (function("steps_next", waits=False)(self.handle, 0, out, 1)
+                     or self._wait(timeout, out))
             if count > 0:
                 return Step(out)
         except BaseException:  # A signal handler's, perhaps just after the library gave a step.

@@ -1,5 +1,6 @@
 #include "api/adapter.hpp"
 
+#include "api/fingerprint.hpp"
 #include "server/log.hpp"
 #include "server/memory_budget.hpp"
 
@@ -23,6 +24,8 @@ void Adapter::prepare(store::Lease& lease, engine::Options& options, engine::Eng
   start.notes = notes_.emplace(lease.directory(), most_out_).notes();
   start.outage_began = notes_->served_at();
   start.last_death = vitals_.emplace(lease, *server_.role.pulse, given.hang_limit).last_death();
+  const bool is_worker = server_.role.on_standing_by != nullptr;
+  start.may_be_mended = notes_->note_program(program_fingerprint(is_worker), start.last_death);
 }
 
 void Adapter::detach() noexcept { vitals_.reset(); }

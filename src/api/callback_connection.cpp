@@ -41,8 +41,8 @@ void CallbackConnection::send(std::string_view bytes) {
   if (!can_send()) {
     // Nor is it a fault to answer input that is offered after the session's end, or that has
     // crossed the FIN of a drain.
-    const bool answers_late = (handles_input() && !slot_->is_usable()) ||
-                              (call_.shard->is_draining() && !outbound());
+    const bool answers_late =
+        (handles_input() && !slot_->is_usable()) || (call_.shard->is_draining() && !outbound());
     if (bystander || answers_late || !slot_->line().was_admitted()) return;
     throw std::logic_error("send() on a session whose output has ended");
   }

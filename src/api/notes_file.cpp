@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.hpp"
 #include "base/file.hpp"
@@ -28,6 +29,13 @@ NotesFile::NotesFile(int directory, std::size_t capacity)
   if (head().boot == host::this_boot().id && head().size == notes_.size_bytes()) return;
   if (head().boot != 0) std::ranges::fill(std::as_writable_bytes(notes_), std::byte{});
   head() = {.boot = host::this_boot().id, .size = notes_.size_bytes()};
+}
+
+bool NotesFile::note_program(std::uint64_t fingerprint, engine::Death last_death) const {
+  auto& faulty = head().faulty_programs;
+  const std::uint64_t last = std::exchange(head().program, fingerprint);
+  if (last_death == engine::Death::fault && last != faulty[0]) faulty = {last, faulty[0]};
+  return fingerprint != last && std::ranges::count(faulty, fingerprint) == 0;
 }
 
 }  // namespace holdfast::api

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -18,12 +19,17 @@ class NotesFile {
   [[nodiscard]] std::span<engine::BlameNote> notes() const { return notes_; }
   // When the store was last known to be served.
   [[nodiscard]] engine::Time& served_at() const { return head().served_at; }
+  // Notes which program serves from now on. True if that is neither the last one, nor one of the
+  // last two that have crashed or hung.
+  [[nodiscard]] bool note_program(std::uint64_t fingerprint, engine::Death last_death) const;
 
  private:
   struct alignas(64) Head {
     std::uint64_t boot = 0;
     std::uint64_t size = 0;  // Of the notes, which tells a handler's from those of steps.
     engine::Time served_at;
+    std::uint64_t program = 0;
+    std::array<std::uint64_t, 2> faulty_programs{};
   };
 
   [[nodiscard]] Head& head() const { return *reinterpret_cast<Head*>(mapping_.data()); }

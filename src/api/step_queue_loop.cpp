@@ -122,8 +122,9 @@ void StepQueue::has_woken() {
   if (failure_) std::rethrow_exception(failure_);
 }
 
-// A loop that never sleeps, as in a recovery, would have the lock again before any thread that waits
-// for it could run. So while threads use it, they may have it for as long as the loop last did.
+// A loop that never sleeps, as in a recovery, would have the lock again before any thread that
+// waits for it could run. So while threads use it, they may have it for as long as the loop last
+// did.
 void StepQueue::give_way() {
   for (std::uint64_t before = entries_;
        (blocked_threads_ > 0 || thread_is_waking_ || entries_ != before) &&

@@ -32,7 +32,7 @@ constexpr std::chrono::milliseconds kTimeToLeave{50};
 // Time for a standby to take the store, which it then erases without holding up the sessions.
 constexpr std::chrono::milliseconds kStandbyGrace{100};
 // A worker's own supervisor gets this long to replace it first.
-constexpr std::chrono::milliseconds kSupervisorsTurn{250};
+constexpr std::chrono::milliseconds kSupervisorsTurn{200};
 
 // Any port will do to show that the address is this host's, and takes nobody's connections.
 void try_address(const Address& listen) {

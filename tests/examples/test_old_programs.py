@@ -23,7 +23,10 @@ def test_every_c_function_is_still_exported_with_its_version():
         names = output("nm", "-D", "--defined-only", "-j", build / "lib/libholdfast.so").split()
         return {name for name in names if name.startswith("holdfast_")}
 
-    assert functions(OLD / "build") and not functions(OLD / "build") - functions(BUILD)
+    # Only release 0.2.0 asked for this call, and it has done nothing since.
+    assert functions(OLD / "build") - functions(BUILD) == {
+        name for name in functions(OLD / "build") if name.startswith("holdfast_session_will_write@")
+    } != set()
 
 
 def test_every_c_constant_has_kept_its_value(tmp_path):

@@ -85,17 +85,20 @@ def test_a_step_that_always_kills_the_process_costs_only_its_own_connection(rig)
 
 @pytest.mark.parametrize("command, death", [("crash", signal.SIGABRT), ("await", signal.SIGKILL)])
 def test_a_step_that_crashes_or_passes_its_limit_twice_waits_for_a_rollback(rig, command, death):
-    bed, mended = ScriptBed(rig, "step_limit=2000"), rig.dir / "mended"
+    bed, mended = ScriptBed(rig, *["step_limit=3000"] * (command == "await")), rig.dir / "mended"
     guilty, innocent = bed.client(), bed.client()
     guilty.say(f"{command} {mended};echo saved")
     assert bed.process.wait(20) == -death
     assert bed.spawn().wait(20) == -death
-    bed.options = ()
-    bed.start()
-    bed.process.wait_for("waits a minute")
-    assert innocent.ask("echo served") == "served"
+    if command == "crash":
+        bed.start()
+        bed.process.wait_for("waits a minute")
+        assert innocent.ask("echo served") == "served"
+        bed.process.kill()
+    else:
+        bed.options = ()  # Another program does not wait, even straight after such a death.
     mended.touch()
-    bed.crash()
+    bed.start()
     assert guilty.hear() == "ok;saved"
 
 

@@ -117,7 +117,7 @@ public final class Options {
   /** A step that is out for longer ends the process, as a crash would. By default none does. */
   public Options stepLimit(Duration limit) { return number(STEP_LIMIT_MS, limit.toMillis()); }
 
-  /** A standby replaces a server that is frozen for longer. The default is 2 s, and zero never. */
+  /** A standby replaces a server that is frozen for longer. The default is 1.5 s. Zero is never. */
   public Options hangLimit(Duration limit) { return number(HANG_LIMIT_MS, limit.toMillis()); }
 
   /** A file of 32 raw bytes, with which the store is encrypted. */
