@@ -43,8 +43,9 @@ Time Line::backlog_until() const {
   return peer_waited_ && phase() == Phase::open ? resumed_at_ + order::kCatchUp : order::kLongAgo;
 }
 
-bool Line::is_quiet([[maybe_unused]] Time now) const {
-  return phase() == Phase::open && input().empty() && !core_.readable();
+bool Line::is_quiet(Time now) const {
+  return phase() == Phase::open && input().empty() && !core_.readable() &&
+         !core_.record().may_await_answer(now);
 }
 
 Time Line::silent_since_before_resume() {

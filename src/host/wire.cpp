@@ -89,7 +89,7 @@ Time Wire::due() const {
 }
 
 void Wire::process_owner_events() {
-  Events events = exchange_.owner.process_events();
+  Events events = exchange_.owner.process_events(acceptor_.room());
   if (events.fenced) throw store::Fenced();
   // The filter takes a stored session for a new one if its resume is still being retried. Dropping
   // it leaves it held for the next try, and opening it would handle its first input twice.
