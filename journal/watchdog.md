@@ -24,7 +24,7 @@ fault signals' handler notes a crash there. That is how the successor's `Blame` 
 ## What lost
 - **Acting only while input waits.** A prototype read that from a ring of the filter's, and replaced a stopped worker in 135 to 154 ms at a limit of 100 ms. The product has no such
   ring, and a frozen idle worker also owes timers and would stall its next request. Replacing it costs its terminals nothing.
-- **A default of 1 s,** as that prototype proposed. A callback that is slow twice is set aside, so the default is the longest that still serves again within 3 s.
+- **A default of 1 s,** as that prototype proposed. A callback that is slow twice is set aside, so the default is 1.5 s, which leaves the other half of the 3 s for the recovery.
 - **One pulse, in the lease.** A worker that hangs and is then fenced would have no watcher, and would spin for ever. So its own supervisor reads a second pulse.
 - **Feeding systemd from the supervisor's loop.** That loop reads the disk, so a stall would get the gateway killed.
 - **A standby that takes the frozen gateway's directory.** It only needs to restart its own workers meanwhile. The thawed gateway then stands by without a restart.
@@ -34,10 +34,12 @@ Three runs each, with default settings and a load average near 50 on 32 cores. T
 
 | Fault | Served again after |
 |---|---|
-| A worker is stopped | 2.03 to 2.07 s |
-| A gateway is stopped, with a standby | 2.33 s |
+| A worker is stopped | 1.54 to 1.65 s |
+| A gateway is stopped, with a standby | 1.74 to 1.77 s |
+| A request hangs its callback: the longest wait of one other terminal | 1.58 to 1.69 s |
 
-HANG
+The first version missed the 3 s twice. With a default of 2 s a standby took 2.33 s here, but 3.1 to 3.4 s under a payment load. And a hanging request stalled the others for 4.3 s,
+because the replacement ran it first and hung again before any reply had left. A suspect now waits for a second after the start.
 
 ## Cost
 A callback that used to block for over 2 s, such as an `on_records` that waits for its back end, now ends the worker unless `hang_limit` is raised. A framing function that blocks

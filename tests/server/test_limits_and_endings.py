@@ -154,7 +154,7 @@ def test_a_stale_sessions_waiting_input_is_kept_and_a_part_of_a_message_is_not(r
     assert "13 bytes from" in bed.process.output()
 
 
-def test_a_left_over_store_keeps_its_worker_while_it_has_undelivered_input(rig):
+def test_every_stores_undelivered_input_can_be_settled_through_fewer_workers(rig):
     bed = Bed(rig)
     bed.process.kill()
     bed.start(env={"TWO_WORKERS": "1"})
@@ -164,8 +164,6 @@ def test_a_left_over_store_keeps_its_worker_while_it_has_undelivered_input(rig):
     for each in clients:
         each.reset()
     bed.start()
-    time.sleep(3)  # An empty store is let go at its second check, after a second.
-    assert len(bed.process.children()) == 2
     bed.process.wait_for("store-1: rows under holdfast/undelivered/ wait")
 
     taken = []
@@ -178,9 +176,9 @@ def test_a_left_over_store_keeps_its_worker_while_it_has_undelivered_input(rig):
         client.reset()
         return len(taken) >= 30
 
-    wait_until(settle, "a session with each worker")
+    wait_until(settle, "a session with each store")
     assert sorted(taken) == list(range(30))
-    wait_until(lambda: len(bed.process.children()) == 1, "the left-over worker to go")
+    assert len(bed.process.children()) == 1
     assert [bed.client().ask("count") for _ in range(10)] == ["1"] * 10
 
 

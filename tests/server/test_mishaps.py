@@ -208,26 +208,26 @@ def test_the_logs_reader_holds_nobody_up(bed, reader):
         os.close(reading)
 
 
-def test_a_spare_store_lets_go_of_its_process_once_its_upstream_has_ended(rig):
+def test_each_store_of_one_worker_keeps_its_upstream_and_dials_it_again(rig):
     listener = listen_upstream(rig)
     bed = Bed(rig, UPSTREAM)
     kept = Client(listener.accept()[0])
     assert kept.ask("echo stored") == "stored"
     bed.process.kill()
     bed.start(env={"TWO_WORKERS": "1"})
-    spare = Client(listener.accept()[0])
+    second = Client(listener.accept()[0])
     clients = stored_clients(bed, 20)
     bed.crash()
     assert [each.ask("count", "close") for each in clients] == ["2"] * 20
-    assert spare.ask("echo still here") == "still here"
-    wait_until(lambda: "stays until" in bed.process.output(), "the last terminal to go")
+    assert second.ask("echo still here") == "still here"
     bed.crash()
-    assert spare.ask("echo a late answer") == "a late answer"
-    spare.socket.shutdown(socket.SHUT_WR)
-    assert spare.lines.read() == "bye \n"
-    wait_until(lambda: len(bed.process.children()) == 1, "the spare worker to go")
+    assert second.ask("echo a late answer") == "a late answer"
+    second.socket.shutdown(socket.SHUT_WR)
+    assert second.lines.read() == "bye \n"
+    second = Client(listener.accept()[0])
+    assert second.ask("echo dialled") == "dialled"
     bed.crash()
-    wait_until(lambda: "needs no worker" in bed.process.output(), "the same at the next start")
+    assert second.ask("echo resumed") == "resumed" and len(bed.process.children()) == 1
     assert kept.ask("echo alive") == "alive"
     listener.setblocking(False)
     with pytest.raises(BlockingIOError):
