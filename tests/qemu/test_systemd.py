@@ -14,7 +14,7 @@ from harness.network import HOST, PORT, Namespace
 from harness.process import wait_until
 from harness.terminal import Terminal
 
-SWITCH = "/usr/share/holdfast/gateway-switch"
+SWITCH = "/usr/share/holdfast/gateway-switch", "--watch", "2"
 INSTANCES = ("blue-1", "blue-2", "green-1", "green-2")
 
 
@@ -147,11 +147,11 @@ def running_programs():
 def test_an_upgrade_and_a_rollback_are_one_command_each(terminal):
     shutil.copy("/usr/share/holdfast/gateway@.service", "/etc/systemd/system")
     first, second = (shutil.copy("/usr/bin/holdfast-gateway", f"/etc/gateway-{n}") for n in (1, 2))
-    run(SWITCH, first)
+    run(*SWITCH, first)
     run("systemctl", "stop", "gateway")
     for argument, program in ((second, second), ("--back", first)):
         terminal.send()
-        run(SWITCH, argument)
+        run(*SWITCH, argument)
         terminal.exchange()
         assert running_programs() == [program] * 2
     states = run("systemctl", "is-enabled", *(f"gateway@{name}" for name in INSTANCES)).stdout
@@ -160,7 +160,7 @@ def test_an_upgrade_and_a_rollback_are_one_command_each(terminal):
 
 def test_a_release_that_cannot_start_changes_nothing(terminal):
     before = [show(f"gateway@{name}", "MainPID") for name in INSTANCES]
-    assert "nothing has changed" in run(SWITCH, "/bin/false", check=False).stderr
+    assert "nothing has changed" in run(*SWITCH, "/bin/false", check=False).stderr
     assert [show(f"gateway@{name}", "MainPID") for name in INSTANCES] == before
     assert os.readlink("/etc/gateway/previous") == "/etc/gateway-2"
     terminal.exchange()
@@ -172,7 +172,7 @@ def test_a_release_that_stands_by_and_then_serves_nobody_is_taken_back(terminal)
                     "socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)"
                     ".sendto(b'READY=1', os.environ['NOTIFY_SOCKET'])\nsignal.pause()\n")
     idle.chmod(0o755)
-    refusal = run(SWITCH, idle, check=False)
+    refusal = run(*SWITCH, idle, check=False)
     assert refusal.returncode == 1 and "did not resume" in refusal.stderr
     terminal.exchange()
     assert running_programs() == ["/etc/gateway-1"] * 2
