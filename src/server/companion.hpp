@@ -19,6 +19,7 @@ class Companion {
   virtual void detach() noexcept = 0;
 
   [[nodiscard]] virtual Clock::time_point due() const = 0;
+  [[nodiscard]] virtual std::uint64_t lost_races() const = 0;
   // Late in each turn.
   virtual void step() = 0;
   // A batch is about to start. After the `last`, it changes nothing more.

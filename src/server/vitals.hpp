@@ -37,7 +37,10 @@ class Vitals {
     if (context.now >= count_at_) count(context, upstreams);
     health.at = Clock::now();
     health.busy += health.at - context.now;
-    health.oldest_unhandled = std::max(context.horizon.oldest(), context.started);
+    // A socket that has yet to be read for the first time has no date.
+    const Clock::time_point oldest = context.horizon.oldest();
+    health.oldest_unhandled =
+        oldest != order::kLongAgo ? oldest : std::min(health.oldest_unhandled, context.now);
     health.record_backlog_bytes = context.store.records().backlog_bytes();
     health.upstreams = upstreams_;
     context.owner.publish(health);
@@ -66,6 +69,7 @@ class Vitals {
       const Link* const link = upstreams.link(upstreams_.size());
       upstreams_.push_back({address, link != nullptr && link->can_send()});
     }
+    if (context.companion != nullptr) health.lost_races = context.companion->lost_races();
     health.copies = context.options.no_mirror || context.store.lacks_copy() ? 1 : 2;
     const std::size_t end = std::min(bucket_ + kBucketsAtOnce, context.links.bucket_count());
     for (; bucket_ < end; ++bucket_) {

@@ -63,6 +63,11 @@ TEST(Stalls, InputFromAnOutageIsNotTheSuccessorsFault) {
   EXPECT_THAT(ended_stalls(waits), IsEmpty());
 }
 
+TEST(Stalls, AWaitCannotHaveBegunBeforeALookThatFoundNone) {
+  const auto waits = [](Millis time) { return Waits{time, time == 17'000 ? 10'000 : 0}; };
+  EXPECT_THAT(ended_stalls(waits), IsEmpty());
+}
+
 TEST(Stalls, NoPageCanFloodTheLog) {
   std::mt19937 dice(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same in every run.
   const auto any = [&](Millis time) { return static_cast<Millis>(dice() % 3 * time / 2); };

@@ -59,8 +59,13 @@ def test_a_step_that_hangs_shows_although_its_input_is_committed(rig):
     rig.wait_status(oldest_unhandled_seconds=0)
 
 
-def test_a_program_without_a_server_shows_its_traffic_and_cannot_be_drained(rig, stage):
-    stage.open().exchange()
+def test_a_program_without_a_server_shows_traffic_and_stalls_and_cannot_be_drained(rig, stage):
+    talk = stage.open()
+    talk.exchange()
+    talk.peer_sends(70)
+    wait_until(lambda: story(rig, "no_commits"), "the stall")
+    talk.exchange()
+    wait_until(lambda: story(rig, "no_commits")[-1]["over"], "its end")
     status = rig.status()
     assert status["totals"]["requests"] > 0 and status["totals"]["replies"] > 0
     assert status["health"] is None and status["oldest_unhandled_seconds"] is None

@@ -15,6 +15,7 @@ enum class EventKind : u8 {
   frozen,
   slow_sync,
   slow_handling,
+  no_commits,  // All that can be seen of one that does not publish.
   // Moments in the life of a store.
   owner_started,
   owner_died,
@@ -26,7 +27,7 @@ enum class EventKind : u8 {
   drain,
   daemon_started,
 };
-constexpr std::size_t kStallKinds = 3;
+constexpr std::size_t kStallKinds = 4;
 
 const char* name_of(EventKind kind);
 

@@ -19,6 +19,7 @@ struct Waits {
   Millis heard_at = 0;
   Millis unhandled_since = 0;
   Millis sync_since = 0;
+  Millis uncommitted_since = 0;  // From the table, for an owner that does not publish.
 };
 
 struct Totals {

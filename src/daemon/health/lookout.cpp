@@ -49,6 +49,24 @@ void Lookout::look() {
     follow_recovery(index, service.name, is_pacing);
   }
   monitor_.share_out(read_drains(setup->config));
+  if (now() >= next_count_at_ && monitor_.has_quiet_owner() &&
+      !recoveries_.is_any_under_way(*setup)) {
+    look_for_uncommitted(*setup);
+  }
+}
+
+// It reads the whole table, so it gets at most a hundredth of a core.
+void Lookout::look_for_uncommitted(const Setup& setup) {
+  const Millis cpu_time = thread_cpu_time();
+  std::map<u64, Millis> since;
+  setup.tables->for_each_session([&](const filter::Entry& entry) {
+    const protocol::Session& s = entry.session;
+    if (s.phase != Phase::live || uncommitted_bytes(s) == 0) return;
+    Millis& oldest = since.try_emplace(s.owner, protocol::kNever).first->second;
+    oldest = std::min(oldest, s.in.waiting_since);
+  });
+  monitor_.note_uncommitted(since);
+  next_count_at_ = now() + std::max<Millis>(1000, 100 * (thread_cpu_time() - cpu_time));
 }
 
 void Lookout::follow_recovery(u8 index, const std::string& service, bool is_pacing) {
@@ -65,12 +83,13 @@ void Lookout::follow_recovery(u8 index, const std::string& service, bool is_paci
     const Millis duration = record.last->duration;
     note(EventKind::recovery, began != 0 ? began : time - duration, duration);
   }
-  if (seen.paced_from != 0 && (has_ended || time - seen.paced_until > 1000)) {
+  if (seen.paced_from != 0 && time - seen.paced_until > 1000) {
     const Millis from = std::exchange(seen.paced_from, 0);
     if (seen.paced_until > from) note(EventKind::pacing, from, seen.paced_until - from);
   }
   seen.began_at = record.began_at;
-  if (record.began_at == 0 || !is_pacing) return;
+  // The pacer serves the whole host, and goes on after the last session is resumed.
+  if (!is_pacing || (record.began_at == 0 && seen.paced_from == 0)) return;
   if (seen.paced_from == 0) seen.paced_from = time;
   seen.paced_until = time;
 }

@@ -26,6 +26,7 @@ class Lookout {
 
   void run(const std::stop_token& stop);
   void look();
+  void look_for_uncommitted(const Setup& setup);
   void follow_recovery(u8 index, const std::string& service, bool is_pacing);
 
   Datapath& datapath_;
@@ -34,6 +35,7 @@ class Lookout {
   Monitor& monitor_;
   std::function<bool()> is_pacing_;
   std::array<Seen, filter::kMaxServices> seen_;
+  Millis next_count_at_ = 0;
   std::jthread thread_;
 };
 

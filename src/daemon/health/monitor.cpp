@@ -21,7 +21,7 @@ UniqueFd Monitor::provide(const OwnerRecord& owner) {
   const std::lock_guard lock(mutex_);
   Watched& watched = watched_[owner.cookie];
   watched.owner = owner;
-  watched.provided_at = now();
+  watched.provided_at = watched.committed_at = now();
   read(watched, now());
   watched.page.reset();
   watched.figures = {};
@@ -43,6 +43,9 @@ void Monitor::read(Watched& watched, Millis time) {
   const Totals before = watched.figures.totals;
   watched.figures = read_figures(*watched.page, time);
   services_[watched.owner.service].sums.totals.add_growth(before, watched.figures.totals);
+  if (watched.figures.totals.requests != before.requests) watched.committed_at = time;
+  if (!watched.is_quiet(time)) watched.uncommitted_since = 0;
+  watched.figures.waits.uncommitted_since = watched.uncommitted_since;
 
   const Millis heard_at = watched.figures.waits.heard_at;
   const Millis span = heard_at - watched.load_at;
@@ -89,6 +92,20 @@ void Monitor::sample(const std::vector<OwnerRecord>& owners, Millis listed_at) {
   }
   lock.unlock();  // A line can take 10 ms, for which no owner should wait.
   for (const Event& each : events) log("service {}: {}", each.service, explain(each));
+}
+
+bool Monitor::has_quiet_owner() {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(watched_,
+                             [](const auto& each) { return each.second.is_quiet(now()); });
+}
+
+void Monitor::note_uncommitted(const std::map<u64, Millis>& since) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [cookie, each] : watched_) {
+    const auto its = since.find(cookie);
+    each.uncommitted_since = its == since.end() ? 0 : std::max(its->second, each.committed_at);
+  }
 }
 
 void Monitor::share_out(const Drains& drains) {

@@ -35,6 +35,11 @@ class Monitor {
   UniqueFd provide(const OwnerRecord& owner);
   // Reads every page, and drops those of owners that had gone when `owners` was listed.
   void sample(const std::vector<OwnerRecord>& owners, Millis listed_at);
+  // Whether an owner that does not publish has committed no input for a second. Only the table can
+  // tell whether it is idle or stuck.
+  [[nodiscard]] bool has_quiet_owner();
+  // Since when input has waited for each owner's commit, by cookie.
+  void note_uncommitted(const std::map<u64, Millis>& since);
   // Divides each service's rate among its owners, and tells the rest not to drain.
   void share_out(const Drains& drains);
 
@@ -49,12 +54,18 @@ class Monitor {
  private:
   struct Watched {
     [[nodiscard]] bool is_active() const { return owner.standing == Standing::active; }
+    [[nodiscard]] bool is_quiet(Millis time) const {
+      return is_active() && figures.waits.heard_at == 0 &&
+             time - committed_at >= Stalls::kShortestMs;
+    }
     [[nodiscard]] Event event_of(const Stall& stall) const;
 
     OwnerRecord owner;
     control::MappedHealthPage page;
     Millis provided_at = 0;
     Figures figures;
+    Millis committed_at = 0;
+    Millis uncommitted_since = 0;  // Zero unless it is quiet.
     Stalls stalls;
     std::array<Millis, kStallKinds> wall_beginnings{};  // Of the latest stalls.
     // The load is measured between two of the owner's reports, a second or more apart.

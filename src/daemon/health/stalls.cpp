@@ -12,6 +12,7 @@ std::vector<Stall> Stalls::update(const Waits& waits, Millis time) {
   const Millis seen_at = waits.heard_at != 0 ? waits.heard_at : time;
   follow(EventKind::slow_sync, waits.sync_since, seen_at, changes);
   follow(EventKind::slow_handling, waits.unhandled_since, seen_at, changes);
+  follow(EventKind::no_commits, waits.uncommitted_since, time, changes);
   return changes;
 }
 
@@ -30,6 +31,8 @@ void Stalls::follow(EventKind kind, Millis since, Millis seen_at, std::vector<St
     stall->until = std::max(stall->until, seen_at);
   } else if (is_long) {
     changes.push_back(stall.emplace(Stall{kind, began, seen_at}));
+  } else if (kind == EventKind::slow_handling) {
+    counts_from = std::max(counts_from, began);  // An owner can take its next input for too old.
   }
 }
 

@@ -23,6 +23,7 @@ class StepHandler final : public Companion {
   // step_handler.cpp: from events to steps.
   void attach(Context& context) override;
   void detach() noexcept override;
+  [[nodiscard]] std::uint64_t lost_races() const override { return queue_.lost_races_; }
   std::unique_lock<std::mutex> lock_table() override { return Lock(queue_.mutex_); }
   void on_peer_closed(const Link& link) override;
   void on_due(const StoredRow& row) override;

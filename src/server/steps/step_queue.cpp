@@ -196,6 +196,7 @@ Outcome StepQueue::commit(Step::Impl& step) {
   usual_step_ += (std::min(took, kLongestCounted) - usual_step_) / 16;
   const std::size_t were_ready = ready_count();
   if (conflicts(step)) {
+    ++lost_races_;
     take_back(step);
     if (!step.finished) offer(out_, step);
     unlock_and_notify(lock, true);

@@ -195,6 +195,7 @@ class StepQueue : public std::enable_shared_from_this<StepQueue> {
   bool thread_is_waking_ = false;
   std::size_t wakes_ = 0;
   Clock::duration usual_step_{};
+  std::atomic<std::uint64_t> lost_races_ = 0;
   std::size_t awaited_ = 0;
   bool loop_awaits_ = false;
   bool loop_sleeps_ = false;  // It would not look at finished_ or delayed_ unless it is woken.
