@@ -16,7 +16,7 @@ HOLDFAST_INLINE bool carries_next_ack(const Session& s, const Segment& segment,
                              s.splice.sent == s.out.sent;
   return serves && is_new_output && !is_zero(s.window) && s.queue == Queue::none &&
          !s.filled_hole && !s.keeps_last_byte && s.duplicates == 0 && !is_seq_ahead(s) &&
-         !outgrows_seq_band(s);
+         !s.hole.keeps_ack && !outgrows_seq_band(s);
 }
 
 // Does what an `update` call would that only moves the commit point to `input`, if that call would

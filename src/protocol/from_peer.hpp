@@ -102,6 +102,8 @@ HOLDFAST_INLINE void note_filled_hole(Session& s, Offset start, Offset stop) {
 // Notes how far the input now goes, and plans its copy.
 HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, Millis now, Arrival& arrival) {
   const Incoming& in = arrival.incoming;
+  if (segment.span() != 0) watch_hole(s, in.start, in.start + segment.span(), now);
+  merge_paths();
   // Once the numbers can have wrapped, only PAWS to the letter tells new input from old.
   const bool may_be_old = s.in.committed > INT32_MAX && is_before_echo(s.clock, segment, now);
   if (in.trusted && segment.length != 0 && !may_be_old) {
@@ -208,6 +210,10 @@ HOLDFAST_INLINE Verdict choose_answerer(Session& s, const Segment& segment, cons
                                         const World& world) {
   // A socket has to hear of it too, since its output may be waiting for room or for any ACK.
   if (in.owes_window && !in.finds_socket) return Verdict::acknowledge;
+  // If its first time-out meets a zero window, Linux lowers its slow-start threshold again at each
+  // later one, and would then fill the hole at two segments a round trip.
+  if (!in.finds_socket && segment.length > 1 && is_yet_to_time_out(s)) return Verdict::absorb;
+  merge_paths();
   const Offset stop = in.start + segment.span();
   if (is_retry(s, segment, in)) stop_retries(s, in, stop, world.now);
   merge_paths();

@@ -60,7 +60,7 @@ HOLDFAST_INLINE void on(Session& s, PhaseEvent event, const World& world) {
   s.phase = phase;
   s.changed_at = world.now;
   note_use_of_shift(s);
-  s.filled_hole = false;
+  s.filled_hole = s.hole.keeps_ack = false;
   on(s, TimerEvent::stop);
   on(s, QueueEvent::leave);
   guard_keep_alives(s, world.now);

@@ -56,6 +56,8 @@ HOLDFAST_INLINE void join(Session& s, const Segment& syn, Offset input_start, co
   if (splice.seq_shift == 0 && splice.ts_shift == 0) splice.ts_shift = 1;
   splice.scale = scales(s, syn) ? syn.scale : 0;
   s.in.socket_rcv_nxt = input_start;
+  s.hole.end = s.in.received;
+  note_wait(s, world.now);
   s.duplicates = s.socket_probes = 0;
   on(s, PhaseEvent::syn, world);
 }

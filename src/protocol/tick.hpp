@@ -89,9 +89,11 @@ HOLDFAST_INLINE void repeat_ack(Session& s, Made& made, Millis now) {
   if (is_pulsed(s.window)) return pulse_window(s, made, now);
   // Output carries the ACK and the window itself, and the probe's answer sets it off. But a peer
   // ignores its window if we have used a higher SEQ.
-  if (!has_output_on_its_way(s) || s.out.acked < s.updates.zero_end ||
-      ack_point(s) > s.in.last_ack_sent)
-    send_ack(s, made, now);
+  const bool is_due = !has_output_on_its_way(s) || s.out.acked < s.updates.zero_end;
+  const bool would_signal =
+      s.window == Window::open && is_yet_to_time_out(s) && withholds_duplicate(s);
+  merge_paths();
+  if ((is_due && !would_signal) || ack_point(s) > s.in.last_ack_sent) send_ack(s, made, now);
   if (s.timer == Timer::probe || has_output_on_its_way(s) || s.keeps_last_byte) {
     make_probe(s, made.add(), now);
   }

@@ -10,8 +10,6 @@ namespace holdfast::protocol {
 constexpr Offset kSmallWindow = 0xffff;
 // A peer with less room than this hears of more at once, without waiting for the next commit.
 constexpr Offset kTightWindow = Offset{16} << 10;
-// Three duplicate ACKs start a fast retransmit (RFC 5681 section 3.2).
-constexpr u8 kDuplicateThreshold = 3;
 
 // The peer has room for output that it has yet to acknowledge, so a socket will send that again.
 HOLDFAST_INLINE bool has_output_on_its_way(const Session& s) {
@@ -39,6 +37,9 @@ HOLDFAST_INLINE void acknowledge(Session& s, Segment& segment, Offset seq, Offse
   const Offset edge = ack + (Offset{segment.window} << s.facts.agreed.local_scale);
   if ((pulse || !is_zero(s.window)) && !keeps_edge(s)) s.in.offered = edge;
   raise(s.in.promised, edge);
+  merge_paths();
+  note_signal(s, segment, ack);
+  merge_paths();
   s.in.last_ack_sent = ack;
   if (is_zero(s.window)) s.zero_at = now;
   s.ack_requested = false;
@@ -138,7 +139,13 @@ HOLDFAST_INLINE void announce(Session& s, Made& made, Millis now) {
     if (s.in.committed > s.in.last_ack_sent) {
       if (may_be_behind_wl1(s)) pass_lost_wl1(s);
       const Offset most = ignores_zero_window(s) ? ack_point(s) : s.in.committed - 1;
-      make_ack(s, made.add(), min(s.in.last_ack_sent + 1, most), now);
+      Segment& first = made.add();
+      make_ack(s, first, min(s.in.last_ack_sent + 1, most), now);
+      // With no room for new data, F-RTO gives up (RFC 5682 step 2b), and the sender goes on to
+      // repeat what we lack. Otherwise the next ACKs would tell it that nothing was lost.
+      const u16 sent = window_field(s.in.received - s.in.last_ack_sent, s.facts.agreed.local_scale);
+      if (has_long_hole(s) && sent != 0) first.window = min(first.window, sent);
+      merge_paths();
     }
   }
   send_ack(s, made, now);

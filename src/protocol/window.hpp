@@ -8,7 +8,7 @@
 // an open window, a probe and a zero window, back to back (pulse_window() in transmit.hpp).
 #pragma once
 
-#include "protocol/numbers.hpp"
+#include "protocol/hole.hpp"
 #include "protocol/queue.hpp"
 
 namespace holdfast::protocol {
@@ -44,6 +44,7 @@ HOLDFAST_INLINE constexpr bool is_pulsed(Window window) {
 // The most that the peer may be told now. lwIP fails an assertion if all its input is acknowledged
 // while its persist timer runs, and only sending into an open window stops that timer.
 HOLDFAST_INLINE constexpr Offset ack_point(const Session& s) {
+  if (s.hole.keeps_ack) return s.in.last_ack_sent;
   return s.keeps_last_byte ? max(s.in.committed - 1, s.in.last_ack_sent) : s.in.committed;
 }
 
@@ -77,7 +78,11 @@ HOLDFAST_INLINE constexpr Window next(Window window, WindowEvent event) {
 
 HOLDFAST_INLINE void on(Session& s, WindowEvent event) {
   s.window = next(s.window, event);
-  if (!is_zero(s.window)) on(s, QueueEvent::opened);
+  if (is_zero(s.window)) {
+    s.hole.keeps_ack = false;  // Most stacks stop their timer there.
+  } else {
+    on(s, QueueEvent::opened);
+  }
 }
 
 // The peer goes on retransmitting behind our zero window, as Linux does. Once is not enough to
@@ -85,17 +90,15 @@ HOLDFAST_INLINE void on(Session& s, WindowEvent event) {
 HOLDFAST_INLINE constexpr bool ignores_zero_window(const Session& s) { return s.zero_retries >= 2; }
 
 // Moves the commit point. A peer that may be lwIP, as that is usually built, may be waiting behind
-// our zero window with all of that input. Any other needs an ACK that moves. One that has probed
-// with a byte is not Linux, whatever its options.
+// our zero window with all of that input. Any other needs an ACK that moves. The window scale says
+// nothing of that, since any stack derives it from its buffer.
 HOLDFAST_INLINE void set_committed(Session& s, Offset offset) {
-  constexpr u8 kSmallScale = 3;  // BSD, Linux and Windows offer 6 or more.
   const bool may_persist = s.persists != 0
                                ? offset > s.in.last_ack_sent
                                : !s.facts.agreed.timestamps && offset > s.in.last_ack_sent + 1;
   s.in.committed = offset;
   raise(s.in.received, offset);
-  if (may_persist && s.facts.agreed.peer_scale <= kSmallScale && is_zero(s.window) &&
-      !ignores_zero_window(s)) {
+  if (may_persist && s.kin == Kin::unknown && is_zero(s.window) && !ignores_zero_window(s)) {
     s.keeps_last_byte = true;
   }
   if (offset > s.in.fin) s.keeps_last_byte = false;

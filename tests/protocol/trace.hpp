@@ -284,6 +284,7 @@ class Trace {
             .flags = kSyn,
             .tsval = clock(),
             .has_timestamps = true,
+            .has_scale = facts_.agreed.scaling,
             .permits_sack = true,
             .mss = 1460};
   }
@@ -304,7 +305,8 @@ class Trace {
                     .partial = line.partial,
                     .tsval = own == kPeerIsn ? wire_clock() - line.age : clock(),
                     .tsecr = line.echo,
-                    .has_timestamps = true};
+                    .has_timestamps = true,
+                    .has_scale = facts_.agreed.scaling};
     if (line.sack) {
       segment.sack_count = 1;
       segment.sacks[0] = {other + (line.sack->first + 1), other + (line.sack->second + 1)};
