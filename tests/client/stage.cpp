@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 
@@ -29,6 +30,9 @@ UniqueFd terminal_socket() {
   check(setns(terminal.get(), CLONE_NEWNET), "enter the terminal");
   UniqueFd made(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   check(setns(home.get(), CLONE_NEWNET), "leave the terminal");
+  // Nagle's rule would keep a second message back until the first has been committed.
+  const int on = 1;
+  setsockopt(made.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   return made;
 }
 
