@@ -6,6 +6,7 @@
 #include "client/judge.hpp"
 #include "client/session_impl.hpp"
 #include "client/socket_options.hpp"
+#include "control/congestion.hpp"
 #include "control/convert.hpp"
 
 namespace holdfast::client {
@@ -175,6 +176,8 @@ void Splicer::settle(std::span<Attempt> attempts) {
       attempt.settled = entry.detail;
       attempt.step = Step::settled;
       start_keep_alive(attempt.socket.get());
+      // A route's congctl undoes the daemon's choice at connect(2).
+      control::avoid_bbr(attempt.socket.get());
     } else if (status == Status::pending) {
       if (now > attempt.connected_at + manner_.handshake_patience) attempt.fail(Errc::try_again);
     } else if (status == Status::ended || was_missed(entry.call)) {

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include "base/check.hpp"
+#include "control/congestion.hpp"
 #include "control/convert.hpp"
 #include "daemon/datapath/census.hpp"
 #include "daemon/sys/log.hpp"
@@ -30,14 +31,6 @@ bool is_unused(int socket) { return option<u8>(socket, IPPROTO_TCP, TCP_INFO) ==
 void mark_socket(int socket, u32 bit) {
   const u32 mark = option<u32>(socket, SOL_SOCKET, SO_MARK).value_or(0) | bit;
   check(setsockopt(socket, SOL_SOCKET, SO_MARK, &mark, sizeof mark), "marking a socket");
-}
-
-// A splice's SYN-ACK comes in no time at all, and BBR would take that for the path's round trip.
-void avoid_bbr(int socket) {
-  const auto name = option<std::array<char, 3>>(socket, IPPROTO_TCP, TCP_CONGESTION);
-  if (name != std::array{'b', 'b', 'r'}) return;
-  constexpr std::string_view kCubic = "cubic";
-  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
 }
 
 // Another user may have bound the port during the outage, and must not keep the sessions hostage.
@@ -146,7 +139,7 @@ void OwnerService::protect(const control::Message& message) {
     }
     guard(socket.get(), *setup,
           purpose == Purpose::splice ? OwnSocket::of_session : OwnSocket::may_be_plain);
-    if (purpose == Purpose::splice) avoid_bbr(socket.get());
+    if (purpose == Purpose::splice) control::avoid_bbr(socket.get());
     if (purpose == Purpose::connect)
       owners_.note_dialler(*client_, control::cookie_of(socket.get()));
   }
