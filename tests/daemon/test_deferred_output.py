@@ -8,7 +8,8 @@ CROWD = 260  # So many stay held with input waiting, which keeps the meter on.
 
 
 def test_a_reply_outlasts_its_wait_although_the_application_is_blocked(rig):
-    """Linux gives a socket up after 15 refused tries with no ACK, which takes 8 s."""
+    """Linux gives a socket up after tcp_retries2 refused tries with no ACK, at two a second."""
+    rig.net.host.sysctl("ipv4.tcp_retries2", 3)
     stage = Stage(rig, hold_seconds=600)
     talk, *crowd = [stage.open() for _ in range(1 + CROWD)]
     stage.conversations = [talk]
