@@ -201,6 +201,7 @@ HOLDFAST_INLINE void wake_peer(Session& s, const World& world, Made& made) {
   if (may_postpone(s, world)) {
     on(s, QueueEvent::postponed);
     if (!commit_follows && s.window == Window::zero) on(s, QueueEvent::no_reply);
+    if (s.keeps_alive) on(s, TimerEvent::guard);
     return;
   }
   if (is_pulsed(s.window)) {

@@ -75,15 +75,21 @@ HOLDFAST_INLINE void note_peer_probe(Session& s, Millis now) {
   const Millis gap = now - s.peer_probed_at;
   const bool frequent = s.peer_probed_at != 0 && gap <= kFrequentProbeMs;
   s.peer_probe_gap = frequent ? static_cast<u16>(max<Millis>(gap, 1)) : u16{0};
+  // Behind an open window it is a keep-alive, and the first of those shows how soon they begin.
+  const Millis idle = now - max(s.peer_probed_at, max(s.in.waiting_since, s.born_at));
+  if (idle >= kBacklogGapMs && idle <= kFrequentProbeMs && s.window == Window::open) {
+    s.keeps_alive = true;
+  }
   s.peer_probed_at = now;
 }
 
+// A peer with frequent keep-alives would have, but for its traffic or our own ACKs.
 HOLDFAST_INLINE bool has_probed_lately(const Session& s, Millis now) {
-  return s.peer_probed_at != 0 && now - s.peer_probed_at < 2 * kFrequentProbeMs;
+  return s.keeps_alive || (s.peer_probed_at != 0 && now - s.peer_probed_at < 2 * kFrequentProbeMs);
 }
 
 HOLDFAST_INLINE bool needs_acks_unasked(const Session& s, Millis now) {
-  return s.peer_probe_gap != 0 && has_probed_lately(s, s.changed_at) &&
+  return (s.keeps_alive || s.peer_probe_gap != 0) && has_probed_lately(s, s.changed_at) &&
          now - s.changed_at < kBacklogMs;
 }
 

@@ -251,5 +251,19 @@ TEST(Timer, FrequentKeepAlivesAreForestalledWhileTheBacklogMayLast) {
   }
 }
 
+// Our ACKs after the first crash have kept it from sending any.
+TEST(Timer, OneEarlyKeepAliveEarnsAcksInEveryLaterOutage) {
+  Trace t;
+  t.wait(2000);
+  t.peer_sends({.seq = -1});
+  t.socket_sends({});
+  for (int outage = 0; outage < 2; ++outage) {
+    t.kill_application();
+    EXPECT_EQ(t.tick().substr(0, 17), "peer: seq 0 ack 0") << outage;
+    t.resume({});
+    t.wait(3 * kFrequentProbeMs);
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::protocol
