@@ -14,9 +14,10 @@ enum class Credit : u8 {
 };
 
 struct Meter {
-  Millis until;    // It is off from then on, so nothing waits long for a daemon that has gone.
-  i64 packet_ns;   // The time that one packet is given.
-  i64 paid_until;  // When the packets so far have had their time, in nanoseconds.
+  Millis until;      // It is off from then on, so nothing waits long for a daemon that has gone.
+  i64 packet_ns;     // The time that one packet is given.
+  i64 paid_until;    // When the packets so far have had their time, in nanoseconds.
+  i64 acknowledged;  // The filter counts the first replies of queued sessions that have been.
 };
 
 constexpr i64 kNsPerMs = 1'000'000;

@@ -8,141 +8,206 @@ namespace holdfast::protocol {
 
 class Pace {
  public:
-  // It starts as if to answer all the `waiting` sessions in half a second. To start too fast costs
-  // little, since the link is then busy while the replies that it dropped wait their turn again.
-  constexpr Pace(u32 waiting, Millis round_trip)
-      : rate_(max(2.0 * waiting, kLeastFirstRate)),
-        first_(rate_),
-        round_(static_cast<double>(max(round_trip, kShortestRoundMs))) {}
+  // It starts as if to answer all the `waiting` sessions in 0.4 s. To start too
+  // fast costs little, since the link is then busy while the replies that it dropped wait their
+  // turn again.
+  Pace(u32 waiting, Millis round_trip)
+      : round_trip_(static_cast<double>(max(round_trip, kShortestRoundMs))) {
+    expect(waiting);
+  }
 
   // More sessions may turn out to be waiting than it started with.
-  constexpr void expect(u32 waiting) {
-    if (2.0 * waiting <= first_) return;
-    rate_ *= 2.0 * waiting / first_;
-    first_ = 2.0 * waiting;
+  void expect(u32 waiting) {
+    const double first = max(kFirstRateEach * waiting, first_);
+    if (!has_met_queue_) rate_ *= first / first_;
+    first_ = first;
   }
 
   // In packets a second. A queue slows it at once, as it would a window of packets in flight.
-  [[nodiscard]] constexpr double rate() const {
-    return max(rate_ * span() / (span() + queue() + silence_), least());
+  [[nodiscard]] double rate() const {
+    const double queue = proven_ != 0 ? 0 : this->queue();
+    return max(rate_ * span() / (span() + queue + silence_), least());
   }
 
-  // The median of the latest delays, so that a minority of slow paths holds up nobody.
-  [[nodiscard]] constexpr double delay() const {
+  // The third shortest of the latest delays. A queue that all peers share delays every probe, which
+  // jitter and the queues of some branches do not.
+  [[nodiscard]] double delay() const {
+    Millis shortest = kNever;
     for (const Millis candidate : delays_) {
-      u32 below = 0;
-      u32 above = 0;
-      for (const Millis other : delays_) {
-        below += other < candidate ? 1 : 0;
-        above += other > candidate ? 1 : 0;
-      }
-      if (max(below, above) <= kSamples / 2) return static_cast<double>(candidate);
+      u32 no_longer = 0;
+      for (const Millis other : delays_) no_longer += other <= candidate ? 1 : 0;
+      if (no_longer >= 3) shortest = min(shortest, candidate);
     }
-    return 0;
+    return static_cast<double>(shortest);
   }
 
-  [[nodiscard]] constexpr Millis probe_gap() const {
-    return max<Millis>(static_cast<Millis>(span()) / kProbesPerRound, 1);
+  // Probes take only a small share of a slow link.
+  [[nodiscard]] Millis probe_gap() const {
+    const double gap = max(round_trip_, kShortestSpanMs) / kProbesPerRound;
+    return static_cast<Millis>(max(gap, min(1000 * kPacketsPerProbe / rate_, kLongestProbeGapMs)));
   }
+
+  [[nodiscard]] Millis usual_round_trip() const { return static_cast<Millis>(round_trip_); }
 
   // The round trip that a packet has ahead of it now.
-  [[nodiscard]] constexpr Millis round_trip() const {
-    return static_cast<Millis>(round_ + delay() + silence_);
+  [[nodiscard]] Millis round_trip() const {
+    return static_cast<Millis>(round_trip_ + delay() + silence_);
   }
 
   // How much longer than its least round trip a probe may take before it is overdue.
-  [[nodiscard]] constexpr Millis patience() const {
-    return static_cast<Millis>(span() + 2 * delay());
-  }
+  [[nodiscard]] Millis patience() const { return static_cast<Millis>(span() + 2 * delay()); }
 
-  constexpr void answered(Millis delay) {
+  void answered(Millis delay) {
     delays_[answers_++ % kSamples] = delay;
     detour_ = min(detour_, this->delay());
+    if (answers_ >= kSamples) least_delay_ = min(least_delay_, this->delay());
     raise(peak_, queue());
-    misses_ <<= 1;
+    news_ = min(news_ + 2.0 / kSamples, 1.0);
+    missed_ <<= 1;
+    lost_ <<= 1;
   }
 
-  // A probe is overdue, and one that left after it has been answered.
-  constexpr void missed() { misses_ = misses_ << 1 | 1; }
+  // A probe is overdue, and one that left after it has been answered. Its peer may be unreachable.
+  void missed() { missed_ = missed_ << 1 | 1; }
+
+  // The peer of a missed probe has answered the next at once, so the path has lost the first.
+  void lost() { lost_ = lost_ << 1 | 1; }
 
   // How long a probe has been overdue with no later one answered, or zero. The path or the host has
   // then stalled. That slows the packets while it lasts, but says nothing of the link's rate.
-  constexpr void set_silence(Millis silence) { silence_ = static_cast<double>(silence); }
+  void set_silence(Millis silence) { silence_ = static_cast<double>(silence); }
+
+  // The rate at which first replies have been acknowledged while more of them wait, or zero. It
+  // overrules the probes, which also measure the way back, where the peers' retries queue.
+  void set_proven_rate(double rate) { proven_ = rate; }
 
   // `wanted` is whether sessions have been waiting for the meter in those milliseconds.
-  constexpr void pass_time(Millis elapsed, bool wanted) {
+  void pass_time(Millis elapsed, bool wanted) {
     if (silence_ != 0) return;
-    const double rounds = min(static_cast<double>(elapsed) / round_, 1.0);
+    const double rounds = min(static_cast<double>(elapsed) / round(), 1.0);
     rounds_in_use_ = min(max(rounds_in_use_ + (wanted ? rounds : -rounds), 0.0), 2 * kRoundsToTell);
     // A queue that drops at this delay has no room for a longer one.
     target_ = is_dropping() ? min(target_, max(queue() / 2, kLeastDelayMs))
-                            : min(target_ * (1 + kTargetGain * rounds), span() / 2);
-    const double room = max(1 - queue() / target_, -1.0);
-    if (is_dropping()) {
-      rate_ *= 1 - kLossGain * misses() * rounds;
-    } else if (room < 0) {
-      rate_ *= 1 + kFallGain * room * rounds;
-    } else if (wanted && answers_ != 0 && rounds_in_use_ >= kRoundsToTell) {
-      rate_ *= 1 + kRiseGain * room * rounds;
-    }
+                            : min(target_ * (1 + kTargetGain * rounds), longest_target());
+    has_met_queue_ = has_met_queue_ || queue() > target_ / 3 || may_be_dropping();
+    rate_ *= 1 + gain(wanted) * rounds;
+    if (proven_ != 0) follow_acks();
+    news_ = max(news_ - rounds, 0.0);
     rate_ = min(max(rate_, least()), kMostRate);
-    ms_at_least_ = rate_ > least() || is_dropping() ? 0 : ms_at_least_ + rounds * round_;
-    if (ms_at_least_ >= max(kDrainMs, kRoundsToTell * (round_ + delay()))) {
-      detour_ = delay();
-      ms_at_least_ = 0;
-    }
+    look_for_detour(rounds);
   }
 
  private:
-  static constexpr u32 kSamples = 5;
+  static constexpr u32 kSamples = 8;
   static constexpr int kTellingMisses = 3;
-  static constexpr int kManyMisses = 7;
   static constexpr double kLeastDelayMs = 2;  // That the clock can tell from none.
-  static constexpr Millis kProbesPerRound = 10;
+  static constexpr double kProbesPerRound = 15;
+  static constexpr double kPacketsPerProbe = 10;
+  static constexpr double kLongestProbeGapMs = 30;
   static constexpr Millis kShortestRoundMs = 5;
   // A busy host delays packets by some milliseconds, however wide the link is.
   static constexpr double kShortestSpanMs = 20;
-  static constexpr double kLeastFirstRate = 2000;
+  static constexpr double kFirstRateEach = 2.5;
+  static constexpr double kLeastFirstRate = 400;
   static constexpr double kMostRate = 4e6;
   // The recovery has to end even if other traffic keeps the link's queue full.
-  static constexpr double kWidestFall = 16;
-  // A delay that outlasts so long a time at the least rate, with no loss, is not of our making.
-  static constexpr double kDrainMs = 1000;
-  // The most that the rate changes in a round trip. A quicker rise overshoots by a whole queue, and
-  // a quicker fall leaves the link idle after a burst of other traffic.
+  static constexpr double kWidestFall = 20;
+  // The most that the rate changes in a round. A quicker rise overshoots by a whole queue, and a
+  // quicker fall leaves the link idle after a burst of other traffic.
   static constexpr double kRiseGain = 0.15;
   static constexpr double kFallGain = 0.07;
-  static constexpr double kLossGain = 0.04;  // For each miss.
+  static constexpr double kFirstRiseGain = 0.3;  // Until it meets a queue.
+  static constexpr double kLossGain = 0.04;      // For each loss.
+  static constexpr double kProvenGain =
+      0.1;  // How far the queue moves the rate from the proven one.
+  static constexpr double kMostUnproven = 4;
   // A rate shows in the probes only this long after it has come into use.
   static constexpr double kRoundsToTell = 2;
   static constexpr double kTargetGain = 0.01;
+  static constexpr double kLeastRoom = 0.25;
+  static constexpr double kSteadyRounds = 6;
 
-  [[nodiscard]] constexpr double least() const { return first_ / kWidestFall; }
-  [[nodiscard]] constexpr double span() const { return max(round_, kShortestSpanMs); }
-  [[nodiscard]] constexpr double queue() const { return delay() - detour_; }
+  [[nodiscard]] double least() const { return first_ / kWidestFall; }
+  // How long a change of the rate takes to show: a round trip, or half of the samples.
+  [[nodiscard]] double round() const {
+    return max(round_trip_, static_cast<double>(probe_gap() * kSamples) / 2);
+  }
+  [[nodiscard]] double span() const { return max(round(), kShortestSpanMs); }
+  [[nodiscard]] double longest_target() const { return max(round_trip_, kShortestSpanMs) / 2; }
+  [[nodiscard]] double queue() const { return delay() - detour_; }
+  [[nodiscard]] double room() const { return max(1 - queue() / target_, -1.0); }
 
-  // Of the last twelve probes.
-  [[nodiscard]] constexpr int misses() const { return __builtin_popcount(misses_ & 0xfff); }
+  // Of the last 12 probes, and of the last 24.
+  [[nodiscard]] bool is_missing() const {
+    return __builtin_popcount(missed_ & 0xfff) >= kTellingMisses;
+  }
+  [[nodiscard]] int losses() const { return __builtin_popcount(lost_ & 0xff'ffff); }
 
   // A queue that is shorter than the target shows only by loss. Loss with no queue is the path's
-  // own, or the peers have died.
-  [[nodiscard]] constexpr bool is_dropping() const {
-    return misses() >= kTellingMisses &&
-           queue() >= max(misses() >= kManyMisses ? 0 : peak_ / 3, kLeastDelayMs);
+  // own.
+  [[nodiscard]] bool may_be_full() const { return queue() >= max(peak_ / 3, kLeastDelayMs); }
+  [[nodiscard]] bool is_dropping() const { return losses() >= kTellingMisses && may_be_full(); }
+  [[nodiscard]] bool may_be_dropping() const {
+    return losses() > kTellingMisses || ((is_missing() || losses() > 1) && may_be_full());
   }
 
-  double rate_;
-  double first_;
-  double round_;                // The peers' median round trip.
-  double target_ = span() / 2;  // For the delay.
-  double detour_ = 0;           // The part of the delay that no lower rate would remove.
-  double ms_at_least_ = 0;
+  // The rate's change in a round. It never rests at the target, so a queue of its making never
+  // stands still.
+  [[nodiscard]] double gain(bool wanted) const {
+    if (is_dropping()) return -kLossGain * losses();
+    if (room() < 0) return kFallGain * (is_missing() ? -2 : min(room(), -0.5));
+    const bool is_tried = wanted && news_ > 0 && rounds_in_use_ >= kRoundsToTell;
+    if (!is_tried || may_be_dropping()) return 0;
+    return (has_met_queue_ ? kRiseGain : kFirstRiseGain) * max(room(), kLeastRoom);
+  }
+
+  // Replies may outrun their ACKs until the queue is long, since many peers may be dead or slow.
+  void follow_acks() {
+    rate_ = min(rate_, kMostUnproven * proven_);
+    if (queue() >= kLeastDelayMs) rate_ = min(rate_, max(first_, proven_));
+    if (room() < kLeastRoom) rate_ = proven_ * (1 + kProvenGain * room());
+  }
+
+  // A queue grows, shrinks or overflows as the rate changes. A delay that does none of these is the
+  // route's own, and what it has cost the rate is given back. But the sessions that have reopened
+  // can keep a queue just full for a while, so a delay that has come since the recovery began must
+  // also outlast a long time at the least rate.
+  void look_for_detour(double rounds) {
+    if (is_missing()) detour_ = 0;
+    const double change = max(delay() - steady_.delay, steady_.delay - delay());
+    const double noise = max(queue() / 4, kLeastDelayMs);
+    if (is_missing() || proven_ != 0 || change > noise) steady_ = {delay(), rate_, 0};
+    const bool is_old = delay() <= 2 * least_delay_;
+    if (is_old || rate_ == least()) steady_.rounds += rounds;
+    if (steady_.rounds < (is_old ? kSteadyRounds : 2 * kSteadyRounds)) return;
+    detour_ = delay();
+    raise(rate_, steady_.rate);
+    steady_ = {delay(), rate_, 0};
+  }
+
+  double rate_ = kLeastFirstRate;
+  double first_ = kLeastFirstRate;
+  double proven_ = 0;
+  double round_trip_;                 // The peers' median.
+  double target_ = longest_target();  // For the queue.
+  double detour_ = 0;                 // The part of the delay that no lower rate would remove.
+  double least_delay_ = static_cast<double>(kNever);
   double peak_ = 0;
   double silence_ = 0;
   double rounds_in_use_ = 0;  // Lately, less those in which the rate held nothing back.
+  double news_ = 0;           // For how many rounds the latest answers may still let the rate rise.
+  bool has_met_queue_ = false;
+  // The delay has stayed near this one for so many rounds, before which that was the rate.
+  struct {
+    double delay;
+    double rate;
+    double rounds;
+  } steady_{};
   Millis delays_[kSamples] = {};
   u32 answers_ = 0;
-  u32 misses_ = 0;  // One bit for each of the latest probes.
+  // One bit for each of the latest probes.
+  u32 missed_ = 0;
+  u32 lost_ = 0;
 };
 
 }  // namespace holdfast::protocol

@@ -49,6 +49,10 @@ HOLDFAST_INLINE void on(Session& s, QueueEvent event) { s.queue = next(s.queue, 
 // It waits behind a zero window.
 HOLDFAST_INLINE constexpr bool is_queued(const Session& s) { return s.queue > Queue::limited; }
 
+HOLDFAST_INLINE constexpr bool awaits_first_ack(const Session& s) {
+  return is_queued(s) && s.out.acked <= s.splice.output_start;
+}
+
 // The right edge of its window stays where the peer was last told.
 HOLDFAST_INLINE constexpr bool keeps_edge(const Session& s) {
   return s.paused || s.queue == Queue::limited;
@@ -102,10 +106,10 @@ HOLDFAST_INLINE bool has_queued_anew(const Session& s, Queue was) {
   return s.queue != was && (was == Queue::none || rank_of(s) != Rank::reopening);
 }
 
-// The packets that a reopening is taken to set off: its own, a few exchanges, and more for a busy
+// The packets that a reopening is taken to set off: a few replies, and more for a busy
 // session. The lightest sessions go first, since nothing restrains one whose window is open.
 HOLDFAST_INLINE constexpr u16 weight_of(const Session& s, Millis now) {
-  constexpr u64 kLightest = 6;
+  constexpr u64 kLightest = 2;
   constexpr u64 kHeaviest = 48;
   const u64 bytes = static_cast<u64>(s.in.received + s.out.sent);
   const u64 age = static_cast<u64>(max<Millis>(now - s.born_at, 1));

@@ -124,6 +124,17 @@ HOLDFAST_INLINE void prompt_socket(const Session& s, Made& made) {
   local::send_prompt(s, made);
 }
 
+// announce() sends the window ahead of the ACK, for a small stack that may be probing it. A peer
+// that has been retrying behind the zero window is not, and in a recovery every segment counts.
+HOLDFAST_INLINE void announce_in_turn(Session& s, Made& made, Millis now) {
+  if (is_zero(s.window) && ignores_zero_window(s) && s.persists == 0 &&
+      s.in.received == s.in.committed && s.tables_lost == 0) {
+    reopen_window(s);
+  }
+  merge_paths();
+  announce(s, made, now);
+}
+
 HOLDFAST_INLINE Status release(Session& s, const World& world, Made& made) {
   if (rank_of(s) == Rank::reopening) return Status::out_of_range;
   on(s, QueueEvent::turn);
@@ -133,10 +144,11 @@ HOLDFAST_INLINE Status release(Session& s, const World& world, Made& made) {
   }
   // The peer has to send again what only a lost table saw, before it comes to any new input.
   const Offset sent = s.in.received + (s.tables_lost != 0 ? kSmallWindow : 0);
-  if (!s.paused) s.in.offered = min(s.in.edge, sent + first_request_bytes(s));
+  // A new socket's window may end before the peer's first new byte, and has to grow past that.
+  if (!s.paused) s.in.offered = sent + first_request_bytes(s);
   raise(s.in.promised, s.in.offered);
   merge_paths();
-  announce(s, made, world.now);
+  announce_in_turn(s, made, world.now);
   return Status::ok;
 }
 
@@ -147,11 +159,12 @@ HOLDFAST_INLINE Status reopen(Session& s, const World& world, Made& made) {
   const bool is_limited = s.queue == Queue::limited;
   on(s, QueueEvent::leave);
   if (is_limited) {
-    // If its window is zero, a stalled commit has shut it and will reopen it. If the peer still has
-    // room, the next ACK is soon enough.
-    if (is_zero(s.window) || s.in.offered - s.in.received >= first_request_bytes(s) >> 1) {
-      return Status::out_of_range;
-    }
+    // If its window is zero, a stalled commit has shut it and will reopen it. If the peer has not
+    // touched its room, the next ACK is soon enough.
+    const Offset room = min(s.in.offered, s.in.edge) - s.in.received;
+    const bool is_untouched =
+        s.in.socket_rcv_nxt == s.splice.input_start && room >= first_request_bytes(s) >> 1;
+    if (is_zero(s.window) || is_untouched) return Status::out_of_range;
     reopen_window(s);
   } else if (is_commit_due(s) && s.in.committed == s.in.last_ack_sent &&
              world.now - s.in.waiting_since >= kStallMs) {
@@ -162,7 +175,7 @@ HOLDFAST_INLINE Status reopen(Session& s, const World& world, Made& made) {
     return Status::ok;
   }
   merge_paths();
-  announce(s, made, world.now);
+  announce_in_turn(s, made, world.now);
   return Status::ok;
 }
 
@@ -189,8 +202,18 @@ HOLDFAST_INLINE Status answer(Session& s, const Call& call, const World& world, 
   return Status::ok;
 }
 
+// Most ticks of a recovery repeat a reopening that has arrived, so they wait for credit. Those do
+// not on which a first request, a retransmission or the peer's patience depends.
+HOLDFAST_INLINE bool may_put_off_tick(const Session& s, const World& world) {
+  return world.credit == Credit::spent && was_resumed(s) && s.queue == Queue::none &&
+         is_open_and_heard(s.window) && s.reset_checks == 0 && !has_probed_lately(s, world.now) &&
+         !needs_acks_unasked(s, world.now) && !(s.asked_at != 0 && has_output_on_its_way(s));
+}
+
 HOLDFAST_INLINE Status by_daemon(Session& s, Op op, Call& call, const World& world, Made& made) {
   if (op == Op::tick) {
+    if (may_put_off_tick(s, world)) return Status::unfinished;
+    merge_paths();
     const Status status = tick(s, world, made);
     call.delay_ms = static_cast<u32>(next_gap(s, world));
     return status;

@@ -12,6 +12,8 @@ constexpr Millis kAnswerGapMs = 100;
 constexpr Millis kFinAnswerGapMs = 250;
 // So that copies which the path has delayed do not take the answer to a last retry.
 constexpr Millis kSpareFinAnswers = 3;
+// The last retry of a sender that counts them comes longer than this after the one before.
+constexpr Millis kLongestSilenceMs = 3000;
 
 namespace peer {
 
@@ -39,11 +41,27 @@ HOLDFAST_INLINE Offset ack_to_answer_with(const Session& s, const Segment& segme
   return waits ? s.in.last_ack_sent : ack_point(s);
 }
 
+// A peer that retries behind our zero window counts no retries, so while the meter has no credit an
+// answer would only take a reply's place. In case every answer was lost, it gets one now and then.
+HOLDFAST_INLINE bool can_spare_answer(const Session& s, const Segment& segment, Offset start,
+                                      const World& world) {
+  return world.credit == Credit::spent && is_zero(s.window) && ignores_zero_window(s) &&
+         segment.length > 1 && start == s.in.last_ack_sent &&
+         world.now - s.zero_at < kLongestSilenceMs &&
+         ack_to_answer_with(s, segment, world.now) == s.in.last_ack_sent;
+}
+
 // Turns the segment into our ACK.
 HOLDFAST_INLINE Verdict answer(Session& s, Segment& segment, const Offset& start,
                                const World& world) {
-  // Before a large recovery a keep-alive leaves the window open, which spares a reopening.
-  if (is_held(s) && !has_socket(s) && (segment.span() != 0 || world.credit == Credit::unlimited)) {
+  if (can_spare_answer(s, segment, start, world)) return Verdict::absorb;
+  merge_paths();
+  // Before a large recovery a keep-alive leaves the window open, which spares a reopening. Most
+  // frequent ones come before the daemon can tell whether the recovery will be large.
+  const bool stays_open = segment.span() == 0 &&
+                          (world.credit != Credit::unlimited || needs_acks_unasked(s, world.now));
+  merge_paths();
+  if (is_held(s) && !has_socket(s) && !stays_open) {
     // An ACK for all of it needs no new SEQ, and no commit would follow to put that on record.
     const Offset ack = has_probe_byte(segment) ? s.in.last_ack_sent : ack_point(s);
     shut_window(s, segment.span() != 0 && start + segment.span() > ack);

@@ -2,10 +2,10 @@
 // Time is the model's own, so the machine's load moves nothing.
 #include "daemon/sessions/pacer.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <random>
 #include <set>
 
 namespace holdfast::daemon {
@@ -20,13 +20,20 @@ constexpr u32 kSessions = 2000;
 constexpr Millis kCrash = 1000;
 constexpr Millis kReturn = 5000;
 constexpr Millis kSocketTimeoutMs = 200;
-constexpr protocol::u16 kWeight = 6;
+constexpr protocol::u16 kWeight = 5;
 
 struct Path {
+  u32 sessions = kSessions;
   double packets_per_ms = 5;
   double queue = 200;
   Millis round_trip = 30;
   Millis detour = 0;  // Added to the round trip from just before the return.
+  Millis jitter = 0;  // Up to so much more, for each packet.
+  // So many peers of each five are in branches, whose own queues add half a second from the return
+  // on.
+  u32 slow_in_five = 0;
+  // The way back has a queue too, which the peers' retries fill by so much in each millisecond.
+  double inbound_growth = 0;
   // In between it delivers nothing, and loses nothing, as when the host is short of CPU.
   Millis stalls_at = 0;
   Millis stalls_until = 0;
@@ -35,9 +42,11 @@ struct Path {
 };
 
 struct Outcome {
-  Millis resumed_after = 0;  // Until the last live peer had its first reply.
+  Millis resumed_after =
+      0;  // Until the last live peer outside the slow branches had its first reply.
   Millis reopened_after = 0;
   u32 dropped = 0;  // First replies, and their repeats.
+  u32 dropped_in_outage = 0;
   u32 repeats = 0;
   u32 early_reopenings = 0;  // Those that left ahead of some first reply.
   u32 reopenings = 0;
@@ -45,32 +54,37 @@ struct Outcome {
 
 class Recovery {
  public:
-  explicit Recovery(const Path& path, u32 surveyed = kSessions) : path_(path) {
+  explicit Recovery(const Path& path, u32 surveyed = 0) : path_(path) {
+    if (surveyed == 0) surveyed = path.sessions;
     Pacer::Survey survey;
     if (path.neighbours != 0) {
-      auto& neighbours = survey.services[1] = {path.neighbours, path.neighbours};
+      auto& neighbours = survey.services[1] = {path.neighbours, path.neighbours, path.neighbours};
       for (u32 i = 0; i < std::min<u32>(path.neighbours, Panel::kSize); ++i) {
         neighbours.sample.push_back({.id = kSessions + i, .service = 1});
       }
       pacer_.take(survey, now_);
     }
-    auto& own = survey.services[0] = {surveyed, surveyed};
-    for (u32 id = 0; id < Panel::kSize; ++id) own.sample.push_back({.id = id});
+    auto& own = survey.services[0] = {3 * path.sessions, surveyed, surveyed};
+    for (u32 id = 0; id < std::min<u32>(path.sessions, Panel::kSize); ++id) {
+      own.sample.push_back({.id = id});
+    }
     pacer_.take(survey, now_);
   }
 
   Outcome run() {
     for (; now_ < 20'000; ++now_) {
       if (now_ == kReturn) {
-        for (u32 id = 0; id < kSessions; ++id) pacer_.add({.id = id}, Rank::reply, kWeight, now_);
+        for (u32 id = 0; id < path_.sessions; ++id) {
+          pacer_.add({.id = id}, Rank::reply, kWeight, now_);
+        }
       }
       while (!events_.empty() && events_.begin()->first <= now_) {
         events_.extract(events_.begin()).mapped()();
       }
       pacer_.run(meter_, now_);
     }
-    EXPECT_EQ(outcome_.reopenings, kSessions);
-    EXPECT_GE(answered_.size(), kSessions * (3 - path_.dead_in_three) / 3);
+    EXPECT_EQ(outcome_.reopenings, path_.sessions);
+    EXPECT_GE(answered_.size(), path_.sessions * (3 - path_.dead_in_three) / 3);
     return outcome_;
   }
 
@@ -82,10 +96,18 @@ class Recovery {
   // False if the link drops it. Otherwise a live peer's answer comes a round trip later.
   bool send(protocol::u64 id, std::function<void()> on_answer) {
     const auto time = static_cast<double>(now_);
-    if ((free_at_ - time) * path_.packets_per_ms >= path_.queue) return false;
+    if ((free_at_ - time) * path_.packets_per_ms >= path_.queue) {
+      if (now_ < kReturn) ++outcome_.dropped_in_outage;
+      return false;
+    }
     free_at_ = std::max(free_at_, time) + 1 / path_.packets_per_ms;
     Millis at = static_cast<Millis>(free_at_) + path_.round_trip;
     if (now_ > kReturn - 100) at += path_.detour;
+    at += static_cast<Millis>(dice_()) % (path_.jitter + 1);
+    if (now_ >= kReturn && id % 5 < path_.slow_in_five) at += 500;
+    if (now_ >= kReturn && tries_.size() < path_.sessions) {
+      at += static_cast<Millis>(path_.inbound_growth * (time - kReturn));
+    }
     if (at >= path_.stalls_at) at = std::max(at, path_.stalls_until);
     if (!is_dead(id)) events_.emplace(at, std::move(on_answer));
     return true;
@@ -97,7 +119,9 @@ class Recovery {
     const int tries = ++tries_[id];
     if (tries > 1) ++outcome_.repeats;
     const bool sent = send(id, [this, id] {
-      if (answered_.insert(id).second) outcome_.resumed_after = now_ - kReturn;
+      if (!answered_.insert(id).second) return;
+      ++meter_.acknowledged;
+      if (id % 5 >= path_.slow_in_five) outcome_.resumed_after = now_ - kReturn;
     });
     if (!sent) ++outcome_.dropped;
     events_.emplace(now_ + (kSocketTimeoutMs << (tries - 1)), [this, id] {
@@ -114,13 +138,15 @@ class Recovery {
     }
     ++outcome_.reopenings;
     outcome_.reopened_after = now_ - kReturn;
-    if (tries_.size() < kSessions) ++outcome_.early_reopenings;
-    for (int i = 0; i < kWeight; ++i) send(call.id, [] {});
+    if (tries_.size() < path_.sessions) ++outcome_.early_reopenings;
+    charge(meter_, 1, now_);
+    for (int i = 0; i <= kWeight; ++i) send(call.id, [] {});
   }
 
   Path path_;
   Millis now_ = kCrash;
   double free_at_ = 0;
+  std::minstd_rand dice_{path_.sessions};
   protocol::Meter meter_{};
   Pacer pacer_{[this](Op op, std::span<Call> calls) {
     for (Call& call : calls) serve(op, call);
@@ -156,18 +182,50 @@ TEST(Pacer, ALongRoundTripIsNoReasonToRepeat) {
 
 TEST(Pacer, ALongerRouteIsNotTakenForAQueueForLong) {
   const Millis usual = Recovery({}).run().reopened_after;
-  for (const Millis detour : {10, 30, 50, 100}) {
-    const Outcome outcome = Recovery({.detour = detour}).run();
-    EXPECT_LT(outcome.reopened_after, usual + 3000) << detour;
-    EXPECT_EQ(outcome.dropped, 0) << detour;
+  for (const Millis detour : {10, 14, 16, 20, 30, 50, 100}) {
+    for (const Millis jitter : {0, 8}) {
+      const Outcome outcome = Recovery({.detour = detour, .jitter = jitter}).run();
+      EXPECT_LT(outcome.reopened_after, usual + 2000) << detour << " " << jitter;
+      EXPECT_EQ(outcome.dropped, 0) << detour << " " << jitter;
+    }
   }
 }
 
-// Expected to fail, because of the known issues Q83 and Z82.
-TEST(Pacer, NorIsOneThatAddsJustOverHalfARoundTrip) {
-  const Millis limit = Recovery({}).run().reopened_after + 3000;
-  const Outcome outcome = Recovery({.detour = 16}).run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outcome.reopened_after, limit), "");
+TEST(Pacer, JitterIsNotTakenForAQueue) {
+  Path path{.packets_per_ms = 1000, .round_trip = 80};
+  const Millis steady = Recovery(path).run().reopened_after;
+  for (const Millis jitter : {10, 25, 40}) {
+    path.jitter = jitter;
+    EXPECT_LT(Recovery(path).run().reopened_after, steady * 6 / 5) << jitter;
+  }
+}
+
+TEST(Pacer, NorAreUnreachablePeersOnASlightlyLongerRoute) {
+  const Outcome outcome = Recovery({.packets_per_ms = 1000, .detour = 8, .dead_in_three = 1}).run();
+  // At the first rate these take 400 and 2,800 ms.
+  EXPECT_LT(outcome.resumed_after, 550);
+  EXPECT_LT(outcome.reopened_after, 2800);
+}
+
+TEST(Pacer, SlowBranchesDoNotDelayFastOnes) {
+  const Outcome usual = Recovery({.packets_per_ms = 1000}).run();
+  const Outcome outcome = Recovery({.packets_per_ms = 1000, .slow_in_five = 3}).run();
+  EXPECT_LT(outcome.resumed_after, usual.resumed_after + 50);
+  EXPECT_LT(outcome.reopened_after, usual.reopened_after + 300);
+}
+
+TEST(Pacer, AQueueOnTheWayBackDoesNotHoldUpFirstReplies) {
+  const Path path{.inbound_growth = 0.2};
+  EXPECT_LT(Recovery(path).run().resumed_after, goal(path));
+}
+
+TEST(Pacer, ASlowLinkIsNeitherFilledWithProbesNorLeftIdle) {
+  for (const u32 sessions : {40, 170, 450}) {
+    const Path path{.sessions = sessions, .packets_per_ms = 0.4, .queue = 20};
+    const Outcome outcome = Recovery(path).run();
+    EXPECT_EQ(outcome.dropped_in_outage, 0) << sessions;
+    EXPECT_LT(outcome.resumed_after, 200 + 2 * sessions / path.packets_per_ms) << sessions;
+  }
 }
 
 TEST(Pacer, AShortQueueIsFoundByItsLosses) {
@@ -193,6 +251,20 @@ TEST(Pacer, TheDeadPeersOfAnotherServiceHoldUpNobody) {
 TEST(Pacer, TheFirstRateIsThatOfAllWhoTurnOutToWait) {
   const Path path{.packets_per_ms = 100};
   EXPECT_EQ(Recovery(path, 256).run().resumed_after, Recovery(path).run().resumed_after);
+}
+
+TEST(Pacer, TheMeterStaysOnWhileTicksWaitForIt) {
+  Pacer pacer([](Op, std::span<Call>) {});
+  protocol::Meter meter{};
+  Pacer::Survey outage;
+  outage.services[0] = {100, 100, 100};
+  pacer.take(outage, kCrash);
+  for (const bool are_waiting : {true, false}) {
+    pacer.set_ticks_waiting(are_waiting);
+    pacer.take({}, kReturn);
+    pacer.run(meter, kReturn);
+    EXPECT_EQ(credit_of(meter, kReturn) != protocol::Credit::unlimited, are_waiting);
+  }
 }
 
 }  // namespace

@@ -58,7 +58,7 @@ def test_no_queued_session_is_forgotten(drill, upset):
     assert_all_survive(drill.run(SHARED + upset))
 
 
-@pytest.mark.xfail(reason="K55: the window updates of a recovery overflow a slow link")
+@may_miss("K60")
 def test_a_slow_link_resumes_in_the_required_time(drill):
     result = drill.run("""
         duration_s = 9

@@ -24,24 +24,31 @@ struct Outcome {
 // Sends until the link has carried one packet for each session. `dead` of ten probes get no answer.
 Outcome recover(const Link& link, u32 sessions, int dead = 0) {
   Pace pace(sessions, link.round_trip);
-  std::multimap<Millis, Millis> answers;  // By when they come. A lost probe's delay is negative.
+  constexpr Millis kMissed = -1;
+  constexpr Millis kLost = -2;
+  std::multimap<Millis, Millis> answers;  // Delays or those two, by when they come.
   double queued = 0;
   double carried = 0;
   double dropped = 0;
+  double peak = 0;
   double lost_probes = 0;
   int probes = 0;
   Millis now = 0;
   for (; carried < sessions && now < 60'000; ++now) {
     for (; !answers.empty() && answers.begin()->first <= now; answers.erase(answers.begin())) {
       const Millis delay = answers.begin()->second;
-      delay < 0 ? pace.missed() : pace.answered(delay);
+      if (delay == kMissed) pace.missed();
+      if (delay == kLost) pace.lost();
+      if (delay >= 0) pace.answered(delay);
     }
+    if (now > 100 + link.round_trip) pace.set_proven_rate(peak);
     pace.pass_time(1, true);
     const double sent = pace.rate() / 1000;
     const double served = min(queued + sent, link.packets_per_s / 1000);
     const double excess = max(queued + sent - served - link.queue, 0.0);
     queued += sent - served - excess;
     carried += served;
+    raise(peak, 1000 * served);
     dropped += excess;
     if (now % pace.probe_gap() != 0) continue;
     const auto delay = static_cast<Millis>(1000 * queued / link.packets_per_s);
@@ -49,7 +56,8 @@ Outcome recover(const Link& link, u32 sessions, int dead = 0) {
     const bool overflows = lost_probes >= 1;
     if (overflows) --lost_probes;
     if (overflows || probes++ % 10 < dead) {
-      answers.emplace(now + link.round_trip + pace.patience(), -1);
+      answers.emplace(now + link.round_trip + pace.patience(), kMissed);
+      if (overflows) answers.emplace(now + 2 * link.round_trip + pace.patience() + delay, kLost);
     } else {
       answers.emplace(now + link.round_trip + delay, delay);
     }
@@ -78,9 +86,9 @@ TEST(Pace, AWideLinkIsFoundQuicklyThoughPeersAreDead) {
   EXPECT_LT(recover({1e7, 1e5, 1}, 30'000, 3).seconds, 0.11);
 }
 
-TEST(Pace, AMinorityOfSlowPathsIsIgnored) {
+TEST(Pace, SlowPathsAreIgnoredWhileOthersAreQuick) {
   Pace pace(30'000, 30);
-  for (const Millis delay : {0, 900, 1, 800, 0}) pace.answered(delay);
+  for (const Millis delay : {0, 900, 1, 800, 0, 700, 900, 600}) pace.answered(delay);
   EXPECT_EQ(pace.delay(), 1);
 }
 
@@ -94,15 +102,15 @@ TEST(Pace, OtherTrafficCannotStopTheRecovery) {
   EXPECT_EQ(pace.rate(), 4000);
 }
 
-TEST(Pace, ADelayWithoutLossHoldsTheLeastRateOnlyForAWhile) {
+TEST(Pace, ADelayThatNoRateChangesSlowsItOnlyForAWhile) {
   Pace pace(32'000, 30);
-  for (int ms = 0; ms < 4000; ++ms) {
-    pace.answered(500);
+  for (int ms = 0; ms < 250; ++ms) {
+    pace.answered(1000);
     pace.pass_time(1, true);
-    if (ms < 10 || ms > 2000) continue;
+    if (ms < 10 || ms > 150) continue;
     ASSERT_EQ(pace.rate(), 4000) << ms;
   }
-  EXPECT_GT(pace.rate(), 64'000);
+  EXPECT_GT(pace.rate(), 80'000);
 }
 
 TEST(Meter, ItAllowsOneBurstAndThenItsRate) {

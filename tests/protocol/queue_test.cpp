@@ -224,5 +224,67 @@ TEST(Queue, AKeepAliveBeforeALargeRecoveryLeavesTheWindowOpen) {
   EXPECT_EQ(t.peer_sends({.seq = -1}), "peer: seq 0 ack 0 win 1000");
 }
 
+constexpr Line kRetry{.length = 7, .ack = 20, .window = 60'000};
+
+// The same, but the peer has retried twice behind the zero window, and its reply has left.
+Trace replied_after_retries() {
+  Trace t;
+  t.socket_sends({.length = 20});
+  t.kill_application();
+  for (int copy = 0; copy < 3; ++copy) t.peer_sends(kRetry);
+  t.set_credit(Credit::available);
+  t.resume({.output_begin = 20, .output_end = 20});
+  t.commit(7, kReplyFollows);
+  t.socket_sends(kReply);
+  t.peer_sends({.ack = 25, .window = 60'000});
+  return t;
+}
+
+TEST(Queue, OneSegmentReopensTheWindowOfAPeerThatRetries) {
+  EXPECT_EQ(replied_after_retries().call(Op::reopen), "peer: seq 25 ack 7 win 60000");
+}
+
+TEST(Queue, TheRepeatOfAReopeningWaitsForCredit) {
+  Trace t = replied_after_retries();
+  t.call(Op::reopen);
+  t.set_credit(Credit::spent);
+  EXPECT_EQ(t.tick(), "");
+  EXPECT_EQ(t.status(), Status::unfinished);
+  t.set_credit(Credit::available);
+  EXPECT_TRUE(t.tick().starts_with("peer: seq 25 ack 7 win 60000"));
+}
+
+TEST(Queue, TheRepeatOfTheRoomForAFirstRequestDoesNot) {
+  Trace t = resumed(Credit::spent);
+  t.commit(7);
+  t.call(Op::release);
+  EXPECT_NE(t.tick(), "");
+}
+
+TEST(Queue, WithoutCreditAPeerThatIgnoresTheZeroWindowIsAnsweredOnlyNowAndThen) {
+  Trace t;
+  t.socket_sends({.length = 20});
+  t.kill_application();
+  t.set_credit(Credit::spent);
+  EXPECT_NE(t.peer_sends(kRetry), "");
+  EXPECT_NE(t.peer_sends(kRetry), "");
+  EXPECT_EQ(t.peer_sends(kRetry), "");
+  t.wait(kLongestSilenceMs);
+  EXPECT_NE(t.peer_sends(kRetry), "");
+  EXPECT_EQ(t.peer_sends(kRetry), "");
+  t.set_credit(Credit::available);
+  EXPECT_NE(t.peer_sends(kRetry), "");
+}
+
+TEST(Queue, FrequentKeepAlivesLeaveTheWindowOpenBeforeTheMeterIsOn) {
+  constexpr Line kKeepAlive{.seq = -1, .window = 60'000};
+  Trace t;
+  t.peer_sends(kKeepAlive);
+  t.wait(2000);
+  t.kill_application();
+  EXPECT_NE(t.peer_sends(kKeepAlive), "");
+  EXPECT_NE(t.last().window, 0);
+}
+
 }  // namespace
 }  // namespace holdfast::protocol

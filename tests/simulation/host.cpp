@@ -186,6 +186,8 @@ std::optional<Time> Host::tick() {
   const Status status = filter_.call(Filter::kDaemon, Op::tick, request);
   if (!filter_.entry()) record_.reset();
   wiring_.wake_application();
+  if (status == Status::unfinished)
+    return scheduler_.dice().between(1, 1 + scenario_.queue_wait / 10);
   if (status != Status::pending) return std::nullopt;
   return request.call.delay_ms;
 }

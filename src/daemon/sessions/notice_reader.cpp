@@ -104,6 +104,7 @@ void NoticeReader::round() {
     std::ranges::copy(std::exchange(notices_, {}), std::back_inserter(for_sweeper_));
     survey.swap(survey_);
   }
+  pacer_.set_ticks_waiting(are_ticks_waiting_);
   const bool turns_on = survey && pacer_.take(*survey, time);
   pacer_.run(*meter_, time);
   if (turns_on) {

@@ -34,6 +34,7 @@ class NoticeReader {
   std::vector<filter::Notice> take_notices();
   void pass_on(Pacer::Survey survey);
   // Has it look at once whether the tables have been replaced.
+  void set_ticks_waiting(bool are_waiting) { are_ticks_waiting_ = are_waiting; }
   void wake();
   [[nodiscard]] Pacing pacing() const;
   [[nodiscard]] Millis alive_at() const { return alive_at_; }
@@ -48,6 +49,7 @@ class NoticeReader {
   Nudges& nudges_;
   UniqueFd event_;
   std::atomic<Millis> alive_at_{now()};
+  std::atomic<bool> are_ticks_waiting_{false};
 
   mutable std::mutex mutex_;  // For these three.
   std::vector<filter::Notice> for_sweeper_;

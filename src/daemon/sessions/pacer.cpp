@@ -16,16 +16,14 @@ using protocol::u32;
 namespace {
 
 // Fewer replies than this fit the queue of most links.
-constexpr u32 kLargeRecovery = 256;
+constexpr u32 kLargeRecovery = 32;
 // With so many waiting a large recovery is likely, and the panel needs time to learn.
-constexpr u32 kLikelyLarge = 64;
+constexpr u32 kLikelyLarge = 24;
 // A shorter outage leaves little backlog, and gives the panel no time.
 constexpr Millis kBacklogWaitMs = 400;
 // Until most of the waiting sessions have joined the queue, spare credit does not show that the
 // first replies are through. Some may never join it.
 constexpr Millis kHeadStartMs = 500;
-// A reopening, an ACK, their repeats, and the replies that follow.
-constexpr i64 kRequestPackets = 5;
 // A spliced socket has timed only the filter's handshake, so it repeats its output after 200 ms
 // on any path. Less a delayed ACK and a margin, that covers this much of the real round trip.
 constexpr Millis kCoveredMs = 140;
@@ -43,7 +41,8 @@ void Pacer::Survey::add(const protocol::Flow& flow, const protocol::Session& s, 
     queued.push_back({session, protocol::rank_of(s), protocol::weight_of(s, time)});
   }
   if (!held || s.facts.agreed.outbound) return;
-  auto& [waiting, backlogged, sample] = services[s.service];
+  auto& [count, waiting, backlogged, sample] = services[s.service];
+  ++count;
   if (s.in.received > s.in.last_ack_sent) {
     ++waiting;
     if (time - s.in.waiting_since >= kBacklogWaitMs) ++backlogged;
@@ -59,8 +58,12 @@ u32 Pacer::Survey::total(u32 Service::* count) const {
 }
 
 bool Pacer::take(const Survey& survey, Millis time) {
-  if (has_queue()) return false;
+  if (is_recovering()) return false;
   surveyed_ = survey.services;
+  for (auto& [index, service] : surveyed_) {
+    service.sample.resize(std::min(service.sample.size(), Panel::size_for(service.held)));
+  }
+  pace_ = {survey.total(&Survey::Service::waiting), 0};
   const bool was_on =
       std::exchange(is_on_, survey.total(&Survey::Service::backlogged) >= kLargeRecovery);
   const bool is_likely_large = survey.total(&Survey::Service::waiting) >= kLikelyLarge;
@@ -70,7 +73,7 @@ bool Pacer::take(const Survey& survey, Millis time) {
            !each.second.represents(service->second.sample);
   });
   for (const auto& [index, service] : surveyed_) {
-    if (is_likely_large) panels_.try_emplace(index, service.sample);
+    if (is_likely_large) panels_.try_emplace(index, service.sample, service.held);
   }
   recovering_.clear();
   // Their notices were lost, or went to an earlier daemon.
@@ -82,6 +85,8 @@ void Pacer::recover(protocol::u8 service) {
   if (recovering_.empty()) {
     const auto panel = panels_.find(service);
     pace_ = {0, panel != panels_.end() ? panel->second.round_trip() : 0};
+    ack_clock_ = {};
+    has_reopened_ = false;
     waiting_ = joined_ = 0;
   }
   recovering_.insert(service);
@@ -109,16 +114,16 @@ void Pacer::answered(protocol::u64 id, Millis round_trip) {
 }
 
 bool Pacer::is_busy() const {
-  return has_queue() ||
+  return is_recovering() ||
          std::ranges::any_of(panels_, [](const auto& each) { return each.second.is_learning(); });
 }
 
 void Pacer::probe(Millis time) {
   Millis silence = protocol::kNever;
   for (auto& [service, panel] : panels_) {
-    const bool steers = has_queue() && recovering_.contains(service);
-    if (steers) silence = std::min(silence, panel.note_overdue(pace_, time));
-    if (steers || panel.is_learning()) panel.probe(call_filter_, pace_, time);
+    const bool steers = is_recovering() && recovering_.contains(service);
+    if (steers) silence = std::min(silence, panel.note_overdue(call_filter_, pace_, time));
+    if (steers || panel.is_learning()) panel.probe(call_filter_, pace_, steers, time);
   }
   pace_.set_silence(silence == protocol::kNever ? 0 : silence);
 }
@@ -144,37 +149,46 @@ void Pacer::run(Meter& meter, Millis time) {
        unconfirmed_.pop_front()) {
     repeats_.push_back(unconfirmed_.front().first);
   }
+  ack_clock_.read(meter.acknowledged, is_pressed(), time);
+  pace_.set_proven_rate(has_reopened_ ? 0 : ack_clock_.rate(pace_.usual_round_trip()));
   pace_.pass_time(time - std::exchange(ran_at_, time), is_held_back_);
   meter.packet_ns = static_cast<i64>(1e9 / pace_.rate());
   meter.until = is_on_ ? time + protocol::kMeterLifeMs : 0;
   give_turns(meter, time);
-  is_held_back_ = is_wanted(time) && !is_behind(meter, time);
+  // Another thread gives the ticks their turns, and may itself be what holds them back.
+  const bool is_in_use = credit_ns(meter, time) < protocol::kBurstMs * protocol::kNsPerMs;
+  is_held_back_ = is_wanted(time) ? !is_behind(meter, time) : are_ticks_waiting_ && is_in_use;
   // Ahead of a batch, a probe would always find room in a short queue that the batch overflows.
   probe(time);
 }
 
 void Pacer::give_turns(Meter& meter, Millis time) {
-  if (!requests_.empty()) return serve(requests_, Op::release, kRequestPackets, meter, time);
+  if (!requests_.empty()) return serve(requests_, Op::release, 1, meter, time);
   if (!replies_.empty()) return serve(replies_, Op::release, 1, meter, time);
   if (!repeats_.empty()) return serve(repeats_, Op::release, 1, meter, time);
   if (!is_wanted(time)) return;
+  has_reopened_ = true;
   auto& [weight, line] = *reopenings_.begin();
   serve(line, Op::reopen, weight, meter, time);
   if (line.empty()) reopenings_.erase(reopenings_.begin());
 }
 
-// One batch. Many sessions turn out to have sent meanwhile, and those cost nothing.
-void Pacer::serve(Line& line, Op op, i64 packets_each, Meter& meter, Millis time) {
+// One batch. Many sessions turn out to have sent meanwhile, and those cost nothing. The filter
+// charges the meter for the segments that it makes, and this for the output that a turn sets off.
+void Pacer::serve(Line& line, Op op, i64 packets_set_off, Meter& meter, Millis time) {
   i64 left = is_on_ ? credit(meter, time) : INT64_MAX;
+  const bool opens = op == Op::reopen || &line == &requests_;
   std::vector<protocol::Call> calls;
   for (; left > 0 && !line.empty() && calls.size() < kLargestBatch; line.pop_front()) {
     calls.push_back({.flow = line.front().flow, .id = line.front().id});
-    left -= packets_each * meter.packet_ns;
+    left -= (packets_set_off + (opens ? 1 : 0)) * meter.packet_ns;
+    const auto panel = panels_.find(line.front().service);
+    if (opens && panel != panels_.end()) panel->second.excuse(line.front().id);
   }
   if (calls.empty()) return;
   call_filter_(op, calls);
   const i64 sent = std::ranges::count(calls, protocol::Status::ok, &protocol::Call::status);
-  if (is_on_) charge(meter, sent * packets_each, time);
+  if (is_on_) charge(meter, sent * packets_set_off, time);
 }
 
 }  // namespace holdfast::daemon

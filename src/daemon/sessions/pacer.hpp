@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "daemon/sessions/ack_clock.hpp"
 #include "daemon/sessions/panel.hpp"
 #include "protocol/queue.hpp"
 
@@ -24,7 +25,8 @@ class Pacer {
     void add(const protocol::Flow& flow, const protocol::Session& s, bool held, Millis time);
 
     struct Service {
-      protocol::u32 waiting = 0;     // Held sessions whose peers have sent input.
+      protocol::u32 held = 0;
+      protocol::u32 waiting = 0;     // Those of them whose peers have sent input.
       protocol::u32 backlogged = 0;  // Those of them whose input has waited for long.
       std::vector<SessionRef> sample;
     };
@@ -42,6 +44,8 @@ class Pacer {
   bool take(const Survey& survey, Millis time);
   void add(const SessionRef& session, protocol::Rank rank, protocol::u16 weight, Millis time);
   void answered(protocol::u64 id, Millis round_trip);
+  // Whether the filter has put ticks off for want of credit. They get what the queue leaves over.
+  void set_ticks_waiting(bool are_waiting) { are_ticks_waiting_ = are_waiting; }
   void run(protocol::Meter& meter, Millis time);
 
   // Whether run() is due again within a millisecond.
@@ -64,12 +68,13 @@ class Pacer {
   [[nodiscard]] bool has_queue() const {
     return is_pressed() || !unconfirmed_.empty() || !repeats_.empty() || !reopenings_.empty();
   }
+  [[nodiscard]] bool is_recovering() const { return has_queue() || are_ticks_waiting_; }
   [[nodiscard]] bool is_wanted(Millis time) const;
   [[nodiscard]] protocol::i64 credit(const protocol::Meter& meter, Millis time) const;
   void recover(protocol::u8 service);
   void probe(Millis time);
   void give_turns(protocol::Meter& meter, Millis time);
-  void serve(Line& line, protocol::Op op, protocol::i64 packets_each, protocol::Meter& meter,
+  void serve(Line& line, protocol::Op op, protocol::i64 packets_set_off, protocol::Meter& meter,
              Millis time);
 
   CallFilter call_filter_;
@@ -80,7 +85,10 @@ class Pacer {
       recovering_;             // Those whose sessions have joined the queue since the survey.
   bool is_on_ = false;         // The meter.
   bool is_held_back_ = false;  // The last run left sessions waiting, and no credit.
+  bool are_ticks_waiting_ = false;
+  bool has_reopened_ = false;  // From then on the ACKs of first replies are too few to measure by.
   protocol::Pace pace_{0, 0};
+  AckClock ack_clock_;
   // One line for each protocol::Rank.
   Line requests_;
   Line replies_;

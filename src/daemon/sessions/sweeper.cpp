@@ -100,6 +100,7 @@ void Sweeper::round() {
   history_.record(std::exchange(resets_, {}));
   missed_.answer();
   ticker_.run_due();
+  reader_.set_ticks_waiting(ticker_.waits_for_credit());
   if (nudges_.offer_.exchange(false)) {
     orphans_.retry_waiting();
     has_new_taker_ = nudges_.sweep_;

@@ -48,23 +48,44 @@ void Ticker::schedule(const Flow& flow, u64 id, Millis due) {
   queue_.push({due, flow, id});
 }
 
-Millis Ticker::next_due() const { return queue_.empty() ? protocol::kNever : queue_.top().due; }
+Millis Ticker::next_due() const {
+  if (!put_off_.empty()) return put_off_.front().due;
+  return queue_.empty() ? protocol::kNever : queue_.top().due;
+}
 
 void Ticker::run_due() {
-  const Millis time = now();
+  // The batches double until the credit is spent, so few calls are made in vain.
+  for (std::ptrdiff_t batch = 1; !put_off_.empty(); batch *= 2) {
+    const auto end = put_off_.begin() + std::min(batch, std::ssize(put_off_));
+    const std::vector<Waiting> left = run(std::vector(put_off_.begin(), end));
+    put_off_.insert(put_off_.erase(put_off_.begin(), end), left.begin(), left.end());
+    if (!left.empty()) break;
+  }
+  std::vector<Waiting> due;
+  for (const Millis time = now(); !queue_.empty() && queue_.top().due <= time; queue_.pop()) {
+    due.push_back(queue_.top());
+  }
+  std::ranges::copy(run(due), std::back_inserter(put_off_));
+}
+
+std::vector<Ticker::Waiting> Ticker::run(std::span<const Waiting> ticks) {
   std::vector<Call> calls;
-  for (; next_due() <= time; queue_.pop()) {
-    const Waiting& next = queue_.top();
-    const auto found = due_.find(next.id);
-    if (found == due_.end() || found->second != next.due) continue;
+  for (const Waiting& each : ticks) {
+    const auto found = due_.find(each.id);
+    if (found == due_.end() || found->second != each.due) continue;
     due_.erase(found);
-    calls.push_back({.flow = next.flow, .id = next.id});
+    calls.push_back({.flow = each.flow, .id = each.id});
   }
   tick(calls);
   const Millis ticked = now();
+  std::vector<Waiting> put_off;
   for (const Call& call : calls) {
     if (call.status == Status::pending) schedule(call.flow, call.id, ticked + call.delay_ms);
+    if (call.status != Status::unfinished) continue;
+    due_[call.id] = ticked;
+    put_off.push_back({ticked, call.flow, call.id});
   }
+  return put_off;
 }
 
 void Ticker::tick(std::span<Call> calls) {
