@@ -32,7 +32,8 @@ bool charge(BlameNote& note, Death death) {
 
 Blame::Blame(std::span<BlameNote> notes, Death last, bool may_be_mended)
     : notes_(notes),
-      used_(std::ranges::find(notes, State::unused, &BlameNote::state) - notes.begin()) {
+      used_(std::ranges::find(notes, State::unused, &BlameNote::state) - notes.begin()),
+      may_be_mended_(may_be_mended) {
   const std::size_t out = std::ranges::count_if(notes.first(used_), is_out);
   if (last == Death::fault && out > kMostSuspects) last = Death::killed;
   for (std::uint32_t index = used_; index-- > 0;) {
@@ -47,7 +48,6 @@ Blame::Blame(std::span<BlameNote> notes, Death last, bool may_be_mended)
     note.state = State::waiting;
     if (!is_kept) release(index);
   }
-  last_death_had_suspect_ &= !may_be_mended;
 }
 
 unsigned Blame::strikes(const EventId& event) const {
@@ -62,14 +62,18 @@ bool Blame::awaits_evidence(const EventId& event) const {
 Treatment Blame::treatment(const EventId& event, bool from_upstream) const {
   const unsigned count = strikes(event);
   if (count < kSuspect) return Treatment::run;
-  const unsigned hopeless = from_upstream ? kGuilty : kHopeless;
-  if (event.subject.type == Subject::Type::session && count >= hopeless) return Treatment::give_up;
   const Known& known = known_.at(event);
+  // One that has come back has shown that it need not end the process.
+  const Treatment next_try = known.returns == 0 ? Treatment::run_alone : Treatment::run;
+  // A program can seem new at every start, as when it writes to a file among its arguments.
+  if (may_be_mended_ && count < kHopeless && !awaits_evidence(event)) return next_try;
+  const bool is_input = event.kind == Kind::message || event.kind == Kind::input;
+  const unsigned hopeless = from_upstream && is_input ? kGuilty : kHopeless;
+  if (event.subject.type == Subject::Type::session && count >= hopeless) return Treatment::give_up;
   const bool is_deadly = count >= kGuilty && last_death_had_suspect_;
   if (!known.has_waited && (is_deadly || awaits_evidence(event))) return Treatment::set_aside;
   if (known.has_just_faulted && !known.has_waited) return Treatment::put_off;
-  // One that has come back has shown that it need not end the process.
-  return known.returns == 0 ? Treatment::run_alone : Treatment::run;
+  return next_try;
 }
 
 Duration Blame::set_aside(const EventId& event) {

@@ -55,8 +55,8 @@ class Blame {
   static constexpr unsigned kFaultStrikes = 6;
   // From this many strikes on, an event runs alone.
   static constexpr unsigned kSuspect = kFaultStrikes;
-  // It is set aside, unless it is an upstream's, whose link must go on. Only a death while it was
-  // alone takes it this far.
+  // It is set aside, unless it is an upstream's input, whose link must go on. Only a death while it
+  // was alone takes it this far.
   static constexpr unsigned kGuilty = 2 * kFaultStrikes;
   // A session's event is given up. A row or a record never is.
   static constexpr unsigned kHopeless = 6 * kFaultStrikes;
@@ -109,6 +109,7 @@ class Blame {
 
   std::span<BlameNote> notes_;
   std::uint32_t used_ = 0;
+  bool may_be_mended_;
   // Otherwise an operator has restarted the process, perhaps with a mended release.
   bool last_death_had_suspect_ = false;
   std::map<EventId, Known> known_;  // Those that were inherited, or have been taken back.

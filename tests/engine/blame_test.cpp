@@ -45,6 +45,16 @@ TEST_F(BlameTest, TwoFaultsSetATerminalsMessageAsideAndGiveAnUpstreamsUp) {
   EXPECT_EQ(treatment(2), Treatment::run);
 }
 
+TEST_F(BlameTest, AnUpstreamIsNotGivenUpForItsOtherEvents) {
+  Event event;
+  event.id = {Subject::session(1), Kind::resumed};
+  for (int deaths = 0; deaths < 2; ++deaths) {
+    blame.give(event, true);
+    restart(Death::fault);
+  }
+  EXPECT_EQ(blame.treatment(event.id, true), Treatment::set_aside);
+}
+
 TEST_F(BlameTest, ItTakesTwelveKills) {
   die_in(1, Death::killed, 11);
   EXPECT_EQ(treatment(1), Treatment::run_alone);
@@ -91,6 +101,7 @@ TEST_F(BlameTest, AnotherReleaseGetsAnEarlyTryEvenAfterAFault) {
   die_in(1, Death::fault, 2);
   give(2, true);
   blame = Blame(notes, Death::fault, true);
+  EXPECT_EQ(treatment(1, true), Treatment::run_alone);
   EXPECT_EQ(treatment(1), Treatment::run_alone);
 }
 
