@@ -41,8 +41,12 @@ def test_connections_from_an_outage_wait_for_a_worker_that_starts_late(rig):
     small.kill()
     rig.wait_status(live=0)
     late = [rig.terminal() for _ in range(20)]
-    start_small(rig, wait=False).wait_for("descriptor limit")
-    rig.wait_status(live=ROOM, held=16)
+    for _ in range(2):
+        small.kill()
+        small = start_small(rig, wait=False)
+        small.wait_for("descriptor limit")
+        rig.wait_status(live=ROOM, held=16)
+        exchange_all(stored)
     rig.start_gateway(workers=1, store="other")
     exchange_all(stored + late)
 
