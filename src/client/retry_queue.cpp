@@ -59,12 +59,16 @@ bool RetryQueue::expects(const Address& upstream) {
 
 void RetryQueue::take_offers() {
   for (const control::Ref& offer : shim_->link().take_offers()) {
-    if (!outstanding_.contains(offer.id)) offers_.insert({offer.id, {offer.flow, Clock::now()}});
+    // A connection to an upstream takes the place of one that would be dialled anyway.
+    const bool fits = offers_.size() < room_ ||
+                      shim_->link().service()->has_upstream(control::peer_of(offer.flow));
+    if (fits && !outstanding_.contains(offer.id)) offers_.insert({offer.id, {offer.flow, Clock::now()}});
   }
 }
 
 std::vector<Session> RetryQueue::advance(std::size_t room) {
   const std::scoped_lock lock(mutex_);
+  room_ = room;
   take_offers();
   if (shim_->refusal()) {
     sockets_.clear();
@@ -74,7 +78,7 @@ std::vector<Session> RetryQueue::advance(std::size_t room) {
   std::vector<Session> sessions;
   if (!sockets_.empty()) claim_sockets(sessions);
   if (offers_.empty()) return sessions;
-  begin_attempts(room);
+  begin_attempts();
   const Splicer::Next next = splicer_.step(attempts_);
   const auto over = std::ranges::partition(attempts_, std::not_fn(&Attempt::is_over));
   for (Attempt& attempt : over) {
@@ -96,15 +100,8 @@ void RetryQueue::claim_sockets(std::vector<Session>& sessions) {
   if (!sockets_.empty()) shim_->link().wake_after(kClaimGap);
 }
 
-void RetryQueue::begin_attempts(std::size_t room) {
+void RetryQueue::begin_attempts() {
   const auto now = Clock::now();
-  // One that has been tried may already count as ours, and nobody else is offered an upstream's.
-  for (auto at = offers_.begin(); offers_.size() > room && at != offers_.end();) {
-    const Offer& offer = at->second;
-    const bool is_anyones = offer.due == Clock::time_point{} && !offer.claimed &&
-                            !shim_->link().service()->has_upstream(control::peer_of(offer.flow));
-    at = is_anyones ? offers_.erase(at) : std::next(at);
-  }
   for (auto& [id, offer] : offers_) {
     if (offer.due > now) continue;
     offer.due = Clock::time_point::max();

@@ -46,7 +46,7 @@ class RetryQueue {
   void add_claimed(const control::Ref& session);
   void take_offers();
   void claim_sockets(std::vector<Session>& sessions);
-  void begin_attempts(std::size_t room);
+  void begin_attempts();
   void conclude(const Attempt& attempt);
   void schedule(Splicer::Next next);
 
@@ -57,6 +57,7 @@ class RetryQueue {
   std::map<std::uint64_t, Offer> offers_;
   std::vector<Attempt> attempts_;
   std::unordered_set<std::uint64_t> outstanding_;
+  std::size_t room_ = SIZE_MAX;
 };
 
 }  // namespace holdfast::client

@@ -41,12 +41,14 @@ def test_connections_from_an_outage_wait_for_a_worker_that_starts_late(rig):
     small.kill()
     rig.wait_status(live=0)
     late = [rig.terminal() for _ in range(20)]
+    for terminal in late:
+        terminal.send()
     for _ in range(2):
         small.kill()
         small = start_small(rig, wait=False)
         small.wait_for("descriptor limit")
         rig.wait_status(live=ROOM, held=16)
-        exchange_all(stored)
+        exchange_all(stored + late[:4])  # Later ones would wait for these, which share their address.
     rig.start_gateway(workers=1, store="other")
     exchange_all(stored + late)
 
