@@ -13,14 +13,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kChunk = std::uint64_t{512} << 10;
-constexpr Clock::duration kChunkInterval = 30ms;
+constexpr std::uint64_t kChunk = std::uint64_t{256} << 10;
+constexpr Clock::duration kChunkInterval = 15ms;
 constexpr Clock::duration kLongestSpread = 1s;
 // One wake-up erases all that is due this soon after it.
 constexpr auto kLookAhead = 20ms;
 // Each spent file costs a sync, so the next batch waits for no more than so many.
 constexpr std::size_t kSpentAtOnce = 2;
-constexpr std::size_t kChunksInASlice = 2;
+// What a short range counts for in a slice.
+constexpr std::uint64_t kLeastCost = std::uint64_t{16} << 10;
+// Haste spares so much of each log, since the next batches overwrite it anyway.
+constexpr std::uint64_t kBusyHead = std::uint64_t{512} << 10;
 // An erased log keeps this much of its room, so that its next use allocates nothing.
 constexpr std::uint64_t kKeptLog = std::uint64_t{32} << 20;
 
@@ -103,10 +106,16 @@ void Eraser::cursor_is_durable(std::uint64_t released) {
 
 void Eraser::erase(Clock::time_point horizon, std::uint64_t written) {
   if (horizon < due()) return;
-  slice_ = kChunksInASlice + (2 * written / kChunk);
-  take_up_spent(horizon == Clock::time_point::max() ? SIZE_MAX : kSpentAtOnce);
+  slice_ = kChunk + written;
+  const std::size_t in_hand = std::ranges::count_if(targets_, [](const auto& each) {
+    return each.second.released && !each.second.chunks.empty();
+  });
+  take_up_spent(horizon == Clock::time_point::max()
+                    ? SIZE_MAX
+                    : kSpentAtOnce - std::min(kSpentAtOnce, in_hand));
   if (horizon != Clock::time_point::max()) horizon += kLookAhead;
   due_ = Clock::time_point::max();
+  has_more_ = false;
   for (auto& [name, target] : targets_) erase(name, target, horizon);
   remove_finished_files();
 }
@@ -120,8 +129,7 @@ std::uint64_t Eraser::unerased_bytes() const {
 }
 
 Clock::time_point Eraser::due() const {
-  const bool is_early = hastens_ && due_ != Clock::time_point::max();
-  return spent_.empty() && !is_early ? due_ : Clock::time_point();
+  return spent_.empty() && !has_more_ ? due_ : Clock::time_point();
 }
 
 void Eraser::erase_spent_files() {
@@ -154,13 +162,15 @@ void Eraser::erase(const std::string& name, Target& target, Clock::time_point ho
   };
   const std::size_t erased = std::erase_if(target.chunks, [&](const auto& each) {
     const Range range{each.first, each.second.end};
-    const bool is_due = each.second.due <= horizon;
+    const bool is_due = each.second.due <= horizon || target.released;
     const bool is_sliced = horizon != Clock::time_point::max() && !(in_place && is_due);
-    if (!(is_due || hastens_) || (is_sliced && slice_ == 0) || (yields_ && lease_.wanted())) {
+    const bool is_hastened = hastens_ && (index >= kPiecesFile || range.end > kBusyHead);
+    has_more_ |= (is_due || is_hastened) && slice_ == 0;
+    if (!(is_due || is_hastened) || (is_sliced && slice_ == 0) || (yields_ && lease_.wanted())) {
       due_ = std::min(due_, each.second.due);
       return false;
     }
-    if (is_sliced) --slice_;
+    if (is_sliced) slice_ -= std::min(slice_, std::max(range.size(), kLeastCost));
     change([&](int file) {
       if (!target.released && reads_as_zeros(file, range)) return;
       write_zeros(file, range);

@@ -43,10 +43,10 @@ class Eraser {
 
   [[nodiscard]] Clock::time_point due() const;
   // Erases what is due by `horizon`. A backlog of records can die much faster than a disk writes,
-  // so one call takes only a short slice of that, or twice what was `written` since the last.
+  // so one call takes only a short slice of that, and as much as was `written` since the last.
   void erase(Clock::time_point horizon, std::uint64_t written = 0);
   // From now on nothing waits for its time. What is early goes in slices too.
-  void hasten() { hastens_ = true; }
+  void hasten() { hastens_ = has_more_ = true; }
   [[nodiscard]] bool hastens() const { return hastens_; }
   // Roughly.
   [[nodiscard]] std::uint64_t unerased_bytes() const;
@@ -79,7 +79,8 @@ class Eraser {
   std::deque<Discard> spent_;  // Under their new names, and not yet among the targets.
   std::uint64_t durable_cursor_ = 0;
   Clock::time_point due_ = Clock::time_point::max();
-  std::size_t slice_ = 0;  // The chunks that are left of it.
+  std::uint64_t slice_ = 0;  // The bytes that are left of it.
+  bool has_more_ = false;
   bool hastens_ = false;
   bool yields_ = false;
   std::string buffer_;

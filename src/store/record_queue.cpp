@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t kMostOffered = 1024;
 constexpr std::size_t kMostOfferedBytes = std::size_t{1} << 20;
+constexpr std::uint64_t kEarlySpill = std::uint64_t{1} << 20;
 // A change of key joins small files, since a trickle makes one every few seconds.
 constexpr std::size_t kMostJoinedFiles = 1024;
 constexpr std::uint64_t kJoinedBytes = std::uint64_t{8} << 20;
@@ -261,6 +262,13 @@ void RecordQueue::add_to(Spill& spill, const RecordRun& run) {
   spill.file.end = run.end;
   spill.file.size += spill.parts.back()->size();
   spill.file.file = records_name(spill.file);
+}
+
+bool RecordQueue::adds_to_backlog(std::uint64_t end) const {
+  if (runs_.empty() || runs_.front().bytes) return false;
+  std::uint64_t size = 0;
+  for (auto run = runs_.rbegin(); run->bytes; ++run) size += run->end <= end ? run->size : 0;
+  return size >= kEarlySpill;
 }
 
 std::vector<Spill> RecordQueue::plan_spills(std::uint64_t end) {

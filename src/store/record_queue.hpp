@@ -99,6 +99,9 @@ class RecordQueue {
   [[nodiscard]] bool has_released_bytes() const { return released_bytes_.size() > 0; }
   std::pair<std::string, Range> take_released_bytes();
 
+  // Whether the reader is still among the files, and enough for another waits below `end`. Those
+  // records will need one too, and a whole log's worth at once would stall the sessions.
+  [[nodiscard]] bool adds_to_backlog(std::uint64_t end) const;
   // Files for the durable records below `end` that only a log holds.
   [[nodiscard]] std::vector<Spill> plan_spills(std::uint64_t end);
   // Whether a file is under another key than the current one, and a file to replace the first few.

@@ -21,6 +21,7 @@ constexpr std::size_t kKeptBuffer = std::size_t{16} << 20;
 constexpr auto kStretchTime = 100ms;
 // The pieces that one checkpoint frees are erased over this time.
 constexpr Clock::duration kPiecesSpread = 1s;
+// Haste gets no lower than this in the current log, and as much again elsewhere.
 constexpr std::uint64_t kLittleToErase = std::uint64_t{1} << 20;
 constexpr auto kHastyCheckpoints = 100ms;
 
@@ -123,10 +124,10 @@ void Store::forget(SavedSession& session) {
 }
 
 bool Store::hasten_erasure() {
-  if (!hastens_ && writer_.length(0) + writer_.length(1) <= kLittleToErase) return true;
+  if (!hastens_ && writer_.length(0) + writer_.length(1) <= 2 * kLittleToErase) return true;
   if (!std::exchange(hastens_, true)) {
     limits_.log_age = limits_.checkpoint_time = kHastyCheckpoints;
-    limits_.log_erasure = limits_.erase_delay = limits_.seal_delay = {};
+    limits_.seal_delay = {};
     unsealed_ = true;  // Only a batch tells the writer.
   }
   const std::uint64_t log_bytes = has_garbage_ ? log_end_ : 0;
@@ -170,9 +171,13 @@ void Store::commit(Clock::time_point now, bool last) {
 
   const std::size_t bytes = encode_changes() + records_->appended_bytes();
   if (header_.checkpointing()) advance_checkpoint(std::max(kImageSlice, bytes / 2), now);
+  // The last two batches' records may have to be doubted, which only those in a log can be.
+  const std::uint64_t confirmed_end =
+      std::exchange(earlier_ends_[0], std::exchange(earlier_ends_[1], header_.records_end));
   // A checkpoint that has just been completed leaves the other log's records no home but a file.
   job_.spills = records_->plan_spills(
-      std::max(retiring_ ? old_records_end_ : 0, records_->take_doubted_end()));
+      std::max({retiring_ ? old_records_end_ : 0, records_->take_doubted_end(),
+                records_->adds_to_backlog(confirmed_end) ? confirmed_end : 0}));
   if (records_->has_file_to_encrypt() && now >= encrypt_at_) {
     job_.spills.push_back(records_->plan_encryption());
     encrypt_at_ = now + limits_.encryption_pause;

@@ -160,7 +160,9 @@ class Store {
   std::size_t unvisited_ = 0;  // Sessions from this index on have an image in the current log.
   std::uint64_t image_bytes_ = 0;
   std::uint64_t old_records_end_ = 0;  // Records below this are in the other log.
-  bool retiring_ = false;              // The next batch lets the other log be erased.
+  std::array<std::uint64_t, 2>
+      earlier_ends_{};     // Of the records, two batches and one before the latest.
+  bool retiring_ = false;  // The next batch lets the other log be erased.
 };
 
 // Erases all that is dead in a store that nobody has, and moves it to the current key. It stops

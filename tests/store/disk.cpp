@@ -44,7 +44,10 @@ void note(const std::string& call, const std::string& file) {
 // False if there is no hook.
 bool step(int fd) {
   if (is_spared(fd)) return false;
-  if (const std::latch* const stall = disk.stall) stall->wait();
+  if (const std::latch* const stall = disk.stall) {
+    ++disk.stalled;
+    stall->wait();
+  }
   const std::scoped_lock guard(mutex);
   const std::function<void()> hook = change_hook;
   if (hook) hook();

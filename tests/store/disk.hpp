@@ -32,6 +32,7 @@ struct Disk {
   std::atomic<int> failing_reads = 0;  // So many fail from now on, whatever their file.
 
   std::atomic<std::latch*> stall = nullptr;  // Each change waits for it.
+  std::atomic<int> stalled = 0;              // So many have.
 
   // Each sync and each dropping of cached pages so far, as "sync log-0".
   static std::vector<std::string> calls();

@@ -108,6 +108,42 @@ TEST_F(Erasure, AfterAStopGivesWayToASuccessor) {
   expect_the_rest_intact();
 }
 
+TEST_F(Erasure, OfABacklogLetsABatchThrough) {
+  limits.log_erasure = 1h;
+  open();
+  for (int i = 0; i < 16; ++i) store->records().append(1, std::string(1 << 20, 'r'));
+  commit();
+  checkpoint();
+  std::latch stall(1);
+  disk.stalled = 0;
+  disk.stall = &stall;
+  ASSERT_EQ(read_records().size(), 16);
+  disk.written = disk.batch_writes = 0;
+  std::atomic<std::uint64_t> erased_first = 0;
+  disk.before_each_change([&] {
+    if (disk.batch_writes == 0) erased_first = disk.written.load();
+  });
+  ASSERT_TRUE(eventually([] { return disk.stalled > 0; }));
+  store->commit(now);
+  stall.count_down();
+  finish();
+  close();
+  disk.reset();
+  EXPECT_LE(erased_first, 256 << 10);
+}
+
+TEST_F(Erasure, AheadOfAStopWaitsForNoDeadline) {
+  limits.log_age = limits.log_erasure = limits.erase_delay = 1h;
+  open();
+  change(1).input.append(std::string(4 << 20, '.') + "consumed-secret" + std::string(2 << 20, '.'));
+  commit();
+  change(1).input.drop_before(sessions.at(1).input.end());
+  ASSERT_FALSE(store->hasten_erasure());
+  settle();
+  ASSERT_TRUE(eventually([&] { return store->hasten_erasure(); }));
+  EXPECT_FALSE(on_disk("-secret"));
+}
+
 // By the real clock and the real limits. Checkpoints run back to back on such a disk.
 TEST_F(Erasure, TakesUnderEightSecondsOnASlowDiskThatIsKeptBusy) {
   open();

@@ -181,5 +181,21 @@ TEST_F(Records, AnUnevenReaderAndCrashesLoseNone) {
   EXPECT_EQ(read_so_far, store->records().end());
 }
 
+TEST_F(Records, JoinABacklogInSmallFilesButForThoseOfTheLastTwoBatches) {
+  open();
+  store->records().append(1, "waits");
+  commit();
+  checkpoint();
+  for (int i = 0; i < 6; ++i) {
+    store->records().append(1, std::string(1 << 20, 'r'));
+    commit();
+  }
+  EXPECT_THAT(files(), testing::Contains(testing::StartsWith("records-")).Times(4));
+  open();
+  EXPECT_THAT(read_records(),
+              testing::AllOf(testing::SizeIs(7),
+                             testing::Each(testing::Not(testing::EndsWith("damaged")))));
+}
+
 }  // namespace
 }  // namespace holdfast::store
