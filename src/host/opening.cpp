@@ -25,8 +25,6 @@ std::uint64_t opening_mark(std::uint64_t opening, std::uint64_t base) {
   return std::uint64_t{store::checksum(store::bytes_of(std::array{opening, base}))} + 1;
 }
 
-std::uint64_t retirement_mark(std::uint64_t mark) { return opening_mark(0, mark); }
-
 recovery::Copy copy_of(const store::Recovered& found) {
   std::string bytes;
   for (const store::SavedSession& each : found.sessions) {

@@ -19,10 +19,8 @@ struct BacklogMark {
   bool forked = false;  // Record numbers have gone back, so two copies' cannot be compared.
 };
 
-// The values of Mark::opening: for the opening that has that base, and for a store that was retired
-// at that mark. Each is void once an earlier release, which does not know them, has moved the mark.
+// The value of Mark::opening. It is void once an earlier release has moved the other marks.
 std::uint64_t opening_mark(std::uint64_t opening, std::uint64_t base);
-std::uint64_t retirement_mark(std::uint64_t mark);
 
 // All but the counts of its sessions.
 recovery::Copy copy_of(const store::Recovered& found);

@@ -111,16 +111,14 @@ bool Admission::is_ours(const Copy& copy) const {
 // the mark.
 bool Admission::is_behind_marks(const Copy& copy) const {
   const bool opened_since = witness_.mark != 0 && copy.last.start > witness_.mark;
-  if (copy.sequence < witness_.sequence && !opened_since) {
-    return copy.sequence != 0 || !witness_.retired;
-  }
+  if (copy.sequence < witness_.sequence && !opened_since) return true;
   const bool by_sequence =
       copy.last.start == 0 && witness_.sequence != 0 && (copy.damaged || !witness_.forked);
   return copy.reach() < (by_sequence ? witness_.sequence : witness_.mark);
 }
 
 bool Admission::is_behind_back_end(const Copy& copy) const {
-  return copy.position() < witness_.high_water && (copy.sequence != 0 || !witness_.retired);
+  return copy.position() < witness_.high_water;
 }
 
 // Release 0.3.0 leaves the row as it was, so its birth times say nothing once that has served.

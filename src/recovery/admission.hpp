@@ -53,8 +53,7 @@ struct Witness {
   std::uint64_t records_file = 0;
   std::uint64_t mark = 0;
   std::uint64_t sequence = 0;  // Of the batch at that mark. Release 0.3.0 keeps only this.
-  bool forked = false;   // An old copy has served, so two copies may have the same sequence number.
-  bool retired = false;  // The store had nothing left to do at that mark.
+  bool forked = false;  // An old copy has served, so two copies may have the same sequence number.
   std::vector<std::uint64_t> places;  // A checksum of each of the service's addresses and ports.
   std::optional<std::uint64_t> high_water;  // The highest position that the back end has seen.
 };

@@ -30,7 +30,6 @@ recovery::Witness witness_of(const StoreMarks& marks, const ServerOptions& optio
                             .mark = marks.get(Mark::change),
                             .sequence = marks.get(Mark::application),
                             .forked = host::BacklogMark::of(marks.get(Mark::backlog)).forked};
-  witness.retired = marks.get(Mark::opening) == host::retirement_mark(witness.mark);
   for (const Address& place : marks.places()) {
     witness.places.push_back(std::uint64_t{store::checksum(place.to_string())} + 1);
   }

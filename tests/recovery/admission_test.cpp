@@ -58,15 +58,6 @@ TEST_F(Admitting, ANewStoreIsAdmittedAndOneThatHasGoneIsNot) {
   EXPECT_EQ(host.verdict({}), Verdict::old_copy);
 }
 
-TEST_F(Admitting, ARetiredStoreMayGoButMayNotBePutBack) {
-  const Copy backup = host.duplicate(store);
-  host.change(store);
-  host.witness.retired = true;
-  host.witness.high_water = store.position();
-  EXPECT_EQ(host.verdict({}), Verdict::admitted);
-  EXPECT_EQ(host.verdict(backup), Verdict::old_copy);
-}
-
 TEST_F(Admitting, ACopyIsCurrentUntilAnotherChanges) {
   const Copy moved = host.duplicate(store);
   EXPECT_EQ(host.verdict(moved), Verdict::admitted);
