@@ -13,15 +13,28 @@ Rows::Rows(ports::Journal& journal, Deadlines& deadlines, ports::Loaded& loaded)
       next_id_(loaded.next_row_id),
       by_key_(loaded.rows),
       undelivered_(by_key_.list(ports::kUndelivered).size()) {
-  // In the order of the store, which is roughly that of their ids and due times.
+  distant_.reserve(loaded.rows.size());
   for (Row* const row : std::exchange(loaded.rows, {})) {
-    if (row->due == kNever) continue;
-    timed_.emplace(row->id, row);
-    deadlines_.load(Subject::row(row->id), row->due);
+    if (row->due != kNever) distant_.push_back({row->due, row->id, row});
   }
+  std::ranges::sort(distant_, std::greater(), &Distant::order);
   // Damage can bring back a row that had been replaced.
   for (Row* const twin : by_key_.take_twins()) drop(*twin);
   if (loaded.stale) mark_stale();
+  load_deadlines();
+}
+
+void Rows::load_deadlines() {
+  constexpr std::size_t kAtOnce = 16'384;
+  if (distant_.empty() || deadlines_.has(Subject::row(last_loaded_))) return;
+  for (std::size_t count = 0; count < kAtOnce && !distant_.empty(); distant_.pop_back()) {
+    const auto& [due, id, row] = distant_.back();
+    if (row == nullptr) continue;
+    timed_.emplace(last_loaded_ = id, row);
+    deadlines_.load(Subject::row(id), due);
+    ++count;
+  }
+  if (distant_.empty()) distant_.shrink_to_fit();
 }
 
 const Rows::Row* Rows::find(std::uint64_t id) const {
@@ -52,7 +65,12 @@ void Rows::erase(std::string_view key) {
 }
 
 void Rows::drop(Row& row) {
-  if (timed_.erase(row.id) > 0) deadlines_.cancel(Subject::row(row.id));
+  if (timed_.erase(row.id) > 0) {
+    deadlines_.cancel(Subject::row(row.id));
+  } else if (row.due != kNever) {
+    const auto order = std::pair(row.due, row.id);
+    std::ranges::lower_bound(distant_, order, std::greater(), &Distant::order)->row = nullptr;
+  }
   journal_.erase(row);
 }
 
@@ -69,7 +87,8 @@ void Rows::mark_stale() {
   }
 }
 
-void Rows::settle(Time /*now*/) {
+void Rows::settle() {
+  load_deadlines();
   std::vector<std::uint64_t> ids = journal_.take_settled_rows();
   if (ids.empty()) return;
   std::ranges::sort(ids);

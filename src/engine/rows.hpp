@@ -25,7 +25,7 @@ class Rows {
   // How many wait for a person to settle them.
   [[nodiscard]] std::size_t undelivered() const { return undelivered_; }
   [[nodiscard]] const Row* find(std::string_view key) const { return by_key_.find(key); }
-  // Only among the rows that have a due time.
+  // Only among the rows whose deadlines run, or have passed.
   [[nodiscard]] const Row* find(std::uint64_t id) const;
   [[nodiscard]] std::vector<const Row*> list(std::string_view prefix) const;
 
@@ -35,10 +35,12 @@ class Rows {
   void deadline_has_moved(std::uint64_t id, Time due);
   // The rows so far are from an old copy of the store. Only the first call counts.
   void mark_stale();
-  // Erases the undelivered rows that an operator has settled. Call it in each turn.
-  void settle(Time now = {});
+  // Erases the undelivered rows that an operator has settled, and has the next of the loaded
+  // deadlines run. Call it in each turn.
+  void settle();
 
  private:
+  void load_deadlines();
   void drop(Row& row);
 
   ports::Journal& journal_;
@@ -46,6 +48,17 @@ class Rows {
   std::uint64_t next_id_;
   RowIndex by_key_;
   std::unordered_map<std::uint64_t, Row*> timed_;
+  // Loaded rows that are due no sooner than `last_loaded_`, latest first. A deadline takes as much
+  // memory as a row, so they get theirs only once that one's has gone. Null if erased.
+  struct Distant {
+    [[nodiscard]] auto order() const { return std::pair(due, id); }
+
+    Time due;
+    std::uint64_t id;
+    Row* row;
+  };
+  std::vector<Distant> distant_;
+  std::uint64_t last_loaded_ = 0;
   std::size_t undelivered_;
   bool stale_ = false;
 };

@@ -141,7 +141,10 @@ void LogWriter::write(const WriteJob& job) {
   for (const Erasure& each : job.erasures) eraser_.schedule(each.file, each.range, each.due);
   eraser_.cancel(job.log, {job.offset, job.offset + load<BatchHeader>(job.head).length()});
   eraser_.cursor_is_durable(job.released);
-  if (job.hastens) eraser_.hasten();
+  if (job.hastens) {
+    eraser_.hasten();
+    unerased_bytes_ = eraser_.unerased_bytes();
+  }
   if (job.last) eraser_.erase_everything();
 }
 

@@ -115,6 +115,23 @@ TEST_F(StoredRows, FollowTheTimeOfDayOnlyAfterAReboot) {
   for (const char* key : {"single", "in a page"}) EXPECT_EQ(rows->find(key)->due, Time(15s));
 }
 
+TEST_F(StoredRows, FallDueInOrderHoweverManyWereLoaded) {
+  constexpr int kCount = 40'000;
+  open();
+  for (int i = 0; i < kCount; ++i) rows->put(std::to_string(i), "", Time(1h + 1ms * i));
+  commit();
+  open();
+  deadlines->start_clock({});
+  for (int i = 1; i < kCount; i += 2) rows->erase(std::to_string(i));
+  for (int i = 0; i < kCount; i += 2) {
+    rows->settle();
+    const auto id = deadlines->take_passed(Time(2h));
+    ASSERT_TRUE(id) << i;
+    ASSERT_EQ(rows->find(*id)->key, std::to_string(i));
+  }
+  EXPECT_TRUE(deadlines->empty());
+}
+
 TEST_F(StoredRows, StayStaleAndKeepTheirIds) {
   open();
   fill(5000);
@@ -148,15 +165,15 @@ TEST_F(StoredRows, AreSettledOnlyIfTheyAreUndeliveredAndAlsoAfterACrash) {
   rows->put("payment", "");
   rows->put(ports::undelivered_key(1, 1), "first");
   rows->put(ports::undelivered_key(1, 2), "second");
-  rows->settle({});
+  rows->settle();
   commit();
   store::request_settlement(path, rows->find("payment")->id);
   store::request_settlement(path, rows->find(ports::undelivered_key(1, 1))->id);
-  rows->settle({});
+  rows->settle();
   EXPECT_EQ(rows->undelivered(), 1);
   open();
   EXPECT_EQ(rows->undelivered(), 2);
-  rows->settle({});
+  rows->settle();
   commit();
   open();
   EXPECT_THAT(table(), testing::ElementsAre(testing::Key(ports::undelivered_key(1, 2)),

@@ -128,6 +128,7 @@ TEST_F(Erasure, OfABacklogLetsABatchThrough) {
   stall.count_down();
   finish();
   close();
+  disk.stall = nullptr;
   disk.reset();
   EXPECT_LE(erased_first, 256 << 10);
 }
