@@ -62,7 +62,8 @@ void RetryQueue::take_offers() {
     // A connection to an upstream takes the place of one that would be dialled anyway.
     const bool fits = offers_.size() < room_ ||
                       shim_->link().service()->has_upstream(control::peer_of(offer.flow));
-    if (fits && !outstanding_.contains(offer.id)) offers_.insert({offer.id, {offer.flow, Clock::now()}});
+    if (fits && !outstanding_.contains(offer.id))
+      offers_.insert({offer.id, {offer.flow, Clock::now()}});
   }
 }
 

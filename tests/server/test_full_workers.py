@@ -48,7 +48,7 @@ def test_connections_from_an_outage_wait_for_a_worker_that_starts_late(rig):
         small = start_small(rig, wait=False)
         small.wait_for("descriptor limit")
         rig.wait_status(live=ROOM, held=16)
-        exchange_all(stored + late[:4])  # Later ones would wait for these, which share their address.
+        exchange_all(stored + late[:4])  # Later ones of this address would wait for these.
     rig.start_gateway(workers=1, store="other")
     exchange_all(stored + late)
 
@@ -65,7 +65,7 @@ def test_sessions_of_terminals_that_lost_power_make_room_for_their_redials(rig):
 
 
 def test_restarts_do_not_put_off_the_probe_of_a_silent_terminal(rig):
-    """No gateway lives for as long as the idle time, and only one's own clock would never get there."""
+    """No one socket lives for as long as the idle time."""
     rig.net.host.sysctl("ipv4.tcp_keepalive_time", 7)
     rig.start_daemon()
     gateway = rig.start_gateway(workers=1)
