@@ -1,6 +1,8 @@
 #include "api/adapter.hpp"
 
 #include "api/fingerprint.hpp"
+#include "host/shard.hpp"
+#include "ports/undelivered.hpp"
 #include "server/log.hpp"
 #include "server/memory_budget.hpp"
 
@@ -26,6 +28,12 @@ void Adapter::prepare(store::Lease& lease, engine::Options& options, engine::Eng
   start.last_death = vitals_.emplace(lease, *server_.role.pulse, given.hang_limit).last_death();
   const bool is_worker = server_.role.on_standing_by != nullptr;
   start.may_be_mended = notes_->note_program(program_fingerprint(is_worker), start.last_death);
+}
+
+void Adapter::attach(host::Shard& shard) {
+  const engine::Engine& engine = shard.engine();
+  if (engine.rows().undelivered() == 0) return;
+  engine.options().log("rows under {} wait to be settled", ports::kUndelivered);
 }
 
 void Adapter::detach() noexcept { vitals_.reset(); }

@@ -23,6 +23,7 @@ class Adapter : public host::Application {
 
   void prepare(store::Lease& lease, engine::Options& options,
                engine::Engine::Start& start) override;
+  void attach(host::Shard& shard) override;
   void detach() noexcept override;
   [[nodiscard]] Time due() const override;
   void will_sleep() override;

@@ -77,6 +77,7 @@ void Callbacks::attach(host::Shard& shard) {
   engine_ = &shard.engine();
   handle_all(&Engine::take_resumed, Clock::now());
   if (handler_.on_start) run_task([this] { handler_.on_start(call_.server); });
+  Adapter::attach(shard);
 }
 
 void Callbacks::run(Time now) {

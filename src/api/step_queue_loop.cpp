@@ -50,6 +50,7 @@ void StepQueue::prepare(store::Lease& lease, engine::Options& options,
 }
 
 void StepQueue::attach(host::Shard& shard) {
+  Adapter::attach(shard);
   flush_log(true);
   loop_lock_.lock();
   locked_at_ = Clock::now();

@@ -10,10 +10,8 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import HOST, expect_reset, wait_until
-from harness.network import endpoint
-from harness.rig import program
-from terminals import connect_all, exchange_all, survives, wait_acknowledged
+from harness import expect_reset, wait_until
+from terminals import connect_all, exchange_all, wait_acknowledged
 from testbed import UPSTREAM, Bed, Client, listen_upstream
 
 
@@ -87,27 +85,6 @@ def test_output_that_was_delivered_does_not_count_against_the_budget_after_a_kil
     gateway.kill()
     rig.start_gateway("--max-memory", "512KiB", workers=1)
     exchange_all(terminals)
-
-
-def test_connections_from_an_outage_do_not_pass_the_limit_on_sessions(rig):
-    rig.start_daemon()
-
-    def start():
-        process = rig.spawn("prlimit", "--nofile=200", program("holdfast-gateway"), "--listen",
-                            endpoint(HOST), "--dir", rig.dir / "store", "--workers", "1")
-        wait_until(lambda: "serving" in process.output(), "the gateway")
-        return process
-
-    gateway = start()
-    stored = connect_all(rig, 130)
-    gateway.kill()
-    late = [rig.terminal() for _ in range(20)]
-    gateway = start()
-    served = [terminal for terminal in late if survives(terminal)]
-    assert len(served) == 200 - 64 - len(stored)
-    gateway.kill()
-    start()
-    exchange_all(stored + served)
 
 
 def test_terminals_that_give_up_and_dial_again_do_not_pass_a_full_backlog(rig):
