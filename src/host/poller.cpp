@@ -31,7 +31,11 @@ void Poller::wait_until(Time deadline) {
   // resume.
   for (int count = events.size(); std::cmp_equal(count, events.size()); timeout = {}) {
     count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
-    if (count < 0 && errno == EINTR) return;
+    // A signal, or SIGCONT, ends the wait. The caller still takes every other socket to be empty.
+    timeout = {};
+    if (count < 0 && errno == EINTR) {
+      count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
+    }
     found_.insert(found_.end(), events.begin(), events.begin() + check(count, "wait for events"));
   }
 }
