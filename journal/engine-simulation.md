@@ -2,15 +2,16 @@
 
 ## Problem
 [The protocol's simulation](simulation.md) has a model of the server, so it could see none of the 106 bugs of the server layer and the store. A kernel case costs about 1.1 s of
-CPU, and cannot be replayed. This simulation links the real [engine](engine.md), store, mirror, rule of admission and version rule.
+CPU, and cannot be replayed. This simulation links the real [engine](engine.md), journal, store, mirror, rule of admission and version rule.
 
 ```sh
 build/bin/engine-simulation --seed 5000 --schedules 1000
+build/bin/engine-simulation --seed 5007 --trace
 ```
 
 ## What a schedule does
-Up to four terminals at a time and an issuer talk to a small payment switch, as a handler or as steps that take up to 4 s and commit in any order. Meanwhile
-syncs stall, sockets break, the back end is away, and some messages crash the process. Up to four faults strike:
+Up to four terminals at a time and an issuer talk to a small payment switch, as a handler of bytes or of messages, or as steps that take up to 4 s and commit in any order. Meanwhile
+syncs stall, sockets break, the back end is away, its backlog fills, and some messages throw or crash the process. Up to four faults strike:
 
 - A kill, which can tear a write and leave the two copies at different points.
 - A power failure, which keeps any sectors of the last write, ends every session, and may bring the host's address up late.
@@ -20,7 +21,8 @@ syncs stall, sockets break, the back end is away, and some messages crash the pr
 
 Then the faults stop, all peers leave, and the work must end. Each transaction puts its own number in a row, so after a crash the checker knows which commits
 survived without asking the engine. It checks that nothing is acknowledged or sent before the store has reported it durable, that each acknowledged message is committed
-once, dropped by a close or kept as undelivered with cause, that a close comes last, that no time-out overtakes its answer, and that every record arrives.
+once, dropped by a close or kept as undelivered with cause, that a close comes last, that no time-out overtakes its answer, and that every record arrives. For steps it also checks
+the count of deliveries, and that a close lists all that the peer never got.
 
 ## How the store is simulated
 | Option | Verdict |
@@ -37,15 +39,16 @@ Each is a change to one line of the product, in `tests/engine/planted_bugs.cmake
 
 | Bug | Failure | Schedules |
 |---|---|---|
-| [E1](bugs/E1-acknowledged-never-handled.md) | Lost message | 345 |
-| [E5](bugs/E5-step-lost-after-close.md) | Lost message | 31 |
-| [S1](bugs/S1-released-before-durable.md) | Lost record | 1 |
-| [S2](bugs/S2-ended-session-input.md), as after a reboot | Lost message | 131 |
-| [O1](bugs/O1-wrong-copy-poisons-the-store.md), as an old copy that is admitted | Rolled back | 108 |
-| [V2](bugs/V2-stale-verdict-forgotten.md) | Committed twice | 2 |
-| [R3](bugs/R3-timers-in-a-disk-stall.md) | Hasty time-out | 166 |
-| [P1](bugs/P1-disk-away-for-a-moment.md) | A sound store is refused, or damaged | 24 |
-| An ACK ahead of the sync, no horizon, no check of conflicts, no blame | One for each | 1,000, 189, 332 and 81 |
+| [E1](bugs/E1-acknowledged-never-handled.md) | A message is lost, or kept without cause | 24 |
+| [E5](bugs/E5-step-lost-after-close.md) | A message is kept without cause | 36 |
+| [S1](bugs/S1-released-before-durable.md) | Lost record | 2 |
+| [S2](bugs/S2-ended-session-input.md), as after a reboot | Neither its messages nor its close come | 246 |
+| [O1](bugs/O1-wrong-copy-poisons-the-store.md), as an old copy that is admitted | Rolled back | 145 |
+| [V2](bugs/V2-stale-verdict-forgotten.md) | Committed twice | 0, and the first after a few thousand |
+| [R3](bugs/R3-timers-in-a-disk-stall.md) | Hasty time-out | 172 |
+| [P1](bugs/P1-disk-away-for-a-moment.md) | A sound store is refused, or damaged | 33 |
+| An ACK ahead of the sync, no horizon, no check of conflicts, no blame | One for each | 1,000, 108, 225 and 64 |
+| A count of deliveries that a crash undoes, a close that lists nothing | One for each | 246 and 89 |
 
 With faults only at random times, 1,000 schedules did not find S1, which needs a kill between a reader's commit and its batch. So half of the schedules now pick a
 kind of event, and kill just after its commit.
@@ -55,7 +58,11 @@ kind of event, and kill just after its commit.
 - A time-out overtook an answer that had not been read, because the upstream's input was paused.
 - After a reboot with a late address, a time-out overtook an acknowledged answer that lay in an upstream which could not be judged yet.
 
-After those fixes, seeds 1 to 24,000 passed.
+- That last one came back when the engine took over the server layer's rule for upstreams, and was found again within 2,400 schedules.
+- A handler that closed a session whose message was set aside made a row that only steps can read, so its next start was refused.
+
+On the product's own journal it also found a gap in admission, in about one schedule of 600. A process loads a last batch that was never confirmed, acknowledges it by its splices, and dies before
+its own first batch. A backup from just before that batch was then admitted. The marks now rise when a store is opened.
 
 ## What it cannot see
 A sync that the store leaves out, since only the last write is ever torn. Damage, a full disk, encryption, a standby, TLS, several stores and real races between threads

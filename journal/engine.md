@@ -1,57 +1,77 @@
 # One engine for handlers and steps
 
-The engine in `src/engine` is not in the library yet. Only [its simulation](engine-simulation.md) runs it, and `src/server` still serves every program.
-
 ## Problem
-Of the first 331 bugs, 106 lay in the server layer and the store, where the protocol's simulation has only a model. `src/server` at 0.4.0 has 66 flags, 52 time
-constants and no assertion. It has two kinds of atomicity, writes blame five times, and reads the clock in 51 places. Its endings were the worst part: E1, E5 and S2
+Of the first 331 bugs, 106 lay in the server layer and the store, where the protocol's simulation has only a model. `src/server` at 0.4.0 had 66 flags, 52 time
+constants and no assertion. It had two kinds of atomicity, wrote blame five times, and read the clock in 51 places. Its endings were the worst part: E1, E5 and S2
 each lost an acknowledged message because a flag said that a session had no more to give.
 
 ## The design
-The engine makes no system call, has no thread, and is told the time. It reaches the world through two ports in `src/ports`.
+The engine in `src/engine` makes no system call, has no thread, and is told the time. It reaches the world through the two ports in `src/ports`, which `src/host` and
+[the simulation](engine-simulation.md) implement. `src/api` has the two adapters.
 
 | Part | Its one job |
 |---|---|
 | `ports::Wire` and `Line` | Sockets, the filter and the version records. A `Line` is the application's side of `StreamCore`, so TLS stays below it. |
 | `ports::Journal` | Sessions, rows and records, in batches that survive a crash whole or not at all |
-| `Inbox` | One session's input, seen as messages |
-| `Slot` | Which event a session gives next |
-| `Sessions` | Saving each change, and only then releasing it |
+| `Inbox`, `Outbox` | One session's input as messages, and the messages that its peer has yet to acknowledge |
+| `Slot` | Which event a session gives next, and when its input has to wait |
+| `Sessions`, `Batches` | Reading fairly, and saving each change before it is released |
 | `Transaction` | One write set. Nothing takes effect before the commit, so there is no undo log. |
 | `Rows`, `Deadlines` | The table, and the deadlines of rows and timers alike. [`InputHorizon`](input-horizon.md) says when one may fire. |
-| `Blame` | What becomes of an event that was out when a process died |
+| `Blame`, `Isolation`, `Probation` | What becomes of an event that was out when a process died, or whose callback threw |
+| `Backlog`, `MemoryBudget` | The two limits of a store |
 | `Turns`, `Engine` | Giving events out fairly, and committing |
 
-A handler's callback is a step that is committed before the next is taken. The records for a back end are an event too, so a record that crashes its reader meets the
-same table of blame as a message.
+A handler's callback is a step that is committed before the next is taken. The records for a back end are an event too, and so is each call of a framing. So all of the
+application's code meets the same table of blame.
 
 ## Decisions, and what lost
 
 **Events are derived, and never queued.** The first design had a stored queue of events for each session. But then each change of a session must remember to
-queue the right event, and each restart to rebuild the queue, which is how E5 arose. `Slot::next()` is instead a pure function of what is stored: opened, then the messages,
+queue the right event, and each restart to rebuild the queue, which is how E5 arose. `Slot::next()` is instead a function of the session's state: opened, then the messages,
 a timer that they do not precede, the peer's end, and the close.
 
-**A message stays in the session's input until it is done.** Today's steps copy each message into a row of about 1 KiB, and delete that at the commit. The engine
-stores only a count of the messages that are done, and the sizes of any that were overtaken. That saves a row and a copy for each message, and handlers and steps
-store the same thing. The cost is that with `per_connection` above 1, one blocked step keeps the later messages' bytes, and the window closes after 256 KiB of them. If that
-proves too little on an issuer's link, the blocked message alone can move to a row.
+**An event that has to wait is still out, as far as its session knows.** The first engine paused a whole session after a roll-back, which would have stopped an issuer's link
+for one answer. One queue of retries now serves a roll-back, an exception in a due row, a deadly event and a lack of notes.
 
-**An abort waits for the disk.** Today it takes effect at once, and is the one exception to a callback's atomicity. As a stored flag it needs no exception, and costs one sync.
+**A message that misses its batch is stored by itself.** I first left each message in its session's input until it was done, which saves a row and a copy. It lost twice.
+With `per_connection` above 1, one blocked step kept all later bytes, and would have shut an issuer's window after 256 KiB. So next only an overtaken message was moved out.
+Two kernel tests then failed, because one damaged block now cost the session, its close and every waiting message, where 0.4.0 lost that message alone. A message that is
+committed before its batch starts is still never copied. The stored format is therefore that of 0.4.0, and needs no migration.
 
-**There is no port for the clock, and no separate shard.** The review proposed both. A parameter does the work of the first, as it does in the store. The second
-would have had three calls and no state, so `Engine::receive()` and `save()` are the turn.
+**An abort does not wait for the disk.** The first engine stored it as a flag, so that a callback had no exception to its atomicity. That would have changed a documented rule and
+the format, and kept a reset from a peer for as long as the disk was stalled.
 
-**Only a death while an event was alone can convict it.** A fault counts six strikes and a kill one. From three strikes on an event runs alone, and deaths among
-others never take it past six. At twelve it is set aside for a minute after each start, which doubles with each further fault. After six faults a session's messages
-become undelivered rows. An upstream's message does so at twelve strikes, since its link must go on. My first isolation lasted 5 s, as today's does. A step that
-crashes after 6 s would then never be alone, and would crash the process for ever, so the others' wait now grows with each delivery.
+**The wire resumes by itself.** The first port had `resume(lines)`, which put the order and pace of splices into the engine. They depend on the filter and on other workers, so
+the engine now hears only of the result. Lazy recovery can then change the wire alone.
 
-**Assertions throw.** `invariant()` stays on in a release. An exception lets the simulation print the seed and go on, and lets a worker exit with its sessions held.
+**There is no port for the clock.** The review proposed one. A parameter does its work, as it does in the store.
 
-## What it lacks before it can replace `src/server`
-- The two real ports. The journal must read today's rows of waiting messages and notes of connections, and `Progress` needs a stored format. The simulation's own layout is not one.
-- The adapters for `Handler` and `Steps`. A step on another thread needs a copy of its event and a lock around `Rows`, and must read its own writes.
-- Steps from `begin()`, `number()`, `on_resume`, `room()` and `on_drain`, `pause_input()`, and a closed step's `unacknowledged()`.
-- An exception as a kind of failure in `Blame`, and a framing function that throws or crashes.
-- The limits on memory and on the backlog of records, dialling upstreams, `PeerBacklog`, `OpeningOrder`, and noting a frozen process as an absence.
-- Any measurement. Its tables are ordered maps, which make a schedule repeatable, and have not been timed.
+**The move was one step.** The plan was to move handlers first and steps second. But steps were built on the handlers' links, so both would have had to exist side by side.
+The engine, the two ports and the adapters were written against headers instead. At the first link, 110 of the 115 cases of steps passed, and 43 of 49 in the three files on blame,
+mishaps and limits. Those six asserted rules that had been changed on purpose.
+
+## Blame
+A fault or a hang counts six strikes against each event that is out, and a kill counts one.
+
+| Strikes | What becomes of the event |
+|---|---|
+| 6 | It is a suspect. After a fault it waits until 1 s after the start, and then it runs alone until its commit is durable. Deaths among others take it no further. |
+| 12 | It is set aside for a minute, which doubles with each further death. An upstream's message becomes an undelivered row, since its link must go on. |
+| 36 | Its session is reset, and its input becomes undelivered rows. A row or a record is never given up. |
+
+A restart that no event caused, or one with another program, gives each event that is set aside a try at once. These were my wrong guesses:
+
+- **Isolation for 5 s, as in 0.4.0.** A step that crashes after 6 s is then never alone, and crashes the process for ever. The others' wait grows with each delivery.
+- **Isolation until the commit.** Another suspect then killed the process before that commit was durable, and undid it.
+- **Running the suspect first.** A request that hangs stalled everyone else for 4.2 to 4.35 s on end, which is two periods of the watchdog. Hence the wait of 1 s.
+- **Taking any death without a suspect for an operator's restart.** The first kills by a second bad request used up all the tries of the first, and its sender was reset.
+- **Taking only such a death for one.** A rollback in the middle of a crash loop then left the senders waiting for 60 s, in six runs of six. Hence the program's fingerprint.
+- **Giving up on any event of an upstream at 12.** A release whose `on_resume` crashed cost the issuer's link, with 20 payments unsent.
+
+A fault with more than 64 events out counts as a kill. Isolating a thousand asynchronous steps one after another would stall the store for longer than the fault did.
+
+## What it cost
+The code did not shrink. The 9,073 lines of `src/server` became LINES in `src/engine`, `ports`, `host`, `api`, `watch` and what is left of `server`. That includes the watchdog,
+pages of rows, the prober and the drain, none of which existed. `Probation` also remains a class apart from `Blame`, because an exception leaves the process alive, and so can be judged by comparing
+sessions with each other.

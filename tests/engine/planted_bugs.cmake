@@ -24,7 +24,7 @@ plant_in_engine(E5 "undelivered" engine/inbox.cpp
   "std::exchange(stored.carried, {})"
   "stored.progress.end_handled ? std::vector<ports::Carried>() : std::exchange(stored.carried, {})")
 plant_in_engine(S1 "lost record" engine/engine_commits.cpp "!transaction.entries_.empty()" "false")
-plant_in_engine(S2 "undelivered" engine/sessions.cpp
+plant_in_engine(S2 "unfinished" engine/sessions.cpp
   "&& progress.stale)" "&& (progress.stale || slot.line().error() == Errc::rebooted))")
 plant_in_engine(O1 "rolled back" recovery/admission.cpp
   "return Verdict::old_copy" "return Verdict::admitted")
