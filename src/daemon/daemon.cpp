@@ -316,7 +316,7 @@ void run(const std::string& config_file) {
 }
 
 std::uint64_t detach_alone(const std::string& config_file, bool reset) {
-  const Config config = load_config_to_start(config_file);
+  Config config = load_config(config_file, UnknownUsers::allow);
   require_root();
   Datapath datapath;
   u64 count = 0;
@@ -324,6 +324,7 @@ std::uint64_t detach_alone(const std::string& config_file, bool reset) {
     datapath.remove();
   } else {
     refuse_old_filter();
+    config = load_config_to_start(config_file);
     make_socket_folder(config);
     datapath.commit(datapath.prepare(config, Datapath::State::keep));
     count = detach_filter(datapath, reset);

@@ -76,3 +76,8 @@ def test_check_heeds_a_containers_memory_limit(rig: Rig) -> None:
         "sh", program("holdfast"), "check", "--config", rig.write_config())
     check.wait(120)
     assert re.search(r"^warning memory: .* limited to 64 MiB", check.output(), re.M)
+
+
+def test_a_host_whose_daemon_never_started_can_remove_the_package(rig: Rig) -> None:
+    """A removal runs `holdfast detach`."""
+    rig.cli("detach", "--config", rig.write_config(service='user = "yet-to-be-made"'))
