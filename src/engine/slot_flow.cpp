@@ -120,7 +120,7 @@ bool Slot::settle() {
   bool changed = false;
   if (line_->offer() == ports::Line::Offer::never && !now.discards_input) {
     end(Errc::reset_by_peer);
-    close();
+    now.discards_input = now.end_handled = true;  // Carried messages are older, and are owed.
     changed = true;
   }
   if (now.discards_input && halt_ == Halt::none && !inbox_.rest().empty()) {
@@ -151,6 +151,7 @@ void Slot::tell_others() {
   const Time waiting_since = inbox_.waiting_since();
   const ports::Line::Standing standing{
       .owed_since = has_steps || !aside ? waiting_since : kNever,
+      .input_waits = waiting_since != kNever && !line_->input().empty(),
       .set_aside = aside,
       .shuts_window = shuts_window(),
       .reads = may_read(),

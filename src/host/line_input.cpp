@@ -85,7 +85,7 @@ Line::Offer Line::offer() const {
 void Line::await_fin(bool drops_abandoned) {
   const bool was_seen = peer_closed();
   // Older input is owed in any case.
-  fin_ = drops_abandoned && standing_.owed_since == kNever ? Fin::awaited_to_drop : Fin::awaited;
+  fin_ = drops_abandoned && !standing_.input_waits ? Fin::awaited_to_drop : Fin::awaited;
   awaits_fin_until_ = exchange_.now + kLongestWaitForFin;
   was_seen ? note_fin() : plan_review();
 }

@@ -35,6 +35,7 @@ class Line {
   // How the application stands with the input.
   struct Standing {
     Time owed_since = kNever;    // The arrival of the oldest that is read and waits to be handled.
+    bool input_waits = false;    // Some of that is still in input(), and not stored by itself.
     bool set_aside = false;      // Nothing is to wait for this session's input.
     bool shuts_window = false;   // The peer's window is to grow no further.
     bool reads = true;           // Otherwise read() will not be called, although it is readable.
