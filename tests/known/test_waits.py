@@ -5,22 +5,11 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Stage, packet, pattern, wait_until
+from harness import Stage, wait_until
 from harness.rig import MODEST_TABLES
 from known import PROMPTLY, known_issue, served
 
 SO_MAX_PACING_RATE = 47
-
-
-@known_issue("W6", "fragments that arrive in an outage are dropped, and wait for the peer's timer")
-def test_a_request_that_came_in_fragments_reaches_the_replacement(rig, stage):
-    """The peer's timer has backed off, so it does not send the request again."""
-    peer, session = stage.script(rig.link(rig.net.router))
-    stage.crash()
-    rig.wait_status(held=1)
-    request = peer.segment(pattern(0, 1400))
-    peer.transmit(request, *packet.fragments(request, 1000))
-    assert stage.replace(session).read(1400, timeout=PROMPTLY) == request.data
 
 
 @known_issue("R4", "in a paced recovery, the end of a long reply waits for every other session",

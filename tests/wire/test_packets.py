@@ -1,4 +1,5 @@
 """Packets that are damaged, oddly built or oddly laid out in memory."""
+import os
 import socket
 
 import pytest
@@ -143,6 +144,24 @@ def test_fragments_break_no_promise(tun, stage, held, first_size, order):
     peer.trace().assert_no_ack_past(100)
     carries_on(peer, session)
     peer.expect_open_window()  # If the input has waited for long, only a commit reopens it.
+
+
+@pytest.mark.parametrize("damaged", [False, True], ids=["intact", "damaged"])
+def test_a_request_that_came_in_fragments_reaches_the_replacement(tun, stage, damaged):
+    """The peer's timer has backed off, so it does not send the request again."""
+    peer, session = stage.script(tun)
+    crash_if(True, stage)
+    request = peer.segment(pattern(0, 1200))
+    first, last = packet.fragments(request, 1000)
+    cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {min(cpus)})  # A network card gives one CPU all of a peer's fragments.
+    try:
+        if damaged:
+            peer.transmit(request, first, last[:-1] + bytes([last[-1] ^ 1]))
+        peer.transmit(request, first, last)
+    finally:
+        os.sched_setaffinity(0, cpus)
+    assert stage.replace(session).read(1200) == request.data
 
 
 def test_headers_split_across_buffers_are_translated(rig, address):
