@@ -76,6 +76,9 @@ std::optional<control::DetailedCall> SessionState::adoption() const {
   // A socket that closed without breaking has had the peer's FIN.
   if (counts.fin_received || counts.closed) adopt.flags |= protocol::kFinReceived;
   if (!is_protected) adopt.flags = protocol::kUnprotected;
+  const std::chrono::steady_clock::time_point waited_at = peer_waited_at;
+  const auto calm = std::chrono::steady_clock::now() - waited_at;
+  const auto calm_ms = std::min<std::int64_t>(calm / std::chrono::milliseconds(1), UINT32_MAX);
   return control::DetailedCall{adopt,
                                {.facts = facts,
                                 .output_end = static_cast<Offset>(output_end.load()),
@@ -85,6 +88,7 @@ std::optional<control::DetailedCall> SessionState::adoption() const {
                                 .sent = static_cast<Offset>(now->written - counts.unsent),
                                 .window = counts.window,
                                 .peer_window = counts.peer_window,
+                                .calm_ms = static_cast<std::uint32_t>(calm_ms),
                                 .ts_now = {tcp_timestamp(fd) + splice.ts_shift},
                                 .splice = splice}};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <optional>
 
@@ -28,7 +29,13 @@ struct SessionState {
   std::atomic<std::uint64_t> output_end = 0;  // Where the FIN is, if kShutDown.
   std::atomic<std::uint16_t> flags = 0;       // kInputEnded, kShutDown and kPaused.
   std::atomic<bool> hang_up_named = false;
+  // When the peer was last known to be waiting for an ACK or a window. At first it lies before
+  // the boot, by more than any hold time.
+  std::atomic<std::chrono::steady_clock::time_point> peer_waited_at{
+      std::chrono::steady_clock::time_point(-std::chrono::years(1))};
   bool fin_waits = false;  // For the filter to hear of kShutDown. Guarded by the Shim's lock.
+
+  void note_waiting_peer() { peer_waited_at = std::chrono::steady_clock::now(); }
 
   // A call that only names the session, and one that carries its whole state.
   [[nodiscard]] protocol::Call call() const { return {.flow = flow, .id = facts.id}; }

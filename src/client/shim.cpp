@@ -155,6 +155,7 @@ bool Shim::is_detached() {
 }
 
 void Shim::remember(SessionState& session, std::uint64_t rounds_before) {
+  if ((session.splice.seq_shift | session.splice.ts_shift) != 0) session.note_waiting_peer();
   const std::scoped_lock lock(mutex_);
   sessions_.insert(&session);
   // For one that was judged long ago.
@@ -176,6 +177,9 @@ std::error_code Shim::update(SessionState& session) {
 }
 
 std::error_code Shim::conclude(SessionState& session, Call call) {
+  if (call.status != Status::ok || has_flag(call, protocol::kPeerWaits)) {
+    session.note_waiting_peer();
+  }
   if (call.status == Status::ok) return {};
   const std::scoped_lock lock(mutex_);
   const bool answered = retry(session, call);
@@ -275,6 +279,7 @@ bool Shim::adopt(std::span<SessionState* const> sessions, std::span<Call> result
   const bool answered = calls_.call(Op::adopt, std::span(adoptions)) == Status::ok;
   for (std::size_t i = 0; i < asked.size(); ++i) {
     results[asked[i]] = adoptions[i].call;
+    if (has_flag(adoptions[i].call, protocol::kPeerWaits)) sessions[asked[i]]->note_waiting_peer();
     if (has_lost_shift(adoptions[i])) results[asked[i]].status = Status::held;  // As it will be.
   }
   for (const control::DetailedCall& adoption : adoptions) tender_.add(adoption.call);

@@ -29,9 +29,9 @@ enum class Op : u8 {
   abort,       // Resets the peer. Also takes a held session of the caller's service.
   inspect,     // Reports status and reason. Takes any session of the caller's service.
   // For the daemon alone.
-  tick,   // Runs the session's timer, notices a dead owner or socket, ends a hold that is over, and
-          // forgets a tombstone. With an id of zero, repeats the SYN-ACK of a handshake instead.
-          // Out, with Status::pending: delay_ms.
+  tick,  // Runs the session's timer, notices a dead owner or socket, ends a hold that is over, and
+         // forgets a tombstone. With an id of zero, repeats the SYN-ACK of a handshake instead.
+         // Out, with Status::pending: delay_ms. Status::unfinished if it has to wait for the meter.
   reset,  // Resets the peer. An unprotected session is only forgotten. In: reason. With `finished`,
           // a refilled session becomes a tombstone that sends no RST.
   extend,  // Moves a held session's deadline, never to an earlier time. In: delay_ms.
@@ -69,7 +69,7 @@ enum class Op : u8 {
   adopt,       // Gives a socket that outlived the table its entry again, refilled or not.
                // In: input, facts, sent_bound, received, acked, sent, window, peer_window, ts_now,
                // splice, kInputEnded, kFinReceived, kPaused, kUnprotected, kShutDown, and with that
-               // output_end. Out: kShiftKept.
+               // output_end. Also calm_ms. Out: kShiftKept, kPeerWaits.
   refill,      // For the daemon alone: makes a held entry from a version record, unless the flow
                // has one. In: facts, input, output_end, kInputEnded, kOutputEnded, ts_now,
                // store_id, ifindex, mark, seq_bands, hop_limit, kFresh, kVersioned, past, and
@@ -161,14 +161,19 @@ struct Detail {
   Offset output_begin;
   Offset output_end;
   // These four count a FIN.
-  Offset sent_bound;    // The most that earlier sockets can have sent. Keep it for adopt.
-  Offset received;      // The end of the input that has arrived.
-  Offset acked;         // SND.UNA.
-  Offset sent;          // The socket's SND.NXT.
-  u32 window;           // The socket's RCV.WND, in bytes.
-  u32 peer_window;      // The socket's SND.WND, in bytes.
-  u32 promised_window;  // How far past the commit point the peer may send. A new socket needs room.
-  Seq ts_now;           // Our TSval on the wire at this moment. It runs at 1 kHz.
+  Offset sent_bound;  // The most that earlier sockets can have sent. Keep it for adopt.
+  Offset received;    // The end of the input that has arrived.
+  Offset acked;       // SND.UNA.
+  Offset sent;        // The socket's SND.NXT.
+  u32 window;         // The socket's RCV.WND, in bytes.
+  u32 peer_window;    // The socket's SND.WND, in bytes.
+  union {
+    u32 promised_window;  // How far past the commit point the peer may send. A socket needs room.
+    // For `adopt`: the time since the splice, or since an update or an adoption was missed or
+    // returned kPeerWaits.
+    u32 calm_ms;
+  };
+  Seq ts_now;  // Our TSval on the wire at this moment. It runs at 1 kHz.
   // The version record keeps these two, for refill.
   u32 mark;       // Of the socket's segments, after the host's rules. It may choose their uplink.
   u16 seq_bands;  // How many bands of SEQs past the output a later table has to skip.

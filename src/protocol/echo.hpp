@@ -19,7 +19,8 @@ constexpr Millis kSilenceMs = 3000;
 
 // REQUIRES: the session does not yet count the input [start, stop).
 HOLDFAST_INLINE void note_repeat(Session& s, Offset start, Offset stop, Millis now) {
-  if (start < s.in.received || now - s.in.waiting_since >= kSilenceMs) raise(s.in.repeated, stop);
+  const Millis silence = now - max(s.in.waiting_since, s.born_at);
+  if (start < s.in.received || silence >= kSilenceMs) raise(s.in.repeated, stop);
 }
 
 HOLDFAST_INLINE constexpr bool is_harmed_by_echo(const Session& s) {

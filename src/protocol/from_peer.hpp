@@ -212,7 +212,10 @@ HOLDFAST_INLINE Verdict choose_answerer(Session& s, const Segment& segment, cons
   if (in.owes_window && !in.finds_socket) return Verdict::acknowledge;
   // If its first time-out meets a zero window, Linux lowers its slow-start threshold again at each
   // later one, and would then fill the hole at two segments a round trip.
-  if (!in.finds_socket && segment.length > 1 && is_yet_to_time_out(s)) return Verdict::absorb;
+  if (!in.finds_socket && segment.length > 1 && is_yet_to_time_out(s) &&
+      is_long_run(s, s.in.received - s.in.socket_rcv_nxt)) {
+    return Verdict::absorb;
+  }
   merge_paths();
   const Offset stop = in.start + segment.span();
   if (is_retry(s, segment, in)) stop_retries(s, in, stop, world.now);

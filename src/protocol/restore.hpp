@@ -95,11 +95,26 @@ HOLDFAST_INLINE bool is_socket(const Session& s, const Call& call, const Detail&
          socket.acked <= socket.sent;
 }
 
+// Whether the peer of a socket that outlived the table is waiting for nothing. It is then sent
+// nothing, since a NAT that has forgotten an idle flow would answer with a RST. Only the owner can
+// know that the lost table was not repeating a reopening. REQUIRES: the entry is still refilled.
+HOLDFAST_INLINE bool is_at_rest(const Session& s, const Call& call, const Detail& socket,
+                                const World& world) {
+  const bool was_answered = s.out.highest_ack >= 0 || s.zero_at >= s.born_at;
+  const u16 unusual = kInputEnded | kFinReceived | kShutDown | kPaused;
+  return socket.calm_ms >= world.hold_ms && !was_answered && (call.flags & unusual) == 0 &&
+         socket.received == call.input && s.in.received <= call.input &&
+         socket.acked >= max(socket.sent, socket.sent_bound) && socket.peer_window != 0 &&
+         !is_isn_in_doubt(s.facts) && call.age_ms == 0;
+}
+
 // Gives a refilled entry to the socket that outlived the table. Nothing has reached that socket
 // since, so its own counters are exact. The entry keeps what it has told the peer meanwhile.
 HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, const Detail& socket,
                            const World& world) {
   const Detail::Link& link = socket.splice;
+  s.at_rest = is_at_rest(s, call, socket, world);
+  merge_paths();
   if (has_flag(call, kInputEnded)) s.in.fin = call.input;
   raise(s.in.committed, call.input + (has_flag(call, kInputEnded) ? 1 : 0));
   s.in.last_ack_sent = s.in.offered = s.in.committed;
@@ -143,7 +158,7 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, co
   const bool spliced = link.seq_shift != 0 || link.ts_shift != 0;
   const bool may_be_zero =
       socket.received > s.in.committed || (spliced && socket.received == link.input_start);
-  if (may_be_zero) return;
+  if (may_be_zero && !s.at_rest) return;
   s.may_hide_input = false;
   if (s.window == Window::zero_unheard) on(s, WindowEvent::no_answer);
 }

@@ -188,6 +188,7 @@ HOLDFAST_INLINE bool awaits_peers_window(const Session& s) {
 
 // The session has a socket again. Wakes the peer, if it may be waiting for anything.
 HOLDFAST_INLINE void wake_peer(Session& s, const World& world, Made& made) {
+  if (s.at_rest && s.window == Window::reopened_unheard && !was_resumed(s)) return;
   const Millis now = world.now;
   // A peer that has been retrying for long gives up at its first timeout behind an open window,
   // unless the ACK has moved. So the commit of its input is left to reopen the window.

@@ -68,7 +68,8 @@ struct World {
   // session, and if depends_on_socket().
   bool socket_exists;
   Seq socket_expects;  // Its RCV.NXT, in its own numbers.
-  Credit credit;       // Not needed for a live session that has an open window and is in no queue.
+  // Not needed for a live session that has an open window, no timer and no place in the queue.
+  Credit credit;
 };
 
 // Segments for the peer that a call has made. The last one goes out `1 + repeats` times.

@@ -320,6 +320,10 @@ HOLDFAST_INLINE void serve(Session& s, Op op, const Claimant& who, Call& call, D
     call.seq_bands = last_seq_band(s);
   }
   if (op == Op::adopt) call.flags |= kShiftKept;
+  if ((op == Op::update || op == Op::adopt) && (is_zero(s.window) || is_waking(s))) {
+    call.flags |= kPeerWaits;
+  }
+  merge_paths();
   if (op >= Op::claim && op <= Op::settle) describe(s, call, detail, world.now);
 }
 

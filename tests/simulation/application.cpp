@@ -32,6 +32,10 @@ Status Application::call(Op op, Request& request) {
     throw Violation("calls: operation {}: refused at {}", static_cast<int>(op), request.call.input);
   }
   if (status == Status::ended) reason_ = request.call.reason;
+  const bool waits = status != Status::ok || has_flag(request.call, protocol::kPeerWaits);
+  if (op == Op::settle || ((op == Op::update || op == Op::adopt) && waits)) {
+    process_.peer_waited_at = scheduler_.now();
+  }
   if (auto& record = host_.record(); record && status == Status::ok) {
     const bool is_told = op == Op::update && has_flag(request.call, protocol::kSeqAhead);
     const std::uint16_t bands = op == Op::settle ? request.detail.seq_bands

@@ -62,6 +62,7 @@ class Application {
     bool shut_down = false;
     bool polling = false;
     Time produces_at = 0;
+    std::optional<Time> peer_waited_at;
   };
   using Step = void (Application::*)();
 

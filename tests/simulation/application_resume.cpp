@@ -114,6 +114,8 @@ void Application::adopt() {
   detail.window = static_cast<u32>(tcp->window());
   detail.peer_window = static_cast<u32>(tcp->room());
   detail.ts_now = {tcp->clock() + link.ts_shift};
+  const std::optional<Time> waited_at = process_.peer_waited_at;
+  detail.calm_ms = waited_at ? static_cast<u32>(scheduler_.now() - *waited_at) : UINT32_MAX;
   if (call(Op::adopt, adoption) == Status::ok) ++takings_;
 }
 

@@ -30,6 +30,9 @@ inline protocol::Segment to_segment(const Packet& packet) {
   segment.has_scale = packet.scale.has_value();
   segment.scale = static_cast<u8>(packet.scale.value_or(0));
   segment.permits_sack = packet.permits_sack;
+  if (packet.permits_sack && packet.scale && (packet.scale_is_last || packet.stamps)) {
+    segment.kin = packet.scale_is_last ? Kin::linux_like : Kin::other;
+  }
   return segment;
 }
 

@@ -45,6 +45,7 @@ struct Packet {
   std::uint16_t mss = 0;
   std::optional<int> scale;
   bool permits_sack = false;
+  bool scale_is_last = false;  // Of its options, as from Linux.
   Fragments fragments = Fragments::none;
 
   [[nodiscard]] Bytes span() const { return data.length + (syn ? 1 : 0) + (fin ? 1 : 0); }

@@ -99,7 +99,7 @@ Scenario Scenario::draw(std::uint64_t seed) {
                            Closing::without_waiting});
   s.outbound = dice.percent(10);
   s.versions = s.talk == Talk::relays || dice.percent(85);
-  s.offer_sack = dice.percent(80);
+  s.offer_sack = dice.percent(25);
   s.sync = dice.one_of({0, 2, 50});
   s.chunk_room = dice.one_of<std::size_t>({0, 2, 16, kAmpleChunks, kAmpleChunks, kAmpleChunks});
   s.copies_race = dice.percent(30);

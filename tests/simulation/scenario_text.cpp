@@ -37,7 +37,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Stack, family, window_rule, prob
                                                 fin_rule, postpones_retries, resets_after_gap,
                                                 scale, sack, timestamps, nagle, mss, burst, buffer,
                                                 rto, first_probe, ack_delay, tick, retries,
-                                                keep_alive, keep_alive_retries, keep_alive_garbage)
+                                                keep_alive, keep_alive_retries, keep_alive_garbage,
+                                                undoes_by_echo)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fault, kind, within_steps, before_confirm, duration,
                                                 damage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Path, delay, jitter, loss_percent,

@@ -47,6 +47,7 @@ struct Stack {
   FinRule fin_rule = FinRule::as_data;
   bool postpones_retries = false;  // Every arrival starts its retransmission timer again.
   bool resets_after_gap = false;   // If its FIN is acknowledged by a SEQ past RCV.NXT.
+  bool undoes_by_echo = false;     // And may then lose count of its retransmissions for good.
   int scale = -1;                  // None.
   bool sack = false;
   bool timestamps = false;

@@ -136,6 +136,9 @@ class Tcp {
   std::uint32_t clock_base_;
   std::uint32_t recent_ = 0;
 
+  Bytes resent_ = 0;             // The end of what it has sent again.
+  std::uint32_t resent_at_ = 0;  // Its clock at the first of those that are unacknowledged.
+
   bool probing_ = false;
   bool refused_ = false;
   int backoff_ = 0;

@@ -141,6 +141,10 @@ void Tcp::take_ack(const Packet& packet, Bytes start, Bytes ack) {
     }
     return;
   }
+  const std::uint32_t echo = packet.stamps.value_or(Stamps{}).echo;
+  if (stack_.undoes_by_echo && ack < resent_ && echo != 0 && ahead(echo, resent_at_) < 0) {
+    throw Violation("timestamps: an echo undoes a time-out with a retransmission in flight");
+  }
   cwnd_ += std::min(ack - una_, 2 * stack_.mss);
   una_ = ack;
   next_ = std::max(next_, una_);

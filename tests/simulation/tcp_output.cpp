@@ -115,6 +115,7 @@ void Tcp::send_syn() {
   packet.mss = static_cast<std::uint16_t>(stack_.mss);
   if (stack_.scale >= 0) packet.scale = stack_.scale;
   packet.permits_sack = stack_.sack;
+  packet.scale_is_last = is_linux();
   send_timer_ = now() + std::min(kSecond << backoff_, kMaxBackoff);
 }
 
@@ -153,6 +154,8 @@ void Tcp::resend_head() {
   const Bytes most = room_ == 0 ? stack_.mss : std::min(stack_.mss, room_);
   const Bytes length = std::min((is_linux() ? std::min(high_, written_) : written_) - una_, most);
   const bool fin = high_ > written_ && una_ + length == written_;
+  if (resent_ <= una_) resent_at_ = clock();
+  resent_ = una_ + length;
   send_data(una_, length, fin);
   if (is_linux() && length < most)
     outbox_.back().push = true;  // It ends a write, and keeps its PSH.

@@ -10,6 +10,7 @@ holdfast_add_pytest(JOBS 8 LABELS nosan FILES
   test_devices.py
   test_handshake.py
   test_holes.py
+  test_idle_peers.py
   test_options.py
   test_packets.py
   test_path.py

@@ -1,0 +1,55 @@
+// A socket that outlives the table, while its peer waits for nothing.
+#include "trace.hpp"
+
+namespace holdfast::protocol {
+namespace {
+
+constexpr Detail kIdle{.sent_bound = 20,
+                       .received = 13,
+                       .acked = 20,
+                       .sent = 20,
+                       .window = 1000,
+                       .peer_window = 1000,
+                       .calm_ms = Trace::kHoldMs};
+
+class AtRest : public testing::Test {
+ protected:
+  AtRest() { t_.lose_table_and_refill({.input = 13, .output_end = 20, .flags = kVersioned}); }
+
+  Trace t_;
+};
+
+TEST_F(AtRest, ThePeerIsSentNothingUntilItSpeaks) {
+  EXPECT_EQ(t_.adopt(13, kIdle), "");
+  EXPECT_EQ(t_.flags() & kPeerWaits, 0);
+  EXPECT_EQ(t_.tick(), "");
+  t_.peer_sends({.seq = 13, .length = 5, .ack = 20});
+  EXPECT_EQ(t_.commit(18).substr(0, 27), "peer: seq 20 ack 18 win 995");
+}
+
+TEST_F(AtRest, NotIfTheLostTableMayHaveBeenRepeatingAReopening) {
+  Detail socket = kIdle;
+  --socket.calm_ms;
+  EXPECT_NE(t_.adopt(13, socket), "");
+  EXPECT_NE(t_.flags() & kPeerWaits, 0);
+}
+
+TEST_F(AtRest, NotIfTheRefilledEntryHasSentAZeroWindow) {
+  t_.call(Op::answer);
+  EXPECT_NE(t_.adopt(13, kIdle), "");
+}
+
+TEST(Commit, OneThatReopensTheWindowSaysThatThePeerWaits) {
+  Trace t;
+  t.peer_sends({.length = 5});
+  t.socket_sends({.ack = 5});
+  t.commit(2);
+  EXPECT_EQ(t.flags() & kPeerWaits, 0);
+  t.wait(kStallMs);
+  t.peer_sends({.seq = 2, .length = 3});
+  t.commit(5);
+  EXPECT_NE(t.flags() & kPeerWaits, 0);
+}
+
+}  // namespace
+}  // namespace holdfast::protocol
