@@ -25,6 +25,9 @@ A release can commit each request and answer none. Then nothing waits and nothin
 would show it, but so they would for any terminal whose heartbeats need no answer. So the library counts commits with input and with output, and
 the service is compared with its own last hour. After a restart of the daemon, or in the first upgrade from 0.4.0, there is no such hour, and the command says so and passes.
 
+That was not enough. An independent trial had a release ignore every second request. Its 60 terminals each waited for a reply and sent no more, so all hung within 10 s, while half of all
+requests had been answered. `verify` passed it. The library now also counts the sessions whose last input has had no output, and that too is compared with the time before.
+
 ## Passing faults
 
 A sound worker can crash once. So a watch tolerates a missing owner or held sessions for 10 s, and two deaths of one store's owner.

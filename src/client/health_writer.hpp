@@ -15,13 +15,14 @@ class HealthWriter {
   void move_to(int fd);
 
   void publish(const Health& health);
-  // A session's version has been confirmed.
-  void count(bool has_input, bool has_output);
+  // A session's version has been confirmed, or the session has gone.
+  void count(bool has_input, bool has_output, int more_unanswered);
   [[nodiscard]] double drain_rate();
 
  private:
   std::mutex mutex_;
   control::MappedHealthPage page_;
+  std::int64_t unanswered_ = 0;
   Health last_;  // For its totals. A page gets only what they have grown by.
 };
 

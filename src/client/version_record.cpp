@@ -36,10 +36,17 @@ bool VersionRecord::may_await_answer(order::Time now) const {
   return impl_->question_.is_open(now);
 }
 
+VersionRecord::Impl::~Impl() {
+  if (health_ && is_unanswered_ && !fork_guard_.forked()) health_->count(false, false, -1);
+}
+
 void VersionRecord::Impl::note_confirmed(const Progress& before, const Progress& after) {
   const bool has_input = after.input > before.input;
   const bool has_output = after.output_end > before.output_end;
-  if (health_) health_->count(has_input, has_output);
+  const bool was_unanswered =
+      std::exchange(is_unanswered_, !has_output && (has_input || is_unanswered_));
+  if (health_)
+    health_->count(has_input, has_output, (is_unanswered_ ? 1 : 0) - (was_unanswered ? 1 : 0));
   if (has_output) {
     question_.note_output();
   } else if (has_input) {

@@ -29,6 +29,9 @@ class VersionRecord::Impl {
         held_(held),
         incarnation_(held.state().incarnation),
         question_(held.progress().input != 0, order::Time::clock::now()) {}
+  Impl(const Impl&) = delete;
+  Impl& operator=(const Impl&) = delete;
+  ~Impl();
 
   // Whether a commit or a write may reach that far. It must have been confirmed, unless the
   // session has no versions and may do without.
@@ -93,6 +96,7 @@ class VersionRecord::Impl {
   const std::uint32_t incarnation_ = 0;
   std::uint64_t last_version_ = 0;
   bool keeps_bounds_ = false;
+  bool is_unanswered_ = false;  // As health_ counts it.
   client::Question question_;
   control::Progress plain_progress_{};  // Of a session that has no record.
 };

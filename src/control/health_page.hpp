@@ -55,6 +55,8 @@ struct HealthPage {
   Word disk_full;
   Word copies;
   std::array<Upstream, 64> upstreams;
+
+  Word unanswered;  // Sessions whose last confirmed input has had no output after it.
 };
 
 static_assert(sizeof(HealthPage) <= HealthPage::kBytes && HealthPage::Word::is_always_lock_free);

@@ -1,8 +1,11 @@
 """Bad releases under gateway-switch, on one host and in a rollout over five."""
 import contextlib
+import select
 import sys
 import threading
 from pathlib import Path
+
+import pytest
 
 from harness import Rig, wait_until
 from harness.rig import program
@@ -25,8 +28,9 @@ sys.exit(holdfast.serve(options, Throwing(), 1))
 class BusyHost(Host):
     """It serves with the sound release, and its terminals keep sending `request`."""
 
-    def __init__(self, rig, request):
+    def __init__(self, rig, request, waits=False):
         super().__init__(rig)
+        self.waits = waits  # A terminal sends only once it has had its last reply.
         for name in "sound", "resetting", "mute":
             self.write(name, f'exec {program("daemon-release")} {name} {rig.dir}/store')
         rig.start_daemon(top=SMALL)
@@ -39,10 +43,16 @@ class BusyHost(Host):
         rig.cleanup.callback(stop.set)
 
     def keep_sending(self, request, stop):
-        while not stop.wait(0.05):
-            for each in self.terminals:
+        ready = self.terminals
+        while True:
+            for each in ready:
                 with contextlib.suppress(OSError):
                     each.sendall(request)
+            if stop.wait(0.05):
+                return
+            if self.waits:
+                answered = select.select(self.terminals, [], [], 0)[0]
+                ready = [each for each in answered if each.recv(len(request))]
 
 
 def test_a_rollout_stops_at_the_first_host_whose_sessions_are_reset(rig):
@@ -61,8 +71,9 @@ def test_a_rollout_stops_at_the_first_host_whose_sessions_are_reset(rig):
     echo(rigs[2].connect(), b"a long payment\n")
 
 
-def test_a_release_that_takes_requests_and_answers_none_is_taken_back(rig):
-    host = BusyHost(rig, b"pay\n")
+@pytest.mark.parametrize("waits", [False, True], ids=["pipelining", "waiting"])
+def test_a_release_that_takes_requests_and_answers_none_is_taken_back(rig, waits):
+    host = BusyHost(rig, b"pay\n", waits)
     wait_until(lambda: rig.status()["totals"]["replies"] > 200, "two seconds of traffic")
     assert host.switch("mute", watch=60) == 1
     assert host.programs() == {"sound"}

@@ -79,6 +79,7 @@ def test_a_drain_closes_each_session_between_messages_and_outlasts_the_daemon(ri
     typing.sendall(b"no")
     waiting.sendall(b"later\n")
     wait_until(lambda: sum(each["input_committed"] for each in ask(rig, "sessions")) == 20)
+    rig.wait_status(unanswered=2)
     assert "sessions are left" in refusal(rig, "drain", "--rate", "1000", "--patience", "1")
     assert idle.recv(1) == b""
     idle.sendall(b"it crossed the FIN\n")
@@ -89,6 +90,7 @@ def test_a_drain_closes_each_session_between_messages_and_outlasts_the_daemon(ri
         assert receive(peer, len(answer)) == answer and peer.recv(1) == b""
         peer.close()
     assert "sessions left: 0" in rig.cli("drain", "--rate", "1000").stdout
+    rig.wait_status(unanswered=0)
     daemon.terminate()
     rig.start_daemon()
     wait_until(lambda: rig.status()["health"], "the gateway's return")

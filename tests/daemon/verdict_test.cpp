@@ -84,6 +84,19 @@ TEST_F(Verify, RepliesThatStopLater) {
   EXPECT_THAT(problems(), ElementsAre("replies_stopped, for now"));
 }
 
+TEST_F(Verify, TerminalsThatEachWaitForOneLostReply) {
+  for (const u64 hung : {50, 100}) {
+    evidence_.traffic = {};
+    for (u64 second = 0; second <= 90; ++second) {
+      // Twenty payments are always with the issuer.
+      evidence_.traffic.note(kSince - 60'000 + static_cast<Millis>(1000 * second),
+                             {10 * second, 10 * second}, 20 + (second > 70 ? hung : 0));
+    }
+    EXPECT_EQ(problems().size(), hung == 50 ? 0U : 1U);
+  }
+  EXPECT_THAT(problems(), ElementsAre("sessions_unanswered, for now"));
+}
+
 TEST_F(Verify, AServiceThatAlwaysAnsweredLittleOrNothingIsWell) {
   serve([](Millis) { return 1; });
   EXPECT_THAT(problems(), IsEmpty());

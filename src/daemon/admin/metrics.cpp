@@ -62,6 +62,7 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"last_recovery_seconds", "/last_recovery/seconds", "How long the last recovery took."},
     {"requests_total", "/totals/requests", "Commits of a session that had new input."},
     {"replies_total", "/totals/replies", "Commits of a session that had new output."},
+    {"unanswered_sessions", "/unanswered", "Sessions whose last input has had no reply."},
     {"owner_deaths_total", "/totals/owner_deaths", "Owners that died while they had a store."},
     {"syncs_total", "/totals/syncs", "Syncs of the stores."},
     {"sync_seconds_total", "/totals/sync_seconds", "The time that those syncs took."},

@@ -95,6 +95,7 @@ void add_health(Json& out, const ServiceHealth& health) {
   const Totals& totals = health.totals;
   out["oldest_unhandled_seconds"] =
       health.reporting > 0 ? Json(seconds(health.oldest_unhandled)) : Json();
+  out["unanswered"] = health.unanswered;
   out["health"] = describe_loops(health);
   out["totals"] = {{"requests", totals.requests},
                    {"replies", totals.replies},

@@ -14,7 +14,8 @@ struct Wording {
 };
 
 constexpr std::array<Wording, static_cast<std::size_t>(EventKind::daemon_started) + 1> kWordings{{
-    {"frozen", "process {0} was frozen for {1}: stopped, starved, or stuck in a callback"},
+    {"frozen",
+     "process {0} was frozen for {1}: stopped, starved, or stuck in a callback or a write"},
     {"slow_sync", "the disk took {1} for one sync of process {0}"},
     {"slow_handling", "messages waited for the application in process {0} for {1}"},
     {"no_commits", "process {0} committed nothing for {1}, although input waited"},

@@ -78,6 +78,7 @@ Figures read_figures(const HealthPage& page, Millis time) {
           .totals = {amount(page.requests), amount(page.replies), amount(page.busy_us),
                      amount(page.sync_us), amount(page.syncs), amount(page.lost_races)},
           .levels = read_levels(page),
+          .unanswered = amount(page.unanswered),
           .heeds_drain = page.heeds_drain != 0};
 }
 

@@ -63,6 +63,7 @@ struct Figures {
   Waits waits;
   Totals totals;
   Levels levels;
+  u64 unanswered = 0;
   bool heeds_drain = false;
 };
 

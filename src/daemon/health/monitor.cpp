@@ -72,6 +72,7 @@ void Monitor::sample(const std::vector<OwnerRecord>& owners, Millis listed_at) {
   std::map<u64, Standing> standings;
   for (const OwnerRecord& each : owners) standings[each.cookie] = each.standing;
   std::vector<Event> events;
+  std::map<std::string, u64> unanswered;
   std::unique_lock lock(mutex_);
   const Millis time = now();
   for (auto each = watched_.begin(); each != watched_.end();) {
@@ -81,6 +82,7 @@ void Monitor::sample(const std::vector<OwnerRecord>& owners, Millis listed_at) {
       watched.owner.standing = listed != standings.end() ? listed->second : Standing::fenced;
     }
     read(watched, time);
+    if (watched.is_active()) unanswered[watched.owner.service] += watched.figures.unanswered;
     report(watched,
            watched.is_active() ? watched.stalls.update(watched.figures.waits, time)
                                : watched.stalls.end_all(time),
@@ -88,7 +90,8 @@ void Monitor::sample(const std::vector<OwnerRecord>& owners, Millis listed_at) {
     each = watched.owner.standing == Standing::fenced ? watched_.erase(each) : std::next(each);
   }
   for (auto& [name, service] : services_) {
-    service.traffic.note(wall_clock(), {service.sums.totals.requests, service.sums.totals.replies});
+    service.traffic.note(wall_clock(), {service.sums.totals.requests, service.sums.totals.replies},
+                         unanswered[name]);
   }
   lock.unlock();  // A line can take 10 ms, for which no owner should wait.
   for (const Event& each : events) log("service {}: {}", each.service, explain(each));
@@ -150,6 +153,7 @@ ServiceHealth Monitor::health_of(const std::string& service) {
   for (const auto& [cookie, each] : watched_) {
     if (each.owner.service != service || !each.is_active()) continue;
     const Waits& waits = each.figures.waits;
+    health.unanswered += each.figures.unanswered;
     if (each.figures.heeds_drain) ++health.heeding_drain;
     if (waits.heard_at == 0) continue;
     ++health.reporting;

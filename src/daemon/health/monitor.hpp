@@ -17,6 +17,7 @@ struct ServiceHealth {
   u64 owner_deaths = 0;
 
   // Of the active owners. Each wait, and the load, is the worst among them.
+  u64 unanswered = 0;
   u64 reporting = 0;  // Those that publish. The rest of these figures are theirs.
   Levels levels;
   Millis silence = 0;

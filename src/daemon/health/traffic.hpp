@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "daemon/sys/common.hpp"
 
@@ -19,12 +20,12 @@ class Traffic {
   };
 
   // `totals` never fall. Times are the wall clock's.
-  void note(Millis time, Counts totals) {
+  void note(Millis time, Counts totals, u64 unanswered = 0) {
     const std::size_t size = samples_.size();
     if (size > 1 && std::abs(samples_.back().time - samples_[size - 2].time) < 1000) {
       samples_.pop_back();
     }
-    samples_.push_back({time, totals});
+    samples_.push_back({time, totals, unanswered});
     if (samples_.size() > kMostSamples) samples_.pop_front();
   }
 
@@ -38,12 +39,23 @@ class Traffic {
     return next == samples_.end() ? Counts() : samples_.back().totals - next->totals;
   }
 
+  // The median, in that period, of the sessions whose last input had no reply.
+  [[nodiscard]] u64 unanswered(Millis from, Millis until) const {
+    std::vector<u64> counts;
+    for (const Sample& each : samples_) {
+      if (each.time >= from && each.time < until) counts.push_back(each.unanswered);
+    }
+    std::ranges::sort(counts);
+    return counts.empty() ? 0 : counts[counts.size() / 2];
+  }
+
  private:
   static constexpr std::size_t kMostSamples = 3600;
 
   struct Sample {
     Millis time;
     Counts totals;
+    u64 unanswered;
   };
 
   [[nodiscard]] std::deque<Sample>::const_iterator first_from(Millis time) const {

@@ -6,6 +6,7 @@ namespace {
 constexpr Millis kShortestPeriodMs = 30'000;
 constexpr Millis kLongestStallMs = 5000;
 constexpr Millis kRecentMs = 10'000;
+constexpr Millis kUsualMs = 300'000;
 constexpr u64 kMostDeathsOfStore = 2;
 constexpr u64 kStraySessions = 2;
 constexpr double kFewestExpectedReplies = 10;
@@ -57,6 +58,30 @@ void judge_resets(const Evidence& evidence, Verdict& verdict) {
   }
 }
 
+double share_answered(const Traffic::Counts& counts) {
+  return static_cast<double>(std::min(counts.replies, counts.requests)) /
+         static_cast<double>(counts.requests);
+}
+
+// A terminal that waits for its reply sends no more requests, so their count hides it.
+void judge_unanswered(const Evidence& evidence, Verdict& verdict) {
+  const Traffic& traffic = evidence.traffic;
+  const Traffic::Counts before = traffic.before(evidence.since);
+  if (static_cast<double>(std::min(before.replies, before.requests)) < kFewestExpectedReplies)
+    return;
+  const auto needing_none =
+      static_cast<u64>((1 - share_answered(before)) * static_cast<double>(evidence.sessions));
+  const u64 usual =
+      std::max(traffic.unanswered(evidence.since - kUsualMs, evidence.since), needing_none);
+  const u64 allowed = (3 * usual) + std::max(kStraySessions, evidence.sessions / 100);
+  const u64 waiting = traffic.unanswered(evidence.time - kRecentMs, evidence.time);
+  if (waiting <= allowed) return;
+  verdict.problems.push_back(
+      {"sessions_unanswered",
+       fmt::format("{} sessions have had no reply to their last input, where {} would be tolerated",
+                   waiting, allowed)});
+}
+
 // Some protocols answer little or nothing, so the measure is what this service did before.
 void judge_replies(const Evidence& evidence, Verdict& verdict) {
   bool is_judged = false;
@@ -64,9 +89,7 @@ void judge_replies(const Evidence& evidence, Verdict& verdict) {
     const Traffic::Counts before = evidence.traffic.before(from);
     const Traffic::Counts after = evidence.traffic.after(from);
     if (before.requests == 0) continue;
-    const double usual = static_cast<double>(std::min(before.replies, before.requests)) /
-                         static_cast<double>(before.requests);
-    const double expected = usual * static_cast<double>(after.requests);
+    const double expected = share_answered(before) * static_cast<double>(after.requests);
     if (expected < kFewestExpectedReplies) continue;
     is_judged = true;
     if (static_cast<double>(after.replies) >= expected / 4) continue;
@@ -88,7 +111,7 @@ void judge_events(const Evidence& evidence, Verdict& verdict) {
     if (event.kind == EventKind::owner_died) ++deaths[event.store_id];
   }
   for (const auto& [store, count] : deaths) {
-    std::string text = fmt::format("{} owners of store {:016x} died", count, store);
+    std::string text = fmt::format("deaths among the owners of store {:016x}: {}", store, count);
     if (count > kMostDeathsOfStore) {
       verdict.problems.push_back({"keeps_dying", std::move(text), true});
     } else {
@@ -140,6 +163,7 @@ Verdict judge(const Evidence& evidence) {
   Verdict verdict;
   judge_resets(evidence, verdict);
   judge_replies(evidence, verdict);
+  judge_unanswered(evidence, verdict);
   judge_events(evidence, verdict);
   judge_present(evidence, verdict);
   return verdict;
