@@ -91,6 +91,9 @@ the request with a zero window, and Linux keeps its FIN back from that.
 | Pulse the window before the resume | It worked only before the peer's first retransmission: 1 of about 300 was dropped under load. My explanation is that a time-out leaves a congestion window of one segment. |
 | **Also store and acknowledge the request, and then wait for the peer's answer** | It missed 0 to 7 of about 300. |
 
+A connection that a living worker has accepted, and that only waits for its turn, has had no outage and is not sounded. After two kills of one worker among three, 44 to 61 such requests were handled with their FIN unseen.
+Sounding those too still missed 28, and the queues no longer drained between the faults, so it was taken out again.
+
 So a FIN cannot be had for nothing. The peer's TCP sends the same retransmissions whether or not its application has closed, and only an ACK of the request, which promise 1 allows only after a sync, reliably frees the FIN. To know before
 the request is handled, a server must wait that sync and a round trip for every waiting terminal, and more for one that has not closed. By default `peer_closed()` therefore says only what has reached this host.
 

@@ -35,6 +35,18 @@ bool OwedInput::repeat_for(std::span<const control::DetailedCall> adoptions) {
   return send(debts);
 }
 
+bool OwedInput::keep_ended(std::span<const Call> updates) {
+  constexpr protocol::Millis kLongAgo = 1;
+  const std::scoped_lock lock(mutex_);
+  std::vector<Call> debts;
+  for (const Call& each : updates) {
+    if (has_declared_ && each.status == Status::ended && !owed_.contains(each.id)) {
+      debts.push_back({.flow = each.flow, .id = each.id, .input = kLongAgo});
+    }
+  }
+  return send(debts);
+}
+
 bool OwedInput::repeat_all() {
   const std::scoped_lock lock(mutex_);
   std::vector<Call> debts;

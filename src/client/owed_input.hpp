@@ -20,6 +20,9 @@ class OwedInput {
   bool declare(std::span<protocol::Call> debts);
   // For sessions that have just got their entries back.
   bool repeat_for(std::span<const control::DetailedCall> adoptions);
+  // For the answers to sessions' updates. One that has ended while the owner still has its socket
+  // may have unread input, and is owed until the owner says otherwise.
+  bool keep_ended(std::span<const protocol::Call> updates);
   // For all that are owed. The daemon then forgives whatever else was presumed of this store.
   bool repeat_all();
 

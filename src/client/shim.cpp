@@ -302,6 +302,7 @@ bool Shim::send_all_states() {
     std::size_t count = 0;
     while (count < batch.size() && next != sessions_.end()) batch[count++] = *next++;
     if (!send_states(std::span(batch).first(count), std::span(results).first(count))) return false;
+    owed_input_.keep_ended(std::span(results).first(count));
     // The daemon frees a record that has no entry, so this comes second.
     for (std::size_t i = 0; i < count; ++i) {
       batch[i]->record.impl().move_to(records, results[i].status == Status::ok);

@@ -34,6 +34,11 @@ static_assert(sizeof(Waiting) == sizeof(Detail));
 constexpr Millis kResendMs = 1000;
 
 HOLDFAST_INLINE bool hides_input(const Session& s, Millis now) {
+  // The socket of a session that was reset may still have input, until its owner is done with it.
+  if (s.phase == Phase::ended) {
+    return s.wait.owed_since > 0 && s.wait.owed_since < s.born_at &&
+           (s.wait.debtor == s.store_id || s.wait.watched);
+  }
   const bool is_back = s.phase == Phase::live && now - s.changed_at < kResendMs;
   return is_refilled(s) || (s.may_hide_input && (is_held(s) || is_back));
 }
@@ -123,7 +128,10 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
   // Its store has not come back, and may never.
   const bool is_given_up =
       s.reason == Reason::hold_expired || s.reason == Reason::reset_by_operator;
-  if (is_given_up && !world.owner_alive) out.wait.owed_since = 0;
+  if (is_given_up && !world.owner_alive) {
+    out.wait.owed_since = 0;
+    out.may_hide_input = false;
+  }
 }
 
 HOLDFAST_INLINE bool has_input(const Waiting& waiting) {

@@ -233,8 +233,10 @@ def test_a_service_can_drop_what_its_senders_abandoned(rig: Rig, patience: float
     issuer.say("answer")
     issuer.socket.close()
     patient.say("awaited")
-    hold.unlink()
     tills.start()
+    # An older message whose step is still out must not save the abandoned one behind it.
+    wait_until(lambda: sum(rig.status()["resets"].values()) >= 2, "the first two resets")
+    hold.unlink()
     for verb in "hold", "answer", "awaited":
         tills.wait_for(verb)
     tills.call().ask("later")
