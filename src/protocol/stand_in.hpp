@@ -41,12 +41,13 @@ HOLDFAST_INLINE Offset ack_to_answer_with(const Session& s, const Segment& segme
   return waits ? s.in.last_ack_sent : ack_point(s);
 }
 
-// A peer that retries behind our zero window counts no retries, so while the meter has no credit an
-// answer would only take a reply's place. In case every answer was lost, it gets one now and then.
+// Linux retries behind our zero window and counts no retries there, so while the meter has no
+// credit an answer would only take a reply's place. In case every answer was lost, it gets one now
+// and then.
 HOLDFAST_INLINE bool can_spare_answer(const Session& s, const Segment& segment, Offset start,
                                       const World& world) {
-  return world.credit == Credit::spent && is_zero(s.window) && ignores_zero_window(s) &&
-         segment.length > 1 && start == s.in.last_ack_sent &&
+  return world.credit == Credit::spent && s.kin == Kin::linux_like && is_zero(s.window) &&
+         ignores_zero_window(s) && segment.length > 1 && start == s.in.last_ack_sent &&
          world.now - s.zero_at < kLongestSilenceMs &&
          ack_to_answer_with(s, segment, world.now) == s.in.last_ack_sent;
 }

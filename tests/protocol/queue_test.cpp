@@ -261,8 +261,8 @@ TEST(Queue, TheRepeatOfTheRoomForAFirstRequestDoesNot) {
   EXPECT_NE(t.tick(), "");
 }
 
-TEST(Queue, WithoutCreditAPeerThatIgnoresTheZeroWindowIsAnsweredOnlyNowAndThen) {
-  Trace t;
+TEST(Queue, WithoutCreditLinuxsRetriesAreAnsweredOnlyNowAndThen) {
+  Trace t(Stack{.kin = Kin::linux_like});
   t.socket_sends({.length = 20});
   t.kill_application();
   t.set_credit(Credit::spent);
@@ -274,6 +274,16 @@ TEST(Queue, WithoutCreditAPeerThatIgnoresTheZeroWindowIsAnsweredOnlyNowAndThen) 
   EXPECT_EQ(t.peer_sends(kRetry), "");
   t.set_credit(Credit::available);
   EXPECT_NE(t.peer_sends(kRetry), "");
+}
+
+TEST(Queue, AnyOtherPeerMayHaveLostEveryAnswerAndGetsThemAll) {
+  for (const Kin kin : {Kin::unknown, Kin::other}) {
+    Trace t(Stack{.kin = kin});
+    t.socket_sends({.length = 20});
+    t.kill_application();
+    t.set_credit(Credit::spent);
+    for (int copy = 0; copy < 5; ++copy) EXPECT_NE(t.peer_sends(kRetry), "");
+  }
 }
 
 TEST(Queue, FrequentKeepAlivesLeaveTheWindowOpenBeforeTheMeterIsOn) {
