@@ -14,10 +14,12 @@ enum class Credit : u8 {
 };
 
 struct Meter {
-  Millis until;      // It is off from then on, so nothing waits long for a daemon that has gone.
-  i64 packet_ns;     // The time that one packet is given.
-  i64 paid_until;    // When the packets so far have had their time, in nanoseconds.
-  i64 acknowledged;  // The filter counts the first replies of queued sessions that have been.
+  Millis until;    // It is off from then on, so nothing waits long for a daemon that has gone.
+  i64 packet_ns;   // The time that one packet is given.
+  i64 paid_until;  // When the packets so far have had their time, in nanoseconds.
+  // The filter counts the first replies of queued sessions.
+  i64 replied;
+  i64 acknowledged;
 };
 
 constexpr i64 kNsPerMs = 1'000'000;

@@ -50,6 +50,7 @@ struct Outcome {
   u32 repeats = 0;
   u32 early_reopenings = 0;  // Those that left ahead of some first reply.
   u32 reopenings = 0;
+  u32 crowding = 0;  // Those that left while an eighth of the peers still lacked their reply.
 };
 
 class Recovery {
@@ -117,6 +118,7 @@ class Recovery {
     const protocol::u64 id = call.id;
     if (answered_.contains(id)) return;
     const int tries = ++tries_[id];
+    if (tries == 1) ++meter_.replied;
     if (tries > 1) ++outcome_.repeats;
     const bool sent = send(id, [this, id] {
       if (!answered_.insert(id).second) return;
@@ -139,6 +141,7 @@ class Recovery {
     ++outcome_.reopenings;
     outcome_.reopened_after = now_ - kReturn;
     if (tries_.size() < path_.sessions) ++outcome_.early_reopenings;
+    if (answered_.size() < path_.sessions * 7 / 8) ++outcome_.crowding;
     charge(meter_, 1, now_);
     for (int i = 0; i <= kWeight; ++i) send(call.id, [] {});
   }
@@ -202,16 +205,17 @@ TEST(Pacer, JitterIsNotTakenForAQueue) {
 
 TEST(Pacer, NorAreUnreachablePeersOnASlightlyLongerRoute) {
   const Outcome outcome = Recovery({.packets_per_ms = 1000, .detour = 8, .dead_in_three = 1}).run();
-  // At the first rate these take 400 and 2,800 ms.
+  // At the first rate these take 400 and 2,800 ms, and reopenings wait 500 ms for the dead.
   EXPECT_LT(outcome.resumed_after, 550);
-  EXPECT_LT(outcome.reopened_after, 2800);
+  EXPECT_LT(outcome.reopened_after, 3300);
 }
 
-TEST(Pacer, SlowBranchesDoNotDelayFastOnes) {
+TEST(Pacer, SlowBranchesDelayNoFirstReplyAndReopeningsOnlyUntilTheirOwnHaveCome) {
   const Outcome usual = Recovery({.packets_per_ms = 1000}).run();
   const Outcome outcome = Recovery({.packets_per_ms = 1000, .slow_in_five = 3}).run();
   EXPECT_LT(outcome.resumed_after, usual.resumed_after + 50);
-  EXPECT_LT(outcome.reopened_after, usual.reopened_after + 300);
+  EXPECT_EQ(outcome.crowding, 0);
+  EXPECT_LT(outcome.reopened_after, usual.reopened_after + 500 + 400);
 }
 
 TEST(Pacer, AQueueOnTheWayBackDoesNotHoldUpFirstReplies) {

@@ -130,7 +130,8 @@ void Pacer::probe(Millis time) {
 
 bool Pacer::is_wanted(Millis time) const {
   const bool have_joined = joined_ >= waiting_ - waiting_ / 8 || time - began_at_ >= kHeadStartMs;
-  return is_pressed() || !repeats_.empty() || (have_joined && !reopenings_.empty());
+  return is_pressed() || !repeats_.empty() ||
+         (have_joined && !stragglers_.are_many() && !reopenings_.empty());
 }
 
 bool Pacer::is_behind(const Meter& meter, Millis time) const {
@@ -149,6 +150,8 @@ void Pacer::run(Meter& meter, Millis time) {
        unconfirmed_.pop_front()) {
     repeats_.push_back(unconfirmed_.front().first);
   }
+  if (!has_queue()) stragglers_ = {meter, time};
+  stragglers_.read(meter, pace_.usual_round_trip(), time);
   ack_clock_.read(meter.acknowledged, is_pressed(), time);
   pace_.set_proven_rate(has_reopened_ ? 0 : ack_clock_.rate(pace_.usual_round_trip()));
   pace_.pass_time(time - std::exchange(ran_at_, time), is_held_back_);

@@ -7,6 +7,7 @@
 
 #include "daemon/sessions/ack_clock.hpp"
 #include "daemon/sessions/panel.hpp"
+#include "daemon/sessions/stragglers.hpp"
 #include "protocol/queue.hpp"
 
 namespace holdfast::daemon {
@@ -89,6 +90,7 @@ class Pacer {
   bool has_reopened_ = false;  // From then on the ACKs of first replies are too few to measure by.
   protocol::Pace pace_{0, 0};
   AckClock ack_clock_;
+  Stragglers stragglers_{{}, 0};
   // One line for each protocol::Rank.
   Line requests_;
   Line replies_;
