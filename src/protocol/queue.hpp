@@ -63,8 +63,10 @@ HOLDFAST_INLINE constexpr bool waits_its_turn(const Session& s, const World& wor
   return is_queued(s) && world.credit != Credit::unlimited;
 }
 
-// Output beyond about a first congestion window (RFC 6928) is backlog.
-constexpr Offset kFirstReplyBytes = 14600;
+// About a first congestion window (RFC 6928).
+constexpr Offset kFirstWindowBytes = 14600;
+// Output beyond this is backlog. With no such bound, one download would starve all reopenings.
+constexpr Offset kFirstReplyBytes = Offset{64} << 10;
 
 // Whether a reopening is to wait. Terminals wait for upstreams, so those never do, and no backlog
 // can follow a FIN. After a table loss the peer may already have much of the stored output, and its
@@ -73,7 +75,7 @@ HOLDFAST_INLINE constexpr bool may_postpone(const Session& s, const World& world
   return world.credit != Credit::unlimited &&
          (s.window == Window::zero || s.window == Window::zero_unheard) && was_resumed(s) &&
          !s.facts.agreed.outbound && s.in.fin == kNever && s.queue != Queue::limited &&
-         s.out.sent_bound - s.out.sent < kFirstReplyBytes;
+         s.out.sent_bound - s.out.sent < kFirstWindowBytes;
 }
 
 // The filter may have refused some of the socket's output. For backlog it changes no state.
@@ -82,9 +84,9 @@ HOLDFAST_INLINE constexpr bool has_deferred_output(const Session& s) {
          (s.queue != Queue::none && s.splice.sent - s.splice.output_start >= kFirstReplyBytes);
 }
 
-// The same goes for input.
+// Input beyond this is backlog.
 HOLDFAST_INLINE constexpr Offset first_request_bytes(const Session& s) {
-  return max(kFirstReplyBytes, Offset{4} * s.facts.agreed.peer_mss);
+  return max(kFirstWindowBytes, Offset{4} * s.facts.agreed.peer_mss);
 }
 
 // The order in which the daemon serves the sessions that wait.

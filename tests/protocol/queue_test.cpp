@@ -98,18 +98,18 @@ TEST(Queue, ARetransmissionGoesBehindTheFirstReplies) {
 TEST(Queue, ADownloadWaitsForTheReopening) {
   Trace t = resumed(Credit::available);
   t.commit(7, kReplyFollows);
-  EXPECT_NE(t.socket_sends({.seq = 20, .length = 14'600, .ack = 7}), "");
-  const Line more{.seq = 14'620, .length = 1000, .ack = 7};
+  EXPECT_NE(t.socket_sends({.seq = 20, .length = 64 << 10, .ack = 7}), "");
+  const Line more{.seq = 65'556, .length = 1000, .ack = 7};
   EXPECT_EQ(t.socket_sends(more), "");
   EXPECT_EQ(rank_of(t.session()), Rank::reopening);
   EXPECT_TRUE(t.call(Op::reopen).ends_with("socket: seq 7 ack 20 win 60000"));
-  EXPECT_EQ(t.socket_sends(more), "peer: seq 14620+1000 ack 7 win 1000");
+  EXPECT_EQ(t.socket_sends(more), "peer: seq 65556+1000 ack 7 win 1000");
 }
 
 TEST(Queue, ASocketWhoseOutputWaitsKeepsGettingAcks) {
   Trace t = resumed(Credit::spent);
   t.commit(7, kReplyFollows);
-  const Line first{.seq = 20, .length = 14'600, .ack = 7};
+  const Line first{.seq = 20, .length = 64 << 10, .ack = 7};
   t.socket_sends(first);
   EXPECT_EQ(t.call(Op::tend), "socket: seq 7 ack 20 win 60000");
   t.call(Op::release);
