@@ -14,7 +14,8 @@ from pathlib import Path
 from typing import Any
 
 DRILL = Path(__file__).resolve().parents[1] / "build/bin/holdfast-drill"
-FAULT_FIGURES = ("outage_s", "resume_p999_s", "floor_s", "resume_max_s", "waiting", "never_resumed",
+FAULT_FIGURES = ("outage_s", "resume_p999_s", "floor_s", "floor_with_retries_s", "resume_max_s",
+                 "waiting", "never_resumed",
                  "second_reply_p99_s", "backlog_p99_s", "extra_packets_each", "all_spliced_s",
                  "throughput_90_s", "stall_p999_s", "stall_max_s")
 RUN_FIGURES = ("sessions_lost", "mbit_per_s", "requests_per_s", "cpu_seconds_per_gbit",

@@ -47,11 +47,26 @@ void WireJudge::see(const Sighting& sighting) {
 
 void WireJudge::count(const Sighting& sighting) {
   constexpr Nanos kCounted = 5 * kSecond;
-  const auto kind = static_cast<std::size_t>(sorter_.see(sighting));
+  const PacketKind kind = sorter_.see(sighting);
   if (board_.mark_count == 0) return;
   const Mark& mark = board_.marks.at(board_.mark_count - 1);
-  if (mark.back == 0 || sighting.time < mark.back || sighting.time > mark.back + kCounted) return;
-  findings_.packets[&mark].at(sighting.from_gateway ? 1 : 0).at(kind) += sighting.segment.count;
+  if (mark.back == 0 || sighting.time < mark.back) {
+    if (sighting.from_gateway || kind != PacketKind::retransmission) return;
+    retries_.push_back(sighting);
+    while (retries_.front().time < sighting.time - kSecond) retries_.pop_front();
+  } else if (sighting.time <= mark.back + kCounted) {
+    note_retries(mark);
+    findings_.packets[&mark].at(sighting.from_gateway ? 1 : 0).at(static_cast<std::size_t>(kind)) +=
+        sighting.segment.count;
+  }
+}
+
+void WireJudge::note_retries(const Mark& mark) {
+  for (; !retries_.empty(); retries_.pop_front()) {
+    const Sighting& retry = retries_.front();
+    if (retry.time < mark.back - kSecond) continue;
+    findings_.retries_per_s[&mark][retry.flow.class_index] += retry.segment.count;
+  }
 }
 
 }  // namespace drill

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <thread>
 
@@ -22,6 +23,8 @@ struct WireFindings {
   std::map<std::uint32_t, Disturbance> disturbances;  // By flow.
   ZeroWindows zero_windows;                           // Of the classes that have a user time-out.
   std::map<const Mark*, PacketCounts> packets;        // In the first seconds after each return.
+  // The terminals' retransmissions in the second before each return, by class.
+  std::map<const Mark*, std::map<std::size_t, double>> retries_per_s;
   Counter segments_checked{};
   Counter flows_stored{};
 };
@@ -39,6 +42,7 @@ class WireJudge {
   void catch_up();
   void see(const Sighting& sighting);
   void count(const Sighting& sighting);
+  void note_retries(const Mark& mark);
 
   const Scenario& scenario_;
   const Board& board_;
@@ -47,6 +51,7 @@ class WireJudge {
   AckChecker acks_;
   SilenceChecker silence_{scenario_.gateway.tls != TlsVersion::none};
   PacketSorter sorter_;
+  std::deque<Sighting> retries_;  // Those of the last second.
   WireFindings findings_;
   std::jthread thread_;
 };
