@@ -28,8 +28,8 @@ def test_every_waiting_session_is_served(drill, partition):
     result = drill.run(NARROW + fault(1, "kill", outage_s=3) + partition)
     assert_all_survive(result)
     (outage,) = result["faults"]
-    assert outage["waiting"] > 0 and outage["never_resumed"] == 0
-    assert result["bottleneck"]["outbound"]["dropped"] > 0
+    assert outage["waiting"] > 100 and outage["never_resumed"] == 0
+    assert result["bottleneck"]["outbound"]["carried"] > outage["waiting"]
     assert outage["floor_s"] == pytest.approx(outage["waiting"] / 1000 + 0.01)
     assert outage["floor_with_retries_s"] > outage["floor_s"]
     assert outage["packets"]["outbound"]["data"] > 0
