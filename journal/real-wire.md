@@ -46,3 +46,14 @@ loop's taking the lock, and a table makes that event harmless.
   that ends or confirms a batch in between must be looked at again, which cannot happen today.
 - `Wire::start_serving()` ends the prolonged hold, so sessions that stay unspliced need another rule for that.
 - `Wire::load()` builds a `Line` for every stored session, and `Resumer::begin()` judges them all, before the first splice.
+
+## The cost
+No quiet machine was available, so this is not settled. At a quarter of the main job's steady load, with a load average of 60 to 72 on 32 cores, the gateway's processes used
+these cores in three alternating runs. The second row also pays for the store's mirror, and the rates varied from 11,000 to 14,500 requests a second in both.
+
+| | User | System |
+|---|---|---|
+| Release 0.4.0 | 0.07, 0.10, 0.10 | 0.22, 0.25, 0.27 |
+| The engine on this wire | 0.12, 0.12, 0.19 | 0.31, 0.30, 0.39 |
+
+A profile showed no function of the engine or the wire above 0.8% of the samples. The largest are those that first touch a session, which is now three objects in two hash tables.
