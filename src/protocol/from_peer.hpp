@@ -175,6 +175,8 @@ HOLDFAST_INLINE void take_in(Session& s, const Segment& segment, const World& wo
   merge_paths();
   if (in.trusted && is_zero(s.window)) {
     note_reply_to_zero(s, segment, in.start);
+    merge_paths();
+    plan_pulse(s, world.now);
   } else if (!s.keeps_last_byte) {
     s.persists = 0;
   }
@@ -212,7 +214,7 @@ HOLDFAST_INLINE Verdict choose_answerer(Session& s, const Segment& segment, cons
   if (in.owes_window && !in.finds_socket) return Verdict::acknowledge;
   // If its first time-out meets a zero window, Linux lowers its slow-start threshold again at each
   // later one, and would then fill the hole at two segments a round trip.
-  if (!in.finds_socket && segment.length > 1 && is_yet_to_time_out(s) &&
+  if (!in.finds_socket && in.in_window && segment.length > 1 && is_yet_to_time_out(s) &&
       is_long_run(s, s.in.received - s.in.socket_rcv_nxt)) {
     return Verdict::absorb;
   }

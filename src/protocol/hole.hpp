@@ -67,7 +67,9 @@ HOLDFAST_INLINE void watch_hole(Session& s, Offset start, Offset stop, Millis no
   // Only a time-out sends a segment that has arrived, or one for which we have not asked.
   const bool is_asked = s.hole.signals == kDuplicateThreshold;
   const Offset whole = max(in_order_end(s), s.copy.begin <= start ? s.copy.end : 0);
-  if (stop <= (is_asked ? whole : s.in.received)) s.hole.timed_out = true;
+  if (start < s.in.last_ack_sent || stop <= (is_asked ? whole : s.in.received)) {
+    s.hole.timed_out = true;
+  }
   merge_paths();
   s.hole.keeps_ack =
       is_asked && is_yet_to_time_out(s) && s.phase == Phase::live && has_long_hole(s);

@@ -141,12 +141,30 @@ HOLDFAST_INLINE void check_reset(Session& s, Made& made, Millis now) {
   if (made.count < 3) make_idle_probe(s, made.add(), now);  // A pulse has a probe of its own.
 }
 
+// Opens the window for a moment, and repeats the zero window at this tick and at two more.
+HOLDFAST_INLINE void pulse_for_balancer(Session& s, Made& made, Millis now) {
+  if (s.window != Window::zero || made.count != 0 || update_seq(s) + 2 >= s.out.edge) {
+    s.pulse_ticks = 0;
+    return;
+  }
+  if (s.pulse_ticks == 1) {
+    make_ack_at(s, made.add(), update_seq(s), s.in.last_ack_sent, now, true);
+    shut_window(s, true);
+    made.repeats = 1;
+  }
+  merge_paths();
+  make_ack(s, made.add(), s.in.last_ack_sent, now);
+  s.pulse_ticks = (s.pulse_ticks + 1) & 3;
+}
+
 }  // namespace ticks
 
 // Returns `pending` if another tick is due after next_gap(). REQUIRES: notice_lost_owner() has run.
 HOLDFAST_INLINE Status tick(Session& s, const World& world, Made& made) {
   ticks::expire(s, world);
   if (s.timer != Timer::none) ticks::run_timer(s, made, world);
+  merge_paths();
+  if (s.pulse_ticks != 0) ticks::pulse_for_balancer(s, made, world.now);
   merge_paths();
   if (s.reset_checks != 0) ticks::check_reset(s, made, world.now);
   return has_timer(s) ? Status::pending : Status::ok;

@@ -98,6 +98,16 @@ HOLDFAST_INLINE void guard_keep_alives(Session& s, Millis now) {
   if (s.phase == Phase::held && needs_acks_unasked(s, now)) on(s, TimerEvent::guard);
 }
 
+// A balancer may end a connection after 20 s of zero window, so a long wait gets one pulse. That
+// follows a segment from the peer, whose next time-out is then as far off as it can be. A timer
+// that doubles sends one before 17 s. See journal/balancers.md.
+HOLDFAST_INLINE void plan_pulse(Session& s, Millis now) {
+  constexpr Millis kLongZeroMs = 8000;
+  if (s.zero_since == 0 || now - s.zero_since < kLongZeroMs) return;
+  s.zero_since = kNever;
+  s.pulse_ticks = 1;
+}
+
 // The path may deliver a zero window after its reopening. Stacks that take a window from any
 // segment then shut theirs again, and those are the ones that never probe.
 HOLDFAST_INLINE bool may_get_late_zero(const Session& s, const World& world) {
@@ -140,7 +150,7 @@ HOLDFAST_INLINE Millis next_gap(const Session& s, const World& world) {
     }
     if (s.timer == Timer::probe && now - s.first_tick_at < kEagerMs) gap = min(gap, kEagerGapMs);
     if (needs_acks_unasked(s, now)) gap = min(gap, kBacklogGapMs);
-    if (s.reset_checks != 0) gap = min(gap, kResetCheckGapMs);
+    if (s.reset_checks != 0 || s.pulse_ticks != 0) gap = min(gap, kResetCheckGapMs);
     if (s.timer == Timer::probe && has_probed_lately(s, now) && now - s.changed_at < kBacklogMs) {
       gap = min(gap, 2 * kFirstGapMs);  // Its keep-alives may be running out.
     }

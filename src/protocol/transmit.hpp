@@ -41,6 +41,8 @@ HOLDFAST_INLINE void acknowledge(Session& s, Segment& segment, Offset seq, Offse
   note_signal(s, segment, ack);
   merge_paths();
   s.in.last_ack_sent = ack;
+  if (is_zero(s.window) && s.zero_since == 0) s.zero_since = now;
+  merge_paths();
   if (is_zero(s.window)) s.zero_at = now;
   s.ack_requested = false;
   merge_paths();

@@ -81,6 +81,7 @@ HOLDFAST_INLINE void on(Session& s, WindowEvent event) {
   if (is_zero(s.window)) {
     s.hole.keeps_ack = false;  // Most stacks stop their timer there.
   } else {
+    s.zero_since = s.pulse_ticks = 0;
     on(s, QueueEvent::opened);
   }
 }

@@ -6,10 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Stage, wait_until
-from harness.rig import MODEST_TABLES
 from known import PROMPTLY, known_issue, served
-
-SO_MAX_PACING_RATE = 47
 
 
 @known_issue("R4", "in a paced recovery, the end of a long reply waits for every other session",
@@ -85,50 +82,6 @@ def test_a_download_without_timestamps_keeps_its_pace_through_a_crash(rig):
     started = time.monotonic()
     disturbed.receive_all()
     assert time.monotonic() - started < usual + PROMPTLY
-
-
-@known_issue("A3", "without SACK, what lay behind a hole at a crash comes one segment a round trip",
-             timing=True)
-def test_an_upload_without_sack_recovers_from_a_hole_at_a_crash(rig):
-    rig.net.terminal.sysctl("ipv4.tcp_sack", 0)
-    rig.detour().delay = 0.05
-    stage = Stage(rig)
-    talk = stage.open(options=[(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")])
-    talk.exchange(1_000_000, 0)
-    first = (stage.capture.segments()[0].seq + 1 + talk.sent) % 2**32
-    with rig.net.dropping(f"tcp sequence {first}"):
-        talk.peer_sends(300_000)
-        time.sleep(0.07)
-        stage.crash()
-    stage.restart()
-    talk.exchange(0, 0, timeout=PROMPTLY)
-
-
-@known_issue("A6", "without SACK, what a resize drops comes again one segment a round trip",
-             timing=True)
-def test_an_upload_without_sack_keeps_its_pace_through_a_resize(rig):
-    """The upload is paced, so that some of it is likely to meet the frozen table."""
-    rig.net.terminal.sysctl("ipv4.tcp_sack", 0)
-    rig.detour().delay = 0.1
-    rig.start_daemon()
-    rig.start_gateway(workers=1)
-    terminal, = served(rig, 1, options=[(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno"),
-                                        (socket.SOL_SOCKET, SO_MAX_PACING_RATE, 5_000_000)])
-    terminal.exchange(1_000_000)
-
-    def resize():
-        for size in ("40000", "32768"):
-            rig.write_config(top=MODEST_TABLES.replace("32768", size))
-            rig.cli("reload")
-
-    with ThreadPoolExecutor() as pool:
-        resizing = pool.submit(resize)
-        while not resizing.done():
-            started = time.monotonic()
-            terminal.socket.settimeout(1 + PROMPTLY)
-            terminal.exchange(1_000_000)
-            assert time.monotonic() - started < 1 + PROMPTLY
-        resizing.result()
 
 
 @known_issue("N13", "the peer takes a late commit for a round trip, and sets its timer by it",

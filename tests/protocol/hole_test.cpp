@@ -71,6 +71,14 @@ TEST_F(Holes, InAnOutageTheWindowStaysOpenUntilTheFirstTimeout) {
   EXPECT_EQ(peer_sends(0), "peer: seq 1 ack 0 win 0");
 }
 
+TEST_F(Holes, APeerThatHasMissedOurAckIsAnsweredInAnOutage) {
+  ASSERT_EQ(duplicates_for(3) + duplicates_for(9), 12);
+  acknowledged_after(0);
+  acknowledged_after(1);
+  t_.kill_application();
+  EXPECT_NE(peer_sends(0), "");
+}
+
 TEST_F(Holes, TheFirstAckAfterAnOutageLeavesNoRoomForNewData) {
   duplicates_for(9);
   t_.kill_application();

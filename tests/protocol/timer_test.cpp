@@ -265,5 +265,22 @@ TEST(Timer, OneEarlyKeepAliveEarnsAcksInEveryLaterOutage) {
   }
 }
 
+TEST(Timer, ALongZeroWindowOpensOnceJustAfterARetry) {
+  Trace t;
+  t.kill_application();
+  const auto tick_after_retry = [&](Millis wait) {
+    t.wait(wait);
+    t.peer_sends({.length = 5});
+    return t.call(Op::tick);
+  };
+  EXPECT_EQ(tick_after_retry(0), "");
+  EXPECT_EQ(tick_after_retry(7999), "");
+  EXPECT_EQ(tick_after_retry(1), "peer: seq 0 ack 0 win 1000; peer: seq 1 ack 0 win 0");
+  EXPECT_EQ(t.tick(), "peer: seq 1 ack 0 win 0");
+  EXPECT_EQ(t.tick(), "peer: seq 1 ack 0 win 0");
+  EXPECT_EQ(t.status(), Status::ok);
+  EXPECT_EQ(tick_after_retry(16'000), "");
+}
+
 }  // namespace
 }  // namespace holdfast::protocol

@@ -112,3 +112,18 @@ def test_a_handshake_outlives_the_upgrade(rig, old):
     peer.sendall(b"hello")
     session = app.accept()
     assert session.protected and session.read(5) == b"hello"
+
+
+@pytest.mark.parametrize("old", ["0.4.0"], indirect=True)
+def test_a_session_that_has_agreed_sack_keeps_it_through_an_upgrade(rig, old):
+    with old():
+        daemon, gateway = rig.start_daemon(), rig.start_gateway(workers=1)
+    terminals = []
+    exchange_all(rig, terminals)
+    daemon.kill()
+    rig.start_daemon()
+    exchange_all(rig, terminals)
+    gateway.kill()
+    rig.start_gateway(workers=1)
+    exchange_all(rig, terminals)
+    assert rig.net.host.run("ss", "-Htoni").count(" sack ") == 1

@@ -1,4 +1,4 @@
-"""Input that is lost on its way, from a peer that expects SACK blocks and gets none."""
+"""Input that is lost on its way, from a peer that gets no SACK blocks."""
 import time
 
 import pytest
@@ -81,3 +81,15 @@ def test_linux_does_not_take_the_wait_at_a_hole_for_a_round_trip(rig, stage):
         talk.app_commits(offset)
     idle(talk)
     assert timers_of(talk.peer).round_trip < before + 2 / 8
+
+
+def test_a_long_hole_draws_too_few_duplicate_acks_for_a_fast_recovery(tun, stage):
+    """That would fill the hole at one segment a round trip."""
+    peer, session = stage.script(tun, LEGACY)
+    say(peer, session, 100)
+    for start in range(10_000, 16_000, 1000):
+        peer.send(pattern(start, start + 1000), seq=start)
+    session.write(pattern(0, 10))
+    peer.expect(length=10)
+    acks = [each for each in peer.trace().to_peer if each.ack == 100 and not each.length]
+    assert len(acks) <= 1 + 2
