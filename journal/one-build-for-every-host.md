@@ -43,6 +43,10 @@ said 413. It now adds the version records and 128 MiB for the daemon. With the d
 `docs/installing.md` has the table. Each drill lost none of its 400 sessions. The glibc 2.34 and 2.39 and the libstdc++ 11 and 14 were conda-forge's builds, laid over the image's files.
 That RHEL from 9.3 and Ubuntu 24.04 have the kernel's features was only read, from their published configurations. That they have the other shared libraries, and that EPEL has ISA-L, was not checked.
 
-The emulated arm64 guest ran at low priority on a busy machine, and resumed in 1 to 5 s. In its first run, 826 replies took over 3 s with no fault in progress. That was not traced.
+The arm64 guest first ran on the real clock, at low priority on a busy machine. One run passed with 826 replies that took over 3 s, and the next failed on a wait of 20.6 s. Its
+clock now counts instructions, like that of the gate's guests. With the same limits, the one run since had no long wait and resumed within 0.53 s.
 
-The trials fetch a distribution each, and took 1.5 to 5 minutes, so they are not in the gate.
+An independent install found that a purge failed if the configured user had never been made, and that a reinstall then left dpkg half configured. `detach` now needs no user
+if no filter runs, and a failed start fails the install only if the daemon was running.
+
+The trials fetch a distribution each, and took 1.5 to 6 minutes, so they are not in the gate.

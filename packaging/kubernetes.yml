@@ -65,6 +65,8 @@ spec:
       # Declare no ports, or the scheduler will not put two of these pods on a node.
       hostNetwork: true
       automountServiceAccountToken: false
+      # So that the standby can tell a frozen gateway from one that waits for a processor.
+      shareProcessNamespace: true
       terminationGracePeriodSeconds: 5
       initContainers:
         - name: folders

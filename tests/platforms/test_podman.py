@@ -53,6 +53,14 @@ def test_each_gateway_is_killed(terminals: list[Terminal], name: str) -> None:
     wait_for("standing by", starts + 1, container)
 
 
+def test_each_gateway_is_frozen_with_its_control_group(terminals: list[Terminal]) -> None:
+    """The last turn needs one that has been replaced to stand by again."""
+    for container in ("gateway-pod-second", "gateway-pod-first", "gateway-pod-second"):
+        run("podman", "pause", container)
+        exchange(terminals)
+        run("podman", "unpause", container)
+
+
 def test_a_new_pod_stands_by_and_the_old_one_goes(terminals: list[Terminal]) -> None:
     """As in a rolling update with a surge."""
     play(GATEWAY.replace("name: gateway", "name: next"))
