@@ -80,9 +80,10 @@ struct Exchange {
   std::size_t most_room = std::size_t{1} << 20;  // See ports::Wire::release().
 
   Time now = Clock::now();  // When this turn began.
-  Time polled_at;           // Whatever the poller reports next has happened since.
-  Time left_at;             // The last stall of the process or its disk began then,
-  Time returned_at;         // and ended then.
+  Time last_turn;
+  Time polled_at;    // Whatever the poller reports next has happened since.
+  Time left_at;      // The last stall of the process or its disk began then,
+  Time returned_at;  // and ended then.
   Time next_tls_complaint;
 };
 

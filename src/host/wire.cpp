@@ -55,8 +55,9 @@ void Wire::wind_down() {
 }
 
 void Wire::begin_turn(Time now, bool was_away) {
-  exchange_.polled_at = std::exchange(exchange_.now, now);
-  if (was_away) note_absence(exchange_.polled_at);
+  // The process may have been held up between the last poll and the turn that followed it.
+  exchange_.polled_at = std::exchange(exchange_.last_turn, std::exchange(exchange_.now, now));
+  if (was_away) note_absence(exchange_.last_turn);
 }
 
 void Wire::receive() {
