@@ -11,7 +11,7 @@
 namespace holdfast::host {
 namespace {
 
-constexpr std::chrono::seconds kTimeForErasure{2};
+constexpr std::chrono::milliseconds kTimeForErasure{3500};
 constexpr std::chrono::milliseconds kErasurePoll{5};
 constexpr std::chrono::milliseconds kTimeForLastRecords{100};
 

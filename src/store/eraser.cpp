@@ -23,7 +23,7 @@ constexpr std::size_t kSpentAtOnce = 2;
 // What a short range counts for in a slice.
 constexpr std::uint64_t kLeastCost = std::uint64_t{16} << 10;
 // Haste spares so much of each log, since the next batches overwrite it anyway.
-constexpr std::uint64_t kBusyHead = std::uint64_t{512} << 10;
+constexpr std::uint64_t kBusyHead = std::uint64_t{128} << 10;
 // An erased log keeps this much of its room, so that its next use allocates nothing.
 constexpr std::uint64_t kKeptLog = std::uint64_t{32} << 20;
 

@@ -21,9 +21,10 @@ constexpr std::size_t kKeptBuffer = std::size_t{16} << 20;
 constexpr auto kStretchTime = 100ms;
 // The pieces that one checkpoint frees are erased over this time.
 constexpr Clock::duration kPiecesSpread = 1s;
-// Haste gets no lower than this in the current log, and as much again elsewhere.
-constexpr std::uint64_t kLittleToErase = std::uint64_t{1} << 20;
-constexpr auto kHastyCheckpoints = 100ms;
+// Shorter logs are erased in a few milliseconds.
+constexpr std::uint64_t kWorthHaste = std::uint64_t{2} << 20;
+constexpr std::uint64_t kLittleToErase = std::uint64_t{256} << 10;
+constexpr auto kHastyCheckpoints = 30ms;
 
 // Removes list[session.*index] by moving the last element there.
 void unlist(std::vector<SavedSession*>& list, SavedSession& session,
@@ -124,15 +125,16 @@ void Store::forget(SavedSession& session) {
 }
 
 bool Store::hasten_erasure() {
-  if (!hastens_ && writer_.length(0) + writer_.length(1) <= 2 * kLittleToErase) return true;
+  if (!hastens_ && writer_.length(0) + writer_.length(1) <= kWorthHaste) return true;
   if (!std::exchange(hastens_, true)) {
     limits_.log_age = limits_.checkpoint_time = kHastyCheckpoints;
     limits_.seal_delay = {};
     unsealed_ = true;  // Only a batch tells the writer.
   }
-  const std::uint64_t log_bytes = has_garbage_ ? log_end_ : 0;
-  return !header_.checkpointing() && !retiring_ && log_bytes <= kLittleToErase + 2 * image_bytes_ &&
-         job_.erasures.empty() && writer_.unerased_bytes() <= kLittleToErase;
+  const bool is_idle = !has_garbage_ && !header_.checkpointing() && !retiring_ && !syncing_;
+  // By the third, the writer knows of all that both logs held when the haste began.
+  return (is_idle || hasty_retirements_ >= 3) &&
+         writer_.unerased_bytes() <= kLittleToErase + (2 * image_bytes_);
 }
 
 bool Store::has_changes() const {
@@ -314,6 +316,7 @@ void Store::advance_checkpoint(std::size_t budget, Clock::time_point now) {
 // With it go the pieces that only earlier batches refer to.
 void Store::retire_other_log(Clock::time_point now) {
   const unsigned other = 1 - job_.log;
+  if (hastens_) ++hasty_retirements_;
   for (const Stretch& stretch : std::exchange(written_[other], {})) {
     erase_in(stretch.began + limits_.log_erasure - now, kFileNames[other], stretch.range);
   }

@@ -152,6 +152,7 @@ class Store {
   bool has_garbage_ = false;
   bool saves_trims_ = false;
   bool hastens_ = false;
+  unsigned hasty_retirements_ = 0;
   Clock::time_point committed_at_;
   Clock::time_point encrypt_at_;
 
