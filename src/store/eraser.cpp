@@ -92,7 +92,7 @@ void Eraser::discard(std::span<const Discard> files) {
 void Eraser::take_up_spent(std::size_t most) {
   for (; most > 0 && !spent_.empty(); --most, spent_.pop_front()) {
     const auto& [name, released] = spent_.front();
-    struct stat status {};
+    struct stat status{};
     if (fstatat(lease_.directory(), name.c_str(), &status, 0) < 0) continue;
     targets_[name].released = released;
     schedule(name, {0, static_cast<std::uint64_t>(status.st_size)}, Clock::now());

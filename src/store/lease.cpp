@@ -128,7 +128,7 @@ void Lease::remove_directory() const {
 }
 
 std::uint64_t Lease::file_id() const {
-  struct stat status {};
+  struct stat status{};
   check(fstat(file_.fd(), &status), "examine a store's lease");
   return std::rotl<std::uint64_t>(status.st_dev, 32) ^ status.st_ino;
 }
@@ -176,9 +176,9 @@ bool Lease::replace_holder(std::uint64_t word, const std::function<void()>& once
 
 void Lease::require_room_to_copy(std::uint64_t files) const {
   for (unsigned file = 0; file < kFileNames.size(); ++file) {
-    struct stat status {};
+    struct stat status{};
     if (!has_bit(files, file) || fstatat(directory(), kFileNames[file], &status, 0) < 0) continue;
-    struct statvfs disk {};
+    struct statvfs disk{};
     check(fstatvfs(directory(), &disk), "examine the disk of {}", path_.string());
     if (disk.f_bavail * disk.f_frsize >= static_cast<std::uint64_t>(status.st_size)) continue;
     throw std::system_error(ENOSPC, std::generic_category(),

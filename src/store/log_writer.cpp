@@ -28,7 +28,7 @@ std::uint64_t size_of(const WriteJob& job) {
 
 // Zeros if there is no such file. Asking for its times would make the kernel keep them more finely.
 std::array<std::uint64_t, 3> identity_of(int directory, const char* path) {
-  struct statx facts {};
+  struct statx facts{};
   statx(directory, path, AT_EMPTY_PATH, STATX_INO, &facts);
   return {facts.stx_dev_major, facts.stx_dev_minor, facts.stx_ino};
 }

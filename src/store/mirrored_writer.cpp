@@ -17,7 +17,7 @@ namespace {
 constexpr std::chrono::seconds kFullCopyPatience{2};
 
 dev_t device_of(int directory) {
-  struct stat status {};
+  struct stat status{};
   check(fstat(directory, &status), "examine a store's directory");
   return status.st_dev;
 }
@@ -145,7 +145,7 @@ std::uint64_t MirroredWriter::length(unsigned file) const {
 std::optional<std::uint64_t> MirroredWriter::room() const {
   std::optional<std::uint64_t> least;
   for (const Side* side : working_) {
-    struct statvfs disk {};
+    struct statvfs disk{};
     if (fstatvfs(side->lease->directory(), &disk) < 0 || disk.f_blocks == 0) continue;
     const std::uint64_t share =
         disk.f_bavail * disk.f_frsize / (share_a_disk_ ? working_.size() : 1);

@@ -28,7 +28,7 @@ constexpr auto kHastyCheckpoints = 30ms;
 
 // Removes list[session.*index] by moving the last element there.
 void unlist(std::vector<SavedSession*>& list, SavedSession& session,
-            std::uint32_t SavedSession::*index) {
+            std::uint32_t SavedSession::* index) {
   if (session.*index == SavedSession::kNowhere) return;
   list[session.*index] = list.back();
   list.back()->*index = session.*index;

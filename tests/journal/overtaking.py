@@ -1,7 +1,8 @@
 """A program on steps that both releases run. Usage: overtaking.py ADDR:PORT DIR IF_TAKEN.
 
 Each line is answered with its sequence number and itself. With REFUSE, a line that begins with
-"slow" is never committed, so later ones overtake it. "fill" puts 5,000 rows, and "count" counts them.
+"slow" is never committed, so later ones overtake it. "fill" puts 5,000 rows, and "count"
+counts them.
 """
 import sys
 
@@ -18,7 +19,8 @@ while step := steps.next():
         continue
     with step:
         if step.kind == StepKind.CLOSED:
-            print("closed with", [each for each in step.unacknowledged if b"slow" in each], flush=True)
+            lost = [each for each in step.unacknowledged if b"slow" in each]
+            print("closed with", lost, flush=True)
         elif step.kind == StepKind.MESSAGE:
             print("handled", step.body.decode(), flush=True)
             for number in range(5000 if step.body == b"fill" else 0):

@@ -17,7 +17,8 @@ def start(rig: Rig, release: Path, how: str = "REFUSE") -> Process:
     build = BUILD if release == ROOT else OLD / "build"
     return rig.spawn("/usr/bin/python3", Path(__file__).with_name("overtaking.py"), endpoint(HOST),
                      rig.dir / "store", how,
-                     env={"PYTHONPATH": str(release / "python"), "LD_LIBRARY_PATH": str(build / "lib")})
+                     env={"PYTHONPATH": str(release / "python"),
+                          "LD_LIBRARY_PATH": str(build / "lib")})
 
 
 def ask(peer: socket.socket, line: bytes) -> bytes:

@@ -30,7 +30,8 @@ def test_it_lists_what_waits_and_settles_messages(rig: Rig) -> None:
 
     assert [each["id"] for each in listed(rig, "sessions")] == [session]
     [record] = listed(rig, "records", "--payload")
-    assert (record["session"], bytes.fromhex(record["value_hex"])) == (session, b"card \x1b[2J\x9b\\")
+    assert record["session"] == session
+    assert bytes.fromhex(record["value_hex"]) == b"card \x1b[2J\x9b\\"
     assert "card" not in rig.cli("store", "records", rig.dir / "store").stdout
     shown = rig.cli("store", "records", rig.dir / "store", "--payload").stdout
     assert shown.endswith("card \\x1b[2J\\x9b\\x5c\n")
