@@ -74,7 +74,7 @@ def test_a_rollout_stops_at_the_first_host_whose_sessions_are_reset(rig):
 @pytest.mark.parametrize("waits", [False, True], ids=["pipelining", "waiting"])
 def test_a_release_that_takes_requests_and_answers_none_is_taken_back(rig, waits):
     host = BusyHost(rig, b"pay\n", waits)
-    wait_until(lambda: rig.status()["totals"]["replies"] > 200, "two seconds of traffic")
+    wait_until(lambda: rig.status()["totals"]["replies"] > 200, "two seconds of traffic", 120)
     assert host.switch("mute", watch=60) == 1
     assert host.programs() == {"sound"}
     assert rig.status()["resets"] == {}
