@@ -151,5 +151,7 @@ This is the CPU for a request at 1,000 sessions, in µs, with a load average nea
 | With the longer wait | 24, 26, 25 | 27, 29, 29 | 33, 42, 33 | 33, 31, 35 |
 
 A loop that never sleeps also gives way to waiting threads, for as long as it last had the lock. That is a precaution for recoveries, and has not been timed by itself.
+The Netty switch at 60,000 sessions, in one run each at a load average near 80, had no fault. Its p99.9 after the two kills and the upgrade was 7.6, 12.0 and 11.2 s before the
+engine, and 10.5, 13.2 and 11.2 s on it. Only an idle machine can show whether that is a difference.
 
 The framing function runs under the lock. Python's calls keep the interpreter's lock to save time, which could deadlock with a framing that is written in Python, so with one they give it up.
