@@ -53,6 +53,12 @@ def records_file(rig):
     return next(rig.socket_path.parent.glob("*.records"))
 
 
+def head_of_records(rig):
+    """The header and the marks, but for the four words that the daemon moves as time passes."""
+    head = records_file(rig).read_bytes()[:4096]
+    return head[:96] + head[128:]
+
+
 def lose_records_file(rig, daemon):
     daemon.kill()
     records_file(rig).unlink()
@@ -80,10 +86,10 @@ def test_a_start_on_an_old_copy_costs_the_real_store_nothing(rig):
     late = leave_a_message(rig, stranger(rig))
     steps.kill()
     shutil.copytree(rig.dir / "store", rig.dir / "twin")
-    marks = records_file(rig).read_bytes()[:4096]
+    marks = head_of_records(rig)
 
     assert f"touch {rig.dir}/old/accept-loss" in refused(rig, "old")
-    assert records_file(rig).read_bytes()[:4096] == marks
+    assert head_of_records(rig) == marks
 
     real = start(rig)
     assert early.hear() and late.hear()
