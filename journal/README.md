@@ -40,6 +40,10 @@ independent tests by models that had not written the code. The scripts that they
 | [Older kernels](hooks-on-older-kernels.md) | Where there is no tcx, the filter attaches through clsact. |
 | [Changing the table's layout](table-layout-changes.md) | A new release copies the table's fields by name. |
 | [Switching tables](switching-tables.md) | One shared word moves every hook to new tables at once. |
+| [The health page](health-page.md) | The library's figures, stalls and causes of resets reach the daemon through shared memory. |
+| [Judging a release](verify.md) | The rules of `holdfast verify`. |
+| [Draining a host](drain.md) | Sessions close between messages, at a given rate. |
+| [One build for every host](one-build-for-every-host.md) | A build on Debian 12 becomes DEB, RPM and an image. |
 | [The upgrade from 0.2.0](upgrade-from-0.2.0.md) | The gateway stops while daemon and library are upgraded together. |
 
 ## Stale stores
@@ -60,7 +64,11 @@ independent tests by models that had not written the code. The scripts that they
 | [Messages of an ended Stream](ended-streams.md) | An ended version record goes on vouching for a row, until more is consumed than the row says. |
 | [Your own database](own-database.md) | How the PostgreSQL gateway fences, settles an unanswered COMMIT, and recovers. |
 | [Steps](steps.md) | Applications get whole messages and one atomic commit, and never the socket. |
-| [The engine](engine.md) | Handlers and steps are to share one engine with no I/O, whose events follow from what is stored. |
+| [The engine](engine.md) | Handlers and steps share one engine with no I/O, whose events follow from what is stored. |
+| [The real wire](real-wire.md) | Sockets, splices and the shard's loop stand behind the engine's port. |
+| [The watchdog](watchdog.md) | A loop that hangs is replaced by its supervisor, a standby or systemd. |
+| [Shards](shards.md) | A store is not a process, so none is left over. |
+| [Full workers](full-workers.md) | A full worker stops listening, and probes its silent terminals. |
 | [Java](java.md) | Netty gets a channel that cannot read ahead. |
 | [A contract for Netty's handlers](netty-contract.md) | Each field is declared as kept or transient, and the channel infers nothing. |
 | [TLS](tls.md) | Each record is saved before it is sent. |
@@ -79,6 +87,9 @@ independent tests by models that had not written the code. The scripts that they
 | [Our own log, or RocksDB](store.md) | The store is a purpose-built log. |
 | [A mirror](store-mirror.md) | Every byte has a second copy, and both are judged before either is written. |
 | [Erasure](store-erasure.md) | Dead data is overwritten in place, and idle data is not rewritten. |
+| [Erasing beside sessions](erasure-beside-sessions.md) | A backlog is erased between batches. |
+| [Rows in pages](row-pages.md) | A large table is packed, and sessions keep their format. |
+| [What one host cannot know](beyond-this-host.md) | Which restores cannot be detected, and why. |
 | [Naming records](store-records.md) | Each opening of a store draws a random id, so no record's name is reused. |
 | [Admitting a store](admission.md) | A store that may be wrong is refused before anything is written, and only an operator accepts the loss. |
 | [Fencing](store-fencing.md) | A writer announces each write, so a takeover copies one file at most. |

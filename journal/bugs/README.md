@@ -23,7 +23,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 ## Open
 
 - [AA1](AA1-hung-mirror-stalls-the-store.md). A mirror whose disk hangs stalls its store
-- [AA2](AA2-table-loss-forgets-the-order.md). A table loss forgets whose input waits, and since when
 - [A7](A7-download-slows-after-crash.md). A download on a long path slows down after a crash
 - [AB1](AB1-rollback-refused-after-a-stop.md). The daemon's rollback can be refused although the gateway has stopped
 - [AB2](AB2-hangs-across-a-change-of-numbering.md). Two rare combinations of faults hang a session across a change of numbering
@@ -63,11 +62,12 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Y25](Y25-later-sigbus-handler.md). A truncated file of version records still kills a program that blocks SIGBUS or handles it later
 - [Y105](Y105-requests-trickle-in-an-outage.md). An outage resets any number of streams if their requests come seconds apart
 - [Z82](Z82-longer-route-with-jitter.md). With jitter, a longer route still slows a recovery for up to 30 s
+- [Y85](Y85-strangers-fill-the-store.md). Any peer whose lines made a handler throw could fill the store for good
+- [AD7](AD7-stream-overtaken-while-its-worker-starts.md). A Stream's waiting request can be overtaken while its process starts
 
 ## Partly fixed
 
 - [AA3](AA3-one-terminal-delays-its-address.md). One terminal's waiting input keeps its whole address from connecting
-- [FL7](FL7-reversal-overtakes-payment.md). After an outage, a later connection's request was carried out first
 - [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
 - [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
 - [D2](D2-container-takes-the-hosts-tables.md). A container's daemon took over the host's tables
@@ -77,7 +77,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K17](K17-card-data-stays-readable.md). Card data stays readable
 - [K21](K21-lwip-aborts-after-table-loss.md). lwIP with assertions aborts after a table loss
 - [K28](K28-truncated-records-sigbus.md). Truncating the file of version records kills the gateway
-- [K29](K29-store-stops-as-a-whole.md). A store could stop as a whole
 - [K32](K32-keep-alives-lost-in-a-queue.md). Terminals with keep-alives are lost in an outage on a link with a short queue
 - [K40](K40-bad-release-loses-sessions.md). A bad release still lost sessions
 - [K43](K43-host-set-ups.md). Some set-ups of the host stall or lose sessions
@@ -91,14 +90,18 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [U84](U84-framing-mistake-resets-streams.md). In Python, a mistake in a framing function reset every stream that had input
 - [V20](V20-plain-start-hides-a-restore.md). A start with `plain`, or for another service, hid a restore
 - [V26](V26-records-fill-the-disk.md). A disk that records had filled stayed full if `on_records` wrote a row
-- [V82](V82-switch-keeps-a-release-that-answers-nobody.md). gateway-switch keeps a release that answers nobody
 - [X21](X21-moved-store-called-a-copy.md). A store that had been moved counted as an old copy
 - [X43](X43-many-senders-fill-the-disk.md). Many senders of records still fill the disk for good
 - [Y86](Y86-bad-answers-on-several-links.md). A bad answer on each of several links stopped a gateway on streams for good
 - [Y100](Y100-idle-check-waits-for-ever.md). An idle time-out never came while a step was stuck with input behind it
+- [AD6](AD6-a-stop-and-a-backlog-still-stall.md). An orderly restart and the back end's return stall terminals for longer than intended
 
 ## Fixed
 
+- [AA2](AA2-table-loss-forgets-the-order.md). A table loss forgets whose input waits, and since when
+- [FL7](FL7-reversal-overtakes-payment.md). After an outage, a later connection's request was carried out first
+- [K29](K29-store-stops-as-a-whole.md). A store could stop as a whole
+- [V82](V82-switch-keeps-a-release-that-answers-nobody.md). gateway-switch keeps a release that answers nobody
 - [A1](A1-time-wait-locks-a-terminal-out.md). TIME-WAIT locked out a terminal that redialled with a lower timestamp
 - [A2](A2-unreachable-at-resume.md). Idle peers that are unreachable at a restart are reset when the hold ends
 - [A4](A4-stand-in-ignores-the-clamp.md). A connection that opened in an outage ignored the host's MSS clamp
@@ -505,7 +508,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Y82](Y82-bad-answer-stops-the-gateway.md). One bad answer from an upstream stopped a gateway on streams for good
 - [Y83](Y83-timer-and-step-wait-for-each-other.md). After a restart, a step and its channel's timer waited 10 s for each other
 - [Y84](Y84-garbage-ends-the-program.md). Garbage kept ending a Python program whose framing function had a wrong name in its error branch
-- [Y85](Y85-strangers-fill-the-store.md). Any peer whose lines made a handler throw could fill the store for good
 - [Y101](Y101-time-out-hides-half-a-step.md). A task that threw after a time-out committed half its work
 - [Y102](Y102-good-release-stops-itself.md). Four bad lines stop a sound gateway while its issuer is away
 - [Y103](Y103-time-out-takes-the-exception.md). `orTimeout()` counted as a stage that takes an exception
@@ -525,3 +527,4 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Z80](Z80-loopback-with-an-address.md). The daemon cut off all loopback traffic if that device had a link-layer address
 - [Z81](Z81-late-ack-credits-another-link.md). A late ACK makes a second link the session's own
 - [Z83](Z83-one-worker-ends-the-wait.md). A worker that let go of its store closed the port on others that were starting
+- [AD4](AD4-reset-stream-overtaken-after-a-table-loss.md). After a table loss, a reset Stream's input was overtaken
