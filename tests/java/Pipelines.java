@@ -47,6 +47,14 @@ public final class Pipelines extends SimpleChannelInboundHandler<String> {
 
   private Pipelines() {}
 
+  /** Leaves out the messages that the library has kept. */
+  static long countOwnRows(Step step) {
+    return step.rows("").stream()
+        .map(row -> new String(row.key(), UTF_8))
+        .filter(key -> !key.startsWith("holdfast/undelivered/"))
+        .count();
+  }
+
   public static void main(String[] arguments) throws InterruptedException {
     variants = List.of(arguments);
     folder = Path.of(arguments[2]);
@@ -142,7 +150,7 @@ public final class Pipelines extends SimpleChannelInboundHandler<String> {
       case "all" -> everyone.writeAndFlush("to all");
       case "remind" -> step.put(Long.toString(connection), new byte[0], Duration.ZERO);
       case "offer" -> step.put("prize", new byte[0], null);
-      case "rows" -> context.writeAndFlush("rows " + step.rows("").size());
+      case "rows" -> context.writeAndFlush("rows " + countOwnRows(step));
       case "pause" -> context.writeAndFlush("paused").channel().config().setAutoRead(false);
       case "read" -> everyone.forEach(Channel::read);
       case "bye" -> context.writeAndFlush("bye").addListener(ChannelFutureListener.CLOSE);

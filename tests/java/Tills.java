@@ -238,6 +238,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       case "address" -> context.write(context.channel().localAddress() + "\n");
       case "rows" -> context.write("rows " + step.rows("").size() + "\n");
       case "undelivered" -> context.write(undelivered() + "\n");
+      case "own-rows" -> context.write("rows " + Pipelines.countOwnRows(step) + "\n");
       case "notes" -> context.write("notes " + step.rows("\0holdfast\0").size() + "\n");
       case "listener" -> context.writeAndFlush("sent\n").addListener(done -> obey(context, text));
       case "queue" -> SERVER.upstream(0).write(text + "\n");

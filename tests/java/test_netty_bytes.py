@@ -130,7 +130,7 @@ def test_an_io_exception_of_an_encoder_that_channel_active_added_undoes_the_writ
     culprit, peer = site.connect(), site.connect()
     send(culprit, f"count,unencodable {peer.getsockname()[1]}")
     expect_reset(culprit)
-    send(peer, "rows")
+    send(peer, "own-rows")
     expect(peer, "rows 0")
 
 

@@ -19,7 +19,7 @@ def test_an_exception_that_nobody_takes_undoes_its_step(rig, variant, lines):
         culprit = site.connect()
         send(culprit, f"count,all undone,{line}")
         assert expect_reset(culprit) == b"", line
-        send(peer, "rows")
+        send(peer, "own-rows")
         expect(peer, "rows 0")
 
 
