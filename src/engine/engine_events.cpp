@@ -207,7 +207,7 @@ void Engine::frame(Slot& slot, Time now) {
       slot.end(error);
     } else if (is_incomplete) {
       slot.note_incomplete_input();
-    } else {
+    } else if (options().has_steps()) {  // A handler passes only with its callback.
       passed(slot, Kind::input);
     }
   }

@@ -242,7 +242,7 @@ def test_a_forked_child_does_not_keep_the_listener(bed):
     assert len(bed.rig.net.host.run("ss", "-Hlt", f"sport = {PORT}").splitlines()) == 1
 
 
-@pytest.mark.parametrize("flaw", ["on_resume", "on_input"])
+@pytest.mark.parametrize("flaw", ["on_resume", "on_input", "on_message"])
 def test_a_release_that_throws_for_everyone_leaves_the_sessions_for_a_rollback(bed, flaw):
     clients = stored_clients(bed, 10)
     bed.process.kill()

@@ -273,7 +273,7 @@ int main(int argc, char** argv) {
   options.socket_options = {{IPPROTO_IP, IP_TOS, 0xb8}};
   holdfast::Server* the_server = nullptr;
   if (has_flaw("notes its records")) options.max_record_backlog = 1 << 30;
-  const holdfast::Handler handler{
+  holdfast::Handler handler{
       .on_input = on_input,
       .on_open = on_open,
       .on_resume = on_resume,
@@ -297,5 +297,10 @@ int main(int argc, char** argv) {
       },
       .on_start = [&](holdfast::Server& server) { the_server = &server; },
   };
+  if (has_flaw("on_message")) {
+    options.framing = holdfast::Framing::delimiter("\n");
+    handler.on_input = nullptr;
+    handler.on_message = [](Connection&, const holdfast::Frame&) { throw_if_flawed("on_message"); };
+  }
   return holdfast::serve(options, handler, std::getenv("TWO_WORKERS") != nullptr ? 2 : 1);
 }
