@@ -103,7 +103,8 @@ HOLDFAST_INLINE void guard_keep_alives(Session& s, Millis now) {
 // that doubles sends one before 17 s. See journal/balancers.md.
 HOLDFAST_INLINE void plan_pulse(Session& s, Millis now) {
   constexpr Millis kLongZeroMs = 8000;
-  if (s.zero_since == 0 || now - s.zero_since < kLongZeroMs) return;
+  // A queued session's reopening is coming, and the recovery needs the link.
+  if (is_queued(s) || s.zero_since == 0 || now - s.zero_since < kLongZeroMs) return;
   s.zero_since = kNever;
   s.pulse_ticks = 1;
 }
