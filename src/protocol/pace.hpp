@@ -73,6 +73,10 @@ class Pace {
   // The peer of a missed probe has answered the next at once, so the path has lost the first.
   void lost() { lost_ = lost_ << 1 | 1; }
 
+  // Whether nearly all first replies have been acknowledged. Every miss is then a loss, and that is
+  // the only sign of a short queue on the way back.
+  void set_all_reachable(bool are_all) { are_all_reachable_ = are_all; }
+
   // How long a probe has been overdue with no later one answered, or zero. The path or the host has
   // then stalled. That slows the packets while it lasts, but says nothing of the link's rate.
   void set_silence(Millis silence) { silence_ = static_cast<double>(silence); }
@@ -137,11 +141,12 @@ class Pace {
   [[nodiscard]] double queue() const { return delay() - detour_; }
   [[nodiscard]] double room() const { return max(1 - queue() / target_, -1.0); }
 
-  // Of the last 12 probes, and of the last 24.
-  [[nodiscard]] bool is_missing() const {
-    return __builtin_popcount(missed_ & 0xfff) >= kTellingMisses;
+  // Of the last 12 probes. Only some losses are confirmed, so those count among the last 24.
+  [[nodiscard]] int misses() const { return __builtin_popcount(missed_ & 0xfff); }
+  [[nodiscard]] bool is_missing() const { return misses() >= kTellingMisses; }
+  [[nodiscard]] int losses() const {
+    return max(__builtin_popcount(lost_ & 0xff'ffff), are_all_reachable_ ? misses() : 0);
   }
-  [[nodiscard]] int losses() const { return __builtin_popcount(lost_ & 0xff'ffff); }
 
   // A queue that is shorter than the target shows only by loss. Loss with no queue is the path's
   // own.
@@ -197,6 +202,7 @@ class Pace {
   double rounds_in_use_ = 0;  // Lately, less those in which the rate held nothing back.
   double news_ = 0;           // For how many rounds the latest answers may still let the rate rise.
   bool has_met_queue_ = false;
+  bool are_all_reachable_ = false;
   // The delay has stayed near this one for so many rounds, before which that was the rate.
   struct {
     double delay;

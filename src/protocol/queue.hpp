@@ -103,6 +103,9 @@ HOLDFAST_INLINE constexpr Rank rank_of(const Session& s) {
   return s.splice.sent == s.splice.output_start ? Rank::reply : Rank::repeat;
 }
 
+// Reported for a probe's round trip, if the peer's own input came before any answer.
+constexpr u32 kCrossed = UINT32_MAX;
+
 // The daemon has to be told when this is true.
 HOLDFAST_INLINE bool has_queued_anew(const Session& s, Queue was) {
   return s.queue != was && (was == Queue::none || rank_of(s) != Rank::reopening);

@@ -113,6 +113,19 @@ TEST(Pace, ADelayThatNoRateChangesSlowsItOnlyForAWhile) {
   EXPECT_GT(pace.rate(), 80'000);
 }
 
+TEST(Pace, MissesBehindAShortQueueSlowItOnlyIfAllPeersAreReachable) {
+  for (const bool are_all : {false, true}) {
+    Pace pace(4000, 70);
+    pace.set_all_reachable(are_all);
+    for (int ms = 0; ms < 500; ++ms) {
+      pace.answered(5);
+      if (ms % 2 == 0) pace.missed();
+      pace.pass_time(1, true);
+    }
+    EXPECT_EQ(pace.rate() < 5000, are_all) << pace.rate();
+  }
+}
+
 TEST(Meter, ItAllowsOneBurstAndThenItsRate) {
   Meter meter{.until = 5000, .packet_ns = kNsPerMs / 10};
   const auto drain = [&](Millis now) {

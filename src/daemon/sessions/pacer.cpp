@@ -108,6 +108,7 @@ void Pacer::add(const SessionRef& session, Rank rank, protocol::u16 weight, Mill
 
 void Pacer::answered(protocol::u64 id, Millis round_trip) {
   for (auto& [service, panel] : panels_) {
+    if (round_trip == protocol::kCrossed) panel.excuse(id);
     protocol::Pace unused{0, 0};
     panel.answered(id, round_trip, recovering_.contains(service) ? pace_ : unused);
   }
@@ -152,6 +153,7 @@ void Pacer::run(Meter& meter, Millis time) {
   }
   if (!has_queue()) stragglers_ = {meter, time};
   stragglers_.read(meter, pace_.usual_round_trip(), time);
+  pace_.set_all_reachable(has_reopened_ && stragglers_.are_few());
   ack_clock_.read(meter.acknowledged, is_pressed(), time);
   pace_.set_proven_rate(has_reopened_ ? 0 : ack_clock_.rate(pace_.usual_round_trip()));
   pace_.pass_time(time - std::exchange(ran_at_, time), is_held_back_);

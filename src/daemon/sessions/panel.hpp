@@ -47,7 +47,7 @@ class Panel {
   // Sends the next probe if one is due, for a lesson or because the panel `steers` the pace.
   void probe(const CallFilter& call_filter, const protocol::Pace& pace, bool steers, Millis time);
   void answered(protocol::u64 id, Millis round_trip, protocol::Pace& pace);
-  // The session's window has opened, after which the filter reports no answer to an earlier probe.
+  // The filter will report no answer to its last probe, as input has come or the window has opened.
   void excuse(protocol::u64 id);
 
  private:

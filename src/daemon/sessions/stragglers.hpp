@@ -22,12 +22,14 @@ class Stragglers {
     if (meter.acknowledged != acknowledged_) heard_at_ = time;
     acknowledged_ = meter.acknowledged;
     const protocol::i64 late = due_ - (acknowledged_ - first_.acknowledged);
+    are_few_ = due_ != 0 && late <= due_ / 16;
     // Once the ACKs have ceased, the others' peers are dead.
     are_many_ = late > due_ / (are_many_ ? 32 : 8) && time - heard_at_ < kLongestLullMs &&
                 time - began_at_ < kLongestWaitMs;
   }
 
   [[nodiscard]] bool are_many() const { return are_many_; }
+  [[nodiscard]] bool are_few() const { return are_few_; }
 
  private:
   static constexpr Millis kDelayedAckMs = 50;
@@ -41,6 +43,7 @@ class Stragglers {
   Millis began_at_;
   Millis heard_at_;
   bool are_many_ = false;
+  bool are_few_ = false;
 };
 
 }  // namespace holdfast::daemon
