@@ -12,6 +12,7 @@ It came again in `bench/scenarios/narrow-link.toml`, with a capture. After the t
 then stayed put, and the window was zero until the other sessions' backlog had cleared. That fits the pacer's order, in which the largest reopenings go last. It also fits the earlier
 guess, that an upload with over 64 KiB in flight moves no new byte before its turn.
 
-**To try.** Let an upload's first turn cover what it had in flight.
+**Since then.** An upload's first turn was cut to the new socket's first window of 64 KiB, which could end before its first new byte. It no longer is. In two later
+table losses on that link the uploads were not among the three slowest classes, which is too few runs to close this.
 
 **Test.** No test shows it. It needs thousands of sessions and most of a minute, and comes in one run of two or three.

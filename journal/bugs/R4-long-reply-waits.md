@@ -1,6 +1,6 @@
 # R4. In a paced recovery, the end of a long reply waits for every other session
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the whole system under load, by a model that had not written it.
 
@@ -10,11 +10,11 @@ Status: open
 **Cause.** `defers_output` refuses output past `kFirstReplyBytes` and queues nothing for it. It therefore
 waits for the reopening, and `weight_of` puts those sessions last.
 
-**To try.** Queue the first 64 KiB as `Rank::repeat`. With no such bound, one download would starve all
-reopenings.
+**Fix.** The first 64 KiB are queued as `Rank::repeat`. With no such bound, one download would starve all reopenings.
 
-That was weighed and not built. It only moves the wait to replies over 64 KiB, and it puts up to 35 more packets for each download ahead of
-every reopening, which needs measuring on the narrow links first.
+**Left.** The end of a longer reply still waits for its reopening.
 
-**Test.** `test_a_long_reply_does_not_wait_for_the_reopenings` in `tests/known/test_waits.py`, which is
-expected to fail. It checks the order of the segments among 400 sessions, and not the time.
+**Test.** `Queue.ALongFirstReplyDoesNotWaitForTheReopening` in `tests/protocol/queue_test.cpp`. It replaces a test among 400 real sessions, which
+passed with the fix, but which a busy machine could fail by reopening the window before the peer's ACK.
+
+**Cost.** Each download puts up to 35 more packets ahead of the reopenings.

@@ -1,6 +1,6 @@
 # Z82. With jitter, a longer route still slows a recovery for up to 30 s
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes in the core, by a model that had not written them.
 
@@ -9,6 +9,7 @@ With 50 ms and twice the jitter, they were 29.0, 0.1, 4.0 and 3.6 s.
 
 **Cause.** By reading, a delay that hovers about the target lowers the rate, but never keeps it at its floor for a whole second.
 
-**Why it is open.** It is the case that Q83's fix leaves, and its account says which other design we considered.
+**Fix.** The rate never rests at the target, and a delay that stays put all the same [counts as the route's](../mending-the-pacer.md).
 
-**Test.** `Pacer.NorIsOneThatAddsJustOverHalfARoundTrip` in `tests/daemon/pacer_test.cpp` expects the failure without jitter.
+**Test.** `Pacer.ALongerRouteIsNotTakenForAQueueForLong` in `tests/daemon/pacer_test.cpp` tries 10 to 100 ms more, with and without jitter. The finder's case
+on the kernel was not run again.

@@ -3,39 +3,9 @@ import os
 import signal
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-from harness import Stage, wait_until
+from harness import Stage
 from known import PROMPTLY, known_issue, served
-
-
-@known_issue("R4", "in a paced recovery, the end of a long reply waits for every other session",
-             timing=True)
-def test_a_long_reply_does_not_wait_for_the_reopenings(rig):
-    """They come last in the queue, and this session's is the last of them."""
-    daemon, gateway = rig.start_daemon(), rig.start_gateway(workers=1)
-    rig.detour().delay = 0.02
-    report, *cards = connect_at_once(rig, 400)
-    gateway.kill()
-    rig.wait_status(held=400)
-    report.send(reply=20_000)
-    for each in cards:
-        each.send()
-    wait_until(lambda: "will be paced" in daemon.output(), "the meter")
-    time.sleep(3)
-    capture = rig.capture()
-    rig.start_gateway(workers=1)
-    for each in [report, *cards]:
-        each.receive_all()
-    reply = [each for each in capture.segments()
-             if each.destination == report.socket.getsockname() and each.length]
-    end = next(each for each in reply if (each.end - reply[0].seq) % 2**32 == 20_000)
-    assert end.window == 0, "the end of the reply waited for the window to reopen"
-
-
-def connect_at_once(rig, count):
-    with ThreadPoolExecutor(50) as pool:
-        return [each for each, in pool.map(lambda _: served(rig, 1), range(count))]
 
 
 def backed_off(rig, **options):

@@ -106,6 +106,14 @@ TEST(Queue, ADownloadWaitsForTheReopening) {
   EXPECT_EQ(t.socket_sends(more), "peer: seq 65556+1000 ack 7 win 1000");
 }
 
+TEST(Queue, ALongFirstReplyDoesNotWaitForTheReopening) {
+  Trace t = resumed(Credit::available);
+  t.commit(7, kReplyFollows);
+  t.socket_sends({.seq = 20, .length = 15'000, .ack = 7});
+  EXPECT_EQ(t.socket_sends({.seq = 15'020, .length = 5000, .ack = 7}),
+            "peer: seq 15020+5000 ack 0 win 0");
+}
+
 TEST(Queue, ASocketWhoseOutputWaitsKeepsGettingAcks) {
   Trace t = resumed(Credit::spent);
   t.commit(7, kReplyFollows);
