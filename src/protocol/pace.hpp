@@ -73,6 +73,9 @@ class Pace {
   // The peer of a missed probe has answered the next at once, so the path has lost the first.
   void lost() { lost_ = lost_ << 1 | 1; }
 
+  // A missed probe has been answered after all.
+  void answered_late() { missed_ &= missed_ - 1; }
+
   // Whether nearly all first replies have been acknowledged. Every miss is then a loss, and that is
   // the only sign of a short queue on the way back.
   void set_all_reachable(bool are_all) { are_all_reachable_ = are_all; }
@@ -120,7 +123,7 @@ class Pace {
   // quicker fall leaves the link idle after a burst of other traffic.
   static constexpr double kRiseGain = 0.15;
   static constexpr double kFallGain = 0.07;
-  static constexpr double kFirstRiseGain = 0.3;  // Until it meets a queue.
+  static constexpr double kFirstRiseGain = 0.3;  // While it sees no queue and no miss.
   static constexpr double kLossGain = 0.04;      // For each loss.
   static constexpr double kProvenGain =
       0.1;  // How far the queue moves the rate from the proven one.
@@ -163,7 +166,7 @@ class Pace {
     if (room() < 0) return kFallGain * (is_missing() ? -2 : min(room(), -0.5));
     const bool is_tried = wanted && news_ > 0 && rounds_in_use_ >= kRoundsToTell;
     if (!is_tried || may_be_dropping()) return 0;
-    return (has_met_queue_ ? kRiseGain : kFirstRiseGain) * max(room(), kLeastRoom);
+    return (has_met_queue_ || missed_ != 0 ? kRiseGain : kFirstRiseGain) * max(room(), kLeastRoom);
   }
 
   // Replies may outrun their ACKs until the queue is long, since many peers may be dead or slow.

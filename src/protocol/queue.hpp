@@ -111,14 +111,20 @@ HOLDFAST_INLINE bool has_queued_anew(const Session& s, Queue was) {
   return s.queue != was && (was == Queue::none || rank_of(s) != Rank::reopening);
 }
 
-// The packets that a reopening is taken to set off: a few replies, and more for a busy
-// session. The lightest sessions go first, since nothing restrains one whose window is open.
+// The packets that a reopening is taken to set off: a few replies, and more for a session that is
+// busy or has waited for long. The lightest sessions go first, since nothing restrains one whose
+// window is open.
 HOLDFAST_INLINE constexpr u16 weight_of(const Session& s, Millis now) {
   constexpr u64 kLightest = 2;
   constexpr u64 kHeaviest = 48;
+  constexpr u64 kMsForOneMore = 4500;
+  constexpr u64 kMostForWaiting = 4;
   const u64 bytes = static_cast<u64>(s.in.received + s.out.sent);
   const u64 age = static_cast<u64>(max<Millis>(now - s.born_at, 1));
-  return static_cast<u16>(min(kLightest + bytes / age, kHeaviest));
+  const u64 waited =
+      s.in.received > s.in.last_ack_sent ? max<Millis>(now - s.in.waiting_since, 0) : 0;
+  const u64 backlog = min(waited / kMsForOneMore, kMostForWaiting);
+  return static_cast<u16>(min(kLightest + backlog + bytes / age, kHeaviest));
 }
 
 }  // namespace holdfast::protocol

@@ -215,7 +215,8 @@ TEST(Pacer, SlowBranchesDelayNoFirstReplyAndReopeningsOnlyUntilTheirOwnHaveCome)
   const Outcome outcome = Recovery({.packets_per_ms = 1000, .slow_in_five = 3}).run();
   EXPECT_LT(outcome.resumed_after, usual.resumed_after + 50);
   EXPECT_EQ(outcome.crowding, 0);
-  EXPECT_LT(outcome.reopened_after, usual.reopened_after + 500 + 400);
+  // Their late answers also keep the rate from its quick first rise.
+  EXPECT_LT(outcome.reopened_after, usual.reopened_after + 500 + 700);
 }
 
 TEST(Pacer, AQueueOnTheWayBackDoesNotHoldUpFirstReplies) {

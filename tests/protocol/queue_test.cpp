@@ -248,6 +248,12 @@ Trace replied_after_retries() {
   return t;
 }
 
+TEST(Queue, AReopeningWeighsMoreAfterALongWait) {
+  Trace t = resumed(Credit::spent);
+  EXPECT_EQ(weight_of(t.session(), t.now()), 2);
+  EXPECT_EQ(weight_of(t.session(), t.now() + 50'000), 6);
+}
+
 TEST(Queue, OneSegmentReopensTheWindowOfAPeerThatRetries) {
   EXPECT_EQ(replied_after_retries().call(Op::reopen), "peer: seq 25 ack 7 win 60000");
 }

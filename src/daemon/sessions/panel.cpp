@@ -99,8 +99,9 @@ void Panel::answered(protocol::u64 id, Millis round_trip, protocol::Pace& pace) 
   if (member == nullptr || std::exchange(member->unanswered, 0) == 0) return;
   if (member->is_asked_again) {
     // At any other time it is the first probe's answer, which has stood in some branch's queue.
-    if (round_trip >= member->least && round_trip <= member->least + pace.patience()) pace.lost();
-    return;
+    const bool is_prompt =
+        round_trip >= member->least && round_trip <= member->least + pace.patience();
+    return is_prompt ? pace.lost() : pace.answered_late();
   }
   heard_up_to_ = std::max(heard_up_to_, member->asked_at);
   if (member->least != protocol::kNever) {
