@@ -46,8 +46,8 @@ peer could otherwise use up the whole rate.
 
 | Scenario | Floor | Before | After |
 |---|---|---|---|
-| `wan.toml`, 4 s | 0.39, or 0.49 with retries | 0.86 at a quarter of the size | WAN4 |
-| `wan.toml`, 20 s | 0.60, or 0.64 | 0.93, 0.96 at a quarter | WAN20 |
+| `wan.toml`, 4 s | 0.39, or 0.49 with retries | 0.86 at a quarter of the size | 0.79, 0.83, 0.86, 0.87, 0.88 |
+| `wan.toml`, 20 s | 0.60, or 0.64 | 0.93, 0.96 at a quarter | 0.87, 0.88, 0.88, 0.89, 1.11 |
 | `estate.toml`, 4 s | 0.26 | | 0.58, 0.60, 0.61, 0.62 |
 | `estate.toml`, 20 s | 0.40 | | 0.66, 0.67, 0.67, 0.96 |
 | 400 packets a second, 380 sessions | 0.48 | 2.45 (busy) | 0.60 |
@@ -60,7 +60,14 @@ peer could otherwise use up the whole rate.
 The satellite, lossy and 64 kbit/s mixes were written after the law, and nothing was tuned to them. The goals for `wan.toml` were 0.65 and 0.85 s.
 The first is missed because the first reply leaves 0.1 to 0.15 s after the gateway's start, and the way back then needs 0.49 s.
 
-SHORTQ
+## A short queue on the way back
+
+Those figures are of a law that counted only confirmed losses. Linux answers one probe in half a second, so a loss on the way back is never confirmed, and the reopenings
+overflowed a short inbound queue unseen. After 20 s, `wan-short-queue.toml` lost 0, 0, 2 and 4 sessions, and its second reply's p99 was 5.1 to 13.4 s, against 4.2 s before.
+Now every miss counts once nearly all first replies are acknowledged. `impatient.toml` then lost 3 sessions, against 40 beside it (busy). A reopening also weighs more after a
+long wait, and a miss stops the quick first rise. Two busy runs with that weight lost 0 and 217, so
+[AC3](bugs/AC3-short-queue-loses-sessions-after-the-return.md) remains. There the backlog keeps the link full for over 10 s, and nothing restrains a session whose window is open.
+
 ## What failed
 
 - **A start at four packets a second for each session** gained nothing at full size (a median class of 0.78 s, against 0.74 s with 2.5), and overflowed the model's queue.
@@ -68,6 +75,8 @@ SHORTQ
 - **Taking any steady delay for the route's.** The reopened sessions keep the inbound queue just full, with a few losses, and that looks the same. The rate
   then jumped every 0.7 s, and 54 to 322 peers without timestamps lost a request and were still backed off 11 s later. A delay that came after the recovery began
   must now outlast the least rate too.
+- **Counting many misses as loss even with no queue,** which jitter can hide, held fast branches to the least rate in the model, beside slow ones.
+- **Leaving any stack's retries unanswered** lost 5 sessions in a million simulated schedules. A peer that has lost two zero windows looks as if it ignored them.
 - **Releasing the reopenings as soon as fewer than an eighth of the replies were overdue** took 4.23 s on `two-links.toml`. They now wait for a thirty-second.
 
 ## What is left
