@@ -264,8 +264,8 @@ void Stream::Impl::declare_debt() {
 
 void Stream::Impl::let_others_on() {
   turn.let_others_on();
-  if (core.session() == nullptr || is_set_aside() || core.ticket().outbound() ||
-      !unconsumed.needs_look({core.now().consumed, saved_end})) {
+  if (core.session() == nullptr || is_set_aside() || suspect.is_hidden() ||
+      core.ticket().outbound() || !unconsumed.needs_look({core.now().consumed, saved_end})) {
     return;
   }
   // If the peer stops in the middle of a message, no other event would come.
@@ -349,12 +349,12 @@ void Stream::Impl::set_timer() {
   if (!events.ring_at(first)) core.fail(Errc::try_again);
 }
 
-bool Stream::Impl::wants_pause() { return is_set_aside() || is_full(); }
+bool Stream::Impl::wants_pause() { return is_set_aside() || suspect.is_hidden() || is_full(); }
 
 // Limits count unwritten and not unacknowledged output, because an event comes when it can shrink.
 // An upstream may not read again until its replies are taken, so it never waits for that.
 bool Stream::Impl::is_set_aside() const {
-  return paused || suspect.is_hidden() ||
+  return paused || suspect.is_set_aside() ||
          (core.unwritten() >= limits.output && !core.ticket().outbound());
 }
 

@@ -137,6 +137,7 @@ class Stream::Impl final : client::StreamCore::Observer {
   void judged_as_held(Judged verdict);
   void judged_as_ended(const Judged& verdict);
   void take_socket();
+  // Its input holds nobody back. Input that is only staggered still does.
   [[nodiscard]] bool is_set_aside() const;
   [[nodiscard]] bool is_full() const {
     return core.input().size() >= limits.input || core.is_bloated();

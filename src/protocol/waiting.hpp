@@ -43,6 +43,15 @@ HOLDFAST_INLINE bool hides_input(const Session& s, Millis now) {
   return is_refilled(s) || (s.may_hide_input && (is_held(s) || is_back));
 }
 
+// A paced recovery answers a peer before it reopens the window, so the peer's next request may be
+// waiting in its own buffer.
+HOLDFAST_INLINE bool is_kept_quiet(const Session& s) {
+  const bool is_just_reopened = s.window == Window::reopened && s.zero_at >= s.changed_at &&
+                                is_waking(s) && s.first_tick_at == 0;
+  return was_resumed(s) && (s.queue != Queue::none || is_just_reopened) &&
+         s.in.received <= s.in.committed && s.wait.owed_since == 0 && s.in.fin == kNever;
+}
+
 // Call it before Input::received grows.
 HOLDFAST_INLINE void begin_wait(Session& s, Millis now) {
   if (s.in.received > s.in.committed) return;
@@ -125,6 +134,12 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
   // The owner may be in the middle of a request whose sender has reset the connection.
   const bool is_in_hand = s.wait.watched && world.owner_alive;
   if (s.phase == Phase::unprotected || (s.phase == Phase::ended && !is_in_hand)) out.arrived = 0;
+  merge_paths();
+  if (is_kept_quiet(s) && !out.may_hide_input) {
+    out.may_hide_input = true;
+    out.wait.began_at = max(s.wait.began_at, s.changed_at);
+  }
+  merge_paths();
   // Its store has not come back, and may never.
   const bool is_given_up =
       s.reason == Reason::hold_expired || s.reason == Reason::reset_by_operator;

@@ -25,5 +25,22 @@ TEST(PresumedWait, AResetSessionHidesInputUntilItsOwnerIsDoneWithIt) {
   EXPECT_FALSE(has_input(seen));
 }
 
+TEST(PresumedWait, APeerThatIsPacedMayHaveSentSinceItsResume) {
+  Session s{.in = {.committed = 9, .received = 9, .fin = kNever}};
+  s.phase = Phase::live;
+  s.deadline = s.changed_at = 5000;
+  s.window = Window::zero;
+  s.queue = Queue::reopening;
+  Waiting seen{};
+  describe_wait(s, seen, {.now = 6000});
+  EXPECT_TRUE(seen.may_hide_input);
+  EXPECT_EQ(seen.wait.began_at, 5000);
+
+  s.window = Window::open;
+  s.queue = Queue::none;
+  describe_wait(s, seen, {.now = 6000});
+  EXPECT_FALSE(has_input(seen));
+}
+
 }  // namespace
 }  // namespace holdfast::protocol

@@ -15,6 +15,7 @@ class HandledMarks {
     order::HandledMark& mark = marks_[s.service];
     if (s.wait.owed_since > 0) mark.add_owed(time_of(s.wait.owed_since));
     if (protocol::hides_input(s, began_at)) mark.add_owed(time_of(s.wait.began_at));
+    if (protocol::is_kept_quiet(s)) mark.add_owed(time_of(s.changed_at));
     if (s.forerunner.wait.owed_since > 0 && began_at < s.forerunner.until) {
       mark.add_owed(time_of(s.forerunner.wait.owed_since));
     }
