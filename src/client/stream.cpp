@@ -119,6 +119,10 @@ void Stream::pump() {
   self.receive();
   self.core.commit();
   self.advance();
+  // Many programs no longer look at input that they cannot answer.
+  if (self.core.is(Phase::ended) || output_ended()) {
+    self.unconsumed.note_look({self.core.now().consumed, self.input_end()});
+  }
 }
 
 std::string_view Stream::input() const {
