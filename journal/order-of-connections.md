@@ -109,4 +109,5 @@ A new Stream now simply reads nothing until its turn, by the same `Turnstile` as
 An earlier Stream counts as handled only once that is confirmed, even in the same process, because its transaction may be another thread's or may be rolled back. So an address's queue moves by one connection for each transaction.
 
 A Stream that is saved with input unconsumed declares a debt. A framing tells whether that input is a message. Without one, input is incomplete once the application has looked at it and consumed nothing.
-An application that consumes some and does not look at the rest gets one more event, or a peer that stopped in mid-message would shut its address out. A new call by which the application says so would have been exact, but no existing program makes it.
+An application that consumes some and does not look at the rest gets one more event, or a peer that stopped in mid-message would shut its address out. The audit's gateway never looked at input once it had ended its output, and so held new connections back for 30 s. A turn of a Stream that can no longer answer therefore counts as a look.
+A new call by which the application says so would have been exact, but no existing program makes it.

@@ -1,0 +1,13 @@
+# AC2. A frozen file system is explained as a frozen worker
+
+Status: partly fixed
+
+**Found by** [an independent test](../reports/rollouts-packages-and-links.md), by a model that had not written that code.
+
+**How it shows.** The store's file system was frozen for 6 s, as for a snapshot. `holdfast why` gave the stall's time and length, but its kind was `frozen` and not `slow_sync`. No worker was killed.
+
+**Cause.** The loop itself blocks in a write, and so stops reporting.
+
+**Fix.** The event's text now names a write among the causes. It still cannot say which it was.
+
+**Test.** None, since a test that is killed while its file system is frozen cannot clean up. `day.sh` in [the experiment](../experiments/operators-day/README.md) shows it.

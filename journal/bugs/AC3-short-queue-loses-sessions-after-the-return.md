@@ -1,0 +1,21 @@
+# AC3. Impatient terminals behind a short queue are lost after the gateway's return
+
+Status: open
+
+**Found by** [an independent test](../reports/rollouts-packages-and-links.md), by a model that had not written that code.
+
+**How it shows.** 1,800 Linux terminals with `tcp_retries2 = 5` and 30 uploaders shared a link of 8 Mbit/s with a queue of 35 packets and some loss. The outage lasted 19 s. The machine was overloaded.
+
+| Server | Sessions lost |
+|---|---|
+| 0.5.0 | 59 and 87, many of them about 20 s after the return |
+| 0.5.0, and terminals without keep-alives | 175 |
+| 0.4.0 | 15. The first of them were lost in the outage. |
+| A plain server that is stopped for as long | 474 |
+
+The uploaders' resume p99.9 was 13 to 14 s, and 16 s at 0.4.0, against a required 2.1 s.
+
+**Cause.** It is inferred from four victims' sockets. Each had been reopened and had sent a request from its backlog, of which no transmission arrived. The reopenings seem to overflow the inbound queue. The drill's terminals share one
+timer wheel, so their retries then come in bursts that overflow it again. Without SACK they also have no tail loss probe.
+
+**Test.** None. Run [`short-queue.toml`](../experiments/operators-day/short-queue.toml) in the drill.
