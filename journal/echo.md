@@ -1,4 +1,41 @@
 # The echo that a peer without SACK gets
 
-Without SACK, a jump in the path's delay left 163 of 200 Linux terminals unable to survive a later stall ([R1](bugs/R1-stale-retry-clock.md)).
-With a TSecr of zero in every ACK that answers no retransmission, none of 800 was lost.
+## The problem
+
+SACK was on in 0.4.0 only because of [R1](bugs/R1-stale-retry-clock.md). Linux's source shows the steps.
+
+1. The round trip jumps past the time-out, and the peer sends its small requests again as one segment.
+2. The ACK for the first of them echoes a TSval from before that, so the peer undoes the time-out. The segment is no longer marked as lost, but is still counted as retransmitted.
+3. A second time-out counts it again. The count never returns to zero, so the time of the first retransmission stays, and every later time-out is judged by it.
+
+The ACK of step 2 leaves before anything has gone wrong, so no rule that waits for a sign can help.
+
+## The rule
+
+A peer without SACK gets a TSecr of zero, which Linux takes for none. It times fresh segments by its own clock, and needs an echo only to end a back-off. So the ACKs up to the first that covers a
+retransmission echo the newest TSval, which cannot be older than the peer's first retransmission. The timer's repeats of a reopening have it too. A prototype echoed only after a stall, and found that four looser
+rules lost up to 2.5% of terminals.
+
+| Terminals with a user time-out: three jumps of the delay, and later a freeze of 2 s | Lost |
+|---|---|
+| 0.4.0 with `sack = false` | 163 of 200 |
+| With the rule | 0 of 200 |
+| With the rule, at 1% loss | 0 of 600 |
+
+## Other stacks
+
+**gVisor** takes no sample of its own once timestamps are agreed, so only an echo ends its back-off. The filter cannot see that a lone request's first copy was lost, and the timer would
+double at each such loss for good. So input after 3 s of silence counts as a retransmission. [Eight lost requests in a row](experiments/echo/test_lost_requests.py) then wait
+0.2, 0.4, 0.8, 1.6, 3.2, 0.2, 0.4 and 0.8 s, where each should wait 0.2. That is a real cost. A shorter silence would lower it, but that echo is open to R1 if a Linux peer follows it with a second request
+within its time-out, just as the delay jumps. By my estimate, for random arrivals at the worst rate, the chance is 0.8% for each second of such a jump with 3 s, and 7% with 1 s.
+
+**lwIP and libslirp** show no growth in the same experiment.
+
+**Windows** could not be tried, and might take a zero for a time. So a peer keeps RFC 7323's echo if its SYN has timestamps after both the scale and SACK, as BSD and Windows send them and
+Linux never does. That mark is lost with the table, and the session then follows the rule.
+
+The same order of options has replaced a wrong guess, that Linux offers a window scale over 3 and lwIP does not. Both derive it from a buffer's size. Linux puts SACK before the scale, and lwIP after it.
+
+## Tests
+
+`tests/protocol/echo_test.cpp` has the rule. In `simulation.delay_jumps_past_the_time_out`, the model peer fails at step 2. That scenario at once found that a session's first input counted as following a silence.

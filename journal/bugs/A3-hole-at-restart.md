@@ -1,6 +1,6 @@
 # A3. One lost segment and a short crash cost an upload 25 s
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the core under load, by a model that had not written it.
 
@@ -8,8 +8,8 @@ Status: partly fixed
 
 **Cause.** A run of segments is lost at once. A sender without SACK sends one of them again for each round trip.
 
-**Fix.** SACK is now offered by default, for [R1](R1-stale-retry-clock.md), and the finder's script then takes 1.5 s. A peer that offers no SACK is as slow as before.
+**Fix.** 0.4.0 offered SACK, which hid it from most peers. Now [the filter lets the peer time out](../long-holes.md), and the rest of such an upload takes
+about a second.
 
-**Test.** `test_sack_is_agreed_unless_the_service_turns_it_off` in `tests/wire/test_handshake.py` holds the default. None measures the wait.
-
-What is left is shown by `test_an_upload_without_sack_recovers_from_a_hole_at_a_crash` in `tests/known`, which is expected to fail.
+**Tests.** `tests/protocol/hole_test.cpp`, and `test_a_long_hole_draws_too_few_duplicate_acks_for_a_fast_recovery` in `tests/wire/test_holes.py`. The timed
+expected failure passed 12 runs of 12, and gave way to [an experiment](../experiments/holes/test_uploads.py) that measures more cases.

@@ -23,3 +23,7 @@ segments a second. `test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outag
 
 That test's link drops all that the peer sends, and [beside a stopped plain server](../experiments/plain-controls/test_controls.py) the wire is the same: three keep-alives, and a RST after 4 s. A filter that has seen no
 keep-alive cannot tell this peer from any idle one. What is ours is only that the other peers' retransmissions fill the link.
+
+**Since 0.5.0** one keep-alive is enough, if it came within 5 s of the peer's last input, and the session remembers it for good. Before, our own ACKs after one
+outage kept the peer from sending any, so that it had no guard in the next. A session that waits in a paced recovery now has the guard too.
+`Timer.OneEarlyKeepAliveEarnsAcksInEveryLaterOutage` holds that.

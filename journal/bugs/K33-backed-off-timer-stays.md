@@ -20,3 +20,7 @@ undoes a back-off is an ICMP error (RFC 6069). It was not tried, since some stac
 
 **Test.** `test_a_request_that_is_lost_after_an_outage_comes_again_promptly` in `tests/known/test_waits.py`,
 which is expected to fail.
+
+**Read in Linux 6.12 since.** Duplicate ACKs cannot draw a lone lost segment, because Linux counts no more of them than it has further segments in flight. The ICMP error
+undoes one doubling, but only if a time-out has come behind an open window. So the filter would have to leave the first try unanswered, and then send an error for each doubling,
+to peers whose SYN [looks like Linux's](../echo.md). The drill's legacy terminals send no options, and so cannot be told from the stacks that abort. That was not built.

@@ -28,7 +28,7 @@ schedules. In the two that I traced, the path had lost all earlier tries, and no
 one of its tries got through.
 
 **Tests.** `simulation.one_time_out_forgiven` (1,952 of 2,000 seeds fail with the old protocol, and none of 20,000 now),
-`Live.TheFirstTimeoutShutsTheWindowButNeitherATailProbeNorThePathsCopy`, and `test_sack_is_agreed_unless_the_service_turns_it_off` in `tests/wire/test_handshake.py`.
+`Live.TheFirstTimeoutShutsTheWindowButNeitherATailProbeNorThePathsCopy`, and `tests/protocol/echo_test.cpp`.
 
 **Cost.** Holdfast sends no SACK blocks, and Linux ignores bare duplicate ACKs once SACK is agreed, so each lost segment of an upload waits for a time-out. By
 [the measurements of that choice](../sack.md), at 1% loss a BBR upload falls from about 18 to 3 Mbit/s, and a cubic one stays near 3.3. BBR downloads double. A commit that takes over
@@ -48,4 +48,4 @@ Measured in turn with 0.3.0 on an idle machine of 32 cores, three runs each, wit
 The lost session was a peer with neither timestamps nor SACK, whose last request was still unacknowledged 30 s after the run. That fits K33, but there is no capture. I did not measure SACK apart
 from the other fixes. The default also stalled uploads from peers without timestamps, which [M4](M4-sack-without-timestamps.md) cured.
 
-**What is left.** A Linux peer that has a user time-out and offers no SACK still gives up by its own rule, although its retransmission was answered with a zero window.
+**Since 0.5.0** SACK is off again, and [the echo](../echo.md) saves a peer that has a user time-out.

@@ -61,6 +61,7 @@ std::error_code Session::Impl::prepare_commit(std::uint64_t offset, CommitOption
   if (offset != state_.committed || options.input_ended) before_commit_ = state_.update();
   if (const std::uint64_t before = state_.committed; offset > before) {
     fit_window_to(offset - before);
+    state_.commit_untold = true;
     state_.committed = offset;
   }
   if (options.input_ended) state_.flags |= kInputEnded;
@@ -78,6 +79,7 @@ void Session::Impl::keep_seq_bands(std::uint16_t bands) {
 std::error_code Session::Impl::conclude_commit(const protocol::Call& call) {
   if (protocol::has_flag(call, protocol::kSeqAhead)) keep_seq_bands(call.seq_bands);
   const std::error_code error = explain(shim_->conclude(state_, call));
+  state_.commit_untold = false;
   if (error == Errc::past_read) {
     state_.flags = before_commit_.flags;
     state_.committed = static_cast<std::uint64_t>(before_commit_.input);
@@ -94,7 +96,8 @@ bool Session::commit_with_reply(std::uint64_t offset, const std::function<void()
   }
   std::optional<protocol::Call> call;
   if (impl_->prepare_commit(offset, {}, call) || !call) return false;
-  const auto shim = impl_->shim_;  // The session may not outlive the write.
+  impl_->state_.commit_untold = false;  // The reply tells it.
+  const auto shim = impl_->shim_;       // The session may not outlive the write.
   return shim->offer_commit(state.splice.cookie, offset, write_reply);
 }
 

@@ -65,6 +65,17 @@ std::optional<SessionState::Output> SessionState::output() const {
   return std::nullopt;
 }
 
+protocol::Calm SessionState::calm(const TcpCounts& counts) const {
+  if (commit_untold) return {.tables = tables_lost};
+  auto time = std::chrono::steady_clock::now() - peer_waited_at.load();
+  // A rebuilt entry may shut the window at an ACK for output, with no commit to say so.
+  if (tables_lost != 0) {
+    time = std::min<decltype(time)>(time, std::chrono::milliseconds(counts.output_age_ms));
+  }
+  const auto seconds = std::min<std::int64_t>(time / std::chrono::seconds(1), UINT16_MAX);
+  return {static_cast<std::uint16_t>(seconds), tables_lost};
+}
+
 std::optional<control::DetailedCall> SessionState::adoption() const {
   if (!owns_fd()) return std::nullopt;
   // Read before the socket's counts, which must not seem to be behind them.
@@ -76,9 +87,6 @@ std::optional<control::DetailedCall> SessionState::adoption() const {
   // A socket that closed without breaking has had the peer's FIN.
   if (counts.fin_received || counts.closed) adopt.flags |= protocol::kFinReceived;
   if (!is_protected) adopt.flags = protocol::kUnprotected;
-  const std::chrono::steady_clock::time_point waited_at = peer_waited_at;
-  const auto calm = std::chrono::steady_clock::now() - waited_at;
-  const auto calm_ms = std::min<std::int64_t>(calm / std::chrono::milliseconds(1), UINT32_MAX);
   return control::DetailedCall{adopt,
                                {.facts = facts,
                                 .output_end = static_cast<Offset>(output_end.load()),
@@ -88,7 +96,7 @@ std::optional<control::DetailedCall> SessionState::adoption() const {
                                 .sent = static_cast<Offset>(now->written - counts.unsent),
                                 .window = counts.window,
                                 .peer_window = counts.peer_window,
-                                .calm_ms = static_cast<std::uint32_t>(calm_ms),
+                                .calm = calm(counts),
                                 .ts_now = {tcp_timestamp(fd) + splice.ts_shift},
                                 .splice = splice}};
 }

@@ -33,6 +33,8 @@ struct SessionState {
   // the boot, by more than any hold time.
   std::atomic<std::chrono::steady_clock::time_point> peer_waited_at{
       std::chrono::steady_clock::time_point(-std::chrono::years(1))};
+  std::atomic<std::uint16_t> tables_lost = 0;  // At its last adoption.
+  std::atomic<bool> commit_untold = false;     // The filter may not have heard of `committed`.
   bool fin_waits = false;  // For the filter to hear of kShutDown. Guarded by the Shim's lock.
 
   void note_waiting_peer() { peer_waited_at = std::chrono::steady_clock::now(); }
@@ -62,6 +64,7 @@ struct SessionState {
   // These agree with each other, although they take separate system calls.
   [[nodiscard]] std::optional<Output> output() const;
 
+  [[nodiscard]] protocol::Calm calm(const TcpCounts& counts) const;
   // The `adopt` call that would restore the entry. Nothing if the socket is gone or was reset.
   [[nodiscard]] std::optional<control::DetailedCall> adoption() const;
 };

@@ -102,6 +102,7 @@ std::optional<TcpCounts> tcp_counts(int socket) {
                    .data_sent = info.tcpi_bytes_sent - info.tcpi_bytes_retrans,
                    .unsent = info.tcpi_notsent_bytes,
                    .peer_window = info.tcpi_snd_wnd,
+                   .output_age_ms = info.tcpi_last_data_sent,
                    .closed = state == kClose,
                    .fin_received = state == kCloseWait || state == kLastAck || state == kClosing,
                    .shut_down = state == kFinWait1 || state == kFinWait2 || state == kLastAck ||

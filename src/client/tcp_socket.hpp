@@ -36,9 +36,10 @@ struct TcpCounts {
   std::uint32_t unsent;
   std::uint32_t window;
   std::uint32_t peer_window;
-  bool closed;        // Reset, or both FINs have passed.
-  bool fin_received;  // Not known once closed.
-  bool shut_down;     // A FIN is queued or sent. Not known once closed.
+  std::uint32_t output_age_ms;  // Since it last sent data.
+  bool closed;                  // Reset, or both FINs have passed.
+  bool fin_received;            // Not known once closed.
+  bool shut_down;               // A FIN is queued or sent. Not known once closed.
 };
 
 // One system call. Nothing if the descriptor is no TCP socket. The kernel reads the state before

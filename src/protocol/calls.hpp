@@ -69,7 +69,7 @@ enum class Op : u8 {
   adopt,       // Gives a socket that outlived the table its entry again, refilled or not.
                // In: input, facts, sent_bound, received, acked, sent, window, peer_window, ts_now,
                // splice, kInputEnded, kFinReceived, kPaused, kUnprotected, kShutDown, and with that
-               // output_end. Also calm_ms. Out: kShiftKept, kPeerWaits.
+               // output_end. Also calm. Out: calm.tables, kShiftKept, kPeerWaits.
   refill,      // For the daemon alone: makes a held entry from a version record, unless the flow
                // has one. In: facts, input, output_end, kInputEnded, kOutputEnded, ts_now,
                // store_id, ifindex, mark, seq_bands, hop_limit, kFresh, kVersioned, past, and
@@ -138,6 +138,12 @@ struct CallHeader {
   u8 room[112];  // The filter's, for the segments that it makes.
 };
 
+// What an owner knows of the time before a table loss. All zero if it knows nothing.
+struct Calm {
+  u16 seconds;  // Since the splice, or since an update or adoption was missed or had kPeerWaits.
+  u16 tables;   // How many the session had lost at its last adoption.
+};
+
 struct Call {
   Flow flow;
   u16 flags;
@@ -169,9 +175,7 @@ struct Detail {
   u32 peer_window;    // The socket's SND.WND, in bytes.
   union {
     u32 promised_window;  // How far past the commit point the peer may send. A socket needs room.
-    // For `adopt`: the time since the splice, or since an update or an adoption was missed or
-    // returned kPeerWaits.
-    u32 calm_ms;
+    Calm calm;            // For adopt.
   };
   Seq ts_now;  // Our TSval on the wire at this moment. It runs at 1 kHz.
   // The version record keeps these two, for refill.

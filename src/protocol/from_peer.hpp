@@ -289,6 +289,13 @@ HOLDFAST_INLINE void deliver(Session& s, Segment& segment, const Incoming& in, c
       !waits_its_turn(s, world)) {
     reopen_window(s);
   }
+  merge_paths();
+  // The socket's answer to it would leave from too high a SEQ. The timer's leaves from both.
+  if (segment.partial && needs_plain_ack(s, segment, in.start) && !is_zero(s.window) &&
+      s.phase == Phase::live) {
+    on(s, TimerEvent::wake);
+  }
+  merge_paths();
   if (outlasts_meter(s, world)) {
     on(s, QueueEvent::leave);
     if (!is_zero(s.window)) reopen_window(s);

@@ -58,7 +58,7 @@ HOLDFAST_INLINE constexpr bool is_yet_to_time_out(const Session& s) {
 }
 
 // In fast recovery, each ACK that moves starts the peer's timer again, so the ACK has to wait.
-// REQUIRES: the session does not yet count the input [start, stop), and has not copied it.
+// REQUIRES: the session does not yet count the input [start, stop).
 HOLDFAST_INLINE void watch_hole(Session& s, Offset start, Offset stop, Millis now) {
   if (is_long_run(s, start - s.in.received)) s.hole.end = start;
   note_wait(s, now);
@@ -66,7 +66,8 @@ HOLDFAST_INLINE void watch_hole(Session& s, Offset start, Offset stop, Millis no
   if (start > s.in.last_ack_sent) return;
   // Only a time-out sends a segment that has arrived, or one for which we have not asked.
   const bool is_asked = s.hole.signals == kDuplicateThreshold;
-  const Offset whole = max(in_order_end(s), s.copy.begin <= start ? s.copy.end : 0);
+  const Offset whole = max(in_order_end(s), s.hole.head);
+  raise(s.hole.head, stop);
   if (start < s.in.last_ack_sent || stop <= (is_asked ? whole : s.in.received)) {
     s.hole.timed_out = true;
   }

@@ -21,6 +21,10 @@ HOLDFAST_INLINE Status may_refill(Op op, const Call& call, const Detail& detail,
   return is_position(call, detail) ? Status::ok : Status::out_of_range;
 }
 
+HOLDFAST_INLINE u16 tables_since_opening(const Session& s, const World& world) {
+  return tables_between(first_table(s.facts), world.table_id);
+}
+
 // The peer's RCV.NXT is taken to be the end of the output until it says otherwise, and it may have
 // been told a zero window. REQUIRES: `s` is zero.
 HOLDFAST_INLINE void refill(Session& s, u8 service, const Call& call, const Detail& detail,
@@ -28,7 +32,7 @@ HOLDFAST_INLINE void refill(Session& s, u8 service, const Call& call, const Deta
   s.facts = detail.facts;
   s.facts.agreed.local_scale = min(s.facts.agreed.local_scale, kMaxScale);
   s.facts.agreed.peer_scale = min(s.facts.agreed.peer_scale, kMaxScale);
-  const u32 bands = u32{tables_between(first_table(s.facts), world.table_id)} + detail.seq_bands;
+  const u32 bands = u32{tables_since_opening(s, world)} + detail.seq_bands;
   s.tables_lost = static_cast<u16>(min<u32>(bands, UINT16_MAX));
   const bool input_ended = has_flag(call, kInputEnded);
   s.in.fin = input_ended ? call.input : kNever;
@@ -102,18 +106,23 @@ HOLDFAST_INLINE bool is_at_rest(const Session& s, const Call& call, const Detail
                                 const World& world) {
   const bool was_answered = s.out.highest_ack >= 0 || s.zero_at >= s.born_at;
   const u16 unusual = kInputEnded | kFinReceived | kShutDown | kPaused;
-  return socket.calm_ms >= world.hold_ms && !was_answered && (call.flags & unusual) == 0 &&
-         socket.received == call.input && s.in.received <= call.input &&
-         socket.acked >= max(socket.sent, socket.sent_bound) && socket.peer_window != 0 &&
-         !is_isn_in_doubt(s.facts) && call.age_ms == 0;
+  // A table that came and went unknown to the owner may have sent a zero window.
+  const bool is_next = tables_since_opening(s, world) == socket.calm.tables + 1;
+  return socket.calm.seconds * Millis{1000} >= world.hold_ms && is_next && !was_answered &&
+         (call.flags & unusual) == 0 && socket.received == call.input &&
+         s.in.received <= call.input && socket.acked >= max(socket.sent, socket.sent_bound) &&
+         socket.peer_window != 0 && !is_isn_in_doubt(s.facts) && call.age_ms == 0;
 }
 
 // Gives a refilled entry to the socket that outlived the table. Nothing has reached that socket
 // since, so its own counters are exact. The entry keeps what it has told the peer meanwhile.
-HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, const Detail& socket,
+HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, Detail& socket,
                            const World& world) {
   const Detail::Link& link = socket.splice;
   s.at_rest = is_at_rest(s, call, socket, world);
+  socket.calm.tables = tables_since_opening(s, world);
+  // The socket has missed any window that the peer has shown to the entry.
+  const Offset shown = s.out.highest_ack >= 0 ? s.out.edge : 0;
   merge_paths();
   if (has_flag(call, kInputEnded)) s.in.fin = call.input;
   raise(s.in.committed, call.input + (has_flag(call, kInputEnded) ? 1 : 0));
@@ -133,7 +142,7 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, co
   s.out.acked = s.out.highest_ack = socket.acked;
   s.out.sent = socket.sent;
   s.out.sent_bound = max(socket.sent_bound, socket.sent);
-  s.out.edge = max(socket.acked + socket.peer_window, socket.sent);
+  s.out.edge = max(socket.acked + socket.peer_window, max(socket.sent, shown));
   s.lacks_window = socket.peer_window == 0;
   bound_lost_wl1(s);
   s.splice = {.input_start = link.input_start,

@@ -82,7 +82,7 @@ HOLDFAST_INLINE Status reset(Session& s, Reason reason, const World& world, Made
 }
 
 HOLDFAST_INLINE Status by_owner(Session& s, Op op, const Claimant& who, const Call& call,
-                                const Detail& detail, const World& world, Made& made) {
+                                Detail& detail, const World& world, Made& made) {
   if (op == Op::adopt && is_refilled(s)) {
     if (!is_socket(s, call, detail)) return Status::out_of_range;
     adopt(s, who, call, detail, world);

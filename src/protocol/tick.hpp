@@ -34,6 +34,13 @@ HOLDFAST_INLINE bool tick_due(const Session& s, bool owner_alive, Millis now) {
 
 namespace ticks {
 
+// Linux probes a zero window by itself, and each repeat delays a corked socket's next request. So
+// once it has answered, a few are enough.
+HOLDFAST_INLINE bool has_had_enough(const Session& s) {
+  constexpr u8 kRepeats = 5;
+  return s.kin == Kin::linux_like && s.timer == Timer::window_update && s.repeats >= kRepeats;
+}
+
 // Ends the waits that are over.
 HOLDFAST_INLINE void expire(Session& s, const World& world) {
   const Millis now = world.now;
@@ -54,7 +61,7 @@ HOLDFAST_INLINE void expire(Session& s, const World& world) {
     on(s, TimerEvent::wake);
   } else if (s.window == Window::zero && !is_commit_due(s)) {
     reopen_window(s);
-  } else if (too_long || s.window == Window::zero) {
+  } else if (too_long || s.window == Window::zero || has_had_enough(s)) {
     on(s, WindowEvent::confirmed);
     on(s, TimerEvent::done);
   }

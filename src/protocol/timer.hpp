@@ -110,9 +110,10 @@ HOLDFAST_INLINE void plan_pulse(Session& s, Millis now) {
 }
 
 // The path may deliver a zero window after its reopening. Stacks that take a window from any
-// segment then shut theirs again, and those are the ones that never probe.
+// segment then shut theirs again, and those are the ones that never probe. Linux does neither, and
+// each needless ACK starts the timer again on which a corked socket sends.
 HOLDFAST_INLINE bool may_get_late_zero(const Session& s, const World& world) {
-  return s.zero_at != 0 && world.now - s.zero_at < world.hold_ms;
+  return s.kin != Kin::linux_like && s.zero_at != 0 && world.now - s.zero_at < world.hold_ms;
 }
 
 // Whether a tombstone has to outlast its deadline, because an absent daemon has sent too few RSTs.

@@ -10,7 +10,7 @@ constexpr Detail kIdle{.sent_bound = 20,
                        .sent = 20,
                        .window = 1000,
                        .peer_window = 1000,
-                       .calm_ms = Trace::kHoldMs};
+                       .calm = {.seconds = Trace::kHoldMs / 1000}};
 
 class AtRest : public testing::Test {
  protected:
@@ -29,13 +29,18 @@ TEST_F(AtRest, ThePeerIsSentNothingUntilItSpeaks) {
 
 TEST_F(AtRest, NotIfTheLostTableMayHaveBeenRepeatingAReopening) {
   Detail socket = kIdle;
-  --socket.calm_ms;
+  --socket.calm.seconds;
   EXPECT_NE(t_.adopt(13, socket), "");
   EXPECT_NE(t_.flags() & kPeerWaits, 0);
 }
 
 TEST_F(AtRest, NotIfTheRefilledEntryHasSentAZeroWindow) {
   t_.call(Op::answer);
+  EXPECT_NE(t_.adopt(13, kIdle), "");
+}
+
+TEST_F(AtRest, NotIfAnotherTableCameAndWentUnknownToTheOwner) {
+  t_.lose_table_and_refill({.input = 13, .output_end = 20, .flags = kVersioned});
   EXPECT_NE(t_.adopt(13, kIdle), "");
 }
 

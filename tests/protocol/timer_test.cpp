@@ -282,5 +282,19 @@ TEST(Timer, ALongZeroWindowOpensOnceJustAfterARetry) {
   EXPECT_EQ(tick_after_retry(16'000), "");
 }
 
+TEST(Timer, LinuxGetsOnlyAFewRepeatsOfAWindowOnceItHasAnswered) {
+  for (const Kin kin : {Kin::linux_like, Kin::unknown}) {
+    Trace t(Stack{.timestamps = false, .kin = kin});
+    t.kill_application();
+    t.peer_sends({.length = 5});
+    t.resume({});
+    t.commit(5);
+    t.tick();
+    t.peer_sends({.seq = 5});
+    for (int round = 0; round < 5; ++round) t.tick();
+    EXPECT_EQ(t.status() == Status::ok, kin == Kin::linux_like);
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::protocol

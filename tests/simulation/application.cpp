@@ -193,6 +193,7 @@ void Application::commit() {
   } else if (state_ == State::serving && process_.commit_is_due) {
     call(Op::update, process_.reply_follows ? protocol::kReplyFollows : 0);
   }
+  process_.commit_is_due = false;
   later(0, &Application::release);
 }
 

@@ -62,7 +62,8 @@ class Application {
     bool shut_down = false;
     bool polling = false;
     Time produces_at = 0;
-    std::optional<Time> peer_waited_at;
+    Time peer_waited_at = -kHold;
+    std::uint16_t tables_lost = 0;  // At its last adoption.
   };
   using Step = void (Application::*)();
 

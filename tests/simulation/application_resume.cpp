@@ -114,9 +114,11 @@ void Application::adopt() {
   detail.window = static_cast<u32>(tcp->window());
   detail.peer_window = static_cast<u32>(tcp->room());
   detail.ts_now = {tcp->clock() + link.ts_shift};
-  const std::optional<Time> waited_at = process_.peer_waited_at;
-  detail.calm_ms = waited_at ? static_cast<u32>(scheduler_.now() - *waited_at) : UINT32_MAX;
+  Time calm = process_.commit_is_due ? 0 : scheduler_.now() - process_.peer_waited_at;
+  if (process_.tables_lost != 0) calm = std::min(calm, scheduler_.now() - tcp->sent_at());
+  detail.calm = {static_cast<std::uint16_t>(calm / kSecond), process_.tables_lost};
   if (call(Op::adopt, adoption) == Status::ok) ++takings_;
+  process_.tables_lost = detail.calm.tables;
 }
 
 // Takes a new connection, or one that the daemon offers because its first owner never saved it.

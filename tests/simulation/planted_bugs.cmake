@@ -75,7 +75,8 @@ plant(no_wake_up "pace" protocol/resume.hpp "if (has_news) announce(s, made, now
 plant(reopening_not_repeated "liveness" protocol/timer.hpp
   "? Timer::window_update :" "? Timer::none :")
 plant(lost_wl1_forgotten "liveness" protocol/window.hpp "if (s.tables_lost != 0)" "if (false)")
-plant(rest_assumed "liveness" protocol/restore.hpp "socket.calm_ms >= world.hold_ms" "true")
+plant(rest_assumed "liveness" protocol/restore.hpp
+  "socket.calm.seconds * Millis{1000} >= world.hold_ms" "true")
 plant(timeout_not_seen "promise 3: the peer gave up" protocol/hole.hpp "!s.hole.timed_out" "true")
 plant(reset_not_repeated "liveness" protocol/phase.hpp "on(s, TimerEvent::reset)" "(void)0")
 plant(fin_storm "storm" protocol/stand_in.hpp "kFinAnswerGapMs = 250" "kFinAnswerGapMs = 0")

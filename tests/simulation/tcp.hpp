@@ -48,6 +48,7 @@ class Tcp {
   // These count from the socket's own start, and count a FIN.
   [[nodiscard]] Bytes acknowledged() const { return std::max<Bytes>(una_, 0); }
   [[nodiscard]] Bytes sent() const { return high_; }
+  [[nodiscard]] Time sent_at() const { return sent_at_; }
   [[nodiscard]] Bytes received() const { return expected_; }
   [[nodiscard]] Bytes written() const { return written_; }
   [[nodiscard]] Bytes window() const { return std::max<Bytes>(edge_ - expected_, 0); }
@@ -148,6 +149,7 @@ class Tcp {
   Time send_timer_ = kForever;
   Time ack_timer_ = kForever;
   Time idle_timer_ = kForever;
+  Time sent_at_ = 0;
   Time challenged_at_ = 0;
 };
 

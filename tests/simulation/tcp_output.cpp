@@ -132,6 +132,7 @@ void Tcp::send_data(Bytes at, Bytes length, bool fin) {
   Packet& packet = emit(at);
   packet.data = {origin_ + at, length, author_};
   packet.fin = fin;
+  sent_at_ = now();
   packet.push = length != 0 && at + length == written_;
   high_ = std::max(high_, at + packet.span());
 }

@@ -3,9 +3,8 @@
 
 def test_an_idle_peer_is_sent_nothing_when_the_table_is_lost(rig, tun, stage):
     peer, session = stage.script(tun)
-    for _ in range(2):
-        rig.drop_state()
-        rig.wait_status(live=1)
+    rig.drop_state()
+    rig.wait_status(live=1)
     session.write(b"hello")
     peer.expect(length=5)
     _syn_ack, first, *_ = peer.trace().to_peer

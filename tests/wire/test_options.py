@@ -1,6 +1,7 @@
 """Timestamps and SACK, carried from one socket to the next."""
 import itertools
 import time
+from pathlib import Path
 
 import pytest
 
@@ -152,3 +153,16 @@ def test_sack_is_not_agreed_by_a_host_without_timestamps(rig, tun):
     peer, session = stage.script(tun)
     assert not peer.agreed(SACK_PERMITTED)
     carries_on(peer, stage.replace(session))
+
+
+def test_a_spliced_socket_does_not_keep_the_bbr_of_its_route(rig, stage):
+    """BBR would take the filter's handshake for the path's round trip."""
+    if "bbr" not in Path("/proc/sys/net/ipv4/tcp_available_congestion_control").read_text():
+        pytest.skip("this kernel has not loaded BBR")
+    route = rig.net.host.run("ip", "route", "show", "default").strip()
+    rig.net.host.ip(f"route replace {route} congctl bbr")
+    talk = stage.open()
+    assert " bbr " in rig.net.host.run("ss", "-Htin")
+    stage.suffer()
+    talk.verify()
+    assert " bbr " not in rig.net.host.run("ss", "-Htin")
