@@ -117,7 +117,29 @@ store has been rolled back, the peer's blocks can reveal output that the peer ho
 the store lacks (`simulation.md`, seed 340417). Without them that session can go on from the old store.
 The case was already open for every peer without SACK, and is now open by default. It needs those
 three failures, a store that is stale in output only, and a lost segment at just that place.
-[Version records](version-record.md) have since closed that case, and SACK is [offered by default](bugs/R1-stale-retry-clock.md) again.
+[Version records](version-record.md) have since closed that case, and 0.4.0 [offered SACK by default](bugs/R1-stale-retry-clock.md) again.
 
-A service that mostly sends, or that values that check above its uploads, should set `sack = true`.
-The test harness does, so that the translation of blocks stays tested.
+## Off again in 0.5.0
+
+With SACK offered, a Linux terminal that pipelined over 1% loss had a p99 of 1,442 ms, against 92 on plain TCP and 291 without SACK. [The echo](echo.md) now cures what SACK was turned on for, and
+[long holes](long-holes.md) have a rule of their own, so the default is `false` again, in the test harness too. A session keeps what it has agreed.
+
+`bench/tax.py` gives each class's p99 in ms at 1% loss. These are its Linux peers, as the median of three rounds and the worst. The machine had a load of 70 on 32 cores, which is why plain TCP is slower than above.
+
+| Round trip | Traffic | Plain | Plain without SACK | Holdfast | With `sack = true` |
+|---|---|---|---|---|---|
+| 30 ms | Card | 315 (324) | 295 (303) | 344 (414) | 348 (541) |
+| | 5 kB request | 348 (365) | 356 (360) | 352 (582) | 455 (762) |
+| | Pipelined | 256 (283) | 307 (352) | 393 (422) | 1,835 (2,261) |
+| | 100 kB upload | 512 (565) | 549 (623) | 1,137 (1,163) | 2,359 (5,046) |
+| | 100 kB download | 479 (672) | 695 (754) | 614 (868) | 541 (582) |
+| 150 ms | Card | 623 (631) | 606 (672) | 680 (705) | 614 (868) |
+| | 5 kB request | 713 (737) | 893 (942) | 967 (991) | 1,343 (1,638) |
+| | Pipelined | 496 (520) | 1,024 (1,065) | 1,196 (1,343) | 4,129 (4,522) |
+| | 100 kB upload | 1,606 (1,606) | 2,589 (2,589) | 2,785 (3,015) | 5,571 (5,767) |
+| | 100 kB download | 1,737 (1,819) | 2,195 (2,589) | 2,081 (2,261) | 1,688 (1,835) |
+
+Uploads over 30 ms look twice as slow as on plain TCP without SACK, and those of peers without options 1.5 to 2.2 times. But each run has only some 160 of them. Alone and side by side, 900 such uploads had a p99 of 696 ms against
+532, and 1,800 had 729 against 655, with a fifth more time-outs. I guessed that the limit of three duplicate ACKs for each commit was the cause. A limit of sixteen gave 713, so it stays. The rest was not traced.
+
+Against plain TCP with SACK, pipelined traffic still pays up to three times. Only honest blocks could end that, and those need the store to commit input that is out of order.

@@ -17,3 +17,5 @@ off](K33-backed-off-timer-stays.md). Each ACK that we repeat restarts it.
 
 **Test.** `test_a_corked_request_comes_promptly_after_an_outage` in `tests/known/test_waits.py`, which is
 expected to fail.
+
+**Since 0.5.0** a peer whose SYN [looks like Linux's](../echo.md) gets only five repeats once it has answered. The same request now takes 9.3 s, in one run. The rest is the timer's.
