@@ -45,16 +45,16 @@ add_library(holdfast_daemon STATIC
   health/drains.cpp
   health/events.cpp
   health/figures.cpp
-  health/lookout.cpp
+  admin/lookout.cpp
   health/monitor.cpp
   health/stalls.cpp
-  health/verdict.cpp
+  admin/verdict.cpp
   owners/addresses.cpp
   owners/client.cpp
   owners/commit_pages.cpp
   owners/hold_rule.cpp
   owners/nudges.cpp
-  owners/owner_files.cpp
+  sys/owner_files.cpp
   owners/owner_service.cpp
   owners/owners.cpp
   owners/owners_joining.cpp

@@ -187,9 +187,9 @@ def test_a_strangers_listener_resets_no_session_while_the_table_is_refilled(rig,
     segment = rig.net.terminal.open_socket(kind=socket.SOCK_RAW, protocol=socket.IPPROTO_TCP)
     peer.sendall(b"more")
     wait_until(lambda: any(each.window == 0 for each in capture.segments()), "the filter's answer")
-    sent = next(each for each in capture.segments() if each.length == 4)
-    header = struct.pack("!HHIIBBHHH", sent.source[1], PORT, sent.seq, sent.ack, 0x50, 0x10, 500, 0,
-                         0)
+    sent = next(each for each in capture.segments() if each.length >= 4)
+    seq = (sent.seq + sent.length - 4) % 2**32  # A retransmission can join it to earlier input.
+    header = struct.pack("!HHIIBBHHH", sent.source[1], PORT, seq, sent.ack, 0x50, 0x10, 500, 0, 0)
     pseudo = socket.inet_aton(TERMINAL) + socket.inet_aton(HOST) + struct.pack("!HH", 6, 20)
     checksum = ~(int.from_bytes(pseudo + header, "big") % 0xffff) & 0xffff
     duplicate_ack = header[:16] + struct.pack("!HH", checksum, 0)

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "daemon/admin/listing.hpp"
-#include "daemon/health/verdict.hpp"
+#include "daemon/admin/verdict.hpp"
 
 namespace holdfast::daemon {
 namespace {

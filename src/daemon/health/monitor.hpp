@@ -6,7 +6,7 @@
 #include "daemon/health/drains.hpp"
 #include "daemon/health/stalls.hpp"
 #include "daemon/health/traffic.hpp"
-#include "daemon/owners/owner_files.hpp"
+#include "daemon/sys/owner_files.hpp"
 
 namespace holdfast::daemon {
 

@@ -12,7 +12,7 @@
 #include "daemon/owners/client.hpp"
 #include "daemon/owners/commit_pages.hpp"
 #include "daemon/owners/hold_rule.hpp"
-#include "daemon/owners/owner_files.hpp"
+#include "daemon/sys/owner_files.hpp"
 #include "daemon/sys/sockets.hpp"
 
 namespace holdfast::daemon {

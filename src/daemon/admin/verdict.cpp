@@ -1,4 +1,4 @@
-#include "daemon/health/verdict.hpp"
+#include "daemon/admin/verdict.hpp"
 
 namespace holdfast::daemon {
 namespace {

@@ -1,4 +1,4 @@
-#include "daemon/health/lookout.hpp"
+#include "daemon/admin/lookout.hpp"
 
 #include "daemon/sys/log.hpp"
 

@@ -1,4 +1,4 @@
-#include "daemon/owners/owner_files.hpp"
+#include "daemon/sys/owner_files.hpp"
 
 #include <fcntl.h>
 
