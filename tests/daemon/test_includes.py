@@ -4,9 +4,9 @@ from pathlib import Path
 
 SOURCE = Path(__file__).parents[2] / "src"
 # Each may include itself and those before it.
-ORDER = ["base", "protocol", "control", "daemon/sys", "filter", "daemon/config", "daemon/health",
-         "daemon/datapath", "daemon/owners", "daemon/sessions", "daemon/admin", "daemon", "store",
-         "ports", "host", "cli"]
+ORDER = ["base", "protocol", "order", "control", "daemon/sys", "filter", "daemon/config",
+         "daemon/health", "daemon/datapath", "daemon/owners", "daemon/sessions", "daemon/admin",
+         "daemon", "store", "ports", "host", "cli"]
 
 
 def test_includes_point_one_way():
