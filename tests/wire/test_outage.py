@@ -110,6 +110,9 @@ def test_every_probe_is_answered(link, stage, probe):
     say(peer, session, 100)
     stage.daemon.kill()
     stage.crash()
+    if not probe[1]:  # By itself, a keep-alive without a byte can leave the window open.
+        peer.send(b"x", seq=99)
+        peer.expect(ack=100, window=0)
     peer.listen()
     for _ in range(20):
         peer.send(probe[1], seq=probe[0])
@@ -134,7 +137,8 @@ def test_the_wake_up_is_repeated_until_the_peer_hears_it(tun, stage, waiting):
     say(peer, session, 100)
     stage.crash()
     stage.rig.wait_status(held=1)
-    peer.send(pattern(100, 100 + waiting), seq=100 if waiting else 99)
+    first = 100 if waiting else 99  # A keep-alive without a byte can leave the window open.
+    peer.send(pattern(first, 100 + waiting), seq=first)
     peer.expect(window=0)
     peer.attentive = False
     session = stage.replace(session, input=100 + waiting)

@@ -30,7 +30,7 @@ def test_a_paused_session_stays_closed_across_a_crash(tun, stage):
     edge = max(each.ack + peer.window_of(each) for each in peer.trace().to_peer)
     stage.crash()
     stage.rig.wait_status(held=1)
-    peer.send(seq=99)
+    peer.send(pattern(99, 100), seq=99)  # A keep-alive without a byte can leave the window open.
     peer.expect(window=0)
     session = stage.replace(session, input=100, input_paused=True)
     for each in peer.listen(1):
@@ -81,7 +81,7 @@ def test_windows_mean_the_same_after_a_splice(rig, tun, scale, buffers):
     peer.send()
     stage.crash()
     rig.wait_status(held=1)
-    peer.send(seq=99)
+    peer.send(pattern(99, 100), seq=99)  # A keep-alive without a byte can leave the window open.
     peer.expect(window=0)
     rig.net.host.sysctl("ipv4.tcp_rmem", buffers[1])
     session = stage.replace(session, input=100)
