@@ -21,7 +21,10 @@ independent tests by models that had not written the code. The scripts that they
 | [ACKs without a reply](acks-without-a-reply.md) | The filter, and not the daemon, sends the ACK for a commit that has no reply. |
 | [The input copy](input-copy.md) | The filter keeps uncommitted input, so a replacement need not wait for a retransmission. |
 | [Closing the window](closing-the-window.md) | A zero window is sent with a new sequence number where strict peers would ignore it otherwise. |
-| [SACK](sack.md) | SACK was not offered by default, until [R1](bugs/R1-stale-retry-clock.md) needed it. |
+| [SACK](sack.md) | SACK is not offered by default, although [R1](bugs/R1-stale-retry-clock.md) once needed it. |
+| [The echo](echo.md) | A peer without SACK gets a timestamp echo only where it cannot undo a time-out by it. |
+| [Long holes](long-holes.md) | A long hole draws no duplicate ACKs, so that the peer goes back. |
+| [Balancers and NATs](balancers.md) | A long zero window opens for a moment, and a rebuild sends idle peers nothing. |
 | [Telling sessions apart](telling-sessions-apart.md) | One bit of the socket's mark tells a lost session from an ordinary connection. |
 | [Unclaimed connections](unclaimed-connections.md) | A connection in the handshake or the accept queue survives a loss of the table. |
 | [Rebuilding a session](rebuild.md) | A lost entry is rebuilt from its version record and the peer's segments. |
@@ -105,6 +108,7 @@ independent tests by models that had not written the code. The scripts that they
 | [Binding to one port](bind-cost.md) | The daemon binds the sockets that the library cannot bind quickly. |
 | [A narrow link](pacing.md) | Retransmissions after a splice are scattered, so that they do not overflow the link together. |
 | [Paced recovery](paced-recovery.md) | First replies go first, at a rate that follows the link's queueing delay. |
+| [Mending the pacer](mending-the-pacer.md) | First replies follow their ACKs, repeats are metered, and only a queue that most peers share slows a recovery. |
 | [A million sessions](million-sessions.md) | Idle sessions are spliced after the waiting ones of every worker. |
 | [Separate machines](separate-machines.md) | The main job over a real link. |
 | [The running cost](running-cost.md) | Where the CPU goes, compared with plain TCP. |

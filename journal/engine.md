@@ -72,6 +72,6 @@ A restart that no event caused, or one with another program, gives each event th
 A fault with more than 64 events out counts as a kill. Isolating a thousand asynchronous steps one after another would stall the store for longer than the fault did.
 
 ## What it cost
-The code did not shrink. The 9,073 lines of `src/server` became LINES in `src/engine`, `ports`, `host`, `api`, `watch` and what is left of `server`. That includes the watchdog,
+The code did not shrink. The 9,073 lines of `src/server` became about 13,300 in `src/engine`, `ports`, `host`, `api`, `watch` and what is left of `server`. That includes the watchdog,
 pages of rows, the prober and the drain, none of which existed. `Probation` also remains a class apart from `Blame`, because an exception leaves the process alive, and so can be judged by comparing
 sessions with each other.

@@ -18,6 +18,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | Y from 100 | [A test of the fixes to those](../reports/final-test-of-the-clients.md), and [one of its own fixes](../reports/final-test-of-netty.md) |
 | AA | A test of [admission, the mirror and the order of input](../reports/admission-mirror-and-order.md) |
 | AB | A test of [the cures in the filter, TLS, Netty and Streams](../reports/cures-of-0.5.0.md) |
+| AC | A test of [rollouts, the packages and poor links](../reports/rollouts-packages-and-links.md) |
+| AD | A test of [the engine](../reports/the-engine.md) |
 | N | The simulation, the test suite, and readings by those who made the fixes |
 
 ## Open
@@ -38,7 +40,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K50](K50-slow-upload-after-table-loss.md). After a table loss on a shared link, an upload took 8 s
 - [K53](K53-million-sessions-wait.md). Among a million sessions, one waited 13.8 s
 - [K54](K54-upgrade-stall-on-shared-link.md). An upgrade behind a shared link stalls for a second
-- [K55](K55-pacer-on-slow-links.md). The pacer fails on slow links
 - [K57](K57-rollback-to-0.2.0.md). Going back to 0.2.0 resets every session
 - [K60](K60-deleted-test-of-the-backlog.md). The test that bounded a paced recovery's drops was deleted
 - [K63](K63-long-checks-do-not-pass.md). The long checks do not pass
@@ -52,24 +53,21 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [P4](P4-full-btrfs-kills-the-worker.md). On a full btrfs disk the worker dies of SIGBUS over and over
 - [Q81](Q81-redials-push-out-tombstones.md). With the daemon away, very many redials make the filter forget older tombstones
 - [Q87](Q87-absent-peers-fill-the-neighbour-table.md). Terminals that are switched off keep the neighbour table full, and others wait
-- [R4](R4-long-reply-waits.md). In a paced recovery, the end of a long reply waits for every other session
 - [U83](U83-closed-upstream-is-not-redialled.md). An upstream that was closed for its silence is not dialled again
 - [U90](U90-disk-stall-in-netty.md). In Netty, a disk stall makes a read time-out close the terminals that wait for their replies
 - [V22](V22-timer-waits-for-absent-terminal.md). A stored timer did not run while its terminal could not be reached
 - [V85](V85-takeover-after-an-upgrade.md). A takeover after the daemon's upgrade from 0.3.0 resets the connections that were being accepted
 - [V86](V86-reload-misses-a-moved-socket.md). `systemctl reload holdfast` fails if `socket` is not the default
-- [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
 - [Y25](Y25-later-sigbus-handler.md). A truncated file of version records still kills a program that blocks SIGBUS or handles it later
 - [Y105](Y105-requests-trickle-in-an-outage.md). An outage resets any number of streams if their requests come seconds apart
-- [Z82](Z82-longer-route-with-jitter.md). With jitter, a longer route still slows a recovery for up to 30 s
 - [Y85](Y85-strangers-fill-the-store.md). Any peer whose lines made a handler throw could fill the store for good
-- [AD7](AD7-stream-overtaken-while-its-worker-starts.md). A Stream's waiting request can be overtaken while its process starts
+- [AC3](AC3-short-queue-loses-sessions-after-the-return.md). Impatient terminals behind a short queue are lost after the gateway's return
 
 ## Partly fixed
 
+- [R4](R4-long-reply-waits.md). In a paced recovery, the end of a long reply waits for every other session
+- [AD7](AD7-stream-overtaken-while-its-worker-starts.md). A Stream's waiting request can be overtaken while its process starts
 - [AA3](AA3-one-terminal-delays-its-address.md). One terminal's waiting input keeps its whole address from connecting
-- [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
-- [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
 - [D2](D2-container-takes-the-hosts-tables.md). A container's daemon took over the host's tables
 - [G9](G9-synproxy.md). Under SYNPROXY, sessions showed as protected and none resumed
 - [G11](G11-many-interfaces-outlast-the-watchdog.md). A resize on a host with 400 interfaces outlasted the watchdog
@@ -85,7 +83,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K65](K65-checkers-accept-long-stalls.md). The checkers accept long stalls
 - [K66](K66-tests-loosened-after-failing.md). Other tests were loosened after they failed
 - [L10](L10-close-never-completes.md). Closing an unreachable terminal did not bring `channelInactive`
-- [Q83](Q83-longer-route-taken-for-a-queue.md). A round trip that grew during an outage slowed the recovery to its least rate
 - [U82](U82-outage-blames-the-handled-stream.md). A locked database or a bad release reset each waiting stream in turn
 - [U84](U84-framing-mistake-resets-streams.md). In Python, a mistake in a framing function reset every stream that had input
 - [V20](V20-plain-start-hides-a-restore.md). A start with `plain`, or for another service, hid a restore
@@ -95,9 +92,16 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Y86](Y86-bad-answers-on-several-links.md). A bad answer on each of several links stopped a gateway on streams for good
 - [Y100](Y100-idle-check-waits-for-ever.md). An idle time-out never came while a step was stuck with input behind it
 - [AD6](AD6-a-stop-and-a-backlog-still-stall.md). An orderly restart and the back end's return stall terminals for longer than intended
+- [AC2](AC2-frozen-disk-is-called-a-frozen-worker.md). A frozen file system is explained as a frozen worker
 
 ## Fixed
 
+- [K55](K55-pacer-on-slow-links.md). The pacer fails on slow links
+- [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
+- [Z82](Z82-longer-route-with-jitter.md). With jitter, a longer route still slows a recovery for up to 30 s
+- [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
+- [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
+- [Q83](Q83-longer-route-taken-for-a-queue.md). A round trip that grew during an outage slowed the recovery to its least rate
 - [AA2](AA2-table-loss-forgets-the-order.md). A table loss forgets whose input waits, and since when
 - [FL7](FL7-reversal-overtakes-payment.md). After an outage, a later connection's request was carried out first
 - [K29](K29-store-stops-as-a-whole.md). A store could stop as a whole
@@ -528,3 +532,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Z81](Z81-late-ack-credits-another-link.md). A late ACK makes a second link the session's own
 - [Z83](Z83-one-worker-ends-the-wait.md). A worker that let go of its store closed the port on others that were starting
 - [AD4](AD4-reset-stream-overtaken-after-a-table-loss.md). After a table loss, a reset Stream's input was overtaken
+- [AC1](AC1-silent-release-passes.md). A release that answered nothing was called well
+- [AC4](AC4-throwing-release-loses-every-session.md). On the engine, a release that threw for every message lost every session
+- [FL10](FL10-cut-off-branch-slows-the-rest.md). Terminals that were cut off slowed the recovery of the others
+- [LK1](LK1-bbr-crawls-after-a-splice.md). With BBR on a route, a download crawls for 15 s after a crash
+- [RO5](RO5-zero-window-outlasts-a-balancer.md). A balancer ends a connection after 20 s of zero window
