@@ -21,10 +21,6 @@ HOLDFAST_INLINE Status may_refill(Op op, const Call& call, const Detail& detail,
   return is_position(call, detail) ? Status::ok : Status::out_of_range;
 }
 
-HOLDFAST_INLINE u16 tables_since_opening(const Session& s, const World& world) {
-  return tables_between(first_table(s.facts), world.table_id);
-}
-
 // The peer's RCV.NXT is taken to be the end of the output until it says otherwise, and it may have
 // been told a zero window. REQUIRES: `s` is zero.
 HOLDFAST_INLINE void refill(Session& s, u8 service, const Call& call, const Detail& detail,
@@ -32,7 +28,8 @@ HOLDFAST_INLINE void refill(Session& s, u8 service, const Call& call, const Deta
   s.facts = detail.facts;
   s.facts.agreed.local_scale = min(s.facts.agreed.local_scale, kMaxScale);
   s.facts.agreed.peer_scale = min(s.facts.agreed.peer_scale, kMaxScale);
-  const u32 bands = u32{tables_since_opening(s, world)} + detail.seq_bands;
+  s.later_tables = tables_between(first_table(s.facts), world.table_id);
+  const u32 bands = u32{s.later_tables} + detail.seq_bands;
   s.tables_lost = static_cast<u16>(min<u32>(bands, UINT16_MAX));
   const bool input_ended = has_flag(call, kInputEnded);
   s.in.fin = input_ended ? call.input : kNever;
@@ -107,7 +104,7 @@ HOLDFAST_INLINE bool is_at_rest(const Session& s, const Call& call, const Detail
   const bool was_answered = s.out.highest_ack >= 0 || s.zero_at >= s.born_at;
   const u16 unusual = kInputEnded | kFinReceived | kShutDown | kPaused;
   // A table that came and went unknown to the owner may have sent a zero window.
-  const bool is_next = tables_since_opening(s, world) == socket.calm.tables + 1;
+  const bool is_next = s.later_tables == socket.calm.tables + 1;
   return socket.calm.seconds * Millis{1000} >= world.hold_ms && is_next && !was_answered &&
          (call.flags & unusual) == 0 && socket.received == call.input &&
          s.in.received <= call.input && socket.acked >= max(socket.sent, socket.sent_bound) &&
@@ -120,7 +117,7 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, De
                            const World& world) {
   const Detail::Link& link = socket.splice;
   s.at_rest = is_at_rest(s, call, socket, world);
-  socket.calm.tables = tables_since_opening(s, world);
+  socket.calm.tables = s.later_tables;
   // The socket has missed any window that the peer has shown to the entry.
   const Offset shown = s.out.highest_ack >= 0 ? s.out.edge : 0;
   merge_paths();

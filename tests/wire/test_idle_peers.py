@@ -7,5 +7,5 @@ def test_an_idle_peer_is_sent_nothing_when_the_table_is_lost(rig, tun, stage):
     rig.wait_status(live=1)
     session.write(b"hello")
     peer.expect(length=5)
-    _syn_ack, first, *_ = peer.trace().to_peer
+    first = next(each for each in peer.trace().to_peer if "S" not in each.flags)
     assert first.length == 5
