@@ -2,8 +2,8 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.hpp"
-#include "cli/store_command.hpp"
 #include "cli/moment.hpp"
+#include "cli/store_command.hpp"
 #include "daemon/admin/selection.hpp"
 #include "daemon/daemon.hpp"
 #include "daemon/datapath/census.hpp"

@@ -49,7 +49,8 @@ public final class Pipelines extends SimpleChannelInboundHandler<String> {
 
   /** Leaves out the messages that the library has kept. */
   static long countOwnRows(Step step) {
-    return step.rows("").stream()
+    return step.rows("")
+        .stream()
         .map(row -> new String(row.key(), UTF_8))
         .filter(key -> !key.startsWith("holdfast/undelivered/"))
         .count();
