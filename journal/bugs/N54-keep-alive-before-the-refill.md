@@ -12,3 +12,6 @@ Status: open
 and of input, which matter more. That was not built.
 
 **Test.** `simulation.gives_up_after_a_missed_keep_alive`, which is expected to fail.
+
+**Since 0.5.0** [an idle peer is sent nothing](../balancers.md#no-probe-for-an-idle-peer) at an adoption, whose ACK used to stand in for the missed answer. That added about one such failure in each
+of two runs of 20 million schedules. The second run, with every fix of that rule's logic, had three more peers that gave up, and those seeds fail without the rule too.
