@@ -68,6 +68,19 @@ Now every miss counts once nearly all first replies are acknowledged. `impatient
 long wait, and a miss stops the quick first rise. Two busy runs with that weight lost 0 and 217, so
 [AC3](bugs/AC3-short-queue-loses-sessions-after-the-return.md) remains. There the backlog keeps the link full for over 10 s, and nothing restrains a session whose window is open.
 
+These are the runs of the final law. That build also has [the pulse for balancers](balancers.md).
+
+| Scenario | After 4 s | After 20 s | Second reply after 20 s | Lost |
+|---|---|---|---|---|
+| `wan.toml` | 0.72, 0.76, 0.85, 1.01, 1.15 | 1.01, 1.02, 1.03, 1.09, 1.10 | 3.4 to 3.5 | None |
+| `wan-short-queue.toml`, on five cores | 1.00, 1.10, 1.81 | 1.27, 1.31, 1.35 | 3.7 to 4.0 | None |
+| `estate.toml`, on five cores | 0.70 | 0.73 | 1.5 | None |
+| `impatient.toml`, on five cores | | 12.1, 13.1 | 10.0, 10.1 | 15, 87 |
+
+So `wan.toml` missed its 1.09 s in two of ten recoveries, and is 0.14 s slower after 20 s than in the table above. It sends 0.35 more packets for each session, and the
+link drops twice as many. We guess that these are the pulses of sessions that are still held, which no meter sees, and have not traced it. When each first reply's ACK could
+set off a pulse, a small run took 1.6 to 2.5 s. Putting pulses off while the credit is spent is the next thing to try.
+
 ## What failed
 
 - **A start at four packets a second for each session** gained nothing at full size (a median class of 0.78 s, against 0.74 s with 2.5), and overflowed the model's queue.
