@@ -122,6 +122,8 @@ struct StepOptions {
   // As in Handler.
   std::function<void(std::string_view line)> on_log;
   // If this is set, a step that is out for longer ends the process, and is blamed as for a crash.
+  // That frees a deadlocked program. It is off because a step may block, so set it if all of your
+  // steps' calls have time-outs. See journal/watchdog.md.
   std::chrono::milliseconds step_limit{0};
 };
 
