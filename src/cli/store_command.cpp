@@ -248,6 +248,12 @@ class StoreCommand {
   }
 
   void check_copies(const StoreReading& whole) {
+    std::error_code missing;
+    for (const auto& file : std::filesystem::directory_iterator(whole.places().mirror, missing)) {
+      if (equivalent(file.path(), whole.places().directory / file.path().filename(), missing)) {
+        complain(file.path(), "it is a link to its twin, and no second copy");
+      }
+    }
     for (const std::filesystem::path& place : {whole.places().directory, whole.places().mirror}) {
       try {
         StoreReading copy({place}, whole.keys(), StoreReading::From::directory_alone);

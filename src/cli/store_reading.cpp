@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/file.hpp"
+#include "host/opening.hpp"
 #include "host/row_format.hpp"
 #include "store/survey.hpp"
 
@@ -68,7 +69,7 @@ void StoreReading::read() {
   for (int attempt = 0; attempt == 0 || (attempt < kAttempts && found_.is_damaged()); ++attempt) {
     found_ = {};
     found_ = from_ == From::all_copies
-                 ? store::read_best(places_, id_, keys_)
+                 ? store::read_best(places_, id_, keys_, host::assessor_for({{}, true}))
                  : store::read_store(open_directory(places_.directory).get(), id_, cipher);
   }
   std::ranges::sort(found_.records.runs, {}, &store::RecordRun::first);

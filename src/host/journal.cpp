@@ -18,7 +18,7 @@ Journal::Journal(const Setup& setup, Registry& registry, ports::Loaded& loaded)
       log_(setup.log),
       format_{registry.boot(), store::Clock::now(), setup.steps},
       opening_(registry),
-      store_(setup.lease, found_, setup.keys, setup.limits, setup.follower, opening_.gate(),
+      store_(setup.lease, opening_.gate(), found_, setup.keys, setup.limits, setup.follower,
              setup.mirror) {
   load(loaded);
 }

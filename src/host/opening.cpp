@@ -43,9 +43,16 @@ recovery::Copy copy_of(const store::Recovered& found) {
           .births = {found.births, found.twin_births}};
 }
 
+store::Assessor assessor_for(recovery::Admission admission) {
+  return [admission = std::move(admission)](const store::Recovered& found) {
+    const recovery::Copy copy = copy_of(found);
+    return store::Standing{copy.last.base, admission.refutes(copy), admission.vouches_for(copy)};
+  };
+}
+
 store::Gate Opening::gate() {
-  return {.refutes = [this](const store::Recovered& found) { return registry_.refutes(found); },
-          .admit = [this](const store::Recovered& found) { found_ = registry_.admit(found); }};
+  return {assessor_for(registry_.admission()),
+          [this](const store::Recovered& found) { found_ = registry_.admit(found); }};
 }
 
 recovery::Opening Opening::begin(store::Store& store) {

@@ -24,6 +24,7 @@ std::uint64_t opening_mark(std::uint64_t opening, std::uint64_t base);
 
 // All but the counts of its sessions.
 recovery::Copy copy_of(const store::Recovered& found);
+store::Assessor assessor_for(recovery::Admission admission);
 
 class Opening {
  public:

@@ -26,8 +26,9 @@ class Registry {
   [[nodiscard]] virtual Boot boot() const = 0;
   [[nodiscard]] virtual std::uint64_t time_of_day_us() const = 0;
 
-  // As those of store::Gate.
-  [[nodiscard]] virtual bool refutes(const store::Recovered& found) const = 0;
+  // What the copies are assessed by.
+  [[nodiscard]] virtual recovery::Admission admission() const = 0;
+  // As that of store::Gate.
   virtual Admitted admit(const store::Recovered& found) = 0;
   virtual void store_is_open(store::Store& store, const store::Recovered& found) = 0;
 

@@ -55,6 +55,10 @@ bool Admission::refutes(const Copy& copy) const {
   return is_behind_marks(copy) || is_behind_back_end(copy);
 }
 
+bool Admission::vouches_for(const Copy& copy) const {
+  return copy.was_protected() && has_exact_marks(copy) && !refutes(copy);
+}
+
 // A copy that reaches the high-water mark repeats nothing. It may still lack what the back end had
 // yet to get, so it is refused all the same.
 bool Admission::is_stale(const Copy& copy) const {
@@ -67,9 +71,7 @@ bool Admission::may_repeat(const Copy& copy) const {
 
 // Damage may have taken the reservation.
 bool Admission::keeps_numbers(const Copy& copy) const {
-  return copy.sequence == 0
-             ? !is_stale(copy)
-             : copy.was_protected() && has_exact_marks(copy) && !is_stale(copy) && !copy.damaged;
+  return copy.sequence == 0 ? !is_stale(copy) : vouches_for(copy) && !copy.damaged;
 }
 
 Opening Admission::next_opening(const Copy& copy, std::uint64_t now_us,

@@ -80,6 +80,8 @@ class Admission {
   [[nodiscard]] Verdict verdict(const Copy& copy) const;
   // Another copy is known to have got further.
   [[nodiscard]] bool refutes(const Copy& copy) const;
+  // The marks of this boot show that it has every batch that was acknowledged.
+  [[nodiscard]] bool vouches_for(const Copy& copy) const;
   // If it serves, what it holds must be taken to have been dealt with by another copy.
   [[nodiscard]] bool is_stale(const Copy& copy) const;
   // Nothing rules out that all of the host's disks were rolled back together.

@@ -68,9 +68,10 @@ store::BatchHeader last_header(const std::filesystem::path& directory) {
 store::Recovered read_settled(const ServerOptions& options, std::uint64_t store_id,
                               const Examiner& examiner) {
   constexpr int kAttempts = 5;
-  const store::Gate gate{.refutes = [&](const auto& found) { return examiner.refutes(found); }};
+  const store::Assessor assess = host::assessor_for(examiner.admission());
   for (int attempt = 1;; ++attempt) {
-    store::Recovered found = store::read_best(places_of(options), store_id, keys_of(options), gate);
+    store::Recovered found =
+        store::read_best(places_of(options), store_id, keys_of(options), assess);
     if (!found.is_damaged() || attempt == kAttempts) return found;
   }
 }
@@ -94,10 +95,6 @@ recovery::Copy Examiner::describe(const store::Recovered& found) const {
     }
   }
   return copy;
-}
-
-bool Examiner::refutes(const store::Recovered& found) const {
-  return admission_.refutes(host::copy_of(found));
 }
 
 bool Examiner::ends_at_marks(const std::filesystem::path& directory) const {

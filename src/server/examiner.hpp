@@ -19,7 +19,6 @@ class Examiner {
 
   [[nodiscard]] const recovery::Admission& admission() const { return admission_; }
   [[nodiscard]] recovery::Copy describe(const store::Recovered& found) const;
-  [[nodiscard]] bool refutes(const store::Recovered& found) const;
   // Whether the logs in that directory end with the opening that set the marks, and reach them. It
   // reads only the batches' headers, so that a restart need not read its store twice.
   [[nodiscard]] bool ends_at_marks(const std::filesystem::path& directory) const;

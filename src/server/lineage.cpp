@@ -20,7 +20,7 @@ std::uint64_t Lineage::time_of_day_us() const {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
 }
 
-bool Lineage::refutes(const store::Recovered& found) const { return examiner_->refutes(found); }
+recovery::Admission Lineage::admission() const { return examiner_->admission(); }
 
 Lineage::Admitted Lineage::admit(const store::Recovered& found) {
   recovery::Copy copy = examiner_->describe(found);

@@ -26,7 +26,7 @@ class Lineage final : public host::Registry {
 
   [[nodiscard]] host::Boot boot() const override { return host::this_boot(); }
   [[nodiscard]] std::uint64_t time_of_day_us() const override;
-  [[nodiscard]] bool refutes(const store::Recovered& found) const override;
+  [[nodiscard]] recovery::Admission admission() const override;
   // Throws Errc::store_refused.
   Admitted admit(const store::Recovered& found) override;
   void store_is_open(store::Store& store, const store::Recovered& found) override;

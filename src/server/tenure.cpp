@@ -9,6 +9,7 @@
 
 #include "base/random.hpp"
 #include "host/clock.hpp"
+#include "host/opening.hpp"
 #include "server/dying.hpp"
 #include "server/examiner.hpp"
 #include "server/preflight.hpp"
@@ -42,6 +43,18 @@ void try_address(const Address& listen) {
       check(socket(address.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
   check(bind(probe.get(), reinterpret_cast<sockaddr*>(&address), length), "listen on {}",
         listen.to_string());
+}
+
+// It chooses between the copies as the next start would, which for a plain server has no marks.
+store::Gate gate_at(HighWater reached, bool plain) {
+  recovery::Witness witness;
+  if (!plain) witness.high_water = reached.position;
+  return {host::assessor_for({witness, plain}), [reached](const store::Recovered& found) {
+            if ((found.last && found.last->header.store_id != reached.store) ||
+                host::copy_of(found).position() < reached.position) {
+              throw store::Unusable("its paths no longer lead to the store that was served");
+            }
+          }};
 }
 
 // The one way in which a store changes hands. A first start, a crash, an upgrade and a rollback
@@ -284,12 +297,13 @@ bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
 
 void report_ready() { sd_notify(0, "READY=1"); }
 
-void erase_after_stop(const ServerOptions& options, const Log& log) {
+void erase_after_stop(const ServerOptions& options, const Log& log, HighWater reached) {
   try {
     if (is_store(options.directory) && store::Lease::Watch(options.directory).is_watched()) {
       std::this_thread::sleep_for(kStandbyGrace);
     }
-    store::erase_dead_data(options.directory, keys_of(options), places_of(options).mirror);
+    store::erase_dead_data(options.directory, gate_at(reached, options.plain), keys_of(options),
+                           places_of(options).mirror);
   } catch (const store::Fenced&) {  // Whoever took the store will erase it.
   } catch (const std::exception& error) {
     log("data that is no longer needed stays on the disk until the next start: {}", error.what());

@@ -45,8 +45,9 @@ bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
 // Tells systemd, if that has started the process, that it serves or stands by.
 void report_ready();
 
-// Erases what is dead in the store, unless a successor wants it. REQUIRES: its Tenure has ended.
-void erase_after_stop(const ServerOptions& options, const Log& log);
+// Erases what is dead in the store, unless a successor wants it. The paths may lead to other files
+// by now, so it touches only a store that has `reached` as far. REQUIRES: its Tenure has ended.
+void erase_after_stop(const ServerOptions& options, const Log& log, HighWater reached);
 
 // The two rights that a server needs: to write a store, and to own that store's sessions.
 struct Tenure {

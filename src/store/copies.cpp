@@ -27,6 +27,7 @@ void look_at(Copy& copy) {
   if (!exists(copy.path)) return;
   copy.directory = open_directory(copy.path);
   copy.note = Lease::read_note(copy.directory.get());
+  copy.half_made = static_cast<bool>(open_if_present(copy.directory.get(), kHalfMadeName));
   copy.heads = read_heads(copy.directory.get());
   if (copy.heads.store_id && copy.heads.store_id != copy.note.store_id) copy.note = {};
 }
@@ -69,7 +70,8 @@ void Copies::attempt(Copy& copy, const std::function<void()>& read) try {
 void Copies::require_cover() const {
   std::optional<std::uint64_t> covered;
   for (const Copy& copy : all) {
-    if (copy.is_readable()) covered = std::max(covered.value_or(0), copy.reach());
+    if (!copy.is_readable() || copy.half_made) continue;
+    covered = std::max(covered.value_or(0), copy.reach());
   }
   for (const Copy& copy : all) {
     // One that was left behind before a change of key is about to be overwritten.
@@ -83,9 +85,9 @@ std::optional<std::uint64_t> read_store_id(const Places& places, const Keys& key
 }
 
 Recovered read_best(const Places& places, std::uint64_t store_id, const Keys& keys,
-                    const Gate& gate) {
+                    const Assessor& assess) {
   Copies copies(places, keys);
-  return survey(copies, store_id, keys, gate).found;
+  return survey(copies, store_id, keys, assess).found;
 }
 
 void sync_copies(const Places& places, const Keys& keys) {

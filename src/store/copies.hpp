@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <utility>
 
 #include "store/recovery.hpp"
 
@@ -25,13 +26,29 @@ struct Places {
   std::filesystem::path mirror;  // Empty if none is kept.
 };
 
-// How a caller that knows more than the files judges them. An empty function objects to nothing.
+// How a copy stands in the store's history, which its sequence number cannot say once that has
+// forked.
+struct Standing {
+  // Its last opening's base. Added to the sequence number, it is highest in the copy that served
+  // last. Zero if it has none, or damage has taken it.
+  std::uint64_t base = 0;
+  // Another copy is known to have served since this one did. A copy that merely has nothing to
+  // vouch for it is not refuted, or an older one could be chosen and overwrite it.
+  bool refuted = false;
+  bool vouched = false;  // It is known to have every batch that was acknowledged.
+};
+using Assessor = std::function<Standing(const Recovered&)>;
+
+// How a caller that knows more than the files judges them. No copy is changed without one.
 struct Gate {
-  // Whether another copy is known to have served since this one did. A copy that merely has nothing
-  // to vouch for it is not refuted, or an older one could be chosen and overwrite it.
-  std::function<bool(const Recovered&)> refutes;
+  Gate(Assessor assessor, std::function<void(const Recovered&)> admitter)
+      : assess(std::move(assessor)), admit(std::move(admitter)) {}
+
+  Assessor assess;
   // Called once, with the chosen copy, before anything is written. It throws to refuse.
   std::function<void(const Recovered&)> admit;
+  // The caller will not save the logs' birth times, so they must stay the files that they are.
+  bool keeps_births = false;
 };
 
 // The id of the store that the copies hold, if any. Changes nothing. Throws Unusable if they are
@@ -41,7 +58,7 @@ std::optional<std::uint64_t> read_store_id(const Places& places, const Keys& key
 // What an opening would now recover. Changes nothing, and may be called beside a writer, which can
 // make a sound store look damaged.
 Recovered read_best(const Places& places, std::uint64_t store_id, const Keys& keys,
-                    const Gate& gate = {});
+                    const Assessor& assess);
 
 // Makes durable whatever a reader has seen of either copy, erasures included.
 void sync_copies(const Places& places, const Keys& keys);

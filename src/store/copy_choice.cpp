@@ -7,12 +7,19 @@ namespace holdfast::store {
 namespace {
 
 bool served_alone(const Candidate& copy) {
-  return copy.last && (copy.last->flags & kMirrored) == 0;
+  return copy.last && !copy.half_made && (copy.last->flags & kMirrored) == 0;
 }
 
 auto rank(const Candidate& copy) {
-  return std::tuple(copy.last.has_value(), !copy.refuted, copy.sequence(), served_alone(copy),
-                    ~copy.damage);
+  return std::tuple(copy.last.has_value(), !copy.half_made, !copy.standing.refuted, copy.sequence(),
+                    served_alone(copy), ~copy.damage);
+}
+
+// A copy that has lost its base has too low a position, so then a refutation of the other decides.
+bool served_later(const Candidate& other, const Candidate& best) {
+  if (best.standing.base == 0 && other.standing.refuted && !best.standing.refuted) return false;
+  if (other.half_made && (best.standing.base == 0 || other.standing.refuted)) return false;
+  return other.position() > best.position();
 }
 
 }  // namespace
@@ -29,8 +36,10 @@ bool Candidate::continues(const Candidate& other) const {
 std::optional<std::size_t> choose_copy(std::span<const Candidate> candidates) {
   const auto best = std::ranges::max_element(candidates, {}, rank);
   // A copy whose last batch went to its twin too has nothing of its own, however far behind it is.
+  // But if it served later, that twin was a third copy, made while the best one's disk was away.
   const auto is_rival = [&](const Candidate& other) {
-    return &other != &*best && !other.refuted && served_alone(other) && !best->continues(other);
+    return &other != &*best && !best->continues(other) &&
+           (served_later(other, *best) || (!other.standing.refuted && served_alone(other)));
   };
   if (std::ranges::any_of(candidates, is_rival)) return std::nullopt;
   return best - candidates.begin();

@@ -1,6 +1,7 @@
 #include "store/directory.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <charconv>
 #include <cstdio>
@@ -118,6 +119,14 @@ void give_identity(const Lease& lease, std::uint64_t store_id, std::uint32_t for
 
 std::uint64_t births_of(int directory) {
   return birth_time(directory, kFileNames[0]) + birth_time(directory, kFileNames[1]);
+}
+
+bool is_one_file(int directory, int other, const std::string& name) {
+  struct stat one{};
+  struct stat two{};
+  return fstatat(directory, name.c_str(), &one, 0) == 0 &&
+         fstatat(other, name.c_str(), &two, 0) == 0 && one.st_dev == two.st_dev &&
+         one.st_ino == two.st_ino;
 }
 
 UniqueFd open_if_present(int directory, const std::string& name) {

@@ -16,6 +16,8 @@
 namespace holdfast::store {
 
 constexpr const char* kIdentityName = "identity";
+// An empty file, which a copy has while it is being made from its twin.
+constexpr const char* kHalfMadeName = "half-made";
 
 class Lease;
 
@@ -45,6 +47,9 @@ Identity identity_for(std::uint64_t store_id, std::uint32_t format);
 
 // The sum of the logs' birth times, which no copy of their bytes keeps.
 std::uint64_t births_of(int directory);
+
+// Whether that name leads to one and the same file in both directories.
+bool is_one_file(int directory, int other, const std::string& name);
 
 // Opens it for reading. Gives no descriptor if there is no such file.
 UniqueFd open_if_present(int directory, const std::string& name);

@@ -4,13 +4,14 @@
 
 namespace holdfast::store {
 
-void erase_dead_data(const std::filesystem::path& path, const Keys& keys,
+void erase_dead_data(const std::filesystem::path& path, Gate gate, const Keys& keys,
                      const std::filesystem::path& mirror) {
   const auto lease = is_directory(path) ? Lease::try_acquire(path) : nullptr;
   if (!lease) return;
+  gate.keeps_births = true;
   Recovered found;
-  Store store(*lease, found, keys, {.log_age{}, .checkpoint_time{}, .encryption_pause{}}, nullptr,
-              {}, mirror);
+  Store store(*lease, gate, found, keys, {.log_age{}, .checkpoint_time{}, .encryption_pause{}},
+              nullptr, mirror);
   // A server must reset these, and would not hear of them once they were forgotten.
   if (!found.doubted.empty() || !found.vanished.empty()) return;
   for (SavedSession& session : found.sessions) store.add(session);

@@ -201,6 +201,19 @@ Lease::Announcement::~Announcement() {
   lease_.page().word.compare_exchange_strong(word_, lease_.holder_ << kHolderShift);
 }
 
+void Lease::sync(unsigned file, int fd) const {
+  std::uint64_t ours = holder_;
+  if (file == kPiecesFile && !fenced()) page().syncing_pieces = ours;
+  sync_data(fd, "the store");
+  if (file == kPiecesFile) page().syncing_pieces.compare_exchange_strong(ours, 0);
+}
+
+void Lease::drop_doubtful_pages(int pieces) const {
+  if (page().syncing_pieces == 0) return;
+  drop_cached_pages(pieces);
+  page().syncing_pieces = 0;
+}
+
 std::string Lease::draft() const { return draft_name(holder_); }
 
 // A draft that passes the check was made ahead of the fence, so the successor will find it.

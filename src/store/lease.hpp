@@ -88,6 +88,12 @@ class Lease {
     const Announcement announcement(*this, file);
     change();
   }
+  // As sync_data(), for kFileNames[file]. A holder may be killed after that has failed, and before
+  // it has dropped the pages. A log then has a batch that was not noted, but `pieces` shows
+  // nothing.
+  void sync(unsigned file, int fd) const;
+  // Drops the cached pages of `pieces`, if an earlier holder ended while it was syncing them.
+  void drop_doubtful_pages(int pieces) const;
   // As publish_file(), but a holder that is fenced cannot finish it.
   void publish(const std::string& name, std::span<const std::string_view> parts) const;
   [[nodiscard]] std::string draft() const;
@@ -121,6 +127,7 @@ class Lease {
     std::atomic<std::uint64_t> principal;  // In a mirror's, the file_id() of its store's lease.
     alignas(kPulseSize) std::array<std::byte, kPulseSize> pulse;
     std::atomic<std::uint64_t> settlements;
+    std::atomic<std::uint64_t> syncing_pieces;  // The holder that is doing so, or zero.
   };
 
   class Announcement {

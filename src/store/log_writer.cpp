@@ -195,7 +195,7 @@ void LogWriter::write_batch(const WriteJob& job) {
 }
 
 void LogWriter::sync(unsigned file) {
-  sync_data(fd(file), "the store");
+  lease_.sync(file, fd(file));
   const bool named = identity_of(AT_FDCWD, files_[file].path.c_str()) == files_[file].identity;
   lease_.check_fence();  // A successor is sure to read this only if the fence came after it.
   if (named) return;

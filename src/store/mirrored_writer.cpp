@@ -40,9 +40,9 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
   }
   Copies copies(places, keys);
   store_id_ = copies.store_id.value_or(random_id());
-  Survey result = survey(copies, store_id_, keys, gate, follower);
+  Survey result = survey(copies, store_id_, keys, gate.assess, follower);
   lease.check_fence();
-  if (gate.admit) gate.admit(result.found);
+  gate.admit(result.found);
 
   if (const auto& torn = result.found.torn) {
     // Its sequence number is about to be used again, perhaps in the other log.
@@ -55,8 +55,14 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
   if (working_.size() > 1) take_mirror();
   // The chosen copy goes first, since its patches may be all that is left of its twin afterwards.
   if (result.chosen == 1) std::ranges::reverse(working_);
-  for (Side* side : std::vector(working_)) attempt(*side, [&] { repair(*side, copies, result); });
-  if (copies.all.size() > wanted) retire_inner_mirror(copies.all.back().path);
+  for (Side* side : std::vector(working_)) {
+    attempt(*side, [&] {
+      if (!gate.keeps_births)
+        separate_linked_files(*side->lease, copies.all[side - sides_.data()], copies);
+      repair(*side, copies, result);
+    });
+  }
+  if (copies.all.size() > wanted) retire_inner_mirror(copies.all.back(), result.found.records);
   found = std::move(result.found);
   start_writers(found.records);
 }
@@ -88,8 +94,8 @@ void MirroredWriter::repair(Side& side, const Copies& copies, const Survey& surv
   const bool has_pages = std::ranges::any_of(
       survey.found.sessions, [](const SavedSession& each) { return each.has(kRowPage); });
   try {
-    give_identity(*side.lease, store_id_, has_pages ? kFormatWithPages : kFormat);
-    repair_copy(*side.lease, copy, copies, survey);
+    repair_copy(*side.lease, copy, copies, survey,
+                identity_for(store_id_, has_pages ? kFormatWithPages : kFormat));
   } catch (const std::system_error& error) {
     // Half of a new copy is of no use, and may have taken the room that its twin needs.
     if (means_full(error) && !copy.heads.used && chosen.heads.used) erase_copy(*side.lease);
@@ -105,14 +111,24 @@ void MirroredWriter::repair(Side& side, const Copies& copies, const Survey& surv
                                  &copy == &chosen ? "its twin" : chosen.path.string()));
 }
 
-// Nothing would ever erase the data that it holds.
-void MirroredWriter::retire_inner_mirror(const std::filesystem::path& path) try {
-  const auto lease = Lease::take_for(lease_, path);
+// Nothing would ever erase the data that it holds. But it may have the only sound copy of a record.
+void MirroredWriter::retire_inner_mirror(const Copy& inner, FoundRecords records) try {
+  const auto lease = Lease::take_for(lease_, inner.path);
+  if (inner.failure) std::rethrow_exception(inner.failure);
+  std::erase_if(records.runs, [&](const RecordRun& run) { return !inner.shares(run); });
+  for (const Side* side : working_) {
+    const std::array directories{side->lease->directory(), inner.directory.get()};
+    Scrubber(*side->lease, store_id_, directories, records).finish();
+  }
+  if (lacks_copy_) {
+    return notices_.push_back(fmt::format(
+        "the former mirror in {} stays until a start has both copies", inner.path.string()));
+  }
   erase_copy(*lease);
   lease->remove_directory();
 } catch (const std::system_error& error) {
   notices_.push_back(
-      fmt::format("the former mirror in {} was not erased: {}", path.string(), error.what()));
+      fmt::format("the former mirror in {} was not erased: {}", inner.path.string(), error.what()));
 }
 
 void MirroredWriter::start_writers(const FoundRecords& records) {

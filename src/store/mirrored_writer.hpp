@@ -15,6 +15,7 @@
 namespace holdfast::store {
 
 struct Copies;
+struct Copy;
 struct Survey;
 
 // Writes a store and its mirror, if it has one. Each gets every job, on a thread of its own, and a
@@ -68,7 +69,7 @@ class MirroredWriter final : public RecordQueue::Listener {
 
   void take_mirror();
   void repair(Side& side, const Copies& copies, const Survey& survey);
-  void retire_inner_mirror(const std::filesystem::path& path);
+  void retire_inner_mirror(const Copy& inner, FoundRecords records);
   void start_writers(const FoundRecords& records);
   // Leaves the copy out if `action` shows that it has failed.
   template <typename Action>

@@ -81,7 +81,8 @@ Recovered read_logs(DiskReader& disk, Evidence evidence, Cipher& cipher) {
 
 }  // namespace
 
-void add_records_files(int directory, const Keys& keys, Recovered& found) {
+void add_records_files(int directory, const Keys& keys, Recovered& found,
+                       std::optional<std::uint64_t> shared_end) {
   const bool clear_allowed = !found.last || found.last->header.key == kNoKey ||
                              (found.last->header.flags & kClearRecords) != 0;
   std::vector<RecordRun>& runs = found.records.runs;
@@ -89,10 +90,11 @@ void add_records_files(int directory, const Keys& keys, Recovered& found) {
   for (std::size_t i = 0; i < runs.size(); ++i) known[runs[i].file] = i;
   std::uint64_t spent = 0;
   for (const std::string& name : list_directory(directory)) {
-    spent = std::max(spent, parse_spent_name(name).value_or(0));
+    if (!shared_end) spent = std::max(spent, parse_spent_name(name).value_or(0));
     auto run = parse_records_name(name);
     const UniqueFd file = run ? open_if_present(directory, name) : UniqueFd();
     if (!file) continue;
+    if (shared_end && (run->end > *shared_end || (run->key == kNoKey && !clear_allowed))) continue;
     require_key(keys, run->key);
     if (run->key == kNoKey && !clear_allowed) {
       throw Unusable(fmt::format("the store is encrypted, and {} is not: move it away", name));

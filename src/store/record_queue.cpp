@@ -1,9 +1,6 @@
 #include "store/record_queue.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <map>
 #include <tuple>
 
 #include "store/directory.hpp"
@@ -20,6 +17,13 @@ constexpr std::uint64_t kJoinedBytes = std::uint64_t{8} << 20;
 
 }  // namespace
 
+void FoundRecords::sort_runs(KeyId current) {
+  std::ranges::sort(runs, {}, [&](const RecordRun& run) {
+    return std::tuple(run.first, ~run.end, run.file.empty(), run.key != current,
+                      std::string_view(run.file));
+  });
+}
+
 RecordQueue::RecordQueue(std::span<const int> directories, std::uint64_t store_id, Cipher& cipher,
                          FoundRecords found, Listener& listener)
     : disks_(directories),
@@ -29,24 +33,15 @@ RecordQueue::RecordQueue(std::span<const int> directories, std::uint64_t store_i
       released_(found.released),
       end_(found.released),
       opening_(found.last_opening) {
-  // A crash can leave the same records in a log and a file, or in two files. Of runs that begin
-  // together the longest is kept, and then one that needs no more work.
-  std::ranges::sort(found.runs, {}, [&](const RecordRun& run) {
-    return std::tuple(run.first, ~run.end, run.file.empty(), run.key != cipher.keys().current());
-  });
-  std::vector<std::string> needless;
+  found.sort_runs(cipher.keys().current());
   for (RecordRun& run : found.runs) {
-    if (!runs_.empty() && std::max(run.first, released_) < std::min(run.end, end_)) {
-      require_same_records(runs_.back(), run);
-    }
     if (run.end > end_) {
       end_ = run.end;
       insert(runs_.end(), std::move(run));
     } else if (!run.bytes) {
-      needless.push_back(run.file);
+      listener_.discard(run.file, 0);
     }
   }
-  for (std::string& file : needless) listener_.discard(std::move(file), 0);
   // Records that nothing holds any more must still reach the reader, as damaged.
   if (found.end > end_) {
     insert(runs_.end(), {.first = end_,
@@ -58,30 +53,6 @@ RecordQueue::RecordQueue(std::span<const int> directories, std::uint64_t store_i
   }
   sealed_end_ = end_;
   unconfirmed_ = {found.unconfirmed_from, end_};
-}
-
-// Numbers alone do not show it, if one store has been copied over the files of another.
-void RecordQueue::require_same_records(const RecordRun& kept, const RecordRun& other) {
-  const auto names_in = [&](const RecordRun& run) {
-    std::map<std::uint64_t, std::uint64_t> openings;
-    TwinReader reader(run, store_id_, disks_.in_order());
-    while (const auto record = reader.next()) {
-      const std::uint64_t number = record->header.number;
-      if (number >= std::min(kept.end, other.end)) break;
-      if (number >= std::max(other.first, released_)) openings[number] = record->header.opening;
-    }
-    return openings;
-  };
-  const auto ours = names_in(kept);
-  const auto theirs = names_in(other);
-  const auto differs = [&](const auto& each) {
-    return ours.empty() || (ours.contains(each.first) && ours.at(each.first) != each.second);
-  };
-  if (std::ranges::none_of(theirs, differs)) return;
-  throw Unusable(fmt::format(
-      "{} and {} have different records under the same numbers. If a store was copied over "
-      "another, copy it into an empty directory",
-      kept.bytes ? "a log" : kept.file, other.bytes ? "a log" : other.file));
 }
 
 void RecordQueue::append(std::uint64_t session, std::string_view bytes) {

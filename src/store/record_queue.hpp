@@ -24,6 +24,10 @@ struct Spill {
 
 // What recovery found of the records.
 struct FoundRecords {
+  // By their first records. Of runs that begin together, the one to keep comes first: the longest,
+  // and then one that needs no more work under the `current` key.
+  void sort_runs(KeyId current);
+
   std::vector<RecordRun> runs;  // In any order. They may overlap, and leave gaps.
   std::uint64_t released = 0;
   std::uint64_t end = 0;
@@ -49,7 +53,8 @@ class RecordQueue {
     virtual void reader_has_reached(std::uint64_t released) = 0;
   };
 
-  // `directories` are those of the store's copies. Throws Unusable.
+  // `directories` are those of the store's copies. It discards the files whose records another run
+  // has. REQUIRES: a survey has reconciled the runs, and its patches are written.
   RecordQueue(std::span<const int> directories, std::uint64_t store_id, Cipher& cipher,
               FoundRecords found, Listener& listener);
 
@@ -111,7 +116,6 @@ class RecordQueue {
   void spilled(const Spill& spill);
 
  private:
-  void require_same_records(const RecordRun& kept, const RecordRun& other);
   void insert(const std::deque<RecordRun>::iterator& place, RecordRun run);
   std::deque<RecordRun>::iterator remove(const std::deque<RecordRun>::iterator& run);
   void count(const RecordRun& run, int sign);

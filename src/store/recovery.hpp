@@ -94,7 +94,9 @@ Recovered read_store(int directory, std::uint64_t store_id, Cipher& cipher,
 // The last part of that: adds what the directory has beside its logs and pieces.
 void complete_from_directory(int directory, std::uint64_t store_id, const Keys& keys,
                              Recovered& found);
-// Adds the records files of that copy of the store, unless `found` has them from another.
-void add_records_files(int directory, const Keys& keys, Recovered& found);
+// Adds the records files of that copy of the store, unless `found` has them from another. Of a
+// copy that is not in step, it adds only those that end by `shared_end`.
+void add_records_files(int directory, const Keys& keys, Recovered& found,
+                       std::optional<std::uint64_t> shared_end = {});
 
 }  // namespace holdfast::store

@@ -1,6 +1,7 @@
 #include "store/repair.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <set>
@@ -14,6 +15,19 @@ namespace {
 
 constexpr std::uint64_t kStep = std::uint64_t{256} << 10;
 
+// Gives its size. No successor uses a spent file, so a holder that is frozen here does no harm.
+std::uint64_t erase_spent_file(int directory, const std::string& name) {
+  const std::string zeros(kStep, '\0');
+  const UniqueFd file = open_file(directory, name, O_RDWR);
+  const std::uint64_t size = file_size(file.get());
+  for (std::uint64_t at = 0; at < size; at += kStep) {
+    write_at(file.get(), std::string_view(zeros).substr(0, size - at), at);
+  }
+  sync_data(file.get(), name);
+  check(unlinkat(directory, name.c_str(), 0), "remove {}", name);
+  return size;
+}
+
 class Repair {
  public:
   Repair(const Lease& lease, const Copy& target, const Copies& copies, const Survey& survey)
@@ -23,39 +37,82 @@ class Repair {
         copies_(copies),
         survey_(survey) {}
 
-  // The logs go last, because they are what makes a copy count.
-  void run() {
+  void run(const Identity& identity) {
+    const int directory = lease_.directory();
+    const bool remakes = target_.half_made || (!target_.in_step && survey_.found.last);
+    if (remakes) {
+      lease_.check_fence();
+      open_file(directory, kHalfMadeName, O_WRONLY | O_CREAT);
+      sync_names();
+    }
+    give_identity(lease_, identity.store_id, identity.format);
     level_records_files();
+    patch_records_files();
     for (const unsigned file : {kPiecesFile, 0U, 1U}) level_file(file);
     if (&target_ != &source_) lease_.set_note(source_.note);
+    if (remakes) {
+      sync_directory(directory);
+      lease_.check_fence();
+      check(unlinkat(directory, kHalfMadeName, 0), "remove {}", kHalfMadeName);
+      sync_names();
+    }
   }
 
  private:
+  void sync_names() const { check(fsync(lease_.directory()), "sync the store's directory"); }
+
   void level_records_files() {
     const int directory = lease_.directory();
+    const auto& last = survey_.found.last;
+    std::set<std::string> wanted;
+    for (const RecordRun& run : survey_.found.records.runs) wanted.insert(run.file);
     std::set<std::string> present;
+    std::vector<std::string> spent;
+    bool gave_up = false;
     for (const std::string& name : list_directory(directory)) {
-      if (parse_records_name(name)) present.insert(name);
-    }
-    // Another history may have other records under the same names.
-    if (!target_.in_step && !present.empty()) {
-      for (const std::string& name : std::exchange(present, {})) {
+      const auto released = parse_spent_name(name);
+      const auto run = parse_records_name(name);
+      if (released && last && *released <= last->header.records_released) {
+        spent.push_back(name);
+      } else if (run && target_.shares(*run) && wanted.contains(name)) {
+        present.insert(name);
+      } else if (run) {  // Another history may have other records under the same name.
         lease_.check_fence();
-        rename_as_spent(directory, name, spent_name(0));
+        rename_as_spent(directory, name, spent.emplace_back(spent_name(0)));
+        gave_up = true;
       }
-      check(fsync(directory), "sync the store's directory");
     }
+    if (gave_up) sync_names();
+    // Spent files make room for the new ones. Any that are left are erased while the store serves.
+    std::uint64_t needed = 0;
+    std::uint64_t freed = 0;
     for (const RecordRun& run : survey_.found.records.runs) {
       if (run.bytes || present.contains(run.file)) continue;
+      for (needed += run.size; freed < needed && !spent.empty(); spent.pop_back()) {
+        freed += erase_spent_file(directory, spent.back());
+      }
       const std::string bytes = read_records_file(run);
       lease_.publish(run.file, std::array{std::string_view(bytes)});
+    }
+  }
+
+  void patch_records_files() const {
+    const std::vector<RecordPatch>& patches = survey_.record_patches;
+    for (auto patch = patches.begin(); patch != patches.end();) {
+      const std::string& name = patch->file;
+      const UniqueFd file = open_file(lease_.directory(), name, O_RDWR);
+      for (; patch != patches.end() && patch->file == name; ++patch) {
+        lease_.check_fence();
+        write_at(file.get(), patch->bytes, patch->offset);
+      }
+      sync_data(file.get(), name);
     }
   }
 
   [[nodiscard]] std::string read_records_file(const RecordRun& run) const {
     std::string bytes;
     for (const Copy& copy : copies_.all) {
-      if (!copy.in_step || copy.failure) continue;
+      if (!copy.shares(run) || copy.failure) continue;
       if (const UniqueFd file = open_if_present(copy.directory.get(), run.file)) {
         DiskReader(copy.directory.get()).read(file.get(), {bytes.size(), run.size}, bytes);
       }
@@ -66,6 +123,8 @@ class Repair {
   void level_file(unsigned file) {
     const UniqueFd target = open_file(lease_.directory(), kFileNames[file], O_RDWR);
     wrote_ = false;
+    // The last repair may have been killed just after a sync had failed.
+    if (target_.half_made) drop_cached_pages(target.get());
     if (&target_ != &source_) {
       const UniqueFd source = open_if_present(source_.directory.get(), kFileNames[file]);
       Range range = doubtful_range(file);
@@ -80,7 +139,8 @@ class Repair {
         if (patch.file == file) write(file, target.get(), patch.bytes, patch.offset);
       }
     }
-    if (wrote_) sync_data(target.get(), "the store");
+    if (file == kPiecesFile) lease_.drop_doubtful_pages(target.get());
+    if (wrote_) lease_.sync(file, target.get());
   }
 
   [[nodiscard]] Range doubtful_range(unsigned file) const {
@@ -137,27 +197,41 @@ class Repair {
 
 }  // namespace
 
-void repair_copy(const Lease& lease, const Copy& target, const Copies& copies,
-                 const Survey& survey) {
-  Repair(lease, target, copies, survey).run();
+void repair_copy(const Lease& lease, const Copy& target, const Copies& copies, const Survey& survey,
+                 const Identity& identity) {
+  Repair(lease, target, copies, survey).run(identity);
+}
+
+// A records file does not change until it is erased, so a backup may go on sharing that.
+void separate_linked_files(const Lease& lease, const Copy& target, const Copies& copies) {
+  const int directory = lease.directory();
+  for (const std::string& name : list_directory(directory)) {
+    struct stat status{};
+    if (!is_data_file(name) || fstatat(directory, name.c_str(), &status, 0) < 0 ||
+        status.st_nlink < 2)
+      continue;
+    const auto shares_it = [&](const Copy& twin) {
+      return &twin != &target && is_one_file(directory, twin.directory.get(), name);
+    };
+    if (std::ranges::count(kFileNames, name) == 0 && std::ranges::none_of(copies.all, shares_it))
+      continue;
+    std::string bytes;
+    DiskReader(directory).read(open_file(directory, name, O_RDONLY).get(), {0, UINT64_MAX}, bytes);
+    lease.publish(name, std::array{std::string_view(bytes)});
+  }
 }
 
 void erase_copy(const Lease& lease) {
-  const std::string zeros(kStep, '\0');
   lease.set_note({});
   for (const std::string& name : list_directory(lease.directory())) {
     if (!is_data_file(name)) continue;
-    const UniqueFd file = open_file(lease.directory(), name, O_RDWR);
-    // Under this name no successor will use it, so a holder that is frozen here does no harm.
     const std::string spent = spent_name(0);
     lease.check_fence();
     rename_as_spent(lease.directory(), name, spent);
-    for (std::uint64_t at = 0, end = file_size(file.get()); at < end; at += kStep) {
-      write_at(file.get(), std::string_view(zeros).substr(0, end - at), at);
-    }
-    sync_data(file.get(), name);
-    check(unlinkat(lease.directory(), spent.c_str(), 0), "remove {}", name);
+    erase_spent_file(lease.directory(), spent);
   }
+  lease.check_fence();
+  unlinkat(lease.directory(), kHalfMadeName, 0);
 }
 
 }  // namespace holdfast::store

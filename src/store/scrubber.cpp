@@ -14,13 +14,6 @@ constexpr std::uint64_t kStep = std::uint64_t{512} << 10;
 constexpr std::uint64_t kCostOfFile = std::uint64_t{16} << 10;
 constexpr std::chrono::milliseconds kPause{10};
 
-// It may be the twin's disk that is away, which must not fail this copy.
-std::optional<StoredRecord> next_if_readable(TwinReader& reader) try {
-  return reader.next();
-} catch (const std::system_error&) {
-  return std::nullopt;
-}
-
 }  // namespace
 
 Scrubber::Scrubber(const Lease& lease, std::uint64_t store_id, std::span<const int> directories,
@@ -39,6 +32,19 @@ void Scrubber::step(std::uint64_t erasable) {
     cost += check_next_record(std::max(erasable, released_));
   }
   due_ = Clock::now() + kPause;
+}
+
+void Scrubber::finish() {
+  is_thorough_ = true;
+  while (!runs_.empty()) check_next_record(released_);
+}
+
+// It may be the twin's disk that is away, which must not fail this copy.
+std::optional<StoredRecord> Scrubber::next_if_readable(TwinReader& reader) const try {
+  return reader.next();
+} catch (const std::system_error&) {
+  if (is_thorough_) throw;
+  return std::nullopt;
 }
 
 std::uint64_t Scrubber::check_next_record(std::uint64_t erasable) {

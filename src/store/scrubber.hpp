@@ -26,8 +26,11 @@ class Scrubber {
   }
   // Does a little, if it is due. Records below `erasable` may have been erased.
   void step(std::uint64_t erasable);
+  // Does all that is left. Throws std::system_error rather than skip what it cannot read.
+  void finish();
 
  private:
+  std::optional<StoredRecord> next_if_readable(TwinReader& reader) const;
   // Gives what that has cost, in bytes read.
   std::uint64_t check_next_record(std::uint64_t erasable);
 
@@ -39,6 +42,7 @@ class Scrubber {
   std::optional<TwinReader> reader_;  // Of the front run.
   UniqueFd mended_;                   // Its file, once that has been written to.
   Clock::time_point due_;
+  bool is_thorough_ = false;
 };
 
 }  // namespace holdfast::store

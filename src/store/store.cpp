@@ -38,8 +38,8 @@ void unlist(std::vector<SavedSession*>& list, SavedSession& session,
 
 }  // namespace
 
-Store::Store(const Lease& lease, Recovered& found, const Keys& keys, Limits limits,
-             Follower* follower, const Gate& gate, const std::filesystem::path& mirror)
+Store::Store(const Lease& lease, const Gate& gate, Recovered& found, const Keys& keys,
+             Limits limits, Follower* follower, const std::filesystem::path& mirror)
     : writer_(lease, mirror, keys, gate, follower, found),
       limits_(limits),
       header_{.store_id = writer_.store_id(), .log_first = 1, .replay_from = 1},

@@ -54,9 +54,8 @@ class Store {
   // found.sessions. All that are doubted or vanished are forgotten with the first batch.
   // It keeps a second copy in `mirror`, unless that is empty, and changes neither before `gate` has
   // admitted the better. Throws Unusable, Fenced, std::system_error and whatever the gate does.
-  Store(const Lease& lease, Recovered& found, const Keys& keys = {}, Limits limits = {},
-        Follower* follower = nullptr, const Gate& gate = {},
-        const std::filesystem::path& mirror = {});
+  Store(const Lease& lease, const Gate& gate, Recovered& found, const Keys& keys = {},
+        Limits limits = {}, Follower* follower = nullptr, const std::filesystem::path& mirror = {});
 
   [[nodiscard]] std::uint64_t id() const { return header_.store_id; }
   // As in this process's batches.
@@ -168,7 +167,7 @@ class Store {
 
 // Erases all that is dead in a store that nobody has, and moves it to the current key. It stops
 // early if another process asks for the store, since that one will do the same.
-void erase_dead_data(const std::filesystem::path& path, const Keys& keys,
+void erase_dead_data(const std::filesystem::path& path, Gate gate, const Keys& keys,
                      const std::filesystem::path& mirror = {});
 
 }  // namespace holdfast::store

@@ -7,6 +7,7 @@
 #include "store/copy_choice.hpp"
 #include "store/directory.hpp"
 #include "store/disk_reader.hpp"
+#include "store/record_survey.hpp"
 
 namespace holdfast::store {
 namespace {
@@ -46,7 +47,8 @@ bool goes_beyond(const Copy& copy, const PlacedBatch& last) {
 
 // Whether `twin` has the very bytes of every batch that `own` is known to have synced, and nothing
 // further that can have been acknowledged.
-bool adds_nothing(const Copy& twin, const Copy& own, const Recovered& found) {
+bool adds_nothing(const Copy& twin, const Copy& own, const Recovered& found,
+                  const Assessor& assess) {
   if (!twin.is_readable() || !found.last) return false;
   const PlacedBatch& last = *found.last;
   const bool noted = twin.note.header_checksum == last.header.checksum;
@@ -54,14 +56,15 @@ bool adds_nothing(const Copy& twin, const Copy& own, const Recovered& found) {
   std::array ends = found.log_ends;
   // Recovery has checked all of a last batch that was not noted.
   if (own.note.header_checksum != last.header.checksum) ends[last.log] = last.offset;
-  // Only a power failure leaves a note behind an acknowledged batch, and no standby outlives one.
+  // A kill often leaves the twin a batch ahead. After a power failure that may have been
+  // acknowledged.
   return have_same_bytes(own, twin, 0, ends[0]) && have_same_bytes(own, twin, 1, ends[1]) &&
-         (found.followed || !goes_beyond(twin, last));
+         (!goes_beyond(twin, last) || (found.followed && assess(found).vouched));
 }
 
 // For a store that has one copy, or two as a stop or a crash leaves them. It recovers only one.
 std::optional<Survey> survey_quickly(Copies& copies, std::uint64_t store_id, Cipher& cipher,
-                                     Follower* follower) {
+                                     const Assessor& assess, Follower* follower) {
   Copy& own = copies.all.front();
   const auto twins = std::span(copies.all).subspan(1);
   const bool alone = std::ranges::none_of(twins, &Copy::is_readable);
@@ -74,11 +77,12 @@ std::optional<Survey> survey_quickly(Copies& copies, std::uint64_t store_id, Cip
     own.in_step = own.sound = true;
     return result;
   }
+  if (std::ranges::any_of(copies.all, &Copy::half_made)) return std::nullopt;
   if (own.is_readable()) Copies::attempt(own, read);
   if (!own.is_readable() || damage_in(result.found) > 0) return std::nullopt;
   for (Copy& twin : twins) {
     bool needless = false;
-    Copies::attempt(twin, [&] { needless = adds_nothing(twin, own, result.found); });
+    Copies::attempt(twin, [&] { needless = adds_nothing(twin, own, result.found, assess); });
     if (!needless) return std::nullopt;
   }
   for (Copy& copy : copies.all) copy.in_step = copy.sound = true;
@@ -118,7 +122,7 @@ class LoadedCopy {
         logs.batches, {.store_id = store_id_, .read_pieces = read_pieces, .note = copy_.note});
     complete_from_directory(disk_.directory(), store_id_, cipher_.keys(), result.found);
 
-    Candidate candidate{.damage = damage_in(result.found)};
+    Candidate candidate{.damage = damage_in(result.found), .half_made = copy_.half_made};
     if (result.found.last) candidate.last = result.found.last->header;
     for (const FoundBatch& batch : logs.batches) candidate.history.push_back(batch.header);
     return candidate;
@@ -147,7 +151,8 @@ class LoadedCopy {
   FoundLogs logs_;
 };
 
-Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher, const Gate& gate) {
+Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher,
+                    const Assessor& assess) {
   std::deque<LoadedCopy> loaded;
   for (Copy& copy : copies.all) {
     if (!copy.is_readable()) continue;
@@ -159,7 +164,7 @@ Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher, cons
     Survey result{.chosen = static_cast<std::size_t>(&each.copy() - copies.all.data())};
     Copies::attempt(each.copy(), [&] { candidates.push_back(each.recover(loaded, result)); });
     if (!each.copy().is_readable()) continue;
-    candidates.back().refuted = gate.refutes && gate.refutes(result.found);
+    candidates.back().standing = assess(result.found);
     results.push_back(std::move(result));
   }
   copies.require_cover();
@@ -167,7 +172,7 @@ Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher, cons
   const auto best = choose_copy(candidates);
   if (!best) {
     throw Unusable(fmt::format(
-        "{} and {} have each served without the other, and nothing shows which did so last. "
+        "{} and {} have each served without the other, so each may have data that the other lacks. "
         "Nothing was changed. Move away the one that is not wanted",
         copies.all[results[0].chosen].path.string(), copies.all[results[1].chosen].path.string()));
   }
@@ -177,23 +182,37 @@ Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher, cons
     const bool lacks_nothing =
         candidates[i].damage == 0 && candidates[i].sequence() + 1 >= candidates[*best].sequence() &&
         candidates[i].sequence() >= copies.all[results[*best].chosen].note.sequence;
-    copy.sound = copy.in_step && results[i].patches.empty() && (i == best || lacks_nothing);
+    copy.sound = copy.in_step && !copy.half_made && results[i].patches.empty() &&
+                 (i == best || lacks_nothing);
   }
   return std::move(results[*best]);
 }
 
 }  // namespace
 
-Survey survey(Copies& copies, std::uint64_t store_id, const Keys& keys, const Gate& gate,
+Survey survey(Copies& copies, std::uint64_t store_id, const Keys& keys, const Assessor& assess,
               Follower* follower) {
   Cipher cipher = cipher_for(keys, store_id);
-  std::optional<Survey> quick = survey_quickly(copies, store_id, cipher, follower);
-  Survey result = quick ? std::move(*quick) : survey_fully(copies, store_id, cipher, gate);
+  std::optional<Survey> quick = survey_quickly(copies, store_id, cipher, assess, follower);
+  Survey result = quick ? std::move(*quick) : survey_fully(copies, store_id, cipher, assess);
+  const Copy& chosen = copies.all[result.chosen];
+  for (const Copy& copy : copies.all) {
+    if (!copy.half_made || (&copy != &chosen && chosen.heads.used)) continue;
+    throw Unusable(fmt::format(
+        "{} was being made from its twin, which is missing. Nothing was changed. Put the twin "
+        "back, or remove the file {} to use what is left",
+        copy.path.string(), kHalfMadeName));
+  }
   for (Copy& twin : copies.all) {
-    if (!twin.in_step || &twin == &copies.all[result.chosen]) continue;
-    Copies::attempt(twin, [&] { add_records_files(twin.directory.get(), keys, result.found); });
+    if (&twin == &chosen || !twin.is_readable()) continue;
+    Copies::attempt(twin, [&] {
+      if (twin.in_step) return add_records_files(twin.directory.get(), keys, result.found);
+      twin.shared_end = find_shared_end(twin, copies, result.found.records, store_id);
+      add_records_files(twin.directory.get(), keys, result.found, twin.shared_end);
+    });
     if (twin.sound) result.found.twin_births = births_of(twin.directory.get());
   }
+  result.record_patches = reconcile_runs(result.found.records, copies, store_id, cipher);
   return result;
 }
 

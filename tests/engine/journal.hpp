@@ -68,14 +68,11 @@ class Journal final : public ports::Journal, private host::Registry {
   bool finish_batch() override;
 
  private:
-  [[nodiscard]] recovery::Admission admission() const;
   [[nodiscard]] host::Boot boot() const override { return {.id = marks_.boot}; }
   [[nodiscard]] std::uint64_t time_of_day_us() const override {
     return machine::now().time_since_epoch() / 1us;
   }
-  [[nodiscard]] bool refutes(const store::Recovered& found) const override {
-    return admission().refutes(host::copy_of(found));
-  }
+  [[nodiscard]] recovery::Admission admission() const override;
   Admitted admit(const store::Recovered& found) override;
   void store_is_open(store::Store& store, const store::Recovered& found) override;
   [[nodiscard]] std::uint64_t mark(Mark kind) override { return marks_.values[kind]; }

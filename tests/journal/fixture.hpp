@@ -18,7 +18,7 @@ class NoRegistry final : public Registry {
  public:
   [[nodiscard]] Boot boot() const override { return clocks; }
   [[nodiscard]] std::uint64_t time_of_day_us() const override { return 1; }
-  [[nodiscard]] bool refutes(const store::Recovered& /*found*/) const override { return false; }
+  [[nodiscard]] recovery::Admission admission() const override { return {{}, true}; }
   Admitted admit(const store::Recovered& found) override { return {{{}, true}, copy_of(found)}; }
   void store_is_open(store::Store& /*store*/, const store::Recovered& /*found*/) override {}
   [[nodiscard]] std::uint64_t mark(Mark /*kind*/) override { return 0; }
@@ -70,12 +70,16 @@ class JournalTest : public testing::Test {
     while (!journal->finish_batch()) await(journal->store());
   }
 
+  static store::Gate open_gate() {
+    return {assessor_for({{}, true}), [](const store::Recovered&) {}};
+  }
+
   // Writes these entries as they are, like an earlier release.
   void write_entries(std::vector<store::SavedSession> entries) {
     close();
     const auto held = store::Lease::try_acquire(path);
     store::Recovered found;
-    store::Store bare(*held, found);
+    store::Store bare(*held, open_gate(), found);
     for (store::SavedSession& entry : entries) bare.add(entry);
     bare.commit(store::Clock::now());
     for (std::vector<store::Durable> durable; !bare.finish(durable);) await(bare);
@@ -94,7 +98,7 @@ class JournalTest : public testing::Test {
   // After all that is dead has been erased.
   bool stays_on_disk(std::string_view text) {
     close();
-    store::erase_dead_data(path, {});
+    store::erase_dead_data(path, open_gate(), {});
     return std::ranges::any_of(store::kFileNames, [&](const char* name) {
       return read_file(AT_FDCWD, path / name).find(text) != std::string::npos;
     });

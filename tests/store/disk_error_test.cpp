@@ -96,6 +96,23 @@ TEST_F(DiskError, ABatchOfUnknownFateIsNotRewrittenThroughItsOldPages) {
               Contains("sync " + log));
 }
 
+TEST_F(DiskError, AKillDuringASyncOfThePiecesHasTheirPagesDropped) {
+  Files killed;
+  disk.reset();
+  disk.before_each_change([&] {
+    if (std::ranges::count(Disk::calls(), "sync pieces") == 0) killed = all_files();
+  });
+  change(99).state.assign(std::string(5000, 'p'));
+  commit();
+  close();
+  disk.reset();
+  open();
+  EXPECT_THAT(Disk::calls(), testing::Not(Contains("drop pieces")));
+  restore(killed);
+  open();
+  EXPECT_THAT(Disk::calls(), Contains("drop pieces"));
+}
+
 TEST_F(DiskError, ASpentFileIsOverwrittenEvenIfItReadsAsZeros) {
   close();
   constexpr std::size_t kSize = 300'000;

@@ -90,7 +90,7 @@ TEST_F(Erasure, IsCompleteAfterACleanStop) {
   store->save_trims();
   commit();
   close();
-  erase_dead_data(path, keys, mirror);
+  erase_dead_data(path, gate, keys, mirror);
   EXPECT_FALSE(on_disk("-secret"));
   expect_the_rest_intact();
 }
@@ -102,7 +102,7 @@ TEST_F(Erasure, AfterAStopGivesWayToASuccessor) {
   close();
   disk.before_each_change([&] { Lease::try_acquire(path); });
   disk.written = 0;
-  erase_dead_data(path, keys, mirror);
+  erase_dead_data(path, gate, keys, mirror);
   disk.reset();
   EXPECT_LT(disk.written, 4 * kBlock);
   expect_the_rest_intact();

@@ -58,7 +58,7 @@ class StoreTest : public testing::Test {
   void open(Follower* follower = nullptr) {
     close();
     lease = Lease::try_acquire(path);
-    store.emplace(*lease, found, keys, limits, follower, gate, mirror);
+    store.emplace(*lease, gate, found, keys, limits, follower, mirror);
     for (SavedSession& saved : found.sessions) store->add(sessions[saved.id] = saved);
     now = Clock::now();
   }
@@ -204,7 +204,7 @@ class StoreTest : public testing::Test {
   std::filesystem::path root;
   std::filesystem::path path;
   std::filesystem::path mirror;  // None, unless the test sets it.
-  Gate gate;
+  Gate gate{[](const Recovered&) { return Standing(); }, [](const Recovered&) {}};
   Keys keys;
   Limits limits;
   Clock::time_point now;

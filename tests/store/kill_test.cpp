@@ -100,7 +100,7 @@ class Kill : public StoreTest, public testing::WithParamInterface<bool> {
     reopen_with(Keys(kSecond, std::array{kFirst}));
     serve(10);
     close();
-    erase_dead_data(path, keys, mirror);
+    erase_dead_data(path, gate, keys, mirror);
     disk.reset();
   }
 
@@ -135,7 +135,7 @@ TEST_P(Kill, AtEachStepOfAStoresLifeLosesNothing) {
 
     // The successor can finish whatever was begun.
     close();
-    erase_dead_data(path, keys, mirror);
+    erase_dead_data(path, gate, keys, mirror);
     if (keys.current() != kNoKey) {
       ASSERT_FALSE(on_disk("record ") || on_disk("in a ") || on_disk("partial frame"));
       keys = Keys(keys.at(keys.current()));

@@ -81,7 +81,7 @@ TEST_P(Repair, MakesACopyThatWasDeletedAgain) {
   close();
   remove_all(harmed());
   EXPECT_EQ(read_store_id({path, mirror}, keys), id);
-  EXPECT_EQ(read_best({path, mirror}, id, keys).sessions.size(), acknowledged.size());
+  EXPECT_EQ(read_best({path, mirror}, id, keys, gate.assess).sessions.size(), acknowledged.size());
   EXPECT_FALSE(exists(harmed()));
   expect_everything_in_each_copy();
 }
@@ -99,6 +99,21 @@ TEST_P(Repair, KeepsALastBatchThatOnlyOneCopyHasWhole) {
   expect_everything_in_each_copy();
 }
 
+// A server reads its store with a follower, also at its first start after a power failure.
+TEST_P(Repair, KeepsALastBatchWhoseHeaderOnlyOneCopyHas) {
+  fill();
+  const std::string earlier_lease = file("lease");
+  const Files earlier = all_files(harmed());
+  pay("unnoted");
+  Follower follower(store->id(), keys);
+  close();
+  restore(earlier, harmed());
+  for (const auto& copy : {path, mirror}) {
+    write_at(open_file(AT_FDCWD, copy / "lease", O_WRONLY).get(), earlier_lease, 0);
+  }
+  expect_everything_in_each_copy(&follower);
+}
+
 TEST_P(Repair, IsNotMisledByAStandbyThatReadTheBytesBeforeTheyWereDamaged) {
   fill();
   Follower follower(store->id(), keys);
@@ -113,7 +128,7 @@ TEST_P(Repair, OverwritesACopyThatWasLeftBehindUnderAnOldKey) {
   fill();
   const Files backup = all_files(harmed());
   close();
-  erase_dead_data(path, Keys(key_of('b'), std::array{key_of('a')}), mirror);
+  erase_dead_data(path, gate, Keys(key_of('b'), std::array{key_of('a')}), mirror);
   restore(backup, harmed());
   const auto before = data();
   EXPECT_THROW(open(), WrongKey);
@@ -139,7 +154,9 @@ TEST_P(Repair, NeverTakesARefutedCopyHoweverFarItHasGot) {
   pay("the truth");
   checkpoint();
   restore(fork, harmed());
-  gate.refutes = [&](const Recovered& copy) { return copy.last->header.opening == abandoned; };
+  gate.assess = [&](const Recovered& copy) {
+    return Standing{.refuted = copy.last->header.opening == abandoned};
+  };
   expect_everything_in_each_copy();
 }
 
@@ -214,10 +231,10 @@ TEST_F(Opening, LeavesAMirrorToTheServerThatHasIt) {
   fill();
   Recovered ignored;
   const auto stranger = Lease::try_acquire(root / "stranger");
-  Store(*stranger, ignored).commit(now);
+  Store(*stranger, gate, ignored).commit(now);
   const auto clone = Lease::try_acquire(root / "clone");
   for (const Lease* other : {stranger.get(), clone.get()}) {
-    EXPECT_THROW(Store(*other, ignored, {}, {}, nullptr, {}, mirror), Unusable);
+    EXPECT_THROW(Store(*other, gate, ignored, {}, {}, nullptr, mirror), Unusable);
   }
   pay("undisturbed");
   expect_everything_in_each_copy();

@@ -121,7 +121,7 @@ TEST_F(Mirror, IsOutOfReachOfAWriteThatAFrozenHolderHadBegun) {
   std::unique_ptr<Lease> successor;
   frozen->change(kPiecesFile, [&] {
     successor = Lease::take_over(path, [] {});
-    const Store opened(*successor, found, keys, limits, nullptr, {}, mirror);
+    const Store opened(*successor, gate, found, keys, limits, nullptr, mirror);
     write_at(old_pieces.get(), "a write that was already under way", 0);
   });
   EXPECT_EQ(all_files(mirror)["pieces"], file("pieces"));
@@ -180,8 +180,8 @@ TEST_F(Mirror, SurvivesAKillWithTheCopiesAtAnyTwoStepsOfABatch) {
       restore(batch.steps[pair / batch.steps.size()], path);
       restore(batch.steps[pair % batch.steps.size()], mirror);
       const bool kept =
-          read_best({path, mirror}, *read_store_id({path, mirror}, keys), keys).records.end ==
-          batch.records[1].size();
+          read_best({path, mirror}, *read_store_id({path, mirror}, keys), keys, gate.assess)
+              .records.end == batch.records[1].size();
       acknowledged = batch.contents[kept ? 1 : 0];
       records = batch.records[kept ? 1 : 0];
       expect_everything_in_each_copy();

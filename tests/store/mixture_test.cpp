@@ -1,4 +1,4 @@
-// A store that has been copied over the files of another.
+// Runs of records that overlap, after a crash or because one store was copied over another.
 #include "fixture.hpp"
 
 namespace holdfast::store {
@@ -48,6 +48,33 @@ TEST_F(Mixture, WithAnotherStoreIsRefused) {
   open();
   file_records(3, "other");
   expect_refusal_that_erases_nothing(real);
+}
+
+TEST_F(Mixture, OfADamagedFileAndALogLosesNoRecord) {
+  open();
+  for (const char* text : {"one", "two", "three"}) {
+    store->records().append(1, text);
+    commit();
+  }
+  const std::string name = records_name({.end = 3});
+  Files killed;
+  disk.before_each_change([&] {
+    if (killed.empty() && exists(path / name)) killed = all_files();
+  });
+  checkpoint();
+  disk.reset();
+  const std::string sound = killed.at(name);
+  for (std::size_t at = 0; at < sound.size() && !HasFailure(); ++at) {
+    for (const std::string& damaged : {sound.substr(0, at), std::string(sound).replace(at, 1, "#"),
+                                       std::string(sound).replace(0, at, at, '\0')}) {
+      killed[name] = damaged;
+      restore(killed);
+      open();
+      checkpoint();
+      open();
+      EXPECT_THAT(read_records(), ElementsAre("0:one", "1:two", "2:three")) << at;
+    }
+  }
 }
 
 TEST_F(Mixture, AStrayNameReleasesNoRecord) {
