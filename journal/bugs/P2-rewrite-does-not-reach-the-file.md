@@ -13,7 +13,8 @@ This file is also the account of P6.
 **Fix.** Every sync of the store goes through `sync_data()`, which drops the file's cached pages when it fails. In case the process dies just then, an opener that finds a batch which was never noted as synced
 drops that log's pages before it writes the batch again. Dropping all pages at every start would make each restart read the disk.
 
-**What is left.** A kill between a failed sync of `pieces` and the next system call leaves those pages.
+**The pieces.** At first, a kill between a failed sync of `pieces` and the next system call still left those pages. The lease now says when its holder is syncing that file, and an opener
+that finds this drops its pages. `DiskError.AKillDuringASyncOfThePiecesHasTheirPagesDropped` failed without that. This part was not tried in a guest.
 
 **Tests.** `DiskError.AFailedSyncDropsThatFilesCachedPages` and `DiskError.ABatchOfUnknownFateIsNotRewrittenThroughItsOldPages`. They check the calls, since only a guest can show the kernel's part. The finder's cases, in a guest, now lose nothing.
 
