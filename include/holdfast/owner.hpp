@@ -126,7 +126,9 @@ class Owner {
 
   // A non-blocking SO_REUSEPORT listener whose connections are protected.
   UniqueFd listen(const Address& address);
-  // Accepts up to `limit` waiting connections. Works while the daemon is down.
+  // Accepts up to `limit` waiting connections. Works while the daemon is down. It throws
+  // Errc::too_few_files at the limit on open files, and until process_events() has delivered the
+  // earlier connections that waited for one. Call it again shortly.
   std::vector<Session> accept(int listener, std::size_t limit = 64);
   // Starts a non-blocking connection to one of the service's upstreams. Claim it once writable.
   // Errc::try_again while a predecessor's connection to it is on its way to Events::connected.

@@ -28,6 +28,7 @@ target_sources(holdfast PRIVATE
   store_marks.cpp
   stream.cpp
   stream_ages.cpp
+  stream_alarms.cpp
   stream_events.cpp
   stream_impl.cpp
   stream_order.cpp

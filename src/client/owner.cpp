@@ -75,6 +75,7 @@ Events Owner::process_events(std::size_t room) {
   impl_->shim->catch_up();
   Events events{.activated = notices.activated, .fenced = notices.fenced};
   if (active()) impl_->shim->tender().advance();
+  impl_->shim->stream_alarms().advance();
   for (Session& session : impl_->retries->advance(room)) {
     (session.ticket().outbound() ? events.connected : events.accepted)
         .push_back(std::move(session));

@@ -124,6 +124,7 @@ std::vector<Session> Owner::accept(int listener, std::size_t limit) {
         "unit or descriptor store, since Holdfast itself answers while the application is away");
   }
   if (impl_->shim) client::steer(*impl_->shim->link().records(), listener);
+  if (impl_->shim && impl_->retries->lacks_files()) throw_if(Errc::too_few_files, "accept");
   std::vector<Session> sessions;
   // The caller takes an empty list to mean that nothing is queued.
   while (sessions.empty()) {

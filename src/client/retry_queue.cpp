@@ -1,9 +1,11 @@
 #include "client/retry_queue.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 #include "client/claim.hpp"
 #include "client/judge.hpp"
+#include "client/waiting_input.hpp"
 #include "control/convert.hpp"
 
 namespace holdfast::client {
@@ -57,6 +59,15 @@ bool RetryQueue::expects(const Address& upstream) {
       offers_, [&](const auto& each) { return control::peer_of(each.second.flow) == upstream; });
 }
 
+bool RetryQueue::lacks_files() {
+  const std::scoped_lock lock(mutex_);
+  return any_lacks_file();
+}
+
+bool RetryQueue::any_lacks_file() const {
+  return std::ranges::any_of(offers_, [](const auto& each) { return each.second.lacks_file; });
+}
+
 void RetryQueue::take_offers() {
   for (const control::Ref& offer : shim_->link().take_offers()) {
     // A connection to an upstream takes the place of one that would be dialled anyway.
@@ -81,7 +92,7 @@ std::vector<Session> RetryQueue::advance(std::size_t room) {
   if (offers_.empty()) return sessions;
   begin_attempts();
   const Splicer::Next next = splicer_.step(attempts_);
-  const auto over = std::ranges::partition(attempts_, std::not_fn(&Attempt::is_over));
+  const auto over = std::ranges::stable_partition(attempts_, std::not_fn(&Attempt::is_over));
   for (Attempt& attempt : over) {
     if (auto session = splicer_.finish(attempt).session) sessions.push_back(std::move(*session));
     conclude(attempt);
@@ -101,10 +112,20 @@ void RetryQueue::claim_sockets(std::vector<Session>& sessions) {
   if (!sockets_.empty()) shim_->link().wake_after(kClaimGap);
 }
 
+// Sockets go to the attempts in their order. While there are too few, all offers try together, so
+// that none gets a socket ahead of an earlier one for whose input it would wait.
 void RetryQueue::begin_attempts() {
   const auto now = Clock::now();
+  if (std::ranges::all_of(offers_, [&](const auto& each) { return each.second.due > now; })) return;
+  const bool is_short = any_lacks_file();
   for (auto& [id, offer] : offers_) {
-    if (offer.due > now) continue;
+    if (is_short && !offer.opening) {
+      const auto seen = look_at_input(
+          shim_.get(),
+          {.id = id, .local = control::local_of(offer.flow), .peer = control::peer_of(offer.flow)});
+      if (seen) offer.opening = {seen->opened_at, seen->number};
+    }
+    if (is_short ? offer.due == Clock::time_point::max() : offer.due > now) continue;
     offer.due = Clock::time_point::max();
     const int flags = (offer.ticket || offer.claimed ? 0 : protocol::kFresh) |
                       (offer.ticket || is_known_blank(*shim_, id) ? protocol::kVersioned : 0);
@@ -113,6 +134,10 @@ void RetryQueue::begin_attempts() {
          .ticket = offer.ticket,
          .record = offer.record});
   }
+  std::ranges::sort(attempts_, {}, [&](const Attempt& attempt) {
+    const Offer& offer = offers_.at(attempt.entry.call.id);
+    return std::tuple(!offer.opening, offer.opening, offer.made_at);
+  });
 }
 
 // Attempts end with the session's hold time, after which the filter says that it has ended.
@@ -124,8 +149,9 @@ void RetryQueue::conclude(const Attempt& attempt) {
     offer.ticket = attempt.ticket;
     offer.record = attempt.record;
   }
+  offer.lacks_file = attempt.error == Errc::too_few_files;
   const bool may_pass =
-      attempt.error == Errc::try_again || attempt.error == Errc::too_few_files ||
+      attempt.error == Errc::try_again || offer.lacks_file ||
       // A dead socket has claimed a newer connection, which is held once its own socket is refused.
       (offer.claimed && attempt.error == Errc::session_owned);
   if (!may_pass) offers_.erase(attempt.entry.call.id);

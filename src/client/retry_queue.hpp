@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/splice.hpp"
+#include "order/opening_order.hpp"
 
 namespace holdfast::client {
 
@@ -27,6 +28,9 @@ class RetryQueue {
   void set_ticket_outstanding(std::uint64_t id, bool outstanding);
   // Whether a connection that a predecessor opened to that upstream is on its way.
   bool expects(const Address& upstream);
+  // Whether an offer waits for a descriptor. A later connection must not take that, since it may
+  // then have to wait for the offer's input.
+  bool lacks_files();
 
   // Takes every step that is due and needs no waiting. It declines new offers beyond `room`.
   std::vector<Session> advance(std::size_t room);
@@ -40,12 +44,16 @@ class RetryQueue {
     std::optional<Ticket> ticket;
     VersionRecord record;
     bool claimed = false;  // It counts as ours although it has no ticket.
+    bool lacks_file = false;  // That is why its last attempt failed.
+    // Its place among the others. The filter is asked only once descriptors are short.
+    std::optional<order::Opening> opening;
   };
 
   // REQUIRES: mutex_.
   void add_claimed(const control::Ref& session);
   void take_offers();
   void claim_sockets(std::vector<Session>& sessions);
+  [[nodiscard]] bool any_lacks_file() const;
   void begin_attempts();
   void conclude(const Attempt& attempt);
   void schedule(Splicer::Next next);

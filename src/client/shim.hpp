@@ -19,6 +19,7 @@
 #include "client/owed_input.hpp"
 #include "client/session_state.hpp"
 #include "client/spare_descriptor.hpp"
+#include "client/stream_alarms.hpp"
 #include "client/stream_turns.hpp"
 #include "client/tender.hpp"
 #include "client/transaction_order.hpp"
@@ -43,6 +44,7 @@ class Shim : public std::enable_shared_from_this<Shim> {
   BindMeter& binds() { return binds_; }
   Tender& tender() { return tender_; }
   OwedInput& owed_input() { return owed_input_; }
+  StreamAlarms& stream_alarms() { return stream_alarms_; }
   StreamTurns& stream_turns() { return stream_turns_; }
   SpareDescriptor& spare_descriptor() { return spare_descriptor_; }
   // Settled once every ticket in the store has been presented.
@@ -116,6 +118,7 @@ class Shim : public std::enable_shared_from_this<Shim> {
   BindMeter binds_;
   Tender tender_{calls_, link_};
   OwedInput owed_input_{calls_};
+  StreamAlarms stream_alarms_{link_};
   StreamTurns stream_turns_{*this};
   SpareDescriptor spare_descriptor_;
   const bool without_versions_;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "client/shim.hpp"
 
 namespace holdfast::client {
 namespace {
@@ -75,7 +76,8 @@ void StreamEvents::use_set(int epoll, std::uint64_t key) {
   users_set_ = {epoll, key};
 }
 
-bool StreamEvents::attach(int socket) {
+bool StreamEvents::attach(int socket, Shim* shim) {
+  if (shim != nullptr) shim_ = shim->weak_from_this();
   socket_ = socket;
   return std::ranges::all_of(sets(), [&](const Set& set) { return add(set.fd, socket, set.key); });
 }
@@ -85,6 +87,7 @@ void StreamEvents::detach() {
   leave_users_set(socket_);
   drop_timer();
   time_.reset();
+  set_alarm({});
   socket_ = -1;
 }
 
@@ -96,7 +99,21 @@ bool StreamEvents::start_timer() {
   return timer_ && timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &once, nullptr) == 0;
 }
 
-bool StreamEvents::ring_at(std::optional<Time> time) {
+bool StreamEvents::ring_at(std::optional<Time> own, std::optional<Time> common) {
+  if (shim_.expired()) return set_timer(earlier(own, common));
+  if (set_timer(own)) return set_alarm(common);
+  return set_timer({}) && set_alarm(earlier(own, common));
+}
+
+bool StreamEvents::set_alarm(std::optional<Time> time) {
+  if (time == alarm_) return true;
+  const auto shim = fork_guard_.forked() ? nullptr : shim_.lock();
+  const auto before = std::exchange(alarm_, time);
+  if (shim) shim->stream_alarms().move(socket_, before, time);
+  return shim != nullptr;
+}
+
+bool StreamEvents::set_timer(std::optional<Time> time) {
   if (time == time_) return true;
   time_ = time;
   drop_timer();

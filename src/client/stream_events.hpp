@@ -14,6 +14,8 @@
 
 namespace holdfast::client {
 
+class Shim;
+
 // The calls that return a bool give false if the kernel had no descriptor or memory to spare. The
 // calls that make a set throw.
 class StreamEvents {
@@ -34,11 +36,13 @@ class StreamEvents {
   // A set of the user's, which reports `key`. It replaces any earlier one.
   void use_set(int epoll, std::uint64_t key);
 
-  [[nodiscard]] bool attach(int socket);
+  // A plain owner has no shim.
+  [[nodiscard]] bool attach(int socket, Shim* shim);
   // Call it while the socket is still open.
   void detach();
-  // Replaces the time at which there is to be an event.
-  [[nodiscard]] bool ring_at(std::optional<Time> time);
+  // Replaces the times at which there is to be an event. The owner rings for `common`, which is for
+  // what very many Streams may wait for at once. `own` gets a timer if a descriptor is free.
+  [[nodiscard]] bool ring_at(std::optional<Time> own, std::optional<Time> common);
   // Takes the events so far. False if the user has closed stand_in(), or shut it down.
   [[nodiscard]] bool clear();
 
@@ -51,6 +55,9 @@ class StreamEvents {
   [[nodiscard]] std::vector<Set> sets() const;
   void join(Set set);
   [[nodiscard]] bool start_timer();
+  [[nodiscard]] bool set_timer(std::optional<Time> time);
+  // False if there is no owner to ring it.
+  bool set_alarm(std::optional<Time> time);
   void drop_timer();
   void leave_users_set(int member) const;
 
@@ -61,6 +68,13 @@ class StreamEvents {
   Set users_set_;
   std::optional<Time> time_;
   UniqueFd timer_;  // Only while there is a time, and a set to tell.
+  std::weak_ptr<Shim> shim_;
+  std::optional<Time> alarm_;
 };
+
+inline std::optional<StreamEvents::Time> earlier(std::optional<StreamEvents::Time> a,
+                                                 std::optional<StreamEvents::Time> b) {
+  return a && (!b || a < b) ? a : b;
+}
 
 }  // namespace holdfast::client

@@ -141,7 +141,7 @@ void Stream::Impl::take_socket() {
   const int fd = core.session()->fd_for_polling();
   setsockopt(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentInSocket, sizeof(int));
   turn.attach(core);
-  if (!events.attach(fd)) core.fail(Errc::try_again);
+  if (!events.attach(fd, Session::Impl::of(*core.session()).shim())) core.fail(Errc::try_again);
 }
 
 void Stream::Impl::receive() {
@@ -335,18 +335,19 @@ void Stream::Impl::set_timer() {
   if (core.session() == nullptr) return;
   std::optional<Clock::time_point> first = core.reset_at();
   const auto wake_by = [&](std::optional<Clock::time_point> time) {
-    if (time && (!first || time < first)) first = time;
+    first = client::earlier(first, time);
   };
-  if (!withheld.empty()) wake_by(withheld.front().deadline);
   if (stuck_since)
     wake_by(*stuck_since + std::min<std::chrono::seconds>(limits.patience, kForEver));
-  wake_by(turn.ask_again_at());
   if (suspect.is_hidden()) wake_by(suspect.look_again());
   // A socket that has room is reported anyway, when it joins a set.
   if (readable() && !client::has_room(core.session()->fd_for_polling())) {
     wake_by(client::StreamEvents::kAtOnce);
   }
-  if (!events.ring_at(first)) core.fail(Errc::try_again);
+  // These two wait for other connections, which may need the descriptor that a timer would take.
+  const auto for_others = client::earlier(
+      turn.ask_again_at(), withheld.empty() ? std::nullopt : withheld.front().deadline);
+  if (!events.ring_at(first, for_others)) core.fail(Errc::try_again);
 }
 
 bool Stream::Impl::wants_pause() { return is_set_aside() || suspect.is_hidden() || is_full(); }
