@@ -141,7 +141,10 @@ class Stream {
   // Session::set_option(). Throws ENOTCONN while the Stream waits to be resumed.
   void set_option(int level, int name, int value);
   // Errc::finished once both directions have ended, all input is consumed, that is confirmed, and
-  // the peer has all output. Errc::crashes_application if the process kept dying between this
+  // the peer has all output. A loaded row whose connection has closed in order has that error at
+  // once, and may still have messages.
+  //
+  // Errc::crashes_application if the process kept dying between this
   // Stream's input() and the next snapshot() or pump(), with nothing consumed durably. The same
   // goes for deaths during its save. Unless they were faults such as SIGSEGV, the last one counts
   // only once another Stream has consumed something, and input() is empty for up to 10 s while it
@@ -191,7 +194,7 @@ class Stream {
   [[nodiscard]] std::string_view undelivered() const;
   // Throws std::out_of_range for more than input() has.
   void consume(std::size_t size);
-  // Nothing will follow input().
+  // Nothing will follow input(). False while input() has bytes that only undelivered() may give.
   [[nodiscard]] bool input_ended() const;
   // How long ago the first byte of input() reached this host, outages included. A row holds no
   // time, so input that was loaded counts from when the peer last began to send, and may be older.

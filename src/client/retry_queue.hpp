@@ -43,7 +43,7 @@ class RetryQueue {
     // Once it has settled, the filter counts the session as ours and no longer as a blank one.
     std::optional<Ticket> ticket;
     VersionRecord record;
-    bool claimed = false;  // It counts as ours although it has no ticket.
+    bool claimed = false;     // It counts as ours although it has no ticket.
     bool lacks_file = false;  // That is why its last attempt failed.
     // Its place among the others. The filter is asked only once descriptors are short.
     std::optional<order::Opening> opening;

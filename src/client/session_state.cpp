@@ -33,6 +33,11 @@ bool SessionState::broke(const TcpCounts& counts) const {
   return counts.closed && !fin_acked(counts);
 }
 
+bool SessionState::has_closed_in_order() const {
+  const auto counts = owns_fd() ? tcp_counts(fd) : std::nullopt;
+  return counts && fin_acked(*counts) && (flags & protocol::kInputEnded) != 0;
+}
+
 // The filter answers such a FIN by resetting the socket. All that then shows it is one sequence
 // number that was sent and is no data.
 bool SessionState::has_stray_fin(const TcpCounts& counts) const {

@@ -51,6 +51,8 @@ struct SessionState {
   [[nodiscard]] bool fin_acked(const TcpCounts& counts) const;
   // It was reset or destroyed, unlike a socket that closed in order.
   [[nodiscard]] bool broke(const TcpCounts& counts) const;
+  // Our FIN is acknowledged, and the peer's is committed.
+  [[nodiscard]] bool has_closed_in_order() const;
   // The application has called shutdown(2) itself.
   [[nodiscard]] bool has_stray_fin(const TcpCounts& counts) const;
 

@@ -286,8 +286,12 @@ bool Shim::adopt(std::span<SessionState* const> sessions, std::span<Call> result
   for (const control::DetailedCall& adoption : adoptions) tender_.add(adoption.call);
   if (!answered) return false;
   owed_input_.repeat_for(adoptions);
-  // The socket's next read fails, which is how the application finds out.
   for (const std::size_t i : concerned) {
+    // Such a connection needs no entry, and its owner may still be working through its input.
+    if (results[i].status == Status::not_found && sessions[i]->has_closed_in_order()) {
+      results[i].status = Status::ok;
+    }
+    // The socket's next read fails, which is how the application finds out.
     if (results[i].status != Status::ok && sessions[i]->is_protected) disconnect(sessions[i]->fd);
   }
   return true;

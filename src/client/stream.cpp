@@ -185,7 +185,11 @@ int Stream::Socket::fd() const {
 int Stream::event_fd() { return impl_->events.lasting_set(); }
 void Stream::watch(int epoll, std::uint64_t key) { impl_->events.use_set(epoll, key); }
 
-bool Stream::input_ended() const { return impl_->shows_input() && impl_->core.input_ended(); }
+bool Stream::input_ended() const {
+  // Messages that message() withholds would pass for a last fragment, and be consumed.
+  return impl_->shows_input() && impl_->core.input_ended() &&
+         (impl_->gives_messages() || impl_->core.input().empty());
+}
 
 std::chrono::milliseconds Stream::input_age() const { return impl_->ages.of_input(impl_->core); }
 

@@ -214,8 +214,14 @@ std::error_code VersionRecord::confirm(const Position& position) noexcept {
   }
   const control::HeldRecord& held = *self.held_;
   if (held.state().ended != Reason::none) return control::errc_of(held.state().ended);
+  // The daemon frees a record a hold time after both FINs, even if some input is yet to be handled.
+  // No save after those two can release anything more to the peer.
+  const auto is_spent = [&](std::error_code loss) {
+    return loss == Errc::no_record && held.progress().input_ended && held.progress().output_ended;
+  };
   if (position.version != 0 && position.version <= held.state().version) {
-    return held.is_orphaned() ? self.check_fence() : self.loss();
+    const std::error_code loss = self.loss();
+    return held.is_orphaned() || is_spent(loss) ? self.check_fence() : loss;
   }
   const auto next = control::after_confirm(held.state(), position.version);
   if (!next || position.version > self.last_version_ ||
@@ -228,6 +234,7 @@ std::error_code VersionRecord::confirm(const Position& position) noexcept {
     return held.is_orphaned() ? self.check_fence() : std::error_code();
   }
   const std::error_code loss = self.loss();
+  if (is_spent(loss)) return self.check_fence();
   return loss ? loss : Errc::no_record;
 }
 

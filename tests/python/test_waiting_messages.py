@@ -1,5 +1,6 @@
 """Whole messages that were acknowledged, and still wait when their Stream's session ends."""
 import contextlib
+import os
 import socket
 import struct
 
@@ -7,10 +8,13 @@ import pytest
 from harness import wait_until
 from holdfast import Framing, Owner, Status, Stream
 from test_blame import save
-from test_client import accept
+from test_client import GATEWAY, accept, patiently
 
 LINES = Framing.delimiter(b"\n")
 SENT = b"pay 1\npay 2\npay"
+TCP_CLOSE = 7
+RECORDS, FREE = "control.sock.gateway.records", bytes(8)
+FIRST_IDS = (4128, 4288)  # Where the first two slots of that file have their ids.
 
 
 def leave_waiting(host, owner):
@@ -175,3 +179,89 @@ def test_a_program_that_overlooks_them_is_told(host, capfd, take, is_named):
     with successor(end_in_an_outage(host)) as stream:
         take(stream)
     assert ("with 15 bytes of acknowledged input" in capfd.readouterr().err) == is_named
+
+
+def finish_while_paused(host, owner):
+    """Both FINs are acknowledged, and the messages still wait."""
+    peer, stream, _ = leave_waiting(host, owner)
+    stream.pause_input(False)
+    stream.end_output()
+    save(stream)
+    assert peer.recv(1) == b""
+    peer.shutdown(socket.SHUT_WR)
+    wait_until(lambda: stream.pump() or stream.input_ended)
+    stream.pause_input(True)
+    row = save(stream)
+    wait_until(lambda: peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_CLOSE)
+    return stream, row
+
+
+def has_record(host, ticket):
+    records = (host.dir / RECORDS).read_bytes()
+    return struct.pack("=Q", ticket.id) in records
+
+
+def shorten_the_hold(host):
+    host.write_config(hold_seconds=1)
+    assert host.cli("reload").returncode == 0
+
+
+def test_they_outlast_the_entry_and_record_of_a_session_that_closed_in_order(host):
+    with Owner("gateway", 1) as owner:
+        shorten_the_hold(host)
+        stream, _ = finish_while_paused(host, owner)
+        wait_until(lambda: not has_record(host, stream.ticket), "its record to be freed", 60)
+        stream.pause_input(False)
+        for body in (b"pay 1", b"pay 2"):
+            stream.pump()
+            assert stream.error is None and stream.message(LINES).body == body
+            stream.consume(len(body) + 1)
+            save(stream)
+        assert stream.input_ended and stream.input == b"pay"
+        stream.consume(3)
+        save(stream)
+        assert stream.error.status is Status.FINISHED
+
+
+def test_they_are_given_after_an_orderly_close_and_a_crash(host):
+    with Owner("gateway", 1) as owner:
+        old, row = finish_while_paused(host, owner)
+        old.free()
+    with successor(row) as stream:
+        assert stream.error.status is Status.FINISHED
+        for body in (b"pay 1", b"pay 2"):
+            assert stream.message(LINES).body == body
+            stream.consume(len(body) + 1)
+    assert_in_doubt(row)
+
+
+def test_those_in_doubt_do_not_pass_for_a_last_fragment(host):
+    with Owner("gateway", 1) as owner:
+        shorten_the_hold(host)
+        peer, stream, _ = leave_waiting(host, owner)
+        stream.pause_input(False)
+        peer.shutdown(socket.SHUT_WR)
+        wait_until(lambda: stream.pump() or stream.input_ended)
+        save(stream)
+        reset(peer)
+        wait_until(lambda: not has_record(host, stream.ticket), "its record to be freed", 60)
+        stream.pump()
+        assert stream.error.status is Status.GONE
+        assert stream.message(LINES) is None and not stream.input_ended
+        assert stream.undelivered == SENT
+
+
+def test_they_are_given_although_a_redial_has_taken_their_sessions_entry(host):
+    row = end_in_an_outage(host)
+    with Stream(row) as unjudged:
+        port = int(unjudged.ticket.peer.rpartition(":")[2])
+    with Owner("gateway", 2) as other, patiently(other.listen, GATEWAY):
+        # The daemon clears a slot of noise whenever it frees the records that have no entry.
+        with host.connect(source_port=port), open(host.dir / RECORDS, "r+b", 0) as file:
+            for _ in range(2):
+                at = next(each for each in FIRST_IDS if os.pread(file.fileno(), 8, each) == FREE)
+                os.pwrite(file.fileno(), b"no such ", at)
+                with host.connect():
+                    wait_until(lambda: os.pread(file.fileno(), 8, at) == FREE, "a collection", 90)
+    with successor(row) as stream:
+        assert list(handle_all(stream)) == [b"pay 1", b"pay 2"]

@@ -17,6 +17,7 @@ constexpr Millis kCrowdedRest = 2;
 struct Place {
   const ServiceConfig* service;
   u64 slot;
+  bool may_vouch;
 };
 
 }  // namespace
@@ -73,7 +74,9 @@ bool Collector::collect(const Setup& setup) {
           first_table(record->origin.facts) != settings.table_id) {
         return;
       }
-      unmatched.emplace(id, Place{&service, slot});
+      const bool may_vouch = record && record->state.ended != Reason::none &&
+                             record->state.versioned && record->progress.input > 0;
+      unmatched.emplace(id, Place{&service, slot, may_vouch});
     });
     crowded |= taken > file->slots() / 2;
   }
@@ -86,12 +89,21 @@ bool Collector::collect(const Setup& setup) {
   });
   // Tables that have been replaced lack the sessions that began since.
   if (filter::generation_in(tables.turn().read()) != tables.generation()) return true;
+  const auto kept = std::exchange(kept_until_, {});
   for (const auto& each : unmatched) {
+    const auto known = kept.find(each.first);
+    const Millis hold = Millis{each.second.service->hold_seconds} * 1000;
+    const Millis until = known != kept.end() ? known->second : now() + hold;
+    // An owner that finds no free slot takes one of these by itself.
+    if (each.second.may_vouch && now() < until) {
+      kept_until_.emplace(each.first, until);
+      continue;
+    }
     datapath_.records().change(each.second.service->name, [&](const RecordFile& file) {
       file.free_slot(each.second.slot, each.first);
     });
   }
-  return crowded && !unmatched.empty();
+  return crowded && unmatched.size() > kept_until_.size();
 }
 
 }  // namespace holdfast::daemon

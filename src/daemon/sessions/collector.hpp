@@ -1,8 +1,11 @@
 // The thread that frees version records whose entries went without the sweeper's seeing it: those
 // of sessions whose peers connected again from the same port, or that ended with a lost table.
+// An ended record is first kept for the hold time, as its entry would have kept it, because it
+// vouches for the messages that wait in its session's row.
 #pragma once
 
 #include <thread>
+#include <unordered_map>
 
 #include "daemon/datapath/datapath.hpp"
 
@@ -22,6 +25,7 @@ class Collector {
   Millis rests_until_ = 0;
   Millis collected_at_ = 0;
   u64 opened_ = 0;  // The filter's count of new sessions, at the last collection.
+  std::unordered_map<u64, Millis> kept_until_;  // By id.
   std::jthread thread_;
 };
 
