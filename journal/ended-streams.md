@@ -26,7 +26,8 @@ Nothing can vouch for the row after a reboot, once the daemon has freed the reco
 each such Stream that is destroyed with input for which the program never asked.
 
 An independent test with 41,000 acknowledged messages and 143 faults found none handled twice, and none lost without a restore. It also found that the record goes sooner
-than was meant. A table loss frees ended records at once, which left 2,172 of 3,138 messages to `undelivered()`, and 47 Streams lost theirs around a restart of the daemon.
+than was meant. A table loss freed ended records at once, which left 2,172 of 3,138 messages to `undelivered()`, and 47 Streams lost theirs around a restart of the daemon.
+[KB7](bugs/KB7-ended-record-goes-early.md) has the fix.
 
 ## Options that lost
 
