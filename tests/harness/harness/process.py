@@ -5,7 +5,7 @@ import re
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -26,6 +26,17 @@ def wait_until(probe: Callable[[], T | None], what: str = "", timeout: float = P
         time.sleep(pause)
         pause = min(pause * 2, 0.05)
     return result
+
+
+def _thread_states(group: int) -> Iterator[str]:
+    """The letter of proc_pid_stat(5) for each thread in a process group."""
+    gone = contextlib.suppress(FileNotFoundError, ProcessLookupError)
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with gone:
+            if os.getpgid(int(pid)) == group:
+                for thread in Path("/proc", pid, "task").iterdir():
+                    with gone:
+                        yield (thread / "stat").read_text().rpartition(") ")[2][0]
 
 
 class Process:
@@ -81,8 +92,10 @@ class Process:
                 os.killpg(self.pid, number)
 
     def freeze(self) -> None:
+        """Returns once no thread of the group can act. One that is in a system call ends it first."""
         self.signal_group(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        wait_until(lambda: set(_thread_states(self.pid)) <= set("TtZX"),
+                   f"every thread of {self.log.stem} to stop")
 
     def thaw(self) -> None:
         self.signal_group(signal.SIGCONT)
