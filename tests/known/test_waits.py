@@ -1,11 +1,16 @@
 """Sessions that survive a fault, and then wait longer than they should."""
 import os
+import shutil
 import signal
 import socket
+import sys
 import time
 
-from harness import Stage
-from known import PROMPTLY, known_issue, served
+import pytest
+
+from harness import HOST, PORT, Stage, receive, wait_until
+from harness.network import endpoint
+from known import PROMPTLY, PYTHON, ROOT, known_issue, served
 
 
 def backed_off(rig, **options):
@@ -66,3 +71,47 @@ def test_late_commits_do_not_slow_the_recovery_from_a_table_loss(stage):
         time.sleep(step * 0.015)
     stage.suffer("table-lost-then-crash")
     talk.exchange(0, 0, timeout=PROMPTLY)
+
+
+@known_issue("AH1", "a session that its store lacks holds its address back for the hold time")
+@pytest.mark.parametrize("loss", ["rows", "table"])
+def test_a_session_that_its_store_lacks_holds_no_new_connection_back(rig, loss):
+    incr = b"*2\r\n$4\r\nINCR\r\n$4\r\nhits\r\n"
+
+    def start(folder):
+        counter = rig.spawn(sys.executable, ROOT / "examples/resp-counter/counter.py",
+                            endpoint(HOST), rig.dir / folder / "counters.db", env=PYTHON)
+        wait_until(lambda: rig.net.host.run("ss", "-Hltn", f"sport = {PORT}"), "the listener")
+        return counter
+
+    rig.start_daemon()
+    (rig.dir / "store").mkdir()
+    start("store").kill()
+    shutil.copytree(rig.dir / "store", rig.dir / "backup")
+    counter, lost = start("store"), rig.connect()
+    lost.sendall(incr)
+    assert receive(lost, 4) == b":1\r\n"
+    counter.kill()
+    if loss == "table":
+        rig.drop_state()
+    else:
+        lost.sendall(incr)
+    start("backup")
+    newcomer = rig.connect(timeout=PROMPTLY)
+    newcomer.sendall(incr)
+    assert receive(newcomer, 4) == b":1\r\n"
+
+
+@known_issue("AH2", "an adopted socket gets none of the input that its refilled entry saw",
+             timing=True)
+def test_a_request_that_follows_a_table_loss_under_a_frozen_gateway_is_answered_promptly(rig):
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    terminal, = served(rig, 1)
+    gateway.freeze()
+    rig.drop_state()
+    terminal.send()
+    time.sleep(7.5)  # Just past its fifth retransmission.
+    gateway.thaw()
+    terminal.socket.settimeout(PROMPTLY)
+    terminal.receive_all()
