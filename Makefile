@@ -9,9 +9,10 @@ CROSS ?=
 # More arguments for ctest, such as TESTS='-R wire'.
 TESTS ?=
 # The groups that `make test` and `make asan` run, in turn. docs/development.md describes them.
-TEST_GROUPS ?= logic guests namespaces ordinary timed soak heavy
-ASAN_GROUPS ?= logic namespaces ordinary
-# Each group's label, the labels that it leaves out, and how many cases it runs at a time.
+TEST_GROUPS ?= logic guests namespaces ordinary racing timed soak heavy
+ASAN_GROUPS ?= logic namespaces ordinary racing
+# Each group's label, the labels that it leaves out, how many cases it runs at a time, and which
+# cases of each file those are.
 NOT_logic = kernel|qemu|heavy
 SLOTS_logic = $(JOBS)
 HAS_guests = qemu
@@ -19,8 +20,13 @@ SLOTS_guests = $(JOBS)
 HAS_namespaces = namespaces
 NOT_namespaces = timed|heavy
 SLOTS_namespaces = $(shell echo $$(($(TEST_JOBS) < 36 ? $(TEST_JOBS) : 36)))
+CASES_namespaces = not races_a_clock
 HAS_ordinary = kernel
 NOT_ordinary = namespaces|timed|heavy
+CASES_ordinary = not races_a_clock
+HAS_racing = racing
+SLOTS_racing = 16
+CASES_racing = races_a_clock
 HAS_timed = timed
 NOT_timed = soak|qemu
 SLOTS_timed = 8
@@ -37,7 +43,8 @@ CONFIGURE = cmake -G Ninja --log-level=WARNING
 BUILD = cmake --build $@ --parallel $(JOBS)
 CTEST = tools/run-ctest --no-tests=$(if $(TESTS),ignore,error)
 # $(call run_groups,BUILD,GROUPS,LABEL) runs those groups, without the tests that have LABEL.
-run_groups = status=0; $(foreach group,$2,$(CTEST) --test-dir $1 \
+run_groups = status=0; $(foreach group,$2, \
+  PYTEST_ADDOPTS="$$PYTEST_ADDOPTS -m '$(CASES_$(group))'" $(CTEST) --test-dir $1 \
   --parallel $(or $(SLOTS_$(group)),$(TEST_JOBS)) $(addprefix --label-regex ,$(HAS_$(group))) \
   --label-exclude '$3$(addprefix |,$(NOT_$(group)))' $(TESTS) || status=1;) exit $$status
 CHECKED = -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS='-O1 -g1'

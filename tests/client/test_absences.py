@@ -1,6 +1,4 @@
 """A daemon that is slow or gone, or a hook that is away, costs no session that is served."""
-import time
-
 import pytest
 from harness import HOST, TERMINAL, PuppetError, receive, send_pattern, wait_until
 from harness.hooks import EGRESS, Hook
@@ -45,6 +43,7 @@ def test_a_serving_owner_listens_or_connects_without_the_daemon(rig, fault, call
 
 
 @pytest.mark.parametrize("fault", ["kill", "freeze"])
+@pytest.mark.races_a_clock
 def test_a_silent_daemon_does_not_stall_a_serving_owner(rig, fault):
     daemon = rig.start_daemon()
     app = rig.start_puppet()
@@ -53,11 +52,11 @@ def test_a_silent_daemon_does_not_stall_a_serving_owner(rig, fault):
     version = session.save()
     session.drop()
     getattr(daemon, fault)()
-    began = time.monotonic()
+    before = app.busy_seconds
     for _ in range(50):
         with pytest.raises(PuppetError, match="^try_again:"):
             app.call("resume", ticket=session.ticket, version=version)
-    assert time.monotonic() - began < 3  # One wait of 0.1 s, and not one for each call.
+    assert app.busy_seconds - before < 3  # One wait of 0.1 s, and not one for each call.
     served.write(b"ok")
     assert receive(served_peer, 2) == b"ok"
     daemon.thaw() if fault == "freeze" else rig.start_daemon()

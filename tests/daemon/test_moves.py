@@ -155,6 +155,7 @@ def test_a_connection_that_is_opening_outlives_its_listener_during_a_move(link, 
         session.abort()
 
 
+@pytest.mark.races_a_clock
 def test_a_move_does_not_forget_that_a_gateway_is_waiting(rig):
     daemon = rig.start_daemon(top=SMALL, hold_seconds=6)
     gateway = rig.start_gateway(workers=1)

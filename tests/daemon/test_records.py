@@ -59,14 +59,16 @@ def test_records_outlive_the_daemon_and_the_table_together(rig):
         each.exchange()
 
 
+@pytest.mark.races_a_clock
 def test_peers_are_reset_on_time_after_a_loss_although_no_application_returns(rig):
     _, gateway, terminals = serving(rig, 10, hold_seconds=3)
     gateway.kill()
     began = time.monotonic()
     rig.drop_state()
+    dropped = time.monotonic()  # The hold began between these two times.
     for each in terminals:
         expect_reset(each.socket)
-    assert 3 <= time.monotonic() - began < 10
+    assert began + 3 <= time.monotonic() < dropped + 9
     wait_until(lambda: rig.status()["resets"] == {"hold_expired": 10})
 
 

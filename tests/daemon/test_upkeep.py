@@ -51,6 +51,7 @@ def test_check_fails_a_file_with_which_no_daemon_would_start(rig, stage, old, ne
 
 
 @pytest.mark.parametrize("daemon", ["runs", "restarts"])
+@pytest.mark.races_a_clock
 def test_an_operators_hold_outlasts_the_table(rig, daemon):
     stage = Stage(rig, top=SMALL, hold_seconds=5)
     talk, other = stage.open(), stage.open()

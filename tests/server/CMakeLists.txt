@@ -28,7 +28,7 @@ add_library(server_testbed OBJECT testbed.cpp)
 target_link_libraries(server_testbed PUBLIC holdfast fmt::fmt)
 add_executable(holdfast-testbed)
 target_link_libraries(holdfast-testbed PRIVATE server_testbed)
-add_executable(holdfast-testbed-faulty faults.cpp)
+add_executable(holdfast-testbed-faulty faults.cpp halted_clock.cpp)
 target_link_libraries(holdfast-testbed-faulty PRIVATE server_testbed ${CMAKE_DL_LIBS})
 
 add_library(synced-marks MODULE synced_marks.cpp)

@@ -10,16 +10,22 @@
 // While these files exist in FAULT_DIR, the disk is
 //   full      refusing writes        slow     50 ms a sync
 //   failing   failing syncs          stalled  not finishing syncs
+// While `last` exists there, each copy takes no write after the one with that file's bytes.
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
+#include <span>
+#include <sstream>
 #include <string>
 #include <string_view>
 
@@ -51,6 +57,22 @@ bool is_in_mirror(int fd) {
   return path.parent_path().filename() == "mirror";
 }
 
+bool contains(std::span<const iovec> parts, std::string_view text) {
+  return std::ranges::any_of(parts, [&](const iovec& part) {
+    return std::string_view(static_cast<const char*>(part.iov_base), part.iov_len).find(text) !=
+           std::string_view::npos;
+  });
+}
+
+void wait_if_past_the_last(int fd, std::span<const iovec> parts) {
+  static std::array<std::atomic<bool>, 2> copies;
+  auto& is_past = copies[is_in_mirror(fd) ? 1 : 0];
+  while (is_past && disk_is("last")) usleep(1000);
+  std::ostringstream text;
+  text << std::ifstream(setting("FAULT_DIR", "") + "/last").rdbuf();
+  is_past = !text.view().empty() && contains(parts, text.view());
+}
+
 int fail_with(int error) {
   errno = error;
   return -1;
@@ -76,12 +98,11 @@ extern "C" {
 
 ssize_t pwritev(int fd, const iovec* parts, int count, off_t offset) {
   if (disk_is("full")) return fail_with(ENOSPC);
+  const std::span all(parts, static_cast<std::size_t>(count));
+  if (disk_is("last")) wait_if_past_the_last(fd, all);
   const ssize_t written = STEPPED_ON_DISK(pwritev, fd, parts, count, offset);
   static const char* const text = secure_getenv("FAULT_TEXT");
-  for (int i = 0; text != nullptr && !is_in_mirror(fd) && i < count; ++i) {
-    const std::string_view part(static_cast<const char*>(parts[i].iov_base), parts[i].iov_len);
-    if (part.find(text) != std::string_view::npos) kill(0, SIGKILL);
-  }
+  if (text != nullptr && !is_in_mirror(fd) && contains(all, text)) kill(0, SIGKILL);
   return written;
 }
 

@@ -25,9 +25,10 @@ def replace_in_logs(rig, old, new):
         log.write_bytes(log.read_bytes().replace(old, new))
 
 
-def send_marked(terminal):
+def send_marked(terminal, announce=lambda mark: None):
     """Sends most of a request, and returns once it is acknowledged, with bytes that it holds."""
     frame = terminal.frame(size=200)
+    announce(frame[50:80])
     terminal.socket.sendall(frame[:-1])
     wait_acknowledged(terminal)
     return frame[50:80], frame[-1:]
@@ -80,7 +81,8 @@ def test_old_copy_resets_exactly_the_sessions_that_moved_on(rig, serving):
 
 def test_acknowledged_tail_that_the_disk_lost_resets_its_session(rig, serving):
     gateway, terminals, _ = serving
-    mark, _ = send_marked(terminals[0])
+    # A batch that a later one has sealed is no tail, and its loss gets the whole store refused.
+    mark, _ = send_marked(terminals[0], (rig.dir / "last").write_bytes)
     gateway.kill()
     for log in rig.dir.glob("store/store-0/**/log-*"):  # Just after a checkpoint, both have it.
         log.write_bytes(log.read_bytes().partition(mark)[0])

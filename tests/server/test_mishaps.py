@@ -24,7 +24,7 @@ def relay(rig):
     listener = listen_upstream(rig)
     for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):
         listener.setsockopt(socket.SOL_SOCKET, option, 32 << 10)
-    made = Bed(rig, UPSTREAM)
+    made = Bed(rig, UPSTREAM, faulty=True)
     made.listener = listener
     made.far = Client(listener.accept()[0])
     made.far.socket.settimeout(20)
@@ -91,13 +91,16 @@ def test_kills_from_outside_are_not_blamed_on_the_running_callback(bed):
 
 
 @pytest.mark.parametrize("away", ["killed", "frozen"])
-def test_input_from_an_outage_comes_before_overdue_timers(bed, away):
+def test_input_from_an_outage_comes_before_overdue_timers(rig, away):
+    bed = Bed(rig, faulty=True)
     waiter, speaker, canceller = (bed.client() for _ in range(3))
     waiter_id = waiter.ask("id")
     assert speaker.ask("count") == "1"
+    bed.halted_clock.touch()
     for each in (waiter, canceller):
         assert each.ask("timer 500", "echo set") == "set"
     bed.process.kill() if away == "killed" else bed.process.freeze()
+    bed.halted_clock.unlink()
     canceller.say("cancel")
     # More than one turn takes, so that the last line is not reached at once.
     speaker.say(*["cancel " + "x" * 1000] * 40, f"tell {waiter_id} in time")
@@ -110,8 +113,10 @@ def test_input_from_an_outage_comes_before_overdue_timers(bed, away):
 def test_an_upstreams_long_backlog_comes_before_overdue_timers(relay):
     waiter = relay.client()
     waiter_id = waiter.ask("id")
+    relay.halted_clock.touch()
     assert waiter.ask("timer 500", "echo set") == "set"
     relay.process.kill()
+    relay.halted_clock.unlink()
     with ThreadPoolExecutor(1) as pool:
         pool.submit(relay.far.say, *["work " + "x" * 1000] * 1000, f"tell {waiter_id} approved")
         relay.start()

@@ -24,11 +24,13 @@ def restore(bed, name):
 
 @pytest.mark.parametrize("table", ["intact", "lost"])
 def test_an_old_stores_timer_does_not_cover_what_the_peer_has_had(rig, table):
-    bed = Bed(rig)
+    bed = Bed(rig, faulty=True)
     quiet, client = bed.client(), bed.client()
     assert quiet.ask("count") == "1"
+    bed.halted_clock.touch()
     assert client.ask("timer 500", "echo set") == "set"
     copy_store(rig, bed.process, "old")
+    bed.halted_clock.unlink()
     assert client.hear() == "tick"
     for _ in range(2):  # The second time, the copy has been through a server that refused it.
         restore(bed, "old")

@@ -32,7 +32,9 @@ class Client:
 
 class Bed:
     def __init__(self, rig, *upstream, faulty=False, **config):
-        """A `faulty` one's disk obeys the files that faults.cpp lists."""
+        """A `faulty` one's disk obeys the files that faults.cpp lists, and its clocks stand still
+        while the file `halted_clock` exists."""
+        self.halted_clock = rig.dir / "halted-clock"
         self.rig, self.upstream, self.faulty = rig, upstream, faulty
         self.daemon = rig.start_daemon(service=f'upstreams = ["{UPSTREAM}"]' if upstream else "",
                                        **config)
@@ -40,7 +42,8 @@ class Bed:
 
     def spawn(self, **options):
         if self.faulty:
-            options["env"] = {"FAULT_DIR": str(self.rig.dir), **options.get("env", {})}
+            options["env"] = {"FAULT_DIR": str(self.rig.dir),
+                              "HALTED_CLOCK": str(self.halted_clock), **options.get("env", {})}
         self.process = self.rig.spawn(program("holdfast-testbed" + "-faulty" * self.faulty),
                                       endpoint(HOST), self.rig.dir / "store", *self.upstream,
                                       **options)

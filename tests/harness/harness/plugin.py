@@ -15,6 +15,11 @@ def pytest_addoption(parser: pytest.Parser) -> None:
                      help="run each test with its first set of parameters only")
 
 
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "races_a_clock: a command or a start must end within a "
+                            "short hold or another bound, so the case runs beside few others")
+
+
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     if config.getoption("first_cases"):
         first: dict[str, pytest.Item] = {}

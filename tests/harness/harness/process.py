@@ -92,7 +92,7 @@ class Process:
                 os.killpg(self.pid, number)
 
     def freeze(self) -> None:
-        """Returns once no thread of the group can act. One that is in a system call ends it first."""
+        """Returns once no thread of the group can act. One in a system call ends it first."""
         self.signal_group(signal.SIGSTOP)
         wait_until(lambda: set(_thread_states(self.pid)) <= set("TtZX"),
                    f"every thread of {self.log.stem} to stop")

@@ -1,6 +1,7 @@
 """Drives holdfast-puppet, an application on the client library that does only as it is told."""
 import json
 import select
+import time
 from typing import Any
 
 from .process import PATIENCE, Process, wait_until
@@ -128,17 +129,20 @@ class Puppet:
 
     def __init__(self, process: Process) -> None:
         self.process = process
+        self.busy_seconds = 0.0  # The time spent on commands, without the test's own.
 
     def call(self, op: str, **arguments: Any) -> Any:
         """Any command of puppet.cpp's."""
         commands, replies = self.process.popen.stdin, self.process.popen.stdout
         assert commands and replies
+        began = time.monotonic()
         commands.write(json.dumps({"op": op, **arguments}).encode() + b"\n")
         commands.flush()
         poller = select.poll()
         poller.register(replies, select.POLLIN)
         assert poller.poll(3000 * PATIENCE), f"the puppet hangs in {op}"
         line = replies.readline()
+        self.busy_seconds += time.monotonic() - began
         assert line, f"the puppet died in {op}: {self.process.output()}"
         reply = json.loads(line)
         if "error" in reply:
