@@ -107,7 +107,7 @@ class Stream {
   // For a session that was just accepted or connected. It starts out changed().
   explicit Stream(Session session, StreamLimits limits = {});
   // The same inside TLS. The calls below deal in clear text, and what is sent before the handshake
-  // is complete waits for it. `key` encrypts Snapshot::tls.
+  // is complete waits for it: see unsent(). `key` encrypts Snapshot::tls.
   Stream(Session session, StreamLimits limits, const Tls& tls, const Key& key);
   // For a row of the database. Everything works before it is resumed, but nothing moves.
   //
@@ -155,6 +155,10 @@ class Stream {
 
   // True until a TLS handshake is complete. Nothing limits how long that takes, but your abort().
   [[nodiscard]] bool handshaking() const;
+  // Empty until a session inside TLS has ended. Then it is what was sent and never encrypted, so it
+  // has not left this host. A crash ends a handshake, and all that waited for it is then here. Send
+  // it on another Stream, in the transaction that deletes this one's row.
+  [[nodiscard]] std::string_view unsent() const;
   // The one that a TLS client presented, once its handshake is complete.
   [[nodiscard]] std::optional<ClientCertificate> client_certificate() const;
 
@@ -209,6 +213,7 @@ class Stream {
   void end_output();
   [[nodiscard]] bool output_ended() const;
   // How much more may be sent within StreamLimits::output. send() takes more, without limit.
+  // It is zero while handshaking().
   [[nodiscard]] std::size_t room() const;
   // Back-pressure of your own, such as while the Stream that you forward to has no room().
   void pause_input(bool paused);

@@ -212,6 +212,7 @@ SIGNATURES = {
     "stream_status": "ip",
     "stream_ticket": "ipp",
     "stream_undelivered": "Zpp",
+    "stream_unsent": "Zpp",
     "stream_watch": "ipiq",
     "ticket_describe": "ipzppp",
     "tls_client": "isssssp",

@@ -174,6 +174,11 @@ class Stream(Handle):
         return bool(call("stream_flags_of", self.handle, declared.STREAM_HANDSHAKING))
 
     @property
+    def unsent(self) -> bytes:
+        """What an ended TLS session never encrypted, such as all that waited for its handshake."""
+        return native.borrow("stream_unsent", self.handle)
+
+    @property
     def client_certificate(self) -> ClientCertificate | None:
         return certificate_from(native.function("stream_client_certificate"), self.handle)
 

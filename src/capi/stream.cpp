@@ -150,6 +150,10 @@ ssize_t holdfast_stream_input(const holdfast_stream* stream, const void** bytes)
   return guarded([&] { return lend(need(stream).stream.input(), bytes); });
 }
 
+ssize_t holdfast_stream_unsent(const holdfast_stream* stream, const void** bytes) {
+  return guarded([&] { return lend(need(stream).stream.unsent(), bytes); });
+}
+
 ssize_t holdfast_stream_undelivered(const holdfast_stream* stream, const void** bytes) {
   return guarded([&] { return lend(need(stream).stream.undelivered(), bytes); });
 }

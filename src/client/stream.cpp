@@ -164,6 +164,11 @@ std::string_view Stream::undelivered() const {
   return impl_->core.is(Phase::ended) ? impl_->core.stored_input() : std::string_view();
 }
 
+std::string_view Stream::unsent() const {
+  static_cast<void>(impl_->admit());
+  return impl_->core.is(Phase::ended) ? impl_->core.unsent() : std::string_view();
+}
+
 bool Stream::readable() const { return impl_->readable(); }
 
 bool Stream::wants_write() const {
@@ -215,6 +220,7 @@ void Stream::end_output() {
 bool Stream::output_ended() const { return impl_->core.output_ended(); }
 
 std::size_t Stream::room() const {
+  if (handshaking()) return 0;
   return impl_->limits.output - std::min(impl_->limits.output, impl_->core.unwritten());
 }
 

@@ -130,10 +130,10 @@ void StreamCore::abort(std::error_code reason, std::optional<ResetCause> cause) 
   stop(Phase::ended, reason, cause.value_or(cause_of(reason)));
 }
 
-// Neither the filter nor the record knows of TLS, so this follows from the saved state alone, and a
-// successor comes to the same verdict.
+// Neither the filter nor the record knows of TLS, so this follows from the saved state, and a
+// successor comes to the same verdict unless an alert was still in the socket.
 std::error_code StreamCore::tls_verdict(std::error_code reason) {
-  if (reset_at()) return Errc::tls_failed;
+  if (reset_at() || (reason == Errc::reset_by_peer && finds_refusal())) return Errc::tls_failed;
   // A peer that has closed its socket answers our close_notify with a RST.
   if (reason == Errc::reset_by_peer && (input_ended_ || tls_->has_close_notify()) &&
       stored_input().empty() && tls_->only_close_notify_from(last_acknowledged())) {
@@ -141,6 +141,15 @@ std::error_code StreamCore::tls_verdict(std::error_code reason) {
   }
   const bool truncated = reason == Errc::finished && input_ended_ && !tls_->has_close_notify();
   return truncated ? Errc::tls_truncated : reason;
+}
+
+// A server that refuses us closes its socket with our data unread, so a RST follows its alert.
+bool StreamCore::finds_refusal() {
+  if (!session_ || read_ != input_.end() || !may_be_refused(output_.begin())) return false;
+  std::string last(std::size_t{64} << 10, 0);
+  last.resize(std::max<ssize_t>(session_->read(std::as_writable_bytes(std::span(last))), 0));
+  tls_->take_last_records(last);
+  return !tls_failure().empty();
 }
 
 std::uint64_t StreamCore::last_acknowledged() {

@@ -162,7 +162,13 @@ class StreamCore {
   void reset_if_due();
   // As those of tls::Channel.
   [[nodiscard]] bool is_bloated() const { return tls_ && tls_->is_bloated(); }
-  [[nodiscard]] bool may_be_refused() const { return tls_ && tls_->may_be_refused(); }
+  [[nodiscard]] bool may_be_refused(std::uint64_t acknowledged) const {
+    return tls_ && tls_->may_be_refused(acknowledged);
+  }
+  [[nodiscard]] bool awaits_verdict() const { return tls_ && tls_->awaits_verdict(); }
+  [[nodiscard]] std::string_view unsent() const {
+    return tls_ ? tls_->unsent() : std::string_view();
+  }
   // Sent, and not in the output yet.
   [[nodiscard]] std::uint64_t unsealed() const { return tls_ ? tls_->unsealed() : 0; }
   // Puts that in the output, and returns the output's end, or kNowhere if TLS has failed and some
@@ -267,6 +273,7 @@ class StreamCore {
   void drop_output_before(std::uint64_t offset);
   void receive_records();
   std::error_code tls_verdict(std::error_code reason);
+  bool finds_refusal();
   std::uint64_t last_acknowledged();
   void stop(Phase phase, std::error_code why, ResetCause cause = {});
   std::optional<Commit> take_due_commit();

@@ -351,7 +351,10 @@ void Stream::Impl::set_timer() {
   if (!events.ring_at(first, for_others)) core.fail(Errc::try_again);
 }
 
-bool Stream::Impl::wants_pause() { return is_set_aside() || suspect.is_hidden() || is_full(); }
+// No output can leave, and no room can come, unless a handshake is read.
+bool Stream::Impl::wants_pause() {
+  return !core.handshaking() && (is_set_aside() || suspect.is_hidden() || is_full());
+}
 
 // Limits count unwritten and not unacknowledged output, because an event comes when it can shrink.
 // An upstream may not read again until its replies are taken, so it never waits for that.

@@ -44,15 +44,18 @@ TlsVault::Secrets TlsVault::open(const Snapshot& saved, StreamWindow& output) {
   const std::string_view certificate = take_sized(rest);
   std::string records;
   decrypt(std::string(output.view()).append(take_sized(rest)), {}, records);
+  std::string unsent = records.substr(std::min(output.size(), records.size()));
+  records.resize(records.size() - unsent.size());
   output = StreamWindow(output.begin(), std::move(records), Dropped::zeroed);
-  return {std::string(rest), std::string(certificate)};
+  return {std::string(rest), std::string(certificate), std::move(unsent)};
 }
 
 Snapshot TlsVault::close(const StreamCore& core, Snapshot snapshot) {
   if (!cipher_) return snapshot;
-  // The output keeps its length, which is part of the session's position.
+  // The output keeps its length, which is part of the session's position. So what could not be
+  // sealed ends up in the trailer.
   const std::size_t length = snapshot.output.size();
-  cipher_->encrypt(snapshot.output, 0, {});
+  cipher_->encrypt(snapshot.output.append(core.unsent()), 0, {});
   const std::string trailer = snapshot.output.substr(length);
   snapshot.output.resize(length);
 

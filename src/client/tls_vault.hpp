@@ -18,10 +18,11 @@ class TlsVault {
  public:
   struct Secrets {
     ~Secrets() { explicit_bzero(state.data(), state.size()); }
-    [[nodiscard]] tls::SavedChannel view() const { return {state, certificate}; }
+    [[nodiscard]] tls::SavedChannel view() const { return {state, certificate, unsent}; }
 
     std::string state;
     std::string certificate;
+    std::string unsent;
   };
 
   // With no keys, it is for a Stream without TLS, and both calls do nothing.

@@ -21,6 +21,7 @@ constexpr auto kBetweenTlsComplaints = 1s;
 // It is apart from the state, so that 0.4.0 can continue the session and keep the section
 // unchanged.
 constexpr std::uint32_t kCertificateSection = store::kTlsSection + 1;
+constexpr std::uint32_t kVerdictSection = store::kTlsSection + 2;
 
 std::string_view section_of(const store::SavedSession& saved, std::uint32_t tag) {
   const auto found = saved.extras.find(tag);
@@ -38,15 +39,16 @@ const Tls* tls_to_begin(const ServerOptions& options, const Line& line) {
 Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
     : exchange_(exchange),
       saved_(saved),
-      core_(
-          ticket,
-          {.input = saved.input,
-           .output = saved.output,
-           .input_ended = saved.has(store::kInputEnded),
-           .output_ended = saved.has(store::kOutputEnded),
-           .version = saved.version,
-           .tls = {section_of(saved, store::kTlsSection), section_of(saved, kCertificateSection)}},
-          this),
+      core_(ticket,
+            {.input = saved.input,
+             .output = saved.output,
+             .input_ended = saved.has(store::kInputEnded),
+             .output_ended = saved.has(store::kOutputEnded),
+             .version = saved.version,
+             .tls = {.state = section_of(saved, store::kTlsSection),
+                     .certificate = section_of(saved, kCertificateSection),
+                     .awaits_verdict = saved.extras.contains(kVerdictSection)}},
+            this),
       loaded_output_end_(saved.output.end()),
       is_upstream_(ticket.outbound()),
       is_protected_(ticket.is_protected()),
@@ -214,6 +216,11 @@ void Line::save_tls() {
   core_.save_tls(saved_.extras[store::kTlsSection]);
   if (const std::string& certificate = core_.certificate_to_save(); !certificate.empty()) {
     saved_.extras.try_emplace(kCertificateSection, certificate);
+  }
+  if (core_.awaits_verdict()) {
+    saved_.extras.try_emplace(kVerdictSection, "\1");
+  } else {
+    saved_.extras.erase(kVerdictSection);
   }
   saved_.extras_changed = true;
 }

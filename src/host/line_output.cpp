@@ -72,7 +72,7 @@ void Line::trim() { core_.trim(); }
 std::uint64_t Line::may_drop(std::uint64_t offset) {
   // A server that refuses our certificate acknowledges output, and never reads it.
   if (keeper_ != nullptr) {
-    offset = core_.may_be_refused() ? saved_.output.begin() : keeper_->acknowledged(offset);
+    offset = core_.may_be_refused(offset) ? saved_.output.begin() : keeper_->acknowledged(offset);
   }
   if (offset > saved_.output.begin()) exchange_.store.trimmed();
   return offset;

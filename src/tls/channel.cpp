@@ -20,12 +20,16 @@ constexpr std::size_t kFingerprintSize = 64;
 constexpr std::size_t kSavedSize = 448;
 // Points that are closer than this are not worth their memory.
 constexpr std::uint64_t kLeastStride = std::uint64_t{4} << 10;
+// Input is dropped only up to a point, so one is made this often however much comes at once.
+constexpr std::uint64_t kLongStride = std::uint64_t{64} << 10;
 // Records are kept while any of their data is unconsumed, so limits on data must limit them too.
 // One byte in a record of its own grows less than this, with any cipher suite and no padding.
 constexpr std::uint64_t kMostExpansion = 128;
 constexpr std::uint64_t kSpareInput = std::uint64_t{1} << 20;
 // The default limit on a handshake.
 constexpr std::chrono::seconds kLongestRefusal{30};
+// No socket takes this much for a program that has not begun to read.
+constexpr std::uint64_t kMostUnread = std::uint64_t{16} << 20;
 // A record with an alert, in any cipher suite.
 constexpr std::size_t kLongestAlert = 128;
 
@@ -69,8 +73,10 @@ Channel::Channel(SavedChannel stored, StreamWindow& input, StreamWindow& output)
   role_ = take<std::uint8_t>(saved) != 0 ? Role::client : Role::server;
   if (saved.empty()) {
     failure_ = "the handshake was interrupted";
+    send(stored.unsent);
     return;
   }
+  awaits_verdict_ = stored.awaits_verdict;
   loaded_offset_ = take<std::uint64_t>(saved);
   const auto load = [&](Direction& direction, Role sender, std::uint64_t wire) {
     const ExitGate gate;
@@ -85,6 +91,7 @@ Channel::Channel(SavedChannel stored, StreamWindow& input, StreamWindow& output)
   require_known(saved.empty());
   key_updates_ = received_.points.back().key_updates;
   ending_ = sent_.closed();
+  send(stored.unsent);
   receive();
 }
 
@@ -123,7 +130,10 @@ bool Channel::is_bloated() const {
   return input_.size() > kSpareInput + (kMostExpansion * received_.clear.size());
 }
 
-bool Channel::may_be_refused() const {
+bool Channel::may_be_refused(std::uint64_t acknowledged) const {
+  if (acknowledged > kMostUnread) return false;
+  if (awaits_verdict_) return true;
+  // A server that wants no certificate has only our Finished to check, or a time-out to run into.
   if (role_ != Role::client || !established() || received_.clear.end() > 0 ||
       !received_.points.back().state.tls13) {
     return false;
@@ -131,6 +141,22 @@ bool Channel::may_be_refused() const {
   const Point& last = received_.points.back();
   const bool silent = taken_ == last.wire && last.state.sequence == 0;
   return !failure_.empty() || (silent && Clock::now() < began_ + kLongestRefusal);
+}
+
+// A server may send data before it has read our certificate, but no ticket (RFC 8446, sections
+// 4.4.4 and 4.6.1). It refuses with an error alert, and not with close_notify.
+void Channel::look_for_verdict(const Decrypted& found, const State& after) {
+  if (found.has_ticket || after.closed()) awaits_verdict_ = false;
+}
+
+void Channel::take_last_records(std::string_view bytes) {
+  if (!established() || received_.closed()) return;
+  attempt([&] {
+    Point last = received_.points.back();
+    const std::string records = std::string(input_.from(last.wire)).append(bytes);
+    StreamWindow unused;
+    look_for_verdict(tls::decrypt(last.state, records, unused), last.state);
+  });
 }
 
 bool Channel::only_close_notify_from(std::uint64_t offset) const {
@@ -154,28 +180,40 @@ void Channel::shake_hands() {
   taken_ = input_.end() - rest.size();
   if (!complete) return;
   certificate_ = handshake_->client_certificate();
+  awaits_verdict_ = handshake_->awaits_verdict();
   received_.points.push_back({.wire = taken_, .state = handshake_->receiving()});
   sent_.points.push_back({.wire = output_.end(), .state = handshake_->sending()});
   handshake_.reset();
 }
 
 void Channel::decrypt() {
-  auto& [points, clear] = received_;
+  const std::uint64_t before = received_.clear.end();
   const std::size_t fresh = received_.closed() ? 0 : whole_records(input_.from(taken_));
-  if (fresh > 0) {
-    taken_ += fresh;
-    Point next = points.back();
-    const Decrypted found = tls::decrypt(next.state, input_.from(next.wire), clear);
-    key_updates_ = next.key_updates += found.update_requested ? 1 : 0;
-    next.wire += found.size;
-    next.clear = clear.end();
-    if (points.size() > 1 && points.back().wire - points.rbegin()[1].wire < kLeastStride) {
-      points.pop_back();
-    }
-    points.push_back(next);
+  taken_ += fresh;
+  while (fresh > 0 && decrypt_to_next_point()) {
   }
   // RFC 8446, section 6.1: whatever follows close_notify is ignored.
-  if (received_.closed()) points.back().wire = input_.end();
+  if (received_.closed()) received_.points.back().wire = input_.end();
+  if (!awaits_verdict_ || received_.clear.end() == before) return;
+  // A server need never send a ticket. One that talks for longer than a handshake may take is done.
+  if (!first_data_at_) first_data_at_ = Clock::now();
+  awaits_verdict_ = Clock::now() < *first_data_at_ + kLongestRefusal;
+}
+
+// True if there may be another.
+bool Channel::decrypt_to_next_point() {
+  auto& [points, clear] = received_;
+  Point next = points.back();
+  const Decrypted found = tls::decrypt(next.state, input_.from(next.wire), clear, kLongStride);
+  look_for_verdict(found, next.state);
+  key_updates_ = next.key_updates += found.updates_requested;
+  next.wire += found.size;
+  next.clear = clear.end();
+  if (points.size() > 1 && points.back().wire - points.rbegin()[1].wire < kLeastStride) {
+    points.pop_back();
+  }
+  points.push_back(next);
+  return found.size >= kLongStride && !received_.closed();
 }
 
 std::vector<Channel::Point>::const_iterator Channel::point_before(std::uint64_t consumed) const {

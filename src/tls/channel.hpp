@@ -21,11 +21,14 @@
 namespace holdfast::tls {
 
 class Handshake;
+struct Decrypted;
 
-// From Channel::save() and Channel::certificate(). Both are empty for a session without TLS.
+// From Channel::save(), and the calls of these names. All are empty for a session without TLS.
 struct SavedChannel {
   std::string_view state;
   std::string_view certificate;
+  std::string_view unsent;
+  bool awaits_verdict = false;
 };
 
 class Channel {
@@ -50,9 +53,13 @@ class Channel {
   [[nodiscard]] const std::string& certificate() const { return certificate_; }
   [[nodiscard]] std::optional<ClientCertificate> client_certificate() const;
 
-  // A TLS 1.3 client finishes its handshake first, and is refused by the server's first record.
-  // This is true until another record comes, or a time has passed. A refusal leaves it true.
-  [[nodiscard]] bool may_be_refused() const;
+  // A TLS 1.3 client finishes its handshake first. So a server whose TCP has acknowledged this much
+  // output may still refuse the session, and read none of it. A refusal leaves this true.
+  [[nodiscard]] bool may_be_refused(std::uint64_t acknowledged = 0) const;
+  // Nothing shows yet that the server has taken our certificate. Store it beside the saved state.
+  [[nodiscard]] bool awaits_verdict() const { return awaits_verdict_; }
+  // These bytes follow the input, and came ahead of a reset. Only a verdict is taken from them.
+  void take_last_records(std::string_view bytes);
 
   // Offsets count the application's bytes, unless they are said to be TCP's.
 
@@ -79,6 +86,10 @@ class Channel {
   [[nodiscard]] std::uint64_t sent() const { return sent_.clear.end() + (ending_ ? 1 : 0); }
   [[nodiscard]] std::uint64_t unsealed() const {
     return sent_.clear.end() - (established() ? sent_.points.back().clear : 0);
+  }
+  // Those bytes. Store what seal() has left of them beside the saved state.
+  [[nodiscard]] std::string_view unsent() const {
+    return sent_.clear.from(sent_.clear.end() - unsealed());
   }
   // Appends them to the output as records, if the handshake is complete.
   bool seal();
@@ -115,6 +126,8 @@ class Channel {
   bool attempt(Step step);
   void shake_hands();
   void decrypt();
+  bool decrypt_to_next_point();
+  void look_for_verdict(const Decrypted& found, const State& after);
   [[nodiscard]] std::vector<Point>::const_iterator point_before(std::uint64_t consumed) const;
 
   StreamWindow& input_;
@@ -126,7 +139,9 @@ class Channel {
   std::uint64_t loaded_offset_ = 0;
   std::uint32_t key_updates_ = 0;  // Requested by the peer.
   Clock::time_point began_ = Clock::now();
+  std::optional<Clock::time_point> first_data_at_;  // While the verdict is awaited.
   Role role_ = Role::server;
+  bool awaits_verdict_ = false;
   bool ending_ = false;
   std::string certificate_;
   std::string failure_;

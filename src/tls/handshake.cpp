@@ -65,6 +65,11 @@ Handshake::Handshake(std::shared_ptr<const Config> config, const Address& peer)
   } else {
     SSL_set_connect_state(ssl);
     expect_server(peer);
+    const auto note_request = [](SSL*, void* self) {
+      static_cast<Handshake*>(self)->certificate_requested_ = true;
+      return 1;
+    };
+    SSL_set_cert_cb(ssl, note_request, this);
   }
 }
 

@@ -28,6 +28,8 @@ class Handshake {
   [[nodiscard]] const State& sending() const { return sending_; }
   // As Channel::certificate().
   [[nodiscard]] std::string client_certificate() const;
+  // This client has finished, and its server has yet to judge the certificate that it asked for.
+  [[nodiscard]] bool awaits_verdict() const { return certificate_requested_ && sending_.tls13; }
 
   // For Config. libssl gives the secrets of TLS 1.3 only as the lines of a key log.
   static void take_secret(const SSL* ssl, const char* line);
@@ -45,6 +47,7 @@ class Handshake {
   State receiving_;
   State sending_;
   int secrets_taken_ = 0;
+  bool certificate_requested_ = false;
 };
 
 }  // namespace holdfast::tls

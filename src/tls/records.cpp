@@ -45,13 +45,15 @@ bool can_be_ignored(const State& state, std::string_view messages) {
                      : kHelloRequest.starts_with(messages.substr(0, kMessageHeaderSize));
 }
 
-// Removes the whole messages. True if one was a KeyUpdate that asks for one in return.
-bool take_messages(const State& state, RecordCipher& cipher, std::string& messages) {
+// Removes the whole messages, and notes them in `found`.
+void take_messages(const State& state, RecordCipher& cipher, std::string& messages,
+                   Decrypted& found) {
   std::string_view rest = messages;
   while (rest.size() >= kMessageHeaderSize && can_be_ignored(state, rest)) {
     const std::size_t size = kMessageHeaderSize + number_in(rest.substr(1, 3));
     if (size > rest.size()) break;
     rest.remove_prefix(size);
+    found.has_ticket = state.tls13;
   }
   // RFC 8446, section 5.1: a KeyUpdate ends its record.
   const bool asks = rest == kKeyUpdateThatAsks;
@@ -63,7 +65,7 @@ bool take_messages(const State& state, RecordCipher& cipher, std::string& messag
       rest.empty() || can_be_ignored(state, rest) || (state.tls13 && kKeyUpdate.starts_with(rest)),
       "the peer renegotiates, or sent another message that cannot follow the handshake");
   messages.erase(0, messages.size() - rest.size());
-  return asks;
+  found.updates_requested += asks ? 1 : 0;
 }
 
 }  // namespace
@@ -80,7 +82,7 @@ std::size_t whole_records(std::string_view bytes) {
   return whole;
 }
 
-Decrypted decrypt(State& state, std::string_view records, StreamWindow& clear) {
+Decrypted decrypt(State& state, std::string_view records, StreamWindow& clear, std::size_t enough) {
   State ahead = state;
   RecordCipher cipher(ahead);
   std::string unfinished;
@@ -91,7 +93,7 @@ Decrypted decrypt(State& state, std::string_view records, StreamWindow& clear) {
     at += size;
     if (type == ContentType::handshake) {
       require(!bytes.empty(), "a handshake record is empty");
-      found.update_requested |= take_messages(ahead, cipher, unfinished.append(bytes));
+      take_messages(ahead, cipher, unfinished.append(bytes), found);
     } else if (!unfinished.empty()) {
       throw std::runtime_error("a handshake message is interrupted");
     } else if (type == ContentType::data) {
@@ -109,6 +111,7 @@ Decrypted decrypt(State& state, std::string_view records, StreamWindow& clear) {
     }
     state = ahead;
     found.size = at;
+    if (at >= enough) break;
   }
   return found;
 }

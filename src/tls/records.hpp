@@ -20,7 +20,8 @@ struct Decrypted {
   // A state has no room for half a message. So this leaves out the last records, if they have only
   // the beginning of one. Give those again, with the rest.
   std::size_t size = 0;
-  bool update_requested = false;  // A KeyUpdate asked for one in return.
+  std::uint32_t updates_requested = 0;  // The KeyUpdates that asked for one in return.
+  bool has_ticket = false;
 };
 
 struct Plaintext {
@@ -32,8 +33,10 @@ struct Plaintext {
 // Both append to their last argument, and move `state` past those records. REQUIRES: an ExitGate,
 // and a state that is not closed.
 
-// Throws std::runtime_error at a bad record, having appended the data of those before it.
-Decrypted decrypt(State& state, std::string_view records, StreamWindow& clear);
+// Throws std::runtime_error at a bad record, having appended the data of those before it. It stops
+// early at the first boundary from `enough` on.
+Decrypted decrypt(State& state, std::string_view records, StreamWindow& clear,
+                  std::size_t enough = SIZE_MAX);
 void encrypt(State& state, const Plaintext& clear, StreamWindow& records);
 
 }  // namespace holdfast::tls

@@ -197,7 +197,34 @@ TEST_P(PaddedChannels, AskThePeerToWaitUntilTheirDataIsConsumed) {
   EXPECT_FALSE(channel_->is_bloated());
 }
 
+TEST_P(PaddedChannels, DropConsumedRecordsThatWereLoadedTogether) {
+  SSL_set_block_padding(peer(), 512);
+  for (int i = 0; i < 4000; ++i) SSL_write(peer(), "x", 1);
+  ASSERT_TRUE(deliver(SIZE_MAX));
+  crash();
+  ASSERT_EQ(channel_->input(0).size(), 4000U);
+  consumed_ = 3999;
+  release();
+  EXPECT_FALSE(channel_->is_bloated());
+}
+
 using Tls13Channels = Channels;
+
+TEST_P(Tls13Channels, AnswerASecondKeyUpdateAfterACrash) {
+  for (int request = 0; request < 2; ++request) {
+    constexpr std::size_t kRecordOfOneByte = 23;
+    SSL_write(peer(), "?", 1);
+    SSL_key_update(peer(), SSL_KEY_UPDATE_REQUESTED);
+    SSL_do_handshake(peer());
+    ASSERT_TRUE(deliver(SIZE_MAX));
+    crash();
+    channel_->send("!");
+    ASSERT_TRUE(channel_->seal());
+    EXPECT_GT(output_.size(), kRecordOfOneByte);
+    release();
+    EXPECT_EQ(heard_by_peer(), "!");
+  }
+}
 
 TEST_P(Tls13Channels, AnswerOnlyAKeyUpdateThatAsksForIt) {
   for (const int kind : {SSL_KEY_UPDATE_NOT_REQUESTED, SSL_KEY_UPDATE_REQUESTED}) {

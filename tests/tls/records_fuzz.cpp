@@ -35,7 +35,7 @@ Outcome receive(State state, std::string_view wire, bool with_restarts) {
       end += with_restarts ? first_record(wire.substr(end)).size() : wire.size();
       const Decrypted found = decrypt(state, wire.substr(begin, end - begin), clear);
       begin += found.size;
-      outcome.update_requested |= found.update_requested;
+      outcome.update_requested |= found.updates_requested > 0;
       outcome.state.clear();
       state.save(outcome.state);
       std::string_view saved = outcome.state;

@@ -120,7 +120,7 @@ TEST(KeyUpdates, MayComeOneByteARecord) {
   sender.update_secret();
   kept += sealed(sender, {{kData, "a"}});
   const Decrypted found = decrypt(receiver, kept, clear);
-  EXPECT_TRUE(found.update_requested);
+  EXPECT_EQ(found.updates_requested, 1U);
   EXPECT_EQ(found.size, kept.size());
   EXPECT_EQ(clear.view(), "a");
 }

@@ -401,3 +401,39 @@ def test_steps_know_the_clients_certificate_through_restarts_until_the_closed_st
         connection = closed.connection
         closed.commit()
         wait_until(lambda: steps.client_certificate(connection) is None, "the end")
+
+
+def test_a_stream_has_no_room_until_its_handshake_is_complete(site):
+    with holdfast.Owner("gateway", 1) as owner:
+        peer, stream = accept(site, owner)
+        assert stream.room == 0
+        shake_hands(peer, stream)
+        assert stream.room > 0
+
+
+def test_a_confirmed_send_is_given_back_if_a_crash_ends_the_handshake(site):
+    with holdfast.Owner("gateway", 1) as owner:
+        peer, stream = accept(site, owner)
+        peer.hello()
+        pump_until(stream, lambda: select.select([peer.tcp], [], [], 0)[0])
+        stream.send(b"pay 100\n")
+        row = save(stream)
+        assert stream.unsent == b"" and b"pay 100" not in row.blob
+        stream.free()
+    with holdfast.Owner("gateway", 1) as owner:
+        for _ in range(2):
+            with holdfast.Stream(row.blob, tls_keys=[KEY]) as stream:
+                holdfast.Stream.resume(owner, [stream])
+                assert stream.error and stream.unsent == b"pay 100\n"
+                row = stream.snapshot()
+
+
+def test_a_long_greeting_does_not_stop_an_unprotected_handshake(site):
+    with holdfast.Owner("gateway", 1, plain=True) as owner, owner.listen(
+            endpoint(HOST, PORT + 1)) as listener:
+        peer = site.peer(port=PORT + 1)
+        [session] = wait_until(lambda: owner.accept(listener))
+        stream = holdfast.Stream(session, tls=holdfast.Tls.server(*site.identity), tls_keys=[KEY])
+        stream.send(b"welcome\n" * 40_000)
+        shake_hands(peer, stream)
+        assert peer.hear() == "welcome"

@@ -1,4 +1,4 @@
-"""Checks, from the packets alone, that the host never used a nonce twice."""
+"""Checks, from the packets alone, that the host never used a nonce twice, and makes records."""
 import contextlib
 import socket
 
@@ -64,7 +64,23 @@ def _records(stream):
 def _expand(secret, label, size):
     label = b"tls13 " + label
     info = size.to_bytes(2, "big") + bytes([len(label)]) + label + b"\0"
-    return HKDFExpand(hashes.SHA256(), size, info).derive(secret)
+    digest = hashes.SHA256() if len(secret) == 32 else hashes.SHA384()
+    return HKDFExpand(digest, size, info).derive(secret)
+
+
+def seal(secret: bytes, number: int, kind: int, data: bytes, padding: int = 0) -> bytes:
+    """A record of TLS 1.3 with AES-GCM, for what OpenSSL cannot be made to send."""
+    clear = data + bytes([kind]) + bytes(padding)
+    header = b"\x17\3\3" + (len(clear) + 16).to_bytes(2, "big")
+    nonce = int.from_bytes(_expand(secret, b"iv", 12), "big") ^ number
+    key = _expand(secret, b"key", 16 if len(secret) == 32 else 32)
+    return header + AESGCM(key).encrypt(nonce.to_bytes(12, "big"), clear, header)
+
+
+def secret_in(key_log, label: str) -> bytes:
+    """The latest of that kind."""
+    lines = [line for line in key_log.read_text().splitlines() if line.startswith(label)]
+    return bytes.fromhex(lines[-1].split()[2])
 
 
 def _check_tls_1_2(records):
