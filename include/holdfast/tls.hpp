@@ -8,6 +8,7 @@ namespace holdfast {
 
 namespace tls {
 class Config;
+struct Renewal;
 }  // namespace tls
 
 // Each file is PEM, DER, PKCS #7 or PKCS #12, with no password. One file may serve several options.
@@ -36,7 +37,9 @@ struct ClientCertificate {
   friend bool operator==(const ClientCertificate&, const ClientCertificate&) = default;
 };
 
-// What handshakes need, read from its files once. Copies share it, on any thread.
+// What handshakes need, read from its files. Copies share it, on any thread. A Server or Steps
+// reads the files that have changed again whenever it begins to serve, as when a standby takes
+// over.
 class Tls {
  public:
   // Both throw std::invalid_argument for options or files that cannot work.
@@ -47,6 +50,8 @@ class Tls {
   [[nodiscard]] const std::shared_ptr<const tls::Config>& config() const { return config_; }
 
  private:
+  friend struct tls::Renewal;
+
   explicit Tls(std::shared_ptr<const tls::Config> config) : config_(std::move(config)) {}
 
   std::shared_ptr<const tls::Config> config_;

@@ -12,6 +12,9 @@ Terminals and upstreams of the issuing authority still passed.
 **Fix.** When the file is read, each of its authorities is noted as revoked if a list names it, or if all of its issuers in the file are revoked. Leaving those out
 of the trusted ones would be shorter, but a file with no other would then stop the start, and the stored sessions with it.
 
-**Test.** `test_an_authority_is_revoked_with_those_below_it` in `tests/tls/test_trust.py` failed before.
+The first fix matched issuers by name, so without key identifiers a sound namesake of the revoked issuer kept its subjects trusted. A later reading found that.
+An issuer now saves a subject only if its key verifies that subject's signature.
+
+**Test.** `test_an_authority_is_revoked_with_those_below_it` and `test_a_namesake_of_its_revoked_issuer_does_not_save_an_authority` in `tests/tls/test_trust.py` failed before.
 
 **Cost.** One comparison for each revoked authority and certificate in a handshake.

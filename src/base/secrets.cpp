@@ -26,8 +26,9 @@ bool may_lock_any_amount() {
 }  // namespace
 
 void forbid_core_dumps() {
-  static std::atomic<bool> done = false;
-  if (!done.exchange(true)) check(prctl(PR_SET_DUMPABLE, 0), "turn core dumps off");
+  static std::atomic<std::uint64_t> done_for = UINT64_MAX;
+  const std::uint64_t ids = std::uint64_t{geteuid()} << 32 | getegid();
+  if (done_for.exchange(ids) != ids) check(prctl(PR_SET_DUMPABLE, 0), "turn core dumps off");
 }
 
 void forbid_swapping() {

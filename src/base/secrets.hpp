@@ -4,7 +4,8 @@
 
 namespace holdfast {
 
-// Only the first call acts, so that an application can turn dumps on again.
+// Only the first call acts, so that an application can turn dumps on again. So does the first after
+// a change of user or group, at which the kernel goes back to fs.suid_dumpable.
 void forbid_core_dumps();
 
 // Locks each page of this process as it is used, if the process may lock any amount. Under a limit

@@ -139,6 +139,8 @@ class Slot {
   [[nodiscard]] bool owes_input() const;
   [[nodiscard]] bool may_offer() const;
   [[nodiscard]] bool has_enough_messages() const;
+  [[nodiscard]] std::size_t size_of_rest() const;
+  void end_if_bloated();
   [[nodiscard]] bool is_left_unread() const;
   [[nodiscard]] bool shuts_window() const;
   [[nodiscard]] bool may_read() const;

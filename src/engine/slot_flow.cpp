@@ -55,10 +55,23 @@ void Slot::note_incomplete_input() {
   if (!may_offer()) return inbox_.renew_rest();
   if (inbox_.rest().size() >= options().max_input) {
     end(std::make_error_code(std::errc::message_size));
-  } else if (inbox_.count() == 0 && line_->is_bloated() && !is_ending()) {
-    options().log("resetting {}: its TLS records carry almost no data", peer().to_string());
-    end(Errc::message_too_long);
   }
+}
+
+// TLS records are kept, with their padding, while any of their data is unconsumed. Those of a
+// handshake are kept by libssl.
+std::size_t Slot::size_of_rest() const {
+  if (!line_->encrypts()) return inbox_.rest().size();
+  const StreamWindow& records = stored_->streams.input;
+  const std::size_t kept = line_->is_established() ? records.size() : records.end();
+  return inbox_.rest().size() + kept - std::min(kept, line_->input().size());
+}
+
+// Waiting helps only while the application has something to consume.
+void Slot::end_if_bloated() {
+  if (inbox_.count() > 0 || inbox_.rest_is_new() || !line_->is_bloated() || is_ending()) return;
+  options().log("resetting {}: its TLS records carry almost no data", peer().to_string());
+  end(Errc::message_too_long);
 }
 
 bool Slot::is_left_unread() const {
@@ -67,7 +80,7 @@ bool Slot::is_left_unread() const {
 
 bool Slot::shuts_window() const {
   if (progress().discards_input) return false;
-  if (is_paused() || is_left_unread() || has_enough_messages()) return true;
+  if (is_paused() || is_left_unread() || has_enough_messages() || line_->is_bloated()) return true;
   if (options().has_steps() && inbox_.count() > 0) return inbox_.rest_is_new();
   return inbox_.waiting_since() != kNever && line_->input().size() >= options().most_waiting &&
          (!may_offer() || set_aside_ > 0);
@@ -77,18 +90,19 @@ bool Slot::may_read() const {
   if (is_left_unread() || ending_) return false;
   // What the window has let in is read and committed, or an impatient peer would give up on it.
   // Without the filter the kernel has acknowledged it, and not reading is what closes the window.
-  return !shuts_window() || (line_->is_protected() && inbox_.rest().size() < options().max_input);
+  return !shuts_window() || (line_->is_protected() && size_of_rest() < options().max_input);
 }
 
 bool Slot::can_read() const { return line_->readable() && is_current() && may_read(); }
 
 bool Slot::read(std::size_t most) {
   const std::size_t before = line_->input().size();
+  const std::uint64_t records_end = stored_->streams.input.end();
   const Time since = line_->read(most);
   if (since == kNever) return false;
   const std::size_t count = line_->input().size() - before;
   if (count > 0) inbox_.has_read(since);
-  shared_.batches.add(count);
+  shared_.batches.add(line_->encrypts() ? stored_->streams.input.end() - records_end : count);
   if (peer_backlog_) peer_backlog_->note_read(count, shared_.now);
   if (progress().discards_input) inbox_.take_rest(inbox_.rest().size());
   return true;
@@ -99,7 +113,7 @@ bool Slot::read(std::size_t most) {
 std::optional<std::uint64_t> Slot::memory() const {
   if (is_upstream() || !is_current()) return std::nullopt;
   if (is_ending() && !(owes_input() && waits_for_records())) return std::nullopt;
-  return state().size() + inbox_.rest().size() + line_->output_in_budget();
+  return state().size() + size_of_rest() + line_->output_in_budget();
 }
 
 // Its input then no longer waits for the reader of records.
@@ -127,6 +141,7 @@ bool Slot::settle() {
     inbox_.take_rest(inbox_.rest().size());
     changed = true;
   }
+  end_if_bloated();
   if (now.broken && keep_messages_as_rows() > 0) changed = true;
   if (!options().half_close && now.opened && owes_end()) {
     close();

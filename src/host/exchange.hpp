@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -48,12 +49,15 @@ struct Agenda {
   // sends a whole outage's backlog next, which would hold up the others' first replies.
   bool first_replies_only = false;
   std::vector<std::uint64_t> put_off;
+  // The last turn had no time left for their TLS, so they go first in the next.
+  std::vector<std::uint64_t> out_of_time;
 };
 
 // A connection that was accepted or dialled, and that the engine has yet to take.
 struct NewSession {
   Session session;
   std::uint16_t upstream_place = 0;
+  std::optional<Address> dialled;  // The kernel may have connected it to another address.
 };
 
 // Where one store's lines meet: what they share with each other and with the parts of the Wire.
@@ -85,6 +89,7 @@ struct Exchange {
   Time left_at;      // The last stall of the process or its disk began then,
   Time returned_at;  // and ended then.
   Time next_tls_complaint;
+  Clock::duration tls_time{};  // Spent on input in this turn.
 };
 
 }  // namespace holdfast::host

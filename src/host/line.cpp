@@ -18,6 +18,9 @@ using namespace std::chrono_literals;
 constexpr int kUnsentInKernel = 256 << 10;
 // Anyone who can connect can cause one.
 constexpr auto kBetweenTlsComplaints = 1s;
+// Once TLS has taken this long in a turn, hellos wait for the next one, and then all records do.
+constexpr auto kTimeForHellos = 20ms;
+constexpr auto kTimeForRecords = 200ms;
 // It is apart from the state, so that 0.4.0 can continue the session and keep the section
 // unchanged.
 constexpr std::uint32_t kCertificateSection = store::kTlsSection + 1;
@@ -26,12 +29,6 @@ constexpr std::uint32_t kVerdictSection = store::kTlsSection + 2;
 std::string_view section_of(const store::SavedSession& saved, std::uint32_t tag) {
   const auto found = saved.extras.find(tag);
   return found != saved.extras.end() ? std::string_view(found->second) : std::string_view();
-}
-
-const Tls* tls_to_begin(const ServerOptions& options, const Line& line) {
-  if (!line.is_upstream()) return options.tls ? &*options.tls : nullptr;
-  const auto found = options.upstream_tls.find(line.peer());
-  return found != options.upstream_tls.end() ? &found->second : nullptr;
 }
 
 }  // namespace
@@ -74,9 +71,9 @@ Line::Phase Line::phase() const {
 
 int Line::socket() { return core_.session() != nullptr ? core_.session()->fd_for_polling() : -1; }
 
-void Line::open(Session session) {
+void Line::open(Session session, const Tls* tls) {
   ++Capacity::sockets;
-  core_.open(std::move(session), tls_to_begin(exchange_.options, *this));
+  core_.open(std::move(session), tls);
   is_established_ = !core_.handshaking();
   watch_socket();
   if (is_established()) return;
@@ -197,6 +194,25 @@ void Line::review() {
 void Line::stop_putting_off() {
   listed_ &= ~kPutOff;
   if (readable()) tell_engine();
+}
+
+void Line::give_time() {
+  listed_ &= ~kOutOfTime;
+  tell_engine();
+}
+
+// A hello or a KeyUpdate costs far more than its size shows, so the clock has to limit a turn.
+bool Line::read_records(std::span<char> buffer) {
+  const bool is_hello = saved_.output.end() == 0;
+  if (exchange_.tls_time >= (is_hello ? kTimeForHellos : kTimeForRecords)) {
+    if (enlist(kOutOfTime)) exchange_.agenda.out_of_time.push_back(id());
+    return false;
+  }
+  const Time began = Clock::now();
+  const bool has_read = core_.read(buffer);
+  exchange_.tls_time += Clock::now() - began;
+  if (has_read) core_.drop_input_before(consumed());  // Records with no data are never consumed.
+  return has_read;
 }
 
 void Line::save() {

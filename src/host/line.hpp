@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <system_error>
 
@@ -48,7 +49,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   [[nodiscard]] int socket();
 
   // For a session that was just accepted or dialled.
-  void open(Session session);
+  void open(Session session, const Tls* tls);
   [[nodiscard]] ResumeRequest request() const { return core_.request(); }
   void judged(Judged verdict);
   void resumed(const ResumeRequest& request, Resumed result);
@@ -60,6 +61,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void prepare_news();
   void review();
   void stop_putting_off();
+  void give_time();
 
   void save() override;
   void confirm(const Saving& saved, client::Release& release);
@@ -110,7 +112,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   using Core = client::StreamCore;
 
   // The agenda's lists that have the line, as bits.
-  enum Listed : std::uint8_t { kNews = 1, kReviews = 2, kDebts = 4, kPutOff = 8 };
+  enum Listed : std::uint8_t { kNews = 1, kReviews = 2, kDebts = 4, kPutOff = 8, kOutOfTime = 16 };
   // For its first input, among the connections of its peer's address.
   enum class Turn : std::uint8_t { unasked, waiting, granted };
   // What is known of a FIN that the socket has not delivered.
@@ -129,6 +131,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void watch_socket();
   void on_closing(int fd) override;
   void on_closed() override;
+  bool read_records(std::span<char> buffer);
   void save_tls();
   void log_tls_failure();
 

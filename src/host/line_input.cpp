@@ -12,14 +12,15 @@ constexpr std::chrono::seconds kLongestWaitForFin{3};
 }  // namespace
 
 bool Line::readable() const {
-  return core_.readable() && turn_ == Turn::granted && (listed_ & kPutOff) == 0;
+  return core_.readable() && turn_ == Turn::granted && (listed_ & (kPutOff | kOutOfTime)) == 0;
 }
 
 Time Line::read(std::size_t most) {
   if (!readable()) return kNever;
   const std::uint64_t from = core_.read_end();
   Time since = kNever;
-  if (core_.read(exchange_.read_buffer.lend(core_, most))) {
+  const std::span<char> buffer = exchange_.read_buffer.lend(core_, most);
+  if (encrypts() ? read_records(buffer) : core_.read(buffer)) {
     is_established_ |= !core_.handshaking() && !has_ended();
     since = core_.read_end() > from ? date_read(from) : exchange_.now;
   }

@@ -145,7 +145,7 @@ void Upstreams::open(Slot& slot, Session session) {
   slot.failing = false;
   slot.opened_at = exchange_.now;
   slot.session = session.ticket().id();
-  exchange_.new_sessions.push_back({std::move(session), slot.place});
+  exchange_.new_sessions.push_back({std::move(session), slot.place, slot.address});
 }
 
 }  // namespace holdfast::host

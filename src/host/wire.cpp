@@ -58,6 +58,10 @@ void Wire::begin_turn(Time now, bool was_away) {
   // The process may have been held up between the last poll and the turn that followed it.
   exchange_.polled_at = std::exchange(exchange_.last_turn, std::exchange(exchange_.now, now));
   if (was_away) note_absence(exchange_.last_turn);
+  exchange_.tls_time = {};
+  for (const std::uint64_t id : std::exchange(exchange_.agenda.out_of_time, {})) {
+    if (Line* const line = find(id)) line->give_time();
+  }
 }
 
 void Wire::receive() {
@@ -82,7 +86,8 @@ void Wire::resume() {
 
 Time Wire::due() const {
   const Agenda& agenda = exchange_.agenda;
-  if (!agenda.news.empty() || !exchange_.new_sessions.empty()) return kAtOnce;
+  if (!agenda.news.empty() || !agenda.out_of_time.empty() || !exchange_.new_sessions.empty())
+    return kAtOnce;
   return std::min({judge_.due(), resumer_.due(), acceptor_.due(), exchange_.newcomers.due(),
                    exchange_.prober.due(), handshake_due(),
                    agenda.reviews.empty() ? kNever : agenda.reviews.front().first,
@@ -154,7 +159,7 @@ std::unique_ptr<ports::Line> Wire::take_new(store::SavedSession& session) {
   session.origin = {peer.ip, peer.port, next.upstream_place};
   std::ranges::copy(ticket.bytes(), session.origin.ticket.begin());
   auto line = std::make_unique<Line>(exchange_, session, ticket);
-  line->open(std::move(next.session));
+  line->open(std::move(next.session), tls_.for_session(next.dialled));
   return line;
 }
 

@@ -9,6 +9,7 @@
 #include "host/judge.hpp"
 #include "host/line.hpp"
 #include "host/resumer.hpp"
+#include "host/tls_choice.hpp"
 #include "host/upstreams.hpp"
 #include "ports/wire.hpp"
 
@@ -85,6 +86,7 @@ class Wire final : public ports::Wire {
   void note_absence(Time began);
 
   Exchange exchange_;
+  TlsChoice tls_{exchange_.options, exchange_.log};
   Judge judge_{exchange_};
   Resumer resumer_;
   Acceptor acceptor_{exchange_};

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "holdfast/tls.hpp"
+#include "tls/files.hpp"
 #include "tls/openssl.hpp"
 #include "tls/revocations.hpp"
 #include "tls/state.hpp"
@@ -19,13 +20,20 @@ constexpr const char* kOnlyLegacy = ", which only the policy `legacy` allows";
 
 class Config {
  public:
-  // Throws std::invalid_argument. REQUIRES: an ExitGate.
-  Config(Role role, const TlsOptions& options);
+  // With a `refusal`, every handshake fails for that reason. Throws std::invalid_argument.
+  // REQUIRES: an ExitGate.
+  Config(Role role, const TlsOptions& options, Files files = {}, std::string refusal = {});
   Config(const Config&) = delete;
   Config& operator=(const Config&) = delete;
 
   [[nodiscard]] Role role() const { return role_; }
   [[nodiscard]] SSL_CTX* context() const { return context_.get(); }
+  [[nodiscard]] const TlsOptions& options() const { return options_; }
+  [[nodiscard]] const Files& files() const { return files_; }
+  [[nodiscard]] const std::string& refusal() const { return refusal_; }
+  [[nodiscard]] bool takes_common_name() const {
+    return options_.server_name.starts_with(kCommonName);
+  }
   // Without kCommonName.
   [[nodiscard]] const std::string& server_name() const { return server_name_; }
 
@@ -38,6 +46,9 @@ class Config {
   void expect_name(std::string_view name);
 
   Role role_;
+  TlsOptions options_;
+  Files files_;
+  std::string refusal_;
   std::string server_name_;
   Revocations revocations_;
   Kept<SSL_CTX, SSL_CTX_free> context_;

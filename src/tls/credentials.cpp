@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <openssl/pem.h>
-#include <openssl/pkcs12.h>
 
 #include <algorithm>
 #include <array>
@@ -11,10 +10,21 @@
 #include <sstream>
 #include <stdexcept>
 
+#include "tls/numbers.hpp"
+#include "tls/pkcs12.hpp"
+
 namespace holdfast::tls {
 namespace {
 
 constexpr std::string_view kDashes = "-----";
+
+void require(bool holds, const std::string& otherwise) {
+  if (!holds) throw std::runtime_error(otherwise);
+}
+
+bool has(std::string_view text, std::string_view part) {
+  return text.find(part) != std::string_view::npos;
+}
 
 // Each of these takes one object in DER and moves `der` past it, or returns false.
 
@@ -34,52 +44,80 @@ bool take_pkcs7(Credentials& found, const std::uint8_t** der, long size) {
   return true;
 }
 
-bool take_pkcs12(Credentials& found, const std::uint8_t** der, long size) {
-  const Owned<PKCS12, PKCS12_free> bundle(d2i_PKCS12(nullptr, der, size));
-  if (!bundle) return false;
-  EVP_PKEY* key = nullptr;
-  X509* own = nullptr;
-  STACK_OF(X509)* others = nullptr;
-  if (PKCS12_parse(bundle.get(), "", &key, &own, &others) != 1) found.needs_password = true;
-  if (key != nullptr) found.keys.emplace_back(key);
-  if (own != nullptr) found.certificates.emplace_back(own);
-  while (X509* const each = sk_X509_shift(others)) found.certificates.emplace_back(each);
-  sk_X509_free(others);
-  return true;
-}
-
 using Taker = bool (*)(Credentials&, const std::uint8_t**, long);
 constexpr Taker kTakeCertificate = take_one<&Credentials::certificates, d2i_X509>;
 // OpenSSL's "TRUSTED CERTIFICATE" is followed by what it is trusted for.
 constexpr Taker kTakeTrusted = take_one<&Credentials::certificates, d2i_X509_AUX>;
 
-// Takes objects of any kind, whatever their label, since Windows labels PKCS #7 as a certificate.
-bool take_der(Credentials& found, const std::uint8_t* der, long size, Taker take_certificate) {
+// Takes an object of any kind from the front, whatever its label, since Windows labels PKCS #7 as a
+// certificate.
+bool take_object(Credentials& found, std::string_view& der, Taker take_certificate) {
   const std::array<Taker, 5> takers{take_certificate, take_one<&Credentials::lists, d2i_X509_CRL>,
                                     take_pkcs7, take_pkcs12,
                                     take_one<&Credentials::keys, d2i_AutoPrivateKey>};
-  const std::uint8_t* const end = der + size;
-  const auto takes_next = [&](Taker take) {
-    const std::uint8_t* next = der;
-    if (!take(found, &next, end - der)) return false;
-    der = next;
+  const auto* const begin = reinterpret_cast<const std::uint8_t*>(der.data());
+  return std::ranges::any_of(takers, [&](Taker take) {
+    const std::uint8_t* next = begin;
+    if (!take(found, &next, std::ssize(der))) return false;
+    der.remove_prefix(next - begin);
     return true;
-  };
-  while (der != end) {
-    if (!std::ranges::any_of(takers, takes_next)) return false;
-  }
-  return true;
+  });
 }
 
-// The blocks of PEM, without what editors and shells add: byte order marks, UTF-16's zeros,
+// A SEQUENCE that is long, or else begins with an INTEGER, as a short key does.
+bool may_begin_der(std::string_view bytes) {
+  if (bytes.size() < 3 || bytes[0] != 0x30) return false;
+  const auto length = static_cast<std::uint8_t>(bytes[1]);
+  return length < 0x80 ? bytes[2] == V_ASN1_INTEGER : length <= 0x84;
+}
+
+// Takes the objects in DER, wherever `cat` has put them, and returns what lies between them.
+std::string take_der(Credentials& found, std::string_view bytes) {
+  std::string text;
+  while (!bytes.empty()) {
+    const bool taken = may_begin_der(bytes) && take_object(found, bytes, kTakeCertificate);
+    text += taken ? "\n" : take(bytes, 1);
+  }
+  return text;
+}
+
+// UTF-16 may have any byte. DER that a shell has turned into it still has the OIDs of its names.
+bool has_binary_data(std::string text) {
+  const bool has_utf16 = has(text, std::string_view("-\0-\0-\0-\0-", 9));
+  std::erase(text, '\0');
+  if (has_utf16) return has(text, "\x06\x03\x55\x04");
+  return std::ranges::any_of(text, [](std::uint8_t each) { return each < '\a'; });
+}
+
+// Tools and people put all sorts of remarks between the blocks, but none that looks like a block.
+void require_remark(std::string_view line) {
+  if (line.starts_with('#') || line.starts_with(';') || line.starts_with("//")) return;
+  const auto is_base64 = [](std::uint8_t each) {
+    return std::isalnum(each) != 0 || each == '+' || each == '/' || each == '=';
+  };
+  constexpr std::size_t kShortestLine = 60;
+  const bool begins_der = line.starts_with("MI") && line.size() >= kShortestLine &&
+                          std::ranges::all_of(line, is_base64);
+  require(!begins_der && !has(line, "---BEGIN ") && !has(line, "---END "),
+          "it has a block whose -----BEGIN is missing, or is not at the start of a line");
+}
+
+// The blocks of PEM, without what editors and shells add: byte order marks, UTF-16's zeros, Ctrl-Z,
 // indentation, blank lines and any kind of line end. A line that is commented out begins no block.
 std::vector<std::string> pem_blocks_in(std::string text) {
-  constexpr std::string_view kOfEncodings("\0\xef\xbb\xbf\xfe\xff", 6);
+  require(!has_binary_data(text), "it has damaged DER, or other binary data");
+  constexpr std::string_view kOfEncodings("\0\x1a\xef\xbb\xbf\xfe\xff", 7);
   std::erase_if(text, [&](char each) { return kOfEncodings.find(each) != std::string::npos; });
   std::ranges::replace(text, '\r', '\n');
   // `cat` makes this of a file that lacks its last line end.
   for (std::size_t at = 0; (at = text.find("----------BEGIN ", at)) != std::string::npos;) {
     text.insert(at + kDashes.size(), "\n");
+  }
+  // A list may thus follow a remark. Trust is never inferred so, since it may have been withdrawn.
+  constexpr std::string_view kList = "-----BEGIN X509 CRL-----\n";
+  for (std::size_t at = 0; (at = text.find(kList, at)) != std::string::npos; at += kList.size()) {
+    const std::size_t body = text.find_first_not_of('\n', at + kList.size());
+    if (body != std::string::npos && text[body] == 'M') text.insert(at, "\n");
   }
   std::vector<std::string> blocks;
   std::istringstream lines(text);
@@ -90,24 +128,23 @@ std::vector<std::string> pem_blocks_in(std::string text) {
       blocks.emplace_back();
       inside = true;
     }
-    if (inside) blocks.back().append(line).push_back('\n');
+    inside ? blocks.back().append(line).push_back('\n') : require_remark(line);
     if (line.starts_with("-----END ")) inside = false;
   }
   return blocks;
 }
 
-// Nothing for a block that is of no use here, such as "EC PARAMETERS" or a certificate request.
+// Nothing for a block that is known to be of no use here.
 std::string_view kind_of(std::string_view block) {
-  const auto is = [label = block.substr(0, block.find('\n'))](std::string_view word) {
-    return label.find(word) != std::string_view::npos;
-  };
-  if (is("PRIVATE KEY")) return "private key";
-  if (is("CRL")) return "revocation list";
-  return (is("CERTIFICATE") && !is("REQUEST")) || is("PKCS") ? "certificate" : "";
+  const std::string_view label = block.substr(0, block.find('\n'));
+  if (has(label, "PARAMETERS") || has(label, "REQUEST") || has(label, "PUBLIC KEY")) return "";
+  if (has(label, "PRIVATE KEY")) return "private key";
+  if (has(label, "CRL")) return "revocation list";
+  return has(label, "CERTIFICATE") || has(label, "PKCS") ? "certificate" : "or unknown block";
 }
 
 bool take_pem(Credentials& found, const std::string& block) {
-  if (block.starts_with("-----BEGIN ENCRYPTED") || block.find("DEK-Info:") != std::string::npos) {
+  if (block.starts_with("-----BEGIN ENCRYPTED") || has(block, "DEK-Info:")) {
     found.needs_password = true;
     return true;
   }
@@ -117,12 +154,16 @@ bool take_pem(Credentials& found, const std::string& block) {
   std::uint8_t* der = nullptr;
   long size = 0;
   if (PEM_read_bio(source.get(), &label, &headers, &der, &size) != 1) return false;
-  const bool trusted = std::string_view(label) == PEM_STRING_X509_TRUSTED;
-  const bool taken = take_der(found, der, size, trusted ? kTakeTrusted : kTakeCertificate);
+  const Taker take_certificate =
+      std::string_view(label) == PEM_STRING_X509_TRUSTED ? kTakeTrusted : kTakeCertificate;
   OPENSSL_free(label);
   OPENSSL_free(headers);
-  OPENSSL_clear_free(der, size);
-  return taken;
+  const auto wipe = [size](std::uint8_t* bytes) { OPENSSL_clear_free(bytes, size); };
+  const std::unique_ptr<std::uint8_t, decltype(wipe)> owner(der, wipe);
+  for (std::string_view rest = text_of(Bytes(der, size)); !rest.empty();) {
+    if (!take_object(found, rest, take_certificate)) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -135,23 +176,17 @@ Credentials Credentials::read(const std::filesystem::path& path) {
         fmt::format("TLS: cannot read {}: {}", path.string(), cause.message()));
   }
   const std::string bytes{std::istreambuf_iterator<char>(file), {}};
-  const auto require = [&](bool holds, const std::string& otherwise) {
-    ERR_clear_error();
-    if (holds) return;
-    throw std::invalid_argument(fmt::format("TLS: cannot use {}: {}", path.string(), otherwise));
-  };
-
   Credentials found;
-  const std::vector<std::string> blocks = pem_blocks_in(bytes);
-  for (const std::string& block : blocks) {
-    const std::string_view kind = kind_of(block);
-    require(kind.empty() || take_pem(found, block), fmt::format("it has a damaged {}", kind));
+  try {
+    for (const std::string& block : pem_blocks_in(take_der(found, bytes))) {
+      const std::string_view kind = kind_of(block);
+      require(kind.empty() || take_pem(found, block), fmt::format("it has a damaged {}", kind));
+    }
+  } catch (const std::runtime_error& flaw) {
+    ERR_clear_error();
+    throw std::invalid_argument(fmt::format("TLS: cannot use {}: {}", path.string(), flaw.what()));
   }
-  constexpr char kDerSequence = 0x30;
-  if (blocks.empty() && bytes.starts_with(kDerSequence)) {
-    const auto* const der = reinterpret_cast<const std::uint8_t*>(bytes.data());
-    require(take_der(found, der, std::ssize(bytes), kTakeCertificate), "it has damaged DER");
-  }
+  ERR_clear_error();
   return found;
 }
 

@@ -8,6 +8,9 @@
 
 namespace holdfast::tls {
 
+constexpr const char* kNeedsPassword =
+    "it needs a password. Save a copy without one, with `openssl pkey` or `openssl pkcs12 -nodes`";
+
 struct Credentials {
   // The file is PEM, DER, PKCS #7 or PKCS #12. Throws std::invalid_argument if it cannot be read or
   // any part is damaged, so that nothing is passed over in silence.
@@ -15,8 +18,8 @@ struct Credentials {
 
   std::vector<Certificate> certificates;
   std::vector<RevocationList> lists;
-  std::vector<Owned<EVP_PKEY, EVP_PKEY_free>> keys;
-  bool needs_password = false;  // Some part is encrypted, and was left out.
+  std::vector<PrivateKey> keys;
+  bool needs_password = false;  // A private key is encrypted, and was left out.
 };
 
 }  // namespace holdfast::tls

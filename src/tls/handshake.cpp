@@ -39,6 +39,9 @@ std::string take_handshake_error() {
   if (reason == SSL_R_NO_SHARED_SIGNATURE_ALGORITHMS || reason == SSL_R_WRONG_SIGNATURE_TYPE) {
     failure += ". SHA-1 needs the policy `legacy`, and a host whose openssl.cnf allows it";
   }
+  if (reason == SSL_R_UNSAFE_LEGACY_RENEGOTIATION_DISABLED) {
+    failure += ". A server without RFC 5746 needs the policy `legacy`";
+  }
   return failure;
 }
 
@@ -54,6 +57,7 @@ const SSL_CIPHER* suite_of(const SSL* ssl) {
 
 Handshake::Handshake(std::shared_ptr<const Config> config, const Address& peer)
     : config_(std::move(config)), ssl_(SSL_new(config_->context())) {
+  if (!config_->refusal().empty()) throw std::runtime_error(config_->refusal());
   SSL* const ssl = ssl_.get();
   require(ssl != nullptr && SSL_set_app_data(ssl, this) == 1, "begin a TLS handshake");
   SSL_set_bio(ssl, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -175,6 +179,10 @@ void Handshake::fail() const {
 std::string Handshake::complaint_about_certificate(long verdict) const {
   if (verdict == X509_V_ERR_IP_ADDRESS_MISMATCH) {
     return "the peer's certificate is not for " + server_;
+  }
+  if (verdict == X509_V_ERR_HOSTNAME_MISMATCH && config_->takes_common_name()) {
+    return fmt::format(
+        "the peer's certificate is not for {}. If it has DNS names, give one of those", server_);
   }
   if (verdict == X509_V_ERR_HOSTNAME_MISMATCH) {
     return fmt::format(

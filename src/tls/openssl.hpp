@@ -7,6 +7,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/process_failure.hpp"
 #include "tls/exit_gate.hpp"
@@ -33,6 +34,15 @@ using Kept = std::unique_ptr<T, GatedFreer<Free>>;
 
 using Certificate = Kept<X509, X509_free>;
 using RevocationList = Kept<X509_CRL, X509_CRL_free>;
+using PrivateKey = Kept<EVP_PKEY, EVP_PKEY_free>;
+
+template <typename Owner>
+auto pointers_to(const std::vector<Owner>& owners) {
+  std::vector<typename Owner::pointer> pointers;
+  pointers.reserve(owners.size());
+  for (const Owner& each : owners) pointers.push_back(each.get());
+  return pointers;
+}
 
 // Describes the first of this thread's errors, and forgets them all.
 inline std::string take_openssl_error() {

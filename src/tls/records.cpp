@@ -28,13 +28,18 @@ void require(bool holds, const char* otherwise) {
 }
 
 // Throws for any alert but that and user_canceled, which Java sends ahead of its close_notify.
-bool is_close_notify(std::string_view alert) {
-  require(alert.size() == 2, "an alert is not alone and whole in its record");
-  const auto description = static_cast<std::uint8_t>(alert[1]);
-  if (description == SSL_AD_CLOSE_NOTIFY) return true;
-  if (description == SSL_AD_USER_CANCELLED) return false;
-  throw std::runtime_error(fmt::format("the peer sent the alert {} ({})", description,
-                                       SSL_alert_desc_string_long(description)));
+// Only TLS 1.2 lets a record have several (RFC 5246, section 6.2.1).
+bool has_close_notify(const State& state, std::string_view alerts) {
+  require(state.tls13 ? alerts.size() == 2 : !alerts.empty() && alerts.size() % 2 == 0,
+          "an alert is not alone and whole in its record");
+  for (; !alerts.empty(); alerts.remove_prefix(2)) {
+    const auto description = static_cast<std::uint8_t>(alerts[1]);
+    if (description == SSL_AD_CLOSE_NOTIFY && alerts.size() == 2) return true;
+    if (description == SSL_AD_USER_CANCELLED) continue;
+    throw std::runtime_error(fmt::format("the peer sent the alert {} ({})", description,
+                                         SSL_alert_desc_string_long(description)));
+  }
+  return false;
 }
 
 // Whether these bytes begin with a message that a client may ignore, or with a part of one: a
@@ -100,7 +105,7 @@ Decrypted decrypt(State& state, std::string_view records, StreamWindow& clear, s
       clear.append(bytes);
     } else if (type != ContentType::alert) {
       throw std::runtime_error("a record has a type that cannot follow the handshake");
-    } else if (is_close_notify(bytes)) {
+    } else if (has_close_notify(ahead, bytes)) {
       state = {};
       found.size = at;
       break;

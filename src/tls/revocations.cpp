@@ -1,42 +1,92 @@
 #include "tls/revocations.hpp"
 
+#include <fmt/format.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <array>
 
 namespace holdfast::tls {
 namespace {
 
-bool has_issuer_in(const std::vector<Certificate>& authorities, X509* subject) {
-  return std::ranges::any_of(authorities, [&](const Certificate& each) {
-    return X509_check_issued(each.get(), subject) == X509_V_OK;
+bool is_named_by(X509* issuer, X509* subject) {
+  return X509_check_issued(issuer, subject) == X509_V_OK;
+}
+
+// Without key identifiers, only the signature tells an issuer from its namesake.
+X509* signer_in(const std::vector<X509*>& authorities, X509* subject) {
+  const auto found = std::ranges::find_if(authorities, [&](X509* each) {
+    return is_named_by(each, subject) && X509_verify(subject, X509_get0_pubkey(each)) == 1;
   });
+  ERR_clear_error();
+  return found != authorities.end() ? *found : nullptr;
+}
+
+std::string in_words(const X509_NAME* name) {
+  std::array<char, 256> text{};
+  X509_NAME_oneline(name, text.data(), text.size());
+  return text.data();
 }
 
 }  // namespace
 
-Revocations::Revocations(std::vector<RevocationList> lists, std::vector<Certificate> trusted)
-    : lists_(std::move(lists)) {
+Revocations::Revocations(std::vector<X509_CRL*> lists, std::vector<X509*> trusted)
+    : lists_(std::move(lists)), trusted_(std::move(trusted)) {
   // An issuer may have a second certificate that is not revoked, and then its subjects stand.
-  const auto is_revoked = [&](const Certificate& each) {
-    return cover(each.get()) ||
-           (has_issuer_in(authorities_, each.get()) && !has_issuer_in(trusted, each.get()));
+  const auto is_revoked = [&](X509* subject) {
+    const auto issued_it = [&](X509* each) { return is_named_by(each, subject); };
+    return cover(subject) ||
+           (std::ranges::any_of(revoked_, issued_it) && signer_in(trusted_, subject) == nullptr);
   };
-  for (auto found = std::ranges::find_if(trusted, is_revoked); found != trusted.end();
-       found = std::ranges::find_if(trusted, is_revoked)) {
-    authorities_.push_back(std::move(*found));
-    trusted.erase(found);
+  for (auto found = std::ranges::find_if(trusted_, is_revoked); found != trusted_.end();
+       found = std::ranges::find_if(trusted_, is_revoked)) {
+    revoked_.push_back(*found);
+    trusted_.erase(found);
   }
 }
 
 bool Revocations::cover(X509* certificate) const {
-  const auto names_it = [&](const RevocationList& list) {
-    return X509_CRL_get0_by_cert(list.get(), nullptr, certificate) == 1;
+  const auto names_it = [&](X509_CRL* list) {
+    return X509_CRL_get0_by_cert(list, nullptr, certificate) == 1;
   };
-  const auto is_it = [&](const Certificate& each) {
-    return X509_cmp(each.get(), certificate) == 0;
-  };
-  return std::ranges::any_of(lists_, names_it) || std::ranges::any_of(authorities_, is_it);
+  const auto is_it = [&](const X509* each) { return X509_cmp(each, certificate) == 0; };
+  return std::ranges::any_of(lists_, names_it) || std::ranges::any_of(revoked_, is_it);
+}
+
+std::string Revocations::doubt() const {
+  for (X509_CRL* const list : lists_) {
+    if (sk_X509_REVOKED_num(X509_CRL_get_REVOKED(list)) <= 0) continue;
+    const X509_NAME* const author = X509_CRL_get_issuer(list);
+    for (X509* const each : trusted_) {
+      if (X509_check_ca(each) == 0 || X509_self_signed(each, 0) == 1 ||
+          signer_in(trusted_, each) != nullptr || !may_be_far_above(author, each)) {
+        continue;
+      }
+      return fmt::format(
+          "the revocation list of {} may name {}, which issued {}. Add the certificates of both, "
+          "even if they are revoked",
+          in_words(author), in_words(X509_get_issuer_name(each)),
+          in_words(X509_get_subject_name(each)));
+    }
+  }
+  return {};
+}
+
+// Whether the bearer of that name may be above the authority's issuer.
+bool Revocations::may_be_far_above(const X509_NAME* name, X509* authority) const {
+  std::vector<X509*> others = trusted_;
+  others.insert(others.end(), revoked_.begin(), revoked_.end());
+  // It is not if it is that issuer or descends from it, or if it may not have two levels below it.
+  while (X509_NAME_cmp(name, X509_get_issuer_name(authority)) != 0) {
+    const auto bearer = std::ranges::find_if(others, [&](const X509* each) {
+      return X509_NAME_cmp(name, X509_get_subject_name(each)) == 0;
+    });
+    if (bearer == others.end()) return true;
+    if (const long levels = X509_get_pathlen(*bearer); levels == 0 || levels == 1) return false;
+    name = X509_get_issuer_name(*bearer);
+    others.erase(bearer);
+  }
+  return false;
 }
 
 }  // namespace holdfast::tls

@@ -2,6 +2,7 @@
 // every issuer, and would miss a revoked authority above the first one that is trusted.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "tls/openssl.hpp"
@@ -11,15 +12,22 @@ namespace holdfast::tls {
 class Revocations {
  public:
   Revocations() = default;
-  Revocations(std::vector<RevocationList> lists, std::vector<Certificate> trusted);
+  // It does not own them.
+  Revocations(std::vector<X509_CRL*> lists, std::vector<X509*> trusted);
 
   [[nodiscard]] bool cover(X509* certificate) const;
+  // Says what is missing if a list may revoke a trusted authority by way of a certificate that the
+  // file lacks. A peer need not present that one. Otherwise it is empty.
+  [[nodiscard]] std::string doubt() const;
 
  private:
-  std::vector<RevocationList> lists_;
-  // Those that are revoked or descend from one. A verified chain ends at its first trusted
-  // certificate, so it need not have the one that a list names.
-  std::vector<Certificate> authorities_;
+  [[nodiscard]] bool may_be_far_above(const X509_NAME* name, X509* authority) const;
+
+  std::vector<X509_CRL*> lists_;
+  std::vector<X509*> trusted_;
+  // The authorities that a list names, and their descendants. A verified chain ends at its first
+  // trusted certificate, so it need not have the one that is named.
+  std::vector<X509*> revoked_;
 };
 
 }  // namespace holdfast::tls

@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <ctime>
 #include <fstream>
 #include <map>
 #include <set>
@@ -110,6 +111,7 @@ const std::map<std::string, Command> kCommands{
     {"echo", [](Connection& c, const std::string& text) { say(c, text); }},
     {"id", [](Connection& c, const std::string&) { say(c, std::to_string(c.id())); }},
     {"count", count},
+    {"processor-time", [](Connection& c, const std::string&) { say(c, std::to_string(clock())); }},
     {"certificate",
      [](Connection& c, const std::string&) {
        const auto certificate = c.client_certificate();

@@ -19,6 +19,7 @@ target_compile_definitions(tls_channel_test PRIVATE
   HOLDFAST_STORED_SESSIONS="${CMAKE_CURRENT_SOURCE_DIR}/sessions-of-0.4.0.txt")
 target_link_libraries(tls_channel_test PRIVATE holdfast holdfast_stream_core drill_parts
                       GTest::gtest_main)
+target_link_options(tls_channel_test PRIVATE LINKER:--wrap=_ZNSt6chrono3_V212steady_clock3nowEv)
 gtest_discover_tests(tls_channel_test TEST_PREFIX tls. DISCOVERY_MODE PRE_TEST)
 
 add_library(holdfast-test-slow-exit MODULE slow_exit.cpp)
@@ -26,7 +27,7 @@ add_library(holdfast-test-slow-exit MODULE slow_exit.cpp)
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 holdfast_add_pytest(FILES test_callbacks.py)
 holdfast_add_pytest(JOBS 4 FILES test_clients.py test_gateway.py test_nonces.py test_trust.py
-                               test_upstreams.py test_blinding.py test_files.py)
+                               test_upstreams.py test_blinding.py test_files.py test_floods.py)
 # An ordinary interpreter cannot load a sanitized library.
 holdfast_add_pytest(JOBS 2 LABELS nosan FILES test_endings.py test_python.py)
 if(HOLDFAST_JAVA)

@@ -30,13 +30,13 @@ def fingerprint_of(file: str) -> str:
 
 
 class Authority:
-    def __init__(self, folder, name="authority", above=None):
+    def __init__(self, folder, name="authority", above=None, levels=None):
         self._folder, self._name = folder, name
         self._key = ec.generate_private_key(ec.SECP256R1())
         self._issued = 0
         self.file = folder / f"{name}.pem"
         self.file.write_bytes(
-            (above or self)._sign(_name(name), self._key, x509.BasicConstraints(True, None), DAY))
+            (above or self)._sign(_name(name), self._key, x509.BasicConstraints(True, levels), DAY))
 
     def _sign(self, subject, key, extension, lifetime, purpose=None):
         now = datetime.datetime.now(datetime.timezone.utc)

@@ -5,10 +5,20 @@
 #include <openssl/ssl.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <optional>
 #include <random>
 
 #include "run/certificate.hpp"
+
+namespace {
+std::chrono::steady_clock::time_point time_now;
+}  // namespace
+
+// The linker puts it in the place of the steady clock.
+std::chrono::steady_clock::time_point tell_time() asm(
+    "__wrap__ZNSt6chrono3_V212steady_clock3nowEv");
+std::chrono::steady_clock::time_point tell_time() { return time_now; }
 
 namespace holdfast::tls {
 namespace {
@@ -259,6 +269,31 @@ TEST_P(Channels, MayBeRefusedOnlyAsATls13ClientThatHasHeardNothing) {
   EXPECT_FALSE(channel_->may_be_refused());
 }
 
+// The server asks for a certificate, and sends no ticket.
+class AskedChannels : public Channels {
+ protected:
+  AskedChannels() {
+    SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER, nullptr);
+    SSL_CTX_set_num_tickets(context_.get(), 0);
+  }
+
+  bool may_be_refused_after_data() {
+    SSL_write(peer(), "x", 1);
+    EXPECT_TRUE(deliver(SIZE_MAX));
+    return channel_->may_be_refused();
+  }
+};
+
+TEST_P(AskedChannels, MayBeRefusedAfterAnySilenceButNotAfterALongTalk) {
+  time_now += std::chrono::hours(1);
+  EXPECT_TRUE(channel_->may_be_refused());
+  EXPECT_TRUE(may_be_refused_after_data());
+  time_now += std::chrono::seconds(29);
+  EXPECT_TRUE(may_be_refused_after_data());
+  time_now += std::chrono::seconds(1);
+  EXPECT_FALSE(may_be_refused_after_data());
+}
+
 TEST_P(Channels, RefuseAStateThatIsCutOrFromALaterRelease) {
   for (std::size_t size = 3; size < saved_.size(); ++size) {
     EXPECT_THROW(Channel({saved_.substr(0, size)}, input_, output_), std::runtime_error);
@@ -273,6 +308,8 @@ INSTANTIATE_TEST_SUITE_P(All, Channels,
 INSTANTIATE_TEST_SUITE_P(All, Tls13Channels,
                          testing::Combine(testing::Values(Role::server, Role::client),
                                           testing::Values(TLS1_3_VERSION)));
+INSTANTIATE_TEST_SUITE_P(All, AskedChannels,
+                         testing::Values(std::tuple(Role::client, TLS1_3_VERSION)));
 INSTANTIATE_TEST_SUITE_P(All, PaddedChannels,
                          testing::Values(std::tuple(Role::server, TLS1_3_VERSION)));
 

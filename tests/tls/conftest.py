@@ -42,6 +42,14 @@ class Site:
         wait_until(lambda: until in process.output(), "the testbed")
         return process
 
+    def lax_host(self):
+        """An openssl.cnf that allows all it can."""
+        path = self.rig.dir / "openssl.cnf"
+        path.write_text("openssl_conf = a\n[a]\nssl_conf = b\n[b]\nsystem_default = c\n[c]\n"
+                        "CipherString = DEFAULT:@SECLEVEL=0\n"
+                        "Options = UnsafeLegacyRenegotiation\n")
+        return path
+
     def records(self):
         """The testbed's. It makes one for each call of on_close."""
         path = self.rig.dir / "store.records"

@@ -86,6 +86,11 @@ TEST_P(Records, EndInOrderOnlyWithCloseNotify) {
   }
 }
 
+TEST_P(Records, MayHaveSeveralAlertsOnlyInTls12) {
+  EXPECT_EQ(passed(start_, {{kAlert, "\1\x5a\1\0"sv}}), start_.tls13 ? "!" : ".");
+  EXPECT_EQ(passed(start_, {{kAlert, "\1\x5a\2\x50"sv}}), "!");
+}
+
 TEST_P(Records, RefuseWhatCannotFollowAHandshake) {
   for (const Content each :
        {Content{ContentType{20}, "\1"}, Content{ContentType{24}, "\1\0"sv}, Content{kHandshake, ""},

@@ -308,6 +308,22 @@ def test_a_process_that_has_tls_secrets_dumps_no_core(site):
     assert said == "1 0\n"
 
 
+AS_ANOTHER_USER = DUMPS + """
+import os
+os.setuid(65534)
+ctypes.CDLL(None).prctl(PR_GET_DUMPABLE + 1, 1)  # As the kernel does where fs.suid_dumpable is 1.
+holdfast.Tls.client()
+print(ctypes.CDLL(None).prctl(PR_GET_DUMPABLE))
+"""
+
+
+def test_dumps_are_stopped_again_after_a_change_of_user(site):
+    said = subprocess.check_output(
+        [sys.executable, "-B", "-c", AS_ANOTHER_USER, Path(program("../lib"), "libholdfast.so.0"),
+         *site.identity], cwd=Path(holdfast.__file__).parents[1], text=True)
+    assert said == "1 0\n0\n"
+
+
 UNDER_A_LIMIT = """
 import ctypes, os, resource, sys
 ctypes.CDLL(sys.argv[1])

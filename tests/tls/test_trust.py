@@ -1,8 +1,13 @@
 """Which certificates a server takes, from its files and from its clients."""
+import ssl
+import subprocess
+from pathlib import Path
+
 import pytest
 from certificates import Authority, fingerprint_of
 from cryptography.x509 import ExtendedKeyUsageOID
-from harness import wait_until
+from harness import HOST, wait_until
+from peers import Peer, context_for
 
 
 def is_served(site, identity, version="1.3"):
@@ -83,3 +88,91 @@ def test_a_damaged_revocation_list_stops_the_start(rig, site):
     testbed = site.start_testbed(until="", server_authorities=cut)
     wait_until(lambda: not testbed.running(), "the refusal")
     assert "cut.pem: it has a damaged revocation list" in testbed.output()
+
+
+def test_a_namesake_of_its_revoked_issuer_does_not_save_an_authority(rig, site):
+    root, trusted = site.authority, rig.dir / "trusted.pem"
+    (rig.dir / "new").mkdir()
+    old, new = (Authority(folder, "regional", root) for folder in (rig.dir, rig.dir / "new"))
+    below_old, below_new = Authority(rig.dir, "first", old), Authority(rig.dir, "second", new)
+    authorities = [root, old, new, below_old, below_new]
+    trusted.write_bytes(b"".join(each.file.read_bytes() for each in authorities)
+                        + root.revoke(old.file))
+    site.start_testbed(server_authorities=trusted)
+    assert not is_served(site, below_old.issue("till")) and is_served(site, below_new.issue("till"))
+
+
+def test_a_list_that_may_name_a_missing_issuer_stops_the_start(rig, site):
+    root, trusted = site.authority, rig.dir / "trusted.pem"
+    regional = Authority(rig.dir, "regional", root)
+    trusted.write_bytes(root.file.read_bytes() + root.revoke(regional.file)
+                        + Authority(rig.dir, "issuing", regional).file.read_bytes())
+    testbed = site.start_testbed(until="", server_authorities=trusted)
+    wait_until(lambda: "serving" in testbed.output() or not testbed.running(), "the verdict")
+    assert "may name /CN=regional, which issued /CN=issuing" in testbed.output()
+
+
+@pytest.mark.parametrize("kinship", ["siblings", "strangers that sign no authorities"])
+def test_authorities_with_lists_need_no_root(rig, site, kinship):
+    roots = [site.authority, site.authority if kinship == "siblings" else Authority(rig.dir, "far")]
+    text, stolen, kept = b"", [], []
+    for name, root in zip(("first", "second"), roots, strict=True):
+        authority = Authority(rig.dir, name, root, None if kinship == "siblings" else 0)
+        stolen.append(authority.issue("till"))
+        kept.append(authority.issue("till"))
+        text += authority.file.read_bytes() + authority.revoke(stolen[-1][0])
+    (rig.dir / "trusted.pem").write_bytes(text)
+    site.start_testbed(server_authorities=rig.dir / "trusted.pem")
+    assert [is_served(site, each) for each in stolen + kept] == [False, False, True, True]
+
+
+@pytest.mark.parametrize("flaw", ["none", "list", "key"])
+def test_a_standby_takes_over_with_the_files_as_they_are_then(site, flaw):
+    stolen, kept, renewed = (site.authority.issue(name) for name in ("till", "till", HOST))
+    trusted = site.rig.dir / "trusted.pem"
+    trusted.write_bytes(site.authority.file.read_bytes())
+    active = site.start_testbed(server_authorities=trusted)
+    old = site.peer(identity=kept).shake_hands()
+    assert old.ask("count") == "1"
+    standby = site.start_testbed(until="standing by", standby=1, server_authorities=trusted)
+    with trusted.open("ab") as more:
+        more.write(site.authority.revoke(stolen[0])[:100 if flaw == "list" else None])
+    expected = Path((site.identity if flaw == "key" else renewed)[0]).read_text()
+    for index in range(1 if flaw == "key" else 2):
+        Path(renewed[index]).rename(site.identity[index])
+    active.kill()
+    standby.wait_for("serving")
+    assert old.ask("count") == "2"
+    assert not is_served(site, stolen)
+    if flaw == "list":
+        assert not is_served(site, kept) and "Every handshake is refused" in standby.output()
+    else:
+        presented = site.peer(identity=kept).shake_hands().tls.getpeercert(True)
+        assert presented == ssl.PEM_cert_to_DER_cert(expected)
+
+
+@pytest.mark.parametrize("policy,expected", [("modern", ["sound"]),
+                                             ("legacy", ["sound", "short", "sha1"])])
+def test_a_lax_host_lets_in_no_more_than_the_policy_lists(rig, site, policy, expected):
+    def issue(name: str, *flags: str) -> None:
+        subprocess.run(["openssl", "req", "-x509", "-nodes", "-subj", f"/CN={name}",
+                        "-keyout", name, "-out", f"{name}.pem", *flags],
+                       cwd=rig.dir, check=True, capture_output=True)
+
+    def takes(name: str) -> bool:
+        context = context_for(ssl.PROTOCOL_TLS_CLIENT, "1.3")
+        context.set_ciphers("DEFAULT:@SECLEVEL=0")
+        context.load_verify_locations(site.authority.file)
+        context.load_cert_chain(rig.dir / f"{name}.pem", rig.dir / name)
+        try:
+            return Peer(rig.connect(), context).shake_hands().ask("count") == "1"
+        except ConnectionError:
+            return False
+
+    issue("root", "-md5")
+    tills = {"sound": [], "short": ["-newkey", "rsa:1024"], "sha1": ["-sha1"], "md5": ["-md5"]}
+    for name, flags in tills.items():
+        issue(name, "-CA", "root.pem", "-CAkey", "root", *flags)
+    site.start_testbed(server_authorities=rig.dir / "root.pem", server_policy=policy,
+                       openssl_conf=site.lax_host())
+    assert list(filter(takes, tills)) == expected

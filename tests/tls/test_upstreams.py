@@ -5,7 +5,7 @@ import ssl
 import pytest
 from certificates import DAY, Authority
 from cryptography import x509
-from harness import TERMINAL, expect_reset
+from harness import TERMINAL, expect_reset, wait_until
 from peers import Peer, context_for
 
 
@@ -113,3 +113,51 @@ def test_by_default_only_the_systems_authorities_are_trusted(site, listener):
             return False  # The first testbed had connected again.
 
     assert served() or served()
+
+
+def test_a_wildcard_stands_only_for_a_whole_label(site, listener):
+    site.start_testbed(site.UPSTREAM, client_authorities=site.authority.file,
+                       client_server_name="issuer.bank.example")
+    for wrong in "i*.bank.example", "*r.bank.example":
+        with pytest.raises(ConnectionResetError):
+            accept(listener, site.authority.issue(wrong)).shake_hands()
+    right = site.authority.issue("*.bank.example")
+    assert accept(listener, right).shake_hands().ask("count") == "1"
+
+
+def test_a_name_that_begins_with_a_dot_stops_the_start(site):
+    testbed = site.start_testbed(site.UPSTREAM, until="", client_server_name=".bank.example")
+    wait_until(lambda: "serving" in testbed.output() or not testbed.running(), "the verdict")
+    assert "begins with a dot" in testbed.output()
+
+
+def test_a_common_name_may_be_an_address(site, listener):
+    site.start_testbed(site.UPSTREAM, client_authorities=site.authority.file,
+                       client_server_name=f"CN={TERMINAL}")
+    issue = site.authority.issue
+    for wrong in (issue(subject="198.18.0.3"), issue("198.18.0.3", subject=TERMINAL),
+                  issue(subject=TERMINAL, lifetime=-DAY)):
+        with pytest.raises(ConnectionResetError):
+            accept(listener, wrong).shake_hands()
+    assert accept(listener, issue(subject=TERMINAL)).shake_hands().ask("count") == "1"
+
+
+def test_an_upstream_gets_tls_whatever_address_the_kernel_connects_to(rig, site):
+    with rig.net.host.open_socket(socket.AF_INET) as local:
+        local.bind(("127.0.0.1", 0))
+        local.listen()
+        local.settimeout(20)
+        site.start_testbed(f"0.0.0.0:{local.getsockname()[1]}", flaw="plain",
+                           client_authorities=site.authority.file)
+        assert accept(local, site.authority.issue("127.0.0.1")).shake_hands().ask("count") == "1"
+
+
+@pytest.mark.parametrize("policy,complaint", [("cbc", "without RFC 5746"),
+                                              ("legacy", "unexpected message")])
+def test_only_legacy_goes_on_with_a_server_that_lacks_rfc_5746(site, listener, policy, complaint):
+    testbed = site.start_testbed(site.UPSTREAM, client_policy=policy, openssl_conf=site.lax_host())
+    hello, done_too_soon = b"\2\0\0\x26\3\3" + bytes(33) + b"\xc0\x2f\0", b"\x0e\0\0\0"
+    with listener.accept()[0] as tcp:
+        tcp.sendall(b"\x16\3\3\0\x2e" + hello + done_too_soon)
+        testbed.wait_for("TLS failed")
+    assert complaint in testbed.output()

@@ -1,0 +1,23 @@
+# TL5. An upstream's late refusal of our certificate listed none of the messages that it never read
+
+Status: fixed
+
+**Found by** an independent test of TLS, by a model that had not written it.
+
+**How it showed.** A TLS 1.3 upstream was held up for 32 s before it checked our certificate, and then refused it. The closed step listed none of some
+60 payments. [SR1](SR1-greeting-passes-for-acceptance.md) and [TL10](TL10-quiet-upstream-is-reset.md) come from the same rule.
+
+**Cause.** [T4](T4-refused-certificate-seen.md) took any record, or 30 s of silence, as the upstream's acceptance. Neither shows that it has read our
+last flight.
+
+**Fix.** The handshake notes whether the server asked for a certificate, and section 302 of the store keeps that doubt across restarts. Silence never
+ends it. A ticket does, since RFC 8446 lets such a server send none before it has our Finished. So do `close_notify`, data that goes on for 30 s, and
+the acknowledgment of 16 MiB, which no socket holds for a program that has not begun to read. The last two are inferences. A server that sends no
+ticket gives no proof at all, and the copies must have some bound.
+
+**Rejected.** A record that follows the ACK of our first data is no proof, since Nagle's algorithm or a loss can delay a greeting for that long.
+
+**Test.** `MayBeRefusedAfterAnySilenceButNotAfterALongTalk` in `tests/tls/channel_test.cpp` failed before.
+
+**Cost.** With an upstream that asks for a certificate and sends no ticket, delivered messages stay in the store for longer than the usual 8 s, and a
+closed step lists them. If it also never sends data, that is so for its first 16 MiB, however long they take.

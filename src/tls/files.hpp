@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+#include <tuple>
+
+#include "tls/credentials.hpp"
+
+namespace holdfast::tls {
+
+// One end's files, as they were last read. A process that has since given up root can thus take new
+// authorities, although it can no longer read its key. REQUIRES: an ExitGate around each call.
+class Files {
+ public:
+  // Only the first call for a path reads it. Both throw as Credentials::read().
+  const Credentials& at(const std::filesystem::path& path);
+  // Reads it again, and returns true, if it is seen to have changed.
+  bool renew(const std::filesystem::path& path);
+
+ private:
+  // The inode, the size, and the time of the last write in seconds and nanoseconds.
+  using Stamp = std::tuple<std::uint64_t, std::int64_t, std::int64_t, std::int64_t>;
+  struct File {
+    std::filesystem::path absolute;
+    std::optional<Stamp> stamp;
+    std::shared_ptr<const Credentials> contents;
+  };
+
+  static std::optional<Stamp> stamp_of(const std::filesystem::path& path);
+  static File read(const std::filesystem::path& path);
+
+  std::map<std::filesystem::path, File> files_;
+};
+
+}  // namespace holdfast::tls

@@ -1,0 +1,71 @@
+"""A client that sends much and says little costs only itself."""
+import contextlib
+import itertools
+import ssl
+
+import pytest
+from harness import HOST
+from peers import Peer
+from wire import DATA, seal, secret_in
+
+
+def padder(site):
+    """A client, and a function that makes its next record, of 16 KiB."""
+    peer = site.peer().shake_hands()
+    secret, numbers = secret_in(site.key_log, "CLIENT_TRAFFIC_SECRET_0"), itertools.count()
+    return peer, lambda data: seal(secret, next(numbers), DATA, data, (1 << 14) - len(data))
+
+
+def test_empty_records_behind_part_of_a_message_end_the_session(site):
+    testbed = site.start_gateway()
+    peer, padded = padder(site)
+    peer.tcp.sendall(padded(b"\0"))
+    peer.wait_acknowledged()
+    with pytest.raises(ConnectionError):
+        for _ in range(2000):
+            peer.tcp.sendall(padded(b""))
+    testbed.wait_for("carry almost no data")
+
+
+def test_empty_records_between_messages_cost_nothing(site):
+    site.start_testbed()
+    peer, padded = padder(site)
+    peer.tcp.sendall(b"".join(map(padded, [b""] * 500 + [b"cou", b"nt\n"])))
+    assert peer.hear() == "1"
+
+
+def test_padding_counts_as_memory(site):
+    testbed = site.start_testbed(flaw="has little memory")
+    for peer, padded in [padder(site) for _ in range(3)]:
+        site.rig.cleanup.callback(peer.tcp.close)
+        with contextlib.suppress(ConnectionError):
+            peer.tcp.sendall(b"".join(map(padded, [b"x"] * 50)))
+    testbed.wait_for("all sessions together may hold")
+
+
+def test_a_client_that_pads_and_reads_no_replies_finds_its_window_shut(site):
+    site.start_gateway()
+    peer, padded = padder(site)
+    request = (16).to_bytes(4, "big") + (1 << 30).to_bytes(12, "big")
+    peer.tcp.settimeout(2)
+    with pytest.raises(TimeoutError):
+        for _ in range(4000):
+            peer.tcp.sendall(padded(request))
+
+
+def test_a_request_does_not_wait_for_a_burst_of_hellos(site):
+    site.identity = site.authority.issue(HOST, kind="rsa")
+    testbed = site.start_testbed(handshake_ms=600_000)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.set_ecdh_curve("secp384r1")
+    crowd = [Peer(site.rig.connect(), context) for _ in range(600)]
+    old = site.peer().shake_hands()
+    began = int(old.ask("processor-time"))
+    testbed.freeze()
+    for each in crowd:
+        each.hello()
+    old.say("processor-time")
+    testbed.thaw()
+    handled = int(old.hear())
+    assert all(each.tcp.recv(1) for each in crowd)
+    assert handled - began < int(old.ask("processor-time")) - handled
