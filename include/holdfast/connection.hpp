@@ -67,7 +67,7 @@ class Connection {
 
   // Half-close: a FIN follows the queued output, and input goes on.
   virtual void end_output() = 0;
-  // end_output(), and further input is discarded.
+  // end_output(), and further input is discarded. Input that waits becomes an undelivered row.
   virtual void close() = 0;
   // Resets the connection when the callback returns. Queued output is dropped.
   virtual void abort() = 0;

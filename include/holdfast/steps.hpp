@@ -84,7 +84,7 @@ class Step {
   bool send_body(std::uint64_t connection, std::string_view body);
   // Throws std::length_error past Connection::kMaxState, and std::logic_error with no connection.
   void set_state(std::string_view state);
-  // As in Connection. close() and abort() also drop the messages that wait for their turn.
+  // As in Connection. After close() or abort(), the messages that wait become undelivered rows.
   void end_output(std::uint64_t connection);
   void close(std::uint64_t connection);
   void abort(std::uint64_t connection);

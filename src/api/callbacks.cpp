@@ -15,6 +15,9 @@ using engine::Kind;
 
 // One callback runs at a time, so the other notes are for events that have failed.
 constexpr std::size_t kNotes = 1024;
+// Callbacks that take no input can go on for ever, if they unpause each other. After so many of
+// them the other sessions are read, and the batch is saved.
+constexpr std::size_t kMostFruitless = 64;
 
 thread_local Callbacks* running = nullptr;
 
@@ -108,6 +111,7 @@ std::unique_lock<std::recursive_mutex> Callbacks::exclude_other_shards() const {
 // The lock comes first, so that no event is out, and blamed, while another shard's hangs.
 Time Callbacks::handle_all(std::optional<Event> (Engine::*source)(Time), Time now) {
   const auto lock = exclude_other_shards();
+  std::size_t fruitless = 0;
   while (const std::optional<Event> event = (engine_->*source)(now)) {
     const std::optional<std::string> failure = failure_of([&] {
       const Running scope(*this, *event);
@@ -120,6 +124,8 @@ Time Callbacks::handle_all(std::optional<Event> (Engine::*source)(Time), Time no
       engine_->commit(*event, call_.writes, now);
     }
     if (stopping_) break;  // The shard decides how long the last records may take.
+    const bool is_fruitless = event->id.kind == Kind::input && call_.writes.consumed() == 0;
+    if (is_fruitless && ++fruitless == kMostFruitless) break;
   }
   return now;
 }
@@ -175,7 +181,10 @@ Connection* Callbacks::upstream(std::size_t index) {
   const std::uint64_t id = call_.shard->upstream(index);
   Connection* const connection = find(id);
   if (connection == nullptr || !connection->can_send()) return nullptr;
-  return engine_->find(id)->is_set_aside() ? nullptr : connection;  // No answer would be heard.
+  const engine::Slot* const link = engine_->find(id);
+  // Nothing may overtake what on_open sends, such as a sign-on.
+  if (!link->is_known() && !own_.is_for(link)) return nullptr;
+  return link->is_set_aside() ? nullptr : connection;  // No answer would be heard.
 }
 
 void Callbacks::put(std::string_view key, std::string_view value, Delay due) {

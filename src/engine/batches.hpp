@@ -31,11 +31,21 @@ class Batches {
   [[nodiscard]] bool is_full() const { return total_ - before_next_ >= full_; }
   [[nodiscard]] std::size_t bulk_budget() const { return bulk_budget_; }
   [[nodiscard]] bool takes_bulk() const { return total_ - before_next_ < bulk_budget_; }
-  void begin_turn() { turn_ends_at_ = UINT64_MAX; }
-  // Whether one more piece of bulk work fits into the batch and into this turn.
-  bool admit_bulk() {
+  void begin_turn() { turn_ends_at_ = reads_end_at_ = UINT64_MAX; }
+  // Whether one more piece of bulk output fits into the batch and into this turn.
+  bool admit_bulk_output() {
     turn_ends_at_ = std::min(turn_ends_at_, total_ + kBulkRead);
     return takes_bulk() && total_ < turn_ends_at_;
+  }
+  // The same for a bulk read. Output goes first and could use up every batch, so it does not count.
+  bool admit_bulk() {
+    reads_end_at_ = std::min(reads_end_at_, total_ + kBulkRead);
+    return total_ - reads_count_from_ < bulk_budget_ && total_ < reads_end_at_;
+  }
+  // For all that has been added since total() was `before`.
+  void count_as_bulk_output(std::uint64_t before) {
+    reads_count_from_ += total_ - before;
+    if (reads_end_at_ != UINT64_MAX) reads_end_at_ += total_ - before;
   }
 
   [[nodiscard]] bool is_syncing() const { return started_ != kNever; }
@@ -44,7 +54,7 @@ class Batches {
     return is_syncing() && now - started_ > order::kAway;
   }
   [[nodiscard]] Time started() const { return started_; }
-  void next_is_empty() { before_next_ = total_; }
+  void next_is_empty() { before_next_ = reads_count_from_ = total_; }
   void start(Time now) {
     started_ = now;
     next_is_empty();
@@ -65,6 +75,8 @@ class Batches {
   std::uint64_t total_ = 0;
   std::uint64_t before_next_ = 0;
   std::uint64_t turn_ends_at_ = UINT64_MAX;
+  std::uint64_t reads_count_from_ = 0;
+  std::uint64_t reads_end_at_ = UINT64_MAX;
   std::size_t bulk_budget_ = kLeastBulk;
   Time started_ = kNever;
   Duration usual_sync_{};

@@ -69,7 +69,9 @@ Treatment Blame::treatment(const EventId& event, bool from_upstream) const {
   if (may_be_mended_ && count < kHopeless && !awaits_evidence(event)) return next_try;
   const bool is_input = event.kind == Kind::message || event.kind == Kind::input;
   const unsigned hopeless = from_upstream && is_input ? kGuilty : kHopeless;
-  if (event.subject.type == Subject::Type::session && count >= hopeless) return Treatment::give_up;
+  const bool can_give_up =
+      event.subject.type == Subject::Type::session && event.kind != Kind::closed;
+  if (can_give_up && count >= hopeless) return Treatment::give_up;
   const bool is_deadly = count >= kGuilty && last_death_had_suspect_;
   if (!known.has_waited && (is_deadly || awaits_evidence(event))) return Treatment::set_aside;
   if (known.has_just_faulted && !known.has_waited) return Treatment::put_off;

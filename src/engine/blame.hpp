@@ -58,7 +58,7 @@ class Blame {
   // It is set aside, unless it is an upstream's input, whose link must go on. Only a death while it
   // was alone takes it this far.
   static constexpr unsigned kGuilty = 2 * kFaultStrikes;
-  // A session's event is given up. A row or a record never is.
+  // A session's event is given up. A close, a row or a record never is.
   static constexpr unsigned kHopeless = 6 * kFaultStrikes;
   // How long it is set aside, which leaves time for a rollback. Each further death doubles that.
   static constexpr Duration kFirstPause = std::chrono::minutes(1);

@@ -19,6 +19,17 @@ Time deadline_of(const Transaction::Delay& delay, Time now) {
   return delay ? now + std::clamp(*delay, {}, kLongestDelay) : kNever;
 }
 
+// Only a step can be shown the list.
+void keep_output_as_rows(const Slot& slot, Shared& shared) {
+  std::size_t count = 0;
+  for (const std::string& message : slot.unacknowledged()) {
+    shared.rows.put(ports::undelivered_output_key(slot.id(), ++count), message);
+  }
+  if (count == 0) return;
+  shared.options.log("{} messages to {} were not acknowledged, and are kept under {}", count,
+                     slot.peer().to_string(), ports::undelivered_prefix(slot.id()));
+}
+
 }  // namespace
 
 bool Engine::reserve(Transaction& transaction, std::uint64_t session) {
@@ -64,7 +75,9 @@ bool Engine::commit(const Claim& claim, const Transaction& transaction, Time now
     finish(event, transaction, own, now);
     if (!is_incomplete) note_success(event, own);
   }
+  const std::uint64_t before = shared_.batches.total();
   for (const Transaction::Entry& entry : transaction.entries_) apply(transaction, entry, own, now);
+  if (event.kind == Kind::drained) shared_.batches.count_as_bulk_output(before);
   // Only now, since a session that settles may end its output.
   for (Slot* const each : applied_to_) sessions_.changed(*each);
   if (own != nullptr && (applied_to_.empty() || applied_to_.front() != own))
@@ -72,6 +85,7 @@ bool Engine::commit(const Claim& claim, const Transaction& transaction, Time now
   applied_to_.clear();
 
   if (own != nullptr && is_incomplete) {
+    own->inbox().take_rest(0);  // A callback that unpauses its own session has seen the input.
     own->note_incomplete_input();
     sessions_.touched(*own);
   }
@@ -185,6 +199,8 @@ void Engine::note_paused(std::uint64_t session, bool paused) {
 
 void Engine::forget(Slot& slot, bool input_was_taken) {
   if (!input_was_taken && slot.has_stranded_input()) slot.keep_input_as_row();
+  if (!options().has_steps()) keep_output_as_rows(slot, shared_);
+  probation_.forget(slot.id());
   const Subject subject = Subject::session(slot.id());
   blame_.forget(subject);
   set_aside_.erase(set_aside_.lower_bound({subject, Kind{}}), set_aside_.lower_bound({subject}));

@@ -8,7 +8,23 @@
 namespace holdfast::engine {
 namespace {
 
-constexpr std::chrono::milliseconds kWaitForNote{50};
+constexpr std::chrono::milliseconds kShortWait{50};
+
+// A handler keeps one state for an upstream, which the close of an earlier link would undo.
+bool awaits_earlier_link(const Slot& link, const Sessions& sessions,
+                         const std::set<EventId>& set_aside) {
+  const auto is_awaited = [&](const auto& entry) {
+    const auto& [id, other] = entry;
+    if (!other->is_upstream() || !other->is(Slot::Phase::ended)) return false;
+    const auto aside = set_aside.lower_bound({Subject::session(id), Kind{}});
+    return other->peer() == link.peer() &&
+           (aside == set_aside.end() || aside->subject != Subject::session(id));
+  };
+  // Two that have both ended unopened must not wait for each other.
+  return link.is_upstream() && std::ranges::any_of(sessions.all(), [&](const auto& entry) {
+           return is_awaited(entry) && (entry.second->is_known() || !link.is(Slot::Phase::ended));
+         });
+}
 
 }  // namespace
 
@@ -164,9 +180,11 @@ void Engine::put_back(const EventId& event) {
 }
 
 bool Engine::is_withheld(const EventId& event, Time now) {
-  if (!blame_.can_give(event)) {
+  if (!blame_.can_give(event) ||
+      (event.kind == Kind::opened && !options().has_steps() &&
+       awaits_earlier_link(*slot_of(event.subject), sessions_, set_aside_))) {
     hold(event);
-    retries_.emplace(now + kWaitForNote, event);
+    retries_.emplace(now + kShortWait, event);
     return true;
   }
   if (blame_.strikes(event) == 0) return false;

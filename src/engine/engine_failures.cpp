@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLongestPause = 1s;
+// Every session's may be throwing.
+constexpr Duration kLongestPauseOfClose = 1min;
 constexpr unsigned kRollBacksToTell = 8;
 // These take about 30 s. One bad message must not shut out its whole address for good.
 constexpr unsigned kRollBacksToSetAside = 39;
@@ -48,10 +50,22 @@ void Engine::fail(const Claim& claim, std::string_view what, Time now) {
     backlog_has_changed_ = true;
     return;
   }
+  if (event.kind == Kind::closed) {
+    const unsigned count = probation_.close_threw(slot->id());
+    if (count == 1) {
+      options().log("the close of {} will be tried again: the handler threw: {}",
+                    slot->peer().to_string(), what);
+    } else {
+      set_aside(event);
+    }
+    const Duration pause = kLongestPause * (1U << std::min(count - 1, 16U));
+    retries_.emplace(now + std::min(pause, kLongestPauseOfClose), event);
+    return;
+  }
   slot->take_back(event);
   slot->halt(false);
   threw(*slot, event.kind == Kind::message ? Kind::input : event.kind, what, now);
-  event.kind == Kind::closed ? forget(*slot, false) : sessions_.touched(*slot);
+  sessions_.touched(*slot);
 }
 
 void Engine::threw(Slot& slot, Kind kind, std::string_view what, Time now) {
@@ -167,7 +181,6 @@ void Engine::give_up(Slot& slot, const EventId& event) {
   options().log(
       "resetting {}: its {} keeps taking the process down; its messages are kept under {}", peer,
       what, ports::undelivered_prefix(slot.id()));
-  if (event.kind == Kind::closed) return forget(slot, false);
   if (event.kind == Kind::input) {
     slot.halt(true);
   } else if (event.kind != Kind::message) {

@@ -97,6 +97,7 @@ void Inbox::finish(std::uint64_t sequence) {
 void Inbox::recall() {
   last_given_ = stored_.progress.settled;
   if (stragglers_) stragglers_->returned.clear();
+  unframe();
 }
 
 void Inbox::unframe() {
@@ -104,15 +105,9 @@ void Inbox::unframe() {
        framed_count() > 0 && last > last_given_; --last) {
     count_out(last, framed_.back().size);
     framed_.pop_back();
+    rest_is_new_ = true;
   }
   searched_ = 0;
-}
-
-void Inbox::discard() {
-  unframe();
-  while (const auto carried = next_fresh()) finish(carried->sequence);
-  carry_all();
-  take_rest(rest().size());
 }
 
 Time Inbox::first_arrival() const {

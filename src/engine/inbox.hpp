@@ -58,10 +58,10 @@ class Inbox {
   void give(std::uint64_t sequence);
   void take_back(std::uint64_t sequence);
   void finish(std::uint64_t sequence);
-  // The messages in the input count as never given out.
+  // The messages in the input that were never given out become part of the rest again.
+  void unframe();
+  // So do those that are out.
   void recall();
-  // Drops those that were never given out and the rest, and carries the others.
-  void discard();
 
   // Of the messages that are not done.
   [[nodiscard]] std::size_t count() const { return count_; }
@@ -104,7 +104,6 @@ class Inbox {
   [[nodiscard]] std::size_t index_of(std::uint64_t sequence) const;
   [[nodiscard]] Message message(std::uint64_t sequence) const;
   [[nodiscard]] Time first_arrival_in_input() const;
-  void unframe();
   Stragglers& stragglers();
   void count_in(std::size_t size);
   void count_out(std::uint64_t sequence, std::size_t size);

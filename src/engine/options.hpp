@@ -23,6 +23,8 @@ struct Options {
   };
 
   [[nodiscard]] bool has_steps() const { return style == Style::steps; }
+  // What is meant for an upstream has been acknowledged to others, so its loss is never silent.
+  [[nodiscard]] bool lists_output(bool upstream) const { return upstream || has_steps(); }
   // Null if the application takes bytes.
   [[nodiscard]] const Framing* framing_for(bool upstream) const {
     if (upstream && upstream_framing) return &*upstream_framing;

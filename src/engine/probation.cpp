@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <stdexcept>
 
 namespace holdfast::engine {
 namespace {
@@ -22,7 +21,7 @@ constexpr Duration kPatienceForMany = 1h;
 
 bool Probation::excuses(Kind kind, bool upstream, std::uint64_t session, bool witness, Time now) {
   Tally& count = tally(kind, upstream);
-  if (kind == Kind::opened || kind == Kind::closed) return false;
+  if (kind == Kind::opened) return false;
   if (count.passes >= loaded_.at(upstream ? 1 : 0)) return false;
   if (count.set_aside.empty()) count.since = now;
   count.set_aside.push_back(session);
@@ -44,7 +43,7 @@ std::vector<std::uint64_t> Probation::conclude(Time now) {
     Tally& count = tallies_.at(index);
     const bool upstream = index % 2 == 1;
     if (count.witnesses > std::max(kFew, count.passes)) {
-      throw std::runtime_error(fmt::format(
+      throw UnfitRelease(fmt::format(
           "a callback threw for {} stored sessions and succeeded for {}, so this release seems "
           "unfit; the sessions are held for a rollback",
           count.witnesses, count.passes));

@@ -3,11 +3,17 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
+#include <stdexcept>
 #include <vector>
 
 #include "engine/event.hpp"
 
 namespace holdfast::engine {
+
+struct UnfitRelease : std::runtime_error {
+  using runtime_error::runtime_error;
+};
 
 // Tells a session that makes the handler throw from a release whose handler throws for everyone.
 //
@@ -23,10 +29,14 @@ class Probation {
   // against the release if it was stored, the process is young, and no earlier one has set it
   // aside for the same.
   bool excuses(Kind kind, bool upstream, std::uint64_t session, bool witness, Time now);
+  // A close is called until it succeeds, since no reset is left to end it. Returns how often it has
+  // thrown.
+  unsigned close_threw(std::uint64_t session) { return ++throws_of_closes_[session]; }
+  void forget(std::uint64_t session) { throws_of_closes_.erase(session); }
 
   [[nodiscard]] std::size_t set_aside() const { return set_aside_; }
   [[nodiscard]] Time due() const { return due_; }
-  // The sessions that are to be reset after all. Throws std::runtime_error instead if a callback
+  // The sessions that are to be reset after all. Throws UnfitRelease instead if a callback
   // has thrown for more than a few witnesses, and for more than have passed it.
   std::vector<std::uint64_t> conclude(Time now);
 
@@ -44,6 +54,7 @@ class Probation {
 
   std::array<Tally, 2 * static_cast<std::size_t>(Kind::due)> tallies_;
   std::array<std::size_t, 2> loaded_{};
+  std::map<std::uint64_t, unsigned> throws_of_closes_;
   std::size_t set_aside_ = 0;
   Time due_ = kNever;
 };

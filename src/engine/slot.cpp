@@ -26,7 +26,9 @@ Slot::Slot(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::
       came_at_full_backlog_(!inherited_ && !is_upstream() && shared.backlog.is_full()) {
   if (!line_->input().empty()) inbox_.has_read(std::min(progress().waiting_since, shared.now));
   source_.set(progress().carried > 0 ? inbox_.waiting_since() : progress().waiting_since);
-  if (options().has_steps() || !stored_->sent.empty()) line_->set_keeper(outbox_);
+  if (options().lists_output(is_upstream()) || !stored_->sent.empty()) line_->set_keeper(outbox_);
+  // A handler's abort has left this input for the `closed` event to show.
+  if (progress().discards_input && !options().has_steps() && !line_->input().empty()) halt(true);
 }
 
 bool Slot::is_usable() const { return is_current() && !is_ending() && line_->is_established(); }
@@ -159,7 +161,7 @@ void Slot::send(std::string_view bytes) {
   }
   const bool is_sent = can_send();
   if (is_sent) line_->send(bytes);
-  if (options().has_steps()) outbox_.add(bytes, *line_, is_sent);
+  if (options().lists_output(is_upstream())) outbox_.add(bytes, *line_, is_sent);
   shared_.batches.add(bytes.size());
 }
 
@@ -179,8 +181,7 @@ void Slot::set_timer(Time deadline) {
 }
 
 void Slot::pause(bool paused) {
-  paused_ = paused;
-  if (!paused && framing() == nullptr) inbox_.renew_rest();
+  if (std::exchange(paused_, paused) && !paused && framing() == nullptr) inbox_.renew_rest();
 }
 
 void Slot::end_output() {
@@ -192,9 +193,21 @@ void Slot::close() {
   progress().end_handled = true;
   // After a restart, the messages that an earlier close spared look as if they were never out.
   if (std::exchange(progress().discards_input, true)) return;
-  // A handler's message can be out only because it is set aside.
-  if (!options().has_steps()) inbox_.recall();
-  inbox_.discard();
+  // Once the session is ending, what no batch has saved is never acknowledged.
+  const bool is_owed = !is_ending() || inbox_.was_waiting();
+  if (options().has_steps()) {
+    if (!is_owed) inbox_.unframe();
+    if (const std::size_t count = keep_messages_as_rows(); count > 0) {
+      options().log("{} messages from {} were waiting when it was closed, and are kept under {}",
+                    count, peer().to_string(), ports::undelivered_prefix(id()));
+    }
+    inbox_.carry_all();
+  } else {
+    // A handler's message can be out only because it is set aside.
+    inbox_.recall();
+  }
+  if (is_owed && inbox_.rest_is_new()) keep_input_as_row();
+  inbox_.take_rest(inbox_.rest().size());
 }
 
 void Slot::abort() {
@@ -214,7 +227,7 @@ void Slot::break_off(std::error_code reason) {
   if (options().has_steps()) {
     progress().broken = true;
   } else {
-    keep_input_as_row();
+    if (!progress().discards_input) keep_input_as_row();
     abort();
   }
 }
@@ -236,7 +249,7 @@ bool Slot::has_stranded_input() const {
 
 void Slot::keep_input_as_row() {
   const std::string_view bytes = line_->input();
-  if (bytes.empty() || progress().discards_input) return;
+  if (bytes.empty()) return;
   options().log("{} bytes from {} were not handled, and are kept under {}", bytes.size(),
                 peer().to_string(), ports::undelivered_prefix(id()));
   shared_.rows.put(ports::undelivered_input_key(id()), bytes);

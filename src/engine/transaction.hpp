@@ -25,7 +25,7 @@ class Transaction {
   // No delay cancels it.
   void set_timer(std::uint64_t session, Delay delay) { add(Op::set_timer, session, {}, {}, delay); }
   void end_output(std::uint64_t session) { add(Op::end_output, session); }
-  // Both drop the session's input that has not been given out.
+  // After either, input that waits is kept as rows or shown by the `closed` event.
   void close(std::uint64_t session) { add(Op::close, session); }
   void abort(std::uint64_t session) { add(Op::abort, session); }
   // An abort that keeps those messages as rows.
@@ -46,6 +46,7 @@ class Transaction {
   }
   // So many of the event's records, or of the bytes of an `input` event, are done with.
   void consume(std::size_t count) { consumed_ = count; }
+  [[nodiscard]] std::size_t consumed() const { return consumed_; }
 
   [[nodiscard]] std::size_t capacity() const { return text_.capacity(); }
   // Keeps its memory, so a transaction that is used again allocates nothing.

@@ -30,7 +30,7 @@ class Turns {
       return Turn{upstream_.front(), Lane::upstream};
     }
     if (!usual_.empty()) return Turn{usual_.front(), Lane::usual};
-    if (!bulk_.empty() && batches.admit_bulk()) return Turn{bulk_.front(), Lane::bulk};
+    if (!bulk_.empty() && batches.admit_bulk_output()) return Turn{bulk_.front(), Lane::bulk};
     return std::nullopt;
   }
 

@@ -153,7 +153,10 @@ std::string_view sent_list_of(const store::SavedSession& saved) {
 }
 
 void set_sent_list(store::SavedSession& saved, std::span<const ports::Sent> list) {
-  std::string& section = saved.extras.at(store::kStepsSection);
+  // A handler's session may have had no need of the section until now.
+  const EventsHead plain{.flags = EventsHead::kOpened};
+  std::string& section =
+      saved.extras.try_emplace(store::kStepsSection, store::bytes_of(plain)).first->second;
   section.resize(sizeof(EventsHead));
   append_sent_list(section, list);
   saved.extras_changed = true;

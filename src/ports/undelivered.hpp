@@ -1,4 +1,4 @@
-// Input that may not be handled is kept as rows under these keys, for a person to settle.
+// What cannot be delivered is kept as rows under these keys, for a person to settle.
 #pragma once
 
 #include <fmt/format.h>
@@ -22,6 +22,11 @@ inline std::string undelivered_key(std::uint64_t session, std::uint64_t sequence
 // For what follows the last whole message.
 inline std::string undelivered_input_key(std::uint64_t session) {
   return undelivered_prefix(session) + "input";
+}
+
+// For what a handler has sent and the peer has not acknowledged, numbered from 1.
+inline std::string undelivered_output_key(std::uint64_t session, std::uint64_t number) {
+  return fmt::format("{}output-{:020}", undelivered_prefix(session), number);
 }
 
 // Says that rows may have been lost. No session has the id zero.

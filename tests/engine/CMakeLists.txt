@@ -8,18 +8,28 @@ if(HOLDFAST_SANITIZE STREQUAL thread)
 endif()
 find_package(CLI11 REQUIRED)
 
-add_library(engine_models OBJECT application.cpp checker.cpp journal.cpp machine.cpp main.cpp
-            network.cpp peers.cpp schedule.cpp ${PROJECT_SOURCE_DIR}/src/client/framing.cpp)
-target_link_libraries(engine_models PUBLIC holdfast_engine holdfast_journal CLI11::CLI11)
+add_library(engine_world OBJECT journal.cpp machine.cpp network.cpp
+            ${PROJECT_SOURCE_DIR}/src/client/framing.cpp)
+target_link_libraries(engine_world PUBLIC holdfast_engine holdfast_journal)
 foreach(call pread pwrite pwritev fsync fdatasync ftruncate renameat unlinkat getrandom nanosleep
              _ZNSt6chrono3_V212steady_clock3nowEv)
-  target_link_options(engine_models PUBLIC LINKER:--wrap=${call})
+  target_link_options(engine_world PUBLIC LINKER:--wrap=${call})
 endforeach()
 
+add_executable(engine_bench_test endings_test.cpp turns_test.cpp)
+target_link_libraries(engine_bench_test PRIVATE engine_world GTest::gmock GTest::gtest_main)
+gtest_discover_tests(engine_bench_test TEST_PREFIX engine.)
+
+add_library(engine_models OBJECT application.cpp checker.cpp main.cpp peers.cpp schedule.cpp)
+target_link_libraries(engine_models PUBLIC engine_world CLI11::CLI11)
+
 add_executable(engine-simulation)
-target_link_libraries(engine-simulation PRIVATE engine_models)
+target_link_libraries(engine-simulation PRIVATE engine_models engine_world)
 add_test(NAME engine.schedules COMMAND engine-simulation --schedules 1000)
 set_tests_properties(engine.schedules PROPERTIES TIMEOUT 900)
+# About one schedule in a million reaches each of these.
+add_test(NAME engine.unreadable_records COMMAND engine-simulation --seed 5107134)
+add_test(NAME engine.unfit_release COMMAND engine-simulation --seed 37061018219)
 
 if(NOT HOLDFAST_SANITIZE)
   include(planted_bugs.cmake)

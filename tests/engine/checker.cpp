@@ -46,6 +46,10 @@ void Checker::committed(Commit commit) {
   if (kind == Kind::due && !commit.stale) check_time_out(commit);
   // An abort does not wait for the disk, so a crash can undo the rest of its commit.
   if (kind == Kind::message && commit.text.starts_with('a')) aborted_.insert(subject.id);
+  if (commit.closed != 0) {
+    commit.owed =
+        sequence_at(commit.closed, network_.connections.at(commit.closed).acknowledged) - 1;
+  }
   history_.push_back(std::move(commit));
 }
 
@@ -121,9 +125,26 @@ void Checker::started(const History& before, const engine::Rows& rows, bool loss
   released_ = std::min(released_, batched_);
   requests_left_.clear();
   for (Commit& commit : history_) commit.began_payment.clear();
-  if (loss_was_accepted && !network_.connections.empty()) {
-    lost_through_ = network_.connections.rbegin()->first;
+  const auto& connections = network_.connections;
+  process_ = {history_.size(), connections.empty() ? 0 : connections.rbegin()->first, {}};
+  if (loss_was_accepted) lost_through_ = process_.newest_session;
+}
+
+void Checker::threw(std::uint64_t session) {
+  throwers_.insert(session);
+  if (session <= process_.newest_session) process_.witnesses.insert(session);
+}
+
+void Checker::gave_up() const {
+  std::set<std::uint64_t> served;
+  for (const Commit& commit : std::span(history_).subspan(process_.first_commit)) {
+    const std::uint64_t id = commit.event.subject.id;
+    if (commit.event.kind == Kind::message && !network_.connections.at(id).upstream)
+      served.insert(id);
   }
+  require(process_.witnesses.size() > std::max<std::size_t>(3, served.size()),
+          "unfit: a release gave up although {} stored sessions threw and {} were served",
+          process_.witnesses.size(), served.size());
 }
 
 void Checker::ended(const engine::Rows& rows) const {
@@ -149,6 +170,8 @@ void Checker::ended(const engine::Rows& rows) const {
 void Checker::check_messages(const Connection& peer, const engine::Rows& rows) const {
   const auto close = std::ranges::find(history_, peer.id, &Commit::closed);
   const auto own_rows = rows.list(fmt::format("holdfast/undelivered/{}/", peer.id));
+  const auto* const input = rows.find(fmt::format("holdfast/undelivered/{}/input", peer.id));
+  std::string_view unframed = input != nullptr && options_.has_steps() ? input->value : "";
   std::uint64_t sequence = 0;
   for (const auto message : messages_in(std::string_view(peer.sent).substr(0, peer.acknowledged))) {
     const bool handled = has(peer.id, Kind::message, ++sequence);
@@ -158,11 +181,16 @@ void Checker::check_messages(const Connection& peer, const engine::Rows& rows) c
       return row->value.find(message) != std::string_view::npos;
     });
     const bool is_kept = options_.has_steps() ? kept != nullptr : is_in_a_row && !handled;
-    const bool dropped = close != history_.end() && !close->spared.contains(sequence);
-    require(handled || is_kept || dropped,
+    const bool is_cut_off = close != history_.end() && !close->spared.contains(sequence);
+    if (is_cut_off && !handled && !is_kept && unframed.starts_with(message)) {
+      unframed.remove_prefix(message.size());
+      continue;
+    }
+    require(handled || is_kept || (is_cut_off && sequence > close->owed),
             "lost message: number {} of {} was acknowledged and never handled", sequence, peer.id);
     const bool link_goes_on = peer.upstream && options_.framing && !throwers_.contains(peer.id);
-    const bool may_be_kept = !handled && is_poison(link_goes_on ? message : peer.sent);
+    const bool may_be_kept =
+        !handled && (is_cut_off || is_poison(link_goes_on ? message : peer.sent));
     require(!is_kept || (may_be_kept && (!options_.has_steps() || kept->value == message)),
             "undelivered: message {} of {} was kept without cause", sequence, peer.id);
   }

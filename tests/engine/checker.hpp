@@ -29,8 +29,9 @@ struct Commit {
   Time deadline = kNever;
   bool stale = false;
   std::vector<std::pair<std::uint64_t, std::string>> sent;
-  std::uint64_t closed = 0;        // A session whose waiting messages it has dropped,
-  std::set<std::uint64_t> spared;  // and those of its messages that were out.
+  std::uint64_t closed = 0;        // A session that it has closed or aborted,
+  std::set<std::uint64_t> spared;  // those of its messages that were out,
+  std::size_t owed = 0;            // and how many had been acknowledged.
   std::string began_payment;
   std::vector<std::string> appended;
   std::vector<std::string> forwarded;
@@ -47,7 +48,9 @@ class Checker {
   [[nodiscard]] const History& history() const { return history_; }
   void committed(Commit commit);
   void crashed(const engine::EventId& cause);
-  void threw(std::uint64_t session) { throwers_.insert(session); }
+  void threw(std::uint64_t session);
+  // The process has ended because it takes its release for unfit.
+  void gave_up() const;
   // These two are for steps alone.
   void delivered(const engine::Event& event);
   void listed(std::uint64_t session, const std::vector<std::string>& unacknowledged) const;
@@ -89,6 +92,11 @@ class Checker {
   std::map<engine::EventId, int> crashes_;
   std::map<engine::EventId, unsigned> deliveries_;
   std::set<std::uint64_t> throwers_;
+  struct {
+    std::size_t first_commit = 0;
+    std::uint64_t newest_session = 0;   // At its start.
+    std::set<std::uint64_t> witnesses;  // Those up to that one which have thrown in it.
+  } process_;
   std::set<std::uint64_t> aborted_;
   // An accepted loss may have touched the sessions up to this one.
   std::uint64_t lost_through_ = 0;

@@ -8,7 +8,7 @@ function(plant_in_engine name message source from to)
             -P ${PROJECT_SOURCE_DIR}/tests/simulation/mutate.cmake)
   add_executable(engine_mutant_${name} ${copy})
   target_compile_options(engine_mutant_${name} PRIVATE -w -O1 -g0)
-  target_link_libraries(engine_mutant_${name} PRIVATE engine_models)
+  target_link_libraries(engine_mutant_${name} PRIVATE engine_models engine_world)
   set_target_properties(engine_mutant_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF
     RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/mutants)
   add_test(NAME engine.catches_${name}

@@ -100,8 +100,17 @@ class Schedule : Host {
  private:
   [[nodiscard]] fs::path store() const { return folder_ / "store"; }
 
-  [[nodiscard]] Time due() const {
+  // To learn whether records are due, the process may have to read them.
+  [[nodiscard]] Time due() try {
     return std::min(peers_.due(), process_ ? process_->due() : restart_at_);
+  } catch (const std::system_error& error) {
+    die_of(error);
+    return due();
+  }
+
+  void die_of(const std::system_error& error) {
+    require(machine::now() < reads_may_fail_until_, "failed: {}", error.what());
+    die(Death::blameless);
   }
 
   void pass_time(Time latest) {
@@ -132,9 +141,13 @@ class Schedule : Host {
     ++tally_["crashes"];
     habits.has_bug = !dice.one_in(10);  // The operator rolls back.
     die(Death::fault);
-  } catch (const std::system_error& error) {
-    require(machine::now() < reads_may_fail_until_, "failed: {}", error.what());
+  } catch (const engine::UnfitRelease&) {
+    ++tally_["unfit releases"];
+    checker.gave_up();
+    habits.has_bug = dice.one_in(2);  // The operator may roll back.
     die(Death::blameless);
+  } catch (const std::system_error& error) {
+    die_of(error);
   }
 
   // A fault at a random time would seldom meet the commit of a rare kind of event.
@@ -211,6 +224,9 @@ class Schedule : Host {
       save();
     } catch (const Crash&) {
       return die(Death::fault);
+    } catch (const std::system_error& error) {
+      // An erasure has met the doomed disk, which is how the kill shows.
+      require(error.code() == std::errc::io_error, "failed: {}", error.what());
     }
     die(Death::killed);
   }

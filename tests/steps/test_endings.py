@@ -69,7 +69,7 @@ def test_each_acknowledged_message_is_one_step_although_its_peer_resets(rig, tls
 
 
 @pytest.mark.parametrize("how", ["close", "abort"])
-def test_a_step_that_is_out_outlasts_its_connections_end_and_one_that_waits_does_not(rig, how):
+def test_a_step_that_is_out_outlasts_its_connections_end_and_one_that_waits_is_kept(rig, how):
     bed = ScriptBed(rig)
     client, other, gate = bed.client(), bed.client(), Gate(bed)
     client.say(f"{gate};add out", "add waiting")
@@ -82,7 +82,7 @@ def test_a_step_that_is_out_outlasts_its_connections_end_and_one_that_waits_does
     client.reset()
     assert how == "close" or closed_step_of(client, other).startswith(f"{ABORTED}|")
     assert closed_step_of(client, other) and other.ask("get out;get waiting") == "1;none"
-    assert undelivered(client, other) == []
+    assert undelivered(client, other) == ["add waiting"]
 
 
 def test_a_receiver_that_leaves_does_not_undo_a_step_that_has_sent_to_it(rig):

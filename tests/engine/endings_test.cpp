@@ -1,0 +1,180 @@
+// However a session ends, what it is owed reaches the program or becomes rows.
+#include <gmock/gmock.h>
+
+#include "bench.hpp"
+#include "holdfast/error.hpp"
+
+namespace holdfast::simulated {
+namespace {
+
+using engine::Death;
+using engine::Event;
+using engine::Kind;
+using engine::Transaction;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Endings : public Bench {
+ protected:
+  void use_steps() {
+    options.style = engine::Options::Style::steps;
+    options.takes_input_at_close = false;
+  }
+  Connection& open(bool upstream = false) {
+    Connection& peer = connect(upstream);
+    run_for(1s);
+    return peer;
+  }
+  // The program is busy from now on.
+  Connection& open_with_acknowledged(std::string_view input) {
+    Connection& peer = open();
+    takes_events = false;
+    peer.send(input);
+    run_for(100ms);
+    EXPECT_EQ(peer.acknowledged, input.size());
+    return peer;
+  }
+  void commit(const Transaction& transaction) {
+    engine().commit(engine().begin(0, machine::now()), transaction, machine::now());
+  }
+  void send(const Connection& peer, std::string_view bytes) {
+    Transaction transaction;
+    transaction.send(peer.id, bytes);
+    commit(transaction);
+  }
+  void end(void (Transaction::*how)(std::uint64_t), const Connection& peer) {
+    Transaction transaction;
+    (transaction.*how)(peer.id);
+    commit(transaction);
+    takes_events = true;
+    run_for(500ms);
+    die(Death::killed);
+  }
+};
+
+TEST_F(Endings, ACloseThatKeepsCrashingIsThereForAMendedRelease) {
+  use_steps();
+  Connection& peer = open();
+  program = [](const Event&, Transaction&) { throw Crash(); };
+  send(peer, "approved\n");
+  turn();
+  peer.end(Errc::reset_by_peer);
+  run_for(1h);
+  EXPECT_THAT(crashes, testing::AllOf(testing::Gt(6), testing::Le(8)));
+
+  die(Death::orderly);
+  std::vector<std::string> listed;
+  program = [&](const Event&, Transaction&) { listed = engine().find(peer.id)->unacknowledged(); };
+  run_for(1s);
+  EXPECT_THAT(listed, ElementsAre("approved\n"));
+}
+
+TEST_F(Endings, ACloseThatThrowsComesAgainEverMoreSeldomAndAfterARestart) {
+  Connection& peer = open();
+  int calls = 0;
+  program = [&](const Event&, Transaction&) {
+    ++calls;
+    throw Exception();
+  };
+  peer.end(Errc::reset_by_peer);
+  run_for(10min);
+  EXPECT_EQ(calls, 15);
+  EXPECT_EQ(engine().health().set_aside, 1);
+
+  die(Death::orderly);
+  std::vector<Kind> kinds;
+  program = [&](const Event& event, Transaction&) { kinds.push_back(event.id.kind); };
+  run_for(1s);
+  EXPECT_THAT(kinds, ElementsAre(Kind::closed));
+  EXPECT_THAT(engine().sessions(), IsEmpty());
+}
+
+TEST_F(Endings, AStepsCloseKeepsTheMessagesThatWaitAndThoseNotYetFramed) {
+  use_steps();
+  options.most_waiting = 4;
+  end(&Transaction::close, open_with_acknowledged("1\n2\n3\n4\n"));
+  EXPECT_THAT(undelivered(), ElementsAre("1\n", "2\n", "3\n4\n"));
+}
+
+TEST_F(Endings, AStepsAbortKeepsOnlyWhatWasAcknowledged) {
+  use_steps();
+  Connection& peer = open_with_acknowledged("1\n2\n");
+  peer.send("3\n");
+  engine().receive(machine::now());
+  ASSERT_TRUE(engine().read(machine::now()));
+  end(&Transaction::abort, peer);
+  EXPECT_EQ(peer.acknowledged, 4);
+  EXPECT_THAT(undelivered(), ElementsAre("1\n", "2\n"));
+}
+
+TEST_F(Endings, APartOfAMessageIsNotKept) {
+  use_steps();
+  end(&Transaction::close, open_with_acknowledged("1\npart"));
+  EXPECT_THAT(undelivered(), ElementsAre("1\n"));
+}
+
+TEST_F(Endings, AHandlersCloseKeepsTheInputThatWaits) {
+  end(&Transaction::close, open_with_acknowledged("1\n2\n"));
+  EXPECT_THAT(undelivered(), ElementsAre("1\n2\n"));
+}
+
+TEST_F(Endings, AHandlersAbortKeepsItIfThereIsNoCallbackToShowItTo) {
+  options.takes_input_at_close = false;
+  end(&Transaction::abort, open_with_acknowledged("1\n2\n"));
+  EXPECT_THAT(undelivered(), ElementsAre("1\n2\n"));
+}
+
+TEST_F(Endings, AnAbortedSessionsCloseStillShowsItsInputAfterARestart) {
+  const Connection& peer = open_with_acknowledged("1\n2\n");
+  program = [](const Event&, Transaction&) { throw Exception(); };
+  end(&Transaction::abort, peer);
+  std::vector<std::string> shown;
+  program = [&](const Event& event, Transaction&) { shown.emplace_back(event.bytes); };
+  run_for(1s);
+  EXPECT_THAT(shown, ElementsAre("1\n2\n"));
+}
+
+TEST_F(Endings, WhatAHandlersUpstreamNeverGotIsKept) {
+  Connection& issuer = open(true);
+  send(issuer, "first\n");
+  send(issuer, "second\n");
+  turn();
+  die(Death::killed);
+  issuer.end(Errc::rebooted);
+  run_for(1s);
+  EXPECT_EQ(issuer.received, "");
+  EXPECT_THAT(undelivered(), ElementsAre("first\n", "second\n"));
+}
+
+class Links : public Endings {
+ protected:
+  // Gives the events that succeed, after a link has been replaced whose close fails so often.
+  template <typename Failure>
+  std::vector<Kind> replace_link(int failures) {
+    open(true).end(Errc::reset_by_peer);
+    std::vector<Kind> kinds;
+    program = [&](const Event& event, Transaction&) {
+      if (event.id.kind == Kind::closed && failures-- > 0) throw Failure();
+      kinds.push_back(event.id.kind);
+    };
+    connect(true);
+    run_for(10s);
+    program = nullptr;
+    return kinds;
+  }
+};
+
+TEST_F(Links, ANewOneWaitsForACloseThatHasCrashed) {
+  EXPECT_THAT(replace_link<Crash>(1), ElementsAre(Kind::closed, Kind::opened));
+}
+
+TEST_F(Links, ANewOneWaitsForACloseThatHasThrown) {
+  EXPECT_THAT(replace_link<Exception>(1), ElementsAre(Kind::closed, Kind::opened));
+}
+
+TEST_F(Links, ANewOneDoesNotWaitForACloseThatIsSetAside) {
+  EXPECT_THAT(replace_link<Exception>(100), ElementsAre(Kind::opened));
+}
+
+}  // namespace
+}  // namespace holdfast::simulated

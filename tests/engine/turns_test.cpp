@@ -1,0 +1,45 @@
+// No session keeps the others from their turns.
+#include "bench.hpp"
+
+namespace holdfast::simulated {
+namespace {
+
+using engine::Event;
+using engine::Kind;
+using engine::Transaction;
+
+using Turns = Bench;
+
+TEST_F(Turns, APartOfARequestIsOfferedOnceWhateverItsCallbackUnpauses) {
+  options.framing.reset();
+  int offers = 0;
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind != Kind::input || ++offers > 100) return;
+    transaction.pause_input(event.id.subject.id, true);
+    for (const auto& [id, peer] : network.connections) transaction.pause_input(id, false);
+  };
+  connect().send("half");
+  connect().send("half");
+  run_for(1s);
+  EXPECT_EQ(offers, 2);
+}
+
+TEST_F(Turns, ALongRequestIsReadWhileDownloadsFillEveryBatch) {
+  const std::string piece(engine::Batches::kBulkRead, 'x');
+  const std::string request = std::string(40'000, 'r') + "\n";
+  bool was_handled = false;
+  program = [&](const Event& event, Transaction& transaction) {
+    was_handled |= event.bytes == request;
+    if (event.id.kind == Kind::drained || event.bytes == "download\n") {
+      transaction.send(event.id.subject.id, piece);
+    }
+  };
+  for (int count = 0; count < 8; ++count) connect().send("download\n");
+  run_for(10ms);
+  connect().send(request);
+  run_for(10ms);
+  EXPECT_TRUE(was_handled);
+}
+
+}  // namespace
+}  // namespace holdfast::simulated
