@@ -14,4 +14,4 @@ Status: fixed
 
 **Test.** `Turns.APartOfARequestIsOfferedOnceWhateverItsCallbackUnpauses` in `tests/engine/turns_test.cpp`, and `test_sessions_that_unpause_each_other_for_ever_stop_nobody` in `tests/server/test_turns.py`.
 
-**Cost.** A program whose sessions do wake each other for ever still uses a whole core, and its records and `on_drain` wait, since those come after all other events.
+**Cost.** A program whose sessions do wake each other for ever still uses a whole core, and its records and `on_drain` wait, since those come after all other events. So do new connections from those sessions' addresses.

@@ -28,6 +28,8 @@ class Program(holdfast.Handler):
 # Its first on_open crashes, so the second is put off while rows keep coming due.
 SIGNS_ON = """
 class Program(holdfast.Handler):
+    def on_input(self, peer, data):
+        return len(data)
     def on_start(self, server):
         server.put(b"advice", b"", 0)
     def on_due(self, server, row):
@@ -52,11 +54,12 @@ def start(rig, program, *upstreams):
 
 def test_sessions_that_unpause_each_other_for_ever_stop_nobody(rig):
     start(rig, TAKES_TURNS).wait_for("serving")
-    halves = [Client(rig.connect()) for _ in range(2)]
+    other, *halves = clients = [Client(rig.connect()) for _ in range(3)]
+    assert [each.ask("first") for each in clients] == ["first"] * 3
     for each in halves:
         each.socket.sendall(b"half")
         wait_acknowledged(each)
-    assert Client(rig.connect()).ask("whole") == "whole"
+    assert other.ask("whole") == "whole"
 
 
 def test_nothing_is_sent_to_a_new_upstream_ahead_of_its_on_open(rig):
