@@ -60,8 +60,8 @@ class Step {
   // to an upstream that is no longer listed has the list's size.
   [[nodiscard]] std::optional<std::size_t> upstream() const;
 
-  // The whole message, or the due row's value. Of a closed step after a reset, the input that was
-  // no whole message.
+  // The whole message, or the due row's value. Of a closed step, the input that was no whole
+  // message when a reset or the peer's FIN ended it.
   [[nodiscard]] std::string_view bytes() const;
   // The message without its header or delimiter.
   [[nodiscard]] std::string_view body() const;

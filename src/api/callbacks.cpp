@@ -150,7 +150,9 @@ void Callbacks::dispatch(const Event& event) {
     case Kind::timer:
       return call(handler_.on_timer);
     case Kind::ended:
-      return handler_.on_end ? handler_.on_end(own_) : own_.close();
+      if (handler_.on_end) return handler_.on_end(own_);
+      // A close would discard a message that the FIN has cut off, which no callback has seen.
+      return handler_.on_message ? own_.end_output() : own_.close();
     case Kind::closed:
       if (handler_.on_close) handler_.on_close(own_, event.reason);
       return;

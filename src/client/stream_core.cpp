@@ -233,6 +233,12 @@ void StreamCore::note_events(std::uint32_t events) {
     getsockopt(session_->fd_for_polling(), SOL_SOCKET, SO_ERROR, &error, &length);
     if (error != 0) socket_failed({error, std::generic_category()});
   }
+  // A socket that the shim disconnects after both FINs has no error, and no read is left to fail.
+  if ((events & EPOLLHUP) == 0 || reading_ != Reading::at_end) return;
+  with_socket([&] {
+    const std::error_code reason = session_->end_reason();
+    if (session_ended(reason) && reason != Errc::finished) fail(reason);
+  });
 }
 
 bool StreamCore::read(std::span<char> buffer) {

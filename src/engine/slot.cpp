@@ -191,6 +191,11 @@ void Slot::end_output() {
 void Slot::close() {
   end_output();
   progress().end_handled = true;
+  // If the FIN has cut a message off, the closed step shows that part.
+  if (options().has_steps() && line_->input_ended() && inbox_.waiting_since() == kNever &&
+      !inbox_.rest().empty()) {
+    return;
+  }
   // After a restart, the messages that an earlier close spared look as if they were never out.
   if (std::exchange(progress().discards_input, true)) return;
   // Once the session is ending, what no batch has saved is never acknowledged.

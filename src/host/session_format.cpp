@@ -66,7 +66,7 @@ Progress SessionFormat::progress_of(const store::SavedSession& saved) const {
   Progress progress;
   for (const auto& [member, flag] : kFlags) progress.*member = saved.has(flag);
   progress.threw = static_cast<std::uint8_t>(saved.flags / store::kThrewFirst);
-  progress.opened = !steps && section_of(saved, store::kTlsSection).size() != kHandshakeState;
+  progress.opened = section_of(saved, store::kTlsSection).size() != kHandshakeState;
   // Release 0.4.0 sets the flag as soon as it has made the ended step.
   progress.end_handled = saved.has(store::kEndDelivered) ? !steps : progress.discards_input;
   if (const auto section = section_of(saved, store::kStepsSection);

@@ -113,6 +113,16 @@ TEST_F(Endings, APartOfAMessageIsNotKept) {
   EXPECT_THAT(undelivered(), ElementsAre("1\n"));
 }
 
+TEST_F(Endings, TheClosedStepShowsAPartOfAMessageThatAFinHasCutOff) {
+  use_steps();
+  open_with_acknowledged("1\npart").sent_fin = true;
+  takes_events = true;
+  std::vector<std::string> shown;
+  program = [&](const Event& event, Transaction&) { shown.emplace_back(event.bytes); };
+  run_for(1s);
+  EXPECT_THAT(shown, ElementsAre("1\n", "part"));
+}
+
 TEST_F(Endings, AHandlersCloseKeepsTheInputThatWaits) {
   end(&Transaction::close, open_with_acknowledged("1\n2\n"));
   EXPECT_THAT(undelivered(), ElementsAre("1\n2\n"));
@@ -144,6 +154,17 @@ TEST_F(Endings, WhatAHandlersUpstreamNeverGotIsKept) {
   run_for(1s);
   EXPECT_EQ(issuer.received, "");
   EXPECT_THAT(undelivered(), ElementsAre("first\n", "second\n"));
+}
+
+TEST_F(Endings, StepsDoNotOpenAHandlersSessionAgain) {
+  Connection& peer = open();
+  die(Death::orderly);
+  use_steps();
+  std::vector<Kind> kinds;
+  program = [&](const Event& event, Transaction&) { kinds.push_back(event.id.kind); };
+  peer.sent_fin = true;
+  run_for(1s);
+  EXPECT_THAT(kinds, ElementsAre(Kind::closed));
 }
 
 class Links : public Endings {

@@ -28,6 +28,9 @@ class Commands(Handler):
             answer = (table.take if name == b"take" else table.get)(key) or b"none"
         connection.send(answer + b"\n")
 
+    def on_close(self, connection, reason):
+        connection.server.put(b"rest", connection.input)
+
     def on_due(self, server, row):
         assert server.get(row.key) is None and not row.stale
         server.find(int(row.value)).send(b"due %s %d\n" % (row.key, self.failures))

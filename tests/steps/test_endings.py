@@ -85,6 +85,22 @@ def test_a_step_that_is_out_outlasts_its_connections_end_and_one_that_waits_is_k
     assert undelivered(client, other) == ["add waiting"]
 
 
+def test_a_reset_in_a_table_loss_ends_a_connection_that_is_no_longer_read(rig):
+    bed = ScriptBed(rig)
+    client, witness = bed.client(), bed.client()
+    rig.net.router.run("nft", "add table ip wall;"
+                       " add chain ip wall c { type filter hook forward priority 0; };"
+                       f" add rule ip wall c ip saddr {HOST} tcp flags & fin == fin drop")
+    client.socket.shutdown(socket.SHUT_WR)
+    wait_acknowledged(client)
+    wait_until(lambda: rig.net.host.run("ss", "-Htn", "state", "last-ack"), "our FIN")
+    bed.process.freeze()
+    rig.drop_state()
+    client.reset()
+    bed.process.thaw()
+    assert closed_step_of(client, witness)
+
+
 def test_a_receiver_that_leaves_does_not_undo_a_step_that_has_sent_to_it(rig):
     bed = ScriptBed(rig)
     sender, leaver, witness, gate = bed.client(), bed.client(), bed.client(), Gate(bed)

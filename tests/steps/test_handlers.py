@@ -34,6 +34,15 @@ def test_a_handlers_rows_and_half_a_message_survive_a_kill(rig):
     assert client.ask("get b") == "none"
 
 
+def test_on_close_has_half_a_message_that_a_fin_has_cut_off(rig):
+    rig.start_daemon()
+    start(rig)
+    client, witness = rig.connect(), Client(rig.connect())
+    client.sendall(b"06ro")
+    client.close()
+    wait_until(lambda: witness.ask("get rest") == "06ro", "on_close")
+
+
 def test_a_callback_that_raises_leaves_the_table_as_it_was(rig):
     rig.start_daemon()
     server, client, buggy = start(rig), Client(rig.connect()), Client(rig.connect())
