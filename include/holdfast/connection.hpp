@@ -78,7 +78,7 @@ class Connection {
   // The peer has sent a FIN or the session is over, although input may still wait ahead of that.
   // A FIN from an outage may show only with the service's `abandoned` option.
   [[nodiscard]] virtual bool peer_closed() const = 0;
-  // It ended with a reboot, and no high-water mark vouches for the store. So its input and its end
+  // It ended with a reboot, which a rollback of all disks also looks like. So its input and its end
   // have been handled already if all of the host's disks were rolled back.
   [[nodiscard]] virtual bool may_repeat() const = 0;
 

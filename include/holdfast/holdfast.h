@@ -513,7 +513,7 @@ void holdfast_server_stop(holdfast_server* server);
 int holdfast_server_post(holdfast_server* server, holdfast_server_fn task, void* context);
 /* How far the store has durably got, for the back end to keep. Safe from any thread. */
 int holdfast_server_high_water(holdfast_server* server, uint64_t* store, uint64_t* position);
-/* 1 if it is from before a reboot, and no high-water mark vouches for the store. It has then been
+/* 1 if it is from before a reboot, which a rollback of all disks also looks like. It has then been
  * dealt with already if all of the host's disks were rolled back. `row` is a holdfast_due_fn's. */
 int holdfast_conn_may_repeat(const holdfast_conn* conn);
 int holdfast_due_may_repeat(const holdfast_row* row);

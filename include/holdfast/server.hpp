@@ -151,8 +151,8 @@ struct ServerOptions {
   // Halves the writes and the room, but a damaged block then loses data. Set it only on a volume
   // that is mirrored and checksummed already. See journal/store-mirror.md.
   bool no_mirror = false;
-  // What the back end has kept of Server::high_water(). A store that is behind it is refused, and
-  // one that reaches it marks no repeats after a reboot. Those of other stores are ignored.
+  // What the back end has kept of Server::high_water(). A store that is behind it is refused.
+  // Those of other stores are ignored.
   std::vector<HighWater> high_water;
 
   // A loop that is frozen, or stays in one callback, for this long is replaced by its supervisor,

@@ -24,6 +24,9 @@ enum class Mark : std::uint64_t {
   copies = 0x4846'434f'5049'4553,   // Not zero while the store serves without one of its copies.
   // When the starts began to have accept_loss. It is kept for a directory, and an observer sets it.
   acceptance = 0x4846'4143'4345'5054,
+  // The id of a store whose id does not follow from its siblings'. It is kept for the id that would
+  // follow, and an observer sets it.
+  alias = 0x4846'414c'4941'5345,
 };
 
 // For a plain owner, each call does nothing and gives zero. Only is_served() waits.
@@ -37,6 +40,8 @@ class StoreMarks {
   void set(Mark kind, std::uint64_t value) const;
   // Whether the daemon says that the observed store has a live owner. Before 0.5.0 it never does.
   [[nodiscard]] bool is_served() const;
+  // The ids of the server layer's stores for which the service has marks.
+  [[nodiscard]] std::vector<std::uint64_t> stores() const;
 
   // Of the file of version records, which a reboot replaces.
   [[nodiscard]] std::uint64_t file_id() const;

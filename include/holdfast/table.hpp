@@ -19,7 +19,7 @@ struct DueRow : Row {
   std::chrono::milliseconds age{};  // Since it was due.
   // It was found in an old copy of the store, so it may have been dealt with already.
   bool stale = false;
-  // It is from before a reboot, and no high-water mark vouches for the store. So it has been dealt
+  // It is from before a reboot, which a rollback of all disks also looks like. So it has been dealt
   // with already if all of the host's disks were rolled back. Also set whenever `stale` is.
   bool may_repeat = false;
 };

@@ -104,7 +104,7 @@ class Connection:
 
     @property
     def may_repeat(self) -> bool:
-        """It ended with a reboot, and no high-water mark vouches for the store."""
+        """It ended with a reboot, which a rollback of all disks also looks like."""
         return bool(call("conn_may_repeat", self.handle))
 
     @property

@@ -102,7 +102,7 @@ class Step(Table):
 
     @property
     def may_repeat(self) -> bool:
-        """Its row or connection is from before a reboot, and no high-water mark vouches for it."""
+        """Its row or connection is from before a reboot, which may hide a rollback of all disks."""
         return bool(self._number("may_repeat"))
 
     @property

@@ -14,7 +14,7 @@ class DueRow(NamedTuple):
     value: bytes
     age: float  # In seconds, since it was due.
     stale: bool  # It was found in an old copy of the store, so it may have been dealt with.
-    may_repeat: bool = False  # It is from before a reboot, and no high-water mark vouches for it.
+    may_repeat: bool = False  # It is from before a reboot, which may hide a rollback of all disks.
 
 
 class HighWater(NamedTuple):

@@ -14,8 +14,9 @@ std::uint64_t StoreMarks::get(Mark kind) const {
 void StoreMarks::set(Mark kind, std::uint64_t value) const {
   const auto& shim = owner_.impl().shim;
   if (!shim) return;
-  kind == Mark::acceptance ? shim->link().records()->set_mark(observed_, kind, value)
-                           : shim->set_mark(kind, value);
+  const bool by_observer = kind == Mark::acceptance || kind == Mark::alias;
+  by_observer ? shim->link().records()->set_mark(observed_, kind, value)
+              : shim->set_mark(kind, value);
 }
 
 bool StoreMarks::is_served() const {
@@ -26,6 +27,11 @@ bool StoreMarks::is_served() const {
       link.post({.kind = control::Kind::is_free, .body = control::bytes_of(observed_)});
   return link.wait(client::DaemonLink::kPatience, [&] { return reply->done.load(); }) &&
          reply->error == Errc::store_taken;
+}
+
+std::vector<std::uint64_t> StoreMarks::stores() const {
+  const auto& shim = owner_.impl().shim;
+  return shim ? shim->link().records()->marked_stores() : std::vector<std::uint64_t>();
 }
 
 std::uint64_t StoreMarks::file_id() const {

@@ -204,6 +204,17 @@ void RecordMap::set_mark(std::uint64_t store_id, Mark kind, std::uint64_t value)
   }
 }
 
+// A key does not say what kind it is, but only the backlog of such a pair has its top bit set.
+std::vector<std::uint64_t> RecordMap::marked_stores() const {
+  std::vector<std::uint64_t> ids;
+  for (Cell& cell : marks()) {
+    const std::uint64_t key = load(cell).low;
+    const std::uint64_t id = key ^ static_cast<std::uint64_t>(Mark::change);
+    if (key != 0 && mark(id, Mark::backlog) >> 63 != 0) ids.push_back(id);
+  }
+  return ids;
+}
+
 // The lowest Mark::change is that of the store that was opened longest ago. Its backlog goes too.
 void RecordMap::evict_mark() const {
   Cell& lowest = *std::ranges::min_element(marks(), {}, [](Cell& cell) { return load(cell).high; });

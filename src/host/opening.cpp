@@ -10,6 +10,15 @@ namespace {
 
 constexpr std::uint64_t kMostWaiting = (std::uint64_t{1} << 30) - 1;
 
+// A survey has sorted the runs.
+bool has_gap(const store::FoundRecords& records) {
+  std::uint64_t covered = records.released;
+  for (const store::RecordRun& run : records.runs) {
+    if (run.first <= covered) covered = std::max(covered, run.end);
+  }
+  return covered < records.end;
+}
+
 }  // namespace
 
 BacklogMark BacklogMark::of(std::uint64_t word) {
@@ -40,7 +49,9 @@ recovery::Copy copy_of(const store::Recovered& found) {
   return {.last = last,
           .sequence = found.last ? found.last->header.sequence : 0,
           .damaged = found.is_damaged(),
-          .births = {found.births, found.twin_births}};
+          .births = {found.births, found.twin_births},
+          .folder = found.folder,
+          .lacks_files = found.lost_batches == 0 && has_gap(found.records)};
 }
 
 store::Assessor assessor_for(recovery::Admission admission) {
@@ -58,8 +69,10 @@ store::Gate Opening::gate() {
 recovery::Opening Opening::begin(store::Store& store) {
   store_ = &store;
   forked_ = found_.admission.witness().forked;
-  const recovery::Opening next =
+  recovery::Opening next =
       found_.admission.next_opening(found_.copy, registry_.time_of_day_us(), store.births());
+  next.folders = store.folders();
+  folder_ = next.folders[0];
   base_ = next.base;
   store.set_plain(next.frozen != 0);
   // The last holder may have died before it marked its last batch, which a splice now releases.
@@ -95,7 +108,8 @@ std::uint64_t Opening::least_number() const {
 void Opening::batch_is_durable() {
   if (!std::exchange(is_durable_, true)) {
     const std::uint64_t records_file = found_.admission.witness().records_file;
-    registry_.set_mark(Mark::opening, opening_mark(store_->opening() ^ records_file, base_));
+    registry_.set_mark(Mark::opening,
+                       opening_mark(store_->opening() ^ records_file ^ folder_, base_));
   }
   // A plain opening moves the marks once, which makes every earlier copy an old one.
   const std::uint64_t sequence =

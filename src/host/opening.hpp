@@ -61,6 +61,7 @@ class Opening {
   Registry::Admitted found_{{{}, false}, {}};
   store::Store* store_ = nullptr;
   std::uint64_t base_ = 0;
+  std::uint64_t folder_ = 0;  // The birth time of the store's directory.
   bool is_durable_ = false;
   bool forked_ = false;  // As in BacklogMark.
 };

@@ -18,6 +18,12 @@ bool has_been_copied(const Copy& copy) {
          std::ranges::none_of(copy.births, has_served);
 }
 
+// Its logs may be current all the same, if they are hard links to the real store's.
+bool is_partial(const Copy& copy) {
+  return copy.lacks_files && copy.folder != 0 && copy.last.folders != Births{} &&
+         std::ranges::count(copy.last.folders, copy.folder) == 0;
+}
+
 }  // namespace
 
 std::string_view describe(Verdict verdict) {
@@ -35,6 +41,12 @@ std::string_view describe(Verdict verdict) {
     case Verdict::unvouched_copy:
       return "it may be an old copy: its files are not those that served last, and the host has no "
              "mark for it from this boot";
+    case Verdict::partial_copy:
+      return "it is a copy that lacks whole files of records which the back end has not taken";
+    case Verdict::unwitnessed:
+      return "it has been protected until now, and no daemon answers for its service. So nothing "
+             "shows that it is current, and a backup from before this plain start would pass for "
+             "it";
   }
   return "it is current";
 }
@@ -48,7 +60,9 @@ Verdict Admission::verdict(const Copy& copy) const {
   if (!is_ours(copy)) return Verdict::other_service;
   if (is_behind_marks(copy)) return Verdict::old_copy;
   if (is_behind_back_end(copy)) return Verdict::behind_back_end;
-  return is_unvouched(copy) ? Verdict::unvouched_copy : Verdict::admitted;
+  if (is_unvouched(copy)) return Verdict::unvouched_copy;
+  if (is_partial(copy)) return Verdict::partial_copy;
+  return copy.was_protected() && !has_daemon() ? Verdict::unwitnessed : Verdict::admitted;
 }
 
 bool Admission::refutes(const Copy& copy) const {
@@ -59,14 +73,12 @@ bool Admission::vouches_for(const Copy& copy) const {
   return copy.was_protected() && has_exact_marks(copy) && !refutes(copy);
 }
 
-// A copy that reaches the high-water mark repeats nothing. It may still lack what the back end had
-// yet to get, so it is refused all the same.
-bool Admission::is_stale(const Copy& copy) const {
-  return refutes(copy) || (is_unvouched(copy) && !witness_.high_water);
-}
+// The high-water mark vouches for nothing. What a batch gives out bears the position of an earlier
+// one, so a copy can reach the mark and still lack that batch.
+bool Admission::is_stale(const Copy& copy) const { return refutes(copy) || is_unvouched(copy); }
 
 bool Admission::may_repeat(const Copy& copy) const {
-  return is_stale(copy) || (copy.was_protected() && !has_exact_marks(copy) && !witness_.high_water);
+  return is_stale(copy) || (copy.was_protected() && !has_exact_marks(copy));
 }
 
 // Damage may have taken the reservation.

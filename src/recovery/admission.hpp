@@ -31,6 +31,7 @@ struct Opening {
   std::uint64_t reserved = 0;      // Release 0.4.0 has its hold time here.
   Births births{};
   std::uint64_t place = 0;  // One of Witness::places.
+  Births folders{};  // Of the copies' directories, which not even a copy of hard links keeps.
 };
 
 // A copy of a store, as it was loaded. One that is missing is all zeros.
@@ -44,6 +45,8 @@ struct Copy {
   std::uint64_t sequence = 0;
   bool damaged = false;
   Births births{};
+  std::uint64_t folder = 0;          // Its directory's birth time.
+  bool lacks_files = false;          // Some unreleased records are in no file and no log.
   std::size_t own_sessions = 0;      // Protected ones that the witness's service has issued.
   std::size_t foreign_sessions = 0;  // The other protected ones.
 };
@@ -65,6 +68,8 @@ enum class Verdict : std::uint8_t {
   old_copy,
   behind_back_end,
   unvouched_copy,
+  partial_copy,
+  unwitnessed,  // A plain server would be its first, and cannot reach the marks.
 };
 
 // The cause of a refusal, for the operator.

@@ -24,7 +24,7 @@ std::size_t count_store(const ServerOptions& options, Owner& owner, std::uint64_
                         DryRun& counts, bool takes_steps = true) {
   auto [found, verdict] = server::Survey(options, owner, store_id);
   if (verdict != recovery::Verdict::admitted) {
-    if (!options.accept_loss) server::refuse(options.directory, verdict);
+    if (!options.accept_loss) server::refuse(options.directory, describe(verdict));
     server::Log({}, options.directory)("a start would accept the loss: {}", describe(verdict));
   }
   if (!takes_steps) host::require_no_steps(found);

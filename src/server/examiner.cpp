@@ -103,7 +103,8 @@ bool Examiner::ends_at_marks(const std::filesystem::path& directory) const {
   const store::BatchHeader last = last_header(directory);
   if (witness.records_file == 0) return (last.flags & store::kServedPlain) != 0;
   return last.sequence >= witness.sequence &&
-         marks_.get(Mark::opening) == host::opening_mark(last.opening ^ witness.records_file,
+         marks_.get(Mark::opening) == host::opening_mark(last.opening ^ witness.records_file ^
+                                                             birth_time(AT_FDCWD, directory),
                                                          witness.mark - witness.sequence);
 }
 
@@ -130,12 +131,12 @@ Survey::Survey(const ServerOptions& options, Owner& observer, std::uint64_t stor
   if (auto former = former_owner(options, judge_by(observer), store_id, true)) judge_by(*former);
 }
 
-void refuse(const std::filesystem::path& store, recovery::Verdict verdict, std::string_view step) {
+void refuse(const std::filesystem::path& store, std::string_view cause, std::string_view step) {
   throw Refusal(
       fmt::format("{} cannot serve, because {}. Nothing was changed, and its sessions stay held "
                   "until their hold ends. Start with the right store and options. Or, to accept "
                   "the loss for good, {}",
-                  store.string(), recovery::describe(verdict), step));
+                  store.string(), cause, step));
 }
 
 }  // namespace holdfast::server

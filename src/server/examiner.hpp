@@ -42,7 +42,7 @@ struct Survey {
 };
 
 // Throws Errc::store_refused. `step` says how the loss is accepted.
-[[noreturn]] void refuse(const std::filesystem::path& store, recovery::Verdict verdict,
+[[noreturn]] void refuse(const std::filesystem::path& store, std::string_view cause,
                          std::string_view step =
                              "stop any server that has the store, and start "
                              "once with accept_loss (--accept-loss)");

@@ -28,7 +28,7 @@ Lineage::Admitted Lineage::admit(const store::Recovered& found) {
   if (former_) copy = examiner_.emplace(options_, *former_, store_id_).describe(found);
   const recovery::Verdict verdict = examiner_->admission().verdict(copy);
   if (verdict != recovery::Verdict::admitted) {
-    if (!accepts_loss_) refuse(options_.directory, verdict);
+    if (!accepts_loss_) refuse(options_.directory, recovery::describe(verdict));
     log_("accepting the loss for good: {}", recovery::describe(verdict));
   }
   owner_.keep_held(true);  // Ahead of the first write, which may stall or fail.

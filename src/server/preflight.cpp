@@ -37,8 +37,23 @@ recovery::Acceptance option_at_start(const ServerOptions& options, const StoreMa
       static_cast<std::uint64_t>(now / std::chrono::microseconds(1)));
 }
 
+// Gives whether the option counts at this start.
+bool note_option(const ServerOptions& options, Owner& observer) {
+  const StoreMarks marks = marks_of_directory(options, observer);
+  const recovery::Acceptance option = option_at_start(options, marks);
+  if (option.since != marks.get(Mark::acceptance)) marks.set(Mark::acceptance, option.since);
+  return option.counts;
+}
+
+void warn_of_needless_option(const ServerOptions& options, const Log& log) {
+  if (!options.accept_loss) return;
+  log("warning: accept_loss (--accept-loss) is set, and no store needs it. Take it out");
+}
+
 std::string step_to_accept(const ServerOptions& options) {
-  const std::string touch = fmt::format("`touch {}`", acceptance_file(options).string());
+  const std::string make =
+      exists(options.directory) ? "" : fmt::format("mkdir {} && ", options.directory.string());
+  const std::string touch = fmt::format("`{}touch {}`", make, acceptance_file(options).string());
   if (!options.accept_loss) return "start once with accept_loss (--accept-loss), or after " + touch;
   return fmt::format(
       "start after {}. The option accept_loss (--accept-loss) no longer counts, because every "
@@ -79,11 +94,32 @@ std::vector<recovery::Candidate> examine_all(std::span<const KnownStore> stores,
   return candidates;
 }
 
+// A store that cannot be identified has files all the same, and its worker says what is wrong.
+bool is_new(const ServerOptions& options, bool of_serve) {
+  return !of_serve || std::ranges::none_of(check_stores(options, false), [&](const auto& each) {
+    return has_history(store_path(options.directory, each.first));
+  });
+}
+
+// Why an empty directory may be a mistyped one, or a disk that is not mounted. Null if it is the
+// service's first, or is plainly meant to serve beside the `marked` stores.
+const char* doubt_about_new_store(const ServerOptions& options,
+                                  std::span<const std::uint64_t> marked, Owner& observer) {
+  const auto is_served = [&](std::uint64_t id) { return StoreMarks(observer, id).is_served(); };
+  if (!std::ranges::all_of(marked, is_served)) {
+    return "it has no store, although this service has had one that nobody is serving";
+  }
+  if (marked.empty() || options.if_taken == IfTaken::refuse) return nullptr;
+  return "it has no store, and the server that it would succeed is serving from another directory";
+}
+
 Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
   // Unlike a mere observer, it has the filter hold the sessions while it waits for the daemon.
   OwnerOptions waiting = owner_options(options, random_id(), IfTaken::stand_by);
   waiting.passive = true;
   Owner observer(waiting);
+  // In this order, since a server that starts here meanwhile makes its store before its marks.
+  const std::vector<std::uint64_t> marked = StoreMarks(observer).stores();
   const std::vector<KnownStore> stores = known_stores(options, of_serve, observer);
   const std::vector<recovery::Candidate> candidates = examine_all(stores, observer);
   const bool takes_over = options.if_taken == IfTaken::take_over;
@@ -92,22 +128,22 @@ Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
     throw std::system_error(Errc::store_taken,
                             takes_over ? kOldCopyTakesNothing : kServedElsewhere);
   }
-  const StoreMarks marks = marks_of_directory(options, observer);
-  const recovery::Acceptance option = option_at_start(options, marks);
-  if (option.since != marks.get(Mark::acceptance)) marks.set(Mark::acceptance, option.since);
-  const bool accepts = option.counts || exists(acceptance_file(options));
+  const bool accepts = note_option(options, observer) || exists(acceptance_file(options));
+  const char* const doubt = stores.empty() && is_new(options, of_serve)
+                                ? doubt_about_new_store(options, marked, observer)
+                                : nullptr;
+  if (doubt != nullptr && !accepts) refuse(options.directory, doubt, step_to_accept(options));
   for (std::size_t i = 0; i < stores.size() && start == Start::loses_data && !accepts; ++i) {
     if (candidates[i].verdict == Verdict::admitted || candidates[i].served_elsewhere) continue;
-    refuse(stores[i].options.directory, candidates[i].verdict, step_to_accept(options));
+    refuse(stores[i].options.directory, describe(candidates[i].verdict), step_to_accept(options));
   }
   if (accepts) remove(acceptance_file(options));
-  if (options.accept_loss && start == Start::admitted) {
-    log("warning: accept_loss (--accept-loss) is set, and no store needs it. Take it out");
-  }
+  if (start == Start::admitted && doubt == nullptr) warn_of_needless_option(options, log);
+  if (of_serve) StoreFamily(options).save_aliases(observer);
   Clearance clearance{.accepts_loss = accepts};
   for (std::size_t i = 0; i < stores.size(); ++i) {
     if (!stores[i].present && !candidates[i].served_elsewhere)
-      clearance.missing.insert(stores[i].number);
+      clearance.missing.emplace(stores[i].number, stores[i].id);
   }
   return clearance;
 }
@@ -125,8 +161,8 @@ std::vector<KnownStore> known_stores(const ServerOptions& options, bool of_serve
     for (const auto& [number, id] : family.ids()) {
       stores.push_back({options_of_store(options, number), id, true, number});
     }
-    for (const unsigned number : family.missing(options, observer)) {
-      stores.push_back({options_of_store(options, number), family.id_of(number), false, number});
+    for (const auto& [number, id] : family.missing(options, observer)) {
+      stores.push_back({options_of_store(options, number), id, false, number});
     }
   } else if (const auto id = store::read_store_id(places_of(options), keys_of(options))) {
     stores.push_back({options, *id});
@@ -151,6 +187,13 @@ Clearance preflight(const ServerOptions& options, bool of_serve, const Log& log,
   outwait_daemon_and_rival(log, has_any_history(options, of_serve), stopped,
                            [&] { clearance = judge(options, of_serve, log); });
   return clearance;
+}
+
+void note_start_beside_server(const ServerOptions& options, bool of_serve, const Log& log) {
+  Owner observer = observe(options, random_id());
+  note_option(options, observer);
+  warn_of_needless_option(options, log);
+  if (of_serve) StoreFamily(options).save_aliases(observer);
 }
 
 }  // namespace holdfast::server

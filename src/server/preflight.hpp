@@ -3,7 +3,7 @@
 
 #include <cstdint>
 #include <functional>
-#include <set>
+#include <map>
 #include <vector>
 
 #include "holdfast/server.hpp"
@@ -30,12 +30,17 @@ bool operator_accepts_loss(const ServerOptions& options);
 
 struct Clearance {
   bool accepts_loss = false;
-  std::set<unsigned> missing;  // The numbers of the stores that are to be made again.
+  std::map<unsigned, std::uint64_t>
+      missing;  // The stores that are to be made again, with their ids.
 };
 
 // Throws Errc::store_refused or Errc::store_taken, with nothing changed. A directory that has a
 // store outwaits a daemon that is away, until `stopped`.
 Clearance preflight(const ServerOptions& options, bool of_serve, const Log& log,
                     const std::function<bool()>& stopped);
+
+// For a start beside a running server, which has rehearsed instead. It leaves the marks that
+// preflight() would, and accepts nothing.
+void note_start_beside_server(const ServerOptions& options, bool of_serve, const Log& log);
 
 }  // namespace holdfast::server

@@ -37,33 +37,46 @@ StoreFamily::StoreFamily(const ServerOptions& options) : first_(random_id()) {
   }
 }
 
+std::uint64_t StoreFamily::regular_id(unsigned number) const { return first_ + (kStride * number); }
+
 // A folder that has been renamed may have that id.
-std::uint64_t StoreFamily::id_of(unsigned number) const {
-  const std::uint64_t id =
-      listed_.contains(number) ? listed_.at(number) : first_ + (kStride * number);
+std::uint64_t StoreFamily::unless_taken(std::uint64_t id) const {
   return std::ranges::count(ids_ | std::views::values, id) == 0 ? id : random_id();
 }
 
-std::set<unsigned> StoreFamily::missing(const ServerOptions& options, Owner& observer) const {
-  std::set<unsigned> numbers;
+std::uint64_t StoreFamily::id_of(unsigned number) const {
+  if (ids_.contains(number)) return ids_.at(number);
+  return unless_taken(listed_.contains(number) ? listed_.at(number) : regular_id(number));
+}
+
+std::map<unsigned, std::uint64_t> StoreFamily::missing(const ServerOptions& options,
+                                                       Owner& observer) const {
+  std::map<unsigned, std::uint64_t> gone;
   for (unsigned number = 0; number < kMostWorkers && !ids_.empty(); ++number) {
     if (ids_.contains(number)) continue;
-    const Examiner examiner(options, observer, id_of(number));
+    const std::uint64_t alias = StoreMarks(observer, regular_id(number)).get(Mark::alias);
+    const std::uint64_t id =
+        alias == 0 || listed_.contains(number) ? id_of(number) : unless_taken(alias);
+    const Examiner examiner(options, observer, id);
     const recovery::Witness& witness = examiner.admission().witness();
     if (witness.mark == 0 && !witness.high_water && number > *present_.rbegin()) break;
     if (examiner.admission().refutes({}) && is_empty(options_of_store(options, number))) {
-      numbers.insert(number);
+      gone.emplace(number, id);
     }
   }
-  return numbers;
+  return gone;
+}
+
+void StoreFamily::save_aliases(Owner& observer) const {
+  for (const auto& [number, id] : ids_) {
+    if (id != regular_id(number)) StoreMarks(observer, regular_id(number)).set(Mark::alias, id);
+  }
 }
 
 void StoreFamily::save_list(const std::filesystem::path& directory) const {
   std::map<unsigned, std::uint64_t> all = ids_;
   all.insert(listed_.begin(), listed_.end());
-  const auto follows = [&](const auto& each) {
-    return each.second == first_ + (kStride * each.first);
-  };
+  const auto follows = [&](const auto& each) { return each.second == regular_id(each.first); };
   if (listed_.empty() ? std::ranges::all_of(all, follows) : all == listed_) return;
   std::string text;
   for (const auto& [number, id] : all) text += fmt::format("{} {}\n", number, id);

@@ -104,6 +104,7 @@ class Supervisor {
   // One store. Those that share a worker have the same `pid`.
   struct Slot {
     unsigned store = 0;
+    std::uint64_t id = 0;  // If its files vanish, the marks of this id refuse an empty store.
     pid_t pid = 0;
     Clock::time_point start_at = kAtOnce;  // When it started, or is to.
     Clock::duration delay{};
@@ -170,7 +171,7 @@ class Supervisor {
                       watch::Verdict::turning;
     if (!lock_) return;
     for (Slot& slot : slots_) {
-      if (slot.pid == 0) slot = {.store = slot.store};
+      if (slot.pid == 0) slot = {.store = slot.store, .id = slot.id};
     }
     plan_workers();
   }
@@ -178,12 +179,18 @@ class Supervisor {
   // Every store is served, also if there are fewer workers than there were.
   void plan_workers() {
     family_.emplace(options_);
-    auto [accepts_loss, stores] = std::exchange(clearance_, {});
-    stores.insert(family_->present().begin(), family_->present().end());
+    const auto [accepts_loss, missing] = std::exchange(clearance_, {});
+    std::set<unsigned> stores = family_->present();
+    for (const auto& [store, id] : missing) stores.insert(store);
     for (unsigned store = 0; store < workers_; ++store) stores.insert(store);
-    for (const Slot& slot : slots_) stores.erase(slot.store);
+    for (Slot& slot : slots_) {
+      stores.erase(slot.store);
+      // A standby may have begun before the directory had any store.
+      if (!family_->ids().empty()) slot.id = family_->id_of(slot.store);
+    }
     for (const unsigned store : stores) {
       slots_.push_back({.store = store,
+                        .id = missing.contains(store) ? missing.at(store) : family_->id_of(store),
                         .takes_over = options_.if_taken == IfTaken::take_over,
                         .accepts_loss = accepts_loss});
     }
@@ -274,6 +281,7 @@ class Supervisor {
     for (const auto& [store, id] : check_stores(options_, true)) {
       rehearse_store(options_of_store(options_, store), false);
     }
+    note_start_beside_server(options_, true, log_);
   }
 
   // A store that has to be started again by itself gets a process of its own.
@@ -329,7 +337,7 @@ class Supervisor {
     return {std::move(options),
             {.undivided_memory = memory_budget(options_),
              .siblings = siblings_.seen_by(slot.store),
-             .new_store_id = family_->id_of(slot.store),
+             .new_store_id = slot.id,
              .pulse = slot.pulse},
             tell};
   }

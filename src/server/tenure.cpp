@@ -76,9 +76,9 @@ class Acquisition {
     if (waited && !await_lease()) return std::nullopt;
     // The holder was only dying, or this is a worker. Any other successor has rehearsed instead.
     const bool rehearsed = options_.if_taken != IfTaken::refuse && !role_.on_standing_by;
-    if (!was_free && !rehearsed) accepts_loss_ = options_.accept_loss;
-    // An older store keeps its format until we have the sessions, so that its release can return.
     const auto known = store::read_store_id(places_of(options_), keys_of(options_));
+    if (!was_free && (!rehearsed || !known) && !pass_preflight()) return std::nullopt;
+    // An older store keeps its format until we have the sessions, so that its release can return.
     prepare_for(known ? *known
                       : store::prepare_directory(*lease_, keys_of(options_), role_.new_store_id));
     if (!await_sessions(waited)) return std::nullopt;
@@ -142,7 +142,9 @@ class Acquisition {
   // A worker that replaces a crashed one has no time to read its store twice.
   void rehearse() const {
     rehearse_start(options_);
-    if (!role_.on_standing_by) rehearse_store(options_, role_.takes_steps);
+    if (role_.on_standing_by) return;
+    rehearse_store(options_, role_.takes_steps);
+    note_start_beside_server(options_, false, log_);
   }
 
   // A worker leaves the checks and the announcement to its supervisor. Without the daemon, both

@@ -1,5 +1,6 @@
 #include "store/mirrored_writer.hpp"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -151,6 +152,10 @@ std::array<std::uint64_t, 2> MirroredWriter::births() const {
     births[side - sides_.data()] = births_of(side->lease->directory());
   }
   return births;
+}
+
+std::array<std::uint64_t, 2> MirroredWriter::folders() const {
+  return {birth_time(AT_FDCWD, sides_[0].path), birth_time(AT_FDCWD, sides_[1].path)};
 }
 
 std::uint64_t MirroredWriter::length(unsigned file) const {

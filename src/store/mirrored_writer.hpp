@@ -34,6 +34,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   // One of those whose copy is still written.
   [[nodiscard]] int working_directory() const;
   [[nodiscard]] std::array<std::uint64_t, 2> births() const;
+  [[nodiscard]] std::array<std::uint64_t, 2> folders() const;
   // Of kFileNames[file], in the copy where it is longest.
   [[nodiscard]] std::uint64_t length(unsigned file) const;
   // How many more bytes both copies can take. Nothing if no disk says.

@@ -118,6 +118,7 @@ void complete_from_directory(int directory, std::uint64_t store_id, const Keys& 
   if (found.last && found.last->header.key == kNoKey) admit_clear_store(keys);
   add_records_files(directory, keys, found);
   found.births = births_of(directory);
+  found.folder = birth_time(directory, ".");
 }
 
 Recovered read_store(int directory, std::uint64_t store_id, Cipher& cipher, Follower* follower) {

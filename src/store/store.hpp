@@ -105,6 +105,8 @@ class Store {
   std::vector<std::string> take_notices() { return writer_.take_notices(); }
   // As in Recovered, of the directory and the mirror. Zero for a copy that is not written.
   [[nodiscard]] std::array<std::uint64_t, 2> births() const { return writer_.births(); }
+  // The birth times of their directories.
+  [[nodiscard]] std::array<std::uint64_t, 2> folders() const { return writer_.folders(); }
 
  private:
   // When the bytes of a log were written.

@@ -56,7 +56,7 @@ def test_missing_store_resets_when_the_hold_ends(rig):
     gateway = rig.start_gateway()
     terminals = connect_all(rig, 4)
     gateway.kill()
-    rig.start_gateway(store="empty")
+    rig.start_gateway("--accept-loss", store="empty")
     for terminal in terminals:
         assert expect_reset(terminal.socket) == b""
     connect_all(rig, 2)
@@ -65,7 +65,7 @@ def test_missing_store_resets_when_the_hold_ends(rig):
 def test_store_that_turns_up_within_the_hold_is_still_good(rig, serving):
     gateway, terminals, _ = serving
     gateway.kill()
-    rig.start_gateway(store="unmounted").kill()
+    rig.start_gateway("--accept-loss", store="unmounted").kill()
     rig.start_gateway()
     exchange_all(terminals)
 

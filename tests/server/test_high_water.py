@@ -36,8 +36,7 @@ sys.exit(holdfast.serve(options, Books()))
 
 
 @pytest.mark.parametrize("fault", ["crash", "reboot", "reboot with a mark"])
-def test_steps_may_repeat_only_after_a_reboot_that_nothing_vouches_for(rig: Rig,
-                                                                       fault: str) -> None:
+def test_steps_may_repeat_after_every_reboot_and_no_crash(rig: Rig, fault: str) -> None:
     daemon = rig.start_daemon()
     steps = start(rig, "store", "stall")
     client = Client(rig.connect())
@@ -57,7 +56,7 @@ def test_steps_may_repeat_only_after_a_reboot_that_nothing_vouches_for(rig: Rig,
     steps.wait_for("DUE")
     assert other.ask("hello")
     marked = sorted(re.findall(r"may repeat: (\w+)", steps.output()))
-    assert marked == (["closed", "due", "message"] if fault == "reboot" else [])
+    assert marked == (["closed", "due", "message"] if fault != "crash" else [])
 
 
 def test_the_back_ends_mark_exposes_a_snapshot_of_all_disks(rig: Rig) -> None:
@@ -77,8 +76,8 @@ def test_the_back_ends_mark_exposes_a_snapshot_of_all_disks(rig: Rig) -> None:
     start(rig, "store", mark)
 
 
-@pytest.mark.parametrize("vouched", [False, True])
-def test_a_handler_gets_the_mark_with_its_records(rig: Rig, vouched: bool) -> None:
+@pytest.mark.parametrize("given", [False, True])
+def test_a_handler_gets_the_mark_with_its_records(rig: Rig, given: bool) -> None:
     def serve(*arguments: str) -> Process:
         return rig.spawn(sys.executable, "-c", HANDLER, endpoint(HOST), rig.dir / "store",
                          *arguments, env=PYTHON)
@@ -91,6 +90,6 @@ def test_a_handler_gets_the_mark_with_its_records(rig: Rig, vouched: bool) -> No
     marks = re.findall(r"kept (\d+ \d+)", server.output())
     server.kill()
     lose_records_file(rig, daemon)
-    server = serve("second", *marks * vouched)
-    server.wait_for(f"due {not vouched}")
-    server.wait_for(f"closed {not vouched}")
+    server = serve("second", *marks * given)
+    server.wait_for("due True")
+    server.wait_for("closed True")

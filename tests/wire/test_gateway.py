@@ -72,7 +72,7 @@ def test_sessions_that_nobody_claims_are_reset_when_the_hold_ends(rig, successor
     rig.wait_status(held=3)
     sending.send()
     if successor == "empty-directory":
-        rig.start_gateway(store="empty")
+        rig.start_gateway("--accept-loss", store="empty")
         rig.terminal().exchange()
     if successor == "none-and-table-lost":  # Only a peer that speaks can be found.
         rig.set_hold(12)

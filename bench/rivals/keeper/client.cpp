@@ -203,6 +203,7 @@ std::uint64_t StoreMarks::get(Mark /*kind*/) const {
 }
 void StoreMarks::set(Mark /*kind*/, std::uint64_t /*value*/) const {}
 bool StoreMarks::is_served() const { return false; }
+std::vector<std::uint64_t> StoreMarks::stores() const { return {}; }
 std::uint64_t StoreMarks::file_id() const { return 0; }
 std::chrono::seconds StoreMarks::hold_time() const { return {}; }
 std::vector<Address> StoreMarks::places() const { return {}; }

@@ -1,0 +1,96 @@
+"""Starts for which nothing shows that the store is the right one."""
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+from harness import wait_until
+from refusals import accept_loss, expect_refusal
+from terminals import connect_all, exchange_all
+from test_mirror import Shop
+from test_missing_stores import expect_gateway_refused, start_serving
+
+
+def test_an_empty_directory_is_refused_while_nobody_serves_the_real_one(rig):
+    rig.start_daemon()
+    gateway = start_serving(rig)
+    terminals = connect_all(rig, 6)
+    gateway.kill()
+    rig.wait_status(held=6)
+    for flags in ([], ["--standby"]):
+        expect_gateway_refused(rig, *flags, cause="nobody is serving", store="mistyped")
+    assert not (rig.dir / "mistyped").exists()
+    start_serving(rig)
+    exchange_all(terminals)
+
+
+@pytest.mark.parametrize("role", ["--standby", "--take-over"])
+def test_a_successor_with_an_empty_directory_makes_no_store(rig, role):
+    rig.start_daemon()
+    start_serving(rig)
+    terminals = connect_all(rig, 2)
+    expect_gateway_refused(rig, role, cause="it has no store", store="mistyped")
+    exchange_all(terminals)
+
+
+def test_a_worker_makes_no_new_store_in_place_of_one_that_has_vanished(rig):
+    rig.start_daemon()
+    assert start_serving(rig, workers=1).terminate() == 0
+    gateway = start_serving(rig, workers=1)
+    terminals = connect_all(rig, 2)
+    gateway.freeze()
+    os.kill(gateway.children()[0], signal.SIGKILL)
+    (rig.dir / "store/store-0").rename(rig.dir / "mislaid")
+    gateway.thaw()
+    gateway.wait_for("cannot serve")
+    gateway.kill()
+    (rig.dir / "found").mkdir()
+    (rig.dir / "mislaid").rename(rig.dir / "found/store-0")
+    start_serving(rig, workers=1, store="found")
+    exchange_all(terminals)
+
+
+def test_a_first_plain_start_needs_the_daemon_or_an_acceptance(rig):
+    daemon = rig.start_daemon()
+    assert start_serving(rig).terminate() == 0
+    assert daemon.terminate() == 0
+    expect_gateway_refused(rig, "--plain", cause="no daemon answers")
+    accept_loss(rig.dir / "store")
+    for _ in range(2):
+        assert start_serving(rig, "--plain").terminate() == 0
+
+
+def test_a_standby_begins_and_ends_the_time_in_which_accept_loss_counts(rig):
+    def counts_since():
+        (records,) = rig.socket_path.parent.glob("*.records")
+        with records.open("rb") as file:  # A mark's key ends with half of its kind.
+            return int.from_bytes(file.read(4096).partition(b"CAFH")[2][:8], "little")
+
+    rig.start_daemon()
+    start_serving(rig)
+    standby = rig.start_gateway("--standby", "--accept-loss", wait=False)
+    assert "Take it out" in standby.wait_for("standing by")
+    assert counts_since() != 0
+    rig.start_gateway("--standby", wait=False).wait_for("standing by")
+    assert counts_since() == 0
+
+
+def test_hard_links_to_a_running_store_are_refused_once_they_lack_records(rig):
+    def start_on_the_backup():
+        shop.spawn()
+        return shop.process
+
+    shop = Shop(rig, mirror=None)
+    shop.start()
+    subprocess.run(["cp", "-al", "store", "backup"], cwd=rig.dir, check=True)
+    shop.pay(2)
+    wait_until(lambda: list(rig.dir.glob("store/store-0/records-*")), "a records file")
+    assert shop.process.terminate() == 0
+    (rig.dir / "store").rename(rig.dir / "real")
+    (rig.dir / "backup").rename(rig.dir / "store")
+    expect_refusal(rig.dir / "store", "lacks whole files", start_on_the_backup)
+    shutil.rmtree(rig.dir / "store")
+    (rig.dir / "real").rename(rig.dir / "store")
+    shop.start()
+    shop.expect_everything()
