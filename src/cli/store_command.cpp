@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/owners_directory.hpp"
 #include "cli/show.hpp"
 #include "cli/store_reading.hpp"
 #include "holdfast/address.hpp"
@@ -184,11 +185,11 @@ class StoreCommand {
     std::erase_if(rows, [&](const ports::StoredRow& row) {
       return std::ranges::count(options_.row_keys, escaped(row.key)) == 0;
     });
-    const std::filesystem::path& directory = reading.places().directory;
-    for (const ports::StoredRow& row : rows) {
-      matched_.insert(escaped(row.key));
-      store::request_settlement(directory, row.id);
-    }
+    if (rows.empty()) return;
+    for (const ports::StoredRow& row : rows) matched_.insert(escaped(row.key));
+    const OwnersDirectory owners(reading.places().directory);
+    const std::filesystem::path directory = owners.path();
+    for (const ports::StoredRow& row : rows) store::request_settlement(directory, row.id);
     const auto patience = std::chrono::steady_clock::now() + kTimeToSettle;
     for (const ports::StoredRow& row : rows) {
       const auto waits = [&] {

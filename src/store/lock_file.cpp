@@ -49,7 +49,7 @@ LockFile::LockFile(int directory, const std::string& name) {
   auto& files = registry().files;
   struct stat status{};
   if (fstatat(directory, name.c_str(), &status, 0) < 0 || !files.contains(name_of(status))) {
-    UniqueFd file = open_file(directory, name, O_RDWR | O_CREAT);
+    UniqueFd file = open_file(directory, name, O_RDWR | O_CREAT | O_NOFOLLOW);
     check(fstat(file.get(), &status), "examine {}", name);
     files.emplace(name_of(status), Shared{name_of(status), std::move(file)});
   }

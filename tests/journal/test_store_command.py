@@ -1,7 +1,10 @@
 """`holdfast store`, beside a running server and without one."""
 import json
+import shutil
+import subprocess
 from typing import Any
 
+import pytest
 from harness import HOST, Process, Rig
 from harness.network import endpoint
 from harness.rig import program
@@ -70,3 +73,25 @@ def test_it_verifies_each_copy_with_the_key(rig: Rig) -> None:
     for copy, state in (("store-0/mirror", "repairable"), ("store-0", "damaged")):
         (rig.dir / "store" / copy / "pieces").write_bytes(b"")
         assert verify() == (1, state)
+
+
+@pytest.mark.parametrize("link", ["store-0/lease", "store-0"])
+def test_root_settles_nothing_through_a_link_of_the_stores_user(rig: Rig, link: str) -> None:
+    rig.start_daemon()
+    testbed = start_testbed(rig)
+    peer = rig.connect()
+    peer.sendall(b"keep a\nid\n")
+    assert peer.makefile("r").readline()
+    assert testbed.terminate() == 0
+    store, private = rig.dir / "store", rig.dir / "private"
+    shutil.copytree(store, private)
+    (store / link).rename(rig.dir / "replaced")
+    (store / link).symlink_to(private / link)
+    subprocess.run(["chown", "-hR", "nobody", store], check=True)
+
+    def files() -> dict[str, bytes]:
+        return {str(path): path.read_bytes() for path in private.rglob("*") if path.is_file()}
+
+    before = files()
+    assert rig.cli("store", "settle", store, UNDELIVERED + "a", check=False).returncode == 1
+    assert files() == before
