@@ -16,6 +16,8 @@
 namespace holdfast::store {
 
 constexpr const char* kIdentityName = "identity";
+// The holder maps it, and writes to it without asking whether it is fenced.
+constexpr const char* kBlameName = "blame";
 // An empty file, which a copy has while it is being made from its twin.
 constexpr const char* kHalfMadeName = "half-made";
 

@@ -148,7 +148,8 @@ void Lease::displace_holder(const std::function<bool(std::uint64_t)>& may_fence,
 // False, with nothing changed, if the page no longer holds `word`.
 bool Lease::replace_holder(std::uint64_t word, const std::function<void()>& once_fenced) {
   // A dead holder writes no more, but one that died while settling had a predecessor that may.
-  const std::uint64_t files = holder_lives(word) || (word & kSettling) != 0 ? word & kFileBits : 0;
+  const bool may_write = holder_lives(word) || (word & kSettling) != 0;
+  const std::uint64_t files = may_write ? word & kFileBits : 0;
   require_room_to_copy(files);
   std::uint64_t settling = holder_ << kHolderShift | kSettling | files;
   requests_seen_ = page().requests;
@@ -170,8 +171,22 @@ bool Lease::replace_holder(std::uint64_t word, const std::function<void()>& once
     publish(kFileNames[file], std::array{std::string_view(bytes)});
     erase_replaced(old.get(), std::move(bytes));
   }
+  if (may_write) replace_blame();
   if (!page().word.compare_exchange_strong(settling, holder_ << kHolderShift)) throw Fenced();
   return true;
+}
+
+// The notes only count crashes, so a disk that is full or failing must not stop the takeover.
+void Lease::replace_blame() const try {
+  const std::string notes = read_file(directory(), kBlameName);
+  if (notes.empty()) return;
+  const UniqueFd copy = open_file(directory(), draft(), O_WRONLY | O_CREAT | O_EXCL);
+  check_fence();
+  write_in_place(copy.get());
+  write_at(copy.get(), notes, 0);
+  check(renameat(directory(), draft().c_str(), directory(), kBlameName), "replace {}", kBlameName);
+} catch (const std::system_error&) {
+  unlinkat(directory(), draft().c_str(), 0);
 }
 
 void Lease::require_room_to_copy(std::uint64_t files) const {

@@ -156,6 +156,7 @@ class Lease {
                        const std::function<void()>& once_fenced);
   [[nodiscard]] bool holder_lives(std::uint64_t word) const;
   bool replace_holder(std::uint64_t word, const std::function<void()>& once_fenced);
+  void replace_blame() const;
   void require_room_to_copy(std::uint64_t files) const;
 
   std::filesystem::path path_;

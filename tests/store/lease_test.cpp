@@ -41,6 +41,14 @@ TEST_F(Leases, ATakeoverEndsThePredecessorsCommits) {
   EXPECT_EQ(contents(), expected);
 }
 
+TEST_F(Leases, ThePredecessorsMappingCannotReachTheSuccessorsNotesOfBlame) {
+  set_file("blame", "before");
+  const Mapping old(open_file(lease->directory(), "blame", O_RDWR).get());
+  const auto successor = Lease::take_over(path, [] {});
+  *old.data() = '#';
+  EXPECT_EQ(file("blame"), "before");
+}
+
 TEST_F(Leases, AWriteThatWasUnderWayCannotReachTheSuccessorsFiles) {
   const UniqueFd old_log = open_file(lease->directory(), "log-0", O_WRONLY);
   const std::string log = file("log-0");
