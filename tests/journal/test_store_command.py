@@ -93,5 +93,6 @@ def test_root_settles_nothing_through_a_link_of_the_stores_user(rig: Rig, link: 
         return {str(path): path.read_bytes() for path in private.rglob("*") if path.is_file()}
 
     before = files()
-    assert rig.cli("store", "settle", store, UNDELIVERED + "a", check=False).returncode == 1
+    settled = rig.cli("store", "settle", store, UNDELIVERED + "a", check=False)
     assert files() == before
+    assert "denied" in settled.stderr if link == "store-0" else "requested" in settled.stdout

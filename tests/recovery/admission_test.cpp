@@ -154,11 +154,13 @@ TEST_F(Admitting, TicketsSayWhoseAnEarlierReleasesStoreIs) {
   EXPECT_EQ(host.verdict(store), Verdict::admitted);
 }
 
-TEST_F(Admitting, APlainServerIsRefusedOnlyWhileThereAreProtectedSessions) {
-  const Admission plain({}, true);
+TEST_F(Admitting, AFirstPlainServerNeedsTheMarksAndNoProtectedSession) {
+  EXPECT_EQ(Admission({}, true).verdict(store), Verdict::unwitnessed);
+  const Admission plain = host.admission(true);
   EXPECT_EQ(plain.verdict(store), Verdict::admitted);
   store.foreign_sessions = 1;
   EXPECT_EQ(plain.verdict(store), Verdict::protected_sessions);
+  EXPECT_EQ(Admission({}, true).verdict(store), Verdict::protected_sessions);
 }
 
 TEST_F(Admitting, APlainOpeningWithoutTheDaemonHidesNoRestore) {

@@ -201,7 +201,8 @@ def test_a_plain_start_without_the_daemon_does_not_hide_a_restore(rig):
     stop_with_no_session(rig)
     shutil.copytree(rig.dir / "store", rig.dir / "later")
     serve_once(rig, "later")
-    steps = start(rig, "store", "plain", port=PORT + 1)  # No service has that port.
+    # No service has that port.
+    steps = start_accepted(rig, "store", "plain", cause="no daemon answers", port=PORT + 1)
     for _ in range(30):  # More batches than the other copy has had.
         served(rig, port=PORT + 1)
     steps.kill()
