@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.hpp"
 #include "base/file.hpp"
 #include "host/boot.hpp"
 #include "store/directory.hpp"
@@ -13,12 +12,9 @@
 namespace holdfast::api {
 namespace {
 
-// Its blocks are reserved, since a full disk would show as SIGBUS.
 UniqueFd open_notes(int directory, std::size_t size) {
   UniqueFd file = open_file(directory, store::kBlameName, O_RDWR | O_CREAT);
-  if (file_size(file.get()) == 0) write_in_place(file.get());
-  errno = posix_fallocate(file.get(), 0, static_cast<off_t>(size));
-  check(-errno, "make room for the store's notes of blame");
+  store::reserve_for_mapping(file.get(), size, "the store's notes of blame");
   return file;
 }
 

@@ -113,7 +113,7 @@ void Server::run() try {
       if (!impl_->role.on_standing_by) server::report_ready();
     });
   }
-  server::erase_after_stop(impl_->options, log,
+  server::erase_after_stop(server::led_by_working_copy(impl_->options), log,
                            {impl_->high_water.store, impl_->high_water.position});
 } catch (const store::Fenced&) {
   throw std::system_error(Errc::fenced);

@@ -90,6 +90,7 @@ void Shard::wait(Time latest) {
 }
 
 void Shard::turn() {
+  if (!syncing() && store_ready_.take()) journal_->store().notice_failure();
   if (wire_.found_stale_store()) journal_->found_stale();
   wire_.receive();
   engine_->receive(now_);

@@ -87,19 +87,21 @@ void server::rehearse_store(ServerOptions options, bool takes_steps) {
 }
 
 DryRun dry_run(const ServerOptions& options) {
-  const auto [directory, mirror] = server::places_of(options);
+  const ServerOptions led = server::led_by_working_copy(options);
+  const auto [directory, mirror] = server::places_of(led);
   const bool is_single =
-      server::is_store(directory) || (!mirror.empty() && server::is_store(mirror));
+      server::is_store(directory) || (!mirror.empty() && server::has_history(mirror));
   if (!is_single) return dry_run_serve(options);
-  server::rehearse_start(options);
-  server::check_store(options);
-  return count_stores(options, false);
+  server::rehearse_start(led);
+  server::check_store(led);
+  return count_stores(led, false);
 }
 
 DryRun dry_run_serve(const ServerOptions& options) {
-  server::rehearse_start(options);
-  server::check_stores(options, true);
-  const DryRun counts = count_stores(options, true);
+  const ServerOptions led = server::led_by_working_copy(options);
+  server::rehearse_start(led);
+  server::check_stores(led, true);
+  const DryRun counts = count_stores(led, true);
   // Success is taken as leave to drop an old key, so a mistyped path must not have it.
   if (counts.stores == 0) throw store::Unusable(options.directory.string() + " has no store");
   return counts;

@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <set>
+
+#include "store/lease.hpp"
 
 namespace holdfast::server {
 namespace {
@@ -37,6 +40,17 @@ bool is_on_failed_disk(const std::filesystem::path& directory) {
   return !probe && (errno == EIO || errno == EROFS);
 }
 
+bool only_mirror_works(const ServerOptions& options) {
+  return is_on_failed_disk(options.directory) && !is_on_failed_disk(options.mirror) &&
+         (is_store(options.mirror) || !mirrored_stores(options).empty());
+}
+
+bool leads(const std::filesystem::path& copy) try {
+  return store::Lease::has_had_holder(copy) && store::Lease::Watch(copy).leads();
+} catch (const std::system_error&) {
+  return false;
+}
+
 // Links are followed as far as the disk allows.
 std::string resolved(const std::filesystem::path& path) {
   std::error_code error;
@@ -65,11 +79,21 @@ ServerOptions options_of_store(ServerOptions options, unsigned number) {
 }
 
 ServerOptions led_by_working_copy(ServerOptions options) {
-  if (!options.mirror.empty() && is_on_failed_disk(options.directory) &&
-      (is_store(options.mirror) || !mirrored_stores(options).empty())) {
+  options.directory = absolute(options.directory);
+  if (options.mirror.empty()) return options;
+  options.mirror = absolute(options.mirror);
+  if (only_mirror_works(options) || (leads(options.mirror) && !leads(options.directory))) {
     std::swap(options.directory, options.mirror);
   }
   return options;
+}
+
+bool must_change_roles(const ServerOptions& options) {
+  if (options.mirror.empty()) return false;
+  const std::filesystem::path log = store_path(options.directory, 0) / store::kFileNames[0];
+  const bool opens =
+      UniqueFd(open(log.c_str(), O_RDONLY | O_CLOEXEC)) && access(log.c_str(), W_OK) == 0;
+  return !opens && only_mirror_works(options);
 }
 
 std::filesystem::path store_path(const std::filesystem::path& directory, unsigned number) {

@@ -79,11 +79,26 @@ class Supervisor {
 
   ~Supervisor() { stop_workers(); }
 
-  void run() {
+  // False if the directory's disk has failed, with the leases on it. The workers have stopped by
+  // then, and another supervisor must lead from the mirror.
+  bool run() {
     const std::jthread feeder = watch::feed_systemd([] { return false; });
+    try {
+      supervise();
+    } catch (const std::runtime_error&) {
+      if (!must_change_roles(options_)) throw;
+    }
+    const bool clean = stop_workers();
+    if (!signals_.stop_asked()) return false;
+    if (!clean) throw std::runtime_error("a worker did not stop cleanly");
+    return true;
+  }
+
+ private:
+  void supervise() {
     if (!lock_directory()) return;
     plan_workers();
-    while (!signals_.stop_asked()) {
+    while (!signals_.stop_asked() && !must_change_roles(options_)) {
       if (lock_ && !lock_->current()) throw std::system_error(Errc::fenced);
       if (!lock_) try_succession();
       read_reports();
@@ -94,10 +109,8 @@ class Supervisor {
       report_readiness();
       sleep_until(start_due_workers());
     }
-    if (!stop_workers()) throw std::runtime_error("a worker did not stop cleanly");
   }
 
- private:
   // How far the workers of one store have got.
   enum class Stage : std::uint8_t { starting, standing_by, serving };
 
@@ -158,9 +171,8 @@ class Supervisor {
   }
 
   bool pass_preflight() {
-    bool stopped = false;
-    clearance_ = preflight(options_, true, log_, [&] { return stopped |= signals_.stop_asked(); });
-    return !stopped;
+    clearance_ = preflight(options_, true, log_, [this] { return signals_.stop_asked(); });
+    return !signals_.stop_asked();
   }
 
   // The workers have not waited for this: each takes its store as soon as that is free.
@@ -479,7 +491,14 @@ int serve(const ServerOptions& options, const Handler& handler, unsigned workers
       throw std::invalid_argument(
           fmt::format("workers must be from 1 to {}", server::kMostWorkers));
     }
-    server::Supervisor(server::led_by_working_copy(options), handler, log, workers).run();
+    ServerOptions led = server::led_by_working_copy(options);
+    while (!server::Supervisor(led, handler, log, workers).run()) {
+      log("the disk of {} has failed, so the workers start again from {}", led.directory.string(),
+          led.mirror.string());
+      std::swap(led.directory, led.mirror);
+      led.if_taken = IfTaken::stand_by;  // A standby may get there first.
+      led.accept_loss = false;
+    }
     return 0;
   } catch (const std::exception& error) {
     log("{}", error.what());

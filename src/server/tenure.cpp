@@ -213,6 +213,11 @@ class Acquisition {
       owner().take_if_free();
     } catch (const std::system_error& error) {
       if (error.code() != Errc::store_taken || options_.if_taken != IfTaken::take_over) throw;
+      // Its batches still reach our mirror, which would make any directory look current.
+      if (!options_.mirror.empty() && is_held(options_.mirror)) {
+        throw std::system_error(Errc::store_taken,
+                                "the mirror is in use by the server of another directory");
+      }
       if (Survey(options_, owner(), follower_->store_id()).verdict != recovery::Verdict::admitted) {
         throw std::system_error(Errc::store_taken, kOldCopyTakesNothing);
       }

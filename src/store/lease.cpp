@@ -69,10 +69,7 @@ void Lease::take_number() {
 }
 
 int Lease::with_page(int file) {
-  // Allocated now, so that touching the page cannot fail on a full disk.
-  if (file_size(file) == 0) write_in_place(file);
-  errno = posix_fallocate(file, 0, sizeof(Page));
-  check(-errno, "make room for a store's lease");
+  reserve_for_mapping(file, sizeof(Page), "a store's lease");
   return file;
 }
 
@@ -257,6 +254,12 @@ SyncNote Lease::read_note(int directory) {
   if (bytes.size() != sizeof(SyncNote)) return {};
   const auto note = load<SyncNote>(bytes);
   return note.checksum == checksum_of(note) ? note : SyncNote{};
+}
+
+bool Lease::Watch::leads() const {
+  const std::uint64_t word = view_.page().word;
+  return view_.holder_lives(word) && (word & kSettling) == 0 && view_.page().principal == 0 &&
+         holder() == word >> kHolderShift;
 }
 
 pid_t Lease::Watch::process() const { return view_.file_.locker(holder()).value_or(0); }

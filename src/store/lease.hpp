@@ -177,6 +177,8 @@ class Lease::Watch {
   // False once the path has another lease file.
   [[nodiscard]] bool current() const { return view_.is_in_place(); }
   [[nodiscard]] bool is_held() const { return view_.holder_lives(view_.page().word); }
+  // Whether it is held as a server's directory, and not as a mirror.
+  [[nodiscard]] bool leads() const;
   // The holder's process, until it has freed its memory. Zero if there is none to be seen.
   [[nodiscard]] pid_t process() const;
   // The same, but only if it has begun to die.

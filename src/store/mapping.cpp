@@ -1,6 +1,11 @@
 #include "store/mapping.hpp"
 
+#include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <utility>
 
 #include "base/check.hpp"
 #include "base/file.hpp"
@@ -21,6 +26,17 @@ Mapping::Mapping(int file) : size_(file_size(file)) {
 
 Mapping::~Mapping() {
   if (data_ != nullptr) munmap(data_, size_);
+}
+
+void reserve_for_mapping(int file, std::size_t size, std::string_view name) {
+  struct stat status{};
+  check(fstat(file, &status), "examine {}", name);
+  if (status.st_size == 0) write_in_place(file);
+  errno = posix_fallocate(file, 0, static_cast<off_t>(size));
+  // A full XFS refuses even the blocks that the file has already.
+  const off_t reserved = std::min<off_t>(status.st_size, status.st_blocks * S_BLKSIZE);
+  if (errno == ENOSPC && std::cmp_greater_equal(reserved, size)) return;
+  check(-errno, "make room for {}", name);
 }
 
 }  // namespace holdfast::store

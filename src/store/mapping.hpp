@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string_view>
 
 namespace holdfast::store {
 
@@ -18,5 +19,8 @@ class Mapping {
   char* data_ = nullptr;
   std::size_t size_;
 };
+
+// Gives a file that will be mapped its blocks now, since a full disk would later show as SIGBUS.
+void reserve_for_mapping(int file, std::size_t size, std::string_view name);
 
 }  // namespace holdfast::store

@@ -158,9 +158,12 @@ std::array<std::uint64_t, 2> MirroredWriter::folders() const {
   return {birth_time(AT_FDCWD, sides_[0].path), birth_time(AT_FDCWD, sides_[1].path)};
 }
 
-std::uint64_t MirroredWriter::length(unsigned file) const {
-  return std::max(file_size(working_.front()->writer->fd(file)),
-                  file_size(working_.back()->writer->fd(file)));
+std::uint64_t MirroredWriter::length(unsigned file) {
+  std::uint64_t longest = 0;
+  for (Side* side : std::vector(working_)) {
+    attempt(*side, [&] { longest = std::max(longest, file_size(side->writer->fd(file))); });
+  }
+  return longest;
 }
 
 std::optional<std::uint64_t> MirroredWriter::room() const {

@@ -36,7 +36,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   [[nodiscard]] std::array<std::uint64_t, 2> births() const;
   [[nodiscard]] std::array<std::uint64_t, 2> folders() const;
   // Of kFileNames[file], in the copy where it is longest.
-  [[nodiscard]] std::uint64_t length(unsigned file) const;
+  [[nodiscard]] std::uint64_t length(unsigned file);
   // How many more bytes both copies can take. Nothing if no disk says.
   [[nodiscard]] std::optional<std::uint64_t> room() const;
   // Whether each copy's last writer was seen to sync that batch.

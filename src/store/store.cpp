@@ -244,6 +244,11 @@ bool Store::finish(std::vector<Durable>& durable) {
   return true;
 }
 
+void Store::notice_failure() {
+  writer_.poll();
+  unsealed_ |= (header_.flags & kMirrored) != 0 && !writer_.is_mirrored();
+}
+
 std::size_t Store::encode_changes() {
   std::size_t bytes = 0;
   for (const std::uint64_t id : forgotten_) encoder_->add_forgotten(id);

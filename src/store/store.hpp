@@ -93,6 +93,9 @@ class Store {
   // False if the batch is still in flight; else `durable` lists the sessions that it changed.
   // Throws Fenced, or std::system_error for a failed write or sync, now and ever after.
   bool finish(std::vector<Durable>& durable);
+  // In place of finish(), while no batch is in flight. A copy has then failed while it was being
+  // erased or mended, and a batch becomes due, which says so. Throws as finish().
+  void notice_failure();
   // The last synced batch that had entries or records. Or else the last that was found on opening.
   [[nodiscard]] std::uint64_t last_change() const { return last_change_; }
   [[nodiscard]] bool disk_full() const { return writer_.disk_full(); }

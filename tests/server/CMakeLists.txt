@@ -51,7 +51,7 @@ holdfast_add_pytest(JOBS 4 FILES test_admission.py test_lost_records.py test_mis
 holdfast_add_pytest(JOBS 3 FILES test_absent_peers.py test_small_disks.py test_struggling_starts.py)
 holdfast_add_pytest(JOBS 3 LABELS nosan FILES test_unfit_successors.py)
 set_tests_properties(server.test_crashes PROPERTIES COST 100)
-holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_mirror.py test_returning_copies.py)
+holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_failed_directory.py test_mirror.py test_returning_copies.py)
 set_property(TEST server.test_mirror APPEND PROPERTY FIXTURES_REQUIRED release_0_4_0)
 holdfast_add_pytest(JOBS 4 LABELS nosan FILES test_shards.py test_watchdog.py)
 holdfast_add_pytest(JOBS 4 FILES test_doubtful_starts.py test_full_workers.py)

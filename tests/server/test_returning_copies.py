@@ -5,6 +5,7 @@ import subprocess
 import pytest
 from harness import wait_until
 from refusals import accept_loss
+from terminals import connect_all, copy_store, exchange_all
 from test_lineage import refused, serve_once, stop_with_no_session
 from test_mirror import Shop
 
@@ -56,3 +57,15 @@ def test_verify_names_a_file_that_both_copies_share_until_a_start_has_parted_the
     assert verdict.returncode == 1 and "log-0: it is a link" in verdict.stderr
     serve_once(rig, "store")
     rig.cli("store", "verify", rig.dir / "store")
+
+
+def test_a_shared_mirror_lets_no_old_directory_take_over(rig):
+    mirror = ("--mirror", str(rig.dir / "twin"))
+    rig.start_daemon()
+    gateway = rig.start_gateway(*mirror, workers=1)
+    gateway.wait_for("serving with")
+    copy_store(rig, gateway, "old")
+    terminals = connect_all(rig, 2)
+    wrong = rig.start_gateway("--take-over", *mirror, workers=1, store="old", wait=False)
+    assert wrong.wait() == 1 and "the mirror is in use" in wrong.output()
+    exchange_all(terminals)

@@ -75,6 +75,7 @@ Disk disk;
 
 void Disk::reset() {
   write_error = sync_error = failing_reads = 0;
+  refuses_to_reserve = false;
   if (unreadable) unreadable.reset();
   limit({}, 0);
   before_each_change({});
@@ -156,6 +157,11 @@ WRAP(int, fsync, int fd) {
 WRAP(int, posix_fadvise, int fd, off_t offset, off_t length, int advice) {
   if (advice == POSIX_FADV_DONTNEED) note("drop", name_of(fd));
   return real_posix_fadvise(fd, offset, length, advice);
+}
+
+// As on XFS, which reserves room before it looks at what the file has.
+WRAP(int, posix_fallocate, int fd, off_t offset, off_t length) {
+  return disk.refuses_to_reserve ? ENOSPC : real_posix_fallocate(fd, offset, length);
 }
 
 WRAP(unsigned, crc32_iscsi, unsigned char* bytes, int length, unsigned so_far) {

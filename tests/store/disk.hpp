@@ -28,6 +28,7 @@ struct Disk {
 
   std::atomic<int> write_error = 0;  // For batches.
   std::atomic<int> sync_error = 0;
+  std::atomic<bool> refuses_to_reserve = false;
   std::optional<Range> unreadable;     // Of log-0. Set it while no store is open.
   std::atomic<int> failing_reads = 0;  // So many fail from now on, whatever their file.
 

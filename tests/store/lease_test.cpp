@@ -30,6 +30,13 @@ TEST_F(Leases, HaveOneHolderAtATime) {
   EXPECT_NE(Lease::try_acquire(path), nullptr);
 }
 
+TEST_F(Leases, OneThatHasItsBlocksIsTakenOnAFullDisk) {
+  close();
+  disk.refuses_to_reserve = true;
+  EXPECT_NE(Lease::try_acquire(path), nullptr);
+  EXPECT_THROW(Lease::try_acquire(root / "new"), std::system_error);
+}
+
 TEST_F(Leases, ATakeoverEndsThePredecessorsCommits) {
   const Contents expected = contents();
   auto successor = Lease::take_over(path, [&] { EXPECT_TRUE(lease->fenced()); });

@@ -166,6 +166,20 @@ TEST_F(Copying, AnInnerMirrorStaysUntilTheNewOneHasBeenMade) {
   EXPECT_TRUE(on_disk("first-in-a-file", path / kInnerMirror));
 }
 
+TEST_F(Copying, AFailureWhileTheStoreIsIdleIsNoticed) {
+  limits.log_erasure = std::chrono::hours(1);
+  fill();
+  settle();
+  disk.confine_faults_to(mirror);
+  disk.sync_error = EIO;
+  read_records();  // Their files are erased without a batch.
+  while (!store->lacks_copy()) {
+    await_event();
+    store->notice_failure();
+  }
+  EXPECT_THAT(store->take_notices(), testing::ElementsAre(HasSubstr("has failed")));
+}
+
 TEST_F(Copying, FilesThatAreLinkedToTheirTwinsBecomeCopiesAgain) {
   fill();
   close();

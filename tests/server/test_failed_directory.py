@@ -1,0 +1,95 @@
+"""The directory's disk stops taking writes, and the leases on it with it. The mirror must lead."""
+import sys
+
+import pytest
+from harness import HOST, wait_until
+from harness.network import endpoint
+from harness.rig import program
+from python_programs import PYTHON
+from terminals import connect_all, exchange_all
+
+
+class Site:
+    """Gateways that share a mount namespace, in which their directory can become read-only."""
+
+    def __init__(self, rig):
+        self.rig, self.store = rig, rig.dir / "store"
+        rig.start_daemon()
+        keeper = rig.spawn("unshare", "--mount", "sh", "-c", "echo ready; exec sleep 600")
+        keeper.wait_for("ready")
+        self.inside = ("nsenter", "--mount", "--target", str(keeper.pid))
+
+    def gateway(self, *flags, until="serving with"):
+        process = self.rig.spawn(*self.inside, program("holdfast-gateway"), "--listen",
+                                 endpoint(HOST), "--dir", self.store, "--workers", "2",
+                                 "--mirror", self.rig.dir / "twin", *flags)
+        wait_until(lambda: until in process.output(), until)
+        return process
+
+    def run(self, *command):
+        assert self.rig.spawn(*self.inside, *command).wait() == 0
+
+    def fail_disk(self):
+        self.run("mount", "-o", "bind,ro", self.store, self.store)
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_a_standby_still_takes_over(rig, fault):
+    site = Site(rig)
+    active = site.gateway()
+    terminals = connect_all(rig, 4)
+    if fault == "kill":
+        site.gateway("--standby", until="standing by")
+    site.fail_disk()
+    if fault == "freeze":
+        wait_until(lambda: active.output().count("serving with") == 2, "the change of roles")
+        site.gateway("--standby", until="standing by")
+    getattr(active, fault)()
+    exchange_all(terminals)
+
+
+def test_a_dry_run_passes_and_a_standby_may_join_once_the_disk_is_mended(rig):
+    site = Site(rig)
+    active = site.gateway()
+    terminals = connect_all(rig, 4)
+    assert active.terminate() == 0
+    site.fail_disk()
+    active = site.gateway()
+    assert site.gateway("--dry-run", until="4 of 4").wait() == 0
+    site.run("umount", "--lazy", site.store)
+    site.gateway("--standby", until="standing by")
+    active.kill()
+    exchange_all(terminals)
+
+
+STEPS = """
+import holdfast, os, sys
+os.chdir(sys.argv[2])
+steps = holdfast.Steps(holdfast.ServerOptions(listen=sys.argv[1], directory="store", mirror="twin",
+                                              framing=holdfast.Framing.delimiter(b"\\n")))
+for step in steps:
+    with step:
+        if step.kind == holdfast.StepKind.MESSAGE:
+            if step.body == b"stop":
+                os.chdir(sys.argv[3])
+                steps.stop()
+            else:
+                step.send(step.connection, b"ok\\n")
+steps.close()
+"""
+
+
+@pytest.mark.parametrize("change", ["disk", "working directory"])
+def test_a_clean_stop_still_finds_a_copy_to_erase(rig, change):
+    site = Site(rig)
+    server = rig.spawn(*site.inside, sys.executable, "-c", STEPS, endpoint(HOST), rig.dir,
+                       "." if change == "disk" else "twin", env=PYTHON)
+    wait_until(lambda: rig.net.host.run("ss", "-Hltn", "sport = 7000"), "the listener")
+    peer = rig.connect()
+    peer.sendall(b"4111111111111111\n")
+    assert peer.makefile("r").readline() == "ok\n"
+    if change == "disk":
+        site.fail_disk()
+    peer.sendall(b"stop\n")
+    assert server.wait() == 0
+    assert not any(b"4111111111111111" in each.read_bytes() for each in rig.dir.glob("twin/*"))
