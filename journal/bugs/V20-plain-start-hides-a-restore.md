@@ -24,4 +24,5 @@ is a copy just like one that was moved while stopped. A mistaken service also st
 until then asks the daemon, is judged by the marks, and moves them once. Only a plain start with no daemon still leaves no trace, and a high-water mark shows that too.
 The tests are `test_a_backup_from_before_a_plain_start_is_an_old_copy` in `tests/server/test_unjudged.py` and `test_a_plain_start_without_the_daemon_does_not_hide_a_restore` in `test_lineage.py`.
 
-[No program on this host can cure the rest](../beyond-this-host.md).
+**That start is now refused** until the daemon runs or the operator accepts (`test_a_first_plain_start_needs_the_daemon_or_an_acceptance` in `test_doubtful_starts.py`). After an acceptance it still leaves no trace,
+so a backup from before it would pass for current. [No program on this host can cure that](../beyond-this-host.md).

@@ -27,4 +27,6 @@ only if the rest of the directory is an old copy. Otherwise the real one may mer
 after an acceptance, and then resets its sessions at once. A tester found that this left out every upgraded host, whose stores have random ids. The supervisor now lists those in a file of the
 directory (`tests/releases/test_unrelated_ids.py`). Only a backup from before the upgrade lacks that list.
 
-[No program on this host can cure the rest](../beyond-this-host.md).
+**A backup from before the upgrade** hid 30 of 40 lost records. Each start now also keeps the random ids in the marks, under the ids that those stores would have had, so such a store is refused, made again and reported like
+any other. Adopting every mark that no store claims lost, since it would condemn the stores of a second gateway that is merely down. The second test in `test_unrelated_ids.py` covers this. It takes a fifth mark for each
+such store, and cannot help if the restore comes before the first start of 0.6.0.

@@ -75,7 +75,6 @@ for step in steps:
                 steps.stop()
             else:
                 step.send(step.connection, b"ok\\n")
-steps.close()
 """
 
 
