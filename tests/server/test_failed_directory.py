@@ -67,19 +67,26 @@ import holdfast, os, sys
 os.chdir(sys.argv[2])
 steps = holdfast.Steps(holdfast.ServerOptions(listen=sys.argv[1], directory="store", mirror="twin",
                                               framing=holdfast.Framing.delimiter(b"\\n")))
+stops = False
 for step in steps:
     with step:
         if step.kind == holdfast.StepKind.MESSAGE:
-            if step.body == b"stop":
+            if stops := step.body == b"stop":
+                step.take(b"card")
                 os.chdir(sys.argv[3])
-                steps.stop()
             else:
+                step.put(b"card", step.body)
                 step.send(step.connection, b"ok\\n")
+    if stops:
+        steps.stop()
 """
 
 
 @pytest.mark.parametrize("change", ["disk", "working directory"])
 def test_a_clean_stop_still_finds_a_copy_to_erase(rig, change):
+    def is_in_the_mirror():
+        return any(b"4111111111111111" in each.read_bytes() for each in rig.dir.glob("twin/*"))
+
     site = Site(rig)
     server = rig.spawn(*site.inside, sys.executable, "-c", STEPS, endpoint(HOST), rig.dir,
                        "." if change == "disk" else "twin", env=PYTHON)
@@ -87,8 +94,9 @@ def test_a_clean_stop_still_finds_a_copy_to_erase(rig, change):
     peer = rig.connect()
     peer.sendall(b"4111111111111111\n")
     assert peer.makefile("r").readline() == "ok\n"
+    assert is_in_the_mirror()
     if change == "disk":
         site.fail_disk()
     peer.sendall(b"stop\n")
     assert server.wait() == 0
-    assert not any(b"4111111111111111" in each.read_bytes() for each in rig.dir.glob("twin/*"))
+    assert not is_in_the_mirror()
