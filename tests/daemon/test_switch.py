@@ -7,6 +7,7 @@ import pytest
 
 from harness import HOST6, TERMINAL6, wait_until
 from harness.rig import program
+from operating import as_user
 
 SCRIPT = Path(__file__).parents[2] / "packaging/gateway-switch"
 
@@ -74,6 +75,17 @@ class Host:
 @pytest.fixture
 def host(rig):
     return Host(rig)
+
+
+def test_another_user_cannot_hold_up_a_switch(rig, host):
+    rig.start_daemon()
+    assert host.switch("sound") == 0
+    for path in rig.dir / "links", *(rig.dir / "links").iterdir():
+        holder = rig.spawn("flock", path, "sh", "-c", "echo locked; exec sleep 600",
+                           **as_user("nobody"))
+        wait_until(holder.output, "the lock or its refusal")
+    host.write("flock", 'exec /usr/bin/flock --nonblock "$@"')  # A wait fails at once.
+    assert host.switch("sound") == 0
 
 
 def test_a_terminal_that_cannot_be_reached_does_not_undo_a_switch(rig, host):
