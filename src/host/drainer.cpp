@@ -6,9 +6,10 @@ namespace {
 // All sessions at once would delay a turn by milliseconds.
 constexpr int kVisitsInAStep = 1024;
 
+// A program that has run out of room may be in the middle of a long reply.
 bool is_between_messages(const engine::Slot& slot, const Line& line, Time now) {
   return !slot.is_upstream() && slot.can_send() && !slot.is_set_aside() &&
-         slot.uncommitted() == 0 && line.is_quiet(now);
+         !slot.progress().wants_room && slot.uncommitted() == 0 && line.is_quiet(now);
 }
 
 }  // namespace

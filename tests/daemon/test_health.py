@@ -1,5 +1,6 @@
 """What an operator sees of a gateway's stalls and resets, and the drain of a host."""
 from harness import TERMINAL, expect_reset, receive, wait_until
+from harness.rig import program
 from operating import SMALL, ask, echo, peer_of, reasons, refusal, start_release
 
 
@@ -98,3 +99,22 @@ def test_a_drain_closes_each_session_between_messages_and_outlasts_the_daemon(ri
     rig.cli("drain", "--cancel")
     wait_until(lambda: not is_refused(rig), "the listener")
     echo(rig.connect())
+
+
+def test_a_drain_lets_a_long_reply_finish(rig):
+    rig.start_daemon(top=SMALL)
+    rig.start_gateway(workers=1)
+    reader, *others = (rig.terminal() for _ in range(3))
+    reader.exchange()
+    reader.send(64, 64 << 20)
+    rests = [each.frame() for each in others]
+    for each, frame in zip(others, rests):
+        each.socket.sendall(frame[:-1])
+    wait_until(lambda: all(each["input_committed"] for each in ask(rig, "sessions")))
+    rig.spawn(program("holdfast"), "drain", "--rate", "1000")
+    for each, frame in zip(others, rests):  # Each has been quiet for less time than the reader.
+        each.socket.sendall(frame[-1:])
+        each.receive_all()
+        assert each.socket.recv(1) == b""
+    reader.receive_all()
+    assert reader.socket.recv(1) == b""
