@@ -165,13 +165,24 @@ HOLDFAST_INLINE bool is_table_incomplete(const Scratch& x) {
   return x.frozen || settings().refilling != 0;
 }
 
-// No session waits for the service's application. The filter's own count needs no daemon, but also
-// has the connections that it has accepted in an outage. An application that is starting may end
-// all its sessions before it listens.
-HOLDFAST_INLINE bool is_vacant(u32 service) {
-  return prospect_of(service).vacant ||
-         (inbound_sessions(service) == 0 && settings().refilling == 0 &&
-          kernel::now() >= element<Millis>(&hf_starting, service % kMaxServices));
+// By the filter's own count, which needs no daemon, but also has the connections that it has
+// accepted in an outage. An application that is starting may end all its sessions before it
+// listens.
+HOLDFAST_INLINE bool has_no_sessions(u32 service) {
+  return inbound_sessions(service) == 0 && settings().refilling == 0 &&
+         kernel::now() >= element<Millis>(&hf_starting, service % kMaxServices);
+}
+
+// Whether a SYN that finds no listener is refused, and not held for the application.
+HOLDFAST_INLINE bool turns_away(u32 service) {
+  const Prospect& prospect = prospect_of(service);
+  return prospect.draining || prospect.vacant || has_no_sessions(service);
+}
+
+// Whether another user's listener may have the service's port.
+HOLDFAST_INLINE bool is_given_up(u32 service) {
+  const Prospect& prospect = prospect_of(service);
+  return !prospect.draining && ((prospect.vacant && !prospect.awaited) || has_no_sessions(service));
 }
 
 // For one hold time after a table was lost, an owner may yet claim a socket that has no entry.

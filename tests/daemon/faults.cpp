@@ -7,6 +7,8 @@
 //   count      The file grows by a byte for each key of a map that the daemon asks for.
 //   sweep      The sweeper's next reading of a map takes 1.8 s. This one removes itself.
 //   patrol     The same for the main thread.
+//   refill     The daemon stops itself as a refill begins, which is at the first thread that it
+//              starts after attaching a program. This one removes itself.
 //   routes     The kernel refuses to list routes.
 //   interrupt  The next list of interfaces is interrupted, and lacks eth0. This one removes itself.
 #include <dlfcn.h>
@@ -19,6 +21,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <cstdarg>
@@ -34,6 +37,8 @@ std::string path_of(const char* fault) {
   const char* folder = std::getenv("FAULTS");
   return std::string(folder != nullptr ? folder : "") + "/" + fault;
 }
+
+std::atomic<bool> is_refill_next = false;
 
 bool is_on(const char* fault) { return access(path_of(fault).c_str(), F_OK) == 0; }
 
@@ -72,6 +77,7 @@ extern "C" long syscall(long number, ...) noexcept {
   const long result =
       next(syscall, "syscall")(number, words[0], words[1], words[2], words[3], words[4], words[5]);
   const int cause = errno;
+  if (command == BPF_PROG_ATTACH && unlink(path_of("refill").c_str()) == 0) is_refill_next = true;
   if (command == BPF_PROG_ATTACH || command == BPF_PROG_DETACH || command == BPF_MAP_UPDATE_BATCH) {
     if (is_on("step")) static_cast<void>(raise(SIGSTOP));
   }
@@ -89,6 +95,13 @@ extern "C" ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset
     usleep(10'000);
   }
   return next(pwrite, "pwrite")(file, bytes, size, offset);
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int pthread_create(pthread_t* thread, const pthread_attr_t* attributes,
+                              void* (*start)(void*), void* argument) noexcept {
+  if (is_refill_next.exchange(false)) static_cast<void>(raise(SIGSTOP));
+  return next(pthread_create, "pthread_create")(thread, attributes, start, argument);
 }
 
 ssize_t mnl_socket_sendto(const mnl_socket* nl, const void* req, size_t siz) {

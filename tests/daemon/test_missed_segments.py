@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import wait_until
+from harness import PORT, wait_until
 from harness.hooks import INGRESS, Hook, has_tcx
 from harness.rig import MODEST_TABLES, program
 from operating import is_stopped, start_other_daemon, with_faults
@@ -83,3 +83,27 @@ def test_every_retry_is_answered_while_the_table_is_rebuilt(rig, link, stage):
             peer.send(b"pay", seq=0)
             peer.expect(window=0, timeout=3)
         assert drop.wait() == 0
+
+
+@pytest.mark.skipif(not has_tcx(), reason="its fault waits for a tcx hook")
+def test_the_host_sees_no_segment_of_a_held_session_while_the_table_is_refilled(rig):
+    """It would have the wire's numbers, which a stateful firewall there has never seen."""
+    rig.write_config()
+    daemon = start_other_daemon(rig, program("holdfast"), env=with_faults(rig))
+    app = rig.start_puppet()
+    peer, session = rig.connect(), app.accept()
+    session.save()
+    app.kill()
+    rig.wait_status(held=1)
+    rig.net.host.nft("table inet site { counter seen {}; chain arriving { type filter hook input"
+                     f" priority 0; iifname eth0 tcp dport {PORT} counter name seen; }}; }}")
+    (rig.dir / "refill").touch()
+    drop = rig.spawn(program("holdfast"), "drop-state", "--yes")
+    wait_until(lambda: is_stopped(daemon), "the refill", 60)
+    capture = rig.capture()
+    peer.sendall(b"pay")
+    wait_until(lambda: sum(each.length == 3 for each in capture.segments()) > 1, "a retransmission")
+    daemon.thaw()
+    assert drop.wait(60) == 0
+    assert "packets 0 " in rig.net.host.run("nft", "list", "counter", "inet", "site", "seen")
+    assert rig.start_puppet().resume(session.ticket).read(3) == b"pay"

@@ -170,6 +170,31 @@ def test_the_services_own_user_may_serve_plain_tcp_while_sessions_are_held(rig, 
     assert plain.accept()
 
 
+@pytest.mark.parametrize("procedure", ["drain", "reset"])
+def test_a_strangers_listener_gets_no_terminal_that_an_operator_turns_away(rig, procedure):
+    daemon = rig.start_daemon(top=SMALL)
+    gateway = rig.start_gateway(workers=1)
+    terminals = [rig.terminal() for _ in range(100)]
+    for each in terminals:
+        each.exchange()
+    if procedure == "drain":
+        rig.spawn(program("holdfast"), "drain", "--rate", "1")
+    else:
+        gateway.kill()
+        rig.wait_status(held=len(terminals))
+        rig.spawn(program("holdfast"), "reset", "--service", "gateway", "--rate", "2")
+        wait_until(lambda: rig.status()["resets"], "the first reset")
+        daemon.freeze()  # Before a sweep can make amends.
+    wait_until(lambda: not rig.net.host.run("ss", "-Hltn", f"sport = {PORT}"), "no listener")
+    stranger = rig.spawn("socat", f"TCP-LISTEN:{PORT},bind={HOST},reuseaddr,fork", "PIPE",
+                         **STRANGER)
+    wait_until(lambda: f"pid={stranger.pid}," in rig.net.host.run("ss", "-Hltnp"), "its listener")
+    with pytest.raises((TimeoutError, ConnectionError)):
+        peer = rig.connect(timeout=2)
+        peer.sendall(b"card number")
+        peer.recv(1)
+
+
 def test_a_strangers_listener_on_another_address_costs_the_fallback_no_syn_cookie(rig, shared):
     rig.net.host.sysctl("ipv4.tcp_syncookies", 2)
     rig.start_puppet(listen="127.0.0.1", plain=True, **STRANGER)

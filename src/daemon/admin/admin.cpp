@@ -79,6 +79,7 @@ void mark_vacant(const Setup& setup, const ServiceSet& services) {
     if (!services.test(index)) continue;
     auto prospect = prospects.find<filter::Prospect>(u32{index}).value_or(filter::Prospect{});
     prospect.vacant = true;
+    prospect.awaited = true;  // Until a sweep finds the last one gone.
     prospects.put(u32{index}, prospect);
   }
 }

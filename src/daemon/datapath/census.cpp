@@ -133,10 +133,14 @@ void write_prospects(const Setup& setup, const Census& census, const ServiceSet&
     // While connections can open, only the filter knows that none has. So that is left as it is.
     const bool may_open = listened.test(index) || starting.test(index) ||
                           is_listening(service, listeners, setup.settings.mark);
-    const bool is_empty = census.services.at(index).awaited == 0 && (last.vacant || !may_open);
-    // A terminal that a drain has closed must be refused, so that it tries another host.
-    const filter::Prospect next{is_empty || drains.contains(service.name), !sysctls_off.empty(),
-                                true, has_fallback(setup, index, listeners), no_timestamps};
+    const bool awaited = census.services.at(index).awaited != 0;
+    const filter::Prospect next{.vacant = !awaited && (last.vacant || !may_open),
+                                .few_options = !sysctls_off.empty(),
+                                .swept = true,
+                                .has_fallback = has_fallback(setup, index, listeners),
+                                .no_timestamps = no_timestamps,
+                                .draining = drains.contains(service.name),
+                                .awaited = awaited};
     if (std::memcmp(&next, &last, sizeof next) != 0) prospects.put(u32{index}, next);
   }
 }
