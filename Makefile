@@ -13,7 +13,7 @@ TEST_GROUPS ?= logic guests namespaces ordinary racing timed soak heavy
 ASAN_GROUPS ?= logic namespaces ordinary racing
 # Each group's label, the labels that it leaves out, how many cases it runs at a time, and which
 # cases of each file those are.
-NOT_logic = kernel|qemu|heavy
+NOT_logic = kernel|qemu|heavy|finds
 SLOTS_logic = $(JOBS)
 HAS_guests = qemu
 SLOTS_guests = $(JOBS)
@@ -32,6 +32,7 @@ NOT_timed = soak|qemu
 SLOTS_timed = 8
 HAS_soak = soak
 HAS_heavy = heavy
+HAS_finds = finds
 export JOBS
 
 ifneq ($(filter test demo sanitize asan tsan,$(MAKECMDGOALS)),)
