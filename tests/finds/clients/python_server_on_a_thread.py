@@ -1,4 +1,4 @@
-"""BB6. "`Server` is a single loop for a thread of your own" (docs/server.md, P-lang-1).
+"""BB6. "`Server` is a single loop for a thread of your own" (docs/server.md).
 
 The program starts Server.run() on a thread, and its main thread has nothing more to do. With
 CONTROL=1 the main thread joins it.
