@@ -14,6 +14,7 @@ do, which also bounds a flood of KeyUpdates. A handshake that has begun thus fin
 
 **Rejected.** A count of handshakes for each turn would suit one key and one machine.
 
-**Test.** `test_a_request_does_not_wait_for_a_burst_of_hellos` in `tests/tls/test_floods.py` failed before.
+**Test.** `test_a_request_does_not_wait_for_a_burst_of_hellos` in `tests/tls/test_floods.py` fails without the budget. Its first form did not, because each
+hello was its connection's first input, which is read a turn later than the request in any case.
 
 **Cost.** Two readings of the clock for each read inside TLS.
