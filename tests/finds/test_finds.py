@@ -19,11 +19,12 @@ class PromiseBroken(Exception):
     """The script staged its case, and its own check failed."""
 
 
-def is_fixed(bug):
+def status_of(bug):
     """Asks the bug's own file, or else one that says that it is "also the account of" that bug."""
     shared = (text for text in ACCOUNTS.values()
               if re.search(rf"also the account of [^.]*\b{bug}\b", text))
-    return "Status: fixed" in (ACCOUNTS.get(bug) or next(shared, "")).splitlines()
+    status = re.search(r"(?m)^Status: (.*)", ACCOUNTS.get(bug) or next(shared, ""))
+    return status[1] if status else "open"
 
 
 def cases():
@@ -31,9 +32,10 @@ def cases():
         if not line.strip() or line.startswith("#"):
             continue
         bug, script, *variables = line.split()
-        must_hold = is_fixed(bug) or os.environ.get("CONTROL") == "1"
-        mark = pytest.mark.xfail(not must_hold, reason=f"{bug} is open", raises=PromiseBroken,
-                                 strict=bug not in BY_CHANCE)
+        status = status_of(bug)
+        must_hold = status == "fixed" or os.environ.get("CONTROL") == "1"
+        mark = pytest.mark.xfail(not must_hold, reason=f"{bug} is {status}", raises=PromiseBroken,
+                                 strict=status == "open" and bug not in BY_CHANCE)
         yield pytest.param(script, dict(each.split("=", 1) for each in variables), marks=mark,
                            id="-".join([bug, Path(script).stem, *variables]))
 
