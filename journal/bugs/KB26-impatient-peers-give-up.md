@@ -1,0 +1,14 @@
+# KB26. Some peers give up in an outage of under 20 s
+
+Status: open
+
+**Found by** a reading of the journal, the manual and the code of 0.5.0, by a model that had not written them. That reading did not reproduce it.
+
+**How it shows.** Peers with a short `TCP_USER_TIMEOUT`, and a closing NetX Duo, give up within a 20 s outage.
+CO13 is the form that follows a jump in delay.
+
+**Cause.** Such a peer limits the time for which data may stay unacknowledged, and promise 1 forbids that ACK.
+
+**To try.** Offer a stand-in that stores input durably during an outage.
+
+**Test.** There is none.

@@ -1,0 +1,14 @@
+# OP7. A release whose `on_records` or `on_due` always throws is called well
+
+Status: open
+
+**Found by** an independent test of the operator's tools at 0.5.0, by a model that had not written the product.
+
+**How it shows.** `verify` and `gateway-switch` pass a release whose `on_records` or `on_due` always throws.
+The back end lacked 330 of 390 payments, and in the other form 340 time-outs never ran.
+
+**Cause.** By reading, such an event is only retried, and `Engine::health` does not count retries.
+
+**To try.** Count every event that keeps failing or being rolled back.
+
+**Test.** [`tools/failing_records_look_well.py`](../../tests/finds/tools/failing_records_look_well.py) shows it, and is expected to fail.

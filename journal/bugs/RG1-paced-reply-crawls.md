@@ -1,0 +1,14 @@
+# RG1. A reply of 20 kB crawls in a paced recovery
+
+Status: open
+
+**Found by** an independent test of the pacer at 0.5.0, by a model that had not written the product.
+
+**How it shows.** In a paced recovery on a long path, a reply of 20 kB takes several times as long as at 0.4.0.
+Beside 150 card terminals at 300 ms, such replies took up to 2.6 s, where 1.9 s is allowed and 0.4.0 took 0.5 s. So R4 is not cured below 64 KiB.
+
+**Cause.** The sockets leave the queue with a congestion window of two segments. By reading, Linux takes the refusals of `defers_output` for congestion.
+
+**To try.** Release a whole first reply in one turn, or undo the reduction when the session leaves the queue.
+
+**Test.** [`again/paced_long_reply_crawls.py`](../../tests/finds/again/paced_long_reply_crawls.py) shows it, and is expected to fail.
