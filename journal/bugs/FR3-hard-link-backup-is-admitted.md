@@ -15,7 +15,7 @@ keeps its directories' birth times, and a copy in another directory is refused i
 **What lost.** Refusing every store that lacks a file would cost sessions after plain damage, and a standby could see a gap while the running server was
 releasing records.
 
-**Tests.** `test_a_backup_of_hard_links_falls_behind_at_the_next_start` in `tests/server/test_returning_copies.py`, and the last test in
+**Tests.** `test_a_backup_of_hard_links_falls_behind_at_the_next_start` in `tests/server/test_returning_copies.py`, and that of hard links in
 `test_doubtful_starts.py`.
 
 **Cost.** The first start after such a backup copies the logs and the pieces. One row has 16 more bytes.

@@ -1,5 +1,6 @@
 #include "control/copy_marks.hpp"
 
+#include <algorithm>
 #include <cstring>
 #include <vector>
 
@@ -39,6 +40,18 @@ void confirm_copy_failures(const RecordFile& file, std::string_view saved_marks)
     write_at(file.fd(),
              {reinterpret_cast<const char*>(&kCopyFailureSaved), sizeof kCopyFailureSaved},
              RecordHeader::kMarksAt + (i * sizeof(StoredMark)) + offsetof(StoredMark, value));
+  }
+}
+
+// The daemon never maps a file, which its user could cut short.
+void add_marks(const RecordFile& file, std::string_view marks) {
+  for (const StoredMark& mark : parse(marks)) {
+    const std::vector<StoredMark> present = parse(file.marks());
+    const auto place = std::ranges::find(present, 0U, &StoredMark::key);
+    if (place == present.end()) return;
+    if (std::ranges::count(present, mark.key, &StoredMark::key) > 0) continue;
+    write_at(file.fd(), {reinterpret_cast<const char*>(&mark), sizeof mark},
+             RecordHeader::kMarksAt + ((place - present.begin()) * sizeof mark));
   }
 }
 

@@ -128,10 +128,14 @@ void check_store(const ServerOptions& options) {
 
 std::map<unsigned, std::optional<std::uint64_t>> check_stores(const ServerOptions& options,
                                                               bool all_must_open) {
-  if (is_store(options.directory)) {
+  const auto refuse_single = [](const std::filesystem::path& copy) {
     throw store::Unusable(
         fmt::format("{} is the store of a single Server; for serve(), move its files into {}",
-                    options.directory.string(), store_path(options.directory, 0).string()));
+                    copy.string(), store_path(copy, 0).string()));
+  };
+  if (is_store(options.directory)) refuse_single(options.directory);
+  if (!options.mirror.empty() && has_history(options.mirror) && mirrored_stores(options).empty()) {
+    refuse_single(options.mirror);
   }
   const Keys keys = keys_of(options);
   std::map<unsigned, std::optional<std::uint64_t>> ids;

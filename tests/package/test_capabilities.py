@@ -63,7 +63,7 @@ def live_a_whole_life(rig, capabilities):
     with pytest.raises(ConnectionResetError):
         terminal.exchange()
     assert daemon.wait() == 0
-    assert not (rig.dir / "state").exists()
+    assert [each.name for each in (rig.dir / "state").iterdir()] == ["gateway.marks"]
 
 
 def test_they_are_enough(rig):

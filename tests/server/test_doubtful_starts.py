@@ -94,3 +94,28 @@ def test_hard_links_to_a_running_store_are_refused_once_they_lack_records(rig):
     (rig.dir / "real").rename(rig.dir / "store")
     shop.start()
     shop.expect_everything()
+
+
+@pytest.mark.parametrize("change", ["detach", "new name"])
+def test_the_marks_outlast_a_change_of_the_daemons(rig, change):
+    daemon = rig.start_daemon()
+    for copy in ("backup", "real"):
+        assert start_serving(rig).terminate() == 0
+        shutil.copytree(rig.dir / "store", rig.dir / copy)
+    if change == "detach":
+        rig.cli("detach")
+        assert daemon.wait() == 0
+        rig.start_daemon()
+    else:
+        rig.config_path.write_text(rig.config_path.read_text().replace('"gateway"', '"renamed"'))
+        rig.cli("reload")
+    shutil.copytree(rig.dir / "backup", rig.dir / "store", dirs_exist_ok=True)
+    expect_gateway_refused(rig)
+    shutil.copytree(rig.dir / "real", rig.dir / "store", dirs_exist_ok=True)
+    start_serving(rig)
+
+
+def test_a_mirror_that_is_still_a_single_servers_is_refused(rig):
+    rig.start_daemon()
+    assert start_serving(rig, "--mirror", str(rig.dir / "twin"), workers=1).terminate() == 0
+    expect_gateway_refused(rig, "--mirror", str(rig.dir / "twin/store-0"), cause="single Server")

@@ -1,9 +1,11 @@
 #include "daemon/admin/detach.hpp"
 
+#include <fcntl.h>
 #include <netinet/tcp.h>
 
 #include <thread>
 
+#include "base/file.hpp"
 #include "daemon/datapath/holds.hpp"
 #include "daemon/datapath/table_ids.hpp"
 #include "daemon/health/drains.hpp"
@@ -100,7 +102,12 @@ void remove_files(const Config& config) {
   for (const char* name : {"resets", "resets.old", "events", "events.old", kLockFile}) {
     fs::remove_all(config.state_dir / name);
   }
-  for (const ServiceConfig& service : config.services) fs::remove(marks_path(config, service));
+  // The stores outlast the filter, and only their marks tell them from their backups.
+  for (const ServiceConfig& service : config.services) {
+    const fs::path path = marks_path(config, service);
+    constexpr std::size_t kSize = control::RecordHeader::kBytes - control::RecordHeader::kMarksAt;
+    if (read_file(AT_FDCWD, path).find_first_not_of('\0') >= kSize) fs::remove(path);
+  }
   rmdir(config.state_dir.c_str());
   for (const ServiceConfig& service : config.services) {
     fs::remove(records_path(config, service));

@@ -190,7 +190,13 @@ void Datapath::commit(const Change& change) {
   write_settings(change, false);  // A new table's waits run from when it began to hear the peers.
   if (!before) return;
   for (const auto& [index, service] : before->services) {
-    if (next.index_of(service.name) == 0) records_.remove(before->config, service);
+    if (next.index_of(service.name) != 0) continue;
+    for (const auto& [place, heir] : next.services) {
+      const bool has_its_port =
+          std::ranges::find_first_of(heir.ports, service.ports) != heir.ports.end();
+      if (has_its_port && before->index_of(heir.name) == 0) records_.pass_marks_on(service, heir);
+    }
+    records_.remove(before->config, service);
   }
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/check.hpp"
 #include "base/file.hpp"
+#include "control/copy_marks.hpp"
 #include "daemon/sys/files.hpp"
 #include "daemon/sys/log.hpp"
 
@@ -250,6 +251,14 @@ std::shared_ptr<const RecordFile> Records::of(const std::string& service) const 
   const std::lock_guard lock(mutex_);
   const auto found = files_.find(service);
   return found == files_.end() ? nullptr : found->second;
+}
+
+void Records::pass_marks_on(const ServiceConfig& former, const ServiceConfig& heir) const try {
+  const auto from = of(former.name);
+  const auto to = of(heir.name);
+  if (from && to) control::add_marks(*to, from->marks());
+} catch (const std::system_error& error) {
+  log("service {} did not get the marks of {}: {}", heir.name, former.name, error.what());
 }
 
 void Records::remove(const Config& config, const ServiceConfig& service) {

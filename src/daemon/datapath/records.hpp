@@ -55,6 +55,8 @@ class Records {
   // Visits that share of the sound records, with those that an owner still has in a deleted file.
   void for_each(const std::string& service, RecordFile::Share share,
                 const std::function<void(const control::Record&)>& visit) const;
+  // For a service that has a new name. Without its marks, an old copy of a store would be admitted.
+  void pass_marks_on(const ServiceConfig& former, const ServiceConfig& heir) const;
   // For a service that has been removed.
   void remove(const Config& config, const ServiceConfig& service);
 
