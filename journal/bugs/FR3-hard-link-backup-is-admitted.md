@@ -15,6 +15,9 @@ keeps its directories' birth times, and a copy in another directory is refused i
 **What lost.** Refusing every store that lacks a file would cost sessions after plain damage, and a standby could see a gap while the running server was
 releasing records.
 
+**What a test of the fix found.** A linked store on a full disk could not start, so the copying now waits for room. One fault remains: if the first start after a reboot is killed between copying the logs and
+its first batch, their new birth times are not saved. The true store is then refused as a copy until the operator accepts it.
+
 **Tests.** `test_a_backup_of_hard_links_falls_behind_at_the_next_start` in `tests/server/test_returning_copies.py`, and that of hard links in
 `test_doubtful_starts.py`.
 

@@ -22,6 +22,8 @@ recognized by its headers.
 two files of one name loses the file if that record is the damaged one. Dropping the check for an unreadable file would let another store's file displace real
 records. Writing a merged file anew would move its records, and the scrubber relies on equal offsets in both copies.
 
+A test of the fix found that it also copied a twin's released files back, which could fill the sound disk. Those are now left out.
+
 **What is left.** A twin's file cannot be proved if damage has taken the chosen copy's records from that file's last to the end of its opening, or if it is of
 format 1. Its records then come as damaged. `holdfast store verify` counts a record as lost if a file lacks it, even though the next start will take it from the
 log.

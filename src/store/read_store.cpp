@@ -93,7 +93,7 @@ void add_records_files(int directory, const Keys& keys, Recovered& found,
     if (!shared_end) spent = std::max(spent, parse_spent_name(name).value_or(0));
     auto run = parse_records_name(name);
     const UniqueFd file = run ? open_if_present(directory, name) : UniqueFd();
-    if (!file) continue;
+    if (!file || (shared_end && run->end <= found.records.released)) continue;
     if (shared_end && (run->end > *shared_end || (run->key == kNoKey && !clear_allowed))) continue;
     require_key(keys, run->key);
     if (run->key == kNoKey && !clear_allowed) {

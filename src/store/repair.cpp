@@ -217,7 +217,13 @@ void separate_linked_files(const Lease& lease, const Copy& target, const Copies&
       continue;
     std::string bytes;
     DiskReader(directory).read(open_file(directory, name, O_RDONLY).get(), {0, UINT64_MAX}, bytes);
-    lease.publish(name, std::array{std::string_view(bytes)});
+    try {
+      lease.publish(name, std::array{std::string_view(bytes)});
+    } catch (const std::system_error& error) {
+      // The store must open on a full disk, since only delivering its records brings room.
+      if (!means_full(error)) throw;
+      if (open_if_present(directory, lease.draft())) erase_spent_file(directory, lease.draft());
+    }
   }
 }
 

@@ -126,6 +126,18 @@ TEST_P(Return, ACopyThatIsFarBehindStillGivesItsRecords) {
   }
 }
 
+TEST_P(Return, ReleasedRecordsDoNotComeBackFromACopyThatIsFarBehind) {
+  fill();
+  file_record("still waiting");
+  const Files behind = all_files(harmed());
+  read_records(2);
+  move_on();
+  restore(behind, harmed());
+  for (const auto& [target, source] : moments_of_an_opening()) {
+    ASSERT_FALSE(source.contains(records_name({.end = 2})));
+  }
+}
+
 TEST_P(Return, ARepairNeverNeedsRoomForTwoBacklogs) {
   constexpr std::size_t kRecord = 100'000;
   fork(kRecord);
@@ -178,6 +190,15 @@ TEST_F(Copying, AFailureWhileTheStoreIsIdleIsNoticed) {
     store->notice_failure();
   }
   EXPECT_THAT(store->take_notices(), testing::ElementsAre(HasSubstr("has failed")));
+}
+
+TEST_F(Copying, AStoreWithNoRoomToReplaceItsLinksStillOpens) {
+  mirror.clear();
+  fill();
+  close();
+  create_hard_link(path / "pieces", root / "backup");
+  disk.limit(path, 1);
+  expect_everything();
 }
 
 TEST_F(Copying, FilesThatAreLinkedToTheirTwinsBecomeCopiesAgain) {
