@@ -131,6 +131,7 @@ independent tests by models that had not written the code. The scripts that they
 | [Checking the libraries](checking-the-libraries.md) | The TLS, Java and encryption code, read against s2n-tls, Netty, the JNI and OpenSSL. |
 | [Checking the tests](checking-the-tests.md) | Changed tests were reread for lost strictness, and 0.2.0's programs run on the new library. |
 | [The gate](the-gate.md) | Tests that race real timers get a quiet machine, and a new test earns its place by repeats. |
+| [Searching for chance failures](searching-for-chance-failures.md) | Random delays in 6,000 cases found none, which bounds their rate too weakly. |
 | [Guests on virtual time](guests-on-virtual-time.md) | An emulated machine's clock counts instructions, so a busy host fails no test in it. |
 | [Judging promise 1](drill-promise-1.md) | How the drill knows what was durable when each ACK left. |
 | [Seeing a stale store](drill-stale-stores.md) | The drill forks stores, and runs applications that speak unprompted. |

@@ -40,3 +40,33 @@ So few runs cannot show the aim of 19 in 20. The first whole run on a quiet mach
 
 In that run, with a warm compiler cache, the guests and the tests of logic took 402 s beside lint and fuzzing, `namespaces` 297 s, `heavy` 533 s, `soak` 173 s, `timed` 367 s and
 `ordinary` 362 s. The guests aside, a thread woke at most 73 ms late. The lock took 1.7 s at worst in `ordinary`, and under 1 s elsewhere.
+
+## Tests that raced
+The gate went on refusing good code, for one case at a time. An independent search, by a model that had not written the tests, found four bugs in the product:
+CH1 to CH4 in [the list](bugs/README.md). It also found the faults of tests below. The counts before are its own, mostly with a delay aimed at the suspect, so they are no natural rates. The counts after are from `.ci/repeat`.
+
+| Case | What it assumed | Now | Failed before | After |
+|---|---|---|---|---|
+| `client/test_records`, unsaved session | `drop-state` returns within a hold of 3 s. | It is two tests. That of the offer no longer involves the hold, and bounds the offer's own delay. | 9 of 48 | 0 of 64 |
+| `server/test_bad_disks`, acknowledged tail | The kill comes within 0.1 s, before the next batch seals the last. | The disk takes no write after that batch. | 7 of 7 | 0 of 38 |
+| `server/test_mishaps`, two on overdue timers | The kill comes before a timer of 0.5 s. | The test halts the server's clock until the kill. | 12 of 12 | OVERDUE |
+| `server/test_old_copies`, old timer | So does the copy. | The same. | 6 of 6 | 0 of 76 |
+| `wire/test_path`, NAT | The peer does not retransmit between the resume and the commit. | The path drops its data for that time. | 7 of 11 | 0 of 38 |
+| `hosts/test_no_listener`, operator's reset | The peer writes before the RST. | It writes while the path still drops its segments. | 5 of 8 | 0 of 38 |
+| `server/test_absent_peers` | `ip` is quicker than a timer. | The kill comes first. | 2 of 2 | 0 of 152 |
+| `wire/test_unanswered`, abandoned attempts | The terminal needs no ARP meanwhile. | The rule drops only the host's. | 8 of 8 | 0 of 38 |
+| `daemon/test_restart`, stalled disk | A second daemon, started by mistake, ends within the hold. | It is not started. | 3 of 3 | 0 of 26 |
+| `client/test_absences`, silent daemon | The test itself is not late during 50 calls. | Only the calls' own time counts. | 4 of 4 | 0 of 52 |
+
+One bound in `daemon/test_records` allowed 10 s from before `drop-state`, which usually takes 1 s. It now allows 9 s from the command's return.
+
+Some cases are about a hold's end, which the filter times by the kernel's clock. No test can move that. They have the mark `races_a_clock`, and run in a phase of their own, two files at a time.
+`test_the_daemons_absence_does_not_use_up_the_hold_time` is one, and is otherwise unchanged.
+
+`.ci/repeat` had passed the first case above, because its delays were random and at most 1.2 s. It now also makes commands slow, kills late and cores scarce, each for certain.
+On its first day it showed CH2 in 9 runs of the test of an upstream's backlog. It also showed CH4 in 1 of 38 runs after `freeze()` had been mended, which put that fault in the product.
+
+The slots of the other groups are unchanged. In one trial each, 68 slots for `ordinary` took as long as 100 and 56 took two minutes more, and neither shortened the worst wait for the lock.
+
+**Not done yet.** The existing tests have not been swept with the new delays. The search also named, by reading alone, seven cases that sleep in place of an event and six that act on a log line. Those are unchanged.
+[An earlier search](searching-for-chance-failures.md) had missed all of this.
