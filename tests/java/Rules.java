@@ -33,6 +33,8 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.handler.timeout.WriteTimeoutHandler;
 import io.netty.handler.traffic.ChannelTrafficShapingHandler;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -65,6 +67,8 @@ public final class Rules {
       case "snapshots" -> snapshots();
       case "fingerprints" -> fingerprints();
       case "turns" -> turns();
+      case "bases" -> bases();
+      case "serial-forms" -> assertSetBack(new WritesItself(), each -> each.sum++);
       default -> throw new IllegalArgumentException(arguments[0]);
     }
     System.out.println("passed");
@@ -135,6 +139,13 @@ public final class Rules {
     assert read.get("a") == read.get("b") && read.get("a") != shared;
   }
 
+  private static void bases() {
+    Function<Object, Runnable> keep =
+        value -> () -> new Snapshot().add(fieldsOf(new Keeps(value)).kept());
+    assertRefuses(keep.apply(new OnTotals()), "sum is in holdfast.netty.Rules$Totals");
+    assertRefuses(keep.apply(new OnNamed()), "Rules$Named needs a constructor");
+  }
+
   private static void fingerprints() {
     List<Function<Integer, ChannelHandler>> makers = List.of(Final::new,
         width
@@ -179,8 +190,12 @@ public final class Rules {
   }
 
   private static void assertRefused(ChannelHandler handler, String field) {
+    assertRefuses(() -> fieldsOf(handler), field);
+  }
+
+  private static void assertRefuses(Runnable task, String field) {
     try {
-      fieldsOf(handler);
+      task.run();
       throw new AssertionError("nothing was said of " + field);
     } catch (Refusal refusal) {
       assert refusal.getMessage().contains(field) : refusal;
@@ -205,6 +220,31 @@ public final class Rules {
     private static final long serialVersionUID = 1;
     private int count;
     private Object next;
+  }
+
+  private static class Totals {
+    private long sum;
+  }
+
+  private static final class OnTotals extends Totals implements Serializable {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static class Named {
+    Named(String name) {}
+  }
+
+  private static final class OnNamed extends Named implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    OnNamed() { super("till"); }
+  }
+
+  private static final class WritesItself implements Serializable {
+    private static final long serialVersionUID = 1;
+    private transient long sum;
+
+    private void writeObject(ObjectOutputStream out) throws IOException { out.writeLong(sum); }
   }
 
   private static final class Final extends ChannelInboundHandlerAdapter {

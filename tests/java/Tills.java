@@ -65,6 +65,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     folder = Path.of(arguments[2]);
     Options options = new Options().directory(folder.resolve("store")).framing(Framing.lines());
     if (variants.contains("upstream")) options = options.upstream("198.18.0.2:7100");
+    if (variants.contains("standby")) options = options.ifTaken(Options.IfTaken.STAND_BY);
     if (variants.contains("concurrent")) options = options.stepsPerConnection(4);
     options =
         options.halfClose(variants.contains("half-close")).plain(variants.contains("plain-trial"));
@@ -83,6 +84,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
             ChannelPipeline pipeline = channel.pipeline();
             Codecs.addTo(pipeline, variants, channel.upstream() >= 0);
             if (variants.contains("remembers")) pipeline.addLast(new Memory());
+            if (variants.contains("attempts")) Attempts.addTo(pipeline, group, variants);
             if (variants.contains("stays-removed") && !name().isEmpty())
               pipeline.remove(Codecs.FirstOfList.class);
             if (variants.contains("inactive-counts")) System.out.println("building");
@@ -94,6 +96,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
             Integer.parseInt(arguments[1]))
         .sync();
     if (variants.contains("announce")) loop.begin(() -> everyone.writeAndFlush("back\n"));
+    if (variants.contains("notices")) Attempts.broadcast(loop);
     System.out.println("started");
     SERVER.closeFuture().sync();
     System.out.println("server closed");
@@ -333,7 +336,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
         .collect(Collectors.joining());
   }
 
-  private static int count() {
+  static int count() {
     byte[] before = CurrentStep.get().get("count");
     int count = before == null ? 1 : before.length + 1;
     CurrentStep.get().put("count", new byte[count], null);

@@ -10,7 +10,8 @@ from tills import Tills, expect, lose_a_race, read_line, send
 places = pytest.mark.parametrize("place", ["string", "batches", "object", "attribute", "saves"])
 
 
-@pytest.mark.parametrize("rule", ["stock", "declarations", "snapshots", "fingerprints", "turns"])
+@pytest.mark.parametrize("rule", ["stock", "declarations", "snapshots", "fingerprints", "turns",
+                                  "bases", "serial-forms"])
 def test_the_rules_that_need_no_store(rig, rule):
     wait_for(java(rig, "holdfast.netty.Rules", rule, native=False), "passed")
 

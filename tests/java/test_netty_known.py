@@ -1,4 +1,6 @@
 """Open bugs of the Netty channel. The mark is that of tests/known, whose README.md explains it."""
+import select
+
 import pytest
 from harness import PORT, wait_until
 from harness.rig import program
@@ -34,3 +36,16 @@ def test_an_idle_check_does_not_take_a_disk_stall_for_the_peers_silence(rig):
         assert not seems_silent_during(site, peer, 2)
     finally:
         stalled.unlink()
+
+
+@pytest.mark.xfail(reason="NT16: a crash ends a pause",
+                   strict=False)  # On a busy machine the reply may come after the wait.
+def test_a_pause_outlasts_a_crash(rig):
+    site = Tills(rig)
+    peer = site.connect()
+    send(peer, "pause,say paused")
+    expect(peer, "paused")
+    site.crash()
+    send(peer, "say too soon")
+    site.sync()
+    assert select.select([peer], [], [], 5)[0] == []

@@ -22,7 +22,7 @@ enum Notes {
   FIELDS('g', 1),
   /** The handlers that steps have added or removed. */
   HANDLERS('h', 0),
-  /** It is empty, and says that the connection's input has made a process give up. */
+  /** It is empty, and says that the connection has made a process give up. */
   FAILED('f', 0),
   /** It is empty, and says that channelInactive has taken effect before the CLOSED step. */
   INACTIVE('i', 0);

@@ -5,6 +5,7 @@ import holdfast.internal.Log;
 import io.netty.channel.ChannelException;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,18 @@ final class Probation {
     ClosedAfterException() { super("exceptionCaught has closed the channel"); }
   }
 
+  /** The blame for a new pipeline that lacks a change which a step has made to the old one. */
+  static final class OtherHandlers extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private final String type;
+
+    OtherHandlers(String type) {
+      super("a step has added or removed a " + type + ", and the new pipeline differs."
+          + " The initializer must build the same handlers from the session's state");
+      this.type = type;
+    }
+  }
+
   /** The sessions that have passed and failed one kind of step. */
   private static final class Tally {
     private final Set<Long> passed = new HashSet<>();
@@ -63,8 +76,10 @@ final class Probation {
   private final HoldfastServerChannel server;
   private final Side terminals = new Side();
   private final Side upstreams = new Side();
+  /** By a handler's class. Only sessions whose steps have changed it can speak for the release. */
+  private final Map<String, Tally> rebuilds = new HashMap<>();
   private final Map<Long, Suspect> setAside = new ConcurrentHashMap<>();
-  /** Those whose input has already made a process give up. */
+  /** Those whose input or changed pipeline has already made a process give up. */
   private final Set<Long> knownToFail = new HashSet<>();
   private final Set<Long> mayClose = new HashSet<>();
   private final Set<Long> withNoPipeline = new HashSet<>();
@@ -118,6 +133,9 @@ final class Probation {
     }
   }
 
+  /** Its handlers of that class, which a step had added or removed, are as they were. */
+  void rebuilt(String type, long connection) { rebuildsOf(type).passed.add(connection); }
+
   /** The connection is zero if the step had none. */
   void failed(Scope.Cause cause, long connection, Throwable fault) {
     if (!server.isActive() || isSetAside(connection)) return;
@@ -126,7 +144,7 @@ final class Probation {
         child == null ? "A step has failed" : "The pipeline of " + child + " has failed", fault);
     if (child == null || isOutOfMemory(fault)) return;
     Side side = side(child.upstream());
-    Tally tally = side.tally(cause);
+    Tally tally = fault instanceof OtherHandlers other ? rebuildsOf(other.type) : side.tally(cause);
     boolean mustWait = cause == Scope.Cause.REPLAY || !tally.proven && cause != Scope.Cause.OPENED;
     if (mustWait && !isTimeOut(cause, fault)) {
       putAside(connection,
@@ -135,6 +153,15 @@ final class Probation {
     } else {
       convict(connection, cause);
     }
+  }
+
+  private Tally rebuildsOf(String type) {
+    return rebuilds.computeIfAbsent(type, unused -> new Tally());
+  }
+
+  /** Whether a peer can have caused the failure, so that no release may be able to pass it. */
+  private boolean mayBeItsOwn(Suspect suspect) {
+    return suspect.cause == Scope.Cause.INPUT || rebuilds.containsValue(suspect.tally);
   }
 
   private Side side(int upstream) { return upstream < 0 ? terminals : upstreams; }
@@ -155,7 +182,7 @@ final class Probation {
     // Closed steps and timers that fail are no reason to stop serving, and would be at each start.
     boolean isNews = suspect.tally.failed.add(connection) && !suspect.wasCaught
         && (suspect.cause == Scope.Cause.INPUT || suspect.cause == Scope.Cause.REPLAY)
-        && !(suspect.cause == Scope.Cause.INPUT && knownToFail.contains(connection));
+        && !(mayBeItsOwn(suspect) && knownToFail.contains(connection));
     if (isNews && suspect.side.stored.contains(connection)) suspect.tally.alarms++;
     if (suspect.side == upstreams) hasFailedAnUpstream = true;
     setAside.put(connection, suspect);
@@ -218,7 +245,7 @@ final class Probation {
   private void giveUp(Tally tally) {
     try (Step step = server.steps().begin()) {
       setAside.forEach((connection, suspect) -> {
-        if (suspect.cause == Scope.Cause.INPUT) Notes.FAILED.put(step, connection, NOTHING);
+        if (mayBeItsOwn(suspect)) Notes.FAILED.put(step, connection, NOTHING);
       });
       step.commit();
     }

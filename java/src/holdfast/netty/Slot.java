@@ -1,11 +1,26 @@
 package holdfast.netty;
 
 import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Objects;
 
 /** One object's field, which has been made accessible, and the name that it is known by. */
 record Slot(String name, Object owner, Field field) {
   static Object read(Object owner, Field field) {
     return new Slot(field.getName(), owner, field).get();
+  }
+
+  /** What changes in them until the result is run is undone with that step, if there is one. */
+  static Runnable watch(List<Slot> slots, Scope scope) {
+    if (scope == null || slots.isEmpty()) return () -> {};
+    Object[] before = slots.stream().map(Slot::get).toArray();
+    return () -> {
+      for (int i = 0; i < before.length; i++) {
+        Slot slot = slots.get(i);
+        Object old = before[i];
+        if (!Objects.equals(slot.get(), old)) scope.whenUndone(() -> slot.set(old));
+      }
+    };
   }
 
   Object get() {
