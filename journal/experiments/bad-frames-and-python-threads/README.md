@@ -11,4 +11,4 @@
 
 Each new test failed without its fix, and passed `.ci/repeat`. The patch was left out because the run of the existing tests ended too late, and with two
 failures among 282 cases. Both were in `test_a_kill_at_any_point_of_a_payment_leaves_it_made_once`. One could not start the daemon, which was being
-rebuilt at that moment. The other timed out waiting for a reply, and has not been traced. Trace that before applying the change to the switch.
+rebuilt at that moment. The other could not load the library, for the same reason.
