@@ -45,7 +45,7 @@ def build_with_cmake(project, setting):
 
 def assert_survives_a_crash(rig, *command, **env):
     def start():
-        return rig.spawn(*command, endpoint(HOST), rig.dir / Path(command[-1]).name, env=env)
+        return rig.spawn(*command, endpoint(HOST), rig.dir / "store", env=env)
 
     capture, server = rig.capture(), start()
     wait_until(lambda: rig.net.host.run("ss", "-Hltn", f"sport = {PORT}"), "the listener")
