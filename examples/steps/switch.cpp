@@ -8,6 +8,7 @@
 //
 // A payment is debited at most once. Unless its terminal gets the approval, it is then reversed.
 // An ID names one payment for all terminals, and is declined while another with it is under way.
+// A terminal that has missed its approval may ask again, even on a new connection.
 #include <holdfast/steps.hpp>
 #include <iostream>
 #include <thread>
@@ -19,6 +20,7 @@ using holdfast::Step;
 
 constexpr std::size_t kLongestLine = 100;
 constexpr std::size_t kLongestId = kLongestLine - std::string_view("reversed \n").size();
+constexpr std::chrono::hours kApprovalIsKept{24};
 
 std::pair<std::string_view, std::string> split(std::string_view line) {
   const std::size_t space = std::min(line.find(' '), line.size());
@@ -27,7 +29,8 @@ std::pair<std::string_view, std::string> split(std::string_view line) {
 
 // It has a row "open ID", which names the terminal, while a payment waits for the issuer, and a row
 // "undo ID" while a reversal does. A payment that is open in a restored store may have been
-// approved since, so it gets a row "check ID", which is for a person.
+// approved since, so it gets a row "check ID", which is for a person. A row "sent ID" names the
+// last connection that was sent the approval, which is the only one whose loss reverses it.
 class Switch {
  public:
   Switch(holdfast::Steps& steps, std::chrono::milliseconds timeout)
@@ -43,7 +46,9 @@ class Switch {
     } else if (step.kind() == Step::Kind::closed) {
       for (const std::string_view line : step.unacknowledged()) {
         const auto [what, id] = split(line.substr(0, line.size() - 1));
-        if (what == "approved") reverse(step, id);
+        if (what == "approved" && step.get("sent " + id) == std::to_string(step.connection())) {
+          reverse(step, id);
+        }
       }
     }
   }
@@ -53,6 +58,8 @@ class Switch {
     const auto [what, id] = split(step.body());
     if (what != "pay" || id.size() > kLongestId) {
       step.abort(step.connection());
+    } else if (step.get("sent " + id)) {
+      approve(step, step.connection(), id);
     } else if (!step.get("open " + id) && !step.get("undo " + id) &&
                step.send_body(steps_.upstream(), "debit " + id)) {
       step.put("open " + id, std::to_string(step.connection()), timeout_);
@@ -66,11 +73,17 @@ class Switch {
     if (what == "reversed") step.take("undo " + id);
     if (what != "debited") return;
     const auto terminal = step.take("open " + id);  // None if the answer is late.
-    if (terminal && !step.send_body(std::stoull(*terminal), "approved " + id)) reverse(step, id);
+    if (terminal) approve(step, std::stoull(*terminal), id);
+  }
+
+  void approve(Step& step, std::uint64_t terminal, const std::string& id) const {
+    if (!step.send_body(terminal, "approved " + id)) return reverse(step, id);
+    step.put("sent " + id, std::to_string(terminal), kApprovalIsKept);
   }
 
   void time_out(Step& step) const {
     const auto [what, id] = split(step.key());
+    if (what == "sent") return;
     if (what == "open" && step.stale()) {
       step.put("check " + id, step.bytes());
       std::cerr << "payment " + id + " is open in an old copy of the store: check it\n";
@@ -83,6 +96,7 @@ class Switch {
   // Again and again, until it is answered.
   void reverse(Step& step, const std::string& id) const {
     step.send_body(steps_.upstream(), "reverse " + id);
+    step.take("sent " + id);
     step.put("undo " + id, "", timeout_);
   }
 

@@ -9,6 +9,7 @@ import itertools
 import operator
 import os
 import sys
+import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -180,8 +181,10 @@ def _require_plain(callback: Callable[..., object]) -> None:
 class _Callbacks:
     """A Handler as C functions, which live as long as this does."""
 
-    def __init__(self, handler: Handler) -> None:
+    def __init__(self, handler: Handler, caller: int | None = None) -> None:
+        """If `caller` names a thread, any other that runs a callback is the library's own."""
         self._handler = handler
+        self._caller = caller
         self._kept: list[object] = []
         self._server = 0
 
@@ -222,6 +225,10 @@ class _Callbacks:
 
     def _on_start(self, _: int, server: int) -> int:
         self._server = server
+        # At each callback on a thread that it has not started, Python makes a new thread state,
+        # with no thread-local values or context variables. One more hold keeps the first.
+        if self._caller not in (None, threading.get_ident()):
+            ctypes.pythonapi.PyGILState_Ensure()
         return _run_task(self._handler.on_start, server)
 
     def _on_input(self, _: int, conn: int, start: int, size: int) -> int:
@@ -273,8 +280,11 @@ class Server(Handle):
             super().__init__("server", native.create("server_new", given, callbacks))
 
     def run(self) -> None:
-        """Serves until stop(). The callbacks run on another thread, so that signal handlers and
-        KeyboardInterrupt come at once, and never in the middle of a callback."""
+        """Serves until stop(). The main thread leaves the callbacks to another, so that signal
+        handlers and KeyboardInterrupt come at once, and never in the middle of a callback."""
+        if threading.current_thread() is not threading.main_thread():
+            call("server_run", self.handle)
+            return
         with concurrent.futures.ThreadPoolExecutor(1) as thread:
             try:
                 thread.submit(call, "server_run", self.handle).result()
@@ -296,9 +306,11 @@ def serve(options: ServerOptions, handler: Handler, workers: int = 1) -> int:
     """A whole program, until SIGTERM or SIGINT. Returns its exit status.
 
     Call it before starting threads. The workers are forked without Python's knowledge, so
-    os.register_at_fork() hooks do not run: seed the `random` module in on_start().
+    os.register_at_fork() hooks do not run: seed the `random` module in on_start(). A worker that
+    has several stores calls on_start() on each one's thread, so keep what belongs to a thread,
+    such as an SQLite connection, in a threading.local().
     """
-    callbacks = _Callbacks(handler)
+    callbacks = _Callbacks(handler, threading.get_ident())
     with native_options(options) as given, callbacks.native_handler() as made:
         return call("serve", given, made, native.unsigned(workers))
 

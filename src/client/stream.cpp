@@ -147,6 +147,7 @@ Frame Stream::message(const Framing& framing) {
   const bool goes_on =
       self.searched.begin == begin && self.searched.delimiter == framing.delimiter_;
   const Frame frame = framing.find(bytes, goes_on ? self.searched.size : 0);
+  if (frame.error && !self.core.is(Phase::held)) self.has_bad_frame = true;
   if (frame) self.unconsumed.note_message();
   if (!frame && !frame.error) self.overlooked = false;  // Only part of a message is left.
   self.searched = {begin, frame || frame.error ? 0 : bytes.size(), framing.delimiter_};
@@ -192,8 +193,9 @@ void Stream::watch(int epoll, std::uint64_t key) { impl_->events.use_set(epoll, 
 
 bool Stream::input_ended() const {
   // Messages that message() withholds would pass for a last fragment, and be consumed.
+  const bool withholds = !impl_->gives_messages() || impl_->has_bad_frame;
   return impl_->shows_input() && impl_->core.input_ended() &&
-         (impl_->gives_messages() || impl_->core.input().empty());
+         (!withholds || impl_->core.input().empty());
 }
 
 std::chrono::milliseconds Stream::input_age() const { return impl_->ages.of_input(impl_->core); }

@@ -28,7 +28,7 @@ constexpr std::chrono::years kForEver{10};
 bool leaves_messages(std::error_code end) {
   return end == Errc::reset_by_peer || end == Errc::reset_by_operator || end == Errc::timed_out ||
          end == Errc::hold_expired || end == Errc::tls_failed || end == Errc::message_too_long ||
-         end == Errc::finished || end == Errc::tls_truncated;
+         end == Errc::bad_message || end == Errc::finished || end == Errc::tls_truncated;
 }
 
 }  // namespace

@@ -119,7 +119,8 @@ class Stream::Impl final : client::StreamCore::Observer {
   std::optional<std::uint64_t> vouched;  // The version of the row that the record vouches for.
   std::uint64_t shown_end = 0;           // Of the input that the application has seen or saved.
   Searched searched;
-  bool unseen = false;  // It was resumed with input, and has not been pumped since.
+  bool has_bad_frame = false;  // The session has ended with input that breaks its framing.
+  bool unseen = false;         // It was resumed with input, and has not been pumped since.
   bool paused = false;
   bool overlooked = false;  // It had ended when it was loaded, and its input was never asked for.
   bool given_up = false;    // The application has aborted it, perhaps after it had ended.

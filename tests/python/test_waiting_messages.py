@@ -265,3 +265,20 @@ def test_they_are_given_although_a_redial_has_taken_their_sessions_entry(host):
                     wait_until(lambda: os.pread(file.fileno(), 8, at) == FREE, "a collection", 90)
     with successor(row) as stream:
         assert list(handle_all(stream)) == [b"pay 1", b"pay 2"]
+
+
+def test_a_malformed_frame_and_a_failed_transaction_lose_none(host):
+    framing, sent = Framing.length(2, ascii=True, limit=50), b"03pay\r\n03pay"
+    with Owner("gateway", 1) as owner:
+        peer, session = accept(host, owner)
+        stream = Stream(session)
+        peer.sendall(sent)
+        peer.shutdown(socket.SHUT_WR)
+        wait_until(lambda: stream.pump() or stream.input_ended)
+        save(stream)
+        for _ in range(2):
+            assert stream.message(framing).body == b"pay"
+            stream.consume(5)
+            assert stream.message(framing) is None and not stream.input_ended
+            assert stream.error.status is Status.BAD_MESSAGE and stream.undelivered == sent[5:]
+            stream.roll_back()

@@ -211,3 +211,22 @@ def test_an_id_that_is_under_way_is_declined_to_another_terminal(rig):
     issuer.answers.set()
     assert first.hear() == "approved same"
     assert debits_of(issuer) == {"same": 1}
+
+
+def test_a_repeat_of_a_payment_whose_approval_was_lost_is_neither_debited_nor_reversed(rig):
+    issuer, _, [old, new] = open_switch(rig, 2)
+    issuer.answers.clear()
+    old.say("pay again", "pay once")
+    wait_until(lambda: issuer.seen["debit"].keys() & {"again", "once"}, "a debit")
+    port = old.socket.getsockname()[1]
+    with rig.net.dropping(f"tcp dport {port} tcp sport {PORT}"):
+        issuer.answers.set()
+        unacknowledged = str(len("approved again\napproved once\n"))
+        wait_until(lambda: rig.net.host.run("ss", "-Htn", f"dport = {port}").split()[2]
+                   == unacknowledged, "both approvals")
+        assert pay(new, "again") == ["approved again"]
+        old.reset()
+        wait_until(lambda: issuer.seen["reverse"]["once"], "the reversal")
+    assert pay(new, "last") == ["approved last"]
+    assert debits_of(issuer) == dict.fromkeys(["again", "once", "last"], 1)
+    assert list(issuer.seen["reverse"]) == ["once"]
