@@ -96,7 +96,7 @@ def test_the_newer_of_two_tickets_for_one_port_survives_a_lost_table(world):
     old.link.close()
     stores = [world.store, world.folder / "other"]
     world.store = stores[1]
-    world.start_gateway()
+    world.start_gateway("--accept-loss")
     wait_until(world.is_listening, "the listener")
     new = Peer(world, port=20_000)
     world.gateway.kill()

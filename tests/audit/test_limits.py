@@ -49,7 +49,10 @@ class Client:
 
 @pytest.fixture
 def client(patient_world):
-    (patient_world.folder / "limits").mkdir()
+    """Its new store takes the place of the world's gateway's."""
+    store = patient_world.folder / "limits/store"
+    store.mkdir(mode=0o700, parents=True)
+    (store / "accept-loss").touch()
     return Client(patient_world)
 
 
