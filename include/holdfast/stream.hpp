@@ -157,7 +157,9 @@ class Stream {
   [[nodiscard]] bool handshaking() const;
   // Empty until a session inside TLS has ended. Then it is what was sent and never encrypted, so it
   // has not left this host. A crash ends a handshake, and all that waited for it is then here. Send
-  // it on another Stream, in the transaction that deletes this one's row.
+  // it on another Stream, in the transaction that deletes this one's row. A stale row gives none.
+  // A loaded row that ends with any error but Errc::tls_unfinished may be older than the session,
+  // so keep its text for a person to settle.
   [[nodiscard]] std::string_view unsent() const;
   // The one that a TLS client presented, once its handshake is complete.
   [[nodiscard]] std::optional<ClientCertificate> client_certificate() const;

@@ -175,7 +175,8 @@ class Stream(Handle):
 
     @property
     def unsent(self) -> bytes:
-        """What an ended TLS session never encrypted, such as all that waited for its handshake."""
+        """What an ended TLS session never encrypted, such as all that waited for its handshake.
+        A loaded row's is in doubt, and is for a person to settle, unless it is TLS_UNFINISHED."""
         return native.borrow("stream_unsent", self.handle)
 
     @property

@@ -167,6 +167,7 @@ std::string_view Stream::undelivered() const {
 
 std::string_view Stream::unsent() const {
   static_cast<void>(impl_->admit());
+  if (error() == Errc::stale_store) return {};
   return impl_->core.is(Phase::ended) ? impl_->core.unsent() : std::string_view();
 }
 

@@ -197,6 +197,7 @@ std::uint64_t StreamCore::seal() {
 
 void StreamCore::receive_records() {
   const bool failed = !tls_->receive() || (input_ended_ && handshaking());
+  if (!failed && input_ended_) tls_->note_fin();
   if (failed && !reset_at()) abort(Errc::tls_failed);
 }
 

@@ -30,6 +30,8 @@ constexpr std::uint64_t kSpareInput = std::uint64_t{1} << 20;
 constexpr std::chrono::seconds kLongestRefusal{30};
 // No socket takes this much for a program that has not begun to read.
 constexpr std::uint64_t kMostUnread = std::uint64_t{16} << 20;
+// A greeting, even in two parts, may cross our data and look like an answer.
+constexpr int kEnoughAnswers = 3;
 // A record with an alert, in any cipher suite.
 constexpr std::size_t kLongestAlert = 128;
 
@@ -149,6 +151,10 @@ void Channel::look_for_verdict(const Decrypted& found, const State& after) {
   if (found.has_ticket || after.closed()) awaits_verdict_ = false;
 }
 
+void Channel::note_fin() {
+  if (received_.clear.end() > 0) awaits_verdict_ = false;
+}
+
 void Channel::take_last_records(std::string_view bytes) {
   if (!established() || received_.closed()) return;
   attempt([&] {
@@ -195,9 +201,12 @@ void Channel::decrypt() {
   // RFC 8446, section 6.1: whatever follows close_notify is ignored.
   if (received_.closed()) received_.points.back().wire = input_.end();
   if (!awaits_verdict_ || received_.clear.end() == before) return;
-  // A server need never send a ticket. One that talks for longer than a handshake may take is done.
+  // A server need never send a ticket. One that keeps answering us, or talks for longer than a
+  // handshake may take, is done. Only what has been confirmed can have reached it.
+  const std::uint64_t said = sent_.points.front().clear;
+  if (std::exchange(answered_, said) < said) ++answers_;
   if (!first_data_at_) first_data_at_ = Clock::now();
-  awaits_verdict_ = Clock::now() < *first_data_at_ + kLongestRefusal;
+  awaits_verdict_ = answers_ < kEnoughAnswers && Clock::now() < *first_data_at_ + kLongestRefusal;
 }
 
 // True if there may be another.

@@ -58,6 +58,8 @@ class Channel {
   [[nodiscard]] bool may_be_refused(std::uint64_t acknowledged = 0) const;
   // Nothing shows yet that the server has taken our certificate. Store it beside the saved state.
   [[nodiscard]] bool awaits_verdict() const { return awaits_verdict_; }
+  // The input has ended with no alert. A server that has talked and then does so has not refused.
+  void note_fin();
   // These bytes follow the input, and came ahead of a reset. Only a verdict is taken from them.
   void take_last_records(std::string_view bytes);
 
@@ -140,6 +142,8 @@ class Channel {
   std::uint32_t key_updates_ = 0;  // Requested by the peer.
   Clock::time_point began_ = Clock::now();
   std::optional<Clock::time_point> first_data_at_;  // While the verdict is awaited.
+  std::uint64_t answered_ = 0;                      // How much we had said at the last data.
+  int answers_ = 0;
   Role role_ = Role::server;
   bool awaits_verdict_ = false;
   bool ending_ = false;

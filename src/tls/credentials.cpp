@@ -86,6 +86,10 @@ bool has_binary_data(std::string text) {
   const bool has_utf16 = has(text, std::string_view("-\0-\0-\0-\0-", 9));
   std::erase(text, '\0');
   if (has_utf16) return has(text, "\x06\x03\x55\x04");
+  // `openssl pkcs12` prints the low byte of each of a name's letters.
+  for (std::size_t at = 0; (at = text.find("friendlyName:", at)) != std::string::npos;) {
+    text.erase(at, text.find('\n', at) - at);
+  }
   return std::ranges::any_of(text, [](std::uint8_t each) { return each < '\a'; });
 }
 

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <fstream>
 #include <optional>
 #include <random>
 
@@ -292,6 +293,27 @@ TEST_P(AskedChannels, MayBeRefusedAfterAnySilenceButNotAfterALongTalk) {
   EXPECT_TRUE(may_be_refused_after_data());
   time_now += std::chrono::seconds(1);
   EXPECT_FALSE(may_be_refused_after_data());
+}
+
+TEST_P(AskedChannels, AreAcceptedByAServerThatKeepsAnswering) {
+  for (const bool is_in_doubt : {true, true, false}) {
+    channel_->send("pay");
+    release();
+    EXPECT_EQ(may_be_refused_after_data(), is_in_doubt);
+  }
+}
+
+TEST_P(AskedChannels, AreAcceptedByAFinOnlyIfItFollowsData) {
+  channel_->note_fin();
+  EXPECT_TRUE(may_be_refused_after_data());
+  channel_->note_fin();
+  EXPECT_FALSE(channel_->may_be_refused());
+}
+
+TEST(Credentials, MayHaveAnyByteInABundlesName) {
+  const Identity identity;
+  std::ofstream(identity.file, std::ios::app) << "    friendlyName: Bank Zl\5ski\n";
+  EXPECT_NO_THROW(Tls::server({identity.file, identity.key_file}));
 }
 
 TEST_P(Channels, RefuseAStateThatIsCutOrFromALaterRelease) {

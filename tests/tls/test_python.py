@@ -453,3 +453,17 @@ def test_a_long_greeting_does_not_stop_an_unprotected_handshake(site):
         stream.send(b"welcome\n" * 40_000)
         shake_hands(peer, stream)
         assert peer.hear() == "welcome"
+
+
+def test_a_stale_row_gives_back_nothing_to_send_again(site):
+    with holdfast.Owner("gateway", 1) as owner:
+        peer, stream = accept(site, owner)
+        stream.send(b"pay 100\n")
+        row = save(stream)
+        shake_hands(peer, stream)
+        assert peer.hear() == "pay 100"
+        stream.free()
+    with holdfast.Owner("gateway", 1) as owner:
+        stream = holdfast.Stream(row.blob, tls_keys=[KEY])
+        holdfast.Stream.resume(owner, [stream])
+        assert (stream.error.status.name, stream.unsent) == ("STALE_STORE", b"")
