@@ -20,10 +20,152 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | AB | A test of [the cures in the filter, TLS, Netty and Streams](../reports/cures-of-0.5.0.md) |
 | AC | A test of [rollouts, the packages and poor links](../reports/rollouts-packages-and-links.md) |
 | AD | A test of [the engine](../reports/the-engine.md) |
+| AE to AS | Tests of [the front and the speed work](../experiments/front-and-speed/README.md), where 0.5.0 has the same bug |
+| MI, EN, LG, OP, CO, NT, CL, TL | Independent tests of 0.5.0: the mirror, the engine, switches under load, the operator's tools, the core, Netty, the clients and TLS |
+| SR, FR, RG, CH | Tests of what 0.5.0 assumes of other software, of real hosts, of old bugs, and of the gate's chance failures |
+| KB, CE, CW | A reading of the journal, the documents and the tests of 0.5.0, and studies of causes in the engine and on the wire |
+| BA, BB, BC | Fifth tests of [the core](../reports/core-fifth-test.md), [the clients](../reports/clients-fifth-test.md) and [the operator's tools](../reports/operators-tools-fifth-test.md) |
+| BD, BE, BF | Tests of the first fixes of 0.6.0, to [the store](../reports/store-fixes-of-0.6.0.md), [TLS and the clients](../reports/library-fixes-of-0.6.0.md) and [the engine](../reports/engine-fixes-of-0.6.0.md) |
 | N | The simulation, the test suite, and readings by those who made the fixes |
 
 ## Open
 
+- [AH1](AH1-lost-session-holds-its-address.md). A session that its store lacks holds its whole address back for the hold time
+- [AH2](AH2-input-under-a-frozen-owner-is-dropped.md). Input that comes between a table loss and its frozen owner's return waits for the peer's timer
+- [AH3](AH3-old-socket-answers-a-redial.md). An ended session's socket can answer a redial with its own numbers
+- [AH5](AH5-old-copy-under-a-standby-resets-more.md). An old copy under a standby can cost more sessions than the restore itself
+- [AM5](AM5-peer-of-a-lost-session-times-out.md). The peer of a session that is already lost can time out before its RST
+- [AM6](AM6-room-of-less-than-one-unit.md). A new socket is shown less than one unit of room, and gives up
+- [AM7](AM7-models-probes-outrun-a-slow-path.md). The simulation fails a peer that spends its probes within one round trip
+- [AN1](AN1-a-million-sessions-saturate-the-host.md). A million sessions saturate the host with no fault
+- [AP5](AP5-overtaken-in-a-resize.md). A request was overtaken once, around a resize of the table
+- [AQ1](AQ1-three-downloads-reset-under-overload.md). Three downloads were reset after an upgrade and a table loss on an overloaded host
+- [BA1](BA1-one-waiting-byte-hides-acks.md). While one byte or a FIN waits for its commit, the socket hears no ACK from a peer without window scaling
+- [BA2](BA2-pacer-loses-quick-retriers.md). A paced recovery loses Linux terminals whose retransmission timer is capped
+- [BA3](BA3-destroyed-session-stays-live.md). A Session that is destroyed after both FINs is never held: it can be neither resumed nor reset
+- [BA4](BA4-small-buffer-shuts-the-window.md). After a crash, a session with a small SO_RCVBUF has a zero window for good
+- [BB2](BB2-steps-drop-timers.md). A release on steps uses up a handler's timers, and leaves its records unmentioned
+- [BB4](BB4-python-worker-exits-unflushed.md). A clean stop of Python's `serve()` drops what its workers have buffered
+- [BC3](BC3-rollback-shuts-an-address-out.md). A rollback to 0.4.0 with a message waiting shuts that address out of the other processes
+- [BC4](BC4-second-switch-keeps-a-bad-release.md). A `gateway-switch` that is interrupted and run again takes a bad release "back" to itself
+- [BC6](BC6-no-warning-of-a-backlog-on-a-small-disk.md). `HoldfastNearALimit` stays quiet when the disk's room lowers the limit on records
+- [BD1](BD1-linked-store-needs-room.md). A store with a backup of hard links cannot start unless its disk has room for a copy of its files
+- [BD2](BD2-linked-store-refused-after-a-kill.md). A kill in the first start after a reboot gets the true store refused, if it has a backup of hard links
+- [BD3](BD3-delivered-records-come-back.md). A returning mirror has its delivered records copied back into the sound copy, which can fill and fail
+- [BE1](BE1-named-bundle-is-refused.md). A PEM file that `openssl pkcs12 -nodes` wrote stops the start, if the bundle's name has certain letters
+- [BE2](BE2-first-revocation-stops-all.md). The first revocation stops the gateway, or all handshakes, if the file also has a partner's issuing authority
+- [BE3](BE3-answered-payments-are-listed.md). Payments that an upstream answered long ago are called unacknowledged, and its FIN is told as a reset
+- [BE4](BE4-stale-row-gives-unsent.md). A stale row's `unsent()` gives back a payment that was delivered, and it is paid twice
+- [BE5](BE5-unreadable-authorities-refuse-all.md). A program that gave up root refuses every handshake once its unchanged authorities are installed again and a worker crashes
+- [BE6](BE6-sound-kept-class-is-refused.md). Netty now refuses `@Kept` classes that Java stores whole, and resets their sessions
+- [CE1](CE1-window-stays-shut-after-an-adoption.md). A window stays shut after a table loss under a frozen Stream program
+- [CL3](CL3-reversal-overtakes-a-streams-stored-payment.md). A reversal overtakes a payment that is stored in a Stream's row
+- [CL6](CL6-postgres-gateway-reorders-redials.md). The PostgreSQL example lets a redial overtake a request
+- [CL7](CL7-dropped-python-step-deadlocks.md). A dropped Python step deadlocks a server that frames by a function
+- [CL8](CL8-python-framing-copies-all-input.md). One upload stalls every Stream of a Python program that frames by a function
+- [CL9](CL9-paused-stream-shuts-its-address-out.md). A paused Stream shuts its address out once its peer resets
+- [CL10](CL10-streams-behind-one-address-fall-behind.md). A Stream program serves one new connection of an address in each transaction
+- [CL11](CL11-old-process-shuts-addresses-out.md). After a table loss, a process of 0.4.0 shuts addresses out of newer ones
+- [CL12](CL12-postgres-gateway-loses-all-in-a-stall.md). The PostgreSQL example loses its sessions if the table is lost while its database is down
+- [CL13](CL13-reset-waiting-stream-spins.md). A reset of a waiting Stream makes a `select()` loop spin
+- [CL14](CL14-resize-shuts-addresses-out.md). A resize leaves some addresses shut out
+- [CO1](CO1-own-socket-gives-up.md). The gateway's own socket gives up after one second of loss
+- [CO2](CO2-pushes-keep-windows-shut.md). Frequent pushes keep every window shut after a crash
+- [CO3](CO3-probes-reset-idle-terminals-behind-a-nat.md). The pacer's probes reset idle terminals behind a NAT
+- [CO4](CO4-lwip-hangs-after-a-lost-segment.md). lwIP waits for minutes if its first segment in an outage is not kept
+- [CO5](CO5-full-copy-loses-terminals.md). A full input copy loses terminals that have a user time-out
+- [CO6](CO6-nat-resets-after-a-table-loss.md). A table loss makes a NAT reset sessions that have a long reply waiting
+- [CO7](CO7-restart-after-a-table-loss-probes-idle-peers.md). The first restart after a table loss resets idle terminals behind a NAT
+- [CO8](CO8-nat-forgets-early-after-a-table-loss.md). After a table loss, a NAT forgets an idle terminal in 300 s
+- [CO9](CO9-reset-does-not-pass-a-nat.md). After a reboot, the reset does not reach a terminal behind a NAT
+- [CO10](CO10-download-crawls-without-sack.md). A download crawls after its slow start has overrun a queue
+- [CO11](CO11-upload-crawls-after-an-outage.md). An upload crawls after an outage on a clean link
+- [CO12](CO12-pacer-overweighs-old-sessions.md). After a table loss, the pacer takes every old session for a heavy one
+- [CO13](CO13-quiet-terminal-gives-up.md). A quiet terminal gives up in a short outage after a jump in delay
+- [CW1](CW1-paced-recovery-loses-uploaders.md). A paced recovery loses uploaders on a lossy link
+- [EN1](EN1-long-reply-lets-a-reversal-overtake.md). A reversal overtakes a payment that waits behind a long reply
+- [EN2](EN2-timer-overtakes-heartbeats.md). A session's timer overtakes its own heartbeats during a download
+- [EN7](EN7-blame-counts-deaths.md). A bad release resets its sessions within seconds if its command line names its log
+- [EN8](EN8-fewer-workers-strand-sessions.md). With fewer workers, sessions that seem to fit are reset
+- [EN10](EN10-two-stores-crash-in-turn.md). In a worker with two stores, deadly events are never set aside
+- [EN11](EN11-slow-steps-hide-a-deadly-one.md). A deadly step is never set aside while other steps take over 6 s
+- [EN12](EN12-a-roll-back-hides-a-deadly-step.md). A deadly step that is rolled back once in each life crashes the process for ever
+- [EN13](EN13-debt-expires-with-its-entry.md). A reversal overtakes a payment whose session ended a hold time ago
+- [EN17](EN17-two-standbys-reset-sessions.md). With two standbys, a bad release resets its sessions within seconds
+- [FR1](FR1-unplugged-mirror-stops-the-unit.md). systemd stops the gateway when its mirror's disk disappears
+- [FR2](FR2-repair-exceeds-the-memory-rule.md). A repair needs more memory than the manual asks for
+- [FR5](FR5-oom-kill-restarts-the-gateway.md). An OOM kill of one worker restarts the whole gateway
+- [FR6](FR6-keyed-gateway-stays-frozen.md). A standby does not replace a keyed worker whose control group is frozen
+- [FR7](FR7-memory-high-is-ignored.md). The default `max_memory` ignores `MemoryHigh=`
+- [FR8](FR8-refused-purge-removes-the-gateway.md). A refused purge has already removed the gateway's program
+- [FR9](FR9-frozen-disk-fires-the-watchdog.md). On Linux 6.1, a frozen file system fires systemd's watchdog
+- [FR10](FR10-quota-kills-a-python-worker.md). Under a CPU quota, a sound Python worker is killed as hung
+- [FR11](FR11-paused-machine-fires-the-watchdog.md). A pause of the virtual machine fires systemd's watchdog
+- [FR12](FR12-reflinked-backup-raises-sigbus.md). After a reflinked backup, a full XFS disk raises SIGBUS
+- [FR13](FR13-unit-does-not-fit-stream-programs.md). The shipped unit does not work for a Stream program
+- [KB1](KB1-deadly-answer-reverses-a-payment.md). An answer that crashes a release lets its payment time out
+- [KB4](KB4-set-aside-payment-loses-its-place.md). A payment that is paused or set aside loses its place
+- [KB5](KB5-time-out-overtakes-a-dialling-issuer.md). A time-out overtakes the answer of an issuer that dials in
+- [KB6](KB6-drain-guesses-the-end.md). A drain can end a session that is owed an answer
+- [KB9](KB9-age-errs-both-ways.md). An input's age can be too low or too high
+- [KB11](KB11-no-repair-while-serving.md). A damaged or failed copy is not remade until a restart
+- [KB12](KB12-erasure-is-late-or-partial.md). Erasure is slow for a large backlog, and skips failed copies
+- [KB13](KB13-restored-memory.md). Restoring a virtual machine's memory goes unnoticed
+- [KB16](KB16-unreviewed-cryptography.md). Two uses of cryptography are unchecked
+- [KB17](KB17-blocked-framing-or-upstream-step.md). A blocked framing function or upstream's step goes unnoticed
+- [KB18](KB18-slow-callback-is-killed.md). A sound callback that blocks for 1.5 s kills its worker
+- [KB19](KB19-failed-copy-needs-the-daemon.md). A copy that fails while the daemon is down stops its worker
+- [KB20](KB20-locked-memory-after-dropping-root.md). A process that opens a keyed store and then drops root cannot allocate
+- [KB21](KB21-own-backup-drops-the-lock.md). A gateway that reads its own lease loses its lock
+- [KB23](KB23-uncaught-exception-counts-as-a-crash.md). An uncaught exception in C++ steps counts as a crash
+- [KB25](KB25-crash-resets-tls-handshakes.md). A crash resets the TLS handshakes that are under way
+- [KB26](KB26-impatient-peers-give-up.md). Some peers give up in an outage of under 20 s
+- [KB27](KB27-old-tls-terminals-are-refused.md). Old TLS terminals are refused after the upgrade from 0.4.0
+- [KB28](KB28-untraced-early-failures.md). Some connections in fault runs failed for no known reason
+- [KB30](KB30-unfollowed-leads.md). Four leads have not been followed
+- [KB31](KB31-large-netty-recovery-is-slow.md). The Netty switch and the PostgreSQL example resume too slowly
+- [KB32](KB32-resume-is-slower-than-before.md). The main job resumes more slowly than at 0.4.0
+- [KB33](KB33-costs-of-striking-sack.md). Without SACK, Nagle's rule and lossy uploads wait longer
+- [KB34](KB34-second-replies-wait.md). Second replies are late after a long outage on a narrow link
+- [KB35](KB35-peers-wait-on-their-own-timers.md). gVisor and BBR uploaders can wait on their own timers
+- [KB36](KB36-switch-keeps-bad-releases.md). `gateway-switch` keeps some bad releases
+- [KB37](KB37-drain-never-closes-a-chatty-terminal.md). A drain never closes a terminal with frequent unanswered heartbeats
+- [KB38](KB38-no-way-back-to-0.4.0.md). Some stores cannot go back to 0.4.0
+- [KB39](KB39-small-faults-of-the-commands.md). Four small faults of the commands and alerts
+- [LG1](LG1-kill-in-a-sync-breaks-the-order.md). A kill during a sync lets a reversal overtake its payment
+- [LG2](LG2-reset-at-the-resume-hides-the-age.md). A RST just after the resume costs a payment its age and its place
+- [LG9](LG9-same-port-redial-waits.md). A redial from the same port waits a whole hold time after a kill
+- [LG10](LG10-reset-in-a-table-loss-shuts-an-address-out.md). A reset during a table loss shuts its address out
+- [LG11](LG11-daemon-start-refuses-dials.md). A daemon that starts in an outage refuses a few connections
+- [MI11](MI11-bad-sector-in-the-lease.md). One unreadable block in `lease` or `blame` stops the store
+- [MI12](MI12-dead-xfs-mirror-raises-sigbus.md). A quiet server dies of SIGBUS when a copy's XFS disk dies
+- [NT14](NT14-deaf-terminal-stops-netty.md). One terminal that stops reading stops a Netty gateway eleven times
+- [NT15](NT15-paused-channel-trips-the-step-limit.md). With `stepLimit`, a paused channel ends the process
+- [NT17](NT17-http-codec-resets.md). `HttpServerCodec` resets a session that is answered in a later step
+- [NT18](NT18-chunked-response-resets-the-upstream.md). A chunked HTTP response from an upstream's step resets the upstream
+- [NT19](NT19-slow-step-taken-for-silence.md). A read time-out takes a slow step for the peer's silence
+- [NT20](NT20-held-back-request-times-out.md). A read time-out closes terminals whose request is held back
+- [NT24](NT24-dropped-field-still-stops.md). `Declare.dropped()` does not drop a field that cannot be loaded
+- [NT25](NT25-new-field-bars-a-rollback.md). A Netty release that adds a kept field cannot be rolled back
+- [NT26](NT26-captured-object-is-empty.md). What `channelActive` has captured is empty after a restart
+- [NT27](NT27-copied-message-loses-fields.md). A copied message loses its transient fields
+- [OP3](OP3-take-back-leaves-no-gateway.md). A switch that is taken back can leave no gateway running
+- [OP4](OP4-cancelled-drain-drops-requests.md). After a cancelled drain, requests behind its FIN are not handled
+- [OP6](OP6-slow-reader-fails-verify.md). One slow reader makes `verify` fail every release
+- [OP7](OP7-failing-records-look-well.md). A release whose `on_records` or `on_due` always throws is called well
+- [OP10](OP10-drain-ignores-unprotected-connections.md). `holdfast drain` succeeds while terminals are still connected
+- [OP11](OP11-exceptions-count-as-no-deaths.md). A program that keeps dying of an exception has no deaths
+- [OP12](OP12-listing-hides-damage.md). `holdfast store rows` does not mention damage
+- [OP13](OP13-drain-outlives-detach.md). After a drain and `holdfast detach`, the gateway never listens again
+- [OP14](OP14-standby-exits-without-the-daemon.md). A standby that starts while the daemon is away exits
+- [RG1](RG1-paced-reply-crawls.md). A reply of 20 kB crawls in a paced recovery
+- [SR3](SR3-hidden-worker-stays-frozen.md). Under `hidepid`, a supervisor does not replace its frozen keyed worker
+- [SR5](SR5-held-alert-comes-late.md). `HoldfastSessionsHeld` can fire too late to save the sessions
+- [SR7](SR7-restart-alert-counts-recoveries.md). `HoldfastRestartingOften` counts recoveries, not restarts
+- [SR8](SR8-absent-terminal-raises-an-alert.md). One unreachable terminal makes a sound restart raise a critical alert
+- [SR9](SR9-daemon-restart-clears-the-frozen-alert.md). A restart of the daemon clears `HoldfastGatewayFrozen`
+- [SR10](SR10-hang-up-raises-sessions-lost.md). One terminal's hang-up raises `HoldfastSessionsLost`
+- [TL14](TL14-verify-takes-handshakes-for-requests.md). `verify` takes TLS 1.3 handshakes for unanswered requests
 - [AA1](AA1-hung-mirror-stalls-the-store.md). A mirror whose disk hangs stalls its store
 - [A7](A7-download-slows-after-crash.md). A download on a long path slows down after a crash
 - [AB1](AB1-rollback-refused-after-a-stop.md). The daemon's rollback can be refused although the gateway has stopped
@@ -65,6 +207,18 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 ## Partly fixed
 
+- [BC2](BC2-detach-forgets-the-marks.md). `holdfast detach` or a service's new name deleted the marks
+- [CL4](CL4-python-handler-with-fewer-workers.md). With fewer workers than stores, a Python handler gave wrong answers
+- [EN5](EN5-a-new-link-opens-before-the-old-one-closes.md). After a crash, a handler gets a new link's `on_open` before the old one's `on_close`
+- [EN14](EN14-a-close-is-given-up.md). A closed step that is given up loses the list of what its peer never got
+- [KB2](KB2-a-handlers-output-is-lost-untold.md). A handler's committed output is lost without a word
+- [KB7](KB7-ended-record-goes-early.md). An ended session's record went early, which left its messages in doubt
+- [KB8](KB8-close-drops-acknowledged-messages.md). `close()` and `abort()` drop acknowledged messages
+- [KB10](KB10-a-schedule-ends-with-a-read-error.md). A schedule of the engine's simulation ends with the store's read error
+- [MI9](MI9-roles-are-chosen-once.md). A gateway and its standby kept to the leases on a dead disk
+- [NT16](NT16-pause-outlives-its-step.md). A pause was no part of its step
+- [NT21](NT21-timers-are-not-undone.md). Setting or cancelling a timer was not undone
+- [SR6](SR6-common-name-refused.md). `CN=` did not work for an address, or beside a DNS name
 - [R4](R4-long-reply-waits.md). In a paced recovery, the end of a long reply waits for every other session
 - [AD7](AD7-stream-overtaken-while-its-worker-starts.md). A Stream's waiting request can be overtaken while its process starts
 - [AA3](AA3-one-terminal-delays-its-address.md). One terminal's waiting input keeps its whole address from connecting
@@ -96,6 +250,80 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 ## Fixed
 
+- [AK1](AK1-the-simulation-took-its-own-kill-for-a-failure.md). The engine's simulation can take its own kill for a failure
+- [AK3](AK3-a-schedule-ends-with-an-unfit-release.md). A schedule of the engine's simulation ends with an unfit release
+- [AK4](AK4-last-batch-only-in-the-mirror.md). After a power failure, a last batch that only the mirror had was ignored
+- [BB1](BB1-steps-open-a-handlers-sessions-again.md). A release on steps opens a handler's sessions a second time
+- [BB3](BB3-a-fin-discards-a-part-of-a-message.md). An orderly close discards acknowledged input that is no whole message
+- [BB6](BB6-python-server-on-a-thread.md). Python's `Server.run()` failed on a thread once the main thread had finished
+- [BB7](BB7-bad-frame-and-roll-back.md). A malformed frame and a failed transaction lost a Stream's messages
+- [BC5](BC5-converted-store-keeps-its-old-mirror.md). A single Server's mirror was left behind when its store moved into `store-0`
+- [CH1](CH1-address-stalls-at-the-file-limit.md). At its limit on files, a Stream program stopped serving an address
+- [CH3](CH3-a-refill-shows-the-host-wire-numbers.md). During a refill, the host's firewall sees a held session's segment with the wire's numbers
+- [CH4](CH4-predecessor-maps-the-blame.md). A fenced predecessor could change its successor's notes of blame
+- [CL1](CL1-finished-stream-drops-messages.md). A paused Stream dropped its messages a hold time after an orderly close
+- [CL2](CL2-finished-row-is-doubted.md). After a crash, a finished Stream's waiting messages were taken to be in doubt
+- [CL5](CL5-switch-reverses-an-approval.md). The example switch debited a repeated payment twice, and then reversed it
+- [CL15](CL15-a-finished-session-is-told-as-damaged.md). A handler's session that closed in order ends as `no_record`
+- [EN4](EN4-a-handler-overtakes-the-sign-on.md). A handler's payment reaches a new upstream link ahead of its sign-on
+- [EN6](EN6-half-a-request-spins-a-worker.md). Half a request spins a worker for good
+- [EN9](EN9-downloads-starve-long-requests.md). While downloads keep a handler busy, a request of over 16 KiB is not read
+- [FR3](FR3-hard-link-backup-is-admitted.md). A backup of hard links was admitted as current
+- [FR4](FR4-linked-mirror-is-no-copy.md). A mirror that was hard-linked to its store passed for a second copy
+- [KB3](KB3-a-close-that-throws-is-lost.md). An `on_close` that throws is never called again
+- [KB14](KB14-handshakes-stall-a-worker.md). TLS handshakes could stall a worker
+- [KB15](KB15-dumps-after-a-change-of-user.md). A program that gave up root could dump its secrets
+- [KB24](KB24-unanswered-at-the-file-limit.md). The Redis example left a client unanswered at its limit on files
+- [KB29](KB29-empty-directory-is-served.md). A mistyped or unmounted directory was served as a new store
+- [LG5](LG5-no-close-after-a-reset-in-a-table-loss.md). After a table loss, a session never gets its close
+- [MI1](MI1-abandoned-history-wins.md). A kill during a repair let an abandoned history overwrite the true store
+- [MI3](MI3-records-destroyed-unread.md). Moving the mirror erased the only sound copy of damaged records
+- [MI5](MI5-high-water-hides-a-repeat.md). With the high-water mark, a rolled-back store repeated due rows and did not mark them
+- [MI6](MI6-full-xfs-stops-every-start.md). On a full XFS disk no worker could start
+- [MI14](MI14-accept-loss-never-lapses.md). `accept_loss` never lapsed while restarts went through a standby
+- [MI17](MI17-idle-failure-spins.md). A copy that failed in a quiet store made its worker spin
+- [NT1](NT1-hang-up-loses-kept-fields.md). A hang-up during a timer's step lost its kept fields
+- [NT2](NT2-failed-sync-drops-a-message.md). A `sync()` on a write to an ended connection made its message vanish
+- [NT3](NT3-kept-object-is-half-saved.md). A `Serializable` class was accepted and saved only in part
+- [NT4](NT4-initializers-fields-escape.md). An inner class of the initializer escaped the rule on fields
+- [NT5](NT5-upgrade-resets-changed-pipelines.md). An upgrade reset signed-on sessions where it should have stopped
+- [NT6](NT6-close-listener-is-lost.md). A `closeFuture()` listener that a message added never took effect
+- [NT7](NT7-timer-precedes-the-pipelines.md). At a takeover, a timer committed before any pipeline existed
+- [NT9](NT9-stale-attempt-is-blamed.md). A step that had lost its race was blamed for the exception that followed
+- [NT10](NT10-added-field-is-not-stored.md). A kept field that a release added was not stored for inherited sessions
+- [NT11](NT11-grown-map-resets-its-session.md). Undoing a step that grew a kept `HashMap` reset the session
+- [NT12](NT12-spoiled-session-blocks-writers.md). After a restart, a few faulty sessions stopped every terminal's answers
+- [NT13](NT13-upload-starves-the-upstream.md). One uploading terminal starved the upstream
+- [NT22](NT22-idle-flags-are-not-set-back.md). Netty's idle handlers were not set back
+- [NT23](NT23-standby-loses-its-timer.md). A standby lost its `loop.begin()` timer
+- [NT28](NT28-added-handlers-timer-has-no-step.md). An `IdleStateHandler` that a sign-on added reset its session
+- [NT29](NT29-shutdown-message-repeats.md). A message that closed the server channel stopped later starts too
+- [OP1](OP1-a-drain-cuts-a-long-reply.md). A drain ends a long reply early, with an orderly FIN
+- [OP2](OP2-a-drain-leaves-the-port-unguarded.md). During a drain, any local user can take the port
+- [OP5](OP5-a-drain-holds-redials.md). A drain accepts the first terminals that dial again, and nobody serves them
+- [OP8](OP8-settle-writes-through-a-link.md). `holdfast store settle` wrote as root through the gateway user's link
+- [OP9](OP9-any-user-blocks-a-switch.md). Any local user can hold up every upgrade and rollback
+- [SR1](SR1-greeting-passes-for-acceptance.md). An upstream's greeting passed for its acceptance of our certificate
+- [SR2](SR2-host-lowers-the-policy.md). A low security level in openssl.cnf let weak certificates through every policy
+- [SR4](SR4-partial-wildcard.md). A partial wildcard named an upstream
+- [SR11](SR11-two-alerts-in-a-record.md). Two TLS 1.2 alerts in one record reset the session
+- [TL1](TL1-appended-list-is-ignored.md). An appended revocation list could be ignored in silence
+- [TL2](TL2-empty-records-fill-a-worker.md). One TLS client could fill a worker without bound
+- [TL3](TL3-missing-revoked-authority.md). A revoked authority that was not in the file left those below it trusted
+- [TL4](TL4-padding-escapes-max-memory.md). Padded records escaped `max_memory`, and did not shut the window
+- [TL5](TL5-late-refusal-lists-nothing.md). An upstream's late refusal of our certificate listed none of the messages that it never read
+- [TL6](TL6-burst-of-hellos.md). A burst of ClientHellos got the worker killed as hung
+- [TL7](TL7-upstream-in-clear-text.md). An upstream that was given as 0.0.0.0 was spoken to in clear text
+- [TL8](TL8-key-update-forgotten.md). A restart forgot a requested KeyUpdate
+- [TL9](TL9-restart-resets-a-padding-peer.md). A restart reset a healthy peer that padded its records
+- [TL10](TL10-quiet-upstream-is-reset.md). A TLS 1.3 upstream that only read was reset after a restart
+- [TL11](TL11-greeting-stops-a-handshake.md). A long greeting stopped an unprotected Stream's handshake for ever
+- [TL12](TL12-legacy-takes-md5.md). The policy `legacy` took certificates that were signed with MD5
+- [TL13](TL13-refusal-told-as-a-reset.md). An upstream's refusal of our certificate was often reported as a plain reset
+- [TL15](TL15-send-in-a-handshake-is-lost.md). A confirmed send to a Stream that was shaking hands was lost in a crash
+- [TL16](TL16-upstream-without-rfc-5746.md). Every policy with TLS 1.2 took an upstream that lacks RFC 5746
+- [TL17](TL17-old-pkcs12-is-refused.md). A PKCS #12 file with no password was refused as needing one
+- [TL18](TL18-standby-has-old-files.md). A standby took over with the revocation lists and the certificate of its own start
 - [K55](K55-pacer-on-slow-links.md). The pacer fails on slow links
 - [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
 - [Z82](Z82-longer-route-with-jitter.md). With jitter, a longer route still slows a recovery for up to 30 s
@@ -186,7 +414,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [F10](F10-bound-sockets-not-found.md). `reset --state unprotected` missed sockets that are bound to an interface
 - [F11](F11-store-copied-over-another.md). Copying a store over another's files erases its waiting records
 - [F12](F12-take-over-of-link-local-sessions.md). A takeover from a frozen gateway did not resume link-local sessions
-- [FL1](FL1-hold-ends-in-a-crash-loop.md). The hold ended while the gateway kept coming back (also FL2 to FL5)
+- [FL1](FL1-hold-ends-in-a-crash-loop.md). The hold ended while the gateway kept coming back
 - [G1](G1-dead-peers-pace-another-service.md). One service's dead terminals held another's recovery to a sixteenth of its rate
 - [G2](G2-resets-without-records-stall-the-sweeper.md). Each reset of a session with no record cost the sweeper 128 reads
 - [G3](G3-log-into-a-stream.md). With standard error closed, log lines went into a peer's stream or the store

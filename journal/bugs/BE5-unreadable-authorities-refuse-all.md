@@ -1,0 +1,21 @@
+# BE5. A program that gave up root refuses every handshake once its unchanged authorities are installed again and a worker crashes
+
+Status: open
+
+**Found by** an independent test of the fixes to TLS and Streams, by a model that had not written them.
+
+**Kind.** regression; no new terminal is served until a restart. It follows from a documented choice. 5c613f5 does not have it.
+
+**Promise.** P-engine-17. docs/tls.md and `src/tls/files.hpp` allow for a program that gives up root after it has made its `Tls`.
+
+**Trigger.** the file of authorities is root's, with mode 600. A deployment installs the same bytes again. Later a worker is killed.
+
+**How it showed.** 0 of 10 new terminals are served, with "Permission denied. Every handshake is refused until a restart" (3 of 3). 5c613f5 serves 10 of 10 (3 of 3).
+
+**Control.** if the file is left alone, 10 of 10 are served (3 of 3).
+
+**Cause, by reading.** `Files::renew` takes a new inode or time for a change, and `Renewal::of` treats a file that this user could never read as a damaged one.
+
+**Possible cure.** warn at the first start if the serving user cannot read `authorities`, and say in the manual that it must. Or keep the old ones, with a complaint, if that user never could.
+
+**Script.** `unreadable_authorities_refuse_all.py`.
