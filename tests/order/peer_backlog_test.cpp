@@ -59,5 +59,13 @@ TEST(PeerBacklog, NeitherDoesAServerThatIsAlwaysLate) {
   EXPECT_EQ(backlog.oldest(kNever, at(2000)), kNever);
 }
 
+TEST(PeerBacklog, TheServersOwnLongTurnDoesNotEndIt) {
+  PeerBacklog backlog;
+  backlog.note_absence(at(0), at(1000));
+  backlog.note_read(PeerBacklog::kLargeRead, at(1900));
+  backlog.note_absence(at(1900), at(3000));
+  EXPECT_EQ(backlog.oldest(kNever, at(3000)), at(0));
+}
+
 }  // namespace
 }  // namespace holdfast::order
