@@ -49,7 +49,7 @@ CH1 to CH4 in [the list](bugs/README.md). It also found the faults of tests belo
 |---|---|---|---|---|
 | `client/test_records`, unsaved session | `drop-state` returns within a hold of 3 s. | It is two tests. That of the offer no longer involves the hold, and bounds the offer's own delay. | 9 of 48 | 0 of 64 |
 | `server/test_bad_disks`, acknowledged tail | The kill comes within 0.1 s, before the next batch seals the last. | The disk takes no write after that batch. | 7 of 7 | 0 of 38 |
-| `server/test_mishaps`, two on overdue timers | The kill comes before a timer of 0.5 s. | The test halts the server's clock until the kill. | 12 of 12 | OVERDUE |
+| `server/test_mishaps`, two on overdue timers | The kill comes before a timer of 0.5 s. | The test halts the server's clock until the kill. | 12 of 12 | 0 of 114, with the cure of CH2 |
 | `server/test_old_copies`, old timer | So does the copy. | The same. | 6 of 6 | 0 of 76 |
 | `wire/test_path`, NAT | The peer does not retransmit between the resume and the commit. | The path drops its data for that time. | 7 of 11 | 0 of 38 |
 | `hosts/test_no_listener`, operator's reset | The peer writes before the RST. | It writes while the path still drops its segments. | 5 of 8 | 0 of 38 |
@@ -67,6 +67,8 @@ Some cases are about a hold's end, which the filter times by the kernel's clock.
 On its first day it showed CH2 in 9 runs of the test of an upstream's backlog. It also showed CH4 in 1 of 38 runs after `freeze()` had been mended, which put that fault in the product.
 
 The slots of the other groups are unchanged. In one trial each, 68 slots for `ordinary` took as long as 100 and 56 took two minutes more, and neither shortened the worst wait for the lock.
+
+[A second reader](reports/store-fixes-of-0.6.0.md) found the assertions unchanged, and the time bounds of the two `test_records` files slightly looser.
 
 **Not done yet.** The existing tests have not been swept with the new delays. The search also named, by reading alone, seven cases that sleep in place of an event and six that act on a log line. Those are unchanged.
 [An earlier search](searching-for-chance-failures.md) had missed all of this.

@@ -18,3 +18,5 @@ that happened 59 times in 15 such faults. It is not peculiar to Streams. A Strea
 **Test.** `tests/order/presumed_wait_test.cpp`. For the rest, run [`overtake.py`](../experiments/chains/README.md) with [`stream_teller.py`](../experiments/clearing/stream_teller.py) and `kill_twice` faults.
 
 **Cost.** In a paced recovery, a new connection waits for the reopening of its address's sessions.
+
+**Attempt.** [A cure](../experiments/peers-backlog/README.md) lets the peer's TCP show that its backlog has arrived. With it the script held in one run, but it breaks a test of unclaimed connections, so it is not in the product.

@@ -1,6 +1,6 @@
 # BD1. A store with a backup of hard links cannot start unless its disk has room for a copy of its files
 
-Status: open
+Status: fixed
 
 Found by an independent test of the store, by a model that had not written it, at a22c3640.
 
@@ -13,3 +13,7 @@ Found by an independent test of the store, by a model that had not written it, a
 - **Script:** `linked_store_on_full_disk.py`.
 
 The script held in one run at cd22be37, after the fix 10d6b3d9.
+
+**Fix.** The store opens all the same, and its links are replaced when there is room.
+
+**Test.** `Copying.AStoreWithNoRoomToReplaceItsLinksStillOpens`, which was not seen to fail. The script was.

@@ -1,6 +1,6 @@
 # BD3. A returning mirror has its delivered records copied back into the sound copy, which can fill and fail
 
-Status: open
+Status: fixed
 
 Found by an independent test of the store, by a model that had not written it, at a22c3640.
 
@@ -13,3 +13,7 @@ Found by an independent test of the store, by a model that had not written it, a
 - **Script:** `delivered_records_come_back.py`.
 
 The script held in one run at cd22be37, after the fix 10d6b3d9.
+
+**Fix.** A repair leaves out the twin's files whose records have been released.
+
+**Test.** `Return.ReleasedRecordsDoNotComeBackFromACopyThatIsFarBehind`, which was not seen to fail. The script was.

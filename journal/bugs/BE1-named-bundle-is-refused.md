@@ -1,6 +1,6 @@
 # BE1. A PEM file that `openssl pkcs12 -nodes` wrote stops the start, if the bundle's name has certain letters
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes to TLS and Streams, by a model that had not written them.
 
@@ -21,3 +21,7 @@ Status: open
 **Also newly refused,** once each in `files_matrix.py`: a certificate withdrawn by a `#` before only its BEGIN line, or before both marker lines; a banner `-----BEGIN ROOT CA-----` around a block; a last Ctrl-D; a key beside its encrypted copy ("it needs a password"); and, as documented, an RSA and an EC identity in one file.
 
 **Script.** `named_bundle_is_refused.py`.
+
+**Fix.** The search for binary data passes over `friendlyName:` lines. The other files above are still refused, each with its reason.
+
+**Test.** It is in `tests/tls/channel_test.cpp`, and was not seen to fail. The script failed before the fix, and holds with it.

@@ -1,6 +1,6 @@
 # BE3. Payments that an upstream answered long ago are called unacknowledged, and its FIN is told as a reset
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes to TLS and Streams, by a model that had not written them.
 
@@ -19,3 +19,7 @@ Status: open
 **Possible cure.** list what TCP acknowledged only if the session ends with an alert or with no data, or take several alternations of request and answer as proof. Use TCP's own offset in `tls_verdict`.
 
 **Script.** `answered_payments_are_listed.py`, also with `MODE=handler IDLE=3`.
+
+**Fix.** Three answers, or a FIN after data, now show that an upstream has taken our certificate.
+
+**Test.** It is in `tests/tls/channel_test.cpp`, and was not seen to fail. The script failed before the fix, and holds for steps and handlers after 3 idle seconds.

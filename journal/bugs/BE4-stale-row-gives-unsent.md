@@ -1,6 +1,6 @@
 # BE4. A stale row's `unsent()` gives back a payment that was delivered, and it is paid twice
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the fixes to TLS and Streams, by a model that had not written them.
 
@@ -19,3 +19,7 @@ Status: open
 **Possible cure.** give it only for a row that its record vouches for. Otherwise say that it is in doubt and is for a person to settle, as `undelivered()` is.
 
 **Script.** `stale_row_gives_unsent.py`.
+
+**Fix.** A row that is known to be stale gives no text. One that nothing can judge, as after a reboot, still gives it, and only the header tells the program to doubt it.
+
+**Test.** The case in `tests/tls/test_python.py` failed without the fix.

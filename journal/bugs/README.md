@@ -30,16 +30,25 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 ## Open
 
+- [AF1](AF1-connection-from-a-bypass-hangs.md). A connection that opens while the filter is bypassed can hang
+- [AF2](AF2-dial-refused-while-both-restart.md). A dial is refused while gateway and daemon both restart
 - [AH1](AH1-lost-session-holds-its-address.md). A session that its store lacks holds its whole address back for the hold time
 - [AH2](AH2-input-under-a-frozen-owner-is-dropped.md). Input that comes between a table loss and its frozen owner's return waits for the peer's timer
 - [AH3](AH3-old-socket-answers-a-redial.md). An ended session's socket can answer a redial with its own numbers
+- [AH4](AH4-window-ignored-after-a-pulse-and-a-table-loss.md). A peer ignores its reopened window for minutes after a pulse, a crash and a table loss
 - [AH5](AH5-old-copy-under-a-standby-resets-more.md). An old copy under a standby can cost more sessions than the restore itself
+- [AM1](AM1-socket-never-sees-the-peers-window.md). A new socket never sees the peer's window, and gives up
+- [AM2](AM2-input-waits-behind-the-kept-byte.md). Input can wait over a second behind the byte whose ACK is kept back
+- [AM3](AM3-sockets-answer-to-a-probe-is-lost.md). A keep-alive or window probe that reaches the socket can go unanswered
+- [AM4](AM4-no-new-seq-left-to-shut-the-window.md). After a table loss, a strict peer can miss our zero window
 - [AM5](AM5-peer-of-a-lost-session-times-out.md). The peer of a session that is already lost can time out before its RST
 - [AM6](AM6-room-of-less-than-one-unit.md). A new socket is shown less than one unit of room, and gives up
 - [AM7](AM7-models-probes-outrun-a-slow-path.md). The simulation fails a peer that spends its probes within one round trip
 - [AN1](AN1-a-million-sessions-saturate-the-host.md). A million sessions saturate the host with no fault
+- [AP2](AP2-reused-port-wins-a-tie.md). A connection from a reused port overtook one that had opened in the same millisecond
 - [AP5](AP5-overtaken-in-a-resize.md). A request was overtaken once, around a resize of the table
 - [AQ1](AQ1-three-downloads-reset-under-overload.md). Three downloads were reset after an upgrade and a table loss on an overloaded host
+- [AS1](AS1-ack-waits-for-a-hole-that-has-filled.md). The ACK waits for a time-out although the hole has filled
 - [BA1](BA1-one-waiting-byte-hides-acks.md). While one byte or a FIN waits for its commit, the socket hears no ACK from a peer without window scaling
 - [BA2](BA2-pacer-loses-quick-retriers.md). A paced recovery loses Linux terminals whose retransmission timer is capped
 - [BA3](BA3-destroyed-session-stays-live.md). A Session that is destroyed after both FINs is never held: it can be neither resumed nor reset
@@ -49,13 +58,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BC3](BC3-rollback-shuts-an-address-out.md). A rollback to 0.4.0 with a message waiting shuts that address out of the other processes
 - [BC4](BC4-second-switch-keeps-a-bad-release.md). A `gateway-switch` that is interrupted and run again takes a bad release "back" to itself
 - [BC6](BC6-no-warning-of-a-backlog-on-a-small-disk.md). `HoldfastNearALimit` stays quiet when the disk's room lowers the limit on records
-- [BD1](BD1-linked-store-needs-room.md). A store with a backup of hard links cannot start unless its disk has room for a copy of its files
 - [BD2](BD2-linked-store-refused-after-a-kill.md). A kill in the first start after a reboot gets the true store refused, if it has a backup of hard links
-- [BD3](BD3-delivered-records-come-back.md). A returning mirror has its delivered records copied back into the sound copy, which can fill and fail
-- [BE1](BE1-named-bundle-is-refused.md). A PEM file that `openssl pkcs12 -nodes` wrote stops the start, if the bundle's name has certain letters
 - [BE2](BE2-first-revocation-stops-all.md). The first revocation stops the gateway, or all handshakes, if the file also has a partner's issuing authority
-- [BE3](BE3-answered-payments-are-listed.md). Payments that an upstream answered long ago are called unacknowledged, and its FIN is told as a reset
-- [BE4](BE4-stale-row-gives-unsent.md). A stale row's `unsent()` gives back a payment that was delivered, and it is paid twice
 - [BE5](BE5-unreadable-authorities-refuse-all.md). A program that gave up root refuses every handshake once its unchanged authorities are installed again and a worker crashes
 - [BE6](BE6-sound-kept-class-is-refused.md). Netty now refuses `@Kept` classes that Java stores whole, and resets their sessions
 - [CE1](CE1-window-stays-shut-after-an-adoption.md). A window stays shut after a table loss under a frozen Stream program
@@ -85,12 +89,15 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [CW1](CW1-paced-recovery-loses-uploaders.md). A paced recovery loses uploaders on a lossy link
 - [EN1](EN1-long-reply-lets-a-reversal-overtake.md). A reversal overtakes a payment that waits behind a long reply
 - [EN2](EN2-timer-overtakes-heartbeats.md). A session's timer overtakes its own heartbeats during a download
+- [EN3](EN3-due-row-overtakes-during-a-listing.md). A due row overtakes an answer while another step lists rows
 - [EN7](EN7-blame-counts-deaths.md). A bad release resets its sessions within seconds if its command line names its log
 - [EN8](EN8-fewer-workers-strand-sessions.md). With fewer workers, sessions that seem to fit are reset
 - [EN10](EN10-two-stores-crash-in-turn.md). In a worker with two stores, deadly events are never set aside
 - [EN11](EN11-slow-steps-hide-a-deadly-one.md). A deadly step is never set aside while other steps take over 6 s
 - [EN12](EN12-a-roll-back-hides-a-deadly-step.md). A deadly step that is rolled back once in each life crashes the process for ever
 - [EN13](EN13-debt-expires-with-its-entry.md). A reversal overtakes a payment whose session ended a hold time ago
+- [EN15](EN15-narrow-link-reverses-approvals.md). Time-outs overtake a backlog on a narrow or long link
+- [EN16](EN16-heartbeat-hides-a-payment.md). A heartbeat lets a reversal overtake its payment
 - [EN17](EN17-two-standbys-reset-sessions.md). With two standbys, a bad release resets its sessions within seconds
 - [FR1](FR1-unplugged-mirror-stops-the-unit.md). systemd stops the gateway when its mirror's disk disappears
 - [FR2](FR2-repair-exceeds-the-memory-rule.md). A repair needs more memory than the manual asks for
@@ -134,11 +141,17 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [KB39](KB39-small-faults-of-the-commands.md). Four small faults of the commands and alerts
 - [LG1](LG1-kill-in-a-sync-breaks-the-order.md). A kill during a sync lets a reversal overtake its payment
 - [LG2](LG2-reset-at-the-resume-hides-the-age.md). A RST just after the resume costs a payment its age and its place
+- [LG3](LG3-resize-lets-reversals-overtake.md). A resize lets reversals overtake payments
+- [LG4](LG4-resize-lets-time-outs-overtake.md). A resize lets time-outs overtake answers
+- [LG6](LG6-pacing-lets-timers-overtake.md). A paced recovery lets a timer overtake its terminal's answer
+- [LG7](LG7-slow-disk-lets-time-outs-overtake.md). A slow disk lets time-outs overtake answers
+- [LG8](LG8-unaccepted-connections-lose-their-order.md). A table loss under a frozen gateway loses the order of new connections
 - [LG9](LG9-same-port-redial-waits.md). A redial from the same port waits a whole hold time after a kill
 - [LG10](LG10-reset-in-a-table-loss-shuts-an-address-out.md). A reset during a table loss shuts its address out
 - [LG11](LG11-daemon-start-refuses-dials.md). A daemon that starts in an outage refuses a few connections
 - [MI11](MI11-bad-sector-in-the-lease.md). One unreadable block in `lease` or `blame` stops the store
 - [MI12](MI12-dead-xfs-mirror-raises-sigbus.md). A quiet server dies of SIGBUS when a copy's XFS disk dies
+- [NT8](NT8-renamed-attribute-is-lost.md). A renamed kept attribute is lost in silence
 - [NT14](NT14-deaf-terminal-stops-netty.md). One terminal that stops reading stops a Netty gateway eleven times
 - [NT15](NT15-paused-channel-trips-the-step-limit.md). With `stepLimit`, a paused channel ends the process
 - [NT17](NT17-http-codec-resets.md). `HttpServerCodec` resets a session that is answered in a later step
@@ -208,6 +221,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 ## Partly fixed
 
 - [BC2](BC2-detach-forgets-the-marks.md). `holdfast detach` or a service's new name deleted the marks
+- [BE4](BE4-stale-row-gives-unsent.md). A stale row's `unsent()` gives back a payment that was delivered, and it is paid twice
 - [CL4](CL4-python-handler-with-fewer-workers.md). With fewer workers than stores, a Python handler gave wrong answers
 - [EN5](EN5-a-new-link-opens-before-the-old-one-closes.md). After a crash, a handler gets a new link's `on_open` before the old one's `on_close`
 - [EN14](EN14-a-close-is-given-up.md). A closed step that is given up loses the list of what its peer never got
@@ -258,7 +272,12 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BB6](BB6-python-server-on-a-thread.md). Python's `Server.run()` failed on a thread once the main thread had finished
 - [BB7](BB7-bad-frame-and-roll-back.md). A malformed frame and a failed transaction lost a Stream's messages
 - [BC5](BC5-converted-store-keeps-its-old-mirror.md). A single Server's mirror was left behind when its store moved into `store-0`
+- [BD1](BD1-linked-store-needs-room.md). A store with a backup of hard links cannot start unless its disk has room for a copy of its files
+- [BD3](BD3-delivered-records-come-back.md). A returning mirror has its delivered records copied back into the sound copy, which can fill and fail
+- [BE1](BE1-named-bundle-is-refused.md). A PEM file that `openssl pkcs12 -nodes` wrote stops the start, if the bundle's name has certain letters
+- [BE3](BE3-answered-payments-are-listed.md). Payments that an upstream answered long ago are called unacknowledged, and its FIN is told as a reset
 - [CH1](CH1-address-stalls-at-the-file-limit.md). At its limit on files, a Stream program stopped serving an address
+- [CH2](CH2-long-turn-ends-a-backlog.md). A time-out overtakes an upstream's backlog while the server is busy with it
 - [CH3](CH3-a-refill-shows-the-host-wire-numbers.md). During a refill, the host's firewall sees a held session's segment with the wire's numbers
 - [CH4](CH4-predecessor-maps-the-blame.md). A fenced predecessor could change its successor's notes of blame
 - [CL1](CL1-finished-stream-drops-messages.md). A paused Stream dropped its messages a hold time after an orderly close

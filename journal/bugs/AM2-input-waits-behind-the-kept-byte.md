@@ -1,0 +1,15 @@
+# AM2. Input can wait over a second behind the byte whose ACK is kept back
+
+Status: open
+
+The fix and the test below are not yet in the product. They are in [the front and the speed work](../experiments/front-and-speed/README.md), and in [the patch for a peer's backlog](../experiments/peers-backlog/README.md).
+
+**Found by** the simulation, once in 20 million schedules (seed 8309298136745720). The seed also fails without [AM1](AM1-socket-never-sees-the-peers-window.md)'s fix.
+
+**How it shows.** After a paced recovery the filter acknowledged all but the last byte, as it does for a peer that may be lwIP. This one was like BSD, with Nagle's rule, and sent nothing until its own time-out of 1 s. Nothing was lost.
+
+**Cause.** By reading the trace, a peer that has probed must answer four probes before it gets the last ACK, and only three had left by then.
+
+**Fix.** The gaps between those four probes no longer grow. Each is 0.1 to 0.2 s.
+
+**Test.** `Timer.TheProbesThatFreeALastByteLeaveWithinASecond`.
