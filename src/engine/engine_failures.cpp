@@ -51,6 +51,9 @@ void Engine::fail(const Claim& claim, std::string_view what, Time now) {
     return;
   }
   if (event.kind == Kind::closed) {
+    // The session stays in the store, and a successor must give it nothing but this close.
+    slot->progress().discards_input = true;
+    sessions_.changed(*slot);
     const unsigned count = probation_.close_threw(slot->id());
     if (count == 1) {
       options().log("the close of {} will be tried again: the handler threw: {}",

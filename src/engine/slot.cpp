@@ -181,7 +181,11 @@ void Slot::set_timer(Time deadline) {
 }
 
 void Slot::pause(bool paused) {
-  if (std::exchange(paused_, paused) && !paused && framing() == nullptr) inbox_.renew_rest();
+  // A restart unpauses, but the program may be ending a pause that an earlier process began.
+  const bool was_paused = paused_ || (inherited_ && !knows_pause_);
+  paused_ = paused;
+  knows_pause_ = true;
+  if (was_paused && !paused && framing() == nullptr) inbox_.renew_rest();
 }
 
 void Slot::end_output() {

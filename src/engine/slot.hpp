@@ -170,6 +170,7 @@ class Slot {
   bool sealed_ = false;
   bool rest_is_out_ = false;
   bool timer_is_due_ = false;
+  bool knows_pause_ = false;  // This process has paused or unpaused it.
   bool paused_ = false;
   // It came while the backlog of records was full. What is acknowledged is owed, and terminals that
   // give up and dial again would add to that without end.

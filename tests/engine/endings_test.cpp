@@ -89,6 +89,19 @@ TEST_F(Endings, ACloseThatThrowsComesAgainEverMoreSeldomAndAfterARestart) {
   EXPECT_THAT(engine().sessions(), IsEmpty());
 }
 
+TEST_F(Endings, AMessageThatThrewDoesNotComeAgainWithACloseThatThrew) {
+  open_with_acknowledged("pay\n");
+  program = [](const Event&, Transaction&) { throw Exception(); };
+  takes_events = true;
+  run_for(1min);
+
+  die(Death::orderly);
+  std::vector<Kind> kinds;
+  program = [&](const Event& event, Transaction&) { kinds.push_back(event.id.kind); };
+  run_for(1s);
+  EXPECT_THAT(kinds, ElementsAre(Kind::closed));
+}
+
 TEST_F(Endings, AStepsCloseKeepsTheMessagesThatWaitAndThoseNotYetFramed) {
   use_steps();
   options.most_waiting = 4;

@@ -24,6 +24,30 @@ TEST_F(Turns, APartOfARequestIsOfferedOnceWhateverItsCallbackUnpauses) {
   EXPECT_EQ(offers, 2);
 }
 
+TEST_F(Turns, UnpausingOffersTheInputAlthoughAnEarlierProcessPausedIt) {
+  options.framing.reset();
+  Connection& terminal = connect();
+  Connection& issuer = connect();
+  int offers = 0;
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind != Kind::input) return;
+    if (event.id.subject.id == issuer.id) {
+      transaction.consume(event.bytes.size());
+      transaction.pause_input(terminal.id, false);
+    } else if (++offers == 1) {
+      transaction.pause_input(terminal.id, true);
+    }
+  };
+  terminal.send("pay");
+  run_for(1s);
+  die(engine::Death::blameless);
+  run_for(1s);
+  ASSERT_EQ(offers, 2);
+  issuer.send("approved");
+  run_for(1s);
+  EXPECT_EQ(offers, 3);
+}
+
 TEST_F(Turns, ALongRequestIsReadWhileDownloadsFillEveryBatch) {
   const std::string piece(engine::Batches::kBulkRead, 'x');
   const std::string request = std::string(40'000, 'r') + "\n";
