@@ -62,6 +62,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BE2](BE2-first-revocation-stops-all.md). The first revocation stops the gateway, or all handshakes, if the file also has a partner's issuing authority
 - [BE5](BE5-unreadable-authorities-refuse-all.md). A program that gave up root refuses every handshake once its unchanged authorities are installed again and a worker crashes
 - [BE6](BE6-sound-kept-class-is-refused.md). Netty now refuses `@Kept` classes that Java stores whole, and resets their sessions
+- [BF3](BF3-throwing-closes-escape-the-memory-limit.md). Sessions whose `on_close` throws keep their buffers outside `max_memory`
+- [BF4](BF4-slow-callbacks-stop-all-time-outs.md). With a busy upstream, a slow callback each second stops all time-outs
 - [CE1](CE1-window-stays-shut-after-an-adoption.md). A window stays shut after a table loss under a frozen Stream program
 - [CL3](CL3-reversal-overtakes-a-streams-stored-payment.md). A reversal overtakes a payment that is stored in a Stream's row
 - [CL6](CL6-postgres-gateway-reorders-redials.md). The PostgreSQL example lets a redial overtake a request
@@ -229,7 +231,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [KB7](KB7-ended-record-goes-early.md). An ended session's record went early, which left its messages in doubt
 - [KB8](KB8-close-drops-acknowledged-messages.md). `close()` and `abort()` drop acknowledged messages
 - [KB10](KB10-a-schedule-ends-with-a-read-error.md). A schedule of the engine's simulation ends with the store's read error
+- [MI7](MI7-a-dead-xfs-ends-the-gateway.md). The gateway exited when its directory's XFS disk died
 - [MI9](MI9-roles-are-chosen-once.md). A gateway and its standby kept to the leases on a dead disk
+- [MI10](MI10-a-standby-watches-a-dead-disk.md). A standby on a dead disk never replaced a frozen gateway
+- [MI19](MI19-a-plain-store-loses-to-an-old-mirror.md). A plain store lost to a returning mirror
 - [NT16](NT16-pause-outlives-its-step.md). A pause was no part of its step
 - [NT21](NT21-timers-are-not-undone.md). Setting or cancelling a timer was not undone
 - [SR6](SR6-common-name-refused.md). `CN=` did not work for an address, or beside a DNS name
@@ -269,6 +274,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [AK4](AK4-last-batch-only-in-the-mirror.md). After a power failure, a last batch that only the mirror had was ignored
 - [BB1](BB1-steps-open-a-handlers-sessions-again.md). A release on steps opens a handler's sessions a second time
 - [BB3](BB3-a-fin-discards-a-part-of-a-message.md). An orderly close discards acknowledged input that is no whole message
+- [BB5](BB5-chdir-loses-the-store.md). A change of working directory lost the store's path
 - [BB6](BB6-python-server-on-a-thread.md). Python's `Server.run()` failed on a thread once the main thread had finished
 - [BB7](BB7-bad-frame-and-roll-back.md). A malformed frame and a failed transaction lost a Stream's messages
 - [BC5](BC5-converted-store-keeps-its-old-mirror.md). A single Server's mirror was left behind when its store moved into `store-0`
@@ -276,6 +282,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BD3](BD3-delivered-records-come-back.md). A returning mirror has its delivered records copied back into the sound copy, which can fill and fail
 - [BE1](BE1-named-bundle-is-refused.md). A PEM file that `openssl pkcs12 -nodes` wrote stops the start, if the bundle's name has certain letters
 - [BE3](BE3-answered-payments-are-listed.md). Payments that an upstream answered long ago are called unacknowledged, and its FIN is told as a reset
+- [BF1](BF1-a-refused-payment-runs-after-its-reversal.md). A payment whose callback threw is carried out at the next start, after its reversal
+- [BF2](BF2-unpausing-after-a-restart-offers-nothing.md). After a restart, unpausing does not offer the request that waits
 - [CH1](CH1-address-stalls-at-the-file-limit.md). At its limit on files, a Stream program stopped serving an address
 - [CH2](CH2-long-turn-ends-a-backlog.md). A time-out overtakes an upstream's backlog while the server is busy with it
 - [CH3](CH3-a-refill-shows-the-host-wire-numbers.md). During a refill, the host's firewall sees a held session's segment with the wire's numbers
@@ -296,11 +304,18 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [KB29](KB29-empty-directory-is-served.md). A mistyped or unmounted directory was served as a new store
 - [LG5](LG5-no-close-after-a-reset-in-a-table-loss.md). After a table loss, a session never gets its close
 - [MI1](MI1-abandoned-history-wins.md). A kill during a repair let an abandoned history overwrite the true store
+- [MI2](MI2-a-stop-overwrites-the-true-store.md). A clean stop overwrote the true store
 - [MI3](MI3-records-destroyed-unread.md). Moving the mirror erased the only sound copy of damaged records
+- [MI4](MI4-a-lagging-copy-is-not-asked.md). The good records of a lagging copy were destroyed
 - [MI5](MI5-high-water-hides-a-repeat.md). With the high-water mark, a rolled-back store repeated due rows and did not mark them
 - [MI6](MI6-full-xfs-stops-every-start.md). On a full XFS disk no worker could start
+- [MI8](MI8-a-damaged-records-file-stops-starts.md). One damaged block of records stopped every start
+- [MI13](MI13-a-stop-spares-the-mirror.md). After the directory's disk had died, a stop erased nothing
 - [MI14](MI14-accept-loss-never-lapses.md). `accept_loss` never lapsed while restarts went through a standby
+- [MI15](MI15-a-repair-needs-room-twice.md). A repair needed room for the backlog twice
+- [MI16](MI16-a-mended-disk-bars-a-standby.md). A standby was refused once the failed disk was mended
 - [MI17](MI17-idle-failure-spins.md). A copy that failed in a quiet store made its worker spin
+- [MI18](MI18-a-dry-run-fails-on-a-dead-disk.md). A dry run failed if one copy's disk was dead
 - [NT1](NT1-hang-up-loses-kept-fields.md). A hang-up during a timer's step lost its kept fields
 - [NT2](NT2-failed-sync-drops-a-message.md). A `sync()` on a write to an ended connection made its message vanish
 - [NT3](NT3-kept-object-is-half-saved.md). A `Serializable` class was accepted and saved only in part

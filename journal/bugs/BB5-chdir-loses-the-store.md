@@ -1,0 +1,5 @@
+# BB5. A change of working directory lost the store's path
+
+Status: fixed
+
+It shares its cause and fix with [MI9](MI9-roles-are-chosen-once.md), whose account says who found it, how it showed and what tests it.

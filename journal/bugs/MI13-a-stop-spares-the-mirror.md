@@ -1,0 +1,5 @@
+# MI13. After the directory's disk had died, a stop erased nothing
+
+Status: fixed
+
+It shares its cause and fix with [MI9](MI9-roles-are-chosen-once.md), whose account says who found it, how it showed and what tests it.

@@ -1,0 +1,5 @@
+# MI16. A standby was refused once the failed disk was mended
+
+Status: fixed
+
+It shares its cause and fix with [MI9](MI9-roles-are-chosen-once.md), whose account says who found it, how it showed and what tests it.
