@@ -1,6 +1,6 @@
 # EN10. In a worker with two stores, deadly events are never set aside
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the engine, by a model that had not written it.
 
@@ -8,6 +8,4 @@ Status: open
 
 **Cause.** Each store takes a death with none of its own events out for an operator's restart, and tries its suspect at once.
 
-**What was tried or rejected.** [A patch](../experiments/blame-by-time/README.md) was written, but only its logic was tested.
-
-**Test.** Its cases in `tests/finds/` are expected failures.
+**Fix.** It shares its fix, tests and cost with [EN7](EN7-blame-counts-deaths.md).

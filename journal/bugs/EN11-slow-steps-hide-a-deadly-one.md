@@ -1,6 +1,6 @@
 # EN11. A deadly step is never set aside while other steps take over 6 s
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the engine, by a model that had not written it.
 
@@ -8,6 +8,4 @@ Status: open
 
 **Cause.** A suspect waits only 5 s to be alone, and a death among others convicts nobody.
 
-**What was tried or rejected.** [A patch](../experiments/blame-by-time/README.md) was written, but only its logic was tested.
-
-**Test.** Its cases in `tests/finds/` are expected failures.
+**Fix.** It shares its fix, tests and cost with [EN7](EN7-blame-counts-deaths.md).

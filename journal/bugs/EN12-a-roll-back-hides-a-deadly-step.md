@@ -1,6 +1,6 @@
 # EN12. A deadly step that is rolled back once in each life crashes the process for ever
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the engine, by a model that had not written it.
 
@@ -8,6 +8,4 @@ Status: open
 
 **Cause.** A suspect that has come back once is no longer run alone, so no death can convict it.
 
-**What was tried or rejected.** [A patch](../experiments/blame-by-time/README.md) was written, but only its logic was tested.
-
-**Test.** Its cases in `tests/finds/` are expected failures.
+**Fix.** It shares its fix, tests and cost with [EN7](EN7-blame-counts-deaths.md).

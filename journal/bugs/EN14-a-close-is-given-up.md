@@ -1,6 +1,6 @@
 # EN14. A closed step that is given up loses the list of what its peer never got
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the engine, by a model that had not written it.
 
@@ -12,7 +12,7 @@ Status: partly fixed
 
 **What was tried or rejected.** Rows could have kept the list and the state, but then a person would have to do what a mended release does by itself.
 
-**What is left.** Nothing is lost. But a mended release that starts straight after the sixth crash or a later one waits 16 minutes for the close, or until it is restarted, so the first of the two scripts still fails. [Blame by time](../experiments/blame-by-time/README.md) is meant to end that wait.
+That first fix left a mended release waiting 16 minutes for the close. The cure of [EN7](EN7-blame-counts-deaths.md) ended that wait, and both scripts hold.
 
 **Test.** `Endings.ACloseThatKeepsCrashingIsThereForAMendedRelease` in `tests/engine/endings_test.cpp`.
 

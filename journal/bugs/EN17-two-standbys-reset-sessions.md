@@ -1,6 +1,6 @@
 # EN17. With two standbys, a bad release resets its sessions within seconds
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the engine, by a model that had not written it.
 
@@ -8,6 +8,4 @@ Status: open
 
 **Cause.** The store remembers two programs that have crashed, so the third always seems mended.
 
-**What was tried or rejected.** [A patch](../experiments/blame-by-time/README.md) was written, but only its logic was tested.
-
-**Test.** Its cases in `tests/finds/` are expected failures.
+**Fix.** It shares its fix, tests and cost with [EN7](EN7-blame-counts-deaths.md).

@@ -1,6 +1,6 @@
 # KB23. An uncaught exception in C++ steps counts as a crash
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the journal, the manual and the code of 0.5.0, by a model that had not written them. An independent test then reproduced it.
 
@@ -9,6 +9,8 @@ After an outage of 15 s, all ten terminals waited over 20 s more. A lone sender 
 
 **Cause.** The exception aborts the process, and only orderly exits are spared blame.
 
-**To try.** Treat `std::terminate` as an exception.
+**Fix.** A handler for `std::terminate` notes in the lease that an exception was active, and then calls the program's own. The successor takes that death for an exception's. The account of [EN7](EN7-blame-counts-deaths.md) has a second cause, which kept one terminal waiting.
 
-**Test.** [`again/uncaught_exception_counts_as_crash.py`](../../tests/finds/again/uncaught_exception_counts_as_crash.py) shows it, and is expected to fail.
+**Test.** `test_an_exception_that_nobody_catches_is_no_crash` in `tests/steps/test_deaths.py`. The script then held in 3 of 3 runs.
+
+**Cost.** A program that sets its own handler after its server has started, and does not call the earlier one, is judged as before.

@@ -24,6 +24,7 @@ void Adapter::prepare(store::Lease& lease, engine::Options& options, engine::Eng
 
   if (server_.role.on_loaded) server_.role.on_loaded(start.loaded.sessions.size());
   start.notes = notes_.emplace(lease.directory(), most_out_).notes();
+  start.histories = notes_->histories();
   start.outage_began = notes_->served_at();
   start.last_death = vitals_.emplace(lease, *server_.role.pulse, given.hang_limit).last_death();
   const bool is_worker = server_.role.on_standing_by != nullptr;

@@ -21,7 +21,9 @@ UniqueFd open_notes(int directory, std::size_t size) {
 }  // namespace
 
 NotesFile::NotesFile(int directory, std::size_t capacity)
-    : mapping_(open_notes(directory, sizeof(Head) + (capacity * sizeof(engine::BlameNote))).get()),
+    : mapping_(open_notes(directory, sizeof(Head) + (capacity * sizeof(engine::BlameNote)) +
+                                         (kHistories * sizeof(engine::BlameHistory)))
+                   .get()),
       notes_(reinterpret_cast<engine::BlameNote*>(&head() + 1), capacity) {
   if (head().boot == host::this_boot().id && head().size == notes_.size_bytes()) return;
   if (head().boot != 0) std::ranges::fill(std::as_writable_bytes(notes_), std::byte{});

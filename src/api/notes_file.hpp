@@ -17,6 +17,10 @@ class NotesFile {
   NotesFile(int directory, std::size_t capacity);
 
   [[nodiscard]] std::span<engine::BlameNote> notes() const { return notes_; }
+  // They follow the notes.
+  [[nodiscard]] std::span<engine::BlameHistory> histories() const {
+    return {reinterpret_cast<engine::BlameHistory*>(notes_.data() + notes_.size()), kHistories};
+  }
   // When the store was last known to be served.
   [[nodiscard]] engine::Time& served_at() const { return head().served_at; }
   // Notes which program serves from now on. True if that is neither the last one, nor one of the
@@ -24,6 +28,8 @@ class NotesFile {
   [[nodiscard]] bool note_program(std::uint64_t fingerprint, engine::Death last_death) const;
 
  private:
+  static constexpr std::size_t kHistories = 512;
+
   struct alignas(64) Head {
     std::uint64_t boot = 0;
     std::uint64_t size = 0;  // Of the notes, which tells a handler's from those of steps.

@@ -5,6 +5,8 @@
 
 #include <array>
 #include <csignal>
+#include <cstdlib>
+#include <exception>
 #include <memory>
 #include <mutex>
 
@@ -18,9 +20,9 @@ namespace {
     "initial-exec")]] thread_local std::optional<std::atomic_ref<std::uint32_t>> charged;
 
 // One for each store that a process may have.
-std::array<std::atomic<std::atomic<bool>*>, 1024> crash_flags;
+std::array<std::atomic<CrashSigns*>, 1024> crash_flags;
 
-void replace_crash_flag(std::atomic<bool>* old, std::atomic<bool>* with) {
+void replace_crash_flag(CrashSigns* old, CrashSigns* with) {
   for (auto& place : crash_flags) {
     if (auto* expected = old; place.compare_exchange_strong(expected, with)) return;
   }
@@ -79,10 +81,20 @@ void on_fatal_signal(int signal, siginfo_t* info, void* /*context*/) {
   const bool own = info->si_code > 0 || info->si_pid == getpid();
   if (own && charged) *charged += kStrikesForACrash - kStrikesForADeath;
   for (const auto& place : crash_flags) {
-    if (std::atomic<bool>* const flag = place; own && flag != nullptr) *flag = true;
+    if (CrashSigns* const signs = place; own && signs != nullptr) signs->faulted = true;
   }
   std::signal(signal, SIG_DFL);
   raise(signal);  // It is delivered on return, with its default action.
+}
+
+std::atomic<std::terminate_handler> programs_terminate = std::abort;
+
+[[noreturn]] void on_terminate() {
+  for (const auto& place : crash_flags) {
+    if (CrashSigns* const signs = place) signs->threw = std::current_exception() != nullptr;
+  }
+  programs_terminate.load()();
+  std::abort();
 }
 
 void take(int signal) {
@@ -101,6 +113,7 @@ void take_fatal_signals() {
       for (auto& place : crash_flags) place = nullptr;
     });
     for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP}) take(signal);
+    programs_terminate = std::set_terminate(on_terminate);
   });
 }
 
@@ -119,13 +132,13 @@ void charge_crashes_to(std::optional<std::atomic_ref<std::uint32_t>> counter) {
   if (counter) charged.emplace(*counter);
 }
 
-CrashFlag::CrashFlag(std::atomic<bool>& flag) : flag_(flag) {
+CrashFlag::CrashFlag(CrashSigns& signs) : signs_(signs) {
   take_fatal_signals();
   give_thread_a_stack();
-  replace_crash_flag(nullptr, &flag_);
+  replace_crash_flag(nullptr, &signs_);
 }
 
-CrashFlag::~CrashFlag() { replace_crash_flag(&flag_, nullptr); }
+CrashFlag::~CrashFlag() { replace_crash_flag(&signs_, nullptr); }
 
 void CrashFlag::give_thread_a_stack() { thread_local const SignalStack stack; }
 

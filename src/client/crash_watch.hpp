@@ -22,11 +22,16 @@ constexpr std::uint32_t kStrikesToReset = 3 * kStrikesForACrash;
 // has no handler yet, and the signal still ends the process as it would have.
 void charge_crashes_to(std::optional<std::atomic_ref<std::uint32_t>> counter);
 
-// While this lives, a crash of any thread sets the flag, which should outlive the process. It takes
-// the fatal signals as above, and gives the calling thread a stack on which to handle them.
+struct CrashSigns {
+  std::atomic<bool> faulted;
+  std::atomic<bool> threw;  // The fault was std::terminate(), for an exception that nobody caught.
+};
+
+// While this lives, a crash of any thread sets the signs, which should outlive the process. It
+// takes the fatal signals as above, and gives the calling thread a stack on which to handle them.
 class CrashFlag {
  public:
-  explicit CrashFlag(std::atomic<bool>& flag);
+  explicit CrashFlag(CrashSigns& signs);
   CrashFlag(const CrashFlag&) = delete;
   CrashFlag& operator=(const CrashFlag&) = delete;
   ~CrashFlag();
@@ -35,7 +40,7 @@ class CrashFlag {
   static void give_thread_a_stack();
 
  private:
-  std::atomic<bool>& flag_;
+  CrashSigns& signs_;
 };
 
 // Lets the program survive a file of version records that is cut short. Any other SIGBUS goes on to

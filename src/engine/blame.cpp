@@ -11,43 +11,118 @@ namespace {
 
 using State = BlameNote::State;
 
+constexpr unsigned kMostDoublings = 24;
+
 bool is_out(const BlameNote& note) { return note.state >= State::among_others; }
 
+BlameHistory history_of(const BlameNote& note, std::span<const BlameHistory> histories, Time now) {
+  for (const BlameHistory& each : histories) {
+    if (note.strikes < Blame::kSuspect || each.strikes == 0) break;
+    if (each.event == note.event && each.earliest == note.earliest &&
+        each.strikes == note.strikes) {
+      return each;
+    }
+  }
+  return {.event = note.event,
+          .earliest = note.earliest,
+          .guilty_at = now,
+          .died_at = now,
+          .strikes = note.strikes};
+}
+
+unsigned strikes_after(const BlameNote& note, Death death) {
+  if (note.strikes >= Blame::kGuilty) {
+    return std::min(note.strikes + 1U, Blame::kGuilty + kMostDoublings);
+  }
+  const bool is_fault = death == Death::fault && !note.threw;
+  const unsigned sum = note.strikes + (is_fault ? Blame::kFaultStrikes : Blame::kKillStrikes);
+  // Exceptions set it aside one death sooner, so that the last is the try that has evidence.
+  if (note.threw) return sum >= Blame::kGuilty - 1 ? Blame::kGuilty : sum;
+  const unsigned most = note.state == State::alone ? Blame::kGuilty : Blame::kSuspect;
+  return std::max<unsigned>(note.strikes, std::min(most, sum));
+}
+
 // False if the death does not count against it.
-bool charge(BlameNote& note, Death death) {
+bool charge(BlameNote& note, BlameHistory& past, Death death, Time now) {
   if (death == Death::blameless || note.state < State::left) return false;
   note.threw = death == Death::orderly || !is_out(note);
-  const bool is_telling = death == Death::fault || note.strikes >= Blame::kGuilty;
-  unsigned earned = is_telling ? Blame::kFaultStrikes : Blame::kKillStrikes;
-  unsigned most = note.state == State::alone ? Blame::kHopeless : Blame::kSuspect;
-  if (note.threw) {
-    earned = note.last_try ? Blame::kHopeless : Blame::kKillStrikes;
-    most = note.last_try ? Blame::kHopeless : Blame::kGuilty - 1;
-  }
-  note.strikes = std::max<unsigned>(note.strikes, std::min(most, note.strikes + earned));
+  past.was_cause = note.threw ? note.last_try : note.state == State::alone;
+  past.died_at = now;
+  ++past.deaths;
+  if (note.last_try) ++past.wrong_tries;
+  past.has_relapsed = note.strikes >= Blame::kSuspect;
+  if (note.strikes < Blame::kGuilty) past.guilty_at = now;
+  past.strikes = note.strikes = strikes_after(note, death);
   return true;
+}
+
+Time usual_try(const BlameHistory& past) {
+  return past.died_at + Blame::kFirstPause + (past.died_at - past.guilty_at);
+}
+
+Time early_try(const BlameHistory& past, unsigned wrong_signs) {
+  const unsigned factor = (1U << std::min(wrong_signs, kMostDoublings)) - 1;
+  return std::min(usual_try(past), past.died_at + Blame::kShortestPause * factor);
 }
 
 }  // namespace
 
-Blame::Blame(std::span<BlameNote> notes, Death last, bool may_be_mended)
+Blame::Blame(std::span<BlameNote> notes, std::span<BlameHistory> histories, Death last, Time now,
+             bool may_be_mended)
     : notes_(notes),
       used_(std::ranges::find(notes, State::unused, &BlameNote::state) - notes.begin()),
+      started_(now),
+      was_stopped_(last == Death::orderly),
       may_be_mended_(may_be_mended) {
+  bool was_operator = last != Death::fault;
   const std::size_t out = std::ranges::count_if(notes.first(used_), is_out);
   if (last == Death::fault && out > kMostSuspects) last = Death::killed;
   for (std::uint32_t index = used_; index-- > 0;) {
     BlameNote& note = notes[index];
-    const bool has_faulted = last == Death::fault && is_out(note);
-    // An operator's kill finds a busy process with many events out, each for the first time.
-    last_death_had_suspect_ |=
-        charge(note, last) && (note.strikes > kKillStrikes || (last == Death::killed && out == 1));
+    Known known{.note = index,
+                .has_just_faulted = last == Death::fault && is_out(note),
+                .past = history_of(note, histories, now)};
+    if (charge(note, known.past, last, now)) {
+      // An operator's kill finds a busy process with many events out, each for the first time. An
+      // operator's stop lets them finish.
+      was_operator &= last == Death::killed && note.strikes <= kKillStrikes && out != 1;
+    }
     note.last_try = false;
     const bool is_kept = note.state != State::free && known_.size() < notes.size() / 2 &&
-                         known_.emplace(note.event, Known{index, has_faulted}).second;
+                         known_.emplace(note.event, known).second;
     note.state = State::waiting;
     if (!is_kept) release(index);
   }
+  was_stopped_ &= was_operator;
+  may_be_mended_ |= was_operator;
+  for (auto& [event, known] : known_) {
+    BlameHistory& past = known.past;
+    const bool is_hopeful = may_be_mended_ && past.strikes >= kGuilty;
+    if (is_hopeful && past.hopeful_starts < kMostDoublings) ++past.hopeful_starts;
+  }
+  save(histories);
+}
+
+void Blame::save(std::span<BlameHistory> histories) const {
+  std::vector<BlameHistory> suspects;
+  for (const auto& [event, known] : known_) {
+    if (known.past.strikes >= kSuspect) suspects.push_back(known.past);
+  }
+  std::ranges::stable_sort(suspects, std::greater(), &BlameHistory::strikes);
+  suspects.emplace_back();  // One without strikes ends the list.
+  for (std::size_t index = 0; index < std::min(histories.size(), suspects.size()); ++index) {
+    // A kill leaves none half written.
+    const std::uint8_t count = std::exchange(suspects[index].strikes, 0);
+    histories[index].strikes = 0;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    histories[index] = suspects[index];
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    histories[index].strikes = count;
+  }
+}
+
+Time Blame::next_try(const BlameHistory& past) const {
+  return may_be_mended_ ? early_try(past, past.hopeful_starts - 1U) : usual_try(past);
 }
 
 unsigned Blame::strikes(const EventId& event) const {
@@ -56,31 +131,38 @@ unsigned Blame::strikes(const EventId& event) const {
 }
 
 bool Blame::awaits_evidence(const EventId& event) const {
-  return strikes(event) == kGuilty - 1 && notes_[known_.at(event).note].threw;
+  return strikes(event) >= kGuilty && notes_[known_.at(event).note].threw;
 }
 
 Treatment Blame::treatment(const EventId& event, bool from_upstream) const {
   const unsigned count = strikes(event);
   if (count < kSuspect) return Treatment::run;
   const Known& known = known_.at(event);
-  // One that has come back has shown that it need not end the process.
-  const Treatment next_try = known.returns == 0 ? Treatment::run_alone : Treatment::run;
-  // A program can seem new at every start, as when it writes to a file among its arguments.
-  if (may_be_mended_ && count < kHopeless && !awaits_evidence(event)) return next_try;
+  const BlameHistory& past = known.past;
   const bool is_input = event.kind == Kind::message || event.kind == Kind::input;
-  const unsigned hopeless = from_upstream && is_input ? kGuilty : kHopeless;
-  const bool can_give_up =
-      event.subject.type == Subject::Type::session && event.kind != Kind::closed;
-  if (can_give_up && count >= hopeless) return Treatment::give_up;
-  const bool is_deadly = count >= kGuilty && last_death_had_suspect_;
-  if (!known.has_waited && (is_deadly || awaits_evidence(event))) return Treatment::set_aside;
-  if (known.has_just_faulted && !known.has_waited) return Treatment::put_off;
-  return next_try;
+  const bool blocks_link = from_upstream && is_input && count >= kGuilty + (may_be_mended_ ? 1 : 0);
+  const bool is_hopeless = past.died_at - past.guilty_at >= kTimeForRollback &&
+                           event.subject.type == Subject::Type::session &&
+                           event.kind != Kind::closed;
+  if (past.was_cause && (blocks_link || is_hopeless)) return Treatment::give_up;
+  // To isolate each try of one that keeps coming back stops the others, so that takes two deaths.
+  const bool seems_innocent = known.returns > 0 && !past.has_relapsed;
+  const Treatment trial = seems_innocent ? Treatment::run : Treatment::run_alone;
+  if (known.has_waited || was_stopped_) return trial;
+  if (count >= kGuilty && next_try(past) > started_) return Treatment::set_aside;
+  return known.has_just_faulted && !may_be_mended_ ? Treatment::put_off : trial;
 }
 
-Duration Blame::set_aside(const EventId& event) {
-  known_.at(event).has_waited = true;
-  return kFirstPause * (1U << ((std::max(strikes(event), kGuilty) - kGuilty) / kFaultStrikes));
+Time Blame::set_aside(const EventId& event) {
+  Known& known = known_.at(event);
+  known.has_waited = true;
+  return next_try(known.past);
+}
+
+Time Blame::allow_last_try(const EventId& event) {
+  const Known& known = known_.at(event);
+  notes_[known.note].last_try = true;
+  return early_try(known.past, known.past.wrong_tries);
 }
 
 std::optional<std::uint64_t> Blame::suspect_record() const {

@@ -49,6 +49,21 @@ struct BlameNote {
   bool last_try = false;  // Since then, another subject's event of its kind has succeeded.
 };
 
+// When a suspect's deaths were. The host keeps these like the notes, but apart from them, because
+// release 0.5.0 shares the notes and knows of no times.
+struct BlameHistory {
+  EventId event;
+  Time earliest;   // As in its note, which tells it from the same event in another boot.
+  Time guilty_at;  // When its strikes reached Blame::kGuilty.
+  Time died_at;    // The last death that counted against it.
+  std::uint16_t deaths = 0;
+  std::uint16_t wrong_tries = 0;    // Last tries, as in its note, that have ended the process.
+  std::uint8_t strikes = 0;         // It is void unless the event's note has the same.
+  std::uint8_t hopeful_starts = 0;  // Those that have seemed mended, since it was found guilty.
+  bool has_relapsed = false;        // It was already a suspect at the last death.
+  bool was_cause = false;           // Of the last death, beyond doubt.
+};
+
 class Blame {
  public:
   static constexpr unsigned kKillStrikes = 1;
@@ -58,24 +73,32 @@ class Blame {
   // It is set aside, unless it is an upstream's input, whose link must go on. Only a death while it
   // was alone takes it this far.
   static constexpr unsigned kGuilty = 2 * kFaultStrikes;
-  // A session's event is given up. A close, a row or a record never is.
-  static constexpr unsigned kHopeless = 6 * kFaultStrikes;
-  // How long it is set aside, which leaves time for a rollback. Each further death doubles that.
+  // It is set aside for this long, plus as long as it has been guilty. So the pauses double.
   static constexpr Duration kFirstPause = std::chrono::minutes(1);
+  // A sign that it may succeed now ends the pause. After a wrong one, this much of it remains,
+  // which doubles. A sign does nothing else, so a wrong one costs a few deaths and no session.
+  static constexpr Duration kShortestPause = std::chrono::milliseconds(250);
+  // Only a death after it has been guilty for this long resets its session. A close, a row or a
+  // record is never given up.
+  static constexpr Duration kTimeForRollback = std::chrono::minutes(15);
   // A fault with more events out than this says so little of each that it counts as a kill.
   static constexpr std::size_t kMostSuspects = 64;
 
-  Blame(std::span<BlameNote> notes, Death last, bool may_be_mended = false);
+  // A suspect for which `histories` has no room begins its time again at each start.
+  Blame(std::span<BlameNote> notes, std::span<BlameHistory> histories, Death last, Time now,
+        bool may_be_mended = false);
 
   [[nodiscard]] Treatment treatment(const EventId& event, bool from_upstream) const;
   [[nodiscard]] unsigned strikes(const EventId& event) const;
   void put_off(const EventId& event) { known_.at(event).has_just_faulted = false; }
-  // Returns for how long. After that it is run alone.
-  Duration set_aside(const EventId& event);
+  // Returns until when. After that it is run alone.
+  Time set_aside(const EventId& event);
   // An exception may come from a failure that hits every event, such as a database's. So such an
   // event is given up only if it fails again just after another has succeeded.
   [[nodiscard]] bool awaits_evidence(const EventId& event) const;
-  void allow_last_try(const EventId& event) { notes_[known_.at(event).note].last_try = true; }
+  // Returns when.
+  Time allow_last_try(const EventId& event);
+  [[nodiscard]] unsigned deaths(const EventId& event) const { return known_.at(event).past.deaths; }
 
   [[nodiscard]] bool can_give(const EventId& event) const;
   // Fills in its note and its deliveries, and lowers its `earliest` to that of its first.
@@ -103,15 +126,18 @@ class Blame {
     bool has_just_faulted = false;
     unsigned returns = 0;
     bool has_waited = false;
+    BlameHistory past;
   };
 
+  void save(std::span<BlameHistory> histories) const;
+  [[nodiscard]] Time next_try(const BlameHistory& past) const;
   void release(std::uint32_t note);
 
   std::span<BlameNote> notes_;
   std::uint32_t used_ = 0;
-  bool may_be_mended_;
-  // Otherwise an operator has restarted the process, perhaps with a mended release.
-  bool last_death_had_suspect_ = false;
+  Time started_;
+  bool was_stopped_;    // By an operator, as no event can bring that about.
+  bool may_be_mended_;  // The program seems new, or an operator seems to have restarted it.
   std::map<EventId, Known> known_;  // Those that were inherited, or have been taken back.
   std::vector<std::uint32_t> free_;
   std::vector<std::uint32_t> committed_;

@@ -18,7 +18,7 @@ constexpr auto kNotesKept = 5min;
 Engine::Engine(Options options, ports::Wire& wire, ports::Journal& journal, Start start)
     : wire_(wire),
       shared_(std::move(options), journal, start.loaded, start.now),
-      blame_(start.notes, start.last_death, start.may_be_mended),
+      blame_(start.notes, start.histories, start.last_death, start.now, start.may_be_mended),
       memory_(shared_.options),
       had_sessions_(!start.loaded.sessions.empty()),
       sessions_(shared_, wire, start.loaded),

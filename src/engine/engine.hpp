@@ -34,6 +34,7 @@ class Engine {
   struct Start {
     ports::Loaded loaded;
     std::span<BlameNote> notes;
+    std::span<BlameHistory> histories;
     Death last_death = Death::blameless;
     Time now;
     Time outage_began = kNever;  // When the last process was known to serve.

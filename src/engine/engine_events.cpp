@@ -146,14 +146,15 @@ bool Engine::is_suspect(const Event& event) const {
 }
 
 bool Engine::must_wait(const Event& event, Time now) {
-  return (isolation_.is_on() || (out_ > 0 && is_suspect(event))) && isolation_.keeps_back(now);
+  if (isolation_.is_on()) return now < isolation_.ends();
+  return out_ > 0 && is_suspect(event) && isolation_.keeps_back(blame_.deaths(event.id), now);
 }
 
 void Engine::give(Event& event, Time now) {
   const bool is_isolated = out_ == 0 && is_suspect(event);
   if (const auto note = isolation_.alone()) blame_.has_company(*note);
   blame_.give(event, is_isolated || !options().has_steps());
-  is_isolated ? isolation_.begin(event, now) : isolation_.end();
+  is_isolated ? isolation_.begin(event, blame_.deaths(event.id), now) : isolation_.end();
   event.number = next_number_++;
   ++out_;
   hold(event.id);

@@ -17,6 +17,12 @@ constexpr unsigned kRollBacksToTell = 8;
 // These take about 30 s. One bad message must not shut out its whole address for good.
 constexpr unsigned kRollBacksToSetAside = 39;
 
+std::string in_words(Duration pause) {
+  if (pause < 30s) return "some seconds";
+  const auto minutes = (pause + 30s) / 1min;
+  return minutes == 1 ? "a minute" : fmt::format("{} minutes", minutes);
+}
+
 }  // namespace
 
 void Engine::roll_back(const Claim& claim, const Transaction& transaction, Time now) {
@@ -121,9 +127,8 @@ void Engine::note_success(const EventId& event, Slot* own) {
   std::erase_if(await_evidence_, [&](const auto& entry) {
     const auto& [waiting, until] = entry;
     if (waiting.kind != event.kind || waiting.subject == event.subject) return false;
-    blame_.allow_last_try(waiting);
     retries_.erase({until, waiting});
-    retries_.emplace(order::kLongAgo, waiting);
+    retries_.emplace(blame_.allow_last_try(waiting), waiting);
     return true;
   });
 }
@@ -137,7 +142,7 @@ void Engine::retry(Time now) {
 }
 
 void Engine::withhold_deadly(const EventId& event, Time now) {
-  const Duration pause = blame_.set_aside(event);
+  const Time until = blame_.set_aside(event);
   const Slot* const slot = slot_of(event.subject);
   std::string name = event.kind == Kind::due ? "a due row" : "on_records";
   if (slot != nullptr) {
@@ -145,13 +150,12 @@ void Engine::withhold_deadly(const EventId& event, Time now) {
   }
   if (blame_.awaits_evidence(event)) {
     options().log("{} keeps ending the process, and waits until another succeeds", name);
-    await_evidence_.emplace(event, now + pause);
+    await_evidence_.emplace(event, until);
   } else {
-    options().log("{} keeps taking the process down, and waits {}", name,
-                  pause == 1min ? "a minute" : fmt::format("{} minutes", pause / 1min));
+    options().log("{} keeps taking the process down, and waits {}", name, in_words(until - now));
   }
   hold(event);
-  retries_.emplace(now + pause, event);
+  retries_.emplace(until, event);
   set_aside(event);
 }
 

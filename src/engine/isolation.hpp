@@ -20,15 +20,15 @@ class Isolation {
   }
   [[nodiscard]] Time ends() const { return ends_; }
 
-  // For an event that has its turn while it is on, or for a suspect while others are out.
-  bool keeps_back(Time now) {
-    ends_ = std::min(ends_, now + kLongest);
+  // For a suspect while others are out.
+  bool keeps_back(unsigned deaths, Time now) {
+    if (ends_ == kNever) ends_ = now + kLongest * (deaths + 1);
     return now < ends_;
   }
-  void begin(const Claim& suspect, Time now) {
+  void begin(const Claim& suspect, unsigned deaths, Time now) {
     stage_ = Stage::out;
     note_ = suspect.note;
-    ends_ = now + kLongest * suspect.deliveries;
+    ends_ = now + kLongest * (deaths + 1);
   }
   void end() { *this = {}; }
   void has_committed() { stage_ = Stage::committed; }
@@ -42,7 +42,7 @@ class Isolation {
 
  private:
   // A step may block, so a suspect waits only so long to be alone, and the others for a suspect.
-  // Theirs grows with each delivery, or a slow step could crash the process for ever.
+  // Both grow with each death, or a slow step could crash the process for ever.
   static constexpr Duration kLongest = std::chrono::seconds(5);
 
   enum class Stage : std::uint8_t { off, out, committed, syncing };

@@ -133,7 +133,7 @@ class Acquisition {
     if (verdict == watch::Verdict::turning) return false;
     log_("the active server {}, and is replaced", describe(verdict));
     if (verdict == watch::Verdict::hung) {
-      pulse.faulted = true;
+      pulse.crash.faulted = true;
       if (process > 0 && process != getpid()) kill(process, SIGKILL);
     }
     return true;

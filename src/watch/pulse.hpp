@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 
+#include "client/crash_watch.hpp"
 #include "engine/blame.hpp"
 
 namespace holdfast::watch {
@@ -34,7 +35,7 @@ struct Pulse {
   std::atomic<std::int32_t> thread;
   // These two tell a successor how the loop ended.
   std::atomic<engine::Death> death;
-  std::atomic<bool> faulted;
+  client::CrashSigns crash;
 };
 static_assert(sizeof(Pulse) <= 64);
 

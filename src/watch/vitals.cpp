@@ -10,8 +10,9 @@ namespace holdfast::watch {
 namespace {
 
 engine::Death death_of(const Pulse& pulse) {
-  const engine::Death death = pulse.death;
-  return death == engine::Death::killed && pulse.faulted ? engine::Death::fault : death;
+  if (pulse.death != engine::Death::killed) return pulse.death;
+  if (pulse.crash.threw) return engine::Death::orderly;
+  return pulse.crash.faulted ? engine::Death::fault : engine::Death::killed;
 }
 
 }  // namespace
@@ -22,7 +23,7 @@ Vitals::Vitals(const store::Lease& lease, Pulse& own, std::chrono::milliseconds 
       own_(own),
       last_death_(death_of(shared_)),
       longest_sleep_(limit.count() == 0 ? kLongestSleep : std::min(kLongestSleep, limit / 4)),
-      crash_flag_(shared_.faulted),
+      crash_flag_(shared_.crash),
       beat_(lease.holder() << Pulse::kPhaseBits) {  // So that no two holders have the same beats.
   enter(Phase::unwatched);
   for (Pulse* const pulse : {&own_, &shared_}) {
@@ -30,7 +31,8 @@ Vitals::Vitals(const store::Lease& lease, Pulse& own, std::chrono::milliseconds 
     pulse->holder = lease.holder();
     pulse->limit_ms = limit.count();
     pulse->thread = gettid();
-    pulse->faulted = false;
+    pulse->crash.faulted = false;
+    pulse->crash.threw = false;
     pulse->death = engine::Death::killed;
   }
 }
@@ -41,7 +43,7 @@ Vitals::~Vitals() {
 }
 
 void Vitals::die_of_hang() {
-  if (!lease_.fenced()) shared_.faulted = true;
+  if (!lease_.fenced()) shared_.crash.faulted = true;
   kill(getpid(), SIGKILL);
   _exit(EXIT_FAILURE);  // The first process of a container cannot kill itself.
 }

@@ -64,7 +64,7 @@ Verdict Watchdog::judge(const Pulse& pulse, pid_t process) {
 void report_hang(const Pulse& pulse, const std::filesystem::path& store) try {
   const store::Lease::Watch lease(store);
   if (Pulse& shared = Pulse::in(lease.pulse()); shared.holder == pulse.holder) {
-    shared.faulted = true;
+    shared.crash.faulted = true;
   }
 } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): it then counts as a kill.
 }

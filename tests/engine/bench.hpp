@@ -94,6 +94,7 @@ class Bench : public testing::Test {
           engine(bench.options, wire, journal,
                  {.loaded = std::move(loaded),
                   .notes = bench.notes_,
+                  .histories = bench.histories_,
                   .last_death = bench.last_death_,
                   .now = machine::now()}) {
       wire.resume();
@@ -121,6 +122,7 @@ class Bench : public testing::Test {
   Dice dice_{1};
   Marks marks_;
   std::array<engine::BlameNote, 64> notes_{};
+  std::array<engine::BlameHistory, 32> histories_{};
   engine::Death last_death_ = engine::Death::blameless;
   std::unique_ptr<Process> process_;
 };

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "engine/isolation.hpp"
+
 namespace holdfast::engine {
 namespace {
 
@@ -19,7 +21,9 @@ class BlameTest : public testing::Test {
     blame.give(event, alone);
     return event;
   }
-  void restart(Death death) { blame = Blame(notes, death); }
+  void restart(Death death, bool seems_new = false) {
+    blame = Blame(notes, histories, death, now, seems_new);
+  }
   void die_in(std::uint64_t session, Death death, int times = 1) {
     for (; times > 0; --times) {
       give(session, true);
@@ -31,7 +35,9 @@ class BlameTest : public testing::Test {
   }
 
   std::array<BlameNote, 256> notes{};
-  Blame blame{notes, Death::blameless};
+  std::array<BlameHistory, 4> histories{};
+  Time now{1h};
+  Blame blame{notes, histories, Death::blameless, now};
 };
 
 TEST_F(BlameTest, TwoFaultsSetATerminalsMessageAsideAndGiveAnUpstreamsUp) {
@@ -66,7 +72,7 @@ TEST_F(BlameTest, ThePausesDoubleUntilItIsGivenUp) {
   die_in(1, Death::fault, 2);
   for (const auto pause : {1min, 2min, 4min, 8min}) {
     ASSERT_EQ(treatment(1), Treatment::set_aside);
-    EXPECT_EQ(blame.set_aside(message_of(1)), pause);
+    EXPECT_EQ(blame.set_aside(message_of(1)), now += pause);
     EXPECT_EQ(treatment(1), Treatment::run_alone);
     die_in(1, Death::killed);
   }
@@ -100,9 +106,69 @@ TEST_F(BlameTest, OnlyAnOperatorsRestartGivesAnEarlyTry) {
 TEST_F(BlameTest, AnotherReleaseGetsAnEarlyTryEvenAfterAFault) {
   die_in(1, Death::fault, 2);
   give(2, true);
-  blame = Blame(notes, Death::fault, true);
+  restart(Death::fault, true);
   EXPECT_EQ(treatment(1, true), Treatment::run_alone);
   EXPECT_EQ(treatment(1), Treatment::run_alone);
+}
+
+TEST_F(BlameTest, NoSignOfAMendedProgramHastensItsEndOrKeepsALoopGoing) {
+  for (const Death between : {Death::blameless, Death::killed, Death::fault}) {
+    for (const bool seems_new : {false, true}) {
+      notes = {};
+      restart(Death::blameless);
+      die_in(1, Death::fault, 2);
+      const Time guilty_at = now;
+      for (int deaths = 2; treatment(1) != Treatment::give_up; ++deaths) {
+        ASSERT_LE(deaths, 15);
+        restart(between, seems_new);
+        if (treatment(1) == Treatment::set_aside) now = blame.set_aside(message_of(1));
+        die_in(1, Death::fault);
+      }
+      EXPECT_GE(now - guilty_at, Blame::kTimeForRollback);
+    }
+  }
+}
+
+TEST_F(BlameTest, AFaultInAnotherStoreGivesNoEarlyTry) {
+  die_in(1, Death::fault, 2);
+  restart(Death::fault);
+  EXPECT_EQ(treatment(1), Treatment::set_aside);
+}
+
+TEST_F(BlameTest, ARestartDoesNotBeginThePauseAgain) {
+  die_in(1, Death::fault, 2);
+  const Time until = blame.set_aside(message_of(1));
+  now += 30s;
+  die_in(2, Death::fault);
+  EXPECT_EQ(blame.set_aside(message_of(1)), until);
+}
+
+TEST_F(BlameTest, ARollBackInEachLifeDoesNotKeepASuspectAmongOthers) {
+  for (const Treatment expected : {Treatment::run, Treatment::run_alone}) {
+    give(1, false);
+    restart(Death::fault);
+    blame.put_off(message_of(1));
+    blame.take_back(give(1, true), false);
+    EXPECT_EQ(treatment(1), expected);
+  }
+}
+
+TEST_F(BlameTest, StrikesFromAReleaseThatKeptNoTimesLeaveTheWholeTimeForARollback) {
+  die_in(1, Death::fault, 2);
+  now += 1h;
+  notes[0].strikes = 30;
+  die_in(1, Death::fault);
+  ASSERT_EQ(treatment(1), Treatment::set_aside);
+  EXPECT_EQ(blame.set_aside(message_of(1)), now + 1min);
+}
+
+TEST(IsolationTest, ASuspectWaitsLongerToBeAloneAfterEachDeath) {
+  for (const unsigned deaths : {1, 2}) {
+    Isolation isolation;
+    EXPECT_TRUE(isolation.keeps_back(deaths, Time()));
+    EXPECT_TRUE(isolation.keeps_back(deaths, Time(8s)));
+    EXPECT_EQ(isolation.keeps_back(deaths, Time(12s)), deaths == 2);
+  }
 }
 
 TEST_F(BlameTest, AFenceCountsAgainstNothing) {
@@ -111,9 +177,25 @@ TEST_F(BlameTest, AFenceCountsAgainstNothing) {
   EXPECT_EQ(give(1, false).deliveries, 21);
 }
 
+TEST_F(BlameTest, AnothersFirstExceptionIsNoRestartByAnOperator) {
+  die_in(1, Death::orderly, 11);
+  die_in(2, Death::orderly);
+  ASSERT_EQ(treatment(1), Treatment::set_aside);
+  EXPECT_EQ(blame.set_aside(message_of(1)), now + Blame::kFirstPause);
+}
+
+TEST_F(BlameTest, OnlyTriesThatHadEvidenceDelayTheNextSuchTry) {
+  die_in(1, Death::orderly, 30);
+  EXPECT_EQ(blame.allow_last_try(message_of(1)), now);
+  die_in(1, Death::orderly);
+  EXPECT_EQ(blame.allow_last_try(message_of(1)), now + Blame::kShortestPause);
+}
+
 TEST_F(BlameTest, ExceptionsConvictOnlyJustAfterAnothersSuccess) {
   die_in(1, Death::orderly, 30);
   ASSERT_TRUE(blame.awaits_evidence(message_of(1)));
+  now += Blame::kTimeForRollback;
+  die_in(1, Death::orderly);
   EXPECT_EQ(treatment(1, true), Treatment::set_aside);
   blame.allow_last_try(message_of(1));
   die_in(1, Death::orderly);

@@ -84,6 +84,8 @@ void Checker::check_time_out(const Commit& commit) const {
 }
 
 void Checker::crashed(const engine::EventId& cause) {
+  first_crashes_.emplace(cause.subject.id, machine::now());
+  if (early_tries_.erase(cause) > 0) return;
   const int most = network_.connections.at(cause.subject.id).upstream ? 2 : 6;
   require(++crashes_[cause] <= most, "crash loop: message {} of {} has ended too many processes",
           cause.sequence, cause.subject.id);
@@ -157,6 +159,10 @@ void Checker::ended(const engine::Rows& rows) const {
             "lost session: {} was reset for no fault of its own", peer.id);
     require(has(peer.id, Kind::opened) == has(peer.id, Kind::closed),
             "unfinished: {} was never closed", peer.id);
+    const auto crash = first_crashes_.find(peer.id);
+    require(
+        peer.upstream || crash == first_crashes_.end() || peer.given_up_at >= crash->second + 15min,
+        "hasty reset: {} was given up before a rollback had had its time", peer.id);
     check_messages(peer, rows);
     check_output(peer);
   }

@@ -48,6 +48,10 @@ class Checker {
   [[nodiscard]] const History& history() const { return history_; }
   void committed(Commit commit);
   void crashed(const engine::EventId& cause);
+  // The process has ended by no fault, so its successor may be mended and gets one try more.
+  void may_be_mended() {
+    for (const auto& [event, count] : crashes_) early_tries_.insert(event);
+  }
   void threw(std::uint64_t session);
   // The process has ended because it takes its release for unfit.
   void gave_up() const;
@@ -90,6 +94,8 @@ class Checker {
   std::map<std::string, Time> requests_left_;  // Those of this process, by payment.
   std::set<std::string> back_end_;
   std::map<engine::EventId, int> crashes_;
+  std::set<engine::EventId> early_tries_;
+  std::map<std::uint64_t, Time> first_crashes_;  // By session.
   std::map<engine::EventId, unsigned> deliveries_;
   std::set<std::uint64_t> throwers_;
   struct {

@@ -61,7 +61,8 @@ class Wire::Line final : public ports::Line {
   [[nodiscard]] std::uint64_t unacknowledged() const override { return saved_.output.size(); }
   void send(std::string_view bytes) override { saved_.output.append(bytes); }
   void end_output() override { saved_.flags |= store::kOutputEnded; }
-  void abort(std::error_code /*reason*/, std::optional<ResetCause> /*cause*/) override {
+  void abort(std::error_code reason, std::optional<ResetCause> /*cause*/) override {
+    if (reason == Errc::crashes_application && !peer_.error) peer_.given_up_at = machine::now();
     if (!wire_.fenced_) peer_.end(Errc::aborted);
     phase_ = Phase::ended;
   }

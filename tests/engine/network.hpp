@@ -30,6 +30,7 @@ struct Connection {
   std::string received;
   bool received_fin = false;
   std::error_code error;
+  Time given_up_at = kNever;  // For crashing the application.
 
   control::VersionState record{.versioned = true};
   // As the store has reported them, so that nothing depends on what the engine believes.

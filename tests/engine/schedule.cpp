@@ -28,6 +28,7 @@ struct Host {
   Network network;
   Marks marks;
   std::array<engine::BlameNote, 1024> notes{};
+  std::array<engine::BlameHistory, 512> histories{};
   bool has_steps = !dice.one_in(3);
   engine::Options options{
       .style = has_steps ? engine::Options::Style::steps : engine::Options::Style::callbacks,
@@ -52,7 +53,7 @@ struct Process {
       : journal(start, host.marks, host.network, loaded),
         wire(host.network, host.dice),
         engine(host.options, wire, journal,
-               {std::move(loaded), host.notes, last_death, machine::now()}),
+               {std::move(loaded), host.notes, host.histories, last_death, machine::now()}),
         application(engine, host.checker, host.habits, host.dice) {
     wire.resume();
     engine.receive(machine::now());
@@ -180,6 +181,7 @@ class Schedule : Host {
     how.steps = has_steps;
     trace("starts: steps {}, framing {}, takeover {}, accepts {}", has_steps,
           options.framing.has_value(), how.takes_over, how.accepts_loss);
+    if (last_death_ != Death::fault) checker.may_be_mended();
     process_ = std::make_unique<Process>(static_cast<Host&>(*this), how, last_death_);
     checker.started(history != nullptr ? *history : checker.history(), process_->engine.rows(),
                     how.accepts_loss);

@@ -1,11 +1,16 @@
 """A session that fails the handler costs only itself, and a bad release costs none."""
 import contextlib
+import sys
 import time
+from pathlib import Path
 
 import pytest
 from harness import expect_reset, wait_until
 from terminals import wait_acknowledged
 from testbed import UPSTREAM, Bed, Client, listen_upstream
+
+sys.path.append(str(Path(__file__).parents[1] / "engine"))
+from blame_file import skip_time_for_rollback  # noqa: E402
 
 
 def stored_clients(bed, count):
@@ -15,10 +20,12 @@ def stored_clients(bed, count):
 
 
 def use_up_its_tries(bed, **options):
-    """A request that is set aside gets another try at each restart, and its sixth is its last."""
-    for _ in range(4):
-        wait_until(lambda: "the process down, and waits" in bed.process.output(), "its next wait")
+    """A request that is set aside gets another try at each restart, until its time is over."""
+    for is_last in (False, False, False, False, True):
+        assert "resetting" not in bed.process.wait_for(" minute")
         bed.process.kill()
+        if is_last:
+            skip_time_for_rollback(bed.rig.dir / "store")
         bed.spawn(**options)
     wait_until(lambda: "resetting" in bed.process.output(), "the verdict")
 

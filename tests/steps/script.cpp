@@ -58,6 +58,10 @@ std::string run_own(Step& step, const std::string& name, const std::string& firs
     std::abort();
   }
   if (name == "throw" && !std::filesystem::exists(first)) throw std::domain_error("as asked");
+  if (name == "uncaught" && !std::filesystem::exists(first)) {
+    prctl(PR_SET_DUMPABLE, 0);
+    throw std::runtime_error("as asked");
+  }
   if (name == "add") step.put(first, std::to_string(std::stoi(step.get(first).value_or("0")) + 1));
   if (name == "next") {
     const bool in_turn = step.state() == (first == "0" ? "" : first);

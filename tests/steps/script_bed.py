@@ -2,12 +2,16 @@
 import fcntl
 import socket
 import struct
+import sys
 import termios
 from pathlib import Path
 
 from harness import HOST, TERMINAL, expect_reset, wait_until
 from harness.network import endpoint
 from harness.rig import program
+
+sys.path.append(str(Path(__file__).parents[1] / "engine"))
+from blame_file import skip_time_for_rollback  # noqa: E402
 
 UPSTREAM = endpoint(TERMINAL, 9000)
 FINISHED, RESET_BY_PEER, ABORTED, MESSAGE_TOO_LONG, CRASHES_APPLICATION = 64, 66, 67, 79, 80
@@ -77,6 +81,9 @@ class ScriptBed:
     def crash(self):
         self.process.kill()
         self.start()
+
+    def skip_time_for_rollback(self):
+        skip_time_for_rollback(self.rig.dir / "store")
 
     def client(self, **options):
         """It has its connection's `id`."""

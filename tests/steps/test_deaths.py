@@ -23,9 +23,13 @@ def test_a_message_that_ends_the_process_by_an_exception_costs_only_its_connecti
     guilty, other = bed.client(), bed.client()
     guilty.say("throw /nowhere")
     assert restart_until(bed, lambda: PARKED in bed.process.output(), 11) == 11
-    assert other.ask("echo served") == "served"
-    assert bed.process.wait(20) == 0
-    bed.start()
+    for is_last in (False, True):
+        bed.process.wait_for(PARKED)
+        assert other.ask("echo served") == "served"
+        assert bed.process.wait(20) == 0
+        if is_last:
+            bed.skip_time_for_rollback()
+        bed.start()
     expect_reset(guilty.socket)
     assert closed_step_of(guilty, other).startswith(f"{CRASHES_APPLICATION}|")
     assert undelivered(guilty, other) == ["throw /nowhere"]
@@ -41,6 +45,18 @@ def test_exceptions_that_end_the_process_for_every_message_cost_no_connection(ri
     assert late.ask(f"throw {database}") == "ok"
     assert [client.hear() for client in clients] == ["ok;ok"] * 2
     assert late.ask("get booked") == "2"
+
+
+def test_an_exception_that_nobody_catches_is_no_crash(rig):
+    bed, database = ScriptBed(rig, "threads=1"), rig.dir / "database"
+    client, late = bed.client(), bed.client()
+    client.say(f"uncaught {database};add booked")
+    assert bed.process.wait(20) == -signal.SIGABRT
+    assert restart_until(bed, lambda: ", and waits" in bed.process.output(), 11) == 11
+    assert PARKED in bed.process.output()
+    database.touch()
+    assert late.ask(f"uncaught {database}") == "ok"
+    assert client.hear() == "ok;ok"
 
 
 def test_a_step_is_not_convicted_by_the_deaths_that_others_cause_beside_it(rig):

@@ -71,11 +71,13 @@ def test_a_step_that_always_kills_the_process_costs_only_its_own_connection(rig)
     bed.process.wait_for("waits a minute")
     assert innocent.hear() == "ok;spared"
     # Each restart by an operator, who may have mended the program, gives it another try.
-    for _ in range(4):
+    for is_last in (False, False, False, False, True):
         assert innocent.ask("echo served") == "served"
         bed.process.wait_for("keeps taking the process down, and waits")
         bed.process.kill()
         assert bed.spawn().wait(20) == -signal.SIGKILL
+        if is_last:
+            bed.skip_time_for_rollback()
         bed.start()
     expect_reset(guilty.socket)
     assert closed_step_of(guilty, innocent).startswith(f"{CRASHES_APPLICATION}|")
