@@ -1,8 +1,6 @@
 # AH4. A peer ignores its reopened window for minutes after a pulse, a crash and a table loss
 
-Status: open
-
-The fix and the test below are not yet in the product. They are in [the front and the speed work](../experiments/front-and-speed/README.md), and in [the patch for a peer's backlog](../experiments/peers-backlog/README.md).
+Status: fixed
 
 **Found by** the audit's trial `paced` (seed 134988, at 9ee87917), by a model that wrote none of the product.
 
@@ -23,7 +21,7 @@ A temporary check in the simulation looked for that state at each table loss, an
 
 **Fix.** The pulse uses a new SEQ only if input waits for a commit, and does not begin while the peer lacks an ACK for committed input. The owner makes the note when it arms.
 
-`note-the-band-early.patch` would instead have made the note for every peer without timestamps in a paced recovery. It covers neither other peers nor the second way, and costs a further pulse after a table loss.
+[`note-the-band-early.patch`](../experiments/mending-the-pacer/note-the-band-early.patch) would instead have made the note for every peer without timestamps in a paced recovery. It covers neither other peers nor the second way, and costs a further pulse after a table loss.
 
 **Tests.** `Timer.APulseUsesNoNewSeqUnlessACommitWillFollow`, `Timer.NoPulseBeginsWhileThePeerLacksTheAckForCommittedInput`, and `simulation.crash_between_arm_and_settle`, whose scenario failed 33 of 20,000 seeds before.
 The trial `paced` was clean with the seeds 134988 and 286582, in one run each.

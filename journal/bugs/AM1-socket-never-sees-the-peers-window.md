@@ -1,8 +1,6 @@
 # AM1. A new socket never sees the peer's window, and gives up
 
-Status: open
-
-The fix and the test below are not yet in the product. They are in [the front and the speed work](../experiments/front-and-speed/README.md), and in [the patch for a peer's backlog](../experiments/peers-backlog/README.md).
+Status: fixed
 
 **Found by** the simulation, once in 20 million schedules (seed 51082952391059834). Shrinking that seed showed a second way.
 

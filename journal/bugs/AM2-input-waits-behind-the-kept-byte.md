@@ -1,8 +1,6 @@
 # AM2. Input can wait over a second behind the byte whose ACK is kept back
 
-Status: open
-
-The fix and the test below are not yet in the product. They are in [the front and the speed work](../experiments/front-and-speed/README.md), and in [the patch for a peer's backlog](../experiments/peers-backlog/README.md).
+Status: fixed
 
 **Found by** the simulation, once in 20 million schedules (seed 8309298136745720). The seed also fails without [AM1](AM1-socket-never-sees-the-peers-window.md)'s fix.
 

@@ -1,8 +1,6 @@
 # AM4. After a table loss, a strict peer can miss our zero window
 
-Status: open
-
-The fix and the test below are not yet in the product. They are in [the front and the speed work](../experiments/front-and-speed/README.md), and in [the patch for a peer's backlog](../experiments/peers-backlog/README.md).
+Status: fixed
 
 **Found by** the simulation, with the seeds 61041115538496088 and 18214365171444184.
 

@@ -1,8 +1,6 @@
 # AS1. The ACK waits for a time-out although the hole has filled
 
-Status: open
-
-The fix and the test below are not yet in the product. They are in [the front and the speed work](../experiments/front-and-speed/README.md), and in [the patch for a peer's backlog](../experiments/peers-backlog/README.md).
+Status: fixed
 
 **Found by** running the tests of table loss with `drop-state` [made 7 s slower](../the-gate.md#a-slow-drop-state). Seed 11 of `tests/wire/test_random.py` then failed in 2 of 17 runs.
 

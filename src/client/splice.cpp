@@ -104,6 +104,8 @@ void Splicer::arm(std::span<Attempt> attempts) {
     }
     const int fd = attempt.socket.get();
     control::HeldRecord& held = *attempt.record.impl().held();
+    // Arming commits the stored input, so the peer may be left with none to show its SND.WL1 by.
+    held.seq_bands() = std::max(held.seq_bands().load(), entry.detail.seq_bands);
     auto options = held.options();
     if (!options) {
       options = shim_->listeners().options_for(control::local_of(entry.call.flow));

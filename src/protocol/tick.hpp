@@ -150,13 +150,14 @@ HOLDFAST_INLINE void check_reset(Session& s, Made& made, Millis now) {
 
 // Opens the window for a moment, and repeats the zero window at this tick and at two more.
 HOLDFAST_INLINE void pulse_for_balancer(Session& s, Made& made, Millis now) {
-  if (s.window != Window::zero || made.count != 0 || update_seq(s) + 2 >= s.out.edge) {
+  if (s.window != Window::zero || made.count != 0 || update_seq(s) + 2 >= s.out.edge ||
+      (s.pulse_ticks == 1 && awaits_reopening(s))) {
     s.pulse_ticks = 0;
     return;
   }
   if (s.pulse_ticks == 1) {
     make_ack_at(s, made.add(), update_seq(s), s.in.last_ack_sent, now, true);
-    shut_window(s, true);
+    shut_window(s, s.in.received > s.in.committed);
     made.repeats = 1;
   }
   merge_paths();

@@ -70,6 +70,8 @@ constexpr u8 kResetTries = 16;
 // A RST that is in doubt counts after this many unanswered probes, which take 2 to 4 s.
 constexpr u8 kResetChecks = 8;
 constexpr Millis kResetCheckGapMs = 250;
+// A peer that has probed a zero window answers this often before it gets its last byte's ACK.
+constexpr u8 kSignsOfPersisting = 4;
 
 HOLDFAST_INLINE void note_peer_probe(Session& s, Millis now) {
   const Millis gap = now - s.peer_probed_at;
@@ -98,13 +100,18 @@ HOLDFAST_INLINE void guard_keep_alives(Session& s, Millis now) {
   if (s.phase == Phase::held && needs_acks_unasked(s, now)) on(s, TimerEvent::guard);
 }
 
+// A queued session's reopening is coming, and the recovery needs the link. And if the peer lacks an
+// ACK for committed input, a pulse needs a new SEQ, which no commit would follow to put on record.
+HOLDFAST_INLINE bool awaits_reopening(const Session& s) {
+  return is_queued(s) || s.in.committed > s.in.last_ack_sent;
+}
+
 // A balancer may end a connection after 20 s of zero window, so a long wait gets one pulse. That
 // follows a segment from the peer, whose next time-out is then as far off as it can be. A timer
 // that doubles sends one before 17 s. See journal/balancers.md.
 HOLDFAST_INLINE void plan_pulse(Session& s, Millis now) {
   constexpr Millis kLongZeroMs = 8000;
-  // A queued session's reopening is coming, and the recovery needs the link.
-  if (is_queued(s) || s.zero_since == 0 || now - s.zero_since < kLongZeroMs) return;
+  if (awaits_reopening(s) || s.zero_since == 0 || now - s.zero_since < kLongZeroMs) return;
   s.zero_since = kNever;
   s.pulse_ticks = 1;
 }
@@ -151,6 +158,8 @@ HOLDFAST_INLINE Millis next_gap(const Session& s, const World& world) {
       gap = may_get_late_zero(s, world) ? max(kSlowGapMs, gap) : kNatGapMs;
     }
     if (s.timer == Timer::probe && now - s.first_tick_at < kEagerMs) gap = min(gap, kEagerGapMs);
+    // Under Nagle's rule, its next input waits for that ACK.
+    if (is_waking(s) && s.keeps_last_byte && s.repeats < kSignsOfPersisting) gap = kFirstGapMs;
     if (needs_acks_unasked(s, now)) gap = min(gap, kBacklogGapMs);
     if (s.reset_checks != 0 || s.pulse_ticks != 0) gap = min(gap, kResetCheckGapMs);
     if (s.timer == Timer::probe && has_probed_lately(s, now) && now - s.changed_at < kBacklogMs) {

@@ -113,7 +113,7 @@ HOLDFAST_INLINE void pulse_window(Session& s, Made& made, Millis now) {
   const Offset seq = max(min(update_seq(s), s.out.edge - 2), s.out.acked);
   make_ack_at(s, made.add(), seq, ack_point(s), now, true);
   make_probe(s, made.add(), now, true);
-  shut_window(s, s.window == Window::zero_retrying);
+  shut_window(s, s.window == Window::zero_retrying || is_commit_due(s));
   make_ack(s, made.add(), ack_point(s), now);
 }
 

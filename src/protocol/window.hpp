@@ -161,10 +161,15 @@ HOLDFAST_INLINE void shut_window(Session& s, bool peer_counts_retries) {
 constexpr Offset kSeqsPerTable = 64;
 constexpr Offset kSeqStep = 4;
 
+HOLDFAST_INLINE Offset start_of_lost_bands(const Session& s) {
+  return s.updates.lost_wl1 - kSeqsPerTable * s.tables_lost;
+}
+
 // The last band that this table has reached, or soon may. Band zero is the output's own SEQ, so a
 // session's first table is in band one as soon as it goes past that.
 HOLDFAST_INLINE u16 last_seq_band(const Session& s) {
-  const Offset lead = s.updates.floor - s.out.sent_bound;
+  // An adopted socket may not have sent all the stored output, where a lost table's bands begin.
+  const Offset lead = s.updates.floor - max(s.out.sent_bound, start_of_lost_bands(s));
   if (lead <= 0) return 0;
   const Offset ahead = max(lead + (kSeqsPerTable >> 1), kSeqsPerTable);
   return static_cast<u16>(min<u64>(static_cast<u64>(ahead) / kSeqsPerTable, INT16_MAX));
@@ -197,9 +202,7 @@ HOLDFAST_INLINE bool is_likely_behind_wl1(const Session& s) {
 // Moves our SEQ into this table's band, unless the stored output reaches the edge of the peer's
 // window. That output will pass SND.WL1 by itself, and the SEQs in the window are better kept.
 HOLDFAST_INLINE void pass_lost_wl1(Session& s) {
-  if (s.updates.lost_wl1 - kSeqsPerTable * s.tables_lost < s.out.edge) {
-    raise(s.updates.floor, s.updates.lost_wl1);
-  }
+  if (start_of_lost_bands(s) < s.out.edge) raise(s.updates.floor, s.updates.lost_wl1);
 }
 
 // For a peer that repeats its input and may have one retry left. The lost table may have sent

@@ -38,9 +38,9 @@ Status Application::call(Op op, Request& request) {
   }
   if (auto& record = host_.record(); record && status == Status::ok) {
     const bool is_told = op == Op::update && has_flag(request.call, protocol::kSeqAhead);
-    const std::uint16_t bands = op == Op::settle ? request.detail.seq_bands
-                                : is_told        ? request.call.seq_bands
-                                                 : 0;
+    const std::uint16_t bands = op == Op::arm || op == Op::settle ? request.detail.seq_bands
+                                : is_told                         ? request.call.seq_bands
+                                                                  : 0;
     record->seq_bands = std::max(record->seq_bands, bands);
   }
   return status;
