@@ -1,8 +1,6 @@
 # AF1. A connection that opens while the filter is bypassed can hang
 
-Status: open
-
-The fix and the test below are not yet in the product. They are in [the front and the speed work](../experiments/front-and-speed/README.md), and in [the patch for a peer's backlog](../experiments/peers-backlog/README.md).
+Status: fixed
 
 **How it showed.** In `tests/audit/run --seed 48138 --seconds 80 --terminals 300 --trials leaky`, the daemon, the ruleset and the egress hook were removed together. In two runs, twelve and two
 connections that had opened just then were neither served nor reset. That broke promise 4.

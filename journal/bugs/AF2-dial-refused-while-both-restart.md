@@ -1,8 +1,6 @@
 # AF2. A dial is refused while gateway and daemon both restart
 
-Status: open
-
-The fix and the test below are not yet in the product. They are in [the front and the speed work](../experiments/front-and-speed/README.md), and in [the patch for a peer's backlog](../experiments/peers-backlog/README.md).
+Status: fixed
 
 **How it showed.** In two trials of the audit, one new connection got `ECONNREFUSED` although sessions were held. A loop that dialled about 500 times a second, with the gateway down, met 19 refusals in 81 restarts
 of the daemon. `strace` put each of three refusals inside the transaction that replaces the nftables table.

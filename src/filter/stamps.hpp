@@ -15,6 +15,7 @@ constexpr u32 kUnknownPriority = 0x4867'0000;   // Has met the filter, which has
 constexpr u32 kMadePriority = 0x4867'0001;      // The filter made it, for the host to route.
 constexpr u32 kProbePriority = 0x4867'0002;     // Asks whether the rules for that are in place.
 constexpr u32 kRejectedPriority = 0x4867'0003;  // A RST with which the firewall has rejected a SYN.
+constexpr u32 kRefusedPriority = 0x4867'0004;   // A RST with which TCP has refused one.
 
 HOLDFAST_INLINE constexpr bool is_seen(u32 priority) {
   return priority >> 16 == kSeenPriority >> 16;

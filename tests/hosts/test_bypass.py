@@ -94,3 +94,21 @@ def test_nor_to_an_upstream(rig):
     with peer:
         talk = Conversation(peer, session, lambda: stage.capture.trace(UPSTREAM, port))
         expect_harmless_escapes(stage, talk)
+
+
+@pytest.mark.parametrize("fin", [False, True], ids=["data", "fin"])
+def test_a_connection_that_opened_meanwhile_is_reset_once_its_listener_has_gone(rig, address, fin):
+    """The filter has seen its SYN, but none of its SYN-ACKs."""
+    stage = Stage(rig, address)
+    stage.daemon.kill()
+    rig.net.host.nft("flush ruleset")
+    lost_hook(rig)
+    peer = rig.connect(address)
+    stage.crash()
+    rig.start_daemon()
+    stage.restart()
+    if fin:
+        peer.shutdown(socket.SHUT_WR)
+    else:
+        peer.sendall(b"request")
+    expect_reset(peer)

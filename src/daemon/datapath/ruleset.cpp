@@ -252,6 +252,7 @@ tcp urgptr {3} ct label {0} meta mark set ct mark
 // In an outage the filter answers a SYN that TCP has refused, and must not answer one that a rule
 // has rejected. TCP's RST copies the SYN's DSCP, and a rule's has none. So each SYN that has passed
 // all the rules gets one. With tcp_reflect_tos, its whole connection would keep that.
+// While the table is replaced a RST meets both copies, and the first has taken its DSCP off.
 std::string rejection_chains(const Config& config, const HostTraits& host) {
   if (host.reflects_tos) return "";
   std::string syns;
@@ -270,10 +271,11 @@ type filter hook input priority {last};
 @th,104,8 & 0x16 != 0x02 accept
 {syns}}}
 chain refused {{
+meta priority {refused} accept
 ip dscp cs0 meta priority set {rejected}
 ip6 dscp cs0 meta priority set {rejected}
-ip dscp cs1 ip dscp set cs0
-ip6 dscp cs1 ip6 dscp set cs0
+ip dscp cs1 ip dscp set cs0 meta priority set {refused}
+ip6 dscp cs1 ip6 dscp set cs0 meta priority set {refused}
 }}
 chain reset_output {{
 type filter hook output priority {first};
@@ -283,6 +285,7 @@ tcp sequence != 0 accept
 )",
                      fmt::arg("syns", syns), fmt::arg("resets", resets), fmt::arg("first", kFirst),
                      fmt::arg("last", kLast),
+                     fmt::arg("refused", priority(filter::kRefusedPriority)),
                      fmt::arg("rejected", priority(filter::kRejectedPriority)));
 }
 
