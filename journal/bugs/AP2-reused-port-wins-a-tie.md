@@ -1,15 +1,17 @@
-# AP2. A connection from a reused port overtook one that had opened in the same millisecond
+# AP2. A connection from a reused port overtakes one that opened in the same tick
 
-Status: open
+Status: partly fixed
 
-The fix and the test below are not yet in the product. They are in [the front and the speed work](../experiments/front-and-speed/README.md), and in [the patch for a peer's backlog](../experiments/peers-backlog/README.md).
+**Found by** an independent test of the order of connections, by a model that had not written it.
 
-**Found by** an independent check of the order of connections.
+**How it shows.** A terminal dialled, sent a request and at once dialled again. In 25 of 17,296 requests, the second connection's was handled first. No crash was needed.
 
-**How it showed.** A terminal dialled, sent a request and at once dialled again. In 25 of 17,296 requests, the second connection's request was handled first. No crash was needed.
+**Cause.** A session's line in the roll breaks ties between openings. A session that replaced an ended one with the same ports inherited its line, and so its old place.
 
-**Cause.** Openings are timed in milliseconds, and a serial number breaks ties. A session that replaced an ended one with the same ports inherited that one's number. All twelve cases that were captured had such a port.
+**Fix.** It takes a new line, and gives the old one up.
 
-**Fix.** The moment at which the handshake ended now breaks ties, and the version record keeps it through a table loss. No request was overtaken in 125,000 after that.
+**What is left.** It keeps the old line if the ended session still owes input, because the two share one. A table loss also forgets the order within a tick.
 
-**Test.** `HASTY=.5 overtake.py BUILD 1 handler flicker,freeze,kill,kill 4`, in [the chains](../experiments/chains/README.md).
+**Test.** `test_a_reused_port_gives_a_connection_no_earlier_place` in `tests/order/test_connections.py`.
+
+**Cost.** Such an opening makes two more changes to a map.

@@ -182,6 +182,22 @@ def test_redials_of_an_outage_are_handled_in_order_by_both_workers(rig: Rig, kin
     assert tills.verbs()[2:] == [str(number) for number in range(60)]
 
 
+def test_a_reused_port_gives_a_connection_no_earlier_place(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    till = tills.start()
+    for port in range(4000, 4020):
+        (visitor := tills.call(0, port)).ask("hello")
+        visitor.reset()
+    tills.call().ask("hello")
+    rig.wait_status(live=1)
+    till.freeze()
+    for number in range(40):
+        tills.call(0, 4000 + number // 2 if number % 2 else 0).say(str(number))
+    till.thaw()
+    wait_until(lambda: len(tills.verbs()) == 61, "all the entries", 60)
+    assert tills.verbs()[21:] == [str(number) for number in range(40)]
+
+
 def test_a_crowd_from_one_address_is_handled_in_order(rig: Rig) -> None:
     tills = Tills(rig, "handler")
     first, _ = tills.start(0), tills.start(1)
