@@ -268,6 +268,13 @@ HOLDFAST_INLINE void place_for_socket(Session& s, Segment& segment, const Incomi
   }
 }
 
+// Behind a zero window, a peer's ACKs can have the SEQ of its SND.UNA. If one byte or a FIN waits
+// for its commit, the socket would take them for keep-alives, and learn nothing from them.
+HOLDFAST_INLINE bool resembles_probe(const Session& s, const Segment& segment, const Incoming& in) {
+  return segment.span() == 0 && in.start == s.in.committed && in.start == s.in.socket_rcv_nxt - 1 &&
+         is_zero(s.window);
+}
+
 // The segment goes on to the socket, whose answer the filter then has to let through.
 HOLDFAST_INLINE void deliver(Session& s, Segment& segment, const Incoming& in, const World& world) {
   if (in.trusted && segment.span() != 0) note_filled_hole(s, in.start, in.start + segment.span());
@@ -305,7 +312,7 @@ HOLDFAST_INLINE void deliver(Session& s, Segment& segment, const Incoming& in, c
     s.ack_requested = true;
   }
   merge_paths();
-  place_for_socket(s, segment, in, empty && (in.brings_ack || !probes));
+  place_for_socket(s, segment, in, empty && (in.brings_ack || !probes || in.resembles_probe));
   merge_paths();
   translate(s, segment, in.ack);
   merge_paths();
@@ -355,6 +362,10 @@ HOLDFAST_INLINE Verdict receive(Session& s, Segment& segment, const World& world
   const Verdict verdict = choose_answerer(s, segment, in, world);
   merge_paths();
   if (verdict != Verdict::pass) return verdict;
+  in.resembles_probe = resembles_probe(s, segment, in);
+  // It may be one, and the socket is not going to answer it.
+  if (in.resembles_probe && !in.acks_more && may_answer_again(s, world.now)) in.owes_window = true;
+  merge_paths();
   const bool is_owed_answer = is_owed_answer_too(s, segment, in, world);
   deliver(s, segment, in, world);
   merge_paths();

@@ -21,6 +21,7 @@ struct Incoming {
   bool frees_ack;     // It ends the wait of the ACK for the last byte.
   // It repeats input from before the splice that the copy lacked, and is the new socket's first.
   bool brings_lost_input;
+  bool resembles_probe;  // It is empty, and lies just before the socket's RCV.NXT.
 };
 
 // BSD and Windows probe a zero window with the next byte, and keep alive with the one before.

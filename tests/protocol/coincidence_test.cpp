@@ -235,5 +235,16 @@ TEST(Coincidence, ADelayedFirstSegmentDoesNotSpeedUpASlowClock) {
   EXPECT_LE(echo_age(clock, 11'200), 10'000 / kTick);
 }
 
+TEST(Coincidence, TheSocketHearsAcksWhileOneByteWaitsBehindAZeroWindow) {
+  Trace t;
+  t.peer_sends({.length = 1, .flags = kAck | kPsh});
+  t.socket_sends({.length = 20, .ack = 1});
+  t.wait(1000);
+  t.peer_sends({.length = 1, .flags = kAck | kPsh});
+  ASSERT_TRUE(is_zero(t.session().window));
+  EXPECT_EQ(t.peer_sends({.ack = 20}), "socket: seq 1 ack 20 win 1000");
+  EXPECT_TRUE(t.peer_sends({.ack = 20}).starts_with("socket: seq 1 ack 20 win 1000; peer:"));
+}
+
 }  // namespace
 }  // namespace holdfast::protocol
