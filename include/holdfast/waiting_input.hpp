@@ -55,13 +55,19 @@ class WaitingInput {
     bool had_outage = false;  // It is held, or has been resumed.
     bool is_ours = false;     // This owner's store has claimed the session.
     Time all_handled_before;  // No input of the service from before then waits. Only from look().
+    // Input that was kept in the peer's own buffer may have been written as early as this.
+    Time backlog_since = Time::max();
+    Time hidden_since = Time::max();  // The same, of what may still be there.
+    bool knows_backlog = false;       // The filter is recent enough to say.
   };
 
   explicit WaitingInput(Owner& owner) : owner_(owner) {}
 
   [[nodiscard]] std::optional<Status> look(const Name& session) const;
-  // The inbound sessions from that IP address which have uncommitted or owed input. It takes time
-  // in proportion to the number of the address's sessions.
+  // The same for a caller that waits for `hidden_since` to move. It may send the peer a probe.
+  [[nodiscard]] std::optional<Status> ask(const Name& session) const;
+  // The inbound sessions from that IP address which have uncommitted, owed or hidden input, each
+  // as from ask(). It takes time in proportion to the number of the address's sessions.
   [[nodiscard]] std::optional<std::vector<Status>> survey(const Address& peer) const;
   [[nodiscard]] bool declare(std::span<const std::pair<Name, Debt>> debts) const;
 

@@ -47,7 +47,7 @@ void StreamTurns::note_progress() {
 }
 
 std::optional<WaitingInput::Status> StreamTurns::look(const WaitingInput::Name& session) {
-  return look_at_input(&shim_, session);
+  return look_at_input(&shim_, session, true);
 }
 
 std::optional<std::vector<WaitingInput::Status>> StreamTurns::survey(const Address& peer) {

@@ -8,6 +8,7 @@
 namespace holdfast {
 namespace {
 
+using protocol::BacklogState;
 using protocol::Op;
 using protocol::Wait;
 using std::chrono::milliseconds;
@@ -20,6 +21,13 @@ struct WaitingCall {
 };
 
 WaitingInput::Time time_of(protocol::Millis time) { return WaitingInput::Time(milliseconds(time)); }
+
+// The time near the present that has this low half.
+WaitingInput::Time recent_time(std::uint32_t low) {
+  const protocol::Millis now =
+      WaitingInput::Time::clock::now().time_since_epoch() / milliseconds(1);
+  return time_of(now + static_cast<std::int32_t>(low - static_cast<std::uint32_t>(now)));
+}
 
 Status status_of(const WaitingCall& entry, std::uint64_t id, const Wait& wait) {
   Status status{
@@ -47,6 +55,13 @@ Status session_of(const WaitingCall& entry) {
   if (waiting.may_hide_input) {
     status.arrived = Status::kUnknown;
     status.uncommitted_since = status.waits_since;
+  }
+  status.knows_backlog = waiting.backlog != BacklogState::unknown;
+  if (waiting.backlog >= BacklogState::arrived) {
+    status.backlog_since = recent_time(waiting.backlog_began_at);
+  }
+  if (waiting.backlog >= BacklogState::hidden) {
+    status.hidden_since = recent_time(waiting.hidden_since);
   }
   status.had_outage = waiting.had_outage;
   status.drops_abandoned = waiting.abandoned == protocol::Abandoned::drop;
@@ -101,7 +116,8 @@ std::optional<Status> presumed(client::Shim& shim, const WaitingInput::Name& ses
 
 }  // namespace
 
-std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name& session) {
+std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name& session,
+                                            bool asks) {
   if (shim == nullptr) return Status{};
   WaitingCall entry{call_for(session)};
   const CallStatus result = shim->calls().call(Op::look, std::span(&entry, 1));
@@ -110,6 +126,9 @@ std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name
   if (entry.call.status != CallStatus::ok) return Status{};
   if (entry.waiting.id != session.id) {
     return entry.waiting.forerunner.id == session.id ? forerunner_of(entry) : Status{};
+  }
+  if (asks && entry.waiting.backlog == BacklogState::unasked) {
+    shim->calls().call(Op::ask, std::span(&entry.call, 1));
   }
   Status status = session_of(entry);
   const auto records = shim->link().records();
@@ -121,13 +140,18 @@ std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name
 std::optional<std::vector<Status>> client::survey_input(Shim* shim, const Address& peer) {
   if (shim != nullptr && may_have_strays(*shim, peer)) return {};
   std::vector<Status> found;
+  std::vector<protocol::Call> unasked;
   for (WaitingCall entry{call_for({.peer = peer})}; shim != nullptr;) {
     if (is_to_be_repeated(*shim, shim->calls().call(Op::survey, std::span(&entry, 1)))) return {};
     if (entry.call.status == CallStatus::unfinished) continue;
     if (entry.call.status != CallStatus::ok) break;
     found.push_back(session_of(entry));
+    if (entry.waiting.backlog == BacklogState::unasked) {
+      unasked.push_back(call_for(found.back().session));
+    }
     if (entry.waiting.forerunner.wait.owed_since > 0) found.push_back(forerunner_of(entry));
   }
+  if (!unasked.empty()) shim->calls().call(Op::ask, std::span(unasked));
   if (shim != nullptr) begin_runs_if_crowded(*shim->link().records(), found);
   return found;
 }
@@ -161,6 +185,10 @@ void client::date_from_opening(Shim& shim, control::Origin& origin) {
 
 std::optional<Status> WaitingInput::look(const Name& session) const {
   return client::look_at_input(owner_.impl().shim.get(), session);
+}
+
+std::optional<Status> WaitingInput::ask(const Name& session) const {
+  return client::look_at_input(owner_.impl().shim.get(), session, true);
 }
 
 std::optional<std::vector<Status>> WaitingInput::survey(const Address& peer) const {

@@ -10,7 +10,8 @@ class Shim;
 using Declaration = std::pair<WaitingInput::Name, WaitingInput::Debt>;
 
 // As the calls of WaitingInput. `shim` is null for a plain owner.
-std::optional<WaitingInput::Status> look_at_input(Shim* shim, const WaitingInput::Name& session);
+std::optional<WaitingInput::Status> look_at_input(Shim* shim, const WaitingInput::Name& session,
+                                                  bool asks = false);
 std::optional<std::vector<WaitingInput::Status>> survey_input(Shim* shim, const Address& peer);
 bool declare_input(Shim* shim, std::span<const Declaration> debts);
 // Dates a new record back to its connection's opening, which a later table then knows.

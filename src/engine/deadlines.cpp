@@ -59,10 +59,14 @@ Time Deadlines::due() const {
                                              : std::max(place, horizon_.passes_at(deadline));
 }
 
-std::optional<std::uint64_t> Deadlines::take_passed(Time now) {
+std::optional<std::uint64_t> Deadlines::take_passed(
+    Time now, const std::function<bool(std::uint64_t)>& waits) {
   while (due() <= now) {
     const auto [place, id] = running_.extract(running_.begin()).value();
-    const Time later = horizon_.earliest(deadline_of(id));
+    Time later = horizon_.earliest(deadline_of(id));
+    if (later <= place && waits && waits(id)) {
+      later = now + std::clamp<Duration>((now - later) / 4, kAskAgain, order::kAway);
+    }
     if (later <= place) {
       entries_.erase(id);
       return id;

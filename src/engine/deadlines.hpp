@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <set>
 #include <unordered_map>
@@ -17,6 +18,9 @@ namespace holdfast::engine {
 // moves it. The horizon says when one has passed.
 class Deadlines {
  public:
+  // No event tells of a peer's answer to a probe, so the wire is asked again this soon.
+  static constexpr std::chrono::milliseconds kAskAgain{5};
+
   explicit Deadlines(const order::InputHorizon& horizon) : horizon_(horizon) {}
 
   // One that is durable already. `back_at` is the end of an outage that concerns it alone.
@@ -37,8 +41,14 @@ class Deadlines {
 
   // When take_passed() has to be called again, unless the horizon changes first.
   [[nodiscard]] Time due() const;
-  // The id of a subject whose deadline has passed.
-  std::optional<std::uint64_t> take_passed(Time now);
+  // When the first would pass, if no input waited.
+  [[nodiscard]] Time first() const {
+    return has_started() && !running_.empty() ? running_.begin()->first : kNever;
+  }
+  // The id of a subject whose deadline has passed. One that `waits` is tried again, ever less
+  // often.
+  std::optional<std::uint64_t> take_passed(Time now,
+                                           const std::function<bool(std::uint64_t)>& waits = {});
 
  private:
   struct Entry {

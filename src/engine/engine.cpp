@@ -41,6 +41,9 @@ void Engine::receive(Time now) {
   if (!shared_.due_rows.has_started() && wire_.has_presented_all()) {
     shared_.due_rows.start_clock(had_sessions_ ? now : order::kLongAgo);
   }
+  // The poll may be older than the turn, so a deadline goes by what the wire says now.
+  const bool is_overdue = first_deadline() <= now;
+  awaits_upstream_ = sessions_.review_upstreams(is_overdue);
   if (now >= forget_notes_at_) {
     forget_notes_at_ = kNever;
     blame_.forget_inherited();
@@ -137,6 +140,9 @@ Time Engine::due() const {
   const bool has_deadlines =
       !shared_.timers.empty() || !shared_.due_rows.empty() || probation_.due() != kNever;
   if (!has_deadlines || batches.is_stalled(now)) return due;
+  if (awaits_upstream_) {
+    due = std::min(due, std::max(first_deadline(), now + Deadlines::kAskAgain));
+  }
   // A loop that slept until a distant deadline could not tell that it was stopped just before it.
   return std::min(
       {due, shared_.timers.due(), shared_.due_rows.due(), probation_.due(), now + order::kAway});
@@ -161,8 +167,13 @@ void Engine::note_absence(Time began, Time now) {
   sessions_.note_absence(began);
 }
 
+Time Engine::first_deadline() const {
+  return std::min(shared_.timers.first(), shared_.due_rows.first());
+}
+
 void Engine::expire_deadlines(Time now) {
-  while (const auto id = shared_.timers.take_passed(now)) {
+  const auto waits = [&](std::uint64_t id) { return sessions_.find(id)->timer_awaits_input(); };
+  while (const auto id = shared_.timers.take_passed(now, waits)) {
     Slot& slot = *sessions_.find(*id);
     slot.timer_has_expired();
     sessions_.touched(slot);

@@ -119,6 +119,7 @@ class Engine {
   // engine.cpp
   [[nodiscard]] Slot* slot_of(Subject subject) const;
   void note_absence(Time began, Time now);
+  [[nodiscard]] Time first_deadline() const;
   void expire_deadlines(Time now);
   void start_batch(Time now, bool last);
   bool finish_batch(Time now);
@@ -189,6 +190,7 @@ class Engine {
   std::size_t offered_records_ = 0;  // Above zero while its event is out.
   // After a death in the reader, records are offered one at a time up to this number.
   std::optional<std::uint64_t> last_single_record_;
+  bool awaits_upstream_ = false;  // Only the wire can say when that is over.
   bool backlog_has_changed_ = true;
   std::vector<Slot*> applied_to_;  // By the transaction in hand.
 };

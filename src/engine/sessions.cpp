@@ -83,7 +83,6 @@ void Sessions::forget(Slot& slot) {
 void Sessions::receive() {
   forgotten_.clear();
   take_news();
-  for (const std::uint64_t id : upstreams_) touched(*find(id));  // Their backlogs end with time.
   for (;;) {
     if (!next_new_) next_new_ = std::make_unique<ports::StoredSession>();
     auto line = wire_.take_new(next_new_->streams);
@@ -247,6 +246,17 @@ void Sessions::note_absence(Time began) {
     find(id)->note_absence(began);
     touched(*find(id));
   }
+}
+
+bool Sessions::review_upstreams(bool waiting) {
+  bool has_late_input = false;
+  for (const std::uint64_t id : upstreams_) {
+    Slot& slot = *find(id);
+    slot.review_late_input(waiting);
+    has_late_input |= slot.has_late_input() && !slot.holds_nothing_back();
+    touched(slot);
+  }
+  return has_late_input;
 }
 
 void Sessions::backlog_has_changed() {

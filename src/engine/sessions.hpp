@@ -45,6 +45,8 @@ class Sessions {
   // Whether one of the last two has work.
   [[nodiscard]] bool has_work() const;
   void note_absence(Time began);
+  // Calls each one's review_late_input(). True if any has input for which a deadline may wait.
+  bool review_upstreams(bool waiting);
   void backlog_has_changed();
   void save();
 

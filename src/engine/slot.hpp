@@ -12,6 +12,7 @@
 #include "engine/outbox.hpp"
 #include "engine/shared.hpp"
 #include "holdfast/address.hpp"
+#include "order/late_input.hpp"
 #include "order/peer_backlog.hpp"
 
 namespace holdfast::engine {
@@ -32,7 +33,7 @@ class Slot {
     return {stored_->streams.origin.peer_ip, stored_->streams.origin.peer_port};
   }
   [[nodiscard]] ports::Line& line() const { return *line_; }
-  [[nodiscard]] bool is_upstream() const { return peer_backlog_ != nullptr; }
+  [[nodiscard]] bool is_upstream() const { return line_->is_upstream(); }
   [[nodiscard]] std::string_view state() const { return stored_->streams.state.view(); }
   [[nodiscard]] std::string_view input() const {
     return is_current() ? line_->input() : std::string_view();
@@ -113,6 +114,11 @@ class Slot {
   [[nodiscard]] std::optional<std::uint64_t> memory() const;
   void end_for_memory();
   void note_absence(Time began);
+  // Asks the wire about an upstream's input, before any is read. A deadline may be `waiting`.
+  void review_late_input(bool waiting);
+  [[nodiscard]] bool has_late_input() const { return late_input_.since() != kNever; }
+  // Asks the wire whether input that was written before its timer's deadline has yet to be handled.
+  bool timer_awaits_input();
   void backlog_has_changed();
   // Does what follows from any change. True if that changes what is stored.
   bool settle();
@@ -144,6 +150,8 @@ class Slot {
   [[nodiscard]] bool is_left_unread() const;
   [[nodiscard]] bool shuts_window() const;
   [[nodiscard]] bool may_read() const;
+  [[nodiscard]] bool holds_nothing_back() const;
+  ports::Line::Unread ask_wire(bool waiting);
   void tell_others();
 
   Shared& shared_;
@@ -153,7 +161,8 @@ class Slot {
   Inbox inbox_;
   order::InputHorizon::Source source_;
   order::InputHorizon::Source unhandled_;
-  std::unique_ptr<order::PeerBacklog> peer_backlog_;  // Of an upstream.
+  order::LateInput late_input_;
+  std::unique_ptr<order::PeerBacklog> peer_backlog_;  // Of an upstream, unless the wire knows.
 
   std::error_code ending_;  // Why the engine has ended it.
   std::uint64_t state_changes_ = 0;

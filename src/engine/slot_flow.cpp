@@ -121,6 +121,36 @@ void Slot::end_for_memory() { ending_ = std::make_error_code(std::errc::not_enou
 
 void Slot::note_absence(Time began) {
   if (peer_backlog_) peer_backlog_->note_absence(began, shared_.now);
+  if (is_upstream()) late_input_.date_back(began);
+}
+
+ports::Line::Unread Slot::ask_wire(bool waiting) {
+  const auto unread = is(Phase::ended) ? ports::Line::Unread{} : line_->ask_unread(waiting);
+  // A terminal is not followed from turn to turn, so its backlog may already have been read.
+  if (!is_upstream() && !has_late_input()) late_input_.date_back(unread.backlog_since);
+  late_input_.note_answer(unread.since, inbox_.waiting_since(),
+                          std::max(unread.seen_at, shared_.now));
+  return unread;
+}
+
+void Slot::review_late_input(bool waiting) {
+  if (!is_current() || !(waiting || has_late_input() || line_->readable())) return;
+  const auto unread = ask_wire(waiting && !holds_nothing_back());
+  if (unread.knows_backlog) {
+    peer_backlog_.reset();
+  } else if (!peer_backlog_) {
+    peer_backlog_ = std::make_unique<order::PeerBacklog>();
+  }
+}
+
+bool Slot::timer_awaits_input() {
+  if (is_upstream() || !is_current()) return false;  // The horizon has waited for an upstream's.
+  if (!holds_nothing_back() && !is_ending()) {
+    ask_wire(true);
+    if (late_input_.since() <= progress().timer) return true;
+  }
+  late_input_ = {};
+  return false;
 }
 
 void Slot::backlog_has_changed() {
@@ -158,10 +188,13 @@ bool Slot::settle() {
 }
 
 // A peer that does not read its replies has set its own input aside.
+bool Slot::holds_nothing_back() const {
+  return paused_ || is_set_aside() || progress().discards_input || waits_for_room();
+}
+
 void Slot::tell_others() {
   const bool is_held_up = paused_ || set_aside_ > 0;
-  const bool aside =
-      is_held_up || halt_ != Halt::none || progress().discards_input || waits_for_room();
+  const bool aside = holds_nothing_back();
   const bool has_steps = options().has_steps() && inbox_.count() > 0 && !is_held_up;
   const Time waiting_since = inbox_.waiting_since();
   const ports::Line::Standing standing{
@@ -181,6 +214,7 @@ void Slot::tell_others() {
       oldest = peer_backlog_->oldest(oldest, shared_.now);
     }
   }
+  if (!aside && is_upstream()) oldest = std::min(oldest, late_input_.since());
   source_.set(oldest);
   if (progress().waiting_since != kNever || progress().carried > 0) unhandled_.set(waiting_since);
 }

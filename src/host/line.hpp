@@ -72,6 +72,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   [[nodiscard]] bool readable() const override;
   Time read(std::size_t most) override;
   [[nodiscard]] Time unread_since() const override;
+  Unread ask_unread(bool waits) override;
   [[nodiscard]] Time backlog_until() const override;
   [[nodiscard]] std::string_view input() const override { return core_.stored_input(); }
   [[nodiscard]] Offer offer() const override;

@@ -40,6 +40,20 @@ Time Line::unread_since() const {
   return has_unread ? arrivals_.unread_since() : kNever;
 }
 
+Line::Unread Line::ask_unread(bool waits) {
+  if (!is_protected_) return {unread_since()};
+  const WaitingInput filter(exchange_.owner);
+  const auto status = waits ? filter.ask(name()) : filter.look(name());
+  if (!status) return {.since = order::kLongAgo};
+  Time since = std::min(unread_since(), status->hidden_since);
+  if (status->arrived == WaitingInput::Status::kUnknown) {
+    since = std::min(since, status->waits_since);
+  } else if (status->arrived > core_.read_end()) {
+    since = std::min(since, arrivals_.unread_since());
+  }
+  return {since, status->backlog_since, Clock::now(), status->knows_backlog};
+}
+
 Time Line::backlog_until() const {
   return peer_waited_ && phase() == Phase::open ? resumed_at_ + order::kCatchUp : order::kLongAgo;
 }

@@ -13,7 +13,7 @@ class Lines final : public order::Turnstile::Host {
 
   order::Time now() override { return Clock::now(); }
   std::optional<Status> look(const WaitingInput::Name& session) override {
-    return WaitingInput(exchange_.owner).look(session);
+    return WaitingInput(exchange_.owner).ask(session);
   }
   std::optional<std::vector<Status>> survey(const Address& peer) override {
     return WaitingInput(exchange_.owner).survey(peer);
@@ -25,7 +25,10 @@ class Lines final : public order::Turnstile::Host {
     if (status.is_ours) known.debt = {};
     if (line != nullptr) known.debt = line->debt();
     order::Standing standing = Host::standing_of(known);
-    if (known.debt.ended) standing.arrived = 0;
+    if (known.debt.ended) {
+      standing.arrived = 0;
+      standing.hidden_since = kNever;
+    }
     if (line != nullptr) standing.taken = line->saved().input.end();
     return standing;
   }

@@ -15,8 +15,18 @@ OpeningOrder::OpeningOrder(const std::vector<Standing>& waiting, std::vector<New
 }
 
 // What it has taken since is newer, so a connection that is never idle holds nobody back for good.
-bool OpeningOrder::is_handled(Earlier& earlier, const Standing& standing) {
+bool OpeningOrder::is_handled(Earlier& earlier, const Standing& standing, Time last_opening) {
   if (standing.set_aside) return true;
+  if (standing.hidden_since <= last_opening) {
+    earlier.ends_backlog = false;
+    return false;
+  }
+  // What its peer had been keeping has now come, and counts as having waited.
+  if (standing.backlog_since <= last_opening && !earlier.ends_backlog) {
+    earlier.ends_backlog = true;
+    earlier.end = Standing::kUnknown;
+    earlier.taken_by = kNever;
+  }
   if (earlier.end == Standing::kUnknown) earlier.end = standing.arrived;
   if (standing.taken < std::min(earlier.end, standing.arrived)) return false;
   earlier.taken_by = std::min(earlier.taken_by, standing.seen_at);
@@ -32,7 +42,8 @@ std::vector<std::uint64_t> OpeningOrder::advance(const Look& look) {
   for (const Newcomer& newcomer : newcomers_) {
     for (; next != earlier_.end() && next->opening < newcomer.opening; ++next) {
       if (next->waits_since >= oldest) continue;
-      next->handled = next->waits_since > last_opening || is_handled(*next, look(next->id));
+      next->handled =
+          next->waits_since > last_opening || is_handled(*next, look(next->id), last_opening);
       if (!next->handled) oldest = next->waits_since;
     }
     if (oldest <= newcomer.opening.at) {

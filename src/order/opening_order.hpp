@@ -30,6 +30,8 @@ struct Standing {
   std::uint64_t taken = 0;    // What lies below this is either handled or owed.
   Time owed_since = kNever;   // No later than the reading of the oldest input that is owed.
   bool set_aside = false;
+  Time backlog_since = kNever;  // These two are as in WaitingInput::Status.
+  Time hidden_since = kNever;
 };
 
 // Holds new connections back until the input is handled that was waiting, on earlier connections of
@@ -64,11 +66,12 @@ class OpeningOrder {
     Opening opening;
     Time waits_since;
     std::uint64_t end;
-    Time taken_by = kNever;  // When it was first seen to have taken its input up to `end`.
+    bool ends_backlog = false;  // `end` takes in what its peer had been keeping.
+    Time taken_by = kNever;     // When it was first seen to have taken its input up to `end`.
     bool handled = false;
   };
 
-  static bool is_handled(Earlier& earlier, const Standing& standing);
+  static bool is_handled(Earlier& earlier, const Standing& standing, Time last_opening);
 
   // Both are in the order of opening.
   std::vector<Earlier> earlier_;

@@ -29,17 +29,23 @@ Time::duration rest_after(Time::duration work) {
 
 Opening opening_of(const Turnstile::Status& status) { return {status.opened_at, status.number}; }
 
+Time oldest_of(const Turnstile::Status& status) {
+  return std::min(status.waits_since, status.backlog_since);
+}
+
 }  // namespace
 
 Standing Turnstile::Host::standing_of(const Status& status) {
   return {.id = status.session.id,
           .opening = opening_of(status),
           .seen_at = now(),
-          .waits_since = status.waits_since,
+          .waits_since = oldest_of(status),
           .arrived = status.arrived,
           .taken = status.committed,
           .owed_since = status.debt.since,
-          .set_aside = status.debt.set_aside};
+          .set_aside = status.debt.set_aside,
+          .backlog_since = status.backlog_since,
+          .hidden_since = status.hidden_since};
 }
 
 void Turnstile::add(const Name& session) {
@@ -135,7 +141,7 @@ std::optional<std::vector<Turnstile::Status>> Turnstile::survey(Host& host, cons
   }
   if (!found) return found;
   Time oldest = began - kAway;  // The filter's clock is coarser than ours.
-  for (const Status& status : *found) oldest = std::min(oldest, status.waits_since);
+  for (const Status& status : *found) oldest = std::min(oldest, oldest_of(status));
   if (handled_before_.size() >= kMostRememberedSurveys) handled_before_.clear();
   handled_before_[address] = oldest;
   return found;

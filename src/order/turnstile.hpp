@@ -22,7 +22,7 @@ class Turnstile {
   class Host {
    public:
     [[nodiscard]] virtual Time now() = 0;
-    // As those of WaitingInput.
+    // As WaitingInput's ask() and survey().
     [[nodiscard]] virtual std::optional<Status> look(const Name& session) = 0;
     [[nodiscard]] virtual std::optional<std::vector<Status>> survey(const Address& peer) = 0;
     // The filter's word on a session. A host that knows better of its own sessions overrides it.

@@ -71,6 +71,14 @@ class Line {
   virtual Time read(std::size_t most) = 0;
   // The earliest arrival of input that the socket or the filter still has, or kNever.
   [[nodiscard]] virtual Time unread_since() const = 0;
+  struct Unread {
+    Time since = kNever;          // No input that has yet to be read was written before then.
+    Time backlog_since = kNever;  // Nor was any of its last backlog, which may have been read.
+    Time seen_at{};               // When that was so, if later than the turn began.
+    bool knows_backlog = false;   // Otherwise these leave out what the peer may still have.
+  };
+  // Asks the filter. If the caller `waits` for a better answer, the peer may be asked too.
+  virtual Unread ask_unread(bool /*waits*/) { return {unread_since()}; }
   // Its peer was waiting when it was spliced, so what arrives until then may date from the outage.
   [[nodiscard]] virtual Time backlog_until() const = 0;
   [[nodiscard]] virtual std::string_view input() const = 0;

@@ -50,6 +50,7 @@ enum class Op : u8 {
             // and kInputEnded once it will read no more. An id of zero says that the owner has
             // named all that its store owes.
   forgive,  // For the daemon alone: clears that, if `input` is still the Wait::debtor.
+  ask,  // Has the peer show whether it has a backlog. Takes any session of the caller's service.
 
   // Entries are a Call and a Detail. A position is input, output_begin, output_end, kInputEnded
   // and kOutputEnded. A description is id, facts, sent_bound, received, acked, promised_window,

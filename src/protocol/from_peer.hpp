@@ -100,7 +100,9 @@ HOLDFAST_INLINE void note_filled_hole(Session& s, Offset start, Offset stop) {
 }
 
 // Notes how far the input now goes, and plans its copy.
-HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, Millis now, Arrival& arrival) {
+HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, const World& world,
+                                Arrival& arrival) {
+  const Millis& now = world.now;
   const Incoming& in = arrival.incoming;
   if (segment.span() != 0) watch_hole(s, in.start, in.start + segment.span(), now);
   merge_paths();
@@ -113,10 +115,15 @@ HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, Millis now, 
   if (segment.partial && has_socket(s)) {
     raise(s.in.fragment_bound, max(in.start, s.in.socket_rcv_nxt) + kMaxWindowField);
   }
-  if (segment.span() == 0) return;
-  note_repeat(s, in.start, in.start + segment.span(), now);
+  if (segment.span() != 0) {
+    note_repeat(s, in.start, in.start + segment.span(), now);
+    merge_paths();
+    begin_wait(s, now);
+  }
   merge_paths();
-  begin_wait(s, now);
+  if (in.trusted) hear_of_backlog(s, segment, in.start, in.ack, in.acks_more, world);
+  merge_paths();
+  if (segment.span() == 0) return;
   raise(s.in.received, in.start + (segment.partial ? segment.length : segment.span()));
 }
 
@@ -181,7 +188,7 @@ HOLDFAST_INLINE void take_in(Session& s, const Segment& segment, const World& wo
     s.persists = 0;
   }
   merge_paths();
-  if (in.in_window && !in.overruns) take_input(s, segment, world.now, arrival);
+  if (in.in_window && !in.overruns) take_input(s, segment, world, arrival);
   merge_paths();
   if (in.trusted || (in.in_window && in.finds_socket)) raise(s.out.highest_ack, in.ack);
   merge_paths();

@@ -58,6 +58,8 @@ HOLDFAST_INLINE void refill(Session& s, u8 service, const Call& call, const Deta
   s.zero_at = world.now - kReorderMs;  // The lost table may just have sent one.
   s.may_hide_input = true;
   presume_wait(s, call, detail, world);
+  merge_paths();
+  note_dropped_input(s, s.wait.began_at, world.now);
 }
 
 // The session had finished. Its peer may have missed the ACK for its FIN, and behind a zero window
@@ -160,10 +162,17 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, De
   own(s, who, link.cookie, world);
   on(s, has_flag(call, kUnprotected) ? PhaseEvent::adopt_plain : PhaseEvent::adopt, world);
   s.deadline = 0;
+  note_dropped_input(s, s.wait.began_at, world.now);
+  if (s.at_rest) leave_unasked(s, world.now);
+  merge_paths();
   // The lost table can have shut the window only for a stalled commit, or before the splice.
   const bool spliced = link.seq_shift != 0 || link.ts_shift != 0;
   const bool may_be_zero =
       socket.received > s.in.committed || (spliced && socket.received == link.input_start);
+  // The adoption has committed what the peer was retrying, so no commit will follow to reopen.
+  if (s.window == Window::zero_retrying && s.in.received <= s.in.committed) {
+    on(s, WindowEvent::peer_idle);
+  }
   if (may_be_zero && !s.at_rest) return;
   s.may_hide_input = false;
   if (s.window == Window::zero_unheard) on(s, WindowEvent::no_answer);

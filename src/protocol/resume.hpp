@@ -166,6 +166,7 @@ HOLDFAST_INLINE Status arm(Session& s, const Claimant& who, Call& call, Detail& 
   merge_paths();
   if (is_refilled(s)) take_stored_output(s, call, stored);
   if (has_flag(call, kInputEnded)) s.in.fin = call.input;
+  note_late_ack(s, world.now);
   set_committed(s, stored_input(s, call));
   s.in.fragment_bound = 0;
   raise(s.out.acked, stored.output_begin);

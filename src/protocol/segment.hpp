@@ -70,6 +70,7 @@ struct World {
   Seq socket_expects;  // Its RCV.NXT, in its own numbers.
   // Not needed for a live session that has an open window, no timer and no place in the queue.
   Credit credit;
+  u16 piece_bytes;  // Of each segment on the wire, if the peer's packet stands for several.
 };
 
 // Segments for the peer that a call has made. The last one goes out `1 + repeats` times.

@@ -12,6 +12,7 @@ namespace call {
 
 // Moves the commit point forward. Returns whether the peer is to be told now.
 HOLDFAST_INLINE bool commit(Session& s, Offset offset, bool reply_follows, Millis now) {
+  note_late_ack(s, now);
   set_committed(s, offset);
   s.may_hide_input = false;  // An ACK that moves clears the peer's count of retries.
   // A peer that is still retrying after a stall has to get its next zero window at once.
@@ -189,6 +190,21 @@ HOLDFAST_INLINE Status probe(Session& s, const World& world, Made& made) {
   return Status::ok;
 }
 
+// Our ACK goes ahead of the probe, in case the peer has missed it. In a paced recovery a terminal
+// is asked only while the link has room.
+HOLDFAST_INLINE Status ask(Session& s, const World& world, Made& made) {
+  const bool yields = world.credit == Credit::spent && !s.facts.agreed.outbound;
+  if (yields || !is_worth_asking(s, world.now)) return Status::ok;
+  note_asked(s, world.now);
+  merge_paths();
+  if (s.phase == Phase::live && max(s.in.received, s.backlog.sent) <= s.in.last_ack_sent) {
+    make_ack(s, made.add(), s.in.last_ack_sent, world.now);
+  }
+  merge_paths();
+  make_idle_probe(s, made.add(), world.now);
+  return Status::ok;
+}
+
 // Input that came before the refill may have been a retry, and its sender may take a zero window
 // only from a new SEQ. The last that the lost table could have used is new, and needs no note in
 // the version record. It becomes the peer's SND.WL1, so the reopening has to come from further on.
@@ -301,6 +317,7 @@ HOLDFAST_INLINE Status dispatch(Session& s, Op op, const Claimant& who, Call& ca
     const bool is_own_attempt = s.phase == Phase::connecting && s.owner == world.cookie;
     return has_socket(s) && !is_own_attempt ? Status::ok : Status::held;
   }
+  if (op == Op::ask) return call::ask(s, world, made);
   if (op == Op::claim) return claim(s, who, detail, world);
   if (op == Op::arm) return arm(s, who, call, detail, world, made);
   return call::by_owner(s, op, who, call, detail, world, made);

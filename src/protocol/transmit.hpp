@@ -1,6 +1,7 @@
 // What the peer is told. Every ACK number that reaches the wire is written in this file.
 #pragma once
 
+#include "protocol/backlog.hpp"
 #include "protocol/echo.hpp"
 #include "protocol/timer.hpp"
 
@@ -39,6 +40,8 @@ HOLDFAST_INLINE void acknowledge(Session& s, Segment& segment, Offset seq, Offse
   raise(s.in.promised, edge);
   merge_paths();
   note_signal(s, segment, ack);
+  merge_paths();
+  note_room(s, segment.span() != 0 ? seq : s.out.sent, ack, edge, now);
   merge_paths();
   s.in.last_ack_sent = ack;
   if (is_zero(s.window) && s.zero_since == 0) s.zero_since = now;

@@ -3,12 +3,20 @@
 #pragma once
 
 #include "protocol/abandoned.hpp"
+#include "protocol/backlog.hpp"
 #include "protocol/calls.hpp"
-#include "protocol/copy.hpp"
 #include "protocol/numbers.hpp"
 #include "protocol/phase.hpp"
 
 namespace holdfast::protocol {
+
+enum class BacklogState : u8 {
+  unknown,  // The filter is older than 0.6.0.
+  none,
+  arrived,  // It may have yet to be handled.
+  hidden,   // The peer may have more.
+  unasked,  // The same, and Op::ask would send it a probe.
+};
 
 // The result of Op::look and Op::survey, in the place of a Detail.
 struct Waiting {
@@ -26,7 +34,11 @@ struct Waiting {
   bool had_outage;
   Abandoned abandoned;  // The service's option.
   bool may_hide_input;
-  u8 unused[10];
+  BacklogState backlog;
+  u8 unused;
+  // The low halves of Backlog::began_at and of hidden_since().
+  u32 backlog_began_at;
+  u32 hidden_since;
 };
 static_assert(sizeof(Waiting) == sizeof(Detail));
 
@@ -43,20 +55,14 @@ HOLDFAST_INLINE bool hides_input(const Session& s, Millis now) {
   return is_refilled(s) || (s.may_hide_input && (is_held(s) || is_back));
 }
 
-// A paced recovery answers a peer before it reopens the window, so the peer's next request may be
-// waiting in its own buffer.
-HOLDFAST_INLINE bool is_kept_quiet(const Session& s) {
-  const bool is_just_reopened = s.window == Window::reopened && s.zero_at >= s.changed_at &&
-                                is_waking(s) && s.first_tick_at == 0;
-  return was_resumed(s) && (s.queue != Queue::none || is_just_reopened) &&
-         s.in.received <= s.in.committed && s.wait.owed_since == 0 && s.in.fin == kNever;
-}
-
 // Call it before Input::received grows.
 HOLDFAST_INLINE void begin_wait(Session& s, Millis now) {
   if (s.in.received > s.in.committed) return;
   s.in.waiting_since = now;
-  if (s.wait.owed_since <= 0 && !hides_input(s, now)) s.wait.began_at = now;
+  if (s.wait.owed_since > 0) return;
+  s.backlog.began_at = has_backlog(s, now) ? s.backlog.since : 0;
+  merge_paths();
+  if (!hides_input(s, now)) s.wait.began_at = now;
 }
 
 // For an entry that is made again. Whatever the lost table knew of its input, this
@@ -109,6 +115,18 @@ HOLDFAST_INLINE void forgive(Session& s, const Call& call) {
   }
 }
 
+HOLDFAST_INLINE void describe_backlog(const Session& s, Waiting& out, Millis now) {
+  const Millis hidden = hidden_since(s, now);
+  const Millis began = s.backlog.began_at != 0 ? s.backlog.began_at : hidden;
+  const Millis oldest = now - (Millis{1} << 30);
+  out.backlog_began_at = static_cast<u32>(max(began, oldest));
+  out.hidden_since = static_cast<u32>(max(hidden, oldest));
+  out.backlog = began != 0 ? BacklogState::arrived : BacklogState::none;
+  if (hidden == 0) return;
+  merge_paths();
+  out.backlog = is_worth_asking(s, now) ? BacklogState::unasked : BacklogState::hidden;
+}
+
 HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& world) {
   out.wait = s.wait;
   out.forerunner = s.forerunner;
@@ -126,16 +144,18 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
   out.uncommitted_since = s.in.received > s.in.committed ? since : 0;
   merge_paths();
   // What lies behind a hole may never be whole. A held session's copy may only have lacked room.
-  const Offset in_order = in_order_end(s);
-  const Offset readable = covers(s.copy, in_order) ? s.copy.end : in_order;
   out.committed = min(s.in.committed, s.in.fin);
-  out.arrived = min(s.phase == Phase::live ? readable : s.in.received, s.in.fin);
+  out.arrived = min(s.phase == Phase::live ? gapless_end(s) : s.in.received, s.in.fin);
   merge_paths();
   // The owner may be in the middle of a request whose sender has reset the connection.
   const bool is_in_hand = s.wait.watched && world.owner_alive;
   if (s.phase == Phase::unprotected || (s.phase == Phase::ended && !is_in_hand)) out.arrived = 0;
   merge_paths();
-  if (is_kept_quiet(s) && !out.may_hide_input) {
+  describe_backlog(s, out, world.now);
+  merge_paths();
+  // A library before 0.6.0 knows of a backlog only in this way, and only in a paced recovery.
+  if (s.queue != Queue::none && s.in.received <= s.in.committed && s.wait.owed_since == 0 &&
+      s.in.fin == kNever && !out.may_hide_input) {
     out.may_hide_input = true;
     out.wait.began_at = max(s.wait.began_at, s.changed_at);
   }
@@ -151,7 +171,8 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
 
 HOLDFAST_INLINE bool has_input(const Waiting& waiting) {
   return waiting.arrived > waiting.committed || waiting.wait.owed_since > 0 ||
-         waiting.forerunner.wait.owed_since > 0 || waiting.may_hide_input;
+         waiting.forerunner.wait.owed_since > 0 || waiting.may_hide_input ||
+         waiting.backlog >= BacklogState::hidden;
 }
 
 }  // namespace holdfast::protocol

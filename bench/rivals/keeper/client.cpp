@@ -192,6 +192,9 @@ std::uint64_t Owner::store_mark() const { return 0; }
 std::optional<WaitingInput::Status> WaitingInput::look(const Name& /*session*/) const {
   return Status{};
 }
+std::optional<WaitingInput::Status> WaitingInput::ask(const Name& session) const {
+  return look(session);
+}
 std::optional<std::vector<WaitingInput::Status>> WaitingInput::survey(
     const Address& /*peer*/) const {
   return std::vector<Status>();

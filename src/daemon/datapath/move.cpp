@@ -6,8 +6,12 @@
 #include <mutex>
 #include <numeric>
 
+#include "protocol/backlog.hpp"
+
 namespace holdfast::daemon {
 namespace {
+
+using protocol::kClockTickMs;
 
 // Keeps a table frozen only while the copy makes progress, so that if the daemon dies or stalls the
 // table thaws before the library's calls run out of patience. Safe from any thread.
@@ -130,14 +134,17 @@ class NewRoll {
   std::vector<filter::Line> lines_;
 };
 
-void copy_sessions(const Tables& from, const Tables& to, Lease& lease) {
+void copy_sessions(const Tables& from, const Tables& to, Lease& lease, Millis frozen_at) {
   std::map<u32, protocol::i64> inbound;
   std::optional<NewRoll> roll;
   if (!from.has("hf_roll")) roll.emplace();
   copy_map(from, to, "hf_sessions", lease, [&](std::byte* values, u32 count) {
+    const Millis time = now() - kClockTickMs;
     for (auto& entry : std::span(reinterpret_cast<filter::Entry*>(values), count)) {
-      const protocol::Session& s = entry.session;
-      if (filter::is_leftover(s.phase) || s.facts.agreed.outbound) continue;
+      protocol::Session& s = entry.session;
+      if (filter::is_leftover(s.phase)) continue;
+      protocol::note_move(s, frozen_at, time);
+      if (s.facts.agreed.outbound) continue;
       ++inbound[s.service];
       if (roll) roll->add(entry);
     }
@@ -186,6 +193,7 @@ void copy_counters(const Tables& from, const Tables& to) {
 void move_sessions(const Tables& from, const Tables& to) {
   queue_leftovers(from, to);
   Lease lease(from);
+  const Millis frozen_at = now() - kClockTickMs;
   try {
     lease.renew();
     wait_for_running_programs();
@@ -200,7 +208,7 @@ void move_sessions(const Tables& from, const Tables& to) {
       copy_slots(from, to, lease);
       copy_counters(from, to);
     });
-    copy_sessions(from, to, lease);
+    copy_sessions(from, to, lease, frozen_at);
     others.get();
     // Or a hold that is overdue would seem to have nobody waiting for it.
     if (from.has("hf_called_at")) copy_map(from, to, "hf_called_at", lease);

@@ -15,7 +15,8 @@ class HandledMarks {
     order::HandledMark& mark = marks_[s.service];
     if (s.wait.owed_since > 0) mark.add_owed(time_of(s.wait.owed_since));
     if (protocol::hides_input(s, began_at)) mark.add_owed(time_of(s.wait.began_at));
-    if (protocol::is_kept_quiet(s)) mark.add_owed(time_of(s.changed_at));
+    if (const Millis since = protocol::hidden_since(s, began_at)) mark.add_owed(time_of(since));
+    if (owes_backlog(s)) mark.add_owed(time_of(s.backlog.began_at));
     if (s.forerunner.wait.owed_since > 0 && began_at < s.forerunner.until) {
       mark.add_owed(time_of(s.forerunner.wait.owed_since));
     }
@@ -39,7 +40,18 @@ class HandledMarks {
   }
 
  private:
-  static constexpr std::chrono::milliseconds kClockTick{20};
+  static constexpr std::chrono::milliseconds kClockTick{protocol::kClockTickMs};
+
+  // A backlog has ended, or its sender has closed, and some of it has yet to be handled.
+  static bool owes_backlog(const protocol::Session& s) {
+    const protocol::Backlog& b = s.backlog;
+    const bool is_open = b.since != 0;
+    if (b.began_at == 0 || (is_open && s.in.fin == protocol::kNever && s.phase != Phase::ended)) {
+      return false;
+    }
+    if (s.wait.owed_since > 0 && (is_open || s.wait.owed_since <= b.freed_at)) return true;
+    return !filter::is_leftover(s.phase) && s.in.committed < (is_open ? s.in.fin : b.sent);
+  }
 
   static order::Time time_of(Millis time) { return order::Time(std::chrono::milliseconds(time)); }
 

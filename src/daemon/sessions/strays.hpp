@@ -8,8 +8,8 @@
 namespace holdfast::daemon {
 
 // A connection that nobody had claimed when the table was lost has no entry until somebody does, so
-// no survey finds its input. Meanwhile this tells the owners which addresses have such connections.
-// For one thread.
+// no survey finds its input, which the filter may also have dropped. Meanwhile this tells the
+// owners which addresses have such connections. For one thread.
 class Strays {
  public:
   // Call it often. It costs little once none is left.
@@ -22,14 +22,14 @@ class Strays {
       if (file && header_word(file->fd(), Word::stray_addresses) != 0) files[index] = file;
     }
     if (files.empty()) return;
-    const std::vector<SocketInfo> unread = sockets.connections_with_input(setup.config.mark);
+    const std::vector<SocketInfo> marked = sockets.marked_connections(setup.config.mark);
     for (const auto& [index, file] : files) {
       const ServiceConfig& service = setup.services.at(index);
       // After the hold time, a claim resets it.
       const bool may_return =
           began_at < setup.tables->settings().born_at + Millis{service.hold_seconds} * 1000;
       u64 addresses = 0;
-      for (const SocketInfo& each : unread) {
+      for (const SocketInfo& each : marked) {
         if (may_return && serves(service, each.flow, false) &&
             !(*setup.tables)["hf_sessions"].find<filter::Entry>(each.flow)) {
           addresses |= control::stray_bit(each.flow.peer);

@@ -41,8 +41,7 @@ SocketInfo parse_socket(const nlmsghdr& message) {
                            ntohs(socket.id.idiag_sport), ntohs(socket.id.idiag_dport)},
                   .uid = socket.idiag_uid,
                   .ifindex = socket.id.idiag_if,
-                  .state = socket.idiag_state,
-                  .unread = socket.idiag_rqueue};
+                  .state = socket.idiag_state};
   std::memcpy(&info.cookie, socket.id.idiag_cookie, sizeof info.cookie);
   if (const nlattr* mark = find_attribute(message, sizeof socket, INET_DIAG_MARK)) {
     info.mark = mnl_attr_get_u32(mark);
@@ -148,10 +147,9 @@ std::vector<SocketInfo> Sockets::ordinary_connections(u32 mark) {
   return found;
 }
 
-std::vector<SocketInfo> Sockets::connections_with_input(u32 mark) {
+std::vector<SocketInfo> Sockets::marked_connections(u32 mark) {
   std::vector<SocketInfo> found = list(1U << TCP_ESTABLISHED | 1U << TCP_CLOSE_WAIT, 0);
-  std::erase_if(
-      found, [&](const SocketInfo& each) { return each.unread == 0 || (each.mark & mark) == 0; });
+  std::erase_if(found, [&](const SocketInfo& each) { return (each.mark & mark) == 0; });
   return found;
 }
 

@@ -16,7 +16,6 @@ struct SocketInfo {
   uid_t uid = 0;
   u32 ifindex = 0;  // If it is bound to an interface, as a link-local one is.
   u8 state = 0;     // TCP_ESTABLISHED and so on.
-  u32 unread = 0;
 };
 
 // How long ago a socket last received and sent data, if it ever has.
@@ -49,8 +48,8 @@ class Sockets {
 
   // Established connections that do not carry `mark`.
   std::vector<SocketInfo> ordinary_connections(u32 mark);
-  // Those that do carry it, and have unread input.
-  std::vector<SocketInfo> connections_with_input(u32 mark);
+  // Those that do carry it.
+  std::vector<SocketInfo> marked_connections(u32 mark);
   // Those that are being made, or are established, to that port.
   std::vector<SocketInfo> connections_to(u16 port);
   std::unordered_set<u64> udp_cookies();

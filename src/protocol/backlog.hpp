@@ -1,0 +1,242 @@
+// A backlog is input that we have kept in the peer's own buffer, by a late ACK, a shut window or a
+// dropped segment. It is older than it looks, so deadlines and later connections wait until the
+// peer's TCP has shown that none is left. See journal/peers-backlog.md.
+#pragma once
+
+#include "protocol/clock.hpp"
+#include "protocol/copy.hpp"
+#include "protocol/window.hpp"
+
+namespace holdfast::protocol {
+
+// The shortest retransmission timeout, after which a sender keeps even a small write back.
+constexpr Millis kLateAckMs = 200;
+// Nothing waits any longer for a peer that has been asked for this long and shows nothing,
+constexpr Millis kSilentBacklogMs = 3000;
+// or for one that has had room for this long.
+constexpr Millis kLongestBacklogMs = 30'000;
+// A peer that is always ahead of us is still no further ahead than its send buffer.
+constexpr Offset kUpstreamsBuffer = Offset{8} << 20;
+constexpr Offset kTerminalsBuffer = Offset{1} << 20;
+constexpr Millis kClockTickMs = 20;  // The filter's clock can be this far behind another.
+// So many signs that are no proof by themselves end a backlog.
+constexpr u8 kSignsOfEnd = 2;
+
+// The end of the input that can be read without a retransmission.
+HOLDFAST_INLINE Offset gapless_end(const Session& s) {
+  const Offset in_order = in_order_end(s);
+  return covers(s.copy, in_order) ? s.copy.end : in_order;
+}
+
+HOLDFAST_INLINE bool has_backlog(const Session& s, Millis now) {
+  return s.backlog.since != 0 && now - s.backlog.freed_at < kLongestBacklogMs &&
+         now - s.backlog.asked_at < kSilentBacklogMs;
+}
+
+// A connection that has never been read waits for its turn. If the next had to wait for its peer
+// too, an address's queue would move by one connection in a round trip.
+HOLDFAST_INLINE bool counts_backlog(const Session& s) {
+  return s.in.last_ack_sent > 0 || s.facts.agreed.outbound;
+}
+
+// Any ACK that waits for a sync can stop an upstream, by Nagle's rule or its congestion window.
+HOLDFAST_INLINE bool is_ack_late(const Session& s, Millis now) {
+  return s.in.received > s.in.last_ack_sent && counts_backlog(s) &&
+         (s.facts.agreed.outbound || now - s.in.waiting_since >= kLateAckMs);
+}
+
+// The peer may still have input that it wrote at this time or later. Zero if it has none.
+HOLDFAST_INLINE Millis hidden_since(const Session& s, Millis now) {
+  if (s.phase == Phase::ended || s.phase == Phase::unprotected) return 0;
+  const Offset end = gapless_end(s);
+  if (end >= s.in.fin) return 0;
+  if (has_backlog(s, now)) return s.backlog.since;
+  const bool awaits_us = end > s.in.committed || is_held(s);  // And not a segment that was lost.
+  return awaits_us && is_ack_late(s, now) ? s.in.waiting_since : 0;
+}
+
+namespace backlog {
+
+HOLDFAST_INLINE void end(Session& s, Offset stop, Millis now) {
+  s.backlog.since = 0;
+  s.backlog.sent = stop;
+  s.backlog.freed_at = now;
+  s.backlog.usual_bytes = s.backlog.mean_bytes;
+}
+
+HOLDFAST_INLINE void expire(Session& s, Millis now) {
+  if (s.backlog.since != 0 && !has_backlog(s, now)) end(s, s.in.received, now);
+  merge_paths();
+}
+
+HOLDFAST_INLINE void begin(Session& s, Millis since, Millis now) {
+  Backlog& b = s.backlog;
+  if (has_backlog(s, now)) return;
+  b.since = max<Millis>(since, 1);
+  if (b.began_at == 0) b.began_at = b.since;
+  b.freed_at = b.marked_at = now;
+  b.sent = b.mark = s.in.received;
+  b.asked_at = kNever;
+  b.next_ask_at = 0;
+  b.signs = b.asks = 0;
+  b.was_told = true;
+}
+
+HOLDFAST_INLINE void count_input(Session& s, Millis now) {
+  Backlog& b = s.backlog;
+  if (s.in.received - b.mark < (s.facts.agreed.outbound ? kUpstreamsBuffer : kTerminalsBuffer)) {
+    return;
+  }
+  b.since = b.marked_at;
+  b.mark = s.in.received;
+  b.marked_at = now;
+}
+
+// Whether that input left its sender's buffer empty. One that has more sends no short segment while
+// it has room (RFC 9293 section 3.8.6.2.1). But Linux sends the end of each packet buffer as it is,
+// so the segment must not look like several writes either. That test eases with time, since the
+// peer may only have become busier.
+HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset start, Millis now) {
+  constexpr u32 kSmallestMss = 1200;  // Of a path that can carry IPv6.
+  Backlog& b = s.backlog;
+  const u32 limit =
+      min<u32>(s.facts.agreed.peer_mss - (s.facts.agreed.peer_mss >> 3), kSmallestMss);
+  const u32 usual = b.usual_bytes != 0 ? b.usual_bytes : limit >> 2;
+  const u64 doublings = 1 + ((static_cast<u64>(now - b.freed_at) >> 12) & 7);
+  if (segment.length > usual << doublings || start + segment.length + limit > s.in.offered) {
+    b.signs = 0;
+    return;
+  }
+  merge_paths();
+  const u32 full = b.full_bytes;
+  if (segment.has(kPsh) && (full != 0 ? segment.length % full != 0 : segment.length < limit)) {
+    ++b.signs;
+  }
+}
+
+// A sender that has room and nothing in flight keeps nothing back. An answer to a probe does not
+// prove that the ACK and the window ahead of that probe have arrived.
+HOLDFAST_INLINE void weigh_silence(Session& s, bool acks_more) {
+  Backlog& b = s.backlog;
+  if (s.in.received != s.in.last_ack_sent || s.in.offered <= s.in.received) return;
+  if (b.was_told && s.window == Window::open) {
+    b.signs = kSignsOfEnd;
+  } else if (!acks_more && (b.asks != 0 || (is_waking(s) && s.repeats != 0))) {
+    ++b.signs;
+  }
+}
+
+}  // namespace backlog
+
+// Call it before the commit point moves.
+HOLDFAST_INLINE void note_late_ack(Session& s, Millis now) {
+  if (is_ack_late(s, now)) backlog::begin(s, s.in.waiting_since, now);
+  s.backlog.told_from = s.out.sent;
+  merge_paths();
+}
+
+// The filter may have dropped what the peer has sent since then. Its retransmission would look like
+// new input, so nothing counts until the peer has shown its SND.NXT.
+HOLDFAST_INLINE void note_dropped_input(Session& s, Millis since, Millis now) {
+  backlog::begin(s, since, now);
+  raise(s.backlog.freed_at, now);
+  s.backlog.sent = s.backlog.asked_at = kNever;
+  s.backlog.signs = 0;
+}
+
+// A NAT that has forgotten an idle flow would answer a probe with a RST. So its peer is not asked,
+// and gets the same time to send again by itself.
+HOLDFAST_INLINE void leave_unasked(Session& s, Millis now) {
+  s.backlog.asked_at = now;
+  s.backlog.next_ask_at = kNever;
+}
+
+// The table has stood frozen since then.
+HOLDFAST_INLINE void note_move(Session& s, Millis frozen_at, Millis now) {
+  const bool is_idle = now - max(s.in.waiting_since, s.born_at) >= kLongestBacklogMs &&
+                       (!has_backlog(s, now) || s.backlog.next_ask_at == kNever);
+  note_dropped_input(s, is_ack_late(s, now) ? s.in.waiting_since : frozen_at, now);
+  if (is_idle) leave_unasked(s, now);
+}
+
+// For a segment to the peer that offers room up to `edge`, before Input::last_ack_sent moves.
+HOLDFAST_INLINE void note_room(Session& s, Offset seq, Offset ack, Offset edge, Millis now) {
+  Backlog& b = s.backlog;
+  backlog::expire(s, now);
+  if (is_zero(s.window) || (s.facts.agreed.outbound && edge <= s.in.received)) {
+    if (counts_backlog(s)) {
+      backlog::begin(s, s.in.received > s.in.last_ack_sent ? s.in.waiting_since : now, now);
+    }
+    if (b.since != 0) b.freed_at = b.asked_at = b.told_from = kNever;
+  } else if (b.since != 0 && (b.freed_at == kNever || ack > s.in.last_ack_sent)) {
+    b.freed_at = min(b.freed_at, now);
+    if (seq > b.told_from || b.told_from == kNever) b.told_from = s.out.sent_bound;
+    b.told_at = now;
+    b.was_told = false;
+    b.asked_at = kNever;
+    b.next_ask_at = b.asks = 0;
+  }
+}
+
+// For an acceptable segment from the peer, before Input::received grows.
+HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset start, Offset ack,
+                                     bool acks_more, const World& world) {
+  constexpr u32 kLeastFull = 256;
+  constexpr u32 kMostCounted = 16'384;
+  Backlog& b = s.backlog;
+  if (world.piece_bytes != 0 && segment.length > world.piece_bytes) {
+    b.full_bytes = world.piece_bytes;
+  } else if (!segment.has(kPsh) && segment.length >= max<u32>(kLeastFull, b.full_bytes)) {
+    b.full_bytes = static_cast<u16>(segment.length);
+  }
+  merge_paths();
+  if (segment.length != 0) {
+    const u32 length = min<u32>(segment.length, kMostCounted);
+    b.mean_bytes = static_cast<u16>(b.mean_bytes == 0 ? length : (7 * b.mean_bytes + length) >> 3);
+  }
+  merge_paths();
+  backlog::expire(s, world.now);
+  if (b.since == 0 || b.freed_at == kNever) return;
+  backlog::count_input(s, world.now);
+  merge_paths();
+  const Seq told = read_clock(s.clock, b.told_at + kClockTickMs);
+  if (ack > b.told_from || (segment.has_timestamps && segment.tsecr - told > 0)) {
+    b.was_told = true;
+  }
+  merge_paths();
+  const bool empty = segment.span() == 0;
+  if (empty && start >= s.in.received && (b.sent == kNever || start > b.sent)) b.sent = start;
+  merge_paths();
+  if (!empty || start > gapless_end(s)) {  // It is there, and has more.
+    b.asked_at = kNever;
+    if (b.next_ask_at == kNever) b.next_ask_at = 0;
+  }
+  merge_paths();
+  if (start != s.in.received || start < b.sent || start > gapless_end(s)) return;
+  merge_paths();
+  if (segment.span() == 0) {
+    backlog::weigh_silence(s, acks_more);
+  } else {
+    backlog::weigh_input(s, segment, start, world.now);
+  }
+  merge_paths();
+  if (b.signs >= kSignsOfEnd) backlog::end(s, start + segment.length, world.now);
+}
+
+// Whether the answer to a probe could show anything now.
+HOLDFAST_INLINE bool is_worth_asking(const Session& s, Millis now) {
+  const Backlog& b = s.backlog;
+  return has_backlog(s, now) && b.freed_at != kNever && !is_zero(s.window) &&
+         now >= b.next_ask_at && (b.sent == kNever || gapless_end(s) <= s.in.committed);
+}
+
+HOLDFAST_INLINE void note_asked(Session& s, Millis now) {
+  constexpr Millis kFirstGap = 12;
+  constexpr u8 kDoublings = 5;
+  Backlog& b = s.backlog;
+  b.asked_at = min(b.asked_at, now);
+  b.asks = min<u8>(b.asks + 1, kDoublings);
+  b.next_ask_at = now + (kFirstGap << b.asks);
+}
+
+}  // namespace holdfast::protocol

@@ -1,0 +1,123 @@
+"""Nothing overtakes input that Holdfast has kept in its sender's own buffer."""
+import socket
+import time
+
+import pytest
+from harness import wait_until
+from harness.rig import Rig
+from test_connections import both_kinds, every_kind, send_reversal
+from tills_and_book import Caller, Tills
+
+# Longer than a deadline of half a second, and than the second that an absence adds to it.
+OVERDUE_SECONDS = 2
+
+
+def cut_off_data(rig: Rig, caller: Caller) -> None:
+    """The path loses that caller's data, and still carries its empty segments."""
+    port = caller.socket.getsockname()[1]
+    rig.net.router.run("nft", "add table inet loss; add chain inet loss data "
+                       "{ type filter hook forward priority 0; }; "
+                       f"add rule inet loss data tcp sport {port} tcp flags & psh != 0 drop")
+
+
+def mend(rig: Rig) -> None:
+    rig.net.router.run("nft", "delete table inet loss")
+
+
+def wait_for_retransmission(caller: Caller) -> None:
+    # This is tcpi_total_retrans.
+    wait_until(lambda: any(caller.socket.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 104)[100:]),
+               "a retransmission")
+
+
+@every_kind
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_a_reversal_waits_for_a_payment_behind_a_heartbeat(rig: Rig, kind: str, fault: str) -> None:
+    tills = Tills(rig, kind)
+    first, _ = tills.start(0), tills.start(1)
+    payer = tills.call(0)
+    payer.ask("hello")
+    getattr(first, fault)()
+    payer.say("heartbeat")
+    wait_for_retransmission(payer)
+    cut_off_data(rig, payer)
+    payer.say("payment")
+    reverser = send_reversal(tills)
+    if fault == "kill":
+        tills.start(0)
+    else:
+        first.thaw()
+    assert payer.hear()[0] == "heartbeat"
+    send_reversal(tills)
+    mend(rig)
+    reverser.hear()
+    assert tills.verbs()[:4] == ["hello", "heartbeat", "payment", "reversal"]
+
+
+def test_a_reversal_waits_for_a_payment_that_a_move_may_have_dropped(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    tills.start(0)
+    payer = tills.call(0)
+    payer.ask("hello")
+    cut_off_data(rig, payer)
+    payer.say("payment")
+    rig.config_path.write_text(rig.config_path.read_text().replace("max_sessions = ",
+                                                                   "max_sessions = 1"))
+    rig.cli("reload")
+    reverser = send_reversal(tills, 0)
+    mend(rig)
+    reverser.socket.settimeout(60)
+    reverser.hear()
+    assert tills.verbs() == ["hello", "payment", "reversal"]
+
+
+def test_a_reversal_waits_for_a_payment_on_a_connection_without_an_entry(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    first, _ = tills.start(0), tills.start(1)
+    first.freeze()
+    payer = tills.call(0)
+    rig.drop_state()
+    time.sleep(1)  # The daemon lists such connections meanwhile.
+    payer.say("payment")
+    reverser = send_reversal(tills)
+    first.thaw()
+    reverser.hear()
+    assert tills.verbs() == ["payment", "reversal"]
+
+
+@both_kinds
+def test_a_row_waits_for_an_answer_behind_a_late_ack(rig: Rig, kind: str) -> None:
+    tills = Tills(rig, kind)
+    till, issuer = tills.start_with_issuer()
+    issuer.ask("hello")
+    till.freeze()
+    issuer.say("row 500")
+    wait_for_retransmission(issuer)
+    cut_off_data(rig, issuer)
+    issuer.say("answer")
+    till.thaw()
+    issuer.hear()
+    time.sleep(OVERDUE_SECONDS)
+    mend(rig)
+    tills.wait_for("answer")
+    assert "timed-out" not in tills.verbs()
+    issuer.say("row 10")
+    tills.wait_for("timed-out")
+
+
+def test_a_timer_waits_for_its_terminals_answer_behind_a_late_ack(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    till, caller = tills.start(), tills.call()
+    caller.ask("hello")
+    till.freeze()
+    caller.say("timer 500")
+    wait_for_retransmission(caller)
+    cut_off_data(rig, caller)
+    caller.say("answer")
+    time.sleep(0.25)  # The first retransmission can come before the ACK counts as late.
+    till.thaw()
+    caller.hear()
+    time.sleep(OVERDUE_SECONDS)
+    mend(rig)
+    tills.wait_for("tick")
+    assert tills.verbs() == ["hello", "timer", "answer", "tick"]

@@ -1,0 +1,136 @@
+// What shows that a peer has sent all that we kept in its buffer.
+#include "trace.hpp"
+
+namespace holdfast::protocol {
+namespace {
+
+constexpr u8 kPushed = kAck | kPsh;
+
+// A request has been answered, and a second one of ten bytes has waited a second for its ACK.
+class Backlogs : public testing::Test {
+ protected:
+  Backlogs() {
+    send(10);
+    t.commit(sent);
+    t.wait(500);
+    began = t.now();
+    send(10);
+    t.wait(1000);
+  }
+
+  void send(u32 length, u8 flags = kPushed) {
+    t.peer_sends({.seq = sent, .length = length, .flags = flags});
+    sent += length;
+    t.socket_sends({.ack = sent, .window = 60'000});
+  }
+
+  void ask_and_hear(Offset snd_nxt) {
+    t.wait(400);
+    EXPECT_NE(t.call(Op::ask), "");
+    t.peer_sends({.seq = snd_nxt, .echo = t.last().tsval});
+  }
+
+  [[nodiscard]] Millis hidden() const { return hidden_since(t.session(), t.now()); }
+
+  Trace t;
+  Offset sent = 0;
+  Millis began = 0;
+};
+
+TEST_F(Backlogs, OneEndsWhenThePeerHasOurAckAndNothingInFlight) {
+  EXPECT_EQ(hidden(), began);
+  EXPECT_EQ(t.call(Op::ask), "");
+  const Seq earlier = t.last().tsval;
+  t.commit(sent);
+  t.peer_sends({.seq = sent, .echo = earlier});
+  EXPECT_EQ(hidden(), began);
+  ask_and_hear(sent);
+  EXPECT_EQ(hidden(), 0);
+}
+
+TEST_F(Backlogs, ATerminalsPromptAckBeginsNone) {
+  t.commit(sent);
+  ask_and_hear(sent);
+  send(10);
+  t.wait(50);
+  t.commit(sent);
+  EXPECT_EQ(hidden(), 0);
+}
+
+TEST_F(Backlogs, ALostFlightIsNotTakenForSilence) {
+  t.commit(sent);
+  for (int i = 0; i < 20; ++i) ask_and_hear(sent + 30);
+  send(10);
+  send(10);
+  EXPECT_EQ(hidden(), began);
+  send(10);
+  t.commit(sent);
+  ask_and_hear(sent);
+  EXPECT_EQ(hidden(), 0);
+}
+
+TEST_F(Backlogs, SilenceCountsOnlyFromAProbe) {
+  t.commit(sent);
+  t.wait(2 * kSilentBacklogMs);
+  EXPECT_NE(t.call(Op::ask), "");
+  EXPECT_EQ(t.call(Op::ask), "");
+  t.wait(kSilentBacklogMs - 1);
+  EXPECT_EQ(hidden(), began);
+  t.wait(1);
+  EXPECT_EQ(hidden(), 0);
+}
+
+TEST_F(Backlogs, ShortSegmentsEndOneUnlessFullOnesLieBetween) {
+  t.commit(sent);
+  for (int i = 0; i < 3; ++i) {
+    send(1448, kAck);
+    send(200);
+  }
+  EXPECT_EQ(hidden(), began);
+  send(200);
+  EXPECT_EQ(hidden(), 0);
+}
+
+TEST_F(Backlogs, AFinInSequenceEndsOne) {
+  t.commit(sent);
+  t.peer_sends({.seq = sent + 10, .flags = kAck | kFin});
+  EXPECT_EQ(hidden(), began);
+  send(10);
+  EXPECT_EQ(hidden(), 0);
+}
+
+TEST_F(Backlogs, APeerThatIsAlwaysAheadDoesNotStopTime) {
+  while (sent < 3 * kTerminalsBuffer) {
+    t.commit(sent);
+    t.wait(1);
+    send(1448, kAck);
+  }
+  EXPECT_GT(hidden(), began + 1000);
+}
+
+TEST_F(Backlogs, AfterAMoveShortSegmentsMayBeRetransmissions) {
+  t.commit(sent);
+  ask_and_hear(sent);
+  Session s = t.session();
+  const World world{.now = t.now() + 300};
+  note_move(s, t.now(), world.now);
+  for (int i = 0; i < 4; ++i) {
+    hear_of_backlog(s, {.length = 10, .flags = kPushed}, sent, 0, false, world);
+  }
+  EXPECT_EQ(hidden_since(s, world.now), t.now());
+  hear_of_backlog(s, {.flags = kAck}, sent, 0, false, world);
+  EXPECT_EQ(hidden_since(s, world.now), 0);
+}
+
+TEST_F(Backlogs, AfterAMoveAnIdlePeerIsNotProbed) {
+  t.commit(sent);
+  Session s = t.session();
+  const Millis now = t.now() + 300'000;
+  note_move(s, now, now);
+  EXPECT_EQ(hidden_since(s, now), now);
+  EXPECT_FALSE(is_worth_asking(s, now));
+  EXPECT_EQ(hidden_since(s, now + kSilentBacklogMs), 0);
+}
+
+}  // namespace
+}  // namespace holdfast::protocol
