@@ -151,8 +151,9 @@ std::optional<std::vector<Status>> client::survey_input(Shim* shim, const Addres
     }
     if (entry.waiting.forerunner.wait.owed_since > 0) found.push_back(forerunner_of(entry));
   }
+  if (shim == nullptr) return found;
   if (!unasked.empty()) shim->calls().call(Op::ask, std::span(unasked));
-  if (shim != nullptr) begin_runs_if_crowded(*shim->link().records(), found);
+  begin_runs_if_crowded(*shim->link().records(), found);
   return found;
 }
 
