@@ -21,7 +21,7 @@ A temporary check in the simulation looked for that state at each table loss, an
 
 **Fix.** The pulse uses a new SEQ only if input waits for a commit, and does not begin while the peer lacks an ACK for committed input. The owner makes the note when it arms.
 
-[`note-the-band-early.patch`](../experiments/mending-the-pacer/note-the-band-early.patch) would instead have made the note for every peer without timestamps in a paced recovery. It covers neither other peers nor the second way, and costs a further pulse after a table loss.
+Another cure would instead have made the note for every peer without timestamps in a paced recovery. It covers neither other peers nor the second way, and costs a further pulse after a table loss.
 
 **Tests.** `Timer.APulseUsesNoNewSeqUnlessACommitWillFollow`, `Timer.NoPulseBeginsWhileThePeerLacksTheAckForCommittedInput`, and `simulation.crash_between_arm_and_settle`, whose scenario failed 33 of 20,000 seeds before.
 The trial `paced` was clean with the seeds 134988 and 286582, in one run each.

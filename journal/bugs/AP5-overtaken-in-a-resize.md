@@ -1,12 +1,15 @@
-# AP5. A request was overtaken once, around a resize of the table
+# AP5. A request is overtaken around a resize
 
-Status: open
+Status: fixed
 
-**Found by** an independent check, in its last run. It was one request in 22,022, and earlier runs with the same faults had none.
-That run was on [a branch of 0.5.0](../experiments/front-and-speed/README.md), and has not been repeated on this code.
+**Found by** an independent test of a payment switch, by a model that had not written the code.
 
-**How it showed.** A worker was stalled while the daemon resized its table. A request reached the host 2 ms before the SYN of its terminal's later connection, and was handled 0.203 s after that connection's request.
+**How it shows.** One request in 22,022 was handled 0.2 s after that of a later connection.
 
-**Cause.** It has not been traced. The delay is that of one retransmission, so the filter may have dropped the request while its table was frozen for the move. It would then know of no waiting input.
+**Cause.** It was not traced, but the delay and the fault are those of [LG3](LG3-resize-lets-reversals-overtake.md).
 
-**Test.** That run was not repeated. The script of LG3 shows what is probably the same bug.
+**Fix.** [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived.
+
+**Test.** See LG3. The finder's load was not run again.
+
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

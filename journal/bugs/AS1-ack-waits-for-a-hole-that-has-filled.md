@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** running the tests of table loss with `drop-state` [made 7 s slower](../the-gate.md#a-slow-drop-state). Seed 11 of `tests/wire/test_random.py` then failed in 2 of 17 runs.
+**Found by** running the tests of table loss with `drop-state` made 7 s slower. Seed 11 of `tests/wire/test_random.py` then failed in 2 of 17 runs.
 
 **How it showed.** The application had read and committed all 249,404 bytes, but every ACK stayed at 24,644 for 20 s. The peer's timer had backed off to 35 s. Nothing was lost.
 

@@ -1,14 +1,15 @@
-# CE1. A window stays shut after a table loss under a frozen Stream program
+# CE1. A window stays zero after a table loss under a frozen Stream program
 
-Status: open
+Status: fixed
 
-**Found by** an independent search for the causes of bugs in the engine, by a model that had not written it.
+**Found by** an independent test of the engine, by a model that had not written the code.
 
-**How it shows.** After a table loss under a frozen Stream program, a terminal's window can stay shut after its reply.
-It was still zero 6 s after the reply in 3 of 6 runs.
+**How it shows.** In 3 of 6 runs, a terminal's window was still zero 6 s after its reply.
 
-**Cause.** `adopt` takes the commit that `zero_retrying` is waiting for.
+**Cause.** The window waited for a commit, and the adoption had already made it.
 
-**To try.** Let the adoption end that wait too. A prototype did so in 6 of 6 runs.
+**Fix.** An adoption that commits all input ends that wait.
 
-**Test.** There is none.
+**Test.** It has no test of its own. `test_input_that_no_worker_has_read_keeps_its_place_and_age` in `tests/order/test_table_loss.py` takes that path.
+
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

@@ -2,14 +2,14 @@
 
 Status: fixed
 
-**Found by** an independent study of why tests fail by chance, by a model that had not written the code.
+**Found by** an independent test of why tests fail by chance, by a model that had not written the code.
 
 **How it shows.** After a crash, 2,000 messages took 2 ms each, and a timer fired ahead of the answer that followed them.
 
 **Cause.** A backlog was taken to be over 0.25 s after its last large read, even if the server itself had spent that time.
 
-**Fix.** A further absence prolongs the backlog if input has piled up since the last. That is still an estimate, which a narrow link defeats (EN15).
+**Fix.** [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived. The estimate that remains for other sessions now outlasts the server's own absences.
 
-**Test.** `PeerBacklog.TheServersOwnLongTurnDoesNotEndIt`.
+**Test.** `test_a_row_waits_for_an_answer_behind_a_late_ack` in `tests/order/test_backlogs.py`, `LateInput.*` and `PeerBacklog.TheServersOwnLongTurnDoesNotEndIt`.
 
-**Cost.** Deadlines wait a second longer after each such absence.
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

@@ -1,18 +1,15 @@
-# EN15. Time-outs overtake a backlog on a narrow or long link
+# EN15. After a crash, approvals that came over a narrow link are reversed
 
-Status: open
+Status: fixed
 
-**Found by** an independent test of the engine at 0.5.0, by a model that had not written the product.
+**Found by** an independent test of the engine, by a model that had not written the code.
 
-**How it shows.** After a crash, time-outs overtake timely answers that wait in an upstream behind a narrow or long link.
-At 2 Mbit/s, over 3,500 of 6,000 approved payments were reversed.
+**How it shows.** After an outage of 12 s, the example switch reversed about 3,550 of 6,000 payments that an issuer on a link of 2 Mbit/s had approved in time. A round trip of 0.3 s did the like.
 
-**Cause.** `PeerBacklog` guesses the backlog's end from the size and spacing of reads.
+**Cause.** A backlog was taken to be over after a second, unless reads of 8 KiB came less than 0.25 s apart.
 
-**To try.** Let only the peer's own segments show that it has run dry.
+**Fix.** [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived.
 
-**What is unsound.** Scaling the guess by the round trip is still a guess.
+**Test.** `test_a_row_waits_for_an_answer_behind_a_late_ack` in `tests/order/test_backlogs.py`, and `Backlogs.*`.
 
-**Test.** [`engine/narrow_issuer_link_reverses_approvals.py`](../../tests/finds/engine/narrow_issuer_link_reverses_approvals.py) shows it, and is expected to fail.
-
-**Attempt.** [A cure](../experiments/peers-backlog/README.md) lets the peer's TCP show that its backlog has arrived. With it the script held in one run, but it breaks a test of unclaimed connections, so it is not in the product.
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

@@ -1,16 +1,15 @@
-# EN16. A heartbeat lets a reversal overtake its payment
+# EN16. A reversal overtakes a payment that waits behind a heartbeat
 
-Status: open
+Status: partly fixed
 
-**Found by** an independent test of the engine at 0.5.0, by a model that had not written the product.
+**Found by** an independent test of the engine, by a model that had not written the code.
 
-**How it shows.** A reversal overtakes its payment if a heartbeat earlier in the same outage kept that payment in the terminal.
-All ten did, after kills, freezes and stalls alike.
+**How it shows.** In an outage, a terminal sent a heartbeat, paid, dialled again and reversed. The reversal always ran first.
 
-**Cause.** By reading, a new connection waits only for the input that had arrived.
+**Cause.** The unacknowledged heartbeat kept the payment in the terminal, and the new connection waited only for what had arrived.
 
-**To try.** Hold it until the earlier peer has shown that it has nothing more.
+**Fix.** [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived. Later connections wait for that. The bug remains if the payment's connection itself opened in the outage.
 
-**Test.** [`engine/reversal_overtakes_payment_behind_heartbeat.py`](../../tests/finds/engine/reversal_overtakes_payment_behind_heartbeat.py) shows it, and is expected to fail.
+**Test.** `test_a_reversal_waits_for_a_payment_behind_a_heartbeat` in `tests/order/test_backlogs.py`.
 
-**Attempt.** [A cure](../experiments/peers-backlog/README.md) lets the peer's TCP show that its backlog has arrived. With it the script held in one run, but it breaks a test of unclaimed connections, so it is not in the product.
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

@@ -1,16 +1,15 @@
 # EN3. A due row overtakes an answer while another step lists rows
 
-Status: open
+Status: fixed
 
-**Found by** an independent test of the engine at 0.5.0, by a model that had not written the product.
+**Found by** an independent test of the engine, by a model that had not written the code.
 
-**How it shows.** While one step lists many rows, a time-out can overtake an upstream's timely answer.
-13 to 30 of 1,500 answered payments were declined.
+**How it shows.** While one thread listed 200,000 rows each second, 13 to 30 of 1,500 payments were declined although they had been answered in time.
 
-**Cause.** The loop polls, waits for the steps' lock, and only then reads the clock.
+**Cause.** The loop polled, waited for the steps' lock, and only then read the clock. So a deadline was judged by older news.
 
-**To try.** Ask for waiting input after the clock is read, just before a deadline fires.
+**Fix.** Before a deadline passes, the engine asks the filter what has arrived. An unprotected session still goes by the poll.
 
-**Test.** [`engine/time_out_overtakes_answer_during_rows.py`](../../tests/finds/engine/time_out_overtakes_answer_during_rows.py) shows it, and is expected to fail.
+**Test.** The finder's load then declined none of 1,500. No test forces that order of the threads, but `test_a_row_waits_for_an_answer_behind_a_late_ack` in `tests/order/test_backlogs.py` depends on the same question.
 
-**Attempt.** [A cure](../experiments/peers-backlog/README.md) lets the peer's TCP show that its backlog has arrived. With it the script held in one run, but it breaks a test of unclaimed connections, so it is not in the product.
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

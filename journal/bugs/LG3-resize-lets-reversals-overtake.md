@@ -1,16 +1,15 @@
-# LG3. A resize lets reversals overtake payments
+# LG3. A resize or an upgrade lets a reversal overtake its payment
 
-Status: open
+Status: fixed
 
-**Found by** an independent test of payment switches under load and faults at 0.5.0, by a model that had not written the product.
+**Found by** an independent test of payment switches under load, by a model that had not written the code.
 
-**How it shows.** A payment that is sent during a resize or an upgrade of the daemon can be overtaken by its reversal.
-Nearly all such payments were.
+**How it shows.** Nearly every terminal that paid during a move of the table, and dialled again before its retransmission, had its reversal handled first.
 
-**Cause.** By reading, a frozen table discards input and keeps no note of it.
+**Cause.** A frozen table drops input, and nothing noted that it had.
 
-**To try.** Count such a session as having hidden input.
+**Fix.** A move begins a backlog for every session. [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived. A peer that was idle is not probed, and gets 3 s to send again.
 
-**Test.** [`ledger/table_change_lets_reversal_overtake.py`](../../tests/finds/ledger/table_change_lets_reversal_overtake.py) shows it, and is expected to fail.
+**Test.** `test_a_reversal_waits_for_a_payment_that_a_move_may_have_dropped` in `tests/order/test_backlogs.py`.
 
-**Attempt.** [A cure](../experiments/peers-backlog/README.md) lets the peer's TCP show that its backlog has arrived. With it the script held in one run, but it breaks a test of unclaimed connections, so it is not in the product.
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

@@ -1,16 +1,15 @@
-# LG4. A resize lets time-outs overtake answers
+# LG4. A move or a loss of the table lets time-outs overtake answers
 
-Status: open
+Status: fixed
 
-**Found by** an independent test of payment switches under load and faults at 0.5.0, by a model that had not written the product.
+**Found by** an independent test of payment switches under load, by a model that had not written the code.
 
-**How it shows.** A resize, an upgrade of the daemon or a table loss lets time-outs overtake an upstream's timely answers.
-Four resizes reversed 15 to 99 approved payments.
+**How it shows.** Four resizes, upgrades or table losses reversed from 3 to 181 approved payments.
 
-**Cause.** By reading, the filter discards the answers meanwhile, and the engine does not know.
+**Cause.** The filter dropped the issuer's segments meanwhile, and the engine's loop noticed no absence.
 
-**To try.** Let a deadline ask the filter whether it may have kept a peer waiting.
+**Fix.** Both begin a backlog, and no deadline passes while the filter cannot answer for an upstream. [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived.
 
-**Test.** [`ledger/table_change_lets_time_outs_overtake.py`](../../tests/finds/ledger/table_change_lets_time_outs_overtake.py) shows it, and is expected to fail.
+**Test.** `Backlogs.AfterAMoveShortSegmentsMayBeRetransmissions`. The finder's load then reversed none under any of the three faults.
 
-**Attempt.** [A cure](../experiments/peers-backlog/README.md) lets the peer's TCP show that its backlog has arrived. With it the script held in one run, but it breaks a test of unclaimed connections, so it is not in the product.
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

@@ -1,16 +1,15 @@
 # LG6. A paced recovery lets a timer overtake its terminal's answer
 
-Status: open
+Status: fixed
 
-**Found by** an independent test of payment switches under load and faults at 0.5.0, by a model that had not written the product.
+**Found by** an independent test of payment switches under load, by a model that had not written the code.
 
-**How it shows.** In a paced recovery, a session's timer overtakes an answer that our zero window keeps in its terminal.
-60 to 723 of 2,000 timers did.
+**How it shows.** With 2,000 terminals behind 2 Mbit/s, up to 723 timers of 2 s expired although their terminals had confirmed at once.
 
-**Cause.** By reading, the engine does not know that the pacer has the window shut.
+**Cause.** A first reply leaves with a zero window, and only upstreams had a backlog.
 
-**To try.** Use the cure of LG4.
+**Fix.** A timer asks about its own session before it fires. [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived.
 
-**Test.** [`ledger/paced_recovery_lets_timers_overtake.py`](../../tests/finds/ledger/paced_recovery_lets_timers_overtake.py) shows it, and is expected to fail.
+**Test.** `test_a_timer_waits_for_its_terminals_answer_behind_a_late_ack` in `tests/order/test_backlogs.py`.
 
-**Attempt.** [A cure](../experiments/peers-backlog/README.md) lets the peer's TCP show that its backlog has arrived. With it the script held in one run, but it breaks a test of unclaimed connections, so it is not in the product.
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

@@ -1,16 +1,15 @@
-# LG7. A slow disk lets time-outs overtake answers
+# LG7. A slow disk lets time-outs overtake answers that wait for our ACKs
 
-Status: open
+Status: fixed
 
-**Found by** an independent test of payment switches under load and faults at 0.5.0, by a model that had not written the product.
+**Found by** an independent test of payment switches under load, by a model that had not written the code.
 
-**How it shows.** With slow syncs, a rush lets time-outs overtake answers that wait in the upstream for our ACKs.
-With syncs of 110 ms, up to 1,028 of 18,300 approved payments were reversed.
+**How it shows.** With syncs of 110 ms and a rush of payments, up to 1,028 of 18,300 approvals were reversed.
 
-**Cause.** By reading, withheld ACKs fill the upstream's congestion window, which the engine does not count as a backlog.
+**Cause.** Withheld ACKs filled the issuer's congestion window, and only an absence of 0.25 s began a backlog.
 
-**To try.** Use the cure of LG4.
+**Fix.** Any ACK that an upstream waits for begins one. [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived.
 
-**Test.** [`ledger/slow_disk_lets_time_outs_overtake.py`](../../tests/finds/ledger/slow_disk_lets_time_outs_overtake.py) shows it, and is expected to fail.
+**Test.** `test_a_row_waits_for_an_answer_behind_a_late_ack` in `tests/order/test_backlogs.py`. The finder's load then reversed none of 18,248.
 
-**Attempt.** [A cure](../experiments/peers-backlog/README.md) lets the peer's TCP show that its backlog has arrived. With it the script held in one run, but it breaks a test of unclaimed connections, so it is not in the product.
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

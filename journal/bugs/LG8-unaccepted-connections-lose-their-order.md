@@ -1,16 +1,15 @@
-# LG8. A table loss under a frozen gateway loses the order of new connections
+# LG8. After a table loss, a payment on a connection that was not yet accepted is overtaken
 
-Status: open
+Status: fixed
 
-**Found by** an independent test of payment switches under load and faults at 0.5.0, by a model that had not written the product.
+**Found by** an independent test of payment switches under load, by a model that had not written the code.
 
-**How it shows.** After a table loss under a frozen gateway, reversals overtake payments on connections that were not yet accepted.
-All but one did.
+**How it shows.** Terminals dialled a frozen switch, the table was dropped, and they then paid and reversed. All but one of the reversals ran first.
 
-**Cause.** By reading, the filter discards segments for a socket that has no entry, and the daemon lists only sockets that have input.
+**Cause.** The filter drops the segments of a socket that has no entry, and the daemon listed only those sockets that already had input.
 
-**To try.** Treat every such socket as hiding input until its peer answers a probe.
+**Fix.** It lists them all. Each then starts with a backlog when it is claimed.
 
-**Test.** [`ledger/table_loss_in_freeze_lets_reversal_overtake.py`](../../tests/finds/ledger/table_loss_in_freeze_lets_reversal_overtake.py) shows it, and is expected to fail.
+**Test.** `test_a_reversal_waits_for_a_payment_on_a_connection_without_an_entry` in `tests/order/test_backlogs.py`.
 
-**Attempt.** [A cure](../experiments/peers-backlog/README.md) lets the peer's TCP show that its backlog has arrived. With it the script held in one run, but it breaks a test of unclaimed connections, so it is not in the product.
+**Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.

@@ -1,0 +1,38 @@
+# Input that waits with its sender
+
+## Problem
+A withheld ACK, a zero window or a frozen table keeps input in the peer's own buffer. It looks new when it arrives, so a time-out or a later connection could overtake it.
+Several rules each guessed how long such a *backlog* takes to come, and a narrow, long or lossy link beat every one.
+
+## The rule
+The filter notes since when it may have kept each peer waiting (`src/protocol/backlog.hpp`). For an upstream, any ACK that waits for a sync counts. For a terminal, one that is 0.2 s late does. Only the peer ends the backlog:
+
+| What it sends | How sure that is |
+|---|---|
+| A FIN in sequence | It is exact. |
+| An empty segment at our ACK, once it has shown that it has that ACK and an open window | It is exact, unless the peer corks or paces. |
+| Two answers to probes, where it cannot show that | It is wrong only if the path has lost every copy of our ACK. |
+| Two short segments with PSH that leave room in the window, and no unusually long one between them | It is a strong hint. A busy link gives nothing better. |
+
+None of these counts while the peer's SND.NXT is known to lie beyond what has arrived. After a move or a loss of the table, a retransmission looks like new input, so the peer must first show its SND.NXT.
+
+A probe leaves only when a deadline or a new connection waits for the answer. The waiting worker asks for it, so it needs no daemon. An idle peer is not probed after a move or a table loss, since a NAT may have forgotten it.
+
+In the engine, `LateInput` keeps the filter's date until all that arrived under it is handled. A deadline asks the filter after the clock is read, and does not rely on the last poll.
+
+## What was tried and dropped
+- [The first trial](experiments/backlog-by-timer/README.md) started the daemon's timer at each late ACK. That probed peers for which nothing waited, and it took a short segment beyond a hole for the end.
+- Counting an upstream's flights from the application's side covered neither terminals nor new connections, and took a lost flight for silence (AP1, AP4).
+- One short segment is not enough. Linux sends the end of each packet buffer as it is, so a backlog can have them too.
+
+## What is left
+- A wait ends unmarked once a peer has left probes unanswered for 3 s, or has had room for 30 s. A send buffer is taken to hold at most 8 MiB for an upstream, and 1 MiB for a terminal.
+- A connection that has never had an ACK for input has no backlog, except after a move or a table loss. Otherwise an address's queue would move by one connection in a round trip. So EN16 remains for a connection that opened in the outage.
+- `PeerBacklog` still estimates for an upstream that is unprotected, or whose filter is older than 0.6.0.
+- A deadline asks only upstreams and its own session. Other terminals get `kCatchUp`, as before.
+- The age of input still rests on `kResendMs` and `Line::backlog_until`.
+- The engine's simulation has no send buffers, so it does not exercise this rule.
+
+## Cost
+An entry grows by 96 bytes. A timer that fires costs one call, and so does each turn in which an upstream has or may have input. A deadline can come a round trip or two later.
+An upstream that sends only full segments delays deadlines by up to 30 s, and a terminal that was uploading in a stall does so to its address's new connections. The effect on the main job's speed was not measured.
