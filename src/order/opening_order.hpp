@@ -40,6 +40,10 @@ struct Standing {
 // and after a crash it is simply held back again.
 class OpeningOrder {
  public:
+  // A peer can show what it has kept back only once its first input is acknowledged, so a queue of
+  // unread connections moves by one in a round trip. A longer one would never catch up.
+  static constexpr std::ptrdiff_t kMostAskedInTurn = 32;
+
   struct Newcomer {
     std::uint64_t id = 0;
     Opening opening;
@@ -66,6 +70,7 @@ class OpeningOrder {
     Opening opening;
     Time waits_since;
     std::uint64_t end;
+    bool awaits_peer;
     bool ends_backlog = false;  // `end` takes in what its peer had been keeping.
     Time taken_by = kNever;     // When it was first seen to have taken its input up to `end`.
     bool handled = false;

@@ -33,15 +33,9 @@ HOLDFAST_INLINE bool has_backlog(const Session& s, Millis now) {
          now - s.backlog.asked_at < kSilentBacklogMs;
 }
 
-// A connection that has never been read waits for its turn. If the next had to wait for its peer
-// too, an address's queue would move by one connection in a round trip.
-HOLDFAST_INLINE bool counts_backlog(const Session& s) {
-  return s.in.last_ack_sent > 0 || s.facts.agreed.outbound;
-}
-
 // Any ACK that waits for a sync can stop an upstream, by Nagle's rule or its congestion window.
 HOLDFAST_INLINE bool is_ack_late(const Session& s, Millis now) {
-  return s.in.received > s.in.last_ack_sent && counts_backlog(s) &&
+  return s.in.received > s.in.last_ack_sent &&
          (s.facts.agreed.outbound || now - s.in.waiting_since >= kLateAckMs);
 }
 
@@ -119,9 +113,10 @@ HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset star
 HOLDFAST_INLINE void weigh_silence(Session& s, bool acks_more) {
   Backlog& b = s.backlog;
   if (s.in.received != s.in.last_ack_sent || s.in.offered <= s.in.received) return;
-  if (b.was_told && s.window == Window::open) {
+  const bool answers = !acks_more && (b.asks != 0 || (is_waking(s) && s.repeats != 0));
+  if (b.was_told && (s.window == Window::open || (answers && s.out.acked >= s.updates.floor))) {
     b.signs = kSignsOfEnd;
-  } else if (!acks_more && (b.asks != 0 || (is_waking(s) && s.repeats != 0))) {
+  } else if (answers) {
     ++b.signs;
   }
 }
@@ -164,14 +159,12 @@ HOLDFAST_INLINE void note_room(Session& s, Offset seq, Offset ack, Offset edge, 
   Backlog& b = s.backlog;
   backlog::expire(s, now);
   if (is_zero(s.window) || (s.facts.agreed.outbound && edge <= s.in.received)) {
-    if (counts_backlog(s)) {
-      backlog::begin(s, s.in.received > s.in.last_ack_sent ? s.in.waiting_since : now, now);
-    }
-    if (b.since != 0) b.freed_at = b.asked_at = b.told_from = kNever;
+    backlog::begin(s, s.in.received > s.in.last_ack_sent ? s.in.waiting_since : now, now);
+    b.freed_at = b.asked_at = b.told_from = kNever;
   } else if (b.since != 0 && (b.freed_at == kNever || ack > s.in.last_ack_sent)) {
     b.freed_at = min(b.freed_at, now);
     if (seq > b.told_from || b.told_from == kNever) b.told_from = s.out.sent_bound;
-    b.told_at = now;
+    b.told_tsval = s.clock.last;
     b.was_told = false;
     b.asked_at = kNever;
     b.next_ask_at = b.asks = 0;
@@ -199,8 +192,7 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
   if (b.since == 0 || b.freed_at == kNever) return;
   backlog::count_input(s, world.now);
   merge_paths();
-  const Seq told = read_clock(s.clock, b.told_at + kClockTickMs);
-  if (ack > b.told_from || (segment.has_timestamps && segment.tsecr - told > 0)) {
+  if (ack > b.told_from || (segment.has_timestamps && segment.tsecr - b.told_tsval > 0)) {
     b.was_told = true;
   }
   merge_paths();
@@ -230,13 +222,22 @@ HOLDFAST_INLINE bool is_worth_asking(const Session& s, Millis now) {
          now >= b.next_ask_at && (b.sent == kNever || gapless_end(s) <= s.in.committed);
 }
 
-HOLDFAST_INLINE void note_asked(Session& s, Millis now) {
+// Returns whether a probe is to leave. Linux answers only one in half a second, so none is spent
+// while the ACK for our output is going to say as much.
+HOLDFAST_INLINE bool note_asked(Session& s, Millis now) {
   constexpr Millis kFirstGap = 12;
-  constexpr u8 kDoublings = 5;
+  constexpr u8 kDoublings = 4;
   Backlog& b = s.backlog;
   b.asked_at = min(b.asked_at, now);
+  const bool needs_empty_segment = b.sent == kNever && now - b.asked_at >= kLateAckMs;
+  if (has_output_on_its_way(s) && !needs_empty_segment) {
+    b.next_ask_at = now + kFirstGap;
+    return false;
+  }
   b.asks = min<u8>(b.asks + 1, kDoublings);
   b.next_ask_at = now + (kFirstGap << b.asks);
+  if (s.clock.last == b.told_tsval) s.clock.last = s.clock.last + 1;  // So that its echo tells.
+  return true;
 }
 
 }  // namespace holdfast::protocol

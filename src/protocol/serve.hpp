@@ -194,10 +194,10 @@ HOLDFAST_INLINE Status probe(Session& s, const World& world, Made& made) {
 // is asked only while the link has room.
 HOLDFAST_INLINE Status ask(Session& s, const World& world, Made& made) {
   const bool yields = world.credit == Credit::spent && !s.facts.agreed.outbound;
-  if (yields || !is_worth_asking(s, world.now)) return Status::ok;
-  note_asked(s, world.now);
+  if (yields || !is_worth_asking(s, world.now) || !note_asked(s, world.now)) return Status::ok;
   merge_paths();
-  if (s.phase == Phase::live && max(s.in.received, s.backlog.sent) <= s.in.last_ack_sent) {
+  const bool has_flight = s.backlog.sent != kNever && s.backlog.sent > s.in.last_ack_sent;
+  if (s.phase == Phase::live && s.in.received <= s.in.last_ack_sent && !has_flight) {
     make_ack(s, made.add(), s.in.last_ack_sent, world.now);
   }
   merge_paths();

@@ -12,11 +12,6 @@ constexpr Offset kSmallWindow = 0xffff;
 // A peer with less room than this hears of more at once, without waiting for the next commit.
 constexpr Offset kTightWindow = Offset{16} << 10;
 
-// The peer has room for output that it has yet to acknowledge, so a socket will send that again.
-HOLDFAST_INLINE bool has_output_on_its_way(const Session& s) {
-  return min(s.out.sent, s.out.edge) > s.out.acked;
-}
-
 // The ACK number for the socket's own segments. Behind a zero window, a peer with nothing in flight
 // would begin to probe, so a queued session's ACK waits for the reopening.
 HOLDFAST_INLINE Offset due_ack(const Session& s) {

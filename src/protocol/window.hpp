@@ -118,6 +118,11 @@ HOLDFAST_INLINE u16 advertised_window(const Session& s, Offset ack, bool pulse =
   return window_field(edge - ack, s.facts.agreed.local_scale);
 }
 
+// The peer has room for output that it has yet to acknowledge, so a socket will send that again.
+HOLDFAST_INLINE bool has_output_on_its_way(const Session& s) {
+  return min(s.out.sent, s.out.edge) > s.out.acked;
+}
+
 // SND.NXT, as far as it lies in the peer's window. Plain TCP gives an empty segment this SEQ.
 HOLDFAST_INLINE Offset plain_seq(const Session& s) {
   return max(min(s.out.sent, s.out.edge), s.out.acked);
