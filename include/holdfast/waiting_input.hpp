@@ -57,8 +57,9 @@ class WaitingInput {
     Time all_handled_before;  // No input of the service from before then waits. Only from look().
     // Input that was kept in the peer's own buffer may have been written as early as this.
     Time backlog_since = Time::max();
-    Time hidden_since = Time::max();  // The same, of what may still be there.
-    bool knows_backlog = false;       // The filter is recent enough to say.
+    Time hidden_since = Time::max();   // The same, of what may still be there.
+    Time unheard_since = Time::max();  // The same, of what is no longer waited for.
+    bool knows_backlog = false;        // The filter is recent enough to say.
   };
 
   explicit WaitingInput(Owner& owner) : owner_(owner) {}

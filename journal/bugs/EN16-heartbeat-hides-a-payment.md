@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Cause.** The unacknowledged heartbeat kept the payment in the terminal, and the new connection waited only for what had arrived.
 
-**Fix.** [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived. Later connections wait for that. The bug remains if the payment's connection itself opened in the outage.
+**Fix.** [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived. Later connections wait for that. That is left out for a connection that has yet to be read, if more than 32 of those wait at its address.
 
 **Test.** `test_a_reversal_waits_for_a_payment_behind_a_heartbeat` in `tests/order/test_backlogs.py`.
 

@@ -63,6 +63,7 @@ Status session_of(const WaitingCall& entry) {
   if (waiting.backlog >= BacklogState::hidden) {
     status.hidden_since = recent_time(waiting.hidden_since);
   }
+  if (waiting.is_unheard) status.unheard_since = status.backlog_since;
   status.had_outage = waiting.had_outage;
   status.drops_abandoned = waiting.abandoned == protocol::Abandoned::drop;
   status.is_ours = waiting.is_callers;

@@ -49,6 +49,21 @@ HOLDFAST_INLINE Millis hidden_since(const Session& s, Millis now) {
   return awaits_us && is_ack_late(s, now) ? s.in.waiting_since : 0;
 }
 
+// The time for a backlog has run out while the peer ignored our probes, or was still sending.
+HOLDFAST_INLINE bool is_given_up(const Session& s, Millis now) {
+  const Backlog& b = s.backlog;
+  if (b.since == 0 || has_backlog(s, now) || b.next_ask_at == kNever) return false;
+  return b.asked_at != kNever || b.input_at - b.freed_at >= kLongestBacklogMs - kSilentBacklogMs;
+}
+
+// The date of such a backlog, until the peer has run dry and its input is committed. Or zero.
+HOLDFAST_INLINE Millis unheard_since(const Session& s, Millis now) {
+  const Backlog& b = s.backlog;
+  if (s.phase == Phase::ended || s.in.committed >= s.in.fin) return 0;
+  if (s.in.committed < b.unheard_end) return b.unheard_since;
+  return is_given_up(s, now) ? b.since : 0;
+}
+
 namespace backlog {
 
 HOLDFAST_INLINE void end(Session& s, Offset stop, Millis now) {
@@ -59,13 +74,20 @@ HOLDFAST_INLINE void end(Session& s, Offset stop, Millis now) {
 }
 
 HOLDFAST_INLINE void expire(Session& s, Millis now) {
-  if (s.backlog.since != 0 && !has_backlog(s, now)) end(s, s.in.received, now);
+  Backlog& b = s.backlog;
+  if (b.since == 0 || has_backlog(s, now)) return;
+  if (is_given_up(s, now)) {
+    b.unheard_since = unheard_since(s, now);
+    b.unheard_end = kNever;
+  }
+  end(s, s.in.received, now);
   merge_paths();
 }
 
 HOLDFAST_INLINE void begin(Session& s, Millis since, Millis now) {
   Backlog& b = s.backlog;
-  if (has_backlog(s, now)) return;
+  expire(s, now);
+  if (b.since != 0) return;
   b.since = max<Millis>(since, 1);
   if (b.began_at == 0) b.began_at = b.since;
   b.freed_at = b.marked_at = now;
@@ -189,6 +211,10 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
   }
   merge_paths();
   backlog::expire(s, world.now);
+  merge_paths();
+  if (segment.length != 0) b.input_at = world.now;
+  if (b.unheard_end == kNever) backlog::begin(s, world.now, world.now);  // To see it run dry.
+  merge_paths();
   if (b.since == 0 || b.freed_at == kNever) return;
   backlog::count_input(s, world.now);
   merge_paths();
@@ -212,7 +238,9 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
     backlog::weigh_input(s, segment, start, world.now);
   }
   merge_paths();
-  if (b.signs >= kSignsOfEnd) backlog::end(s, start + segment.length, world.now);
+  if (b.signs < kSignsOfEnd) return;
+  backlog::end(s, start + segment.length, world.now);
+  b.unheard_end = min(b.unheard_end, b.sent);
 }
 
 // Whether the answer to a probe could show anything now.

@@ -35,7 +35,7 @@ struct Waiting {
   Abandoned abandoned;  // The service's option.
   bool may_hide_input;
   BacklogState backlog;
-  u8 unused;
+  bool is_unheard;  // The wait for that backlog was given up. See unheard_since().
   // The low halves of Backlog::began_at and of hidden_since().
   u32 backlog_began_at;
   u32 hidden_since;
@@ -117,7 +117,12 @@ HOLDFAST_INLINE void forgive(Session& s, const Call& call) {
 
 HOLDFAST_INLINE void describe_backlog(const Session& s, Waiting& out, Millis now) {
   const Millis hidden = hidden_since(s, now);
-  const Millis began = s.backlog.began_at != 0 ? s.backlog.began_at : hidden;
+  merge_paths();
+  const Millis unheard = unheard_since(s, now);
+  merge_paths();
+  Millis began = s.backlog.began_at != 0 ? s.backlog.began_at : hidden;
+  if (unheard != 0 && (began == 0 || unheard < began)) began = unheard;
+  out.is_unheard = unheard != 0;
   const Millis oldest = now - (Millis{1} << 30);
   out.backlog_began_at = static_cast<u32>(max(began, oldest));
   out.hidden_since = static_cast<u32>(max(hidden, oldest));
@@ -172,7 +177,7 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
 HOLDFAST_INLINE bool has_input(const Waiting& waiting) {
   return waiting.arrived > waiting.committed || waiting.wait.owed_since > 0 ||
          waiting.forerunner.wait.owed_since > 0 || waiting.may_hide_input ||
-         waiting.backlog >= BacklogState::hidden;
+         waiting.backlog >= BacklogState::hidden || waiting.is_unheard;
 }
 
 }  // namespace holdfast::protocol

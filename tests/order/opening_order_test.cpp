@@ -51,6 +51,30 @@ TEST_F(Openings, AReversalWaitsUntilAllOfItsPaymentIsHandled) {
   EXPECT_TRUE(order.done());
 }
 
+TEST_F(Openings, AReversalWaitsForWhatAnUnreadConnectionHasKeptBack) {
+  Standing& payment = open(1, 0, 5);
+  payment.hidden_since = payment.backlog_since = at(5);
+  open(2, 1000, 1001);
+  OpeningOrder order = survey({2});
+  payment.taken = 10;
+  EXPECT_EQ(advance(order, 2000), Ids{});
+  payment.hidden_since = kNever;
+  payment.arrived = 20;
+  EXPECT_EQ(advance(order, 2001), Ids{});
+  payment.taken = 20;
+  EXPECT_EQ(advance(order, 2002), Ids{2});
+}
+
+TEST_F(Openings, ACrowdOfUnreadConnectionsIsNotAskedOneByOne) {
+  for (int id = 1; id <= OpeningOrder::kMostAskedInTurn + 1; ++id) {
+    open(id, id, id).hidden_since = at(id);
+  }
+  OpeningOrder order = survey({2});
+  EXPECT_EQ(advance(order, 2000), Ids{});
+  all[1].taken = 10;
+  EXPECT_EQ(advance(order, 2001), Ids{2});
+}
+
 TEST_F(Openings, InputThatCameAfterTheOpeningIsNotOrdered) {
   open(1, 0, 150);
   open(2, 100, 300);

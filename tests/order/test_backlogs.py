@@ -54,6 +54,26 @@ def test_a_reversal_waits_for_a_payment_behind_a_heartbeat(rig: Rig, kind: str, 
     assert tills.verbs()[:4] == ["hello", "heartbeat", "payment", "reversal"]
 
 
+@every_kind
+def test_and_so_it_does_if_that_connection_opened_in_the_outage(rig: Rig, kind: str) -> None:
+    tills = Tills(rig, kind)
+    first, _ = tills.start(0), tills.start(1)
+    tills.call(0).ask("hello")
+    first.kill()
+    payer = tills.call(0)
+    payer.say("heartbeat")
+    wait_for_retransmission(payer)
+    cut_off_data(rig, payer)
+    payer.say("payment")
+    reverser = send_reversal(tills)
+    tills.start(0)
+    assert payer.hear()[0] == "heartbeat"
+    send_reversal(tills)
+    mend(rig)
+    reverser.hear()
+    assert tills.verbs()[:4] == ["hello", "heartbeat", "payment", "reversal"]
+
+
 def test_a_reversal_waits_for_a_payment_that_a_move_may_have_dropped(rig: Rig) -> None:
     tills = Tills(rig, "handler")
     tills.start(0)

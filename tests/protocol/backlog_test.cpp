@@ -80,6 +80,38 @@ TEST_F(Backlogs, SilenceCountsOnlyFromAProbe) {
   EXPECT_EQ(hidden(), 0);
 }
 
+TEST_F(Backlogs, OneThatIsGivenUpKeepsItsDateUntilThePeerRunsDry) {
+  const auto unheard = [&] { return unheard_since(t.session(), t.now()); };
+  t.commit(sent);
+  EXPECT_NE(t.call(Op::ask), "");
+  EXPECT_EQ(unheard(), 0);
+  t.wait(kSilentBacklogMs);
+  EXPECT_EQ(unheard(), began);
+  send(1448, kAck);
+  t.commit(sent);
+  EXPECT_EQ(unheard(), began);
+  send(10);
+  send(10);
+  EXPECT_EQ(unheard(), began);
+  t.commit(sent);
+  EXPECT_EQ(unheard(), 0);
+}
+
+TEST_F(Backlogs, APeerThatWasNeverAskedIsNotUnheard) {
+  t.commit(sent);
+  t.wait(kLongestBacklogMs);
+  send(10);
+  EXPECT_EQ(hidden(), 0);
+  EXPECT_EQ(unheard_since(t.session(), t.now()), 0);
+}
+
+TEST_F(Backlogs, TheAnswerToAProbeInTheSameTickAsTheAckIsProof) {
+  t.commit(sent);
+  EXPECT_NE(t.call(Op::ask), "");
+  t.peer_sends({.seq = sent, .echo = t.last().tsval});
+  EXPECT_EQ(hidden(), 0);
+}
+
 TEST_F(Backlogs, ShortSegmentsEndOneUnlessFullOnesLieBetween) {
   t.commit(sent);
   for (int i = 0; i < 3; ++i) {
