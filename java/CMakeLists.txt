@@ -10,7 +10,8 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/*.java)
 add_jar(holdfast-jar SOURCES ${sources}
         RESOURCES NAMESPACE ${maven_entry} ${made}/${maven_entry}/pom.xml
                                            ${made}/${maven_entry}/pom.properties
-        INCLUDE_JARS ${HOLDFAST_NETTY_JARS} MANIFEST ${made}/MANIFEST.MF
+        INCLUDE_JARS ${HOLDFAST_NETTY_JARS} /usr/share/java/netty-codec-http.jar
+        MANIFEST ${made}/MANIFEST.MF
         OUTPUT_NAME holdfast OUTPUT_DIR ${HOLDFAST_JAR_DIR}
         GENERATE_NATIVE_HEADERS holdfast-jni-header DESTINATION ${made}/include)
 

@@ -1,21 +1,15 @@
-# BE6. Netty now refuses `@Kept` classes that Java stores whole, and resets their sessions
+# BE6. Netty refused kept classes that Java stores whole
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes to the Netty channel, by a model that had not written them.
 
-**Kind.** regression from d6a27bf2; a working program serves nobody. 5c613f5 does not have it.
+**How it showed.** Two classes that 0.5.0 kept through a crash were refused, and their sessions reset. One had `writeObject()` and a transient lock. The other had a base class that is not `Serializable`, with only a constant in it. No release had this.
 
-**Promise.** P-java-4.
+**Cause.** The fix of [NT3](NT3-kept-object-is-half-saved.md) judged a class by its shape. It took every transient field of a class that writes itself for a stored one, and every field of such a base for a lost one.
 
-**Trigger.** plain use. The class has a `writeObject()` and a transient lock that `readObject()` makes anew. Or its base class is not Serializable and has only `final int scale = 2`.
+**Fix.** Both now go by evidence. A change under a transient field counts only if the written bytes change, and what the field leads to is set back only then, so a lock, a cache or a shared service does no harm (`Hidden`). A base's final field is accepted if it has the value that a load gives it.
 
-**How it showed.** "till.batch cannot be kept", and both terminals are reset (2 of 2 runs of each form). On 5c613f5 both forms keep their totals through a crash (4 of 4). An upgrade with stored sessions was not run.
+**Test.** The rule `sound-classes` in `tests/java/test_netty_stored.py`.
 
-**Control.** without that field the totals are right (4 of 4).
-
-**Cause, by reading.** `SerialForm.sort` takes every transient field of a class with `writeObject()` for a stored one, so `Snapshot` demands that it can be kept. It also calls any field of such a base class a flaw, even a constant.
-
-**Possible cure.** pass over a hidden field whose value is not Serializable. Allow a base's final field if a round trip gives the same value.
-
-**Script.** `sound_kept_class_is_refused.py`, also with `KIND=base`.
+**Cost.** Such a class is serialized once more for each save. If it writes something that cannot be set back, such as a `StringBuffer`, undoing a change of that resets the session.

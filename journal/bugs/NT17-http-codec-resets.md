@@ -1,14 +1,16 @@
 # NT17. `HttpServerCodec` resets a session that is answered in a later step
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the Netty channel at 0.5.0, by a model that had not written the product.
 
-**How it shows.** In Netty, `HttpServerCodec` resets every session whose request is answered in a later step.
+**How it showed.** In Netty, `HttpServerCodec` resets every session whose request is answered in a later step.
 All ten requests that went to an upstream were reset, and so were ten that `exceptionCaught` answered. A separate decoder and encoder work.
 
-**Cause.** By the log, `Stock` requires the codec's queue of methods to be empty, and does not set it back.
+**Cause.** The codec queues each request's method until it is answered, and that queue counted as part of a message.
 
-**To try.** Keep that queue with the session.
+**Fix.** The queue is now kept with the session, as a text. It is left out while it is empty, so 0.5.0 can still be rolled back to.
 
-**Test.** [`netty/http_answer_from_upstream_resets.py`](../../tests/finds/netty/http_answer_from_upstream_resets.py) shows it, and is expected to fail.
+**Test.** `test_another_step_streams_the_answer_to_an_http_request_after_a_crash` in `tests/java/test_netty_stored.py`.
+
+**Cost.** A save for each request that a later step answers.

@@ -1,14 +1,19 @@
 # NT27. A copied message loses its transient fields
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the Netty channel at 0.5.0, by a model that had not written the product.
 
-**How it shows.** In Netty, a message that is written to another channel with a kept encoder loses its transient fields.
+**How it showed.** In Netty, a message that is written to another channel with a kept encoder loses its transient fields.
 The issuer got `null` for a card.
 
-**Cause.** By reading, `Writes.unchanging` copies by serialization.
+**Cause.** The message was copied by serialization, which leaves out transient fields and those of a base class that is not `Serializable`.
 
-**To try.** Refuse any class on which reflection and serialization differ, for messages as for fields.
+**Fix.** `Copy` writes the omitted fields into the same stream, and puts them into the copy. What such a field holds and cannot be serialized is shared with the original. The same mistake was in the copy of a `ByteBufHolder` whose class has fields and inherits `copy()`,
+and that message is now refused.
 
-**Test.** [`netty/copied_message_loses_fields.py`](../../tests/finds/netty/copied_message_loses_fields.py) shows it, and is expected to fail.
+**Wrong turn.** Refusing every message with a transient field would have reset the sessions of programs that have only a cache there.
+
+**Test.** The rule `copies` in `tests/java/test_netty_stored.py`.
+
+**Cost.** None.

@@ -46,6 +46,7 @@ final class Keepers {
     BY_VARIANT.put("reports", Reports::new);
     BY_VARIANT.put("numbering", Numbering::new);
     BY_VARIANT.put("parser", Parses::new);
+    Totals.addTo(BY_VARIANT);
   }
 
   private Keepers() {}

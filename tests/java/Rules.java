@@ -69,6 +69,9 @@ public final class Rules {
       case "turns" -> turns();
       case "bases" -> bases();
       case "serial-forms" -> assertSetBack(new WritesItself(), each -> each.sum++);
+      case "sound-classes" -> Forms.soundClasses();
+      case "copies" -> Forms.copies();
+      case "dropped" -> Forms.dropped();
       default -> throw new IllegalArgumentException(arguments[0]);
     }
     System.out.println("passed");
@@ -140,8 +143,7 @@ public final class Rules {
   }
 
   private static void bases() {
-    Function<Object, Runnable> keep =
-        value -> () -> new Snapshot().add(fieldsOf(new Keeps(value)).kept());
+    Function<Object, Runnable> keep = value -> () -> snapshotOf(value);
     assertRefuses(keep.apply(new OnTotals()), "sum is in holdfast.netty.Rules$Totals");
     assertRefuses(keep.apply(new OnNamed()), "Rules$Named needs a constructor");
   }
@@ -193,7 +195,7 @@ public final class Rules {
     assertRefuses(() -> fieldsOf(handler), field);
   }
 
-  private static void assertRefuses(Runnable task, String field) {
+  static void assertRefuses(Runnable task, String field) {
     try {
       task.run();
       throw new AssertionError("nothing was said of " + field);
@@ -202,7 +204,11 @@ public final class Rules {
     }
   }
 
-  private static <T> void assertSetBack(T value, Consumer<T> change) {
+  static Snapshot snapshotOf(Object value) {
+    return new Snapshot().add(fieldsOf(new Keeps(value)).kept());
+  }
+
+  static <T> void assertSetBack(T value, Consumer<T> change) {
     Keeps handler = new Keeps(value);
     byte[] before = Stored.write(Map.of("", value));
     Snapshot snapshot = new Snapshot().add(fieldsOf(handler).kept());

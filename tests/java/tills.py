@@ -50,7 +50,8 @@ class Tills:
         self.server = self.start(release=release)
 
     def start(self, *more: str, release: Path | None = None) -> Process:
-        flags = [*CHECKED, "-Dio.netty.leakDetection.level=paranoid"]
+        flags = [*CHECKED, "-Dio.netty.leakDetection.level=paranoid",
+                 *(each for each in (*self.variants, *more) if each.startswith("-D"))]
         self.server = java(self.rig, "Tills", HOST, PORT, self.rig.dir, *self.variants, *more,
                            flags=flags, release=release)
         return wait_for(self.server, "started")

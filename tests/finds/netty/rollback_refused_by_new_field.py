@@ -2,8 +2,9 @@
 release can serve the sessions.
 
 The bad release has one more @Kept field, and throws for every payment. One terminal connects
-while it runs. With CONTROL=1 none does.
+while it runs. With CONTROL=1 none does. The operator adds the setting that a refusal names.
 """
+import re
 import time
 from nrig import CONTROL, Java, ask_all, connect, line, need, run, say, tally
 
@@ -33,6 +34,9 @@ def case(host):
     java.wait("held for a rollback")
     java.stop()
     java.start()
+    if java.stops_itself(4) and (setting := re.search(r"-Dholdfast\.\S+", host.log("app"))):
+        java.stop()
+        java.start(jvm=(setting[0],))
     deadline = time.monotonic() + 10
     got = [line(sock, deadline - time.monotonic()) for sock in socks]
     return (

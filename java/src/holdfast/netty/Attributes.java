@@ -4,13 +4,20 @@ import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.netty.util.AttributeMap;
 import io.netty.util.DefaultAttributeMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 
 /** A session's attributes, each of which has been declared as kept or as transient. */
 final class Attributes implements AttributeMap {
+  private static final String NAME = "a kept attribute";
+  /** The remarks for each one have its declarer, and its value so that it can be read alone. */
+  private static final String DECLARER = "declarer ";
+  private static final String VALUE = "value ";
+
   private final transient HoldfastChannel channel;
   private final transient AttributeMap transients = new DefaultAttributeMap();
   /** For the step that has the channel's turn. */
@@ -35,7 +42,33 @@ final class Attributes implements AttributeMap {
                                                     : transients.hasAttr(key);
   }
 
-  Slot slot() { return new Slot("a kept attribute", this, Layout.of(this).kept.get(0)); }
+  Slot slot() { return new Slot(NAME, this, Layout.of(this).kept.get(0)); }
+
+  void addRemarks(Map<String, Object> remarks) {
+    values.forEach((name, value) -> {
+      remarks.put(DECLARER + name, Declare.declarerOf(name));
+      remarks.put(VALUE + name, value);
+    });
+  }
+
+  /** Leaves out those that this release has dropped, if any of them is unreadable. */
+  static void salvage(Stored stored) {
+    if (!(stored.values().get(NAME) instanceof Stored.Unreadable) || stored.remarks() == null)
+      return;
+    Map<String, Object> each = new HashMap<>();
+    stored.remarks().forEach((name, value) -> {
+      if (name.startsWith(VALUE)) each.put(name.substring(VALUE.length()), value);
+    });
+    stored.values().put(NAME, Stored.withoutDropped(each));
+  }
+
+  /** Takes out the loaded ones that this release does not keep, and returns their names. */
+  List<String> removeUnclaimed(Map<String, Object> remarks) {
+    List<String> names = new ArrayList<>(values.keySet());
+    names.removeIf(name -> Declare.claims(name, (String) remarks.get(DECLARER + name)));
+    names.forEach(values::remove);
+    return names;
+  }
 
   boolean isEmpty() { return values.isEmpty(); }
 

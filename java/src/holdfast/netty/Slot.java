@@ -1,10 +1,15 @@
 package holdfast.netty;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 
-/** One object's field, which has been made accessible, and the name that it is known by. */
+/**
+ * One object's field, which has been made accessible, and the name that it is known by. The queue
+ * of HttpServerCodec cannot be serialized, so its value is a text.
+ */
 record Slot(String name, Object owner, Field field) {
   static Object read(Object owner, Field field) {
     return new Slot(field.getName(), owner, field).get();
@@ -23,9 +28,17 @@ record Slot(String name, Object owner, Field field) {
     };
   }
 
+  boolean isFinal() { return Modifier.isFinal(field.getModifiers()); }
+
+  boolean isHttpQueue() {
+    return field.getType() == Queue.class
+        && field.getDeclaringClass().getName().equals(
+            "io.netty.handler.codec.http.HttpServerCodec");
+  }
+
   Object get() {
     try {
-      return field.get(owner);
+      return isHttpQueue() ? Http.describe((Queue<?>) field.get(owner)) : field.get(owner);
     } catch (IllegalAccessException closed) {
       throw new Refusal(name + " cannot be read", closed);
     }
@@ -33,7 +46,11 @@ record Slot(String name, Object owner, Field field) {
 
   void set(Object value) {
     try {
-      field.set(owner, value);
+      if (isHttpQueue()) {
+        Http.refill((Queue<?>) field.get(owner), (String) value);
+      } else {
+        field.set(owner, value);
+      }
     } catch (IllegalAccessException | IllegalArgumentException unfit) {
       throw new Refusal(name + " cannot take its stored value", unfit);
     }

@@ -3,28 +3,41 @@ package holdfast.netty;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InvalidClassException;
+import java.io.InvalidObjectException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * The stored form of named values: one stream of Java's serialization, with their number and then
- * each name and value. Values that share an object still do when they are read.
+ * each name and value. Values that share an object still do when they are read. Remarks follow in
+ * the same form. Release 0.5.0 neither writes nor reads those.
+ *
+ * @param remarks null if release 0.5.0 wrote the values
  */
-final class Stored {
-  private Stored() {}
+record Stored(Map<String, Object> values, Map<String, Object> remarks) {
+  /** Stands for a value whose class has gone, or has changed too much. */
+  record Unreadable(Exception why) {}
 
-  static byte[] write(Map<String, ?> values) {
+  static byte[] write(Map<String, ?> values) { return write(values, Map.of()); }
+
+  static byte[] write(Map<String, ?> values, Map<String, ?> remarks) {
     var bytes = new ByteArrayOutputStream();
     String name = "";
     try (var out = new ObjectOutputStream(bytes)) {
-      out.writeInt(values.size());
-      for (var entry : values.entrySet()) {
-        name = entry.getKey();
-        out.writeUTF(name);
-        out.writeObject(entry.getValue());
+      for (Map<String, ?> part : List.of(values, remarks)) {
+        out.writeInt(part.size());
+        for (var entry : part.entrySet()) {
+          name = entry.getKey();
+          out.writeUTF(name);
+          out.writeObject(entry.getValue());
+        }
       }
     } catch (IOException unfit) {
       throw new Refusal(name + " must be Serializable", unfit);
@@ -32,33 +45,78 @@ final class Stored {
     return bytes.toByteArray();
   }
 
-  /** Null gives no values. The class of one that this release has dropped may be gone. */
-  static Map<String, Object> read(byte[] bytes) {
-    Map<String, Object> values = new HashMap<>();
-    if (bytes == null) return values;
-    String name = "what a session has kept";
-    try (var in = new Reader(bytes)) {
-      for (int left = in.readInt(); left > 0; left--) {
-        name = in.readUTF();
-        try {
-          values.put(name, in.readObject());
-        } catch (ClassNotFoundException gone) {
-          if (!Declare.isDropped(name)) throw gone;
-        }
-      }
-    } catch (IOException | ClassNotFoundException unfit) {
-      throw new Refusal("this release cannot read " + name, unfit);
-    }
+  /** Null gives no values. */
+  static Map<String, Object> read(byte[] bytes) { return withoutDropped(parse(bytes).values); }
+
+  /** @throws Refusal if a value is unreadable, and this release has not dropped it */
+  static Map<String, Object> withoutDropped(Map<String, Object> values) {
+    values.forEach((name, value) -> {
+      if (value instanceof Unreadable lost && !Declare.isDropped(name))
+        throw new Refusal("this release cannot read " + name, lost.why);
+    });
+    values.values().removeIf(Unreadable.class ::isInstance);
     return values;
+  }
+
+  /**
+   * Java can read on after a class that has gone, and after no other trouble. So a class that does
+   * not fit is taken for gone in a further attempt.
+   */
+  static Stored parse(byte[] bytes) {
+    if (bytes == null) return new Stored(new HashMap<>(), Map.of());
+    Map<String, IOException> unfit = new HashMap<>(0);
+    while (true) {
+      List<String> classes = new ArrayList<>();
+      try (var in = new Reader(bytes, unfit, classes)) {
+        Map<String, Object> values = in.readNamed();
+        return new Stored(values, in.available() > 0 ? in.readNamed() : null);
+      } catch (IOException trouble) {
+        String type = blame(trouble, classes);
+        if (type == null || unfit.put(type, trouble) != null)
+          throw new Refusal("this release cannot read what a session has kept", trouble);
+      }
+    }
+  }
+
+  private static String blame(IOException trouble, List<String> classes) {
+    if (!(trouble instanceof InvalidClassException || trouble instanceof InvalidObjectException))
+      return null;
+    return classes.stream()
+        .filter(String.valueOf(trouble.getMessage())::contains)
+        .max(Comparator.comparing(String::length))
+        .orElse(null);
   }
 
   /** The application's classes may have another loader than this jar. */
   private static final class Reader extends ObjectInputStream {
-    Reader(byte[] bytes) throws IOException { super(new ByteArrayInputStream(bytes)); }
+    private final Map<String, IOException> unfit;
+    private final List<String> classes;
+
+    Reader(byte[] bytes, Map<String, IOException> unfit, List<String> classes) throws IOException {
+      super(new ByteArrayInputStream(bytes));
+      this.unfit = unfit;
+      this.classes = classes;
+    }
+
+    Map<String, Object> readNamed() throws IOException {
+      Map<String, Object> values = new HashMap<>();
+      for (int left = readInt(); left > 0; left--) {
+        String name = readUTF();
+        try {
+          values.put(name, readObject());
+        } catch (ClassNotFoundException gone) {
+          values.put(name, new Unreadable(gone));
+        }
+      }
+      return values;
+    }
 
     @Override
     protected Class<?> resolveClass(ObjectStreamClass type)
         throws IOException, ClassNotFoundException {
+      if (unfit.containsKey(type.getName()))
+        throw new ClassNotFoundException(type.getName(), unfit.get(type.getName()));
+      classes.add(type.getName());
       try {
         return Class.forName(type.getName(), false, Thread.currentThread().getContextClassLoader());
       } catch (ClassNotFoundException notThere) {

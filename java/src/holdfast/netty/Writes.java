@@ -1,7 +1,6 @@
 package holdfast.netty;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufHolder;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.ReferenceCountUtil;
@@ -9,7 +8,6 @@ import java.io.ByteArrayOutputStream;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What one step writes to one channel. It leaves when the step commits, so a channel's output is in
@@ -18,7 +16,6 @@ import java.util.Map;
  */
 final class Writes {
   private static final byte[] NOTHING = {};
-  private static final String COPY = "a mutable message for an encoder that has @Kept fields";
 
   /** The failure of a write to a connection that has ended, which is no fault of the writer's. */
   static final class Closed extends ClosedChannelException {
@@ -120,11 +117,9 @@ final class Writes {
 
   /** The writer may use its object again before the encoder has seen it. */
   private Object unchanging(Object message) {
-    if (Fields.isConstant(message)) return message;
+    if (Copy.isNeedless(message)) return message;
     try {
-      if (message instanceof ByteBuf bytes) return bytes.copy();
-      if (message instanceof ByteBufHolder holder) return holder.copy();
-      return Stored.read(Stored.write(Map.of(COPY, message))).get(COPY);
+      return Copy.of(message);
     } catch (Refusal refusal) {
       throw channel.refuse(refusal);
     } finally {

@@ -1,0 +1,138 @@
+package holdfast.netty;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.DefaultByteBufHolder;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** The {@link Rules} for classes on which reflection and serialization differ. */
+final class Forms {
+  private Forms() {}
+
+  static void soundClasses() {
+    Rules.assertSetBack(new Locked(), each -> each.sum++);
+    Rules.assertSetBack(new Locked(), each -> each.items.add(1));
+    Rules.assertSetBack(new OnScale(2), each -> each.sum++);
+    Rules.assertRefuses(() -> Rules.snapshotOf(new OnScale(3)), "scale is in");
+
+    Locked locked = new Locked();
+    Snapshot snapshot = Rules.snapshotOf(locked);
+    assert !snapshot.objects().containsKey(Locked.SERVICE) : "other channels may have it too";
+    Locked.SERVICE.add("another session's");
+    assert snapshot.change() == null;
+    for (int i = 0; i < 99; i++) locked.table.put(i, i);
+    snapshot.setBack();
+    assert locked.table.isEmpty() && !Locked.SERVICE.isEmpty();
+
+    snapshot = Rules.snapshotOf(locked);
+    locked.text.append("unseen by reflection");
+    assert snapshot.change() != null;
+    Rules.assertRefuses(snapshot::setBack, "cannot be set back");
+  }
+
+  static void copies() {
+    Payment payment = new Payment();
+    payment.card = "4111";
+    payment.tags.add("chip");
+    payment.refund = new Payment();
+    payment.refund.card = "5500";
+    payment.refund.refund = payment;
+    payment.terminal = 7;
+    Payment copy = (Payment) Copy.of(payment);
+    payment.tags.clear();
+    payment.refund.card = null;
+    assert "4111".equals(copy.card) && copy.terminal == 7 && copy.tags.equals(List.of("chip"));
+    assert "5500".equals(copy.refund.card) && copy.refund.refund == copy;
+    assert copy.service == payment.service;
+    Rules.assertRefuses(() -> Copy.of(new Frame()), "Override replace()");
+  }
+
+  static void dropped() {
+    Map<String, Object> values = new LinkedHashMap<>();
+    values.put("mode", new ArrayList<>(List.of(Mode.STRIPE)));
+    values.put("scaled", new OnScale(2));
+    values.put("count", 7);
+    String text = new String(Stored.write(values), ISO_8859_1);
+    // The version follows the name of its class.
+    byte[] changed =
+        text.replace("STRIPE", "SWIPED").replace("OnScale\0", "OnScale\1").getBytes(ISO_8859_1);
+    Declare.dropped("mode");
+    Rules.assertRefuses(() -> Stored.read(changed), "cannot read scaled");
+    Declare.dropped("scaled");
+    assert Stored.read(changed).equals(Map.of("count", 7));
+  }
+
+  private enum Mode { STRIPE }
+
+  private static final class Locked implements Serializable {
+    private static final long serialVersionUID = 1;
+    private static final List<String> SERVICE = new ArrayList<>();
+    private final Map<Integer, Integer> table = new HashMap<>();
+    private long sum;
+    private transient Object monitor = new Object();
+    private transient ReentrantLock lock = new ReentrantLock();
+    private transient List<String> service = SERVICE;
+    private transient List<Integer> items = new ArrayList<>();
+    private transient StringBuffer text = new StringBuffer();
+
+    private void writeObject(ObjectOutputStream out) throws IOException {
+      synchronized (monitor) {
+        out.defaultWriteObject();
+        out.writeObject(items.toArray(Integer[] ::new));
+        out.writeUTF(text.toString());
+      }
+    }
+
+    private void readObject(ObjectInputStream in) throws IOException, ClassNotFoundException {
+      in.defaultReadObject();
+      monitor = new Object();
+      lock = new ReentrantLock();
+      service = SERVICE;
+      items = new ArrayList<>(List.of((Integer[]) in.readObject()));
+      text = new StringBuffer(in.readUTF());
+    }
+  }
+
+  private static class Scale {
+    private final int scale;
+
+    Scale() { this(2); }
+
+    Scale(int scale) { this.scale = scale; }
+  }
+
+  private static final class OnScale extends Scale implements Serializable {
+    private static final long serialVersionUID = 1;
+    private long sum;
+
+    OnScale(int scale) { super(scale); }
+  }
+
+  static class Message {
+    int terminal;
+  }
+
+  private static final class Payment extends Message implements Serializable {
+    private static final long serialVersionUID = 1;
+    private final transient Object service = Thread.currentThread();
+    private final transient List<String> tags = new ArrayList<>();
+    private transient String card;
+    private Payment refund;
+  }
+
+  private static final class Frame extends DefaultByteBufHolder {
+    private int channel;
+
+    Frame() { super(Unpooled.EMPTY_BUFFER); }
+  }
+}
