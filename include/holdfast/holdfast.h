@@ -536,6 +536,13 @@ ssize_t holdfast_server_rows(holdfast_server* server, const void* prefix, size_t
 /* A whole program, with worker processes. Returns its exit status. */
 int holdfast_serve(const holdfast_options* options, const holdfast_handler* handler,
                    unsigned workers);
+/* The same for a binding whose runtime has state for each thread and work to do at an exit, as
+ * Python's has. Each worker calls `on_start` first and `on_end` last, unless it is killed. Its
+ * first thread runs those and the callbacks of all its stores. */
+typedef void (*holdfast_worker_fn)(void);
+int holdfast_serve_for_interpreter(const holdfast_options* options, const holdfast_handler* handler,
+                                   unsigned workers, holdfast_worker_fn on_start,
+                                   holdfast_worker_fn on_end);
 /* Any output may be null. */
 int holdfast_serve_dry_run(const holdfast_options* options, size_t* stores, size_t* sessions,
                            size_t* resumable);

@@ -1,19 +1,18 @@
-# BB4. A clean stop of Python's `serve()` drops what its workers have buffered
+# BB4. A clean stop of Python's `serve()` dropped what its workers had buffered
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients and connectors, by a model that had not written them.
 
-**Kind.** Lost data.
+**How it showed.** A handler wrote its records to a buffered file. After a clean stop, the file had none of 20 approved payments.
 
-**Trigger.** `on_records` writes to an ordinary buffered file, which an `atexit` hook would close. The program gets SIGTERM.
+**Cause.** A worker ends with `_exit()`, after flushing C's streams. Python's own exit never ran.
 
-**How it showed.** The program exited with 0, and the file had none of 20 approved payments, even after a further start and stop, in 3 of 3 runs. Such a program is itself at fault in a crash, since it releases records that it has not flushed. Here it loses them at every clean stop.
+**Fix.** The library calls the package as each worker starts and ends. The package then runs the `atexit` hooks that this worker has registered, and flushes every open file. It also flushes them before the first fork, or each worker would write the same bytes again.
+`on_records` now says that records must be durable before they are released, since a crash still loses a buffer.
 
-**Control.** The same handler under `Server.run()` books all 20.
+**Wrong turn.** Running the inherited hooks too would let one worker remove the supervisor's temporary files.
 
-**Cause.** By reading: A worker ends with `fflush(nullptr)` and `_exit()` (`Supervisor::start_worker`, `src/server/supervisor.cpp`). That flushes C's streams, but not Python's, and runs no `atexit` hook. A handler has no callback for the stop, and the text of `serve()` does not warn of this.
+**Test.** `test_a_worker_runs_its_own_exit_hooks_and_flushes_its_files` in `tests/python/test_threads.py`.
 
-**Cure to try.** Give a worker a last callback, which the Python package uses to finish, and say that records must be flushed before they are released.
-
-**Test.** [`clients/python_worker_exits_unflushed.py`](../../tests/finds/clients/python_worker_exits_unflushed.py) shows it, and is expected to fail.
+**Cost.** One more function in the C interface, for bindings.

@@ -1,22 +1,18 @@
 # CL4. With fewer workers than stores, a Python handler gave wrong answers
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the clients, by a model that had not written them.
 
 **How it showed.** `on_start` set the rounding of the `decimal` module, and half of the terminals were then told 10.12 in place of 10.13. A handler
 that kept its database in a `threading.local()` reset half of its sessions.
 
-**Cause.** A worker's further stores run on threads that the library starts. Python made and destroyed a thread state for each callback there, so
-nothing that belongs to a thread outlived a callback.
+**Cause.** A worker's further stores ran their callbacks on threads that the library starts. Python knew nothing of those, and an SQLite connection refuses any thread but its own.
 
-**Fix.** The package takes one more hold on that thread state before `on_start`, so it lasts as long as the worker.
+**Fix.** For Python, a worker with several stores now runs every callback on its first thread (`CallbackThread`), while each store's loop waits.
 
-**What remains.** The stores still have a thread each. A handler that shares an object which is bound to one thread, such as a single SQLite
-connection, gets an exception on the others, which resets that session. The cure is to run all of a worker's callbacks on one thread, and has not been
-tried.
+**Wrong turns.** The first fix kept each thread's Python state alive, which did nothing for an object that is bound to one thread. A process for each store was not built, since it would split what a single worker has in memory.
 
-**Tests.** `test_what_on_start_sets_for_its_thread_lasts_in_a_worker_with_two_stores` in `tests/python/test_threads.py` was seen to fail without the
-fix. That file has what remains as an expected failure.
+**Test.** `test_all_callbacks_of_a_worker_share_one_thread` in `tests/python/test_threads.py`, which was an expected failure.
 
-**Cost.** None.
+**Cost.** Two switches of thread for each callback, only in a Python worker that has several stores.

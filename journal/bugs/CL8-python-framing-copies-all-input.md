@@ -1,14 +1,18 @@
 # CL8. One upload stalls every Stream of a Python program that frames by a function
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of Streams, Python and the examples at 0.5.0, by a model that had not written the product.
 
-**How it shows.** One large upload of small messages stalls every Stream of a Python program whose framing is a function.
-During 6 MB of 40-byte messages, another terminal waited over 30 s, against 0.1 s with `Framing.length()`.
+**How it showed.** One large upload of small messages stalls every Stream of a Python program whose framing is a function.
+Its script had another terminal wait over 30 s during 6 MB of 40-byte messages.
 
-**Cause.** By reading, `Framing.find_in` copies all unconsumed input for each message.
+**Cause.** All unconsumed input was copied for each message. Handlers and steps did the same.
 
-**To try.** Give the function a short prefix, and double it while the function finds no message.
+**Fix.** The function is shown the first KiB, and then four times as much, until it finds a message that ends within what it sees. Any other verdict is taken only on the whole input.
 
-**Test.** [`clients/python_framing_function_stalls_streams.py`](../../tests/finds/clients/python_framing_function_stalls_streams.py) shows it, and is expected to fail.
+**The script was wrong too.** It looked for its request in `body`, which with a function includes the header, so no program could have passed it. It now skips the header, and then shows no stall in 0.5.0 either. So the wait of 30 s was the script's own, and only the copying was real.
+
+**Test.** `test_a_short_message_costs_no_copy_of_the_input_behind_it` and `test_no_verdict_depends_on_where_the_input_was_cut` in `tests/python/test_framing_functions.py`.
+
+**Cost.** The function runs more than once for a message of over 1 KiB.

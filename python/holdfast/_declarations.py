@@ -104,6 +104,7 @@ SIGNATURES = {
     "records_get_remains": "Zpzp",
     "serve": "ippu",
     "serve_dry_run": "ipppp",
+    "serve_for_interpreter": "ippupp",
     "server_find": "ppq",
     "server_free": "vp",
     "server_get": "Zppzp",
@@ -232,6 +233,7 @@ CALLBACKS = {
     "message": "ippp",
     "records": "Zppz",
     "server": "ipp",
+    "worker": "v",
 }
 STRUCTS = {
     "frame": [

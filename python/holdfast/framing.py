@@ -6,6 +6,8 @@ from typing import Any, NamedTuple
 from . import _declarations as declared, _native as native
 from ._native import Handle, call, unsigned
 
+_FIRST_LOOK = 1024
+
 
 class Frame(NamedTuple):
     message: bytes  # With its header or delimiter.
@@ -48,13 +50,13 @@ class Framing(Handle):
         """`measure` gives the size of the message that the bytes start with, which may be more than
         they hold, or zero if it cannot tell yet. If they are no message, it gives a negative number
         or raises. Until it has found a message, Stream.message() passes on a NameError or
-        ImportError, and blames no peer."""
+        ImportError, and blames no peer. It may be shown only the start of the input."""
         def size_of(data: bytes) -> int:
             return max(-1, min(measure(data).__index__(), 2**62))
 
         def callback(_: int, start: int, size: int) -> int:
             try:
-                return size_of(ctypes.string_at(start, size))
+                return _by_prefixes(size_of, lambda most: ctypes.string_at(start, min(most, size)))
             except BaseException as error:
                 native.print_exception()
                 return (declared.FRAMING_FAILED if native.is_process_failure(error)
@@ -73,24 +75,42 @@ class Framing(Handle):
             found = call("stream_message", stream, self.handle, ctypes.byref(frame))
         else:
             size_of, limit = self._function
-            data = native.borrow("stream_input", stream)
-            size = _verdict(size_of, data, self._has_worked) if data else 0
+            start = ctypes.c_void_p()
+            whole = call("stream_input", stream, ctypes.byref(start))
+
+            def measure() -> int:
+                return _by_prefixes(size_of, lambda most: ctypes.string_at(start, min(most, whole)))
+
+            size = _verdict(measure, self._has_worked) if whole else 0
             self._has_worked |= size > 0
             found = call("stream_message_of_size", stream, size, limit, ctypes.byref(frame))
         return Frame.of(frame) if found else None
 
 
-def _verdict(size_of: Callable[[bytes], int], data: bytes, has_worked: bool) -> int:
+def _by_prefixes(size_of: Callable[[bytes], int], prefix: Callable[[int], bytes]) -> int:
+    """A copy of all input for each message would make one upload stall the program. A prefix
+    settles only a message that ends within it, so no verdict depends on where it was cut."""
+    most = _FIRST_LOOK
+    while len(data := prefix(most)) == most:
+        size = _verdict(lambda: size_of(data), has_worked=True, is_final=False)
+        if 0 < size < most:
+            return size
+        most = max(4 * most, size + 1)
+    return size_of(data)
+
+
+def _verdict(measure: Callable[[], int], has_worked: bool, is_final: bool = True) -> int:
     """An exception blames the bytes only if it comes again. A signal handler's does not."""
     try:
-        return size_of(data)
+        return measure()
     except Exception as first:
         # A sound function raises any other kind for bad bytes, even an UnboundLocalError.
         is_mistake = not has_worked and (type(first) is NameError or isinstance(first, ImportError))
         if not is_mistake and not native.is_process_failure(first):
             try:
-                size_of(data)
+                measure()
             except type(first):
-                native.print_exception()
+                if is_final:
+                    native.print_exception()
                 return -1
         raise

@@ -13,7 +13,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from . import _native as native
+from . import _native as native, _worker
 from ._declarations import FRAMING_FAILED, Event, IfTaken, Option
 from ._native import Error, Handle, call, function
 from .connection import Connection, Record, Turn, read_records
@@ -21,7 +21,7 @@ from .framing import Frame, Framing
 from .table import ROW, DueRow, HighWater, row_of
 from .tls import Tls
 
-_SERVER, _LOG = map(native.callback_type, ("server", "log"))
+_SERVER, _LOG, _WORKER = map(native.callback_type, ("server", "log", "worker"))
 
 
 class Records(list[Record]):
@@ -64,7 +64,8 @@ class Handler:
         """This callback removes the row. If it raises, it is called again in a second."""
 
     def on_records(self, records: Records) -> int:
-        """Returns how many are released. Override it before you use append_record()."""
+        """Returns how many are released, which is for good, so make them durable first. Override it
+        before you use append_record()."""
         return 0
 
     def on_start(self, server: Turn) -> None:
@@ -181,10 +182,8 @@ def _require_plain(callback: Callable[..., object]) -> None:
 class _Callbacks:
     """A Handler as C functions, which live as long as this does."""
 
-    def __init__(self, handler: Handler, caller: int | None = None) -> None:
-        """If `caller` names a thread, any other that runs a callback is the library's own."""
+    def __init__(self, handler: Handler) -> None:
         self._handler = handler
-        self._caller = caller
         self._kept: list[object] = []
         self._server = 0
 
@@ -225,10 +224,6 @@ class _Callbacks:
 
     def _on_start(self, _: int, server: int) -> int:
         self._server = server
-        # At each callback on a thread that it has not started, Python makes a new thread state,
-        # with no thread-local values or context variables. One more hold keeps the first.
-        if self._caller not in (None, threading.get_ident()):
-            ctypes.pythonapi.PyGILState_Ensure()
         return _run_task(self._handler.on_start, server)
 
     def _on_input(self, _: int, conn: int, start: int, size: int) -> int:
@@ -306,13 +301,15 @@ def serve(options: ServerOptions, handler: Handler, workers: int = 1) -> int:
     """A whole program, until SIGTERM or SIGINT. Returns its exit status.
 
     Call it before starting threads. The workers are forked without Python's knowledge, so
-    os.register_at_fork() hooks do not run: seed the `random` module in on_start(). A worker that
-    has several stores calls on_start() on each one's thread, so keep what belongs to a thread,
-    such as an SQLite connection, in a threading.local().
+    os.register_at_fork() hooks do not run: seed the `random` module in on_start(). All callbacks of
+    a worker run on one thread, and on_start() is called for each of its stores. As a worker ends,
+    it runs the atexit hooks that it has registered itself, and flushes every open file.
     """
-    callbacks = _Callbacks(handler, threading.get_ident())
+    callbacks = _Callbacks(handler)
+    _worker.flush_files()  # Or each worker would write what they hold once more.
     with native_options(options) as given, callbacks.native_handler() as made:
-        return call("serve", given, made, native.unsigned(workers))
+        return call("serve_for_interpreter", given, made, native.unsigned(workers),
+                    _WORKER(_worker.start), _WORKER(_worker.end))
 
 
 def dry_run(options: ServerOptions) -> DryRun:

@@ -26,6 +26,11 @@ std::size_t at_most(std::size_t claimed, std::size_t given, const char* otherwis
   return claimed;
 }
 
+template <typename Body>
+void on_callback_thread(const server::Role& role, const Body& body) {
+  role.callback_thread != nullptr ? role.callback_thread->call(body) : body();
+}
+
 }  // namespace
 
 // The time for which the application's code has the thread.
@@ -96,10 +101,10 @@ void Callbacks::run(Time now) {
 void Callbacks::run_task(const std::function<void()>& task) {
   const auto lock = exclude_other_shards();
   const Event event = engine_->begin(0, Clock::now());
-  {
+  on_callback_thread(server_.role, [&] {
     const Running scope(*this, event);
     task();
-  }
+  });
   engine_->commit(event, call_.writes, Clock::now());
 }
 
@@ -114,8 +119,10 @@ Time Callbacks::handle_all(std::optional<Event> (Engine::*source)(Time), Time no
   std::size_t fruitless = 0;
   while (const std::optional<Event> event = (engine_->*source)(now)) {
     const std::optional<std::string> failure = failure_of([&] {
-      const Running scope(*this, *event);
-      dispatch(*event);
+      on_callback_thread(server_.role, [&] {
+        const Running scope(*this, *event);
+        dispatch(*event);
+      });
     });
     now = Clock::now();
     if (failure) {

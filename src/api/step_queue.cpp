@@ -162,6 +162,8 @@ Outcome StepQueue::commit(Step::Impl& step) {
 }
 
 void StepQueue::roll_back(Step::Impl& step) noexcept {
+  // A garbage collector may run inside a framing function, while the loop has the lock.
+  if (std::this_thread::get_id() == loop_thread_ && loop_lock_) return dropped_.push_back(&step);
   const Lock lock = enter();
   const Time now = Clock::now();
   use_engine([&] {
@@ -174,6 +176,16 @@ void StepQueue::roll_back(Step::Impl& step) noexcept {
   });
   take_in(step);
   if (claims_a_thread(now)) has_steps_.notify_one();
+}
+
+void StepQueue::roll_back_dropped() {
+  for (Step::Impl* const step : std::exchange(dropped_, {})) {
+    use_engine([&] {
+      engine_->roll_back(step->claim, step->writes, Clock::now());
+      if (step->claim.id.kind != engine::Kind::none) engine_->thread_went_on(step->claim.id);
+    });
+    take_in(*step);
+  }
 }
 
 // Whatever made this thread roll its last step back has not ended it.

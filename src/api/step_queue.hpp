@@ -94,6 +94,7 @@ class StepQueue final : public Adapter, public std::enable_shared_from_this<Step
   bool use_engine(const Use& use);
   Step::Impl& give_out(const engine::Event& event, Time now);
   void take_in(Step::Impl& step);
+  void roll_back_dropped();
   void note_return();
   void end_overdue_step(Time now);
   void wake_loop_if_needed();
@@ -113,6 +114,7 @@ class StepQueue final : public Adapter, public std::enable_shared_from_this<Step
   mutable std::atomic<std::size_t> blocked_threads_ = 0;
   mutable std::uint64_t entries_ = 0;
   Lock loop_lock_{mutex_, std::defer_lock};
+  std::atomic<std::thread::id> loop_thread_;
   std::condition_variable has_steps_;
   std::condition_variable has_commits_;
   std::condition_variable has_started_;
@@ -127,6 +129,7 @@ class StepQueue final : public Adapter, public std::enable_shared_from_this<Step
 
   StepList out_;  // Oldest first.
   StepList spare_;
+  std::vector<Step::Impl*> dropped_;  // Rolled back by the loop's own thread, under its lock.
   std::unordered_map<std::thread::id, engine::EventId> left_;  // What each has just rolled back.
   std::map<std::uint64_t, Ends> last_ends_;  // For the steps that were out at the stop.
   std::uint64_t next_begun_ = (random_id() >> 2) + 1;

@@ -52,6 +52,7 @@ void StepQueue::prepare(store::Lease& lease, engine::Options& options,
 void StepQueue::attach(host::Shard& shard) {
   Adapter::attach(shard);
   flush_log(true);
+  loop_thread_ = std::this_thread::get_id();
   loop_lock_.lock();
   locked_at_ = Clock::now();
   shard_ = &shard;
@@ -64,6 +65,8 @@ void StepQueue::attach(host::Shard& shard) {
 
 void StepQueue::detach() noexcept {
   if (!loop_lock_) loop_lock_.lock();
+  roll_back_dropped();
+  loop_thread_ = std::thread::id();
   for (const Step::Impl& step : out_) {
     if (auto found = find_ends(step.connection)) last_ends_[step.connection] = std::move(*found);
   }
@@ -79,6 +82,7 @@ void StepQueue::run(Time now) {
   end_overdue_step(now);
   while (engine_->read(now)) {
   }
+  roll_back_dropped();
 }
 
 void StepQueue::end_overdue_step(Time now) {

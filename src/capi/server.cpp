@@ -2,6 +2,7 @@
 
 #include "capi/callback.hpp"
 #include "capi/handles.hpp"
+#include "server/worker.hpp"
 
 using namespace holdfast;
 using namespace holdfast::capi;
@@ -206,6 +207,19 @@ holdfast_conn* holdfast_server_upstream(holdfast_server* server, size_t index) {
 int holdfast_serve(const holdfast_options* options, const holdfast_handler* handler,
                    unsigned workers) {
   return guarded([&] { return serve(need(options).server, need(handler).handler, workers); });
+}
+
+int holdfast_serve_for_interpreter(const holdfast_options* options, const holdfast_handler* handler,
+                                   unsigned workers, holdfast_worker_fn on_start,
+                                   holdfast_worker_fn on_end) {
+  return guarded([&] {
+    need(on_start);
+    need(on_end);
+    server::set_interpreter({{on_start, on_end}});
+    const int status = holdfast_serve(options, handler, workers);
+    server::set_interpreter({});
+    return status;
+  });
 }
 
 int holdfast_serve_dry_run(const holdfast_options* options, size_t* stores, size_t* sessions,

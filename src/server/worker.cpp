@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "api/server_impl.hpp"
+#include "client/crash_watch.hpp"
 #include "host/capacity.hpp"
 #include "server/log.hpp"
 
@@ -15,6 +16,7 @@ namespace {
 
 std::atomic<std::deque<Server>*> running = nullptr;
 std::atomic<bool> stopping = false;
+std::optional<Interpreter> interpreter;
 
 // Makes SIGTERM and SIGINT stop the servers for as long as it lives.
 class StopOnSignal {
@@ -62,10 +64,13 @@ class Worker {
  public:
   Worker(const std::vector<Assignment>& assignments, const Handler& handler)
       : assignments_(assignments), handler_(handler), left_(assignments.size()) {
+    if (interpreter && assignments.size() > 1) first_thread_.emplace();
     if (handler.on_log) {
       handler_.on_log = [this, &handler](std::string_view line) {
+        // That thread is in a callback, for which a shard has the lock.
+        if (first_thread_ && first_thread_->is_current()) return handler.on_log(line);
         const std::scoped_lock lock(callbacks_);
-        handler.on_log(line);
+        first_thread_ ? first_thread_->call([&] { handler.on_log(line); }) : handler.on_log(line);
       };
     }
     for (const Assignment& assignment : assignments) {
@@ -75,20 +80,32 @@ class Worker {
       role.on_serving = [&assignment] { assignment.tell(News::serving); };
       role.on_loaded = [this](std::size_t sessions) { make_room(sessions); };
       if (assignments.size() > 1) role.callbacks = &callbacks_;
+      if (first_thread_) role.callback_thread = &*first_thread_;
     }
   }
 
   int run() {
     const StopOnSignal stop_on_signal(servers_);
-    {
-      std::vector<std::jthread> threads;
-      for (std::size_t i = 1; i < servers_.size(); ++i) threads.emplace_back([this, i] { run(i); });
-      run(0);
+    if (first_thread_) {
+      client::CrashFlag::give_thread_a_stack();
+      const std::jthread shards([this] {
+        run_all();
+        first_thread_->end();
+      });
+      first_thread_->serve();
+    } else {
+      run_all();
     }
     return failed_ ? 1 : 0;
   }
 
  private:
+  void run_all() {
+    std::vector<std::jthread> threads;
+    for (std::size_t i = 1; i < servers_.size(); ++i) threads.emplace_back([this, i] { run(i); });
+    run(0);
+  }
+
   void run(std::size_t index) {
     const bool clean = run_shard(servers_[index], assignments_[index], handler_);
     if (--left_ > 0 && !stopping) {
@@ -107,6 +124,7 @@ class Worker {
 
   const std::vector<Assignment>& assignments_;
   std::recursive_mutex callbacks_;
+  std::optional<CallbackThread> first_thread_;
   Handler handler_;
   std::deque<Server> servers_;
   std::atomic<std::size_t> left_;
@@ -114,13 +132,22 @@ class Worker {
   std::atomic<bool> failed_ = false;
 };
 
-}  // namespace
-
-int run_worker(const std::vector<Assignment>& assignments, const Handler& handler) try {
+int run_shards(const std::vector<Assignment>& assignments, const Handler& handler) try {
   return Worker(assignments, handler).run();
 } catch (const std::exception& error) {
   Log(handler, assignments.front().options.directory)("{}", error.what());
   return 1;
+}
+
+}  // namespace
+
+void set_interpreter(std::optional<Interpreter> hooks) { interpreter = std::move(hooks); }
+
+int run_worker(const std::vector<Assignment>& assignments, const Handler& handler) {
+  if (interpreter) interpreter->on_worker_start();
+  const int status = run_shards(assignments, handler);
+  if (interpreter) interpreter->on_worker_end();
+  return status;
 }
 
 }  // namespace holdfast::server

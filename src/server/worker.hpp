@@ -5,10 +5,12 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/random.hpp"
 #include "holdfast/server.hpp"
+#include "server/callback_thread.hpp"
 #include "server/siblings.hpp"
 #include "watch/pulse.hpp"
 
@@ -26,7 +28,16 @@ struct Role {
   std::uint64_t new_store_id = random_id();  // In case there is no store yet.
   std::shared_ptr<watch::Pulse> pulse = std::make_shared<watch::Pulse>();
   std::recursive_mutex* callbacks = nullptr;  // Held for each, if the process has several shards.
+  CallbackThread* callback_thread = nullptr;  // Runs each, unless the shard's own thread does.
 };
+
+// What an interpreter, such as Python's, needs of every worker that this process starts.
+struct Interpreter {
+  std::function<void()> on_worker_start;
+  std::function<void()> on_worker_end;
+};
+// With one, all callbacks of a worker run on its first thread. Call it before serve().
+void set_interpreter(std::optional<Interpreter> hooks);
 
 // What a worker tells its supervisor of one shard. An exit status could be the application's own.
 enum class News : std::uint8_t {

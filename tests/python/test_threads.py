@@ -2,7 +2,6 @@
 import re
 import sys
 
-import pytest
 from harness import wait_until
 from test_server import ask
 
@@ -56,11 +55,33 @@ def test_a_server_runs_on_a_thread_that_outlives_the_main_one(host):
     ask(host.connect(), b"echo", b"echo")
 
 
-@pytest.mark.xfail(reason="CL4: each store of a worker has its own thread", strict=True,
-                   raises=ValueError)
 def test_all_callbacks_of_a_worker_share_one_thread(host):
     server = start(host, "sys.exit(holdfast.serve(options, Prices(), 2))", 2)
     server.terminate()
     server.wait()
     server = start(host, "sys.exit(holdfast.serve(options, Prices(), 1))", 2)
     [_] = set(re.findall(r"on thread (\d+)", server.output()))
+
+
+BUFFERS = """
+import atexit
+books = open(sys.argv[1] + ".books", "a")
+books.write("before, ")
+atexit.register(os.write, 1, b"the supervisor's hook")
+
+class Books(Prices):
+    def on_start(self, server):
+        super().on_start(server)
+        books.write("started, ")
+        atexit.register(books.write, "ended")
+
+sys.exit(holdfast.serve(options, Books()))
+"""
+
+
+def test_a_worker_runs_its_own_exit_hooks_and_flushes_its_files(host):
+    server = start(host, BUFFERS, 1)
+    server.terminate()
+    assert server.wait() == 0
+    assert (host.dir / "store.books").read_text() == "before, started, ended"
+    assert server.output().count("the supervisor's hook") == 1

@@ -23,7 +23,7 @@ for _ in range(1_000_000):
     for stream in streams:
         stream.pump()
         while frame := stream.message(framing):
-            if frame.body == b"ping":
+            if frame.message[2:] == b"ping":
                 stream.send(b"pong\n")
             stream.consume(len(frame.message))
         if stream.changed:

@@ -1,0 +1,29 @@
+"""What Python does as a program exits, for a worker of serve(), which the library ends itself."""
+import atexit
+import gc
+import io
+
+from . import _native as native
+
+
+def start() -> None:
+    """The hooks that it has inherited are the supervisor's, which runs them at its own exit."""
+    atexit._clear()
+
+
+def end() -> None:
+    atexit._run_exitfuncs()
+    flush_files()
+
+
+def flush_files() -> None:
+    for each in gc.get_objects():
+        if not issubclass(type(each), io.IOBase):  # A proxy would answer isinstance() with its code.
+            continue
+        try:
+            if not each.closed and each.writable():
+                each.flush()
+        except ValueError:  # It has been detached from its buffer.
+            pass
+        except Exception:
+            native.print_exception()
