@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 pkg_check_modules(libpq REQUIRED IMPORTED_TARGET libpq)
 
-# Both builds link libholdfast, but before/ takes only Address and UniqueFd from it.
+# Both builds link libholdfast, but before/ takes only Address, Framing and UniqueFd from it.
 add_library(example_payments STATIC common/books.cpp common/database.cpp common/program.cpp)
 target_include_directories(example_payments PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(example_payments PUBLIC holdfast::holdfast PkgConfig::libpq Threads::Threads

@@ -14,6 +14,9 @@ struct MemoryStream {
   void end_output() { ended = true; }
   [[nodiscard]] bool error() const { return broken; }
   [[nodiscard]] std::string_view input() const { return received; }
+  [[nodiscard]] holdfast::Frame message(const holdfast::Framing& framing) const {
+    return framing.find(received);
+  }
   [[nodiscard]] bool input_ended() const { return ended; }
   [[nodiscard]] bool output_ended() const { return ended; }
   [[nodiscard]] std::size_t room() const { return free; }

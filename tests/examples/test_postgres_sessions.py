@@ -1,5 +1,8 @@
 """The PostgreSQL gateway, one terminal at a time, and the same gateway without Holdfast."""
+import fcntl
 import socket
+import struct
+import termios
 import threading
 import time
 import zlib
@@ -244,3 +247,51 @@ def test_sessions_are_served_while_someone_else_has_the_port(site):
     for stan, each in enumerate([peer, newcomer], 1):
         each.sendall(request(stan))
         assert reply_of(each) == (stan, "00")
+
+
+def is_acknowledged(peer):
+    return fcntl.ioctl(peer, termios.TIOCOUTQ, bytes(4)) == bytes(4)
+
+
+def test_no_redial_overtakes_a_request_that_waits_for_the_upstream(site):
+    site.upstream.kill()
+    site.start_gateway(threads=1)
+    peers = [site.rig.connect()]
+    peers[0].sendall(request(0))
+    wait_until(lambda: is_acknowledged(peers[0]), "the acknowledgment")
+    for stan in range(1, 8):
+        peers.append(site.rig.connect())
+        peers[-1].sendall(request(stan))
+        wait_until(lambda: site.postgres.count("sessions") == len(peers), "its row")
+    site.start_upstream()
+    assert [reply_of(peer) for peer in peers] == [(stan, "00") for stan in range(8)]
+    assert site.postgres.sql("SELECT stan FROM postings ORDER BY id") == [
+        f"{stan:06}" for stan in range(8)]
+
+
+def test_a_request_that_waits_when_its_connection_is_reset_is_kept(site):
+    site.upstream.kill()
+    site.start_gateway(threads=1)
+    peer = site.rig.connect()
+    peer.sendall(request(1))
+    wait_until(lambda: is_acknowledged(peer), "the acknowledgment")
+    peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    peer.close()
+    wait_until(lambda: site.postgres.count("sessions") == 0, "the end of the session")
+    assert site.postgres.sql("SELECT encode(input, 'hex') FROM undelivered") == [request(1).hex()]
+
+
+def test_connections_are_accepted_while_a_transaction_waits(site):
+    site.start_gateway(threads=1)
+    first = site.rig.connect()
+    first.sendall(request(0))
+    assert reply_of(first) == (0, "00")
+    with site.postgres.stalled():
+        first.sendall(request(1))
+        site.postgres.wait_for_stalled_batch()
+        second = site.rig.connect()
+        port = second.getsockname()[1]
+        wait_until(lambda: "users:" in site.rig.net.host.run("ss", "-Htnp", f"dport = {port}"),
+                   "the gateway to have the socket")
+    second.sendall(request(2))
+    assert [reply_of(first), reply_of(second)] == [(1, "00"), (2, "00")]

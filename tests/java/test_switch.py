@@ -175,3 +175,15 @@ def test_each_payment_reaches_the_issuer_once_through_kills_upgrades_and_collect
 def test_the_audit_finds_each_kind_of_fault(code, entries):
     paid = [Payment("1", "2", "3", code, 0, 0)] if code else []
     assert len(faults_in(paid, [f"1 2 3 {entry}" for entry in entries])) == 1
+
+
+def test_the_issuer_declines_a_payment_whose_reversal_has_come_first_on_another_link(rig):
+    Site(rig, 1, NEVER, CHECKED)
+    for kind, answer, code in ("0420", "0430", None), ("0200", "0210", 12):
+        with rig.net.terminal.open_socket() as link:
+            link.settimeout(60)
+            link.connect((ISSUER, ISSUER_PORT))
+            link.sendall(frame(kind, amount=100, trace=1, reference=7, terminal=3))
+            got, fields = read(link)
+            assert (got, fields.get("code")) == (answer, code)
+    assert "charged" not in (rig.dir / "ledger").read_text()

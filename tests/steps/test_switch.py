@@ -230,3 +230,30 @@ def test_a_repeat_of_a_payment_whose_approval_was_lost_is_neither_debited_nor_re
     assert pay(new, "last") == ["approved last"]
     assert debits_of(issuer) == dict.fromkeys(["again", "once", "last"], 1)
     assert list(issuer.seen["reverse"]) == ["once"]
+
+
+def test_a_reversal_that_finds_no_payment_is_kept_and_that_payment_is_declined(rig):
+    issuer, switch, [old, new] = open_switch(rig, 2)
+    new.say("reverse early")
+    assert new.hear() == "reversed early"
+    wait_until(lambda: issuer.seen["reverse"]["early"], "the reversal")
+    assert pay(new, "last") == ["approved last"]
+    switch.kill()
+    start_switch(rig)
+    assert pay(old, "early") == ["declined early"]
+    assert debits_of(issuer) == {"last": 1}
+
+
+def test_the_loss_of_a_second_approval_does_not_reverse_the_first(rig):
+    issuer, _, [terminal, other] = open_switch(rig, 2)
+    assert pay(terminal, "twice") == ["approved twice"]
+    port = terminal.socket.getsockname()[1]
+    with rig.net.dropping(f"tcp dport {port} tcp sport {PORT}"):
+        terminal.say("pay twice", "pay once")
+        unacknowledged = str(len("approved twice\napproved once\n"))
+        wait_until(lambda: rig.net.host.run("ss", "-Htn", f"dport = {port}").split()[2]
+                   == unacknowledged, "both approvals")
+        terminal.reset()
+        wait_until(lambda: issuer.seen["reverse"]["once"], "the reversal")
+    assert pay(other, "last") == ["approved last"]
+    assert list(issuer.seen["reverse"]) == ["once"]

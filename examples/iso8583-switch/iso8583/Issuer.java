@@ -17,6 +17,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A card issuer on plain sockets, which knows nothing of Holdfast and takes a repeated payment for
@@ -26,8 +28,14 @@ import java.util.Map;
  * three digits of an amount choose what happens: 051 is declined, 068 is charged and never
  * answered, 069 is charged and answered only after its reversal, and the rest are approved.
  * Requests that arrive together are answered in reverse order.
+ *
+ * <p>A reversal can overtake its payment if they take different links. So it is kept, and the
+ * payment is then declined.
  */
 public final class Issuer {
+  /** Shared by all links. A real issuer has them in its database, and forgets the old ones. */
+  private static final Set<String> REVERSED = ConcurrentHashMap.newKeySet();
+
   private final Socket link;
   private final Path ledger;
   private final StringBuilder entries = new StringBuilder();
@@ -66,10 +74,15 @@ public final class Issuer {
   private void decide(Message request) {
     String reference = request.get(Field.REFERENCE);
     String amount = request.get(Field.AMOUNT);
+    String payment = request.describe() + " " + reference;
     if (request.type().equals(Message.REVERSAL)) {
+      REVERSED.add(payment);
       note("reversed", request);
       answers.push(request.as(Message.REVERSED));
       if (late.containsKey(reference)) answers.push(late.remove(reference));
+    } else if (REVERSED.contains(payment)) {
+      note("declined", request);
+      answers.push(request.answer(Message.INVALID));
     } else if (amount.endsWith("051")) {
       note("declined", request);
       answers.push(request.answer(Message.NO_FUNDS));

@@ -18,6 +18,7 @@ record Message(String type, Map<Field, String> fields) {
   static final String REVERSED = "0430";
 
   static final String APPROVED = "00";
+  static final String INVALID = "12";
   static final String NO_FUNDS = "51";
   static final String TIMED_OUT = "68";
   static final String NO_ISSUER = "91";

@@ -17,6 +17,7 @@ using holdfast::IfTaken, holdfast::Owner, holdfast::Stream;
 // A frame has 64 KiB at most, so input at the limit is waiting for the link, for however long.
 constexpr holdfast::StreamLimits kLimits{.input = 256 << 10, .patience = std::chrono::years(1)};
 constexpr std::size_t kResumeBatch = 128;
+constexpr std::chrono::milliseconds kLookAround{100};
 enum Key : Id { kTick = Poller::kTick, kListener, kConnecting, kOwner };
 
 class Worker {
@@ -56,7 +57,7 @@ class Worker {
     for (std::size_t waiting = 0; !unresumed_.empty();) {
       gather();
       // The sockets take as long as the database, so each works while the other does.
-      std::future<void> writing = std::async(std::launch::async, [this] { write(); });
+      std::future<void> writing = start_writing();
       confirm();
       // After a short outage, most terminals speak while this goes on.
       if (waiting == 0) waiting = put_waiting_first(owner_, unresumed_);
@@ -64,7 +65,7 @@ class Worker {
       resume(std::span(unresumed_).first(count));
       unresumed_.erase(unresumed_.begin(), unresumed_.begin() + static_cast<std::ptrdiff_t>(count));
       waiting -= std::min(waiting, count);
-      writing.get();
+      finish(std::move(writing));
       table_.end_batch();
     }
     confirm();
@@ -82,7 +83,7 @@ class Worker {
 
   void turn() {
     gather();
-    write();
+    finish(start_writing());
     table_.end_batch();
     confirm();
   }
@@ -93,7 +94,13 @@ class Worker {
       Stream& stream = relay_.stream(id);
       held_.insert(&stream);
       if (!holdfast::session_ended(stream.error())) continue;
-      stream.abort();  // A request that still waits is dropped, since no answer could reach it.
+      // A request that still waits is not forwarded, since no answer could reach its terminal.
+      const std::string_view first = message::framing().find(stream.undelivered()).message;
+      if (message::is_valid(first,
+                            stream.ticket().outbound() ? message::kReply : message::kRequest)) {
+        table_.keep_undelivered(id, stream.undelivered());
+      }
+      stream.abort();
       held_.erase(&stream);
       std::erase(unresumed_, &stream);
       table_.erase(id);
@@ -140,8 +147,21 @@ class Worker {
     relay_.wake(stream.ticket().id());
   }
 
-  void write() {
-    if (!books_.empty() || !table_.empty()) books_.commit([&] { table_.write(); });
+  std::future<void> start_writing() {
+    if (books_.empty() && table_.empty()) return {};
+    return std::async(std::launch::async, [this] { books_.commit([this] { table_.write(); }); });
+  }
+
+  // The database may be away for longer than the hold time. Meanwhile the Owner must still see to
+  // its events, and new connections must be accepted.
+  void finish(std::future<void> writing) {
+    if (!writing.valid()) return;
+    while (writing.wait_for(kLookAround) == std::future_status::timeout) {
+      for (const Id key : poller_.wait(true)) {
+        if (key != kTick) handle(key);
+      }
+    }
+    writing.get();
   }
 
   void confirm() {

@@ -12,3 +12,9 @@ CREATE TABLE sessions (
   snapshot bytea  COMPRESSION lz4 NOT NULL
 ) WITH (fillfactor = 50);
 CREATE INDEX ON sessions (gateway, worker);
+
+-- Acknowledged messages that were waiting when their connection ended, for a person to settle.
+CREATE TABLE undelivered (
+  session bigint NOT NULL,
+  input   bytea  NOT NULL
+);

@@ -52,7 +52,16 @@ void SessionTable::erase(Id id) {
   std::erase_if(committed_, [id](const auto& each) { return each.stream->ticket().id() == id; });
 }
 
+void SessionTable::keep_undelivered(Id id, std::string_view input) {
+  batch_.undelivered.push_back(id);
+  batch_.inputs.emplace_back(input);
+}
+
 void SessionTable::write() {
+  if (!batch_.undelivered.empty()) {
+    database_.run("INSERT INTO undelivered SELECT * FROM unnest($1::bigint[], $2::bytea[])",
+                  {batch_.undelivered, batch_.inputs});
+  }
   if (!batch_.saved.empty()) {
     // Nearly all are updates, and ON CONFLICT would lock and log each of those rows twice.
     database_.run(

@@ -25,6 +25,8 @@ class SessionTable {
   // Gather the next transaction's changes. A saved Stream must live until confirm() or erase().
   void save(holdfast::Stream& stream);
   void erase(Id id);
+  // Goes with the erase() of that session.
+  void keep_undelivered(Id id, std::string_view input);
   [[nodiscard]] bool empty() const { return batch_.saved.empty() && batch_.erased.empty(); }
 
   // Inside the transaction, once for each attempt at it.
@@ -37,8 +39,8 @@ class SessionTable {
 
  private:
   struct Batch {
-    std::vector<Id> saved, erased;
-    std::vector<std::string> snapshots;
+    std::vector<Id> saved, erased, undelivered;
+    std::vector<std::string> snapshots, inputs;
     std::vector<holdfast::Stream::Confirmation> confirmations;
   };
 

@@ -11,6 +11,7 @@
 
 #include "common/poller.hpp"
 #include "holdfast/address.hpp"
+#include "holdfast/framing.hpp"
 #include "holdfast/unique_fd.hpp"
 
 namespace payments {
@@ -64,6 +65,9 @@ class Stream {
   // Also set once both directions have ended.
   [[nodiscard]] std::error_code error() const { return error_; }
   [[nodiscard]] std::string_view input() const { return std::string_view(input_).substr(used_); }
+  [[nodiscard]] holdfast::Frame message(const holdfast::Framing& framing) const {
+    return framing.find(input());
+  }
   [[nodiscard]] bool input_ended() const { return input_ended_; }
   [[nodiscard]] bool output_ended() const { return output_ended_; }
   [[nodiscard]] std::size_t room() const { return kLimit - std::min(kLimit, output_.size()); }

@@ -14,6 +14,8 @@
 #include <string>
 #include <string_view>
 
+#include "holdfast/framing.hpp"
+
 namespace payments::message {
 
 struct Field {
@@ -35,12 +37,9 @@ constexpr std::string_view kRequest = "0200";
 constexpr std::string_view kReply = "0210";
 constexpr std::string_view kNoAnswer = "68";  // The payment may or may not have been made.
 
-// The whole frame at the start of `input`, or nothing.
-inline std::string_view first_frame(std::string_view input) {
-  if (input.size() < 2) return {};
-  const std::size_t size =
-      2 + (static_cast<std::uint8_t>(input[0]) << 8 | static_cast<std::uint8_t>(input[1]));
-  return input.size() < size ? std::string_view{} : input.substr(0, size);
+inline const holdfast::Framing& framing() {
+  static const auto framing = holdfast::Framing::length({.width = 2}, 2 + 0xffff);
+  return framing;
 }
 
 inline bool is_valid(std::string_view frame, std::string_view type) {

@@ -95,6 +95,12 @@ class Relay {
     std::size_t unanswered = 0;
   };
 
+  // Only through message() does a Stream know that a request which is left waiting is a whole one,
+  // which the terminal's next connection must not overtake.
+  static std::string_view next_frame(Stream& from) {
+    return from.message(message::framing()).message;
+  }
+
   Peer* find(Id id) {
     const auto found = peers_.find(id);
     return found == peers_.end() ? nullptr : &found->second;
@@ -105,7 +111,7 @@ class Relay {
   void serve_terminal(Id id, Peer& terminal) {
     Stream& from = terminal.stream;
     if (from.error()) return;
-    for (std::string_view frame; !(frame = message::first_frame(from.input())).empty();) {
+    for (std::string_view frame; !(frame = next_frame(from)).empty();) {
       if (!message::is_valid(frame, message::kRequest)) return from.abort();
       if (terminal.unanswered == kMostUnanswered) return;
       if (from.room() == 0) return static_cast<void>(crowded_.insert(id));
@@ -132,7 +138,7 @@ class Relay {
   }
 
   void serve_link(Id id, Stream& link) {
-    for (std::string_view frame; !(frame = message::first_frame(link.input())).empty();) {
+    for (std::string_view frame; !(frame = next_frame(link)).empty();) {
       if (!message::is_valid(frame, message::kReply)) return link.abort();
       if (const auto posting = unanswered_.extract(message::route_of(frame))) {
         answer(posting.mapped(), message::with_route(frame, 0));
@@ -152,7 +158,8 @@ class Relay {
     terminal->stream.send(reply);
     touched_.insert(posting.session);
     --terminal->unanswered;
-    if (terminal->stream.input_ended() || !terminal->stream.input().empty()) wake(posting.session);
+    if (terminal->stream.input_ended() || !next_frame(terminal->stream).empty())
+      wake(posting.session);
   }
 
   Books& books_;
