@@ -18,7 +18,7 @@ def end() -> None:
 
 def flush_files() -> None:
     for each in gc.get_objects():
-        if not issubclass(type(each), io.IOBase):  # A proxy would answer isinstance() with its code.
+        if not issubclass(type(each), io.IOBase):  # isinstance() would run a proxy's code.
             continue
         try:
             if not each.closed and each.writable():

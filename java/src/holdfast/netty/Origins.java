@@ -70,9 +70,16 @@ final class Origins {
     return remarks;
   }
 
-  /** Items are counted from the end, since a restart may append to a list that it has loaded. */
   private static void walk(String place, Object object, Map<Object, String> found) {
     if (Fields.isConstant(object) || found.putIfAbsent(object, place) != null) return;
+    walkMembers(place, object, found);
+    if (!(object instanceof Serializable)) return;
+    for (Field field : Layout.of(object).readable)
+      walk(place + "." + field.getName(), Slot.read(object, field), found);
+  }
+
+  /** Items are counted from the end, since a restart may append to a list that it has loaded. */
+  private static void walkMembers(String place, Object object, Map<Object, String> found) {
     if (object instanceof Map<?, ?> map) {
       map.forEach((key, value) -> {
         if (Layout.isValue(key)) walk(place + "[" + key + "]", value, found);
@@ -83,8 +90,5 @@ final class Origins {
     } else if (object instanceof AtomicReference<?> cell) {
       walk(place + ".get", cell.get(), found);
     }
-    if (!(object instanceof Serializable)) return;
-    for (Field field : Layout.of(object).readable)
-      walk(place + "." + field.getName(), Slot.read(object, field), found);
   }
 }
