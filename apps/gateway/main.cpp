@@ -51,6 +51,8 @@ int main(int argc, char** argv) try {
       ->transform(CLI::AsSizeValue(false));
   app.add_option("--hang-limit", options.hang_limit, "Replace a loop that stops for so long, or 0")
       ->type_name("MS");
+  app.add_option("--order-limit", options.order_limit, "Wait so long for earlier input, or 0")
+      ->type_name("MS");
   auto* key = app.add_option("--store-key", store_key, "Encrypt the store with these 32 raw bytes")
                   ->type_name("FILE");
   app.add_option("--old-store-key", old_store_keys, "Move the store from this key to --store-key")

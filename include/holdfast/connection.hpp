@@ -81,6 +81,11 @@ class Connection {
   // It ended with a reboot, which a rollback of all disks also looks like. So its input and its end
   // have been handled already if all of the host's disks were rolled back.
   [[nodiscard]] virtual bool may_repeat() const = 0;
+  // In the session's own on_input, on_message or on_timer: a wait for earlier input has ended
+  // unfinished. So the payment that this reverses, or the answer that it times out, may still come.
+  [[nodiscard]] virtual bool may_overtake() const = 0;
+  // In its own on_input or on_message: such an event may have gone ahead of this input.
+  [[nodiscard]] virtual bool overtaken() const = 0;
 
  protected:
   Connection() = default;

@@ -28,7 +28,7 @@ struct Health {
 
   Time at;  // The time of these figures.
   // When the oldest whole message arrived that the application has not finished with. It may have
-  // been committed. One that waits only because its own peer does not read is left out.
+  // been committed. One that is paused, or waits for its own peer to read, is left out.
   Time oldest_unhandled = kNone;
   Time sync_began = kNone;  // Of the batch that is on its way to the disk.
 

@@ -132,6 +132,7 @@ enum holdfast_number_option {
   HOLDFAST_OPTION_NO_MIRROR = 58,           /* For a server whose volume is mirrored already. */
   HOLDFAST_OPTION_HANG_LIMIT_MS = 62,       /* For a server. */
   HOLDFAST_OPTION_TLS_HANDSHAKE_MS = 64,    /* For a server. */
+  HOLDFAST_OPTION_ORDER_LIMIT_MS = 65,      /* For a server. */
   HOLDFAST_OPTION_WITHOUT_VERSIONS = 96     /* For an owner. */
 };
 
@@ -517,6 +518,11 @@ int holdfast_server_high_water(holdfast_server* server, uint64_t* store, uint64_
  * dealt with already if all of the host's disks were rolled back. `row` is a holdfast_due_fn's. */
 int holdfast_conn_may_repeat(const holdfast_conn* conn);
 int holdfast_due_may_repeat(const holdfast_row* row);
+/* 1 if this input, timer or due row has stopped waiting for earlier input that may still come. */
+int holdfast_conn_may_overtake(const holdfast_conn* conn);
+int holdfast_due_may_overtake(const holdfast_row* row);
+/* 1 if such an event may have gone ahead of the input that this callback is for. */
+int holdfast_conn_overtaken(const holdfast_conn* conn);
 /* For callbacks only. Null if there is no such session just now. */
 holdfast_conn* holdfast_server_find(holdfast_server* server, uint64_t id);
 holdfast_conn* holdfast_server_upstream(holdfast_server* server, size_t index);

@@ -159,6 +159,10 @@ struct ServerOptions {
   // a standby or systemd's watchdog. Zero means never. Waits for the disk or a processor do not
   // count, nor do on_resume and on_start.
   std::chrono::milliseconds hang_limit{1500};
+
+  // The longest that a time-out or a new connection waits for earlier input. It then goes ahead,
+  // with the mark may_overtake. Zero means no limit. Give all of a service's workers the same.
+  std::chrono::milliseconds order_limit{0};
 };
 
 // One event loop on one store, which is `directory` itself.

@@ -48,6 +48,8 @@ typedef struct holdfast_step {
   int32_t stale;         /* 1 if the due row is from an old copy of the store. */
   int32_t peer_closed;   /* 1 if the peer had sent a FIN, or the connection was over. */
   int32_t may_repeat;    /* 1 as for holdfast_conn_may_repeat() or holdfast_due_may_repeat(). */
+  int32_t may_overtake;  /* 1 as for holdfast_conn_may_overtake() or holdfast_due_may_overtake(). */
+  int32_t overtaken;     /* 1 as for holdfast_conn_overtaken(). */
 } holdfast_step;
 
 /* Takes the store and serves it on a thread of the library's. The options need a framing. With

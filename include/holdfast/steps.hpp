@@ -72,6 +72,9 @@ class Step {
   [[nodiscard]] bool stale() const;
   // As in DueRow for a due step, and as in Connection for the steps of a connection.
   [[nodiscard]] bool may_repeat() const;
+  // As in Connection, of a message or a due step, when it was given out.
+  [[nodiscard]] bool may_overtake() const;
+  [[nodiscard]] bool overtaken() const;
   // Of a closed step: Errc::finished, or why the connection was reset.
   [[nodiscard]] std::error_code reason() const;
   // Of a closed step: the messages that the peer is not known to have whole, oldest first.

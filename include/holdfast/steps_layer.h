@@ -15,8 +15,8 @@ extern "C" {
 int holdfast_steps_local(holdfast_steps* steps, uint64_t connection, char* local);
 /* How many of the connection's steps are out or wait for their turn. Begun steps do not count. */
 size_t holdfast_steps_uncommitted(holdfast_steps* steps, uint64_t connection);
-/* Says whether the application has paused the connection's input. Its steps still come, but no due
- * row waits for them. A restart ends the pause. */
+/* Says whether the application has paused the connection's input. Its steps still come, and later
+ * connections wait for them, but no due row does. A restart ends the pause. */
 void holdfast_steps_note_paused(holdfast_steps* steps, uint64_t connection, int paused);
 /* For a layer that resets a connection without the application's word. It is an abort, but the
  * messages that wait are kept as rows under holdfast/undelivered/. One that has been given out or

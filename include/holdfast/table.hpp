@@ -22,6 +22,8 @@ struct DueRow : Row {
   // It is from before a reboot, which a rollback of all disks also looks like. So it has been dealt
   // with already if all of the host's disks were rolled back. Also set whenever `stale` is.
   bool may_repeat = false;
+  // Input from before it was due may be yet to be handled, as in Connection.
+  bool may_overtake = false;
 };
 
 // A store's durable rows, which outlive its sessions and the host's boots. Keys and values are any

@@ -72,6 +72,11 @@ class WaitingInput {
   [[nodiscard]] std::optional<std::vector<Status>> survey(const Address& peer) const;
   [[nodiscard]] bool declare(std::span<const std::pair<Name, Debt>> debts) const;
 
+  // A connection that opened then is being read, although earlier input of its address may wait.
+  void note_overtaking(Time opened_at) const;
+  // The latest such time of any worker since the host's boot, or Time::min().
+  [[nodiscard]] Time overtaken_before() const;
+
  private:
   Owner& owner_;  // NOLINT(clang-diagnostic-unused-private-field): the keeper rival has no filter.
 };

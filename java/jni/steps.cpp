@@ -41,7 +41,7 @@ jobject to_java(JNIEnv* env, holdfast_step* step) try {
       static_cast<jint>(step->body_size == 0 ? 0 : body_at), static_cast<jint>(step->body_size),
       array_or_null(env, step->key, step->key_size),
       array_or_null(env, step->state, step->state_size), unacknowledged_or_null(env, step),
-      step->stale, step->may_repeat, step->peer_closed);
+      step->stale, step->may_repeat, step->peer_closed, step->may_overtake, step->overtaken);
   if (made == nullptr) throw Pending();
   return made;
 } catch (const Pending&) {

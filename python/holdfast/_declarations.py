@@ -41,8 +41,10 @@ SIGNATURES = {
     "conn_id": "qp",
     "conn_input": "Zpp",
     "conn_input_age_ms": "Qp",
+    "conn_may_overtake": "ip",
     "conn_may_repeat": "ip",
     "conn_outbound": "ip",
+    "conn_overtaken": "ip",
     "conn_pause_input": "ipi",
     "conn_peer": "ipp",
     "conn_peer_closed": "ip",
@@ -53,6 +55,7 @@ SIGNATURES = {
     "conn_set_timer": "ipq",
     "conn_state": "Zpp",
     "context_for_set_result": "p",
+    "due_may_overtake": "ip",
     "due_may_repeat": "ip",
     "framing_delimiter": "ipzzp",
     "framing_free": "vp",
@@ -269,6 +272,8 @@ STRUCTS = {
         ("stale", "i"),
         ("peer_closed", "i"),
         ("may_repeat", "i"),
+        ("may_overtake", "i"),
+        ("overtaken", "i"),
     ],
 }
 
@@ -355,6 +360,7 @@ class Option(enum.IntEnum):
     NO_MIRROR = 58
     HANG_LIMIT_MS = 62
     TLS_HANDSHAKE_MS = 64
+    ORDER_LIMIT_MS = 65
     WITHOUT_VERSIONS = 96
 
 

@@ -108,6 +108,16 @@ class Connection:
         return bool(call("conn_may_repeat", self.handle))
 
     @property
+    def may_overtake(self) -> bool:
+        """This input or timer has stopped waiting for earlier input, which may still come."""
+        return bool(call("conn_may_overtake", self.handle))
+
+    @property
+    def overtaken(self) -> bool:
+        """A later connection or a time-out may have gone ahead of this input."""
+        return bool(call("conn_overtaken", self.handle))
+
+    @property
     def input(self) -> bytes:
         return native.borrow("conn_input", self.handle)
 

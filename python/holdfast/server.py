@@ -108,6 +108,7 @@ class ServerOptions:
     accept_loss: bool = False  # For the one start that is to serve from a refused store.
     high_water: Sequence[tuple[int, int]] = ()  # What the back end has kept of high_water().
     hang_limit_ms: int | None = None  # A loop that hangs for longer is replaced. Zero is never.
+    order_limit_ms: int | None = None  # The longest wait for earlier input. Zero is no limit.
 
 
 class DryRun(NamedTuple):
@@ -240,7 +241,7 @@ class _Callbacks:
 
     def _on_due(self, _: int, server: int, start: int, age_ms: int, stale: int) -> int:
         row = DueRow(*row_of(ROW.from_address(start)), age_ms / 1000, bool(stale),
-                     bool(call("due_may_repeat", start)))
+                     bool(call("due_may_repeat", start)), bool(call("due_may_overtake", start)))
         return _run_task(lambda turn: self._handler.on_due(turn, row), server)
 
     def _on_event(self, name: str) -> Callable[[int, int, int], int]:

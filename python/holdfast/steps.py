@@ -106,6 +106,16 @@ class Step(Table):
         return bool(self._number("may_repeat"))
 
     @property
+    def may_overtake(self) -> bool:
+        """This message or row has stopped waiting for earlier input, which may still come."""
+        return bool(self._number("may_overtake"))
+
+    @property
+    def overtaken(self) -> bool:
+        """A later connection or a time-out may have gone ahead of this message."""
+        return bool(self._number("overtaken"))
+
+    @property
     def reason(self) -> Error | None:
         """Of a closed step: Status.FINISHED, or why the connection was reset."""
         return native.error_of(self._number("status"))

@@ -15,6 +15,7 @@ class DueRow(NamedTuple):
     age: float  # In seconds, since it was due.
     stale: bool  # It was found in an old copy of the store, so it may have been dealt with.
     may_repeat: bool = False  # It is from before a reboot, which may hide a rollback of all disks.
+    may_overtake: bool = False  # Input from before it was due may be yet to be handled.
 
 
 class HighWater(NamedTuple):

@@ -14,6 +14,7 @@ void Adapter::prepare(store::Lease& lease, engine::Options& options, engine::Eng
   const ServerOptions& given = server_.options;
   options.framing = given.framing;
   options.upstream_framing = given.upstream_framing;
+  options.order_limit = given.order_limit;
   options.max_input = given.max_input;
   options.max_record_backlog = given.max_record_backlog;
   options.max_memory = server::memory_budget(given);

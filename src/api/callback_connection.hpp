@@ -40,6 +40,8 @@ class CallbackConnection final : public Connection {
   [[nodiscard]] std::chrono::milliseconds input_age() const override;
   [[nodiscard]] bool peer_closed() const override { return slot_->line().peer_closed(); }
   [[nodiscard]] bool may_repeat() const override { return slot_->may_repeat(); }
+  [[nodiscard]] bool may_overtake() const override { return is_own() && call_.event->may_overtake; }
+  [[nodiscard]] bool overtaken() const override { return is_own() && call_.event->overtaken; }
 
   void send(std::string_view bytes) override;
   [[nodiscard]] bool can_send() const override { return !silenced_ && slot_->can_send(); }

@@ -168,7 +168,8 @@ void Callbacks::dispatch(const Event& event) {
                              {{std::string(event.key), std::string(event.bytes)},
                               floor<std::chrono::milliseconds>(Clock::now() - event.since),
                               event.stale,
-                              event.may_repeat});
+                              event.may_repeat,
+                              event.may_overtake});
     case Kind::records:
       return call_.writes.consume(at_most(handler_.on_records(event.records), event.records.size(),
                                           "on_records released more than it got"));

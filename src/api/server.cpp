@@ -85,6 +85,8 @@ void server::validate(const ServerOptions& options, const Handler& handler) {
   require(options.hang_limit.count() == 0 ||
               (options.hang_limit.count() >= 100 && options.hang_limit <= std::chrono::hours(24)),
           "hang_limit must be zero, or from 100 ms to a day");
+  require(options.order_limit.count() >= 0 && options.order_limit <= std::chrono::hours(24),
+          "order_limit must be from zero to a day");
   try_socket_options(options);
 }
 

@@ -55,7 +55,9 @@ void Step::Impl::start(const engine::Event& event, engine::Time now) {
       .state = text + event.bytes.size() + event.key.size(),
       .state_size = event.state.size(),
       .stale = event.stale ? 1 : 0,
-      .may_repeat = event.may_repeat ? 1 : 0};
+      .may_repeat = event.may_repeat ? 1 : 0,
+      .may_overtake = event.may_overtake ? 1 : 0,
+      .overtaken = event.overtaken ? 1 : 0};
   claim = static_cast<const engine::Claim&>(event);
   reason = event.reason;
   writes.start(event);

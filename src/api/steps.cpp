@@ -116,6 +116,8 @@ std::string_view Step::body() const { return view(present(impl_).body, present(i
 std::string_view Step::key() const { return view(present(impl_).key, present(impl_).key_size); }
 bool Step::stale() const { return present(impl_).stale != 0; }
 bool Step::may_repeat() const { return present(impl_).may_repeat != 0; }
+bool Step::may_overtake() const { return present(impl_).may_overtake != 0; }
+bool Step::overtaken() const { return present(impl_).overtaken != 0; }
 std::error_code Step::reason() const { return present(impl_).reason; }
 const std::vector<std::string>& Step::unacknowledged() const { return present(impl_).lost; }
 

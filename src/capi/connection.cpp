@@ -43,6 +43,14 @@ int holdfast_conn_may_repeat(const holdfast_conn* conn) {
   return guarded([&] { return of(conn).may_repeat() ? 1 : 0; });
 }
 
+int holdfast_conn_may_overtake(const holdfast_conn* conn) {
+  return guarded([&] { return of(conn).may_overtake() ? 1 : 0; });
+}
+
+int holdfast_conn_overtaken(const holdfast_conn* conn) {
+  return guarded([&] { return of(conn).overtaken() ? 1 : 0; });
+}
+
 int holdfast_conn_outbound(const holdfast_conn* conn) {
   return guarded([&] { return of(conn).outbound() ? 1 : 0; });
 }

@@ -48,6 +48,7 @@ std::function<void(Connection&)>& slot_for(Handler& handler, int event) {
 
 struct GivenDueRow : holdfast_row {
   bool may_repeat;
+  bool may_overtake;
 };
 
 }  // namespace
@@ -107,7 +108,8 @@ int holdfast_handler_on_due(holdfast_handler* handler, holdfast_due_fn callback)
     void* const context = need(handler).context;
     handler->handler.on_due = [=](Server& server, const DueRow& row) {
       const GivenDueRow given{{row.key.data(), row.key.size(), row.value.data(), row.value.size()},
-                              row.may_repeat};
+                              row.may_repeat,
+                              row.may_overtake};
       checked(call_back(callback, context, handle_of(&server), &given, row.age.count(),
                         row.stale ? 1 : 0));
     };
@@ -116,6 +118,10 @@ int holdfast_handler_on_due(holdfast_handler* handler, holdfast_due_fn callback)
 
 int holdfast_due_may_repeat(const holdfast_row* row) {
   return guarded([&] { return static_cast<const GivenDueRow&>(need(row)).may_repeat ? 1 : 0; });
+}
+
+int holdfast_due_may_overtake(const holdfast_row* row) {
+  return guarded([&] { return static_cast<const GivenDueRow&>(need(row)).may_overtake ? 1 : 0; });
 }
 
 int holdfast_handler_on_start(holdfast_handler* handler, holdfast_server_fn callback) {

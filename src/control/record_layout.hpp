@@ -128,8 +128,9 @@ struct RecordHeader {
 
 // Words at the end of the header, by their offsets. Each is zero in a new file.
 enum class HeaderWord : std::uint8_t {
-  runs_until = 88,  // The owners'. See client/runs.hpp.
-  listeners = 96,   // The daemon's: how many owners listen.
+  overtaken_before = 80,  // The owners'. See WaitingInput::note_overtaking().
+  runs_until = 88,        // The owners'. See client/runs.hpp.
+  listeners = 96,         // The daemon's: how many owners listen.
   // The daemon's. The peers' addresses that may have input which the table lacks, each as its
   // stray_bit(), and the time until which that holds.
   stray_addresses = 104,

@@ -144,8 +144,8 @@ Time Engine::due() const {
     due = std::min(due, std::max(first_deadline(), now + Deadlines::kAskAgain));
   }
   // A loop that slept until a distant deadline could not tell that it was stopped just before it.
-  return std::min(
-      {due, shared_.timers.due(), shared_.due_rows.due(), probation_.due(), now + order::kAway});
+  return std::min({due, shared_.timers.due(), shared_.due_rows.due(), probation_.due(),
+                   sessions_.next_review(), now + order::kAway});
 }
 
 Engine::Health Engine::health() const {
@@ -171,17 +171,37 @@ Time Engine::first_deadline() const {
   return std::min(shared_.timers.first(), shared_.due_rows.first());
 }
 
+bool Engine::awaits_paused_input(Time due, Waits::Rank rank, Time now) const {
+  return shared_.waits.oldest_paused(rank) <= due &&
+         now < options().end_of_wait(std::max(due, started_));
+}
+
 void Engine::expire_deadlines(Time now) {
-  const auto waits = [&](std::uint64_t id) { return sessions_.find(id)->timer_awaits_input(); };
-  while (const auto id = shared_.timers.take_passed(now, waits)) {
+  sessions_.review_progress();
+  bool has_late_input = false;
+  const auto timer_waits = [&](std::uint64_t id) {
+    Slot& slot = *sessions_.find(id);
+    const Time due = slot.progress().timer;
+    if (awaits_paused_input(due, slot.timer_rank(), now)) return true;
+    has_late_input = slot.timer_awaits_input();
+    return has_late_input && now < options().end_of_wait(std::max(due, started_));
+  };
+  while (const auto id = shared_.timers.take_passed(now, timer_waits)) {
     Slot& slot = *sessions_.find(*id);
+    slot.progress().timer_may_overtake |=
+        has_late_input || shared_.waits.oldest() <= slot.progress().timer;
     slot.timer_has_expired();
     sessions_.touched(slot);
   }
+  const auto row_waits = [&](std::uint64_t id) {
+    return awaits_paused_input(shared_.rows.find(id)->due, Waits::Rank::moving, now);
+  };
   for (std::size_t left = kDueInATurn; left > 0; --left) {
-    const auto id = shared_.due_rows.take_passed(now);
+    const auto id = shared_.due_rows.take_passed(now, row_waits);
     if (!id) return;
-    if (options().takes_due_rows) shared_.turns.add(Subject::row(*id));
+    if (!options().takes_due_rows) continue;
+    if (shared_.waits.oldest() <= shared_.rows.find(*id)->due) shared_.rows.mark_overtaking(*id);
+    shared_.turns.add(Subject::row(*id));
   }
 }
 

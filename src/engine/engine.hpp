@@ -97,7 +97,7 @@ class Engine {
   // So it is if a step sends to a session whose `closed` event has been given out. The event then
   // comes again if it still exists.
   bool commit(const Claim& claim, const Transaction& transaction, Time now);
-  // Steps still come, but nothing waits for them. A restart ends the pause.
+  // Steps still come, but no row waits for them. A restart ends the pause.
   void note_paused(std::uint64_t session, bool paused);
 
   // engine_failures.cpp
@@ -120,6 +120,7 @@ class Engine {
   [[nodiscard]] Slot* slot_of(Subject subject) const;
   void note_absence(Time began, Time now);
   [[nodiscard]] Time first_deadline() const;
+  [[nodiscard]] bool awaits_paused_input(Time due, Waits::Rank rank, Time now) const;
   void expire_deadlines(Time now);
   void start_batch(Time now, bool last);
   bool finish_batch(Time now);
@@ -153,10 +154,14 @@ class Engine {
   // It has come back without ending the process. It keeps any strikes unless it `is_done`.
   void acquit(const Claim& claim, bool is_done);
   void note_success(const EventId& event, Slot* own);
+  [[nodiscard]] Time frees_link_at(const Slot* slot) const;
   void withhold_deadly(const EventId& event, Time now);
   void set_aside(const EventId& event);
   void end_setting_aside(const EventId& event);
   void give_up(Slot& slot, const EventId& event);
+  // Its input will never be handled, so no deadline that is running can wait for it.
+  void stop_waiting_for(const Slot& slot);
+  void end_for_exception(Slot& slot);
   void threw(Slot& slot, Kind kind, std::string_view what, Time now);
   void passed(Slot& slot, Kind kind);
   void retry(Time now);
@@ -184,7 +189,7 @@ class Engine {
   // Events that wait to come again. To their subjects they are still out.
   std::set<std::pair<Time, EventId>> retries_;
   std::map<EventId, Time> await_evidence_;  // Those of them that another's success lets go.
-  std::set<EventId> set_aside_;             // They keep failing, so nothing waits for them.
+  std::set<EventId> set_aside_;             // They keep failing.
 
   Time records_at_;  // When the reader is next asked. Never while it is out, or has had them all.
   std::size_t offered_records_ = 0;  // Above zero while its event is out.

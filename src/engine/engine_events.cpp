@@ -115,6 +115,7 @@ std::optional<Event> Engine::next_of(Subject subject, Time now) {
   event.key = row->key;
   event.stale = row->stale;
   event.may_repeat = row->stale || row->may_repeat;
+  event.may_overtake = row->may_overtake;
   return event;
 }
 
@@ -159,6 +160,10 @@ void Engine::give(Event& event, Time now) {
   ++out_;
   hold(event.id);
   if (event.id.kind == Kind::records) offered_records_ = event.records.size();
+  const bool is_deadline = event.id.kind == Kind::timer || event.id.kind == Kind::due;
+  if (is_deadline && event.may_overtake && event.since > shared_.overtaken_before) {
+    shared_.journal.note_overtaking(shared_.overtaken_before = event.since);
+  }
 }
 
 void Engine::hold(const EventId& event) {
@@ -190,7 +195,7 @@ bool Engine::is_withheld(const EventId& event, Time now) {
   }
   if (blame_.strikes(event) == 0) return false;
   Slot* const slot = slot_of(event.subject);
-  const Treatment treatment = blame_.treatment(event, slot != nullptr && slot->is_upstream());
+  const Treatment treatment = blame_.treatment(event, now >= frees_link_at(slot));
   if (treatment == Treatment::give_up && slot != nullptr) give_up(*slot, event);
   if (treatment == Treatment::set_aside) withhold_deadly(event, now);
   if (treatment == Treatment::put_off) {

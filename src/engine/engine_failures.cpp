@@ -14,7 +14,7 @@ constexpr Duration kLongestPause = 1s;
 // Every session's may be throwing.
 constexpr Duration kLongestPauseOfClose = 1min;
 constexpr unsigned kRollBacksToTell = 8;
-// These take about 30 s. One bad message must not shut out its whole address for good.
+// These take about 30 s.
 constexpr unsigned kRollBacksToSetAside = 39;
 
 std::string in_words(Duration pause) {
@@ -88,7 +88,7 @@ void Engine::threw(Slot& slot, Kind kind, std::string_view what, Time now) {
     sessions_.changed(slot);
   } else {
     options().log("resetting {}: the handler threw: {}", peer, what);
-    slot.end_for_exception();
+    end_for_exception(slot);
   }
 }
 
@@ -104,7 +104,7 @@ void Engine::end_probation(Time now) {
   for (const std::uint64_t id : probation_.conclude(now)) {
     Slot* const slot = sessions_.find(id);
     if (slot == nullptr) continue;
-    slot->end_for_exception();
+    end_for_exception(*slot);
     sessions_.touched(*slot);
   }
 }
@@ -141,9 +141,16 @@ void Engine::retry(Time now) {
   }
 }
 
+// Time-outs wait for an upstream's message, so only the limit on that wait lets its link go on.
+Time Engine::frees_link_at(const Slot* slot) const {
+  return slot != nullptr && slot->is_upstream() ? options().end_of_wait(slot->arrival()) : kNever;
+}
+
 void Engine::withhold_deadly(const EventId& event, Time now) {
-  const Time until = blame_.set_aside(event);
+  Time until = blame_.set_aside(event);
   const Slot* const slot = slot_of(event.subject);
+  if (blame_.treatment(event, true) == Treatment::give_up)
+    until = std::min(until, frees_link_at(slot));
   std::string name = event.kind == Kind::due ? "a due row" : "on_records";
   if (slot != nullptr) {
     name = (options().has_steps() ? "a step of " : "a callback of ") + slot->peer().to_string();
@@ -172,8 +179,26 @@ void Engine::end_setting_aside(const EventId& event) {
   if (Slot* const slot = slot_of(event.subject)) slot->count_set_aside(-1);
 }
 
+void Engine::stop_waiting_for(const Slot& slot) {
+  const Time since = slot.owed_since();
+  if (since == kNever) return;
+  shared_.rows.mark_overtaking_from(since);
+  for (const auto& [id, other] : sessions_.all()) {
+    ports::Progress& progress = other->progress();
+    if (progress.timer == kNever || progress.timer < since) continue;
+    if (!std::exchange(progress.timer_may_overtake, true)) sessions_.save_later(*other);
+  }
+}
+
+// A terminal whose request throws is reset at once, and no deadline has waited for it.
+void Engine::end_for_exception(Slot& slot) {
+  if (slot.is_upstream()) stop_waiting_for(slot);
+  slot.end_for_exception();
+}
+
 // Its note stays, in case a crash undoes this.
 void Engine::give_up(Slot& slot, const EventId& event) {
+  stop_waiting_for(slot);
   const std::string peer = slot.peer().to_string();
   const char* const what = options().has_steps() ? "step" : "callback";
   if (const auto message = slot.inbox().next();

@@ -79,6 +79,8 @@ struct Event : Claim {
   bool from_upstream = false;
   bool stale = false;  // A row that another copy of the store may have dealt with.
   bool may_repeat = false;
+  bool may_overtake = false;  // These two are as in Connection.
+  bool overtaken = false;
 };
 
 }  // namespace holdfast::engine

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <utility>
 
+#include "engine/event.hpp"
 #include "holdfast/framing.hpp"
 
 namespace holdfast::engine {
@@ -25,6 +26,10 @@ struct Options {
   [[nodiscard]] bool has_steps() const { return style == Style::steps; }
   // What is meant for an upstream has been acknowledged to others, so its loss is never silent.
   [[nodiscard]] bool lists_output(bool upstream) const { return upstream || has_steps(); }
+  // When a wait for earlier input ends unfinished, if it began then.
+  [[nodiscard]] Time end_of_wait(Time began) const {
+    return order_limit == Duration::zero() || began == kNever ? kNever : began + order_limit;
+  }
   // Null if the application takes bytes.
   [[nodiscard]] const Framing* framing_for(bool upstream) const {
     if (upstream && upstream_framing) return &*upstream_framing;
@@ -49,6 +54,7 @@ struct Options {
   bool takes_input_at_close = false;
 
   // As in ServerOptions.
+  Duration order_limit{};
   std::size_t max_input = std::size_t{16} << 20;
   std::uint64_t max_record_backlog = std::uint64_t{1} << 30;
   std::uint64_t max_memory = std::uint64_t{1} << 30;

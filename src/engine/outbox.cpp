@@ -23,6 +23,7 @@ void Outbox::add(std::string_view message, ports::Line& line, bool was_sent) {
 }
 
 std::uint64_t Outbox::acknowledged(std::uint64_t offset) {
+  peer_has_ = offset;
   std::vector<ports::Sent>& list = stored_.sent;
   std::size_t& first = stored_.first_sent;
   for (; first < list.size() && list[first].end <= offset; ++first, ++stored_.dropped_sent) {

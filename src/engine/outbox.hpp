@@ -21,12 +21,14 @@ class Outbox final : public ports::Line::Keeper {
   // The line has just been given the message, or could not take it.
   void add(std::string_view message, ports::Line& line, bool was_sent);
   std::uint64_t acknowledged(std::uint64_t offset) override;
+  [[nodiscard]] std::uint64_t peer_has() const { return peer_has_; }
   // The list is saved with the session, so a long one is worth asking what has been acknowledged.
   [[nodiscard]] bool wants_trim() const { return weight_ >= trim_at_; }
   [[nodiscard]] std::vector<std::string> list() const;
 
  private:
   ports::StoredSession& stored_;
+  std::uint64_t peer_has_ = 0;
   std::size_t weight_ = 0;  // The bytes that this process has added to the list, and not dropped.
   std::size_t trim_at_ = 0;
 };

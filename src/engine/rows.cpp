@@ -87,6 +87,19 @@ void Rows::mark_stale() {
   }
 }
 
+void Rows::mark_overtaking(Row& row) {
+  if (!std::exchange(row.may_overtake, true)) journal_.changed(row);
+}
+
+void Rows::mark_overtaking_from(Time due) {
+  for (const auto& [id, row] : timed_) {
+    if (row->due >= due) mark_overtaking(*row);
+  }
+  for (const Distant& each : distant_) {
+    if (each.row != nullptr && each.due >= due) mark_overtaking(*each.row);
+  }
+}
+
 void Rows::settle() {
   load_deadlines();
   std::vector<std::uint64_t> ids = journal_.take_settled_rows();

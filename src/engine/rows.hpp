@@ -35,6 +35,9 @@ class Rows {
   void deadline_has_moved(std::uint64_t id, Time due);
   // The rows so far are from an old copy of the store. Only the first call counts.
   void mark_stale();
+  void mark_overtaking(std::uint64_t id) { mark_overtaking(*timed_.at(id)); }
+  // All that are due then or later.
+  void mark_overtaking_from(Time due);
   // Erases the undelivered rows that an operator has settled, and has the next of the loaded
   // deadlines run. Call it in each turn.
   void settle();
@@ -42,6 +45,7 @@ class Rows {
  private:
   void load_deadlines();
   void drop(Row& row);
+  void mark_overtaking(Row& row);
 
   ports::Journal& journal_;
   Deadlines& deadlines_;

@@ -51,6 +51,7 @@ void Sessions::touched(Slot& slot) {
   if (slot.settle()) save_later(slot);
   const std::uint64_t id = slot.id();
   if (slot.ending_ && !slot.is(Phase::ended) && enlist(slot, kAborting)) aborting_.push_back(id);
+  if (slot.may_stand_still() && enlist(slot, kWatched)) watched_.push_back(id);
 
   // Steps are framed as they are read, and a callback's message as its turn comes.
   const bool has_steps = shared_.options.has_steps();
@@ -253,10 +254,22 @@ bool Sessions::review_upstreams(bool waiting) {
   for (const std::uint64_t id : upstreams_) {
     Slot& slot = *find(id);
     slot.review_late_input(waiting);
-    has_late_input |= slot.has_late_input() && !slot.holds_nothing_back();
+    has_late_input |= slot.has_late_input() && !slot.holds_nothing_back() && !slot.is_set_aside();
     touched(slot);
   }
   return has_late_input;
+}
+
+void Sessions::review_progress() {
+  if (shared_.now < next_review()) return;
+  review_at_ = shared_.now + Waits::kBetweenReviews;
+  for (const std::uint64_t id : std::exchange(watched_, {})) {
+    Slot* const slot = find(id);
+    if (slot == nullptr) continue;
+    slot->listed_ &= ~kWatched;
+    slot->review_progress();
+    touched(*slot);
+  }
 }
 
 void Sessions::backlog_has_changed() {

@@ -47,11 +47,21 @@ class Sessions {
   void note_absence(Time began);
   // Calls each one's review_late_input(). True if any has input for which a deadline may wait.
   bool review_upstreams(bool waiting);
+  // Finds the sessions whose input stands still.
+  void review_progress();
+  [[nodiscard]] Time next_review() const { return watched_.empty() ? kNever : review_at_; }
   void backlog_has_changed();
   void save();
 
  private:
-  enum List : std::uint8_t { kTurn = 1, kBulkTurn = 2, kReaders = 4, kUnsaved = 8, kAborting = 16 };
+  enum List : std::uint8_t {
+    kTurn = 1,
+    kBulkTurn = 2,
+    kReaders = 4,
+    kUnsaved = 8,
+    kAborting = 16,
+    kWatched = 32
+  };
 
   static bool enlist(Slot& slot, List list);
   Slot& add(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::Line> line);
@@ -76,6 +86,8 @@ class Sessions {
   std::deque<std::uint64_t> bulk_readers_;
   std::vector<std::uint64_t> aborting_;
   std::vector<std::uint64_t> unsaved_;
+  std::vector<std::uint64_t> watched_;
+  Time review_at_;
 };
 
 }  // namespace holdfast::engine

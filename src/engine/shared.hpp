@@ -9,6 +9,7 @@
 #include "engine/options.hpp"
 #include "engine/rows.hpp"
 #include "engine/turns.hpp"
+#include "engine/waits.hpp"
 #include "order/input_horizon.hpp"
 
 namespace holdfast::engine {
@@ -19,6 +20,8 @@ struct Shared {
       : options(std::move(chosen)),
         journal(store),
         now(start),
+        overtaken_before(loaded.overtaken_before),
+        horizon(options.order_limit),
         timers(horizon),
         due_rows(horizon),
         rows(store, due_rows, loaded),
@@ -27,9 +30,11 @@ struct Shared {
 
   const Options options;
   ports::Journal& journal;
-  Time now;  // Of the turn. All news from before then has been taken in.
+  Time now;               // Of the turn. All news from before then has been taken in.
+  Time overtaken_before;  // A deadline has gone ahead of any input up to then that still waits.
   order::InputHorizon horizon;
-  order::InputHorizon unhandled;  // Only input that has been saved, and also what is set aside.
+  Waits waits{horizon};
+  order::InputHorizon unhandled;  // For the operator. Only input that has been saved.
   Deadlines timers;
   Deadlines due_rows;
   Rows rows;

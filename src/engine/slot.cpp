@@ -17,8 +17,8 @@ Slot::Slot(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::
       outbox_(*stored_),
       line_(std::move(line)),
       inbox_(*line_, *stored_, shared.journal, shared.load),
-      source_(shared.horizon, line_->is_upstream()),
-      unhandled_(shared.unhandled, false),
+      source_(shared.horizon),
+      unhandled_(shared.unhandled),
       peer_backlog_(line_->is_upstream() ? std::make_unique<order::PeerBacklog>() : nullptr),
       seen_(line_->phase()),
       inherited_(seen_ == Phase::loaded),
@@ -52,15 +52,20 @@ Kind Slot::next_input() const {
   return inbox_.rest_is_new() && framing() == nullptr && may_offer() ? Kind::input : Kind::none;
 }
 
+// Input that is read after the timer has expired may still be older.
+bool Slot::timer_yields() const {
+  return !progress().timer_may_overtake && obstacle() == Wait::application &&
+         source_.holds_back({.due = progress().timer});
+}
+
 Kind Slot::next_kind() const {
   if (!is_current() || !line_->is_established()) return Kind::none;
   if (out_ >= (progress().opened ? options().per_connection : 1)) return Kind::none;
   if (halt_ <= Halt::framing) {
     if (!progress().opened) return Kind::opened;
     if (owes_resumed_) return Kind::resumed;
-    const bool has_timer =
-        timer_is_due_ && !is_ending() && !source_.holds_back({.due = progress().timer});
-    if (has_timer) return out_ == 0 ? Kind::timer : Kind::none;
+    if (timer_is_due_ && !is_ending() && !timer_yields())
+      return out_ == 0 ? Kind::timer : Kind::none;
     if (const Kind kind = next_input(); kind != Kind::none) return kind;
     if (options().half_close && owes_end()) return Kind::ended;
     if (progress().wants_room && !options().has_steps() && !is_ending() &&
@@ -98,9 +103,14 @@ std::optional<Event> Slot::next() const {
     next.since = arrival();
   } else if (kind == Kind::timer) {
     next.since = progress().timer;
+    next.may_overtake = progress().timer_may_overtake;
   } else if (kind == Kind::closed) {
     next.bytes = next.body = line_->input();
     next.reason = line_->error();
+  }
+  if (kind == Kind::message || kind == Kind::input) {
+    next.may_overtake = line_->turn() == ports::Line::Turn::ahead;
+    next.overtaken = is_overtaken(next.since);
   }
   next.earliest = next.since;
   return next;
@@ -141,6 +151,7 @@ void Slot::finish(const EventId& event, std::size_t consumed) {
       break;
     case Kind::timer:
       set_timer(kNever);
+      progress().timer_may_overtake = false;
       break;
     case Kind::ended:
       progress().end_handled = true;

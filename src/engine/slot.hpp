@@ -49,6 +49,8 @@ class Slot {
   [[nodiscard]] bool is_known() const { return is_current() && progress().opened; }
   // None of its input will be handled for now, because of an exception or of deaths.
   [[nodiscard]] bool is_set_aside() const { return halt_ != Halt::none || set_aside_ > 0; }
+  // Why its input waits. Order, deadlines, the drain and health all go by this.
+  [[nodiscard]] Wait wait() const;
   // How many of its events are out or wait for their turn.
   [[nodiscard]] std::size_t uncommitted() const;
   // As in Step.
@@ -78,7 +80,6 @@ class Slot {
   // False if this process has seen it pass that kind of event before.
   bool note_pass(Kind kind);
   void count_sender(int change) { senders_ += change; }
-  // While any of its events is set aside, nothing waits for its input.
   void count_set_aside(int change) { set_aside_ += change; }
 
   void send(std::string_view bytes);
@@ -102,7 +103,7 @@ class Slot {
   [[nodiscard]] bool has_stranded_input() const;
   void keep_input_as_row();
 
-  // slot_flow.cpp: when its input may be read and handled, and what waits for it.
+  // slot_flow.cpp: when its input may be read and handled.
 
   [[nodiscard]] bool can_read() const;
   // True if that has changed what is stored.
@@ -124,6 +125,15 @@ class Slot {
   bool settle();
   void save();
 
+  // slot_waits.cpp: why its input waits, and what waits for it.
+
+  // The arrival of the oldest input that has been read, and is still to be handled.
+  [[nodiscard]] Time owed_since() const;
+  [[nodiscard]] Waits::Rank timer_rank() const;
+  // While this holds, review_progress() is called once in Waits::kBetweenReviews.
+  [[nodiscard]] bool may_stand_still() const;
+  void review_progress();
+
  private:
   friend class Sessions;
 
@@ -132,6 +142,7 @@ class Slot {
   [[nodiscard]] const Options& options() const { return shared_.options; }
   [[nodiscard]] const Framing* framing() const { return options().framing_for(is_upstream()); }
   [[nodiscard]] Kind next_input() const;
+  [[nodiscard]] bool timer_yields() const;
   [[nodiscard]] bool owes_end() const;
   [[nodiscard]] std::optional<ResetCause> reset_cause() const;
   // Returns how many there were.
@@ -150,8 +161,15 @@ class Slot {
   [[nodiscard]] bool is_left_unread() const;
   [[nodiscard]] bool shuts_window() const;
   [[nodiscard]] bool may_read() const;
-  [[nodiscard]] bool holds_nothing_back() const;
   ports::Line::Unread ask_wire(bool waiting);
+
+  [[nodiscard]] Time unread_since() const;
+  // What its input would wait for, if it had any.
+  [[nodiscard]] Wait obstacle() const;
+  [[nodiscard]] bool stands_still() const;
+  [[nodiscard]] bool holds_nothing_back() const;
+  [[nodiscard]] bool is_overtaken(Time arrived) const;
+  [[nodiscard]] Time unhandled_since() const;
   void tell_others();
 
   Shared& shared_;
@@ -167,12 +185,14 @@ class Slot {
   std::error_code ending_;  // Why the engine has ended it.
   std::uint64_t state_changes_ = 0;
   std::uint64_t late_record_bytes_ = 0;  // Appended since the backlog was last low.
+  std::uint64_t progress_mark_ = 0;
   std::uint32_t out_ = 0;
   int senders_ = 0;  // Transactions that are out and have reserved it.
   int set_aside_ = 0;
   Phase seen_ = Phase::loaded;  // By Sessions.
   std::uint8_t listed_ = 0;     // In the lists of Sessions, as bits.
   std::uint8_t passed_ = 0;     // As Progress::threw.
+  std::uint8_t idle_reviews_ = 0;
   Halt halt_ = Halt::none;
   const bool inherited_;
   bool owes_resumed_;

@@ -1,4 +1,4 @@
-// When a session's input may be read and handled, and what has to wait for it.
+// When a session's input may be read and handled.
 #include <algorithm>
 #include <utility>
 
@@ -145,7 +145,7 @@ void Slot::review_late_input(bool waiting) {
 
 bool Slot::timer_awaits_input() {
   if (is_upstream() || !is_current()) return false;  // The horizon has waited for an upstream's.
-  if (!holds_nothing_back() && !is_ending()) {
+  if (!holds_nothing_back() && timer_rank() == Waits::Rank::moving && !is_ending()) {
     ask_wire(true);
     if (late_input_.since() <= progress().timer) return true;
   }
@@ -187,42 +187,10 @@ bool Slot::settle() {
   return changed;
 }
 
-// A peer that does not read its replies has set its own input aside.
-bool Slot::holds_nothing_back() const {
-  return paused_ || is_set_aside() || progress().discards_input || waits_for_room();
-}
-
-void Slot::tell_others() {
-  const bool is_held_up = paused_ || set_aside_ > 0;
-  const bool aside = holds_nothing_back();
-  const bool has_steps = options().has_steps() && inbox_.count() > 0 && !is_held_up;
-  const Time waiting_since = inbox_.waiting_since();
-  const ports::Line::Standing standing{
-      .owed_since = has_steps || !aside ? waiting_since : kNever,
-      .input_waits = waiting_since != kNever && !line_->input().empty(),
-      .set_aside = aside,
-      .shuts_window = shuts_window(),
-      .reads = may_read(),
-      .input_is_over = progress().end_handled || progress().discards_input};
-  line_->set_standing(standing);
-
-  Time oldest = standing.owed_since;
-  if (!aside && !is(Phase::ended)) {
-    oldest = std::min(oldest, line_->unread_since());
-    if (peer_backlog_) {
-      peer_backlog_->note_window(standing.shuts_window, shared_.now);
-      oldest = peer_backlog_->oldest(oldest, shared_.now);
-    }
-  }
-  if (!aside && is_upstream()) oldest = std::min(oldest, late_input_.since());
-  source_.set(oldest);
-  if (progress().waiting_since != kNever || progress().carried > 0) unhandled_.set(waiting_since);
-}
-
 void Slot::save() {
   if (options().has_steps()) inbox_.carry_all();
   inbox_.save();
-  unhandled_.set(inbox_.waiting_since());
+  unhandled_.set(unhandled_since());
   if (is(Phase::loaded)) return;
   if (outbox_.wants_trim()) line_->trim();
   line_->save();

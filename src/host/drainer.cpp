@@ -9,7 +9,8 @@ constexpr int kVisitsInAStep = 1024;
 // A program that has run out of room may be in the middle of a long reply.
 bool is_between_messages(const engine::Slot& slot, const Line& line, Time now) {
   return !slot.is_upstream() && slot.can_send() && !slot.is_set_aside() &&
-         !slot.progress().wants_room && slot.uncommitted() == 0 && line.is_quiet(now);
+         slot.wait() == engine::Wait::none && !slot.progress().wants_room &&
+         slot.uncommitted() == 0 && line.is_quiet(now);
 }
 
 }  // namespace

@@ -52,6 +52,10 @@ void Journal::reserve_numbers(std::uint64_t next) {
   own_rows_.put({KeySpace::number}, store::bytes_of(next));
 }
 
+void Journal::note_overtaking(ports::Time before) {
+  own_rows_.put({KeySpace::overtaking}, store::bytes_of(registry_.boot().moment_of(before)));
+}
+
 ports::StoredRow& Journal::put(const ports::StoredRow& row) {
   return pages_.put(row, registry_.boot());
 }

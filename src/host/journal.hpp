@@ -47,6 +47,7 @@ class Journal final : public ports::Journal {
   void carry(std::uint64_t session, const ports::Carried& message) override;
   void drop_carried(std::uint64_t session, std::uint64_t sequence) override;
   void reserve_numbers(std::uint64_t next) override;
+  void note_overtaking(ports::Time before) override;
   ports::StoredRow& put(const ports::StoredRow& row) override;
   void changed(ports::StoredRow& row) override;
   void erase(ports::StoredRow& row) override { pages_.erase(row); }

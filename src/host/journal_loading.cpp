@@ -38,6 +38,10 @@ void Journal::load(ports::Loaded& loaded) {
     if (row.state.size() < sizeof(std::uint64_t)) throw store::Unusable("a row is cut short");
     loaded.next_number = std::max(loaded.next_number, store::load<std::uint64_t>(row.state.view()));
   }
+  for (const auto& [key, row] : own_rows_.list(KeySpace::overtaking)) {
+    if (row.state.size() < sizeof(Moment)) throw store::Unusable("a row is cut short");
+    loaded.overtaken_before = format_.boot.time_of(store::load<Moment>(row.state.view()));
+  }
   if (opening_.least_number() > loaded.next_number) {
     reserve_numbers(loaded.next_number = opening_.least_number());
   }

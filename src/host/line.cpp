@@ -52,6 +52,7 @@ Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
       is_established_(!core_.handshaking()),
       input_is_over_(saved.has(store::kEndDelivered | store::kDiscardsInput)) {
   if (!is_upstream_ && is_protected_ && saved.input.end() == 0) turn_ = Turn::unasked;
+  if (saved.has(store::kWentAhead)) turn_ = Turn::ahead;
   exchange_.lines[id()] = this;
   ++Capacity::sessions;
 }
@@ -73,6 +74,7 @@ int Line::socket() { return core_.session() != nullptr ? core_.session()->fd_for
 
 void Line::open(Session session, const Tls* tls) {
   ++Capacity::sockets;
+  opened_at_ = exchange_.polled_at;
   core_.open(std::move(session), tls);
   is_established_ = !core_.handshaking();
   watch_socket();
@@ -88,6 +90,7 @@ void Line::judged(Judged verdict) {
   if (!saved_.input.empty() || is_upstream_) {
     filter_has_input_ = ask_filter().arrived > saved_.input.end();
   }
+  if (turn_ == Turn::ahead) line_up();
   if (was_admitted() && has_ended()) abandon(exchange_.owner, saved_);
   tell_engine();
 }
@@ -221,6 +224,8 @@ void Line::save() {
   const client::Cut cut = core_.now();
   if (cut.input_ended) saved_.flags |= store::kInputEnded;
   if (cut.output_ended) saved_.flags |= store::kOutputEnded;
+  saved_.flags =
+      (saved_.flags & ~store::kWentAhead) | (turn_ == Turn::ahead ? store::kWentAhead : 0);
   if (!was_admitted()) return;
   saved_.version = core_.next_version();
   exchange_.agenda.saving.push_back({id(), {saved_.version, cut}, standing_.input_is_over});

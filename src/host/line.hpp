@@ -69,6 +69,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   // line_input.cpp: reading, when the input came, and who has to wait for it.
 
   [[nodiscard]] bool peer_closed() const override;
+  [[nodiscard]] Turn turn() const override { return turn_; }
+  [[nodiscard]] Time overtaken_before() const override;
   [[nodiscard]] bool readable() const override;
   Time read(std::size_t most) override;
   [[nodiscard]] Time unread_since() const override;
@@ -89,7 +91,10 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   Time silent_since_before_resume();
   [[nodiscard]] WaitingInput::Debt debt() const;
   void declare_debt();
+  [[nodiscard]] WaitingInput::Name name() const { return WaitingInput::Name::of(ticket()); }
   void grant_turn();
+  // Its wait for its turn ends unfinished.
+  void go_ahead();
 
   // line_output.cpp: writing, and trimming what is acknowledged.
 
@@ -114,8 +119,6 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
 
   // The agenda's lists that have the line, as bits.
   enum Listed : std::uint8_t { kNews = 1, kReviews = 2, kDebts = 4, kPutOff = 8, kOutOfTime = 16 };
-  // For its first input, among the connections of its peer's address.
-  enum class Turn : std::uint8_t { unasked, waiting, granted };
   // What is known of a FIN that the socket has not delivered.
   enum class Fin : std::uint8_t {
     none,
@@ -137,9 +140,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void log_tls_failure();
 
   // line_input.cpp
-  [[nodiscard]] WaitingInput::Name name() const { return WaitingInput::Name::of(ticket()); }
   [[nodiscard]] bool will_be_read() const {
-    return core_.readable() && turn_ == Turn::granted && standing_.reads;
+    return core_.readable() && turn_ >= Turn::ahead && standing_.reads;
   }
   WaitingInput::Status ask_filter();
   Time date_read(std::uint64_t from);
@@ -149,6 +151,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void list_debt();
   void declare(const WaitingInput::Debt& owed);
   void ask_for_turn();
+  void line_up();
 
   // line_output.cpp
   std::uint64_t may_drop(std::uint64_t offset) override;
@@ -163,6 +166,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   Standing standing_;
 
   order::Arrivals arrivals_;
+  Time opened_at_ = kAtOnce;  // If this process has accepted it, or has asked for its turn.
   Time resumed_at_ = kAtOnce;
   Time awaits_fin_until_;
   Time records_since_ = kNever;                 // See Debts::add().

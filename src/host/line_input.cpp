@@ -12,7 +12,7 @@ constexpr std::chrono::seconds kLongestWaitForFin{3};
 }  // namespace
 
 bool Line::readable() const {
-  return core_.readable() && turn_ == Turn::granted && (listed_ & (kPutOff | kOutOfTime)) == 0;
+  return core_.readable() && turn_ >= Turn::ahead && (listed_ & (kPutOff | kOutOfTime)) == 0;
 }
 
 Time Line::read(std::size_t most) {
@@ -37,7 +37,7 @@ void Line::consume(std::size_t size) {
 
 Time Line::unread_since() const {
   const bool has_unread = core_.readable() || (filter_has_input_ && phase() == Phase::held);
-  return has_unread ? arrivals_.unread_since() : kNever;
+  return has_unread ? std::max(arrivals_.unread_since(), opened_at_) : kNever;
 }
 
 Line::Unread Line::ask_unread(bool waits) {
@@ -159,11 +159,29 @@ void Line::declare(const WaitingInput::Debt& owed) {
 void Line::ask_for_turn() {
   if (turn_ != Turn::unasked || !core_.readable()) return;
   turn_ = Turn::waiting;
-  exchange_.newcomers.add(name());
+  line_up();
+}
+
+void Line::line_up() {
+  opened_at_ =
+      WaitingInput(exchange_.owner).look(name()).value_or(WaitingInput::Status{}).opened_at;
+  exchange_.newcomers.add(name(), exchange_);
+}
+
+void Line::go_ahead() {
+  WaitingInput(exchange_.owner).note_overtaking(opened_at_ != kAtOnce ? opened_at_ : exchange_.now);
+  grant_turn();
+  turn_ = Turn::ahead;
+}
+
+Time Line::overtaken_before() const {
+  if (is_upstream_ || exchange_.options.order_limit.count() == 0) return Time::min();
+  const Time before = WaitingInput(exchange_.owner).overtaken_before();
+  return turn_ == Turn::ahead && before == opened_at_ ? Time::min() : before;
 }
 
 void Line::grant_turn() {
-  turn_ = Turn::granted;
+  if (std::exchange(turn_, Turn::granted) >= Turn::ahead) return;
   if ((!declared_ || !declared_->set_aside) && !has_ended()) {
     declared_ = WaitingInput::Debt{};
     exchange_.debts.watch(name());

@@ -42,11 +42,41 @@ class Lines final : public order::Turnstile::Host {
 
 }  // namespace
 
+void Newcomers::add(const WaitingInput::Name& session, const Exchange& exchange) {
+  const auto limit = exchange.options.order_limit;
+  waiters_.push_back({session, exchange.now, limit.count() == 0 ? kNever : exchange.now + limit});
+  turnstile_.add(session);
+  ++added_;
+}
+
 void Newcomers::step(Exchange& exchange) {
   if (exchange.now < due()) return;
   Lines lines(exchange);
   turnstile_.step(lines);
+  for (; !waiters_.empty(); waiters_.pop_front()) {
+    Line* const line = exchange.find(waiters_.front().session.id);
+    if (line == nullptr || line->turn() != Line::Turn::waiting) continue;
+    if (exchange.now < waiters_.front().until) break;
+    line->go_ahead();
+  }
   exchange.debts.send(exchange.owner);
+  drop_the_gone(exchange);
+}
+
+// Input that waits for days would otherwise keep a note of every connection that its address makes.
+void Newcomers::drop_the_gone(const Exchange& exchange) {
+  constexpr std::size_t kLeastToDrop = 65'536;
+  if (turnstile_.due() == kNever) added_ = 0;
+  if (added_ < kLeastToDrop + (2 * exchange.lines.size())) return;
+  added_ = 0;
+  std::erase_if(waiters_,
+                [&](const Waiter& each) { return exchange.find(each.session.id) == nullptr; });
+  turnstile_ = {};
+  for (const auto& [id, line] : exchange.lines) {
+    if (line->turn() == Line::Turn::waiting || line->turn() == Line::Turn::ahead) {
+      turnstile_.add(line->name());
+    }
+  }
 }
 
 }  // namespace holdfast::host

@@ -18,6 +18,7 @@ struct RowHead {
   static constexpr std::uint16_t kHasDueTime = 1;
   static constexpr std::uint16_t kStale = 2;
   static constexpr std::uint16_t kMayRepeat = 4;
+  static constexpr std::uint16_t kMayOvertake = 8;
 
   [[nodiscard]] std::size_t key_offset() const {
     return sizeof(RowHead) + ((flags & kHasDueTime) != 0 ? sizeof(Moment) : 0);
@@ -42,6 +43,7 @@ enum class KeySpace : char {
   lineage = 'l',
   message = 'm',
   number = 'n',
+  overtaking = 'o',
   sent = 's'
 };
 

@@ -15,7 +15,8 @@ constexpr std::uint64_t kMonotonic = std::uint64_t{1} << 63;
 // The TLS state of an unfinished handshake has only its format and its role.
 constexpr std::size_t kHandshakeState = 2;
 
-constexpr std::array<std::pair<bool Progress::*, std::uint32_t>, 5> kFlags{{
+constexpr std::array<std::pair<bool Progress::*, std::uint32_t>, 6> kFlags{{
+    {&Progress::timer_may_overtake, store::kMayOvertake},
     {&Progress::discards_input, store::kDiscardsInput},
     {&Progress::wants_room, store::kWantsRoom},
     {&Progress::stale, store::kFoundStale},
@@ -93,7 +94,7 @@ Progress SessionFormat::progress_of(const store::SavedSession& saved) const {
 }
 
 void SessionFormat::save(const Progress& progress, store::SavedSession& saved) const {
-  saved.flags = (saved.flags & (store::kInputEnded | store::kOutputEnded)) |
+  saved.flags = (saved.flags & (store::kInputEnded | store::kOutputEnded | store::kWentAhead)) |
                 (progress.threw * store::kThrewFirst) |
                 flag_if(progress.end_handled, store::kEndDelivered) |
                 flag_if(progress.waiting_since != kNever, store::kInputWaits);

@@ -5,20 +5,23 @@
 #include <utility>
 
 namespace holdfast::order {
-namespace {
-
-Time first_of(const std::multiset<Time>& times) { return times.empty() ? kNever : *times.begin(); }
-
-}  // namespace
 
 void InputHorizon::Source::set(Time oldest) {
   if (oldest == this->oldest()) return;
   clear();
-  if (oldest != kNever) place_ = times_.insert(times_.end(), oldest);  // It is usually the latest.
+  if (oldest != kNever)
+    place_ = times_->insert(times_->end(), oldest);  // It is usually the latest.
 }
 
 void InputHorizon::Source::clear() {
-  if (place_ != times_.end()) times_.erase(std::exchange(place_, times_.end()));
+  if (is_set()) times_->erase(std::exchange(place_, times_->end()));
+}
+
+void InputHorizon::Source::move_to(InputHorizon& horizon) {
+  if (times_ == &horizon.times_) return;
+  clear();
+  times_ = &horizon.times_;
+  place_ = times_->end();
 }
 
 void InputHorizon::note_absence(Time began, Time ended) {
@@ -47,11 +50,11 @@ Time InputHorizon::earliest(const Deadline& deadline) const {
 }
 
 Time InputHorizon::passes_at(const Deadline& deadline) const {
-  if (first_of(upstreams_) <= deadline.due) return kNever;
-  if (first_of(others_) > deadline.due) return earliest(deadline);
-  return std::max(deadline.due, return_for(deadline)) + kLongestCatchUp;
+  if (oldest() > deadline.due) return earliest(deadline);
+  if (limit_ == Time::duration::zero() || deadline.due == kNever) return kNever;
+  return std::max(earliest(deadline), std::max(deadline.due, return_for(deadline)) + limit_);
 }
 
-Time InputHorizon::oldest() const { return std::min(first_of(upstreams_), first_of(others_)); }
+Time InputHorizon::oldest() const { return times_.empty() ? kNever : *times_.begin(); }
 
 }  // namespace holdfast::order

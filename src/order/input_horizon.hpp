@@ -16,34 +16,39 @@ struct Deadline {
 };
 
 // Knows when the oldest input of one store arrived that is yet to be handled. A deadline waits for
-// the input from before it: without limit for the upstreams' and its own session's, and for
-// kLongestCatchUp for the rest. After an absence, it also gives that input kCatchUp to arrive.
+// the input from before it. After an absence, it also gives that input kCatchUp to arrive.
 class InputHorizon {
  public:
   // One session's share. It costs nothing while no input waits, and must not outlive the horizon.
   class Source {
    public:
-    Source(InputHorizon& horizon, bool upstream)
-        : times_(upstream ? horizon.upstreams_ : horizon.others_), place_(times_.end()) {}
+    explicit Source(InputHorizon& horizon) : times_(&horizon.times_), place_(times_->end()) {}
     Source(const Source&) = delete;
     Source& operator=(const Source&) = delete;
     ~Source() { clear(); }
 
     // When its oldest unhandled input arrived, at the earliest. Give kNever if there is none, or
-    // if it is paused, incomplete or set aside.
+    // if it is incomplete.
     void set(Time oldest);
+    [[nodiscard]] bool is_set() const { return place_ != times_->end(); }
+    // Call set() next.
+    void move_to(InputHorizon& horizon);
     // For the session's own timer, which has to pass this test as well as passes_at().
     [[nodiscard]] bool holds_back(const Deadline& deadline) const {
       return oldest() <= deadline.due;
     }
 
    private:
-    [[nodiscard]] Time oldest() const { return place_ == times_.end() ? kNever : *place_; }
+    [[nodiscard]] Time oldest() const { return is_set() ? *place_ : kNever; }
     void clear();
 
-    std::multiset<Time>& times_;
+    std::multiset<Time>* times_;
     std::multiset<Time>::iterator place_;
   };
+
+  InputHorizon() = default;
+  // No deadline waits longer than `limit` for input, unless that is zero.
+  explicit InputHorizon(Time::duration limit) : limit_(limit) {}
 
   // The process or its disk was stalled. Absences are noted in the order of their ends.
   void note_absence(Time began, Time ended);
@@ -68,8 +73,8 @@ class InputHorizon {
   // The end of the absences that concern it, or kLongAgo.
   [[nodiscard]] Time return_for(const Deadline& deadline) const;
 
-  std::multiset<Time> upstreams_;
-  std::multiset<Time> others_;
+  Time::duration limit_{};
+  std::multiset<Time> times_;
   std::deque<Absence> absences_;  // The latest.
 };
 

@@ -14,7 +14,7 @@ constexpr Time kLongAgo{};
 constexpr std::chrono::milliseconds kAway{250};
 // The time within which waiting peers are heard again after that.
 constexpr std::chrono::milliseconds kCatchUp{1000};
-// The longest that a deadline waits for input that is not known to concern it.
+// The longest that they are expected to take.
 constexpr std::chrono::milliseconds kLongestCatchUp{5000};
 
 }  // namespace holdfast::order

@@ -28,6 +28,7 @@ struct Progress {
   bool end_handled = false;
   bool discards_input = false;
   bool wants_room = false;
+  bool timer_may_overtake = false;
   bool broken = false;  // A message is lost or cannot be handled, so the rest become rows.
   bool stale = false;   // It was found in an old copy, and its version record has not admitted it.
   bool may_repeat = false;
@@ -74,6 +75,7 @@ struct StoredRow {
   Time due = kNever;
   bool stale = false;
   bool may_repeat = false;  // As in DueRow, where a stale row counts too.
+  bool may_overtake = false;
 };
 
 // What an admitted store held. Its times have been moved to this boot's clock.
@@ -85,6 +87,7 @@ struct Loaded {
   bool may_repeat = false;        // As in DueRow, for the sessions that are not admitted.
   std::uint64_t next_row_id = 0;  // The ids from here on are free.
   std::uint64_t next_number = 1;  // No copy has given a step this or a higher one.
+  Time overtaken_before = Time::min();
 };
 
 // A batch has every change since the last, and survives a crash whole or not at all.
@@ -99,6 +102,8 @@ class Journal {
   virtual void drop_carried(std::uint64_t session, std::uint64_t sequence) = 0;
   // The next start's Loaded::next_number is to be at least this.
   virtual void reserve_numbers(std::uint64_t next) = 0;
+  // For the next start's Loaded::overtaken_before.
+  virtual void note_overtaking(Time before) = 0;
 
   // Gives the journal's copy, which stays where it is until erase().
   virtual StoredRow& put(const StoredRow& row) = 0;

@@ -32,6 +32,13 @@ class Line {
   };
   // Input from an outage may have to wait until it is known whether its sender has hung up.
   enum class Offer : std::uint8_t { now, later, never };
+  // For its first input, among the connections of its peer's address.
+  enum class Turn : std::uint8_t {
+    unasked,
+    waiting,
+    ahead,  // It is read, although an earlier connection may have input that waits.
+    granted,
+  };
   // How the application stands with the input.
   struct Standing {
     Time owed_since = kNever;    // The arrival of the oldest that is read and waits to be handled.
@@ -63,6 +70,9 @@ class Line {
   [[nodiscard]] virtual bool is_protected() const = 0;
   [[nodiscard]] virtual bool peer_closed() const = 0;
 
+  [[nodiscard]] virtual Turn turn() const { return Turn::granted; }
+  // A later connection may have gone ahead of its input that came by then.
+  [[nodiscard]] virtual Time overtaken_before() const { return Time::min(); }
   // False also while the input waits for its turn.
   [[nodiscard]] virtual bool readable() const = 0;
   // Reads once. Returns kNever if that leaves nothing to save, and otherwise a time before which

@@ -113,6 +113,10 @@ constexpr std::uint32_t kGivenUp = 1U << 19;
 constexpr std::uint32_t kMayRepeat = 1U << 22;
 // Beside kRow, says that the state is a page of several rows.
 constexpr std::uint32_t kRowPage = 1U << 23;
+// Its input has been read, although an earlier connection of its address may have some that waits.
+constexpr std::uint32_t kWentAhead = 1U << 24;
+// The session's timer, or the row, is not waiting for some earlier input.
+constexpr std::uint32_t kMayOvertake = 1U << 25;
 
 struct Entry {
   std::uint32_t checksum = 0;

@@ -61,6 +61,7 @@ Application::Step Application::begin(const engine::Event& event) {
       step.commit.sent.emplace_back(std::stoul(step.commit.text), "declined\n");
       step.commit.text = event.key;
       step.commit.deadline = event.since;
+      step.commit.may_overtake = event.may_overtake;
       break;
     case Kind::records:
       read_records(event, step);

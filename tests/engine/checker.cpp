@@ -71,6 +71,11 @@ void Checker::check_time_out(const Commit& commit) const {
     require(machine::now() - left->second >= kPaymentTimeOut - 250ms,
             "hasty time-out: the issuer did not get its time for {}", commit.text);
   }
+  if (commit.may_overtake) {
+    require(options_.order_limit > 0s || !first_crashes_.empty() || !throwers_.empty(),
+            "needless mark: {} could have waited for all input", commit.text);
+    return;
+  }
   const std::string answer = "=" + commit.text + "\n";
   for (const Connection& peer : network_.connections | std::views::values) {
     const std::size_t at = peer.sent.find(answer);
@@ -86,8 +91,7 @@ void Checker::check_time_out(const Commit& commit) const {
 void Checker::crashed(const engine::EventId& cause) {
   first_crashes_.emplace(cause.subject.id, machine::now());
   if (early_tries_.erase(cause) > 0) return;
-  const int most = network_.connections.at(cause.subject.id).upstream ? 2 : 6;
-  require(++crashes_[cause] <= most, "crash loop: message {} of {} has ended too many processes",
+  require(++crashes_[cause] <= 6, "crash loop: message {} of {} has ended too many processes",
           cause.sequence, cause.subject.id);
 }
 

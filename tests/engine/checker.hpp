@@ -28,6 +28,7 @@ struct Commit {
   std::string text;  // The message, or the key of a due row.
   Time deadline = kNever;
   bool stale = false;
+  bool may_overtake = false;
   std::vector<std::pair<std::uint64_t, std::string>> sent;
   std::uint64_t closed = 0;        // A session that it has closed or aborted,
   std::set<std::uint64_t> spared;  // those of its messages that were out,

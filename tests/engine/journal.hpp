@@ -48,6 +48,7 @@ class Journal final : public ports::Journal, private host::Registry {
     real_.drop_carried(session, sequence);
   }
   void reserve_numbers(std::uint64_t next) override { real_.reserve_numbers(next); }
+  void note_overtaking(Time before) override { real_.note_overtaking(before); }
   ports::StoredRow& put(const ports::StoredRow& row) override { return real_.put(row); }
   void changed(ports::StoredRow& row) override { real_.changed(row); }
   void erase(ports::StoredRow& row) override { real_.erase(row); }

@@ -83,13 +83,14 @@ class Wire::Line final : public ports::Line {
   }
   void forget() override {}
 
-  [[nodiscard]] bool has_news() const { return told_ != sight(); }
+  [[nodiscard]] bool has_news() const { return told_ != sight() || window_ != peer_.reads_up_to; }
 
   void notice() {
     if (phase_ == Phase::open && wire_.network_.is_faulty && wire_.dice_.one_in(100)) {
       phase_ = Phase::held;
     }
     if (phase_ != Phase::loaded && peer_.error) phase_ = Phase::ended;
+    if (std::exchange(window_, peer_.reads_up_to) != peer_.reads_up_to) transmit();
     told_ = sight();
   }
 
@@ -158,8 +159,9 @@ class Wire::Line final : public ports::Line {
             "offset: session {} went on from the wrong one", peer_.id);
     if (wire_.dice_.one_in(2)) trim();
     peer_.acknowledged = cut.input;
-    peer_.received += saved_.output.from(from).substr(0, cut.output - from);
-    peer_.received_fin = cut.output_ended;
+    peer_.received +=
+        saved_.output.from(from).substr(0, std::min(cut.output, peer_.reads_up_to) - from);
+    peer_.received_fin = cut.output_ended && peer_.received.size() == cut.output;
     if (cut.input_ended && cut.output_ended && cut.input_is_over) peer_.end(Errc::finished);
   }
 
@@ -171,6 +173,7 @@ class Wire::Line final : public ports::Line {
   Standing standing_;
   Keeper* keeper_ = nullptr;
   Sight told_;
+  std::uint64_t window_ = peer_.reads_up_to;
   std::optional<Cut> next_;
   std::optional<Cut> syncing_;
   std::optional<Cut> durable_;

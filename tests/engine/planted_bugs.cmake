@@ -36,7 +36,7 @@ plant_in_engine(P1 "refused" store/disk_reader.cpp "!(answered && disk_answers()
 # One for each check that those leave untried.
 plant_in_engine(early_ack "early" engine/engine.cpp
   "wire_.batch_starts()" "wire_.batch_starts(), wire_.batch_is_durable(), wire_.release(0)")
-plant_in_engine(overtaking "overtaken" engine/slot_flow.cpp "source_.set(oldest)" "source_.set(kNever)")
+plant_in_engine(overtaking "overtaken" engine/slot_waits.cpp "source_.set(oldest)" "source_.set(kNever)")
 plant_in_engine(miscount "count" engine/engine_failures.cpp "blame_.forget_when_durable" "blame_.forget")
 plant_in_engine(unlisted "unlisted" engine/outbox.cpp "list[first].end <= offset" "true")
 plant_in_engine(lost_update "conflict" engine/engine_commits.cpp

@@ -22,7 +22,7 @@ constexpr int kMostQuietTurns = 20'000;
 
 // What outlives the server's processes.
 struct Host {
-  explicit Host(std::uint64_t seed) : dice(seed) {}
+  explicit Host(std::uint64_t seed) : dice(seed) { options.order_limit = seed % 3 == 2 ? 3s : 0s; }
 
   Dice dice;
   Network network;

@@ -3,7 +3,8 @@ import re
 import subprocess
 from pathlib import Path
 
-from jvm import java
+from harness import HOST, PORT
+from jvm import java, wait_for
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -12,6 +13,16 @@ def test_lifetimes_threads_arrays_and_errors(rig):
     checks = java(rig, "Binding", rig.dir)
     assert checks.wait(120) == 0
     assert "meant to be thrown" in checks.output() and checks.output().endswith("passed\n")
+
+
+def test_steps_have_the_marks_of_a_wait_that_its_limit_ends(rig):
+    rig.start_daemon()
+    server = wait_for(java(rig, "Marks", f"{HOST}:{PORT}", rig.dir), "ready")
+    rig.connect().sendall(b"hold\npayment\n")
+    wait_for(server, "time-out true false")
+    rig.connect().sendall(b"release\n")
+    wait_for(server, "payment false true")
+    assert "hold false false" in server.output() and "release true false" in server.output()
 
 
 def test_the_numbers_are_those_of_the_c_interface():

@@ -10,8 +10,8 @@ using store::bytes_of;
 using StoredSessions = JournalTest;
 
 auto fields_of(const ports::Progress& progress) {
-  const auto& [a, b, c, d, e, f, g, h, i, j, k, l, m] = progress;
-  return std::tuple(a, b, c, d, e, f, g, h, i, j, k, l, m);
+  const auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n] = progress;
+  return std::tuple(a, b, c, d, e, f, g, h, i, j, k, l, m, n);
 }
 
 // These three spell out the layouts of release 0.4.0, and take nothing from the product.

@@ -10,8 +10,8 @@ namespace {
 class Horizon : public testing::Test {
  public:
   InputHorizon horizon;
-  InputHorizon::Source issuer{horizon, true};
-  InputHorizon::Source terminal{horizon, false};
+  InputHorizon::Source issuer{horizon};
+  InputHorizon::Source terminal{horizon};
   Deadline deadline{.due = at(3000), .set_at = at(0)};
 };
 
@@ -20,14 +20,21 @@ TEST_F(Horizon, ADeadlineIsOnTimeWhenNothingWaits) {
   EXPECT_EQ(horizon.passes_at({}), kNever);
 }
 
-TEST_F(Horizon, AnUpstreamsEarlierInputHoldsItWithoutLimit) {
+TEST_F(Horizon, EarlierInputHoldsItWithoutLimit) {
   issuer.set(at(3000));
   EXPECT_EQ(horizon.passes_at(deadline), kNever);
   issuer.set(at(3001));
   EXPECT_EQ(horizon.passes_at(deadline), at(3000));
 }
 
-TEST_F(Horizon, AnotherSessionsInputHoldsItForFiveSeconds) {
+class LimitedHorizon : public testing::Test {
+ public:
+  InputHorizon horizon{std::chrono::seconds(5)};
+  InputHorizon::Source terminal{horizon};
+  Deadline deadline{.due = at(3000), .set_at = at(0)};
+};
+
+TEST_F(LimitedHorizon, InputHoldsItUntilTheLimit) {
   terminal.set(at(500));
   EXPECT_EQ(horizon.passes_at(deadline), at(8000));
   terminal.set(kNever);
@@ -43,7 +50,7 @@ TEST_F(Horizon, OnlyEarlierInputHoldsASessionsOwnTimer) {
 
 TEST_F(Horizon, SourcesWithOneTimeCountApartAndLeaveWithTheirSessions) {
   {
-    InputHorizon::Source second(horizon, true);
+    InputHorizon::Source second(horizon);
     second.set(at(500));
     issuer.set(at(500));
     issuer.set(kNever);
@@ -52,7 +59,7 @@ TEST_F(Horizon, SourcesWithOneTimeCountApartAndLeaveWithTheirSessions) {
   EXPECT_EQ(horizon.oldest(), kNever);
 }
 
-TEST_F(Horizon, BothWaitsCountFromTheEndOfAnAbsence) {
+TEST_F(LimitedHorizon, BothWaitsCountFromTheEndOfAnAbsence) {
   horizon.note_absence(at(1000), at(20'000));
   EXPECT_EQ(horizon.passes_at(deadline), at(21'000));
   terminal.set(at(1500));

@@ -16,7 +16,7 @@ def send_reversal(tills: Tills, number: int = 1, source_port: int = 0) -> Caller
     caller = tills.call(number, source_port)
     caller.say("reversal")
     select.select([caller.socket], [], [], QUIET_SECONDS)
-    assert "reversal" not in tills.verbs()
+    assert not any(verb.startswith("reversal") for verb in tills.verbs())
     return caller
 
 
@@ -122,16 +122,13 @@ def test_the_order_holds_after_more_connections_than_the_table_has_room_for(rig:
     reverser.hear()
 
 
-def test_a_step_that_can_never_commit_is_set_aside_after_half_a_minute(rig: Rig) -> None:
+def test_a_step_that_is_set_aside_keeps_its_place(rig: Rig) -> None:
     tills = Tills(rig, "steps")
     tills.start(0)
     tills.start(1)
-    payer, sent = tills.call(0), time.monotonic()
-    payer.say("poison")
-    reverser = send_reversal(tills)
-    reverser.socket.settimeout(120)
-    reverser.hear()
-    assert time.monotonic() - sent >= 30
+    tills.call(0).say("poison")
+    wait_until(lambda: rig.status()["health"]["set_aside"], "its setting aside", 120)
+    send_reversal(tills)
 
 
 def test_an_operators_reset_ends_the_wait_for_a_store_that_is_gone(rig: Rig) -> None:
@@ -145,9 +142,22 @@ def test_an_operators_reset_ends_the_wait_for_a_store_that_is_gone(rig: Rig) -> 
     assert tills.call(1).ask("later")[0] == "later"
 
 
-@pytest.mark.parametrize("kind", ["handler", "streams"])
-def test_paused_input_holds_nobody_back(rig: Rig, kind: str) -> None:
-    tills = Tills(rig, kind)
+def test_paused_input_keeps_its_place(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    tills.start(0)
+    tills.start(1)
+    operator = tills.call(0)
+    operator.ask("hello")
+    tills.call(0).say("pause", "payment")
+    tills.wait_for("pause")
+    reverser = send_reversal(tills)
+    operator.say("unpause")
+    reverser.hear()
+    assert tills.verbs()[2:] == ["unpause", "payment", "reversal"]
+
+
+def test_a_streams_paused_input_holds_nobody_back(rig: Rig) -> None:
+    tills = Tills(rig, "streams")
     tills.start(0)
     tills.start(1)
     tills.call(0).say("pause", "payment")

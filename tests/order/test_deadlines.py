@@ -26,12 +26,13 @@ def test_a_row_outwaits_any_stall_of_an_upstreams_steps(rig: Rig, where: str) ->
         time.sleep(LONG_STALL)
         hold.unlink()
     tills.wait_for("answer")
-    assert "timed-out" not in tills.verbs()
+    assert not any(verb.startswith("timed-out") for verb in tills.verbs())
     tills.call().ask("row 10")
     tills.wait_for("timed-out")
 
 
-def test_it_waits_five_seconds_for_another_terminals_step(rig: Rig) -> None:
+def test_it_waits_until_the_limit_for_another_terminals_step(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "5000"
     tills = Tills(rig, "steps")
     till, slow, payer = tills.start(), tills.call(), tills.call()
     payer.ask("hello")
@@ -39,16 +40,18 @@ def test_it_waits_five_seconds_for_another_terminals_step(rig: Rig) -> None:
     till.wait_for("holding")
     put = time.monotonic()
     payer.ask("row 10")
-    tills.wait_for("timed-out")
+    tills.wait_for("timed-out+ahead")
     assert time.monotonic() - put >= 5 and "hold" not in tills.verbs()
 
 
-def test_paused_input_holds_back_neither_a_row_nor_its_own_timer(rig: Rig) -> None:
+def test_paused_input_holds_back_a_row_but_not_its_own_timer(rig: Rig) -> None:
     tills = Tills(rig, "handler")
     _, issuer = tills.start_with_issuer()
-    issuer.say("row 200", "timer 200", "pause", "answer")
+    issuer.say("row 200", "timer 400", "pause", "other")
+    tills.wait_for("tick+ahead")
+    assert tills.call().ask("unpause")[0] == "unpause"
     tills.wait_for("timed-out")
-    tills.wait_for("tick")
+    assert tills.verbs()[3:] == ["tick+ahead", "unpause", "other+late", "timed-out"]
 
 
 @pytest.mark.parametrize("kind", ["handler", "steps"])

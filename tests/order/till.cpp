@@ -1,7 +1,9 @@
 // Writes each line that it handles to a book, which several of these processes can share.
 // Usage: order-till handler|steps|streams ADDR:PORT DIR BOOK [UPSTREAM]
 //
-// A line is answered, and booked, as "LINE AGE_MS PEER_CLOSED". Some lines do more:
+// A line is answered, and booked, as "LINE AGE_MS PEER_CLOSED". Marks follow its first word, as
+// "+ahead" and "+late". ORDER_LIMIT_MS sets that option. Some lines do more:
+//   download    has a handler send a line of 32 MiB ahead of its answer
 //   hold FILE   takes as long as that file exists, and prints "holding" first
 //   pause       pauses a handler's or a Stream's input, until `unpause`
 //   poison      has its step rolled back every time
@@ -36,21 +38,26 @@ std::string book(std::string line) {
 }
 
 struct Line {
-  explicit Line(std::string_view text) {
+  explicit Line(std::string_view text, std::string given = {}) : marks(std::move(given)) {
     std::istringstream{std::string(text)} >> verb >> argument;
   }
   [[nodiscard]] milliseconds delay() const { return milliseconds(std::stoi(argument)); }
 
   std::string verb;
   std::string argument;
+  std::string marks;
 };
+
+std::string marks_of(const auto& event) {
+  return std::string(event.may_overtake() ? "+ahead" : "") + (event.overtaken() ? "+late" : "");
+}
 
 std::string handle(const Line& line, milliseconds age, bool peer_closed) {
   if (line.verb == "hold") {
     std::cerr << "holding\n";
     while (std::filesystem::exists(line.argument)) usleep(1000);
   }
-  return book(fmt::format("{} {} {:d}", line.verb, age.count(), peer_closed));
+  return book(fmt::format("{}{} {} {:d}", line.verb, line.marks, age.count(), peer_closed));
 }
 
 template <typename Table>
@@ -63,7 +70,8 @@ std::string handle(const Line& line, Table& table, milliseconds age, bool peer_c
 void serve_with_handler(const holdfast::ServerOptions& options) {
   std::uint64_t paused = 0;
   const auto on_message = [&](Connection& connection, const holdfast::Frame& frame) {
-    const Line line(frame.body);
+    const Line line(frame.body, marks_of(connection));
+    if (line.verb == "download") connection.send(std::string(std::size_t{32} << 20, 'x') + '\n');
     holdfast::Server& server = connection.server();
     if (line.verb == "pause") server.find(paused = connection.id())->pause_input(true);
     if (line.verb == "unpause") server.find(paused)->pause_input(false);
@@ -72,8 +80,11 @@ void serve_with_handler(const holdfast::ServerOptions& options) {
   };
   holdfast::Server(options,
                    {.on_message = on_message,
-                    .on_timer = [](Connection&) { book("tick"); },
-                    .on_due = [](holdfast::Server&, const holdfast::DueRow&) { book("timed-out"); },
+                    .on_timer = [](Connection& connection) { book("tick" + marks_of(connection)); },
+                    .on_due =
+                        [](holdfast::Server&, const holdfast::DueRow& row) {
+                          book(row.may_overtake ? "timed-out+ahead" : "timed-out");
+                        },
                     .on_start = [](holdfast::Server&) { std::cerr << "ready\n"; }})
       .run();
 }
@@ -84,10 +95,10 @@ void serve_with_steps(const holdfast::ServerOptions& options) {
   const auto work = [&] {
     while (Step step = steps.next()) {
       if (step.body() == "poison") continue;
-      if (step.kind() == Step::Kind::due) book("timed-out");
+      if (step.kind() == Step::Kind::due) book("timed-out" + marks_of(step));
       if (step.kind() == Step::Kind::message) {
         step.send(step.connection(),
-                  handle(Line(step.body()), step, step.age(), step.peer_closed()));
+                  handle(Line(step.body(), marks_of(step)), step, step.age(), step.peer_closed()));
       }
       step.commit();
     }
@@ -176,6 +187,9 @@ int main(int argc, char** argv) {
                                   .directory = argv[3],
                                   .framing = holdfast::Framing::delimiter("\n")};
   book_file = open(argv[4], O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): it has one thread so far.
+  if (const char* const limit = getenv("ORDER_LIMIT_MS"))
+    options.order_limit = milliseconds(std::stoi(limit));
   if (argc > 5) options.upstreams = {holdfast::Address::parse(argv[5])};
   if (std::string_view(argv[1]) == "streams") {
     std::cerr << "ready\n";

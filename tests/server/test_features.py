@@ -139,7 +139,8 @@ def test_a_message_that_crashes_the_handler_costs_only_its_session(bed, stored, 
     assert [other.ask("count") for other in others] == ["1"] * 10
     if not stored:
         bed.process.freeze()
-    poisoners = [bed.client(), bed.client()]
+    # A new connection would wait behind the poison of its own address.
+    poisoners = [bed.client(), Client(bed.rig.connect(namespace=bed.rig.net.router))]
     for poisoner in poisoners:
         assert not stored or poisoner.ask("count") == "1"
     for poisoner in poisoners:

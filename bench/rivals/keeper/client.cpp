@@ -200,6 +200,8 @@ std::optional<std::vector<WaitingInput::Status>> WaitingInput::survey(
   return std::vector<Status>();
 }
 bool WaitingInput::declare(std::span<const std::pair<Name, Debt>> /*debts*/) const { return true; }
+void WaitingInput::note_overtaking(Time /*opened_at*/) const {}
+WaitingInput::Time WaitingInput::overtaken_before() const { return Time::min(); }
 
 std::uint64_t StoreMarks::get(Mark /*kind*/) const {
   return observed_ == 0 ? owner_.store_mark() : 0;

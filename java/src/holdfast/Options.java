@@ -42,6 +42,7 @@ public final class Options {
   private static final int NO_MIRROR = 58;
   private static final int HANG_LIMIT_MS = 62;
   private static final int TLS_HANDSHAKE_MS = 64;
+  private static final int ORDER_LIMIT_MS = 65;
 
   private interface Setting {
     void applyTo(long options, List<Long> retained);
@@ -119,6 +120,9 @@ public final class Options {
 
   /** A standby replaces a server that is frozen for longer. The default is 1.5 s. Zero is never. */
   public Options hangLimit(Duration limit) { return number(HANG_LIMIT_MS, limit.toMillis()); }
+
+  /** The longest that a due row or a new connection waits for earlier input. Zero is no limit. */
+  public Options orderLimit(Duration limit) { return number(ORDER_LIMIT_MS, limit.toMillis()); }
 
   /** A file of 32 raw bytes, with which the store is encrypted. */
   public Options storeKey(Path file) { return text(STORE_KEY, file.toString()); }

@@ -1,8 +1,8 @@
 """AA3. One terminal's step waits for a slow report, in a program with four threads. Ten other
 terminals behind the same NAT address then dial and pay.
 
-A step may block (steps.md), and the others must be answered within 30 s. server.md admits the
-delay. With CONTROL=1 they have another address.
+A step may block (steps.md), and the others must be answered within 30 s, since the service
+limits their wait to 5 s. With CONTROL=1 they have another address.
 """
 import time
 from kit import CONTROL, PRELUDE, addresses, dial, greet, lines, rig, run
@@ -10,7 +10,7 @@ from kit import CONTROL, PRELUDE, addresses, dial, greet, lines, rig, run
 APP = (
     PRELUDE
     + r"""
-steps = Steps(options())
+steps = Steps(options(order_limit_ms=5000))
 def work():
     for step in steps:
         if step.kind == StepKind.MESSAGE and step.body == b"report": time.sleep(300)

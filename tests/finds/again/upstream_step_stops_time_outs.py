@@ -1,7 +1,7 @@
 """KB17. The step for one message of an upstream is always rolled back, as when the database
 refuses its row. Another upstream is silent.
 
-An event that fails costs only its own session (server.md, rule 4), so ten payments to the silent
+The service limits a time-out's wait for earlier input to 5 s, so ten payments to the silent
 one must each have their time-out of 1 s within 45 s. With CONTROL=1 that message comes from a
 terminal.
 """
@@ -12,7 +12,7 @@ from kit import CONTROL, ISSUER, Issuer, PRELUDE, addresses, dial, greet, lines,
 APP = (
     PRELUDE
     + r"""
-steps = Steps(options(upstreams=["198.18.0.2:7100", "198.18.0.2:7101"]))
+steps = Steps(options(upstreams=["198.18.0.2:7100", "198.18.0.2:7101"], order_limit_ms=5000))
 for step in steps:
     if step.kind == StepKind.MESSAGE and step.body == b"odd":
         step.roll_back()

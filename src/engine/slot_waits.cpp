@@ -1,0 +1,93 @@
+// Why a session's input waits, and what has to wait for it: deadlines and later connections.
+#include <algorithm>
+#include <utility>
+
+#include "engine/slot.hpp"
+
+namespace holdfast::engine {
+
+Time Slot::owed_since() const {
+  const bool has_steps = options().has_steps() && inbox_.count() > 0;
+  const bool is_left_over = progress().discards_input || (is_ending() && !owes_input());
+  return has_steps || !is_left_over ? inbox_.waiting_since() : kNever;
+}
+
+Time Slot::unread_since() const {
+  return progress().discards_input || is(Phase::ended) ? kNever : line_->unread_since();
+}
+
+Wait Slot::obstacle() const {
+  if (is_set_aside()) return Wait::failure;
+  if (paused_) return Wait::pause;
+  if (options().has_steps() && inbox_.count() > 0) return Wait::application;
+  if (line_->turn() == ports::Line::Turn::waiting) return Wait::turn;
+  if (waits_for_room()) return Wait::reply;
+  return is_left_unread() || waits_for_records() ? Wait::records : Wait::application;
+}
+
+Wait Slot::wait() const {
+  return std::min(owed_since(), unread_since()) == kNever ? Wait::none : obstacle();
+}
+
+Waits::Rank Slot::timer_rank() const {
+  if (!paused_ && obstacle() != Wait::turn) return Waits::Rank::moving;
+  return is_upstream() ? Waits::Rank::paused_upstream : Waits::Rank::paused;
+}
+
+bool Slot::stands_still() const {
+  // A layer's timers are rows, so nothing says which of them would end a pause.
+  if (options().has_steps() && obstacle() == Wait::pause) return true;
+  return idle_reviews_ >= Waits::kReviewsToStandStill && may_need_deadline(obstacle());
+}
+
+bool Slot::may_stand_still() const { return source_.is_set() && may_need_deadline(obstacle()); }
+
+void Slot::review_progress() {
+  if (obstacle() == Wait::reply && is(Phase::open)) line_->trim();
+  const std::uint64_t taken = std::max(outbox_.peer_has(), stored_->streams.output.begin());
+  const std::uint64_t mark = line_->consumed() + (obstacle() == Wait::reply ? taken : 0);
+  if (std::exchange(progress_mark_, mark) != mark) idle_reviews_ = 0;
+  if (idle_reviews_ < Waits::kReviewsToStandStill) ++idle_reviews_;
+}
+
+bool Slot::holds_nothing_back() const { return progress().discards_input || stands_still(); }
+
+bool Slot::is_overtaken(Time arrived) const {
+  if (is_upstream()) arrived = std::min(arrived, late_input_.since());
+  return arrived <= std::max(shared_.overtaken_before, line_->overtaken_before());
+}
+
+// The operator hears only of what is the application's fault, or its back end's.
+Time Slot::unhandled_since() const {
+  return obstacle() <= Wait::records ? inbox_.waiting_since() : kNever;
+}
+
+void Slot::tell_others() {
+  const ports::Line::Standing standing{
+      .owed_since = owed_since(),
+      .input_waits = inbox_.waiting_since() != kNever && !line_->input().empty(),
+      .set_aside = progress().discards_input,
+      .shuts_window = shuts_window(),
+      .reads = may_read(),
+      .input_is_over = progress().end_handled || progress().discards_input};
+  line_->set_standing(standing);
+
+  Time oldest = std::min(standing.owed_since, unread_since());
+  if (is_upstream() && !standing.set_aside) {
+    if (peer_backlog_ && !is(Phase::ended)) {
+      peer_backlog_->note_window(standing.shuts_window, shared_.now);
+      oldest = peer_backlog_->oldest(oldest, shared_.now);
+    }
+    oldest = std::min(oldest, late_input_.since());
+  }
+  if (oldest == kNever) idle_reviews_ = 0;
+  // A failure is waited for even if the session is paused too.
+  const Waits::Rank rank = is_set_aside() ? Waits::Rank::moving : timer_rank();
+  source_.move_to(shared_.waits.of(stands_still() ? Waits::Rank::still : rank));
+  source_.set(oldest);
+  if (progress().waiting_since != kNever || progress().carried > 0) {
+    unhandled_.set(unhandled_since());
+  }
+}
+
+}  // namespace holdfast::engine

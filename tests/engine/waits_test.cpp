@@ -1,0 +1,188 @@
+// A deadline waits for all earlier input, and is marked if that wait has to end.
+#include <gmock/gmock.h>
+
+#include "bench.hpp"
+#include "holdfast/error.hpp"
+
+namespace holdfast::simulated {
+namespace {
+
+using engine::Death;
+using engine::Event;
+using engine::Kind;
+using engine::Transaction;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The book has each deadline, and each message that is no command, with its marks.
+class Waits : public Bench {
+ protected:
+  Waits() {
+    program = [this](const Event& event, Transaction& transaction) { handle(event, transaction); };
+  }
+
+  Connection& open(bool upstream = false) {
+    Connection& peer = connect(upstream);
+    run_for(100ms);
+    return peer;
+  }
+  void unpause(const Connection& peer) {
+    Transaction transaction;
+    transaction.pause_input(peer.id, false);
+    engine().commit(engine().begin(0, machine::now()), transaction, machine::now());
+    run_for(1s);
+  }
+
+  std::vector<std::string> book;
+  bool answers_crash = false;
+  bool answers_throw = false;
+
+ private:
+  void handle(const Event& event, Transaction& transaction) {
+    const std::uint64_t id = event.id.subject.id;
+    if (event.id.kind == Kind::timer) {
+      transaction.pause_input(id, false);
+      return enter("timer", event);
+    }
+    if (event.id.kind == Kind::due) return enter("time-out", event);
+    if (event.id.kind != Kind::message) return;
+    if (event.body == "pay") return transaction.put("payment", "", 2s);
+    if (event.body == "timer") return transaction.set_timer(id, 2s);
+    if (event.body == "pause") return transaction.pause_input(id, true);
+    if (event.body == "download") return transaction.send(id, std::string(1000, 'x'));
+    if (event.body == "answer") {
+      if (answers_crash) throw Crash();
+      if (answers_throw) throw Exception();
+      transaction.erase("payment");
+    }
+    enter(event.body, event);
+  }
+  void enter(std::string_view what, const Event& event) {
+    book.push_back(fmt::format("{}{}{}", what, event.may_overtake ? " ahead" : "",
+                               event.overtaken ? " late" : ""));
+  }
+};
+
+TEST_F(Waits, ATimerWaitsForHeartbeatsBehindADownloadOfAnyLength) {
+  Connection& terminal = open();
+  terminal.reads_up_to = 0;
+  terminal.send("timer\ndownload\nheartbeat\n");
+  for (; terminal.reads_up_to < 1000; terminal.reads_up_to += 100) {
+    run_for(20s);
+    ASSERT_THAT(book, IsEmpty());
+  }
+  run_for(1s);
+  EXPECT_THAT(book, ElementsAre("heartbeat", "timer"));
+}
+
+TEST_F(Waits, APeerThatReadsNothingHoldsDeadlinesBackOnlyOnce) {
+  Connection& terminal = open();
+  terminal.reads_up_to = 0;
+  terminal.send("timer\ndownload\nheartbeat\n");
+  run_for(28s);
+  ASSERT_THAT(book, IsEmpty());
+  run_for(4s);
+  ASSERT_THAT(book, ElementsAre("timer ahead"));
+  open().send("pay\n");
+  run_for(2100ms);
+  terminal.reads_up_to = 1000;
+  run_for(1s);
+  terminal.send("next\n");
+  run_for(1s);
+  EXPECT_THAT(book, ElementsAre("timer ahead", "time-out ahead", "heartbeat late", "next"));
+}
+
+TEST_F(Waits, ARowWaitsForAPausedAnswer) {
+  Connection& issuer = open();
+  issuer.send("pay\npause\nanswer\n");
+  run_for(25s);
+  unpause(issuer);
+  EXPECT_THAT(book, ElementsAre("answer"));
+}
+
+TEST_F(Waits, TimersEndThePausesOfTheirOwnSessionsOnTime) {
+  open().send("timer\npause\nfirst\n");
+  open().send("timer\npause\nsecond\n");
+  run_for(2100ms);
+  EXPECT_THAT(book, ElementsAre("timer ahead", "first late", "timer ahead", "second late"));
+}
+
+TEST_F(Waits, APausedTerminalsTimerWaitsForAPausedUpstream) {
+  Connection& issuer = open(true);
+  issuer.send("pause\nanswer\n");
+  open().send("timer\npause\n");
+  run_for(10s);
+  unpause(issuer);
+  EXPECT_THAT(book, ElementsAre("answer", "timer"));
+}
+
+TEST_F(Waits, TheLimitEndsTheWaitAndARestartKeepsTheMark) {
+  options.order_limit = 5s;
+  open().send("pay\npause\nanswer\n");
+  run_for(6900ms);
+  ASSERT_THAT(book, IsEmpty());
+  run_for(500ms);
+  die(Death::killed);
+  run_for(1s);
+  EXPECT_THAT(book, ElementsAre("time-out ahead", "answer late"));
+}
+
+TEST_F(Waits, ARowWaitsForTheSlowStepOfAnIssuerThatHasDialledIn) {
+  options.style = engine::Options::Style::steps;
+  Connection& issuer = open();
+  open().send("pay\n");
+  run_for(100ms);
+  takes_events = false;
+  issuer.send("answer\nanswer\n");
+  run_for(100ms);
+  const std::optional<Event> slow = engine().take(machine::now());
+  takes_events = true;
+  run_for(5min);
+  engine().commit(slow.value(), {}, machine::now());
+  run_for(1s);
+  EXPECT_THAT(book, ElementsAre("answer"));
+}
+
+TEST_F(Waits, ARollbackSavesAnUpstreamsDeadlyAnswer) {
+  answers_crash = true;
+  open(true).send("pay\nanswer\n");
+  run_for(10min);
+  answers_crash = false;
+  die(Death::orderly);
+  run_for(2s);
+  EXPECT_THAT(book, ElementsAre("answer"));
+}
+
+TEST_F(Waits, TheLimitLetsTheLinkOfADeadlyAnswerGoOn) {
+  options.order_limit = 5s;
+  answers_crash = true;
+  open(true).send("pay\nanswer\nnext\n");
+  run_for(4s);
+  ASSERT_THAT(book, IsEmpty());
+  run_for(4s);
+  EXPECT_THAT(book, ElementsAre("next", "time-out ahead"));
+  EXPECT_THAT(undelivered(), ElementsAre("answer\n"));
+}
+
+TEST_F(Waits, ATimeOutIsMarkedIfAnUpstreamsAnswerHasThrown) {
+  answers_throw = true;
+  open(true).send("pay\nanswer\n");
+  run_for(1s);
+  die(Death::killed);
+  run_for(5s);
+  open().send("pay\n");
+  run_for(5s);
+  EXPECT_THAT(book, ElementsAre("time-out ahead", "time-out"));
+}
+
+TEST_F(Waits, TheOperatorIsNotToldOfInputThatWaitsForItsOwnPeer) {
+  Connection& terminal = open();
+  terminal.reads_up_to = 0;
+  terminal.send("download\nrequest\n");
+  run_for(10s);
+  EXPECT_EQ(engine().find(terminal.id)->wait(), engine::Wait::reply);
+  EXPECT_EQ(engine().health().oldest_unhandled, kNever);
+}
+
+}  // namespace
+}  // namespace holdfast::simulated
