@@ -1,6 +1,8 @@
 # Prometheus alert rules for Holdfast. They expect the daemons to be scraped as job "holdfast".
 groups:
   - name: holdfast
+    # The default is a minute, by which a hold time may have ended.
+    interval: 5s
     rules:
       - alert: HoldfastDaemonDown
         expr: up{job="holdfast"} == 0
@@ -25,7 +27,8 @@ groups:
       - alert: HoldfastSessionsLost
         expr: >
           increase(holdfast_resets_total{reason!~"reset_by_peer|timed_out|reset_by_operator",
-          reason!~"aborted|message_too_long|bad_message|handler_failed|over_limit|tls_failed"}[5m]) > 0
+          reason!~"aborted|message_too_long|bad_message|handler_failed|over_limit|tls_failed",
+          reason!="abandoned"}[5m]) > 0
         labels: {severity: critical}
         annotations:
           summary: Sessions of {{ $labels.service }} were reset as {{ $labels.reason }}.

@@ -71,7 +71,8 @@ spec:
       initContainers:
         - name: folders
           image: localhost/holdfast:0.5.0
-          command: [sh, -ec, "chown 7000 /store /mirror; chmod 700 /store /mirror"]
+          # The gateway starts although one of the disks is dead.
+          command: [sh, -c, "chown 7000 /store /mirror; chmod 700 /store /mirror; true"]
           volumeMounts: &mounts
             - {name: socket, mountPath: /run/holdfast}
             - {name: store, mountPath: /store}

@@ -1,6 +1,6 @@
 # BC4. A `gateway-switch` that is interrupted and run again takes a bad release "back" to itself
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools and procedures, by a model that had not written them.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** By reading. `before` is the program that is enabled now, which on the second run is the new one. `take_back` returns to that, although the link `previous` still names the good one.
 
-**Fix.** None yet. A cure to try: note that a switch is unfinished until its watch has passed. If `before` is the same program and unfinished, go back to `previous`.
+**Fix.** The link `proven` names the release from before a switch until that switch has ended either way. A later switch goes back to that.
 
-**Test.** [`tools/rerun_switch_keeps_bad_release.py`](../../tests/finds/tools/rerun_switch_keeps_bad_release.py) shows it, and is expected to fail.
+**Test.** `test_an_interrupted_switch_that_is_run_again_is_taken_back_to_the_sound_release` in `tests/daemon/test_switch.py`.

@@ -1,6 +1,6 @@
 # FR5. An OOM kill of one worker restarts the whole gateway
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the packages and units under systemd at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,6 @@ All four workers restarted 16 times in 17 s, and other terminals waited up to 5.
 
 **Cause.** The units leave `OOMPolicy=` at `stop`. By reading, each new supervisor then passes for an operator's restart, as in EN17.
 
-**To try.** Set `OOMPolicy=continue`, which passed the script, and cure EN7.
+**Fix.** The units set `OOMPolicy=continue`, and the cure of [EN7](EN7-blame-counts-deaths.md) gives the sender its 15 minutes.
 
-**Test.** [`field/oom_kill_skips_setting_aside.py`](../../tests/finds/field/oom_kill_skips_setting_aside.py) shows it, and is expected to fail.
+**Test.** Only the finder's script, `field/oom_kill_skips_setting_aside.py` in `tests/finds/`, which needs a guest.

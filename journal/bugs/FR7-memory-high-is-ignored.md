@@ -1,6 +1,6 @@
 # FR7. The default `max_memory` ignores `MemoryHigh=`
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the packages and units under systemd at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,8 @@ With 96 MiB, 130 unfinished requests of 1 MB got the worker throttled and killed
 
 **Cause.** By reading, `shared_memory_limit` and `memory_limit` read only `memory.max`. Without swap, `memory.high` is as hard.
 
-**To try.** Take the lesser of the two, in one function.
+**Fix.** One function reads both limits, for the library and for `holdfast check`. The library's copy of it had also ignored the first version of control groups.
 
-**Test.** [`field/memory_high_stops_every_session.py`](../../tests/finds/field/memory_high_stops_every_session.py) shows it, and is expected to fail.
+**Test.** `MemoryLimit.TheLimitAtWhichAGroupIsThrottledCounts`.
+
+**Cost.** The default `max_memory` is lower under either of those limits.

@@ -1,6 +1,6 @@
 # OP10. `holdfast drain` succeeds while terminals are still connected
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,6 @@ It said that no session was left while an old gateway had 50. The manual's next 
 
 **Cause.** By reading, `describe_drain` leaves out ordinary connections, and a drain is refused only for programs that are owners.
 
-**To try.** Count every connection on the port, and refuse a drain while a plain listener has it.
+**Fix.** A drain counts the ordinary connections on the port too, so it fails when its patience ends. An ordinary listener that has no connection does not make it fail.
 
-**Test.** [`tools/drain_succeeds_with_sessions_open.py`](../../tests/finds/tools/drain_succeeds_with_sessions_open.py) shows it, and is expected to fail.
+**Test.** `test_a_drain_counts_the_connections_of_a_program_that_does_not_use_holdfast` in `tests/daemon/test_health.py`.

@@ -1,6 +1,6 @@
 # OP13. After a drain and `holdfast detach`, the gateway never listens again
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,10 @@ Status: open
 
 **Cause.** By reading, the detach deletes the drain's file but leaves its rate in the health pages.
 
-**To try.** End the drain before the daemon stops.
+**Fix.** The library gives a rate of zero once the filter is detached.
 
-**Test.** [`tools/drain_outlives_detach.py`](../../tests/finds/tools/drain_outlives_detach.py) shows it, and is expected to fail.
+**What was tried or rejected.** The daemon could clear the rates as it stops, but a detach also works without a daemon.
+
+**Test.** `test_a_detach_ends_a_drain` in `tests/daemon/test_health.py`, with and without a daemon.
+
+**Cost.** During a drain, each turn makes one more call to the filter.

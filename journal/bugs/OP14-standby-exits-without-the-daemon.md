@@ -1,6 +1,6 @@
 # OP14. A standby that starts while the daemon is away exits
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,6 @@ It exits with 1, and says that the daemon does not answer. Release 0.4.0 does th
 
 **Cause.** By reading, the supervisor calls `rehearse()` only once, whereas a single `Server` catches `no_daemon` and waits.
 
-**To try.** Share that wait.
+**Fix.** The rehearsal waits for the daemon in the function that every other start uses.
 
-**Test.** [`tools/standby_exits_without_the_daemon.py`](../../tests/finds/tools/standby_exits_without_the_daemon.py) shows it, and is expected to fail.
+**Test.** `test_one_that_starts_while_the_daemon_is_away_waits_for_it` in `tests/server/test_standby.py`.

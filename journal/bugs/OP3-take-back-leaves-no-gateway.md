@@ -1,6 +1,6 @@
 # OP3. A switch that is taken back can leave no gateway running
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,10 @@ All 50 sessions were lost when the old program needed the library of 0.4.0, and 
 
 **Cause.** By reading, `take_back` stops the new instances before the old release has stood by, and exits at the failure. `return_to_single` has the same order.
 
-**To try.** Let the old release stand by first. If it cannot, keep the new one and say so.
+**Fix.** If the old release cannot start, the script gives the sessions back to the new one and says so. It does the same if the old one starts and does not resume the sessions, provided that the new one had resumed them.
 
-**Test.** [`tools/take_back_after_library_upgrade.py`](../../tests/finds/tools/take_back_after_library_upgrade.py) and [`tools/failed_take_back_leaves_no_gateway.py`](../../tests/finds/tools/failed_take_back_leaves_no_gateway.py) show it, and are expected to fail.
+**What was tried or rejected.** Letting the old release stand by first would spare a pause. But the single unit cannot stand by, and a new release that hangs may keep the old one from starting.
+
+**Test.** `test_a_release_stays_if_the_one_before_it_cannot_serve_again` in `tests/daemon/test_switch.py`.
+
+**Cost.** Taking a release back after its watch takes 3 s more. If the old one starts and serves nobody, the sessions wait for 30 s.

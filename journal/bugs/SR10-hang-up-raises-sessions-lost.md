@@ -1,6 +1,6 @@
 # SR10. One terminal's hang-up raises `HoldfastSessionsLost`
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of what the code assumes of other software at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,6 @@ A hang-up during the outage was also listed as `aborted` and not as `abandoned`,
 
 **Cause.** The rule leaves out the peer's other reasons, but not `abandoned`.
 
-**To try.** Leave that reason out too.
+**Fix.** The rule leaves that reason out. The hang-up that was listed as `aborted` is still not traced.
 
-**Test.** [`sources/one_hang_up_raises_sessions_lost.py`](../../tests/finds/sources/one_hang_up_raises_sessions_lost.py) shows it, and is expected to fail.
+**Test.** The healthy host of `tests/daemon/alerts_test.yml`.

@@ -1,6 +1,6 @@
 # SR5. `HoldfastSessionsHeld` can fire too late to save the sessions
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of what the code assumes of other software at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,6 @@ The gateway died 5 s before an evaluation, and all 50 terminals were reset befor
 
 **Cause.** The rules' group has no `interval`, and the default of one minute equals the default hold time.
 
-**To try.** Give the group an interval of 5 s, and ask for a scrape every 10 s.
+**Fix.** The rules are evaluated every 5 s, and the manual asks for a scrape every 10 s.
 
-**Test.** [`sources/held_alert_comes_after_the_hold.py`](../../tests/finds/sources/held_alert_comes_after_the_hold.py) shows it, and is expected to fail.
+**Test.** Only `sources/held_alert_comes_after_the_hold.py` in `tests/finds/`, since `promtool` ignores a group's interval.

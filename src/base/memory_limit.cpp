@@ -23,6 +23,8 @@ std::uint64_t memory_limit(const std::filesystem::path& root) {
                                         std::getline(groups, controller, ':') &&
                                         std::getline(groups, own);) {
     if (controller.empty()) descend("sys/fs/cgroup", own, "memory.max");
+    // Without swap, a group that is past this one is throttled until it stands still.
+    if (controller.empty()) descend("sys/fs/cgroup", own, "memory.high");
     if (controller == "memory") descend("sys/fs/cgroup/memory", own, "memory.limit_in_bytes");
   }
   return limit;

@@ -89,7 +89,9 @@ void Owner::publish(const Health& health) {
 
 double Owner::drain_rate() const {
   if (!impl_->shim || impl_->fork_guard.forked()) return 0;
-  return impl_->shim->link().health()->drain_rate();
+  const double rate = impl_->shim->link().health()->drain_rate();
+  // After a detach, nobody is left to cancel it.
+  return rate > 0 && impl_->shim->is_detached() ? 0 : rate;
 }
 
 Judged client::judge_by_any_owner(const ResumeRequest& request) {

@@ -9,6 +9,7 @@ tests:
       - {series: holdfast_recovery_seconds, values: 2x20}
       - {series: 'holdfast_resets_total{reason="reset_by_peer"}', values: 0+9x20}
       - {series: 'holdfast_resets_total{service="a",reason="bad_message"}', values: 0+2x20}
+      - {series: 'holdfast_resets_total{service="a",reason="abandoned"}', values: 0+1x20}
       - {series: 'holdfast_sessions{service="a",state="live"}', values: 200x20}
       - {series: holdfast_oldest_unhandled_seconds, values: 0.3x20}
       - {series: holdfast_loop_silent_seconds, values: 0.25x20}

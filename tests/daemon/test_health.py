@@ -1,5 +1,6 @@
 """What an operator sees of a gateway's stalls and resets, and the drain of a host."""
-from harness import TERMINAL, expect_reset, receive, wait_until
+import pytest
+from harness import HOST, PORT, TERMINAL, expect_reset, receive, wait_until
 from harness.rig import program
 from operating import SMALL, ask, echo, peer_of, reasons, refusal, start_release
 
@@ -99,6 +100,61 @@ def test_a_drain_closes_each_session_between_messages_and_outlasts_the_daemon(ri
     rig.cli("drain", "--cancel")
     wait_until(lambda: not is_refused(rig), "the listener")
     echo(rig.connect())
+
+
+@pytest.mark.parametrize("daemon_runs", [True, False])
+def test_a_detach_ends_a_drain(rig, daemon_runs):
+    daemon = rig.start_daemon(top=SMALL)
+    start_release(rig, "sound")
+    wait_until(lambda: rig.cli("drain", "--rate", "1000", check=False).returncode == 0, "the drain")
+    wait_until(lambda: is_refused(rig), "a refusal")
+    if not daemon_runs:
+        daemon.terminate()
+    rig.cli("detach", "--config", rig.config_path)
+    wait_until(lambda: not is_refused(rig), "the listener")
+    echo(rig.connect())
+
+
+def test_a_drain_resets_a_connection_that_was_accepted_in_an_outage(rig):
+    rig.start_daemon(top=SMALL, hold_seconds=600)
+    gateway = start_release(rig, "sound")
+    stored = echo(rig.connect())
+    gateway.kill()
+    rig.wait_status(held=1)
+    newcomer = rig.connect()
+    rig.wait_status(held=2)
+    rig.spawn(program("holdfast"), "drain", "--rate", "1000")
+    expect_reset(newcomer)
+    rig.cli("drain", "--cancel")
+    start_release(rig, "sound")
+    echo(stored)
+
+
+def test_a_drain_refuses_connections_while_the_table_is_replaced(rig):
+    rig.start_daemon(top=SMALL)
+    start_release(rig, "sound")
+    lingering = echo(rig.connect())
+    rig.spawn(program("holdfast"), "drain", "--rate", "1000")
+    assert lingering.recv(1) == b""
+    wait_until(lambda: is_refused(rig), "a refusal")
+    for size in 5000, 6000, 7000:
+        rig.write_config(top=f"max_sessions = {size}\ninput_copy_mib = 8")
+        reload = rig.spawn(program("holdfast"), "reload")
+        while reload.running():
+            with rig.net.terminal.open_socket() as peer:
+                peer.settimeout(0.01)
+                assert peer.connect_ex((HOST, PORT)) != 0
+        assert reload.wait() == 0
+
+
+def test_a_drain_counts_the_connections_of_a_program_that_does_not_use_holdfast(rig):
+    rig.start_daemon(top=SMALL)
+    plain = rig.start_puppet(plain=True)
+    rig.connect()
+    assert plain.accept()
+    assert "1 sessions are left" in refusal(rig, "drain", "--rate", "10", "--patience", "1")
+    plain.process.kill()
+    rig.cli("drain", "--rate", "10")
 
 
 def test_a_drain_lets_a_long_reply_finish(rig):

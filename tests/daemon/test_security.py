@@ -195,6 +195,18 @@ def test_a_strangers_listener_gets_no_terminal_that_an_operator_turns_away(rig, 
         peer.recv(1)
 
 
+def test_a_drained_port_stays_guarded_when_its_last_listener_is_long_gone(rig):
+    rig.start_daemon(top=SMALL)
+    rig.start_gateway(workers=1)
+    wait_until(lambda: rig.cli("drain", "--rate", "1", check=False).returncode == 0, "the drain")
+    wait_until(lambda: not rig.net.host.run("ss", "-Hltn", f"sport = {PORT}"), "no listener")
+    stranger = rig.spawn("socat", f"TCP-LISTEN:{PORT},bind={HOST},reuseaddr,fork", "PIPE",
+                         **STRANGER)
+    wait_until(lambda: f"pid={stranger.pid}," in rig.net.host.run("ss", "-Hltnp"), "its listener")
+    with pytest.raises((TimeoutError, ConnectionError)):
+        rig.connect(timeout=12)  # An address without a listener is otherwise forgotten after 5 s.
+
+
 def test_a_strangers_listener_on_another_address_costs_the_fallback_no_syn_cookie(rig, shared):
     rig.net.host.sysctl("ipv4.tcp_syncookies", 2)
     rig.start_puppet(listen="127.0.0.1", plain=True, **STRANGER)

@@ -28,13 +28,18 @@ class Host:
         (self.rig.dir / name).chmod(0o755)
 
     def start(self, unit):
+        if unit == "gateway" and (self.rig.dir / "single").exists():
+            self.running[unit] = self.rig.spawn(self.rig.dir / "single")
+            self.running[unit].wait()
+            return
         if unit == "gateway":
             self.running[unit] = self.rig.start_gateway(address="::", workers=1)
             return
         gateway = self.running[unit] = self.rig.spawn(
             self.rig.dir / "links" / unit / "gateway", "--standby", "--listen", "[::]:7000",
             "--dir", self.rig.dir / "store", "--workers", "1")
-        wait_until(lambda: "serving with" in gateway.output() or "standing by" in gateway.output())
+        wait_until(lambda: "serving with" in gateway.output() or "standing by" in gateway.output()
+                   or not gateway.running())
 
     def systemctl(self, verb, *units):
         if verb == "is-enabled":
@@ -50,6 +55,9 @@ class Host:
                 self.running.pop(unit).terminate()
             if verb in ("start", "restart") and unit not in self.running:
                 self.start(unit)
+                if not self.running[unit].running():
+                    del self.running[unit]
+                    return 1
         return 0
 
     def switch(self, name, patience=30, watch=0, interrupt_when=lambda: False):
@@ -127,6 +135,37 @@ def test_an_interrupted_switch_can_be_taken_back(rig, host):
     assert host.switch("idle", interrupt_when=lambda: host.programs() == {"idle"}) < 0
     assert host.switch("--back", interrupt_when=lambda: host.programs() == {"sound"}) < 0
     assert host.switch("--back") == 0
+    assert host.programs() == {"sound"}
+    terminal.exchange()
+
+
+def test_an_interrupted_switch_that_is_run_again_is_taken_back_to_the_sound_release(rig, host):
+    rig.start_daemon()
+    assert host.switch("sound") == 0
+    terminal = rig.terminal()
+    terminal.exchange()
+    assert host.switch("idle", interrupt_when=lambda: host.programs() == {"idle"}) < 0
+    assert host.switch("idle", patience=1) == 1
+    assert host.programs() == {"sound"}
+    terminal.exchange()
+
+
+@pytest.mark.parametrize("old, commands", [
+    ("old", "exit 1"), ("old", "echo standing by; exec sleep 600"), ("single", "exit 1")])
+def test_a_release_stays_if_the_one_before_it_cannot_serve_again(rig, host, old, commands):
+    rig.start_daemon()
+    if old == "single":
+        host.systemctl("enable", "gateway")
+        host.systemctl("start", "gateway")
+    else:
+        host.write(old, f"exec {rig.dir}/sound \"$@\"")
+        assert host.switch(old) == 0
+    terminal = rig.terminal()
+    terminal.exchange()
+    host.write(old, commands)
+    host.write("holdfast", f'[ "$1" != verify ] && exec {program("holdfast")} "$@"')
+    assert host.switch("sound", patience=10) == 1
+    assert len(host.running) == 2 and host.enabled == host.running.keys()
     assert host.programs() == {"sound"}
     terminal.exchange()
 

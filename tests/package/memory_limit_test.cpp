@@ -43,6 +43,13 @@ TEST_F(MemoryLimit, AGroupAboveCounts) {
   EXPECT_EQ(memory_limit(root), 2000);
 }
 
+TEST_F(MemoryLimit, TheLimitAtWhichAGroupIsThrottledCounts) {
+  write("proc/self/cgroup", "0::/gateway");
+  write("sys/fs/cgroup/gateway/memory.max", "3000");
+  write("sys/fs/cgroup/gateway/memory.high", "2000");
+  EXPECT_EQ(memory_limit(root), 2000);
+}
+
 TEST_F(MemoryLimit, Version1NamesAGroupThatAContainerHasMountedAsTheRoot) {
   write("proc/self/cgroup", "5:cpu,cpuacct:/docker/abc\n4:memory:/docker/abc");
   write("sys/fs/cgroup/memory/memory.limit_in_bytes", "4000");

@@ -4,6 +4,7 @@ The daemon and the gateway run in the guest's own network namespace, which has n
 """
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -190,18 +191,50 @@ def test_each_instance_takes_over_from_the_other(terminal):
     terminal.exchange()
 
 
-def test_a_port_below_1024_is_resumed_under_each_shipped_unit(terminal, outside):
-    """A second service, whose units differ from the shipped ones in port, folder and workers."""
+def add_service(name, port):
+    """Its units differ from the shipped ones in port, folders and workers. Gives the old file."""
     config = Path("/etc/holdfast/holdfast.toml")
     before = config.read_text()
-    config.write_text(before + '[[service]]\nname = "low"\nport = 443\nuser = "gateway"\n')
+    config.write_text(before + f'[[service]]\nname = "{name}"\nport = {port}\nuser = "gateway"\n')
     run("holdfast", "reload")
     for suffix in (".service", "@.service"):
         unit = Path("/usr/share/holdfast", "gateway" + suffix).read_text()
-        unit = unit.replace("gateway-mirror", "low-mirror")
-        unit = unit.replace("7000 --dir /var/lib/gateway --workers 4", "443 --dir /var/lib/low")
-        Path("/etc/systemd/system", "low" + suffix).write_text(
-            unit.replace("StateDirectory=gateway", "StateDirectory=low"))
+        unit = unit.replace(":7000", f":{port}").replace(" --workers 4", "")
+        Path("/etc/systemd/system", name + suffix).write_text(
+            re.sub("(var.lib.)gateway", rf"\g<1>{name}", unit))
+    return config, before
+
+
+@pytest.mark.parametrize("name, port, folder", [("one", 7001, "one-mirror"), ("two", 7002, "two")])
+def test_the_gateway_serves_on_and_restarts_when_a_disk_goes(terminal, outside, name, port, folder):
+    """When a device disappears, systemd stops its mount, which then cannot start."""
+    config, before = add_service(name, port)
+    mount = run("systemd-escape", "--path", "--suffix=mount", f"/var/lib/{folder}").stdout.strip()
+    Path("/run", name).touch()
+    Path("/etc/systemd/system", mount).write_text(
+        f"[Unit]\nAssertPathExists=/run/{name}\n"
+        f"[Mount]\nWhat=tmpfs\nType=tmpfs\nWhere=/var/lib/{folder}\nLazyUnmount=yes\n")
+    run("systemctl", "start", mount)
+    run("systemctl", "start", name)
+    peer = connect(outside, port)
+    run("systemctl", "start", f"{name}@blue-1")
+    Path("/run", name).unlink()
+    run("systemctl", "stop", mount)
+    for unit in name, f"{name}@blue-1":  # One whose directory has changed under it restarts.
+        assert show(unit, "ActiveState") in ("active", "activating")
+    peer.exchange()
+    run("systemctl", "stop", f"{name}@blue-1")
+    run("systemctl", "restart", name)
+    peer.exchange()
+    peer.finish()
+    wait_until(lambda: f":{port}" not in run("holdfast", "sessions").stdout, "the session's end")
+    run("systemctl", "stop", name)
+    config.write_text(before)
+    run("holdfast", "reload")
+
+
+def test_a_port_below_1024_is_resumed_under_each_shipped_unit(terminal, outside):
+    config, before = add_service("low", 443)
     run("systemctl", "start", "low")
     low = connect(outside, 443)
     run("systemctl", "kill", "--signal=KILL", "low")

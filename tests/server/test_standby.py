@@ -38,6 +38,18 @@ def serving(rig):
     return start(rig, line="serving"), connect_all(rig, 10)
 
 
+def test_one_that_starts_while_the_daemon_is_away_waits_for_it(rig):
+    daemon = rig.start_daemon()
+    gateway, terminals = start(rig, line="serving"), connect_all(rig, 2)
+    daemon.terminate()
+    standby = start(rig, "--standby", line="daemon")
+    assert "waiting for the daemon" in standby.output()
+    rig.start_daemon()
+    standby.wait_for("standing by")
+    gateway.terminate()
+    exchange_all(terminals)
+
+
 @pytest.mark.parametrize("ending", ["terminate", "kill"])
 def test_it_follows_an_encrypted_store_through_checkpoints(rig, ending):
     (rig.dir / "key").write_bytes(bytes(range(32)))

@@ -108,9 +108,11 @@ void add_health(Json& out, const ServiceHealth& health) {
   }
 }
 
-Json describe_drain(const Drains& drains, const std::string& service, const Tally& tally) {
+Json describe_drain(const Drains& drains, const std::string& service, const Tally& tally,
+                    u64 ordinary) {
   if (!drains.contains(service)) return nullptr;
-  return {{"rate", drains.at(service)}, {"left", tally.awaited + tally.unprotected_inbound}};
+  return {{"rate", drains.at(service)},
+          {"left", tally.awaited + tally.unprotected_inbound + ordinary}};
 }
 
 const char* mode_of(const ServiceConfig& service) {
@@ -221,7 +223,7 @@ Json make_status(const Sources& sources, uid_t uid) {
     described["resets"] = sources.history.counts(service.name);
     add_recovery(described, sources.recoveries.record_of(index), tally);
     add_health(described, sources.monitor.health_of(service.name));
-    described["drain"] = describe_drain(drains, service.name, tally);
+    described["drain"] = describe_drain(drains, service.name, tally, ordinary[index]);
     status["services"].push_back(std::move(described));
   }
   if (uid == 0) add_host(status, sources, *setup, census);

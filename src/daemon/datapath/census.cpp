@@ -121,12 +121,27 @@ Census take_census(const Tables& tables, const ByService& since, const SessionVi
   return census;
 }
 
+ServiceSet drained_services(const Setup& setup) {
+  const Drains drains = read_drains(setup.config);
+  ServiceSet drained;
+  for (const auto& [index, service] : setup.services)
+    drained[index] = drains.contains(service.name);
+  return drained;
+}
+
+void write_first_prospects(const Setup& setup) {
+  const ServiceSet drained = drained_services(setup);
+  for (const auto& [index, service] : setup.services) {
+    (*setup.tables)["hf_prospects"].put(u32{index}, filter::Prospect{.draining = drained[index]});
+  }
+}
+
 void write_prospects(const Setup& setup, const Census& census, const ServiceSet& listened,
                      const std::vector<std::string>& sysctls_off) {
   const bool no_timestamps = std::ranges::count(sysctls_off, "net.ipv4.tcp_timestamps") != 0;
   const ServiceSet starting = find_starting(setup);  // First, since a listener ends that.
   const std::vector<SocketInfo> listeners = Sockets().listeners();
-  const Drains drains = read_drains(setup.config);
+  const ServiceSet drained = drained_services(setup);
   for (const auto& [index, service] : setup.services) {
     const Map& prospects = (*setup.tables)["hf_prospects"];
     const auto last = prospects.find<filter::Prospect>(u32{index}).value_or(filter::Prospect{});
@@ -139,7 +154,7 @@ void write_prospects(const Setup& setup, const Census& census, const ServiceSet&
                                 .swept = true,
                                 .has_fallback = has_fallback(setup, index, listeners),
                                 .no_timestamps = no_timestamps,
-                                .draining = drains.contains(service.name),
+                                .draining = drained[index],
                                 .awaited = awaited};
     if (std::memcmp(&next, &last, sizeof next) != 0) prospects.put(u32{index}, next);
   }

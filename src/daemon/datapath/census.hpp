@@ -40,6 +40,10 @@ struct Tally {
 using ByService = std::array<Millis, filter::kMaxServices>;
 using ServiceSet = std::bitset<filter::kMaxServices>;
 
+ServiceSet drained_services(const Setup& setup);
+// For a table that no sweep has seen yet.
+void write_first_prospects(const Setup& setup);
+
 struct Census {
   std::array<Tally, filter::kMaxServices> services{};
   u64 entries = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "daemon/datapath/census.hpp"
 #include "daemon/datapath/holds.hpp"
 #include "daemon/datapath/move.hpp"
 #include "daemon/datapath/refill.hpp"
@@ -166,6 +167,7 @@ void Datapath::commit(const Change& change) {
   try {
     found = survey(next.config, first);
     write_services(next);
+    if (change.replaced || change.starts_empty) write_first_prospects(next);
     write_settings(change, change.refills);
     const filter::Caller daemon{.role = filter::Role::daemon};
     tables["hf_callers"].put(calls_.cookie(), daemon);

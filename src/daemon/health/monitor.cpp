@@ -151,10 +151,12 @@ ServiceHealth Monitor::health_of(const std::string& service) {
     if (since != 0) longest = std::max(longest, time - since);
   };
   for (const auto& [cookie, each] : watched_) {
-    if (each.owner.service != service || !each.is_active()) continue;
+    if (each.owner.service != service) continue;
+    // Its standing is that of the last sample, and it may have begun to serve since.
+    if (each.figures.heeds_drain) ++health.heeding_drain;
+    if (!each.is_active()) continue;
     const Waits& waits = each.figures.waits;
     health.unanswered += each.figures.unanswered;
-    if (each.figures.heeds_drain) ++health.heeding_drain;
     if (waits.heard_at == 0) continue;
     ++health.reporting;
     health.levels.merge(each.figures.levels);

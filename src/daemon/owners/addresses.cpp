@@ -52,14 +52,15 @@ Millis ListenAddresses::update(const std::map<u8, Found>& found, Millis found_at
     for (auto each = known.begin(); each != known.end();) {
       auto& [address, forget_at] = *each;
       const bool is_open = exists && its->second.listening.contains(address);
-      const bool is_needed = is_open || (exists && its->second.is_waiting);
+      const bool is_drained = exists && its->second.is_drained;
+      const bool is_needed = is_open || is_drained || (exists && its->second.is_waiting);
       forget_at = is_needed ? kNever : std::min(forget_at, now() + kGraceMs);
       if (forget_at <= found_at && !is_needed) {
         (*datapath_.setup()->tables)["hf_listeners"].erase(key_of(service, address));
         each = known.erase(each);
         continue;
       }
-      is_outage |= !is_open;
+      is_outage |= !is_open && !is_drained;
       next_due = std::min(next_due, forget_at);
       ++each;
     }

@@ -19,6 +19,7 @@ class ListenAddresses {
     std::set<Address> listening;  // Its owners' open listeners, and those that they could not bind.
     std::set<Address> held;       // The local ends of the sessions that wait for an application.
     bool is_waiting = false;      // For an application, or for an owner to rejoin.
+    bool is_drained = false;      // Its addresses stay its own, although it does not listen.
   };
 
   explicit ListenAddresses(Datapath& datapath);

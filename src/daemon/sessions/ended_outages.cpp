@@ -21,7 +21,8 @@ void EndedOutages::add(const filter::Entry& entry) {
 }
 
 std::vector<protocol::Call> EndedOutages::take_resets(const Census& census,
-                                                      const ServiceSet& listened) {
+                                                      const ServiceSet& listened,
+                                                      const ServiceSet& drained) {
   std::vector<protocol::Call> resets;
   for (u32 service = 0; service < filter::kMaxServices; ++service) {
     const Found found = std::exchange(found_.at(service), {});
@@ -31,13 +32,14 @@ std::vector<protocol::Call> EndedOutages::take_resets(const Census& census,
       continue;
     }
     if (absent_since == 0) absent_since = census.began_at - kSweepLagMs;
-    if (census.services.at(service).awaited != 0) continue;
-    const bool expired = found.expired_at >= absent_since;
+    const bool is_drained = drained.test(service);
+    if (census.services.at(service).awaited != 0 && !is_drained) continue;
+    const bool expired = !is_drained && found.expired_at >= absent_since;
     for (const Connection& each : found.unclaimed) {
       // The operator has spared those that were there already.
       const bool came_after_reset =
           found.reset_at >= absent_since && each.born_at >= found.reset_at;
-      if (!expired && !came_after_reset) continue;
+      if (!expired && !came_after_reset && !is_drained) continue;
       resets.push_back({.flow = each.flow,
                         .flags = protocol::kIfHeld,
                         .reason = expired ? Reason::hold_expired : Reason::reset_by_operator,

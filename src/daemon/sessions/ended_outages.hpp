@@ -1,5 +1,5 @@
 // Resets the connections that the filter has accepted for an application that nobody waits for any
-// more. They would otherwise be held for a hold time of their own, whatever listens meanwhile.
+// more, or that is being drained. They would otherwise be held for a hold time of their own.
 #pragma once
 
 #include <array>
@@ -14,7 +14,8 @@ namespace holdfast::daemon {
 class EndedOutages {
  public:
   void add(const filter::Entry& entry);
-  std::vector<protocol::Call> take_resets(const Census& census, const ServiceSet& listened);
+  std::vector<protocol::Call> take_resets(const Census& census, const ServiceSet& listened,
+                                          const ServiceSet& drained);
 
  private:
   struct Connection {

@@ -182,7 +182,8 @@ bool Sweeper::sweep_is_due() {
 
 std::map<u8, ListenAddresses::Found> Sweeper::find_listeners() const {
   std::map<u8, ListenAddresses::Found> found;
-  for (const auto& [index, service] : setup_->services) found[index] = {};
+  const ServiceSet drained = drained_services(*setup_);
+  for (const auto& [index, service] : setup_->services) found[index].is_drained = drained[index];
   for (const auto& [owner, client, listeners] : owners_.list_listening()) {
     const auto its = found.find(setup_->index_of(owner.service));
     if (its == found.end() || owner.standing != Standing::active) continue;
@@ -205,8 +206,7 @@ void Sweeper::sweep() {
   Pacer::Survey survey;
   LapsedDebts lapsed(owners_, *setup_->tables);
   bool is_any_held = false;
-  auto listeners =
-      find_listeners();  // First, so that an owner that dies meanwhile counts somewhere.
+  auto listeners = find_listeners();  // First, so that an owner that dies meanwhile counts.
   const ByService since = recoveries_.since();
   auto prospects_lock = datapath_.lock_prospects();
   const Census census = take_census(*setup_->tables, since, [&](const auto& entry, bool alive) {
@@ -251,7 +251,8 @@ void Sweeper::sweep() {
   reader_.pass_on(std::move(survey));
   expiring_.prolong(owners_.hold_rule(), datapath_);
   ticker_.tick(due);
-  std::vector<Call> unwanted = ended_outages_.take_resets(census, listened);
+  std::vector<Call> unwanted =
+      ended_outages_.take_resets(census, listened, drained_services(*setup_));
   datapath_.call_widely(protocol::Op::reset, unwanted);
   lapsed.forgive(datapath_);
   unsettled_ |= lapsed.awaits_owners();
