@@ -13,6 +13,7 @@ add_compile_options(-fno-sanitize=all)
 add_link_options(-fno-sanitize=all)
 add_library(audit-disk MODULE disk.cpp)
 add_library(audit-slow-hooks MODULE slow_hooks.cpp)
+add_library(audit-slow-splices MODULE slow_splices.cpp)
 
 holdfast_add_pytest(FILES test_audit.py test_claims.py test_findings.py test_host_claims.py
                           test_limits.py JOBS 4 LABELS timed nosan)

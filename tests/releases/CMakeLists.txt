@@ -12,3 +12,9 @@ set_tests_properties(releases.test_shifted_sockets PROPERTIES
                      FIXTURES_REQUIRED "release_0_3_0;release_0_4_0")
 holdfast_add_pytest(FILES test_too_old.py)
 set_tests_properties(releases.test_too_old PROPERTIES FIXTURES_REQUIRED release_0_3_0)
+holdfast_add_pytest(JOBS 3 FILES test_old_snapshots.py)
+if(HOLDFAST_JAVA)
+  holdfast_add_pytest(JOBS 3 FILES test_manual_of_0_4_0.py)
+  set_tests_properties(releases.test_manual_of_0_4_0 PROPERTIES
+                       FIXTURES_REQUIRED "release_0_4_0;jar_0_4_0")
+endif()

@@ -28,6 +28,7 @@ class Checker:
         self.folder, self.history = folder, History(folder)
         self.excuses, self.durable = Excuses(folder), self.history.durable
         self.waits = Waits(self.excuses)
+        self.long_waits: defaultdict[str, list[float]] = defaultdict(list)  # By their kind.
         self.terminals: int = self.excuses.of("trial")[0]["terminals"]
         self.fins: dict[tuple[Terminal, int], float] = {}  # When each was last sent, by its number.
         self.heads: dict[tuple[Terminal, int], bytes] = {}
@@ -99,6 +100,8 @@ class Checker:
         lines += [f"  {NO_MULTIPATH}"] * self.lacks_multipath
         for finding, cases in self.findings.items():
             lines += [f"  {finding}: {len(cases)}", *(f"    {case}" for case in cases[:3])]
+        lines += [f"  waits, {kind}: {len(seconds)}, of up to {max(seconds):.1f} s"
+                  for kind, seconds in sorted(self.long_waits.items())]
         return "\n".join(lines)
 
     def check_story(self, story: Story) -> None:
@@ -115,6 +118,7 @@ class Checker:
             self.findings["main job: a slow resume"].append(str(story))
         elif seconds := self.waits.too_long(record):
             self.findings[LONG_WAIT].append(f"{seconds:.1f} s, {story}")
+            self.long_waits[self.waits.kind_of(story)].append(seconds)
 
     def check_leftovers(self) -> None:
         """A session that closed in order, long enough ago for every retry, is no longer listed."""

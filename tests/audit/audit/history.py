@@ -80,6 +80,7 @@ class Story:
     own_reset: float = math.inf  # When it first sent one itself, having connected.
     unanswered: list[float] = field(default_factory=list)  # Its segments since the host's last.
     acknowledged: int = 0  # How much of its input the host has acknowledged.
+    has_timestamps: bool = False  # The host has sent it one.
     closed: bool = False  # The host has sent it a FIN.
     ignored: list[float] = field(default_factory=list)  # What was unanswered at the first RST.
     reason: str = "no record"  # What `holdfast resets` says. It is shown, and never believed.
@@ -104,6 +105,8 @@ class Story:
 
     def hear(self, segment: Segment) -> None:
         self.note_delivery(segment)
+        if segment.from_host and segment.flags & SYN:
+            self.has_timestamps |= 8 in segment.options_by_kind()
         if not segment.from_host:
             if self.first_output is None and segment.flags & (ACK | SYN) == ACK:
                 self.first_output = segment.ack

@@ -43,6 +43,7 @@ def run_trial(trial: Trial, seed: str, folder: Path, terminals: int, seconds: fl
     terminals = round(terminals * trial.crowd)
     world.host_sysctls, world.sack = trial.host_sysctls, trial.sack
     world.daemons, world.gateways = list(trial.daemons), list(trial.gateways)
+    world.modules += ["slow-splices"] * trial.slow_splices
     world.listen, world.hosts = trial.listen, list(trial.hosts)
     world.upstreams = [(address, 7100 + n) for site in (2, 3, 4) for n in range(trial.upstreams)
                        for address in (f"198.18.{site}.2", f"fd42:{site}::2")]

@@ -137,6 +137,17 @@ def fault_in_a_recovery(fault: Callable[[Faults], None]) -> Callable[[Faults], N
     return both
 
 
+def before_all_are_resumed(fault: Callable[[Faults], None]) -> Callable[[Faults], None]:
+    @functools.wraps(fault)
+    def both(faults: Faults) -> None:
+        with faults.gateway_down():
+            faults.linger(1)
+        time.sleep(faults.rng.uniform(0.05, 0.6))
+        fault(faults)
+
+    return both
+
+
 def then_calm(fault: Callable[[Faults], None]) -> Callable[[Faults], None]:
     @functools.wraps(fault)
     def both(faults: Faults) -> None:

@@ -116,14 +116,18 @@ class Session:
         with contextlib.suppress(OSError):  # After a reset, which the reader reports.
             self.link.shutdown(socket.SHUT_WR)
 
-    async def read(self, size: int) -> bytes:
+    def note_wait(self, began: float) -> None:
+        self.record.longest_wait = max(self.record.longest_wait, time.time() - began)
+        if time.time() > began + 1:
+            self.record.waits.append((began, time.time()))
+
+    async def read(self, size: int, is_timed: bool = True) -> bytes:
         data = b""
         while len(data) < size:
             began = time.time()
             more = await self.channel.receive(size - len(data))
-            self.record.longest_wait = max(self.record.longest_wait, time.time() - began)
-            if time.time() > began + 1:
-                self.record.waits.append((began, time.time()))
+            if is_timed:
+                self.note_wait(began)
             if not more:
                 await asyncio.sleep(0.2)  # If this was a reset, the sender has been told.
                 raise EOFError
@@ -133,15 +137,28 @@ class Session:
         return data
 
     async def read_header(self) -> tuple[int, int, int]:
-        """Of the next reply. The pushes before it are checked and counted."""
+        """Of the next reply. The pushes before it are checked and counted, and end no wait."""
+        if not self.shift.pushes:
+            return struct.unpack(">IIQ", await self.read(16))
+        began = time.time()
+        try:
+            header = await self.read_past_pushes()
+        except EOFError:
+            self.note_wait(began)
+            raise
+        self.note_wait(began)
+        return header
+
+    async def read_past_pushes(self) -> tuple[int, int, int]:
         while True:
             before = self.output_crc
-            number, crc, nonce = struct.unpack(">IIQ", await self.read(16))
-            if not (self.shift.pushes and number & PUSH_BIT):
+            number, crc, nonce = struct.unpack(">IIQ", await self.read(16, is_timed=False))
+            if not number & PUSH_BIT:
                 return number, crc, nonce
             if (number ^ PUSH_BIT, crc) != (self.record.pushes, before):
                 raise WrongAnswer(f"push {number ^ PUSH_BIT} does not follow what came before")
-            if await self.read(PUSH_BYTES - 16) != reply_words(nonce, PUSH_BYTES - 16):
+            body = await self.read(PUSH_BYTES - 16, is_timed=False)
+            if body != reply_words(nonce, PUSH_BYTES - 16):
                 raise WrongAnswer(f"body of push {self.record.pushes}")
             self.record.pushes += 1
 

@@ -23,6 +23,7 @@ STALE: Track = [harm.old_store, harm.old_store_and_drop_state, harm.fork_store, 
 REBUILDS: Track = [F.kill_and_drop_state, F.kill_while_rebuilding, F.long_outage_and_drop_state,
                    F.reboot]
 ONE_PROCESS: Track = [F.kill, F.kill_while_recovering, F.freeze, F.take_over, F.upgrade]
+MOSTLY_IDLE = ["idle", "idle", "idle", "chatty", "silent", "churn", "stopped-reader"]
 STEPS = python_program("steps_gateway")
 JAVA = java_program("OnSteps"), java_program("OnNetty")
 
@@ -54,6 +55,7 @@ class Trial:
     entries_each: int = 0  # In the table, for each terminal. Zero leaves it ample.
     crowd: float = 1  # Its terminals, as a multiple of other trials'.
     shared_link: int = 0  # Bits a second each way, for each terminal.
+    slow_splices: bool = False
     stacks: int = 0  # Further terminals on each of the other TCP stacks.
 
 
@@ -201,6 +203,14 @@ TRIALS = {
         F.kill_both, F.stalled_disk, F.kill_worker, F.kill_and_drop_state)]], crowd=2,
         habits=["chatty", "idle", "churn", "lazy-acks", "small-mss"], shared_link=10_000,
         keepalive=[3, 2, 4]),
+    # Each fault comes while most sessions, which are idle, have yet to be resumed.
+    "unfinished": Trial([[*map(succession.before_all_are_resumed, (
+        *APPLICATION, *REBUILDS, F.drop_state, F.kill_daemon, F.freeze_daemon, F.reload,
+        F.kill_both, F.stalled_disk, F.failing_sync, succession.fail_over))]], slow_splices=True,
+        habits=MOSTLY_IDLE, hold_seconds=20),
+    "stale-unfinished": Trial([[*map(succession.before_all_are_resumed, (
+        *STALE, harm.flip_bits, harm.lose_store, F.kill_and_drop_state))], [F.kill_daemon]],
+        slow_splices=True, habits=MOSTLY_IDLE, hold_seconds=20, keepalive=[10, 5, 100]),
     "stacks": Trial([[*APPLICATION, F.long_outage, succession.fail_over, *REBUILDS[:3]],
                      [F.kill_daemon, F.reload, F.drop_state], DISK], gateways=(SWITCH,),
                     push_ms=20_000, habits=["chatty"], crowd=0.05, stacks=5),

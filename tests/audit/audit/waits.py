@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from .channel import Record
 from .excuses import RESUME_SECONDS, Excuses
 from .habits import HABITS
+from .history import Story
 
 LONG_WAIT = "main job: a long wait with everything up (K65)"
 OWN_SECONDS = 7  # The longest that a terminal takes to send its requests, if it is not prompt.
@@ -35,9 +36,23 @@ class Waits:
         return max((2 * span["end"] - start for span in self.excuses.of("bad link")
                     if start < span["end"] <= time), default=start)
 
+    def longest(self, record: Record) -> tuple[float, float]:
+        """The longest that it waited with everything up, and when that was over."""
+        return max(((min(end, until) - max(start, since, self.timer_fires_by(start, since)),
+                     min(end, until))
+                    for start, end in record.waits for since, until in self.spells), default=(0, 0))
+
+    def kind_of(self, story: Story) -> str:
+        """Where to begin tracing it. This excuses nothing."""
+        _, end = self.longest(story.record)
+        if story.record.habit == "corked":
+            return "corked (K34)"
+        if story.durable.at(end - 1)[0] == 0:
+            return "a first request (AA3)"
+        return "other" if story.has_timestamps else "no timestamps (K33)"
+
     def too_long(self, record: Record) -> float:
-        """The longest that it waited with everything up, if that is over the limit."""
+        """Its longest such wait, if that is over the limit."""
         limit = RESUME_SECONDS + OWN_SECONDS * (not HABITS[record.habit].is_prompt)
-        longest = max((min(end, until) - max(start, since, self.timer_fires_by(start, since))
-                       for start, end in record.waits for since, until in self.spells), default=0)
+        longest, _ = self.longest(record)
         return longest if longest > limit else 0

@@ -22,9 +22,9 @@ RELAYS_TO = ("198.18.2.2", 7100)
 _CLONE_NEWNS = 0x20000
 
 
-def preloading(module: str) -> list[str]:
-    return ["env", f"LD_PRELOAD={BUILD}/lib/libaudit-{module}.so",
-            "ASAN_OPTIONS=verify_asan_link_order=0"]
+def preloading(*modules: str) -> list[str]:
+    files = ":".join(f"{BUILD}/lib/libaudit-{module}.so" for module in modules)
+    return ["env", f"LD_PRELOAD={files}", "ASAN_OPTIONS=verify_asan_link_order=0"]
 
 
 def python_program(module: str) -> list[str]:
@@ -46,6 +46,7 @@ class World:
         self.folder, self.store, self.plain = folder, folder / "store", plain
         self.hold_seconds, self.workers = hold_seconds, 3
         self.daemons, self.gateways = [DAEMON], [[GATEWAY]]  # The first of each is in use.
+        self.modules = ["disk"]  # Preloaded into each gateway.
         self.listen, self.hosts, self.sack = "::", [HOST, HOST6], True
         self.upstreams: list[tuple[str, int]] = []
         self.push_ms, self.relays = 0, False
@@ -166,7 +167,7 @@ class World:
 
     def spawn_gateway(self, *flags: str) -> Process:
         gateway = self.spawn(
-            self.network.host, f"gateway-{len(self.processes):03}", *preloading("disk"),
+            self.network.host, f"gateway-{len(self.processes):03}", *preloading(*self.modules),
             *self.gateways[0], "--listen", endpoint(self.listen), "--dir", str(self.store),
             "--workers", str(self.workers), *flags, *["--plain"] * self.plain,
             *["--push-ms", str(self.push_ms)] * bool(self.push_ms),
