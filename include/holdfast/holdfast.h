@@ -447,8 +447,9 @@ int holdfast_snapshot_set_tls(holdfast_snapshot* snapshot, const void* bytes, si
 
 /* ---- The server layer ---- */
 
-/* A callback that returns a negative errno has failed. That resets its session, or, if it has
- * none, ends holdfast_server_run(). Its arguments last until it returns. */
+/* A callback that returns a negative errno has failed. That resets its session. Those for a
+ * close, a due row or records are called again, and any other that has no session ends
+ * holdfast_server_run(). Its arguments last until it returns. */
 
 /* A row of the store's table. */
 typedef struct holdfast_row {

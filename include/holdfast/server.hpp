@@ -42,7 +42,7 @@ struct Handler {
   std::function<void(Connection&)> on_open;
   // A session found in the store, before any other callback for it. Rebuild what you keep in
   // memory. find() and upstream() already know every session. One that has ended meanwhile gets
-  // its input and on_close next, and one whose store is stale gets no callback at all.
+  // its input and on_close next, and one that a stale store has outdated gets no callback.
   std::function<void(Connection&)> on_resume;
   // room() had fallen to zero, perhaps before a restart, and no longer is.
   std::function<void(Connection&)> on_drain;

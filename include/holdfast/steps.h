@@ -17,7 +17,7 @@ extern "C" {
 typedef struct holdfast_steps holdfast_steps;
 
 enum holdfast_step_kind {
-  HOLDFAST_STEP_OPENED = 1, /* A connection's first step. A restart does not repeat it. */
+  HOLDFAST_STEP_OPENED = 1, /* A connection's first step. It comes until it is committed. */
   HOLDFAST_STEP_MESSAGE,
   HOLDFAST_STEP_ENDED,  /* The peer has sent a FIN. Only with HOLDFAST_OPTION_HALF_CLOSE. */
   HOLDFAST_STEP_CLOSED, /* A connection's last step. */
