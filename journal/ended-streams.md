@@ -21,7 +21,7 @@ An ended record goes on vouching for a row, but only while no more has been cons
 - Each taking counts as one death of the process. After twelve, the messages are no longer given, so one that crashes its handler cannot keep the
   gateway down until the other sessions' holds end.
 
-Nothing can vouch for the row after a reboot, once the daemon has freed the record a hold time after the end, or if the process died between
+Nothing can vouch for the row after a reboot, once the daemon has freed the record, or if the process died between
 `consume()` and its confirmation. `undelivered()` then has the bytes, as the rows under `holdfast/undelivered/` do for steps. The library names on standard error
 each such Stream that is destroyed with input for which the program never asked.
 

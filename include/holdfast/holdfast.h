@@ -375,6 +375,8 @@ int holdfast_stream_send(holdfast_stream* stream, const void* bytes, size_t size
 int holdfast_stream_end_output(holdfast_stream* stream);
 /* What an ended TLS session never encrypted, as in a handshake. Returns the size. */
 ssize_t holdfast_stream_unsent(const holdfast_stream* stream, const void** bytes);
+/* The same of a row that may be stale, which is for a person to settle. */
+ssize_t holdfast_stream_unsent_in_doubt(const holdfast_stream* stream, const void** bytes);
 ssize_t holdfast_stream_room(const holdfast_stream* stream);
 int holdfast_stream_pause_input(holdfast_stream* stream, int paused);
 

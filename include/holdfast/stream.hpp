@@ -157,10 +157,12 @@ class Stream {
   [[nodiscard]] bool handshaking() const;
   // Empty until a session inside TLS has ended. Then it is what was sent and never encrypted, so it
   // has not left this host. A crash ends a handshake, and all that waited for it is then here. Send
-  // it on another Stream, in the transaction that deletes this one's row. A stale row gives none.
-  // A loaded row that ends with any error but Errc::tls_unfinished may be older than the session,
-  // so keep its text for a person to settle.
+  // it on another Stream, in the transaction that deletes this one's row. A loaded row gives it
+  // only while its version record shows that it is current, and that no process has been given it.
   [[nodiscard]] std::string_view unsent() const;
+  // The same text of any other row, as after a reboot. It may have been sent since that row was
+  // saved, so keep it for a person to settle.
+  [[nodiscard]] std::string_view unsent_in_doubt() const;
   // The one that a TLS client presented, once its handshake is complete.
   [[nodiscard]] std::optional<ClientCertificate> client_certificate() const;
 

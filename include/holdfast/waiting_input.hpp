@@ -12,8 +12,8 @@ namespace holdfast {
 
 // What the filter knows of input that is yet to be handled, by any worker of the service. The
 // server layer and Streams use it to tell the input's age, and to order the connections of one
-// address. No call needs the daemon. One that gives nothing, or false, found the filter busy or its
-// table lost, and is to be repeated.
+// address. No call needs the daemon. One that gives nothing found the filter busy or its table
+// lost, and is to be repeated.
 class WaitingInput {
  public:
   using Time = std::chrono::steady_clock::time_point;
@@ -70,7 +70,8 @@ class WaitingInput {
   // The inbound sessions from that IP address which have uncommitted, owed or hidden input, each
   // as from ask(). It takes time in proportion to the number of the address's sessions.
   [[nodiscard]] std::optional<std::vector<Status>> survey(const Address& peer) const;
-  [[nodiscard]] bool declare(std::span<const std::pair<Name, Debt>> debts) const;
+  // What the filter cannot take now is kept, and goes ahead of this owner's next commit.
+  void declare(std::span<const std::pair<Name, Debt>> debts) const;
 
   // A connection that opened then is being read, although earlier input of its address may wait.
   void note_overtaking(Time opened_at) const;

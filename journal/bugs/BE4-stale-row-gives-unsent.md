@@ -1,6 +1,6 @@
 # BE4. A stale row's `unsent()` gives back a payment that was delivered, and it is paid twice
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the fixes to TLS and Streams, by a model that had not written them.
 
@@ -14,12 +14,13 @@ Status: partly fixed
 
 **Control.** with the latest row it reads it once (3 of 3).
 
-**Cause, by reading.** `Stream::unsent` asks only whether the phase is `ended`. Unlike `message()`, it does not ask whether a version record vouches for the row. By reading, it does the same after a reboot or the hold time, when nothing can vouch.
+**Cause.** `unsent()` did not ask whether a version record vouched for the row. A first fix withheld the text only of a row that was known to be stale. That left a row which nothing could judge, as after a reboot,
+and a row that was restored after its text had been given back and sent again.
 
-**Possible cure.** give it only for a row that its record vouches for. Otherwise say that it is in doubt and is for a person to settle, as `undelivered()` is.
+**Fix.** `unsent()` now follows [the rule for an ended Stream's messages](../ended-streams.md). It gives text only while the record vouches for the row, and the record stops doing so once the text has been given.
+The text of any other row is in `unsent_in_doubt()`, for a person to settle.
 
-**Script.** `stale_row_gives_unsent.py`.
+**Test.** `test_a_stale_row_gives_back_nothing_to_send_again` and `test_a_confirmed_send_is_given_back_if_a_crash_ends_the_handshake` in `tests/tls/test_python.py`. The second used to expect the text from two loads of one row,
+and now expects it from only the first.
 
-**Fix.** A row that is known to be stale gives no text. One that nothing can judge, as after a reboot, still gives it, and only the header tells the program to doubt it.
-
-**Test.** The case in `tests/tls/test_python.py` failed without the fix.
+**Cost.** A crash between `unsent()` and the end of its transaction leaves the text in doubt.

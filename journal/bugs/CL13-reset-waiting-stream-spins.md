@@ -1,14 +1,16 @@
 # CL13. A reset of a waiting Stream makes a `select()` loop spin
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of Streams, Python and the examples at 0.5.0, by a model that had not written the product.
 
-**How it shows.** A reset of a Stream that waits for its turn makes a `select()` loop spin.
+**How it showed.** A reset of a Stream that waits for its turn makes a `select()` loop spin.
 An idle loop made over 33,000 turns a second in place of 40.
 
-**Cause.** By reading, the descriptor becomes ready at the error, but `Stream::Impl::receive` does not ask for it until the Stream's turn.
+**Cause.** The descriptor became ready at the error, but a Stream did not ask for that error until it had its turn to read.
 
-**To try.** Ask for the error during the wait.
+**Fix.** It asks during the wait, and ends at once. Its input had not been acknowledged.
 
-**Test.** [`clients/reset_waiting_stream_spins.py`](../../tests/finds/clients/reset_waiting_stream_spins.py) shows it, and is expected to fail.
+**Test.** `test_a_stream_that_waits_for_its_turn_notices_a_reset` in `tests/order/test_debts.py` failed without the fix.
+
+**Cost.** A Stream that waits makes two more system calls in each `pump()`.

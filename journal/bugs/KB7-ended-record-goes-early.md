@@ -13,10 +13,12 @@ when a new table gets no tombstone for it.
 **Fix.** Such a record now stays for the hold time from when the daemon first misses its entry, if it can vouch for any input. An owner that finds no
 free slot still takes one of these. The manual's loop now keeps `undelivered()`.
 
-**What remains.** After a reboot, or once the session has been over for the hold time, nothing can show that the row is current. Its messages may have
-been handled already, so they are given only by `undelivered()`.
+A session whose row has waiting input also keeps its entry, and so its record, until its store has recovered, however long that takes ([debts.md](../debts.md)).
+
+**What remains.** After a reboot nothing can show that the row is current, since no disk can show that it was not rolled back. Its messages may have
+been handled already, so they are given only by `undelivered()`. The same goes for a store that stays away for a hold time after a table loss, or while the table is full.
 
 **Test.** `test_they_are_given_although_a_redial_has_taken_their_sessions_entry` in `tests/python/test_waiting_messages.py`, seen to fail without the
-fix. The load that first showed the bug was not run again.
+fix, and so was `test_a_row_gives_its_messages_however_long_its_store_was_away` in `tests/order/test_debts.py`. The load that first showed the bug was not run again.
 
 **Cost.** Peers that reuse their ports leave the file of records as full as other peers do.

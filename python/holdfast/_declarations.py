@@ -217,6 +217,7 @@ SIGNATURES = {
     "stream_ticket": "ipp",
     "stream_undelivered": "Zpp",
     "stream_unsent": "Zpp",
+    "stream_unsent_in_doubt": "Zpp",
     "stream_watch": "ipiq",
     "ticket_describe": "ipzppp",
     "tls_client": "isssssp",

@@ -176,8 +176,13 @@ class Stream(Handle):
     @property
     def unsent(self) -> bytes:
         """What an ended TLS session never encrypted, such as all that waited for its handshake.
-        A loaded row's is in doubt, and is for a person to settle, unless it is TLS_UNFINISHED."""
+        It has not left this host, so send it again."""
         return native.borrow("stream_unsent", self.handle)
+
+    @property
+    def unsent_in_doubt(self) -> bytes:
+        """The same of a row that may be stale, as after a reboot. Keep it for a person."""
+        return native.borrow("stream_unsent_in_doubt", self.handle)
 
     @property
     def client_certificate(self) -> ClientCertificate | None:

@@ -154,6 +154,10 @@ ssize_t holdfast_stream_unsent(const holdfast_stream* stream, const void** bytes
   return guarded([&] { return lend(need(stream).stream.unsent(), bytes); });
 }
 
+ssize_t holdfast_stream_unsent_in_doubt(const holdfast_stream* stream, const void** bytes) {
+  return guarded([&] { return lend(need(stream).stream.unsent_in_doubt(), bytes); });
+}
+
 ssize_t holdfast_stream_undelivered(const holdfast_stream* stream, const void** bytes) {
   return guarded([&] { return lend(need(stream).stream.undelivered(), bytes); });
 }

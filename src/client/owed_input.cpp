@@ -1,27 +1,34 @@
 #include "client/owed_input.hpp"
 
-#include <vector>
-
 namespace holdfast::client {
 
 using protocol::Call;
 using protocol::Op;
 using protocol::Status;
 
-bool OwedInput::declare(std::span<Call> debts) {
+void OwedInput::declare(std::span<Call> debts) {
   const std::scoped_lock lock(mutex_);
   has_declared_ = true;
-  for (const Call& debt : debts) {
+  for (Call& debt : debts) {
     if (debt.input != 0) {
+      debt.flags |= protocol::kWhileServed;
       owed_[debt.id] = debt;
     } else {
       owed_.erase(debt.id);
     }
   }
-  return send(debts);
+  send(debts);
 }
 
-bool OwedInput::repeat_for(std::span<const control::DetailedCall> adoptions) {
+void OwedInput::leave_to_store(std::uint64_t id) {
+  const std::scoped_lock lock(mutex_);
+  const auto owed = owed_.find(id);
+  if (owed == owed_.end()) return;
+  owed->second.flags = (owed->second.flags & protocol::kInputEnded) | protocol::kLeftToStore;
+  send(std::span(&owed->second, 1));
+}
+
+void OwedInput::repeat_for(std::span<const control::DetailedCall> adoptions) {
   const std::scoped_lock lock(mutex_);
   // An owner of bare Sessions would never say that it is done with one that was reset.
   const std::uint16_t flags = has_declared_ ? 0 : protocol::kInputEnded;
@@ -32,10 +39,10 @@ bool OwedInput::repeat_for(std::span<const control::DetailedCall> adoptions) {
     debts.push_back(owed != owed_.end() ? owed->second
                                         : Call{.flow = call.flow, .flags = flags, .id = call.id});
   }
-  return send(debts);
+  send(debts);
 }
 
-bool OwedInput::keep_ended(std::span<const Call> updates) {
+void OwedInput::keep_ended(std::span<const Call> updates) {
   constexpr protocol::Millis kLongAgo = 1;
   const std::scoped_lock lock(mutex_);
   std::vector<Call> debts;
@@ -44,11 +51,12 @@ bool OwedInput::keep_ended(std::span<const Call> updates) {
       debts.push_back({.flow = each.flow, .id = each.id, .input = kLongAgo});
     }
   }
-  return send(debts);
+  send(debts);
 }
 
 bool OwedInput::repeat_all() {
   const std::scoped_lock lock(mutex_);
+  if (!send({})) return false;
   std::vector<Call> debts;
   debts.reserve(owed_.size() + 1);
   for (const auto& [id, debt] : owed_) debts.push_back(debt);
@@ -56,10 +64,20 @@ bool OwedInput::repeat_all() {
   return send(debts);
 }
 
-// Only the second waits for a table that is being moved.
-bool OwedInput::send(std::span<Call> debts) {
-  return calls_.call_quietly(Op::owe, debts) != Status::busy ||
-         calls_.call(Op::owe, debts) != Status::busy;
+bool OwedInput::is_told() {
+  if (!has_untaken_) return true;
+  const std::scoped_lock lock(mutex_);
+  return send({});
+}
+
+bool OwedInput::send(std::span<const Call> debts) {
+  untaken_.insert(untaken_.end(), debts.begin(), debts.end());
+  Status status = calls_.call_quietly(Op::owe, untaken_);
+  // Only the first word that is missed waits for a table that is being moved.
+  if (status == Status::busy && !has_untaken_) status = calls_.call(Op::owe, std::span(untaken_));
+  has_untaken_ = status == Status::busy || status == Status::unknown_caller;
+  has_untaken_ ? on_missed_() : untaken_.clear();
+  return !has_untaken_;
 }
 
 }  // namespace holdfast::client

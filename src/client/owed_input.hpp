@@ -1,37 +1,52 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <span>
 #include <unordered_map>
+#include <vector>
 
 #include "control/call_socket.hpp"
 
 namespace holdfast::client {
 
 // An owner's word on input that is acknowledged and not yet handled (Op::owe). A new table presumes
-// that every session has some, so this remembers the word and gives it again.
+// that every session has some, so this remembers the word and gives it again. A word that the
+// filter does not take is kept until it does, whether it declares a debt or withdraws one.
 //
-// Safe from any thread. Each call gives false if the filter was busy.
+// Safe from any thread.
 class OwedInput {
  public:
-  explicit OwedInput(control::CallSocket& calls) : calls_(calls) {}
+  // `on_missed` is to have repeat_all() called soon.
+  OwedInput(control::CallSocket& calls, std::function<void()> on_missed)
+      : calls_(calls), on_missed_(std::move(on_missed)) {}
 
-  bool declare(std::span<protocol::Call> debts);
+  void declare(std::span<protocol::Call> debts);
+  // This process has let go of the session, so only a successor can pay what it owes.
+  void leave_to_store(std::uint64_t id);
   // For sessions that have just got their entries back.
-  bool repeat_for(std::span<const control::DetailedCall> adoptions);
+  void repeat_for(std::span<const control::DetailedCall> adoptions);
   // For the answers to sessions' updates. One that has ended while the owner still has its socket
   // may have unread input, and is owed until the owner says otherwise.
-  bool keep_ended(std::span<const protocol::Call> updates);
-  // For all that are owed. The daemon then forgives whatever else was presumed of this store.
+  void keep_ended(std::span<const protocol::Call> updates);
+  // For all that are owed. The daemon then forgives whatever else it has of this store. False if
+  // the filter did not take that.
   bool repeat_all();
+  // Whether the filter has every word so far. No input may be committed until it has.
+  [[nodiscard]] bool is_told();
 
  private:
-  bool send(std::span<protocol::Call> debts);
+  // REQUIRES: mutex_.
+  bool send(std::span<const protocol::Call> debts);
 
   control::CallSocket& calls_;
+  const std::function<void()> on_missed_;
   std::mutex mutex_;  // It is held while a word is sent, so that no repeat follows a newer one.
   std::unordered_map<std::uint64_t, protocol::Call> owed_;  // By session id.
+  std::vector<protocol::Call> untaken_;                     // Oldest first.
+  std::atomic<bool> has_untaken_ = false;
   bool has_declared_ = false;
 };
 

@@ -122,7 +122,7 @@ void Owner::commit(std::span<Commit> commits) {
     callers.push_back(&commit);
   }
   if (calls.empty()) return;
-  impl_->shim->calls().call_quietly(protocol::Op::update, calls);
+  impl_->shim->send_updates(calls);
   for (std::size_t i = 0; i < calls.size(); ++i) {
     callers[i]->error = callers[i]->session->impl_->conclude_commit(calls[i]);
   }

@@ -172,8 +172,16 @@ void Shim::forget(SessionState& session) {
 std::error_code Shim::update(SessionState& session) {
   if (const auto refused = refusal()) return refused;
   Call call = session.update();
-  calls_.call_quietly(Op::update, std::span(&call, 1));
+  send_updates(std::span(&call, 1));
   return conclude(session, call);
+}
+
+void Shim::send_updates(std::span<Call> calls) {
+  if (owed_input_.is_told()) {
+    calls_.call_quietly(Op::update, calls);
+  } else {
+    for (Call& call : calls) call.status = Status::busy;
+  }
 }
 
 std::error_code Shim::conclude(SessionState& session, Call call) {
@@ -190,7 +198,9 @@ std::error_code Shim::conclude(SessionState& session, Call call) {
 
 bool Shim::offer_commit(std::uint64_t cookie, std::uint64_t input,
                         const std::function<void()>& send) {
-  if (page_in_use_.exchange(true, std::memory_order_acquire)) return false;
+  if (!owed_input_.is_told() || page_in_use_.exchange(true, std::memory_order_acquire)) {
+    return false;
+  }
   const auto free_page = [](std::atomic<bool>* use) {
     use->store(false, std::memory_order_release);
   };
@@ -243,6 +253,10 @@ bool Shim::retry(SessionState& session, Call& call) {
 }
 
 bool Shim::send_states(std::span<SessionState* const> sessions, std::span<Call> results) {
+  if (!owed_input_.is_told()) {
+    for (Call& result : results) result.status = Status::busy;
+    return false;
+  }
   // A session's own thread may send a newer state just before this older one arrives.
   for (bool outdated = true; outdated;) {
     std::vector<Call> sent;

@@ -85,6 +85,8 @@ class Shim : public std::enable_shared_from_this<Shim> {
 
   // Sends a listed session's state. A call that is missed counts as made, since it will be again.
   std::error_code update(SessionState& session);
+  // The first half of update(), for many.
+  void send_updates(std::span<protocol::Call> calls);
   // The rest of update(), for a call about that session that has already been made.
   std::error_code conclude(SessionState& session, protocol::Call call);
   // CommitPage::offer(), unless another thread has the page. Then `send` is not run.
@@ -117,7 +119,7 @@ class Shim : public std::enable_shared_from_this<Shim> {
   Listeners listeners_;
   BindMeter binds_;
   Tender tender_{calls_, link_};
-  OwedInput owed_input_{calls_};
+  OwedInput owed_input_{calls_, [this] { doubt(); }};
   StreamAlarms stream_alarms_{link_};
   StreamTurns stream_turns_{*this};
   SpareDescriptor spare_descriptor_;

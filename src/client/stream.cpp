@@ -79,6 +79,7 @@ void Stream::resume(Owner& owner, std::span<Stream* const> streams) {
   judge(owner, streams);
   const auto [chosen, requests] = Selection(streams, Phase::held);
   const std::chrono::seconds hold_time = StoreMarks(owner).hold_time();
+  for (Impl* const each : chosen) each->prepare_resume();
   std::vector<Resumed> results = owner.resume(requests);
   for (std::size_t i = 0; i < results.size(); ++i) {
     if (chosen[i]->core.is(Phase::held))
@@ -132,7 +133,10 @@ std::string_view Stream::input() const {
   if (!impl_->shows_input()) return {};
   if (!core.input().empty() && !core.is(Phase::ended)) impl_->suspect.begin_handling();
   impl_->note_shown();
-  impl_->unconsumed.note_look({core.now().consumed, impl_->shown_end});
+  // A look ahead of the first pump() may be meant only to judge the row.
+  if (!core.is(Phase::held) && !impl_->unseen) {
+    impl_->unconsumed.note_look({core.now().consumed, impl_->shown_end});
+  }
   return core.input();
 }
 
@@ -148,6 +152,7 @@ Frame Stream::message(const Framing& framing) {
       self.searched.begin == begin && self.searched.delimiter == framing.delimiter_;
   const Frame frame = framing.find(bytes, goes_on ? self.searched.size : 0);
   if (frame.error && !self.core.is(Phase::held)) self.has_bad_frame = true;
+  if (!bytes.empty()) self.unconsumed.note_look({begin, self.input_end()});
   if (frame) self.unconsumed.note_message();
   if (!frame && !frame.error) self.overlooked = false;  // Only part of a message is left.
   self.searched = {begin, frame || frame.error ? 0 : bytes.size(), framing.delimiter_};
@@ -166,9 +171,16 @@ std::string_view Stream::undelivered() const {
 }
 
 std::string_view Stream::unsent() const {
-  static_cast<void>(impl_->admit());
-  if (error() == Errc::stale_store) return {};
-  return impl_->core.is(Phase::ended) ? impl_->core.unsent() : std::string_view();
+  Impl& self = *impl_;
+  if (!self.admit() || !self.core.is(Phase::ended) || self.core.unsent().empty()) return {};
+  self.gave_unsent = true;
+  self.vouch_if_ended();
+  return self.core.unsent();
+}
+
+std::string_view Stream::unsent_in_doubt() const {
+  const bool is_in_doubt = !impl_->admit() && impl_->core.is(Phase::ended);
+  return is_in_doubt ? impl_->core.unsent() : std::string_view();
 }
 
 bool Stream::readable() const { return impl_->readable(); }
@@ -207,6 +219,7 @@ void Stream::consume(std::size_t size) {
   if (size == 0) return;
   if (size > input().size()) throw std::out_of_range("consuming more than the input has");
   impl_->core.consume(size);
+  impl_->unconsumed.note_consumed(impl_->core.now().consumed);
   impl_->stuck_since.reset();
   impl_->vouch_if_ended();
 }
@@ -258,6 +271,7 @@ Snapshot Stream::snapshot() {
     self.saved_end = self.shown_end;
     saved = {self.core.next_version(), self.core.now()};
     self.add_pending(saved);
+    self.declare_debt();
   }
   Snapshot row{.ticket = ticket(),
                .version = saved.version,

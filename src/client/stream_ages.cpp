@@ -1,6 +1,7 @@
 #include "client/stream_ages.hpp"
 
-#include "client/session_impl.hpp"
+#include "client/shim.hpp"
+#include "client/version_record_impl.hpp"
 #include "client/waiting_input.hpp"
 
 namespace holdfast::client {
@@ -13,15 +14,15 @@ std::uint64_t end_of_input(const StreamCore& core) {
 }  // namespace
 
 WaitingInput::Status StreamAges::ask_filter(StreamCore& core) {
-  if (core.session() == nullptr) return {};
-  Shim* const shim = Session::Impl::of(*core.session()).shim();
+  const std::shared_ptr<Shim> shim = core.admitted() ? core.record().impl().shim() : nullptr;
   const WaitingInput::Status status =
-      look_at_input(shim, WaitingInput::Name::of(core.ticket())).value_or(WaitingInput::Status{});
+      look_at_input(shim.get(), WaitingInput::Name::of(core.ticket()))
+          .value_or(WaitingInput::Status{});
   peer_closed_ = peer_closed_ || status.peer_closed;
   return status;
 }
 
-void StreamAges::note_resumed(StreamCore& core) {
+void StreamAges::date_loaded_input(StreamCore& core) {
   if (core.input().empty() || arrivals_.oldest() != order::kNever) return;
   const Clock::time_point since = ask_filter(core).waits_since;
   if (since != order::kLongAgo) arrivals_.keep(end_of_input(core), since);

@@ -14,7 +14,7 @@ class StreamAges {
  public:
   using Clock = std::chrono::steady_clock;
 
-  void note_resumed(StreamCore& core);
+  void date_loaded_input(StreamCore& core);
   // The socket is about to be read until it is empty.
   void begin_reading(StreamCore& core);
   // A read has added input, from that offset of TCP's on.

@@ -66,11 +66,14 @@ void Stream::Impl::open(Session session, const Tls* tls) {
 }
 
 void Stream::Impl::judged_as_ended(const Judged& verdict) {
-  if (verdict.ended_record && leaves_messages(verdict.error)) {
+  // The record of a handshake that a crash has ended says no more than this.
+  const bool leaves_unsent = !core.unsent().empty() && verdict.error == Errc::aborted;
+  if (verdict.ended_record && (leaves_messages(verdict.error) || leaves_unsent)) {
     verdict.ended_record.impl().end(protocol::Reason::aborted);  // Only the table may know yet.
     // A row with no input takes the record too, so that no older one passes after it.
     const VersionRecord record = verdict.ended_record.impl().take_ended(core.durable().version);
-    if (record && !core.stored_input().empty()) core.judged({.record = record});
+    const bool has_text = !core.stored_input().empty() || !core.unsent().empty();
+    if (record && has_text) core.judged({.record = record});
   }
   core.judged({.error = verdict.error});
 }
@@ -101,6 +104,13 @@ void Stream::Impl::judged_as_held(Judged verdict) {
   }
 }
 
+void Stream::Impl::prepare_resume() {
+  turn.attach(core);
+  ages.date_loaded_input(core);
+  saved_end = input_end();
+  declare_debt();
+}
+
 void Stream::Impl::resumed(const ResumeRequest& request, Resumed result,
                            std::chrono::seconds hold_time) {
   core.resumed(request, std::move(result));
@@ -112,8 +122,7 @@ void Stream::Impl::resumed(const ResumeRequest& request, Resumed result,
     inherited_from.reset();
   }
   take_socket();
-  ages.note_resumed(core);
-  saved_end = input_end();
+  ages.date_loaded_input(core);
   declare_debt();
   stuck_since.reset();
   unseen = !core.input().empty() || core.input_ended();
@@ -155,7 +164,7 @@ void Stream::Impl::receive() {
     core.pause_input(false);
   }
   // The failure of a socket that is not read again has to be asked for.
-  const bool unread = core.input_ended() || core.reset_at().has_value();
+  const bool unread = core.input_ended() || core.reset_at() || turn.ask_again_at();
   if (unread) client::audit_descriptor(core);
   const bool failed = unread && core.session() != nullptr &&
                       client::has_hard_error(core.session()->fd_for_polling());
@@ -256,7 +265,9 @@ void Stream::Impl::declare_debt() {
   // The filter sees the rest of the input for as long as the session lasts.
   const bool ended = core.is(Phase::ended);
   const std::uint64_t begin = core.durable().cut.consumed;
-  const bool aside = ended ? !gives_messages() : is_set_aside() || core.reset_at();
+  // Only a splice shows how much of a row's output is unwritten.
+  const bool aside =
+      ended ? !gives_messages() : (core.is(Phase::open) && is_set_aside()) || core.reset_at();
   const bool owes = !aside && unconsumed.may_have_message({begin, ended ? input_end() : saved_end});
   turn.declare({.since = owes ? ages.arrival_of(begin) : order::kNever,
                 .set_aside = !ended && !owes && (aside || (is_full() && saved_end == input_end())),
@@ -300,7 +311,7 @@ void Stream::Impl::vouch_if_ended() {
     vouched = durable.version;  // A confirmation has seen to that.
     return;
   }
-  const bool is_saved = durable.cut.consumed == core.now().consumed;
+  const bool is_saved = durable.cut.consumed == core.now().consumed && !gave_unsent;
   const auto row = is_saved ? std::optional(durable.version) : std::nullopt;
   if (std::exchange(vouched, row) != row) core.record().impl().vouch_for(row);
 }

@@ -48,6 +48,8 @@ class Stream::Impl final : client::StreamCore::Observer {
 
   void open(Session session, const Tls* tls);
   void judged(Judged verdict);
+  // Its input then keeps its place if the splice fails, or draws a RST.
+  void prepare_resume();
   void resumed(const ResumeRequest& request, Resumed result, std::chrono::seconds hold_time);
   // A row is judged at its first use, because a program may use it before it calls resume().
   bool admit();
@@ -83,7 +85,7 @@ class Stream::Impl final : client::StreamCore::Observer {
   // These two follow a confirmation. For several Streams, call the first for all of them first.
   void forget_confirmed();
   void withhold_confirmed();
-  // Tells later connections what they have to wait for. It must come before each commit.
+  // Tells later connections what they have to wait for. It must come before each save and commit.
   void declare_debt();
   // It follows the commit of a confirmation.
   void let_others_on();
@@ -122,8 +124,9 @@ class Stream::Impl final : client::StreamCore::Observer {
   bool has_bad_frame = false;  // The session has ended with input that breaks its framing.
   bool unseen = false;         // It was resumed with input, and has not been pumped since.
   bool paused = false;
-  bool overlooked = false;  // It had ended when it was loaded, and its input was never asked for.
-  bool given_up = false;    // The application has aborted it, perhaps after it had ended.
+  bool overlooked = false;   // It had ended when it was loaded, and its input was never asked for.
+  bool given_up = false;     // The application has aborted it, perhaps after it had ended.
+  bool gave_unsent = false;  // It may have been sent again, so no row that holds it is current.
   std::optional<Clock::time_point> stuck_since;  // At the limit on input, with nothing consumed.
 
  private:

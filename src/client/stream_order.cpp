@@ -6,6 +6,7 @@
 
 #include "client/session_impl.hpp"
 #include "client/tcp_socket.hpp"
+#include "client/version_record_impl.hpp"
 #include "client/waiting_input.hpp"
 
 namespace holdfast::client {
@@ -13,8 +14,11 @@ namespace holdfast::client {
 // The messages of a session that has ended go with its Stream. Any other's are a successor's.
 // NOLINTNEXTLINE(bugprone-exception-escape): only for want of memory.
 StreamOrder::~StreamOrder() {
-  if (declared_ && declared_->ended) declare({.ended = true});
-  if (const auto its = shim(); its && ask_again_at_) its->stream_turns().forget(name_.id);
+  const auto its = shim();
+  if (!its) return;
+  declared_ && declared_->ended ? declare({.ended = true})
+                                : its->owed_input().leave_to_store(name_.id);
+  if (ask_again_at_) its->stream_turns().forget(name_.id);
 }
 
 std::shared_ptr<Shim> StreamOrder::shim() const {
@@ -23,15 +27,19 @@ std::shared_ptr<Shim> StreamOrder::shim() const {
 
 void StreamOrder::attach(StreamCore& core) {
   if (!core.ticket().is_protected() || core.ticket().outbound()) return;
-  shim_ = Session::Impl::of(*core.session()).shim()->weak_from_this();
+  shim_ = core.record().impl().shim();
   name_ = WaitingInput::Name::of(core.ticket());
   has_turn_ = core.now().input > 0;
   declared_.reset();
 }
 
 bool StreamOrder::may_read(StreamCore& core) {
-  const auto its = has_turn_ || core.session() == nullptr ? nullptr : shim();
+  const auto its = has_turn_ ? nullptr : shim();
   if (!its) return true;
+  if (core.session() == nullptr) {
+    if (std::exchange(ask_again_at_, std::nullopt)) its->stream_turns().forget(name_.id);
+    return true;
+  }
   const int socket = core.session()->fd_for_polling();
   if (!ask_again_at_ && core.session()->carried_input().empty()) {
     pollfd polled{.fd = socket, .events = POLLIN};
@@ -45,7 +53,9 @@ bool StreamOrder::may_read(StreamCore& core) {
 
 void StreamOrder::declare(const WaitingInput::Debt& debt) {
   const auto its = declared_ == debt ? nullptr : shim();
-  if (its && declare_input(its.get(), std::array{std::pair(name_, debt)})) declared_ = debt;
+  if (!its) return;
+  declare_input(its.get(), std::array{std::pair(name_, debt)});
+  declared_ = debt;
 }
 
 void StreamOrder::let_others_on() {

@@ -22,13 +22,13 @@ class StreamOrder {
   StreamOrder& operator=(const StreamOrder&) = delete;
   ~StreamOrder();
 
-  // The Stream has got a socket.
+  // The Stream has got a socket, or is about to be spliced.
   void attach(StreamCore& core);
   // False while its first input has to wait, or could come unnoticed.
   [[nodiscard]] bool may_read(StreamCore& core);
   // Set while its input waits.
   [[nodiscard]] std::optional<order::Time> ask_again_at() const { return ask_again_at_; }
-  // Call it ahead of the commit of the input that is owed. Repeating it costs nothing.
+  // Call it before the input that is owed is saved or spliced. Repeating it costs nothing.
   void declare(const WaitingInput::Debt& debt);
   // Call it after a commit.
   void let_others_on();

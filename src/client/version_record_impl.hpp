@@ -64,7 +64,8 @@ class VersionRecord::Impl {
   [[nodiscard]] bool spare_bit();
   void set_spare_bit(bool set);
 
-  // Null for a session that is plain TCP.
+  // These two are null for a session that is plain TCP.
+  [[nodiscard]] std::shared_ptr<client::Shim> shim() const { return shim_.lock(); }
   [[nodiscard]] control::HeldRecord* held();
 
  private:

@@ -158,8 +158,8 @@ std::optional<std::vector<Status>> client::survey_input(Shim* shim, const Addres
   return found;
 }
 
-bool client::declare_input(Shim* shim, std::span<const Declaration> debts) {
-  if (shim == nullptr || debts.empty()) return true;
+void client::declare_input(Shim* shim, std::span<const Declaration> debts) {
+  if (shim == nullptr || debts.empty()) return;
   std::vector<protocol::Call> calls;
   calls.reserve(debts.size());
   for (const auto& [session, debt] : debts) {
@@ -170,7 +170,7 @@ bool client::declare_input(Shim* shim, std::span<const Declaration> debts) {
       call.input = std::max<protocol::Millis>(debt.since.time_since_epoch() / milliseconds(1), 1);
     }
   }
-  return shim->owed_input().declare(calls);
+  shim->owed_input().declare(calls);
 }
 
 void client::date_from_opening(Shim& shim, control::Origin& origin) {
@@ -197,8 +197,8 @@ std::optional<std::vector<Status>> WaitingInput::survey(const Address& peer) con
   return client::survey_input(owner_.impl().shim.get(), peer);
 }
 
-bool WaitingInput::declare(std::span<const std::pair<Name, Debt>> debts) const {
-  return client::declare_input(owner_.impl().shim.get(), debts);
+void WaitingInput::declare(std::span<const std::pair<Name, Debt>> debts) const {
+  client::declare_input(owner_.impl().shim.get(), debts);
 }
 
 void WaitingInput::note_overtaking(Time opened_at) const {

@@ -13,7 +13,7 @@ using Declaration = std::pair<WaitingInput::Name, WaitingInput::Debt>;
 std::optional<WaitingInput::Status> look_at_input(Shim* shim, const WaitingInput::Name& session,
                                                   bool asks = false);
 std::optional<std::vector<WaitingInput::Status>> survey_input(Shim* shim, const Address& peer);
-bool declare_input(Shim* shim, std::span<const Declaration> debts);
+void declare_input(Shim* shim, std::span<const Declaration> debts);
 // Dates a new record back to its connection's opening, which a later table then knows.
 void date_from_opening(Shim& shim, control::Origin& origin);
 

@@ -104,7 +104,9 @@ bool Slot::read(std::size_t most) {
   if (count > 0) inbox_.has_read(since);
   shared_.batches.add(line_->encrypts() ? stored_->streams.input.end() - records_end : count);
   if (peer_backlog_) peer_backlog_->note_read(count, shared_.now);
-  if (progress().discards_input) inbox_.take_rest(inbox_.rest().size());
+  if (progress().discards_input || line_->offer() == ports::Line::Offer::never) {
+    inbox_.take_rest(inbox_.rest().size());
+  }
   return true;
 }
 

@@ -23,11 +23,15 @@ HOLDFAST_LOOP(hf_remove_leftover) {
   Entry* entry = find_entry(x);
   if (entry == nullptr) return 0;
   hf_find_socket(packet, 0);
+  const u64 debtor = entry->session.wait.debtor;
+  const bool debtor_lives = kernel::find<Caller>(&hf_callers, debtor) != nullptr;
   bool stays = false;
   x.spent = false;
   locked(*entry, x, [&](Session& s) __attribute__((always_inline)) {
     if (!gives_way(s)) return;
     stays = s.phase == Phase::ended ? x.world.now < s.deadline : x.world.socket_exists;
+    if (s.wait.owed_since > 0 && s.wait.term == protocol::Term::served && debtor_lives)
+      stays = true;
     x.spent = !stays;
     if (x.spent) retire(*entry, x);
   });

@@ -5,8 +5,13 @@
 namespace holdfast::host {
 
 void Debts::add(const WaitingInput::Name& session, const WaitingInput::Debt& debt,
-                Time records_since) {
+                Time records_since, Time was_since) {
   next_.push_back({{session, debt}, records_since});
+  if (const auto held = after_reader_.find(session.id); held != after_reader_.end()) {
+    was_since = std::min(was_since, held->second.records_since);
+  }
+  const Time since = std::min(debt.since, records_since);
+  if (since < was_since) watch(session, since);
 }
 
 void Debts::batch_starts(Exchange& exchange) {
@@ -16,6 +21,7 @@ void Debts::batch_starts(Exchange& exchange) {
   changed_.clear();
   syncing_.insert(syncing_.end(), next_.begin(), next_.end());
   next_.clear();
+  send(exchange.owner);
 }
 
 void Debts::batch_is_durable(Owner& owner) {
@@ -47,7 +53,8 @@ void Debts::reader_rests(Owner& owner) {
 }
 
 void Debts::send(Owner& owner) {
-  if (!unsent_.empty() && WaitingInput(owner).declare(unsent_)) unsent_.clear();
+  WaitingInput(owner).declare(unsent_);
+  unsent_.clear();
 }
 
 }  // namespace holdfast::host

@@ -14,7 +14,8 @@ struct Exchange;
 
 // Tells the filter, and so the other workers, of input that is acknowledged and not yet handled.
 //
-// A batch's debts are declared when it is durable, ahead of its commits. So input is always either
+// A debt is declared before its batch is written, since a successor may find what was never synced,
+// and is withdrawn only once the batch that pays it is durable. So input is always either
 // uncommitted or declared, until no crash can make it be handled again.
 class Debts {
  public:
@@ -22,9 +23,14 @@ class Debts {
   void note_change(std::uint64_t id) { changed_.push_back(id); }
   // Puts it in the next batch. If the session has appended records from late input, which came at
   // `records_since`, that input stays owed until the reader has had its chance.
-  void add(const WaitingInput::Name& session, const WaitingInput::Debt& debt, Time records_since);
-  // Before a session's first read. Its input then counts as waiting even if its peer resets it.
-  void watch(const WaitingInput::Name& session) { unsent_.push_back({session, {}}); }
+  // `was_since` is that of the session's last declaration.
+  void add(const WaitingInput::Name& session, const WaitingInput::Debt& debt, Time records_since,
+           Time was_since);
+  // Before a session's first read or splice. Its input then counts as waiting even if its peer
+  // resets it.
+  void watch(const WaitingInput::Name& session, Time owed_since = kNever) {
+    unsent_.push_back({session, {owed_since}});
+  }
   void send(Owner& owner);
 
   void batch_starts(Exchange& exchange);

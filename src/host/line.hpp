@@ -91,6 +91,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   Time silent_since_before_resume();
   [[nodiscard]] WaitingInput::Debt debt() const;
   void declare_debt();
+  void watch_for_splice();
   [[nodiscard]] WaitingInput::Name name() const { return WaitingInput::Name::of(ticket()); }
   void grant_turn();
   // Its wait for its turn ends unfinished.

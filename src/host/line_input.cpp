@@ -152,8 +152,16 @@ void Line::declare_debt() {
 }
 
 void Line::declare(const WaitingInput::Debt& owed) {
-  if (std::exchange(declared_, owed) == owed && records_since_ == kNever) return;
-  exchange_.debts.add(name(), owed, std::exchange(records_since_, kNever));
+  const auto last = std::exchange(declared_, owed);
+  if (last == owed && records_since_ == kNever) return;
+  exchange_.debts.add(name(), owed, std::exchange(records_since_, kNever),
+                      last ? last->since : kNever);
+}
+
+// What a predecessor declared for its stored input stands until the engine has looked at that.
+void Line::watch_for_splice() {
+  if (declared_ || is_upstream_) return;
+  exchange_.debts.watch(name(), saved_.input.empty() ? kNever : ask_filter().debt.since);
 }
 
 void Line::ask_for_turn() {

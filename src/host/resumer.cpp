@@ -211,12 +211,14 @@ std::vector<std::uint64_t> Resumer::splice(std::span<const std::uint64_t> ids) {
     if (fits && line->phase() == Line::Phase::held) {
       requests.push_back(line->request());
       lines.push_back(line);
+      line->watch_for_splice();
     } else {
       retry(id, fits ? line->error().message() : "the descriptor limit is reached");
     }
   }
   std::vector<std::uint64_t> again;
   if (requests.empty()) return again;
+  exchange_.debts.send(exchange_.owner);
   std::vector<Resumed> results = exchange_.owner.resume(requests);
   for (std::size_t i = 0; i < lines.size(); ++i) {
     lines[i]->resumed(requests[i], std::move(results[i]));

@@ -1,13 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
-#include <optional>
 
 namespace holdfast::order {
 
 // Whether the input that a Stream's application has not consumed may hold a whole message. A
 // framing says so. Without one, what the application has looked at, and left untouched until its
-// turn was over, is taken to be incomplete.
+// turn was over, is taken to be incomplete, unless it has consumed that before a roll-back.
 class Unconsumed {
  public:
   struct Range {
@@ -17,17 +17,18 @@ class Unconsumed {
 
   void note_look(Range input) { looked_ = input; }
   // A framing has found a message in what was last looked at.
-  void note_message() { message_at_ = looked_.begin; }
+  void note_message() { note_consumed(looked_.begin + 1); }
+  void note_consumed(std::uint64_t end) { whole_below_ = std::max(whole_below_, end); }
   void end_turn(std::uint64_t consumed) {
     if (looked_.begin == consumed) left_ = looked_;
   }
 
   [[nodiscard]] bool may_have_message(Range input) const {
-    return input.begin < input.end && (message_at_ == input.begin || !was_left(input));
+    return input.begin < input.end && (input.begin < whole_below_ || !was_left(input));
   }
   // Only another turn of the application's can tell.
   [[nodiscard]] bool needs_look(Range input) const {
-    return may_have_message(input) && message_at_ != input.begin;
+    return may_have_message(input) && input.begin >= whole_below_;
   }
 
  private:
@@ -37,7 +38,7 @@ class Unconsumed {
 
   Range looked_;
   Range left_;
-  std::optional<std::uint64_t> message_at_;
+  std::uint64_t whole_below_ = 0;  // A message begins at each boundary below this.
 };
 
 }  // namespace holdfast::order

@@ -34,10 +34,12 @@ HOLDFAST_INLINE bool awaits_fin(Session& s, const World& world, Made& made) {
   return true;
 }
 
-// The peer has not answered since the ACK for its input from the outage.
+// The peer has not answered since the ACK for its input from the outage. If it has closed, stored
+// output can also draw a RST before that ACK, and the FIN then never comes.
 HOLDFAST_INLINE bool may_hide_fin(const Session& s, const World& world) {
-  return world.abandoned != Abandoned::serve && was_resumed(s) && !s.facts.agreed.outbound &&
-         (is_zero(s.window) || s.timer == Timer::probe || wants_first_tick(s));
+  if (world.abandoned == Abandoned::serve || s.facts.agreed.outbound) return false;
+  if (s.reason == Reason::reset_by_peer) return s.in.committed < s.splice.input_start;
+  return was_resumed(s) && (is_zero(s.window) || s.timer == Timer::probe || wants_first_tick(s));
 }
 
 }  // namespace holdfast::protocol

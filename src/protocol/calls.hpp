@@ -32,8 +32,8 @@ enum class Op : u8 {
   tick,  // Runs the session's timer, notices a dead owner or socket, ends a hold that is over, and
          // forgets a tombstone. With an id of zero, repeats the SYN-ACK of a handshake instead.
          // Out, with Status::pending: delay_ms. Status::unfinished if it has to wait for the meter.
-  reset,  // Resets the peer. An unprotected session is only forgotten. In: reason. With `finished`,
-          // a refilled session becomes a tombstone that sends no RST.
+  reset,   // Resets the peer. An unprotected session is only forgotten. In: reason. With `finished`
+           // or `reset_by_peer`, a refilled session becomes a tombstone that sends no RST.
   extend,  // Moves a held session's deadline, never to an earlier time. In: delay_ms.
   // These three pace a recovery (queue.hpp). Status::out_of_range if there was nothing to send.
   release,  // Lets a queued session send its output, or ask for the rest of its request.
@@ -47,9 +47,10 @@ enum class Op : u8 {
   answer,
   guard,    // For the daemon alone: names a live session's socket to filter/exit_guard.hpp.
   owe,      // For the owner: sets Wait::owed_since, even of a session that has ended. In: input,
-            // and kInputEnded once it will read no more. An id of zero says that the owner has
-            // named all that its store owes.
-  forgive,  // For the daemon alone: clears that, if `input` is still the Wait::debtor.
+            // a flag for its Term, and kInputEnded once it will read no more. An id of zero says
+            // that the owner has named all that its store owes.
+  forgive,  // For the daemon alone: clears that, if `input` is still the Wait::debtor. With
+            // kLeftToStore, it only changes the Term.
   ask,  // Has the peer show whether it has a backlog. Takes any session of the caller's service.
 
   // Entries are a Call and a Detail. A position is input, output_begin, output_end, kInputEnded
@@ -105,6 +106,9 @@ enum CallFlag : u16 {
   kIfLive = 1 << 13,       // The same, only if it is live.
   kTended = 1 << 15,       // The owner has taken the session's timer over from the daemon.
   kSeqAhead = 1 << 14,     // Keep Call::seq_bands in the session's record.
+  // These two are for Op::owe and Op::forgive alone, and so share their bits with others.
+  kWhileServed = 1 << 1,
+  kLeftToStore = 1 << 2,
 };
 
 enum class Status : u8 {

@@ -76,6 +76,10 @@ HOLDFAST_INLINE Status close(Session& s, const World& world, Made& made) {
 }
 
 HOLDFAST_INLINE Status reset(Session& s, Reason reason, const World& world, Made& made) {
+  if (reason == Reason::reset_by_peer && is_refilled(s)) {
+    end(s, reason, world);
+    return Status::ok;
+  }
   const bool is_ours = reason > Reason::reset_by_peer && without_cause(reason) <= Reason::rebooted;
   end(s, is_ours ? reason : Reason::aborted, world);
   if (reason != Reason::rebooted) announce_reset(s, made);  // Those are left to the timer's pace.

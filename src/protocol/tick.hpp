@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/calls.hpp"
+#include "protocol/debt.hpp"
 #include "protocol/relearn.hpp"
 
 namespace holdfast::protocol {
@@ -22,7 +23,9 @@ HOLDFAST_INLINE bool is_unattended(const Session& s, bool owner_alive, Millis no
 
 // Whether the session's entry is no longer needed.
 HOLDFAST_INLINE bool is_spent(const Session& s, const World& world) {
-  if (s.phase == Phase::ended) return world.now >= s.deadline && !owes_resets(s, world);
+  if (s.phase == Phase::ended) {
+    return world.now >= s.deadline && !owes_resets(s, world) && !is_kept_for_store(s);
+  }
   return s.phase == Phase::unprotected && !world.socket_exists;
 }
 

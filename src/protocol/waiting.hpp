@@ -5,6 +5,7 @@
 #include "protocol/abandoned.hpp"
 #include "protocol/backlog.hpp"
 #include "protocol/calls.hpp"
+#include "protocol/debt.hpp"
 #include "protocol/numbers.hpp"
 #include "protocol/phase.hpp"
 
@@ -84,6 +85,7 @@ HOLDFAST_INLINE void presume_wait(Session& s, const Call& call, const Detail& de
   const Millis since = past.forerunner_opened_at;
   s.forerunner.wait = {since, since, since, past.forerunner_store_id, false};
   s.forerunner.id = past.forerunner_id;
+  s.forerunner_store_id = past.forerunner_store_id;
   s.forerunner.until = world.now + world.hold_ms;
 }
 
@@ -91,28 +93,38 @@ HOLDFAST_INLINE void presume_wait(Session& s, const Call& call, const Detail& de
 HOLDFAST_INLINE void follow(Session& s, const Session& last) {
   s.line = last.line;
   s.forerunner = last.forerunner;
-  if (last.wait.owed_since > 0) s.forerunner = {last.wait, last.facts.id, last.deadline};
+  s.forerunner_store_id = last.forerunner_store_id;
+  if (last.wait.owed_since <= 0) return;
+  s.forerunner = {last.wait, last.facts.id, last.deadline};
+  s.forerunner_store_id = last.store_id;
+}
+
+HOLDFAST_INLINE void note_owed(Wait& wait, const Call& call, const World& world) {
+  wait.owed_since = call.input;
+  wait.debtor = world.cookie;
+  wait.watched = !has_flag(call, kInputEnded);
+  wait.term = has_flag(call, kLeftToStore) ? Term::stored : Term::hold;
+  if (has_flag(call, kWhileServed)) wait.term = Term::served;
 }
 
 HOLDFAST_INLINE void note_owed(Session& s, const Call& call, const World& world) {
-  if (call.id == s.facts.id) {
-    s.wait.owed_since = call.input;
-    s.wait.debtor = world.cookie;
-    s.wait.watched = !has_flag(call, kInputEnded);
-  }
-  if (call.id == s.forerunner.id) {
-    s.forerunner.wait.owed_since = call.input;
-    s.forerunner.wait.debtor = world.cookie;
+  if (call.id == s.facts.id) note_owed(s.wait, call, world);
+  if (call.id == s.forerunner.id) note_owed(s.forerunner.wait, call, world);
+}
+
+HOLDFAST_INLINE void forgive(Wait& wait, const Call& call) {
+  if (wait.debtor != static_cast<u64>(call.input)) return;
+  if (has_flag(call, kLeftToStore)) {
+    wait.term = Term::stored;
+  } else {
+    wait.owed_since = 0;
   }
 }
 
-// The store has a new owner, which has not found that input in it.
+// The store has a new owner, which has not found that input in it, or has long had no owner.
 HOLDFAST_INLINE void forgive(Session& s, const Call& call) {
-  if (call.id == s.facts.id && s.wait.debtor == static_cast<u64>(call.input)) s.wait.owed_since = 0;
-  Wait& earlier = s.forerunner.wait;
-  if (call.id == s.forerunner.id && earlier.debtor == static_cast<u64>(call.input)) {
-    earlier.owed_since = 0;
-  }
+  if (call.id == s.facts.id) forgive(s.wait, call);
+  if (call.id == s.forerunner.id) forgive(s.forerunner.wait, call);
 }
 
 HOLDFAST_INLINE void describe_backlog(const Session& s, Waiting& out, Millis now) {
@@ -135,7 +147,7 @@ HOLDFAST_INLINE void describe_backlog(const Session& s, Waiting& out, Millis now
 HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& world) {
   out.wait = s.wait;
   out.forerunner = s.forerunner;
-  if (world.now >= s.forerunner.until) out.forerunner.wait.owed_since = 0;
+  if (has_lapsed(s.forerunner, world.now)) out.forerunner.wait.owed_since = 0;
   out.id = s.facts.id;
   out.abandoned = world.abandoned;
   out.had_outage = is_held(s) || was_resumed(s);
@@ -168,8 +180,8 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
   // Its store has not come back, and may never.
   const bool is_given_up =
       s.reason == Reason::hold_expired || s.reason == Reason::reset_by_operator;
-  if (is_given_up && !world.owner_alive) {
-    out.wait.owed_since = 0;
+  if ((is_given_up && !world.owner_alive) || has_lapsed(s, world.now)) {
+    out.wait.owed_since = out.arrived = 0;
     out.may_hide_input = false;
   }
 }

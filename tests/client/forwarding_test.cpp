@@ -128,11 +128,11 @@ TEST_F(StreamRules, AReplyDoesNotWaitForItsOwnStreamsNextSnapshot) {
 }
 
 TEST_P(Forwarding, AReplyLeavesOnceTheEarlierSnapshotsAreConfirmed) {
-  forward("pay;");
   const Peer third;
   Stream its(accept());
   third.send("ask");
   wait_until([&] { return its.pump(), its.input() == "ask"; });
+  forward("pay;");
   its.consume(3);
   its.send("answer");
   save(its);

@@ -9,4 +9,4 @@ add_executable(order-till till.cpp)
 target_link_libraries(order-till PRIVATE holdfast fmt::fmt)
 holdfast_add_pytest(FILES test_limit.py
                           test_connections.py test_deadlines.py test_table_loss.py
-                          test_backlogs.py JOBS 6 LABELS tsan)
+                          test_backlogs.py test_debts.py JOBS 6 LABELS tsan)

@@ -9,11 +9,17 @@
 //   poison      has its step rolled back every time
 //   row MS      puts a row that books "timed-out" after that time, unless `answer` takes it first
 //   timer MS    sets a handler's timer, which books "tick"
+//   retry FILE  has a Stream's transaction rolled back for as long as that file exists
+//
+// While the file DIR.stalled exists, a save is written and does not return, and prints "stalled".
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
+#include <climits>
 #include <fstream>
 #include <iostream>
 #include <list>
@@ -30,6 +36,12 @@ using holdfast::Step;
 using std::chrono::milliseconds;
 
 int book_file = -1;
+std::array<char, PATH_MAX> stall_file{};
+
+void wait_for_disk() {
+  if (access(stall_file.data(), F_OK) == 0) std::cerr << "stalled\n";
+  while (access(stall_file.data(), F_OK) == 0) usleep(1000);
+}
 
 std::string book(std::string line) {
   line += '\n';
@@ -120,6 +132,7 @@ class Streams {
       blob << std::ifstream(row.path()).rdbuf();
       loaded.push_back(&streams_.emplace_back(holdfast::Snapshot::decode(blob.str())));
     }
+    for (const Stream* each : loaded) static_cast<void>(each->input());  // As C programs judge.
     Stream::resume(owner_, loaded);
     serve_all();
     owner_.finish_recovery();
@@ -152,6 +165,7 @@ class Streams {
   void serve(Stream& stream) {
     stream.pump();
     save(stream);
+    if (stream.input().starts_with("retry ")) retry(stream);
     while (const holdfast::Frame frame = stream.message(framing_)) {
       const Line line(frame.body);
       if (line.verb == "pause") return stream.pause_input(true);
@@ -161,11 +175,25 @@ class Streams {
     save(stream);
   }
 
+  // It does without the framing.
+  static void retry(Stream& stream) {
+    const Line line(stream.input());
+    while (std::filesystem::exists(line.argument)) {
+      stream.consume(stream.input().find('\n') + 1);
+      static_cast<void>(stream.snapshot());
+      stream.roll_back();
+      stream.pump();
+      std::cerr << "rolled back\n";
+      usleep(50'000);
+    }
+  }
+
   void save(Stream& stream) {
     if (!stream.changed()) return;
     const holdfast::Snapshot snapshot = stream.snapshot();
     std::ofstream(directory_ / "row.new") << snapshot.encode();
     rename(directory_ / "row.new", row_of(stream));
+    wait_for_disk();
     stream.confirm(snapshot.version);
   }
 
@@ -182,7 +210,14 @@ class Streams {
 
 }  // namespace
 
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fdatasync(int fd) {
+  wait_for_disk();
+  return static_cast<int>(syscall(SYS_fdatasync, fd));
+}
+
 int main(int argc, char** argv) {
+  fmt::format_to_n(stall_file.data(), stall_file.size() - 1, "{}.stalled", argv[3]);
   holdfast::ServerOptions options{.listen = holdfast::Address::parse(argv[2]),
                                   .directory = argv[3],
                                   .framing = holdfast::Framing::delimiter("\n")};

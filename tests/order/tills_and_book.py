@@ -53,9 +53,12 @@ class Tills:
                                                      f"port = [{PORT}, {PORT + 1}]"))
         self.daemon = rig.start_daemon()
 
-    def start(self, number: int = 0, *upstream: str) -> Process:
-        till = self.rig.spawn(program("order-till"), self.kind, endpoint(HOST, PORT + number),
+    def spawn(self, number: int, *upstream: str) -> Process:
+        return self.rig.spawn(program("order-till"), self.kind, endpoint(HOST, PORT + number),
                               self.rig.dir / f"store-{number}", self.book, *upstream)
+
+    def start(self, number: int = 0, *upstream: str) -> Process:
+        till = self.spawn(number, *upstream)
         till.wait_for("ready")
         wait_until(lambda: f"pid={till.pid}," in self.rig.net.host.run("ss", "-Hltnp"),
                    "the listener")
@@ -79,6 +82,15 @@ class Tills:
     def make_hold(self) -> Path:
         (hold := self.rig.dir / "hold").touch()
         return hold
+
+    def store_of(self, till: Process) -> int:
+        return next(int(each["store_id"], 16) for each in self.rig.status()["owners"]
+                    if each["pid"] == till.pid)
+
+    def stall_disk(self) -> Path:
+        """That of worker 0, until the file is removed."""
+        (flag := self.rig.dir / "store-0.stalled").touch()
+        return flag
 
     def entries(self) -> list[list[str]]:
         return [line.split() for line in self.book.read_text().split("\n")[:-1]]

@@ -24,6 +24,23 @@ TEST(Unconsumed, AMessageThatAFramingHasFoundIsOwedAlthoughItIsLeft) {
   EXPECT_FALSE(input.may_have_message({4, 4}));
 }
 
+TEST(Unconsumed, WhatWasConsumedIsOwedAgainAfterARollBack) {
+  Unconsumed input;
+  input.note_look({0, 10});
+  input.note_consumed(6);
+  input.end_turn(0);
+  EXPECT_TRUE(input.may_have_message({0, 10}));
+}
+
+TEST(Unconsumed, AMessageStaysOwedWhenALaterOneIsFound) {
+  Unconsumed input;
+  input.note_look({0, 10});
+  input.end_turn(0);
+  input.note_look({6, 10});
+  input.note_message();
+  EXPECT_TRUE(input.may_have_message({0, 10}));
+}
+
 TEST(Unconsumed, WhatFollowsConsumedInputNeedsALookOfItsOwn) {
   Unconsumed input;
   input.note_look({0, 10});

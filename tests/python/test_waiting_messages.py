@@ -3,6 +3,7 @@ import contextlib
 import os
 import socket
 import struct
+import time
 
 import pytest
 from harness import wait_until
@@ -206,11 +207,19 @@ def shorten_the_hold(host):
     assert host.cli("reload").returncode == 0
 
 
-def test_they_outlast_the_entry_and_record_of_a_session_that_closed_in_order(host):
+@pytest.mark.parametrize("entry_and_record", ["kept", "gone"])
+def test_they_outlast_the_hold_time_of_a_session_that_closed_in_order(host, entry_and_record):
     with Owner("gateway", 1) as owner:
         shorten_the_hold(host)
         stream, _ = finish_while_paused(host, owner)
-        wait_until(lambda: not has_record(host, stream.ticket), "its record to be freed", 60)
+        time.sleep(3)
+        assert has_record(host, stream.ticket)
+        if entry_and_record == "gone":  # As under a daemon before 0.6.0.
+            with open(host.dir / RECORDS, "r+b") as records:
+                records.seek(records.read().index(struct.pack("=Q", stream.ticket.id)))
+                records.write(FREE)
+            host.drop_state()
+            wait_until(lambda: owner.process_events() and host.status()["owners"][0]["connected"])
         stream.pause_input(False)
         for body in (b"pay 1", b"pay 2"):
             stream.pump()

@@ -18,3 +18,5 @@ if(HOLDFAST_JAVA)
   set_tests_properties(releases.test_manual_of_0_4_0 PROPERTIES
                        FIXTURES_REQUIRED "release_0_4_0;jar_0_4_0")
 endif()
+holdfast_add_pytest(JOBS 2 FILES test_older_owners.py)
+set_tests_properties(releases.test_older_owners PROPERTIES FIXTURES_REQUIRED release_0_4_0)

@@ -437,10 +437,12 @@ def test_a_confirmed_send_is_given_back_if_a_crash_ends_the_handshake(site):
         assert stream.unsent == b"" and b"pay 100" not in row.blob
         stream.free()
     with holdfast.Owner("gateway", 1) as owner:
-        for _ in range(2):
+        # The first load dies before it asks. The third is a restore of a row that was deleted.
+        for texts in None, (b"pay 100\n", b""), (b"", b"pay 100\n"):
             with holdfast.Stream(row.blob, tls_keys=[KEY]) as stream:
                 holdfast.Stream.resume(owner, [stream])
-                assert stream.error and stream.unsent == b"pay 100\n"
+                assert stream.error
+                assert texts is None or (stream.unsent, stream.unsent_in_doubt) == texts
                 row = stream.snapshot()
 
 
@@ -455,15 +457,24 @@ def test_a_long_greeting_does_not_stop_an_unprotected_handshake(site):
         assert peer.hear() == "welcome"
 
 
-def test_a_stale_row_gives_back_nothing_to_send_again(site):
+@pytest.mark.parametrize("record", ["kept", "freed"])
+def test_a_stale_row_gives_back_nothing_to_send_again(site, record):
     with holdfast.Owner("gateway", 1) as owner:
         peer, stream = accept(site, owner)
         stream.send(b"pay 100\n")
         row = save(stream)
         shake_hands(peer, stream)
         assert peer.hear() == "pay 100"
+        if record == "freed":
+            site.rig.set_hold(1)
+            stream.abort()
+            session = stream.ticket.id.to_bytes(8, sys.byteorder)
+            records = site.rig.dir / "control.sock.gateway.records"
+            wait_until(lambda: session not in records.read_bytes(), "the record to go", 90)
         stream.free()
     with holdfast.Owner("gateway", 1) as owner:
         stream = holdfast.Stream(row.blob, tls_keys=[KEY])
         holdfast.Stream.resume(owner, [stream])
-        assert (stream.error.status.name, stream.unsent) == ("STALE_STORE", b"")
+        assert (stream.error.status.name, stream.unsent) == (
+            "STALE_STORE" if record == "kept" else "GONE", b"")
+        assert stream.unsent_in_doubt == b"pay 100\n"

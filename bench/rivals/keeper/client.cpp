@@ -199,7 +199,7 @@ std::optional<std::vector<WaitingInput::Status>> WaitingInput::survey(
     const Address& /*peer*/) const {
   return std::vector<Status>();
 }
-bool WaitingInput::declare(std::span<const std::pair<Name, Debt>> /*debts*/) const { return true; }
+void WaitingInput::declare(std::span<const std::pair<Name, Debt>> /*debts*/) const {}
 void WaitingInput::note_overtaking(Time /*opened_at*/) const {}
 WaitingInput::Time WaitingInput::overtaken_before() const { return Time::min(); }
 

@@ -11,7 +11,8 @@ struct Client {
   UniqueFd socket;
   uid_t uid = 0;
   Process process;
-  u64 owner = 0;  // The cookie with which it has joined. Only Owners uses it.
+  u64 owner = 0;                // The cookie with which it has joined. Only Owners uses it.
+  bool predates_debts = false;  // Its library is older than 0.5.0, and never uses Op::owe.
 };
 
 // Those of that user's services that the hello may be asking for.

@@ -74,6 +74,7 @@ void Owners::join(const std::shared_ptr<Client>& client, const control::Hello& h
   hang_up(owner->client);
   owner->client = client;
   client->owner = cookie;
+  client->predates_debts = hello.wants_health_page == 0;  // Both came with the same release.
   owner->hello = hello;
   owner->records_id = records->id();
   if (hello.rejoin_table_id == 0) owner->first_records_id = records->id();

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "daemon/sys/log.hpp"
+#include "protocol/debt.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -85,7 +86,10 @@ bool Collector::collect(const Setup& setup) {
     unmatched.erase(entry.session.facts.id);
     // Only its record would tell a new table that the flow's connection has to wait for it.
     const protocol::Forerunner& earlier = entry.session.forerunner;
-    if (earlier.wait.owed_since > 0 && now() < earlier.until) unmatched.erase(earlier.id);
+    if (protocol::outlasts_hold(earlier.wait) ||
+        (earlier.wait.owed_since > 0 && now() < earlier.until)) {
+      unmatched.erase(earlier.id);
+    }
   });
   // Tables that have been replaced lack the sessions that began since.
   if (filter::generation_in(tables.turn().read()) != tables.generation()) return true;

@@ -13,13 +13,14 @@ class HandledMarks {
  public:
   void add(const protocol::Session& s, Millis began_at) {
     order::HandledMark& mark = marks_[s.service];
+    if (s.forerunner.wait.owed_since > 0 && !protocol::has_lapsed(s.forerunner, began_at)) {
+      mark.add_owed(time_of(s.forerunner.wait.owed_since));
+    }
+    if (protocol::has_lapsed(s, began_at)) return;
     if (s.wait.owed_since > 0) mark.add_owed(time_of(s.wait.owed_since));
     if (protocol::hides_input(s, began_at)) mark.add_owed(time_of(s.wait.began_at));
     if (const Millis since = protocol::hidden_since(s, began_at)) mark.add_owed(time_of(since));
     if (owes_backlog(s)) mark.add_owed(time_of(s.backlog.began_at));
-    if (s.forerunner.wait.owed_since > 0 && began_at < s.forerunner.until) {
-      mark.add_owed(time_of(s.forerunner.wait.owed_since));
-    }
     const bool is_read = s.phase == Phase::ended ? s.wait.watched : s.phase != Phase::unprotected;
     const protocol::Offset arrived = std::min(s.in.received, s.in.fin);
     if (!is_read || arrived <= s.in.committed) return;

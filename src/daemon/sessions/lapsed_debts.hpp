@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <unordered_map>
 #include <vector>
 
@@ -7,57 +8,44 @@
 
 namespace holdfast::daemon {
 
+// Ends the waits for input that nobody is going to handle.
+//
 // An owner repeats its predecessor's word on unhandled input before it finishes its recovery. What
-// it has not repeated was lost with an older store, and must not hold new connections back.
-// The same goes for what a new table has presumed. Use one for each sweep.
+// it has not repeated was lost with an older store, and must not hold new connections back. The
+// same goes for what a new table has presumed. A store that has had no owner for the hold time may
+// never come back, so its ended sessions hold nobody back until it does.
 class LapsedDebts {
  public:
-  LapsedDebts(const Owners& owners, const Tables& tables)
-      : owners_(owners), tables_(tables), recovered_(list_recovered()) {}
+  LapsedDebts(Datapath& datapath, const Owners& owners) : datapath_(datapath), owners_(owners) {}
 
-  void add(const filter::Entry& entry) {
-    const protocol::Session& s = entry.session;
-    add(entry.flow, s.facts.id, s.store_id, s.wait);
-    // Only a debt that a new table has presumed names its store.
-    add(entry.flow, s.forerunner.id, s.forerunner.wait.debtor, s.forerunner.wait);
-    awaits_owners_ = awaits_owners_ || (s.wait.owed_since > 0 && s.wait.debtor == s.store_id) ||
-                     (s.forerunner.wait.owed_since > 0 && s.forerunner.until > now());
-  }
-  // A later sweep may have more to forgive.
-  [[nodiscard]] bool awaits_owners() const { return awaits_owners_; }
-
-  // If an owner has changed during the sweep, a debtor may be a successor.
-  void forgive(Datapath& datapath) {
-    if (calls_.empty() || list_recovered() != recovered_) return;
-    datapath.call(protocol::Op::forgive, calls_);
-  }
+  // A sweep calls these three in turn.
+  void begin(std::shared_ptr<const Setup> setup, Millis time);
+  void add(const filter::Entry& entry);
+  // True if a later sweep may have more to forgive.
+  bool finish();
 
  private:
-  using CookieByStore = std::unordered_map<u64, u64>;
+  using Store = std::pair<u8, u64>;  // With its service, since two services may choose the same id.
+  // The stores that have an owner, with its cookie once it has named all that it owes, or zero.
+  using Served = std::map<Store, u64>;
 
-  void add(const Flow& flow, u64 id, u64 store_id, const protocol::Wait& wait) {
-    if (wait.owed_since == 0) return;
-    const auto owner = recovered_.find(store_id);
-    if (owner == recovered_.end() || owner->second == wait.debtor) return;
-    calls_.push_back({.flow = flow, .id = id, .input = static_cast<protocol::Offset>(wait.debtor)});
-  }
+  [[nodiscard]] Served list_served() const;
+  void add(protocol::Call call, Store store, const protocol::Wait& wait, Millis until);
+  void check_record(const filter::Entry& entry);
 
-  [[nodiscard]] CookieByStore list_recovered() const {
-    CookieByStore found;
-    for (const Owners::Summary& each : owners_.list()) {
-      const OwnerRecord& owner = each.record;
-      if (owner.standing != Standing::active || !owner.recovered) continue;
-      const auto caller = tables_["hf_callers"].find<filter::Caller>(owner.cookie);
-      if (caller && caller->has_named_debts) found[owner.store_id] = owner.cookie;
-    }
-    return found;
-  }
-
+  Datapath& datapath_;
   const Owners& owners_;
-  const Tables& tables_;
-  CookieByStore recovered_;
+  // By debtor: the first sweep that found its store without an owner.
+  std::unordered_map<u64, Millis> away_since_;
+
+  // Of the present sweep.
+  std::shared_ptr<const Setup> setup_;
+  Millis time_ = 0;
+  Served served_;
+  std::unordered_map<u64, Millis> was_away_since_;
   bool awaits_owners_ = false;
-  std::vector<protocol::Call> calls_;
+  std::vector<protocol::Call> forgiven_;
+  std::vector<protocol::Call> ended_;
 };
 
 }  // namespace holdfast::daemon

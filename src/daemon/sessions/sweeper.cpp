@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "control/convert.hpp"
-#include "daemon/sessions/lapsed_debts.hpp"
 #include "daemon/sys/log.hpp"
 #include "protocol/tick.hpp"
 
@@ -204,7 +203,7 @@ void Sweeper::sweep() {
   std::vector<Call> due;
   std::vector<std::pair<u8, u64>> spent;  // The tombstones that this sweep removes.
   Pacer::Survey survey;
-  LapsedDebts lapsed(owners_, *setup_->tables);
+  lapsed_.begin(setup_, time);
   bool is_any_held = false;
   auto listeners = find_listeners();  // First, so that an owner that dies meanwhile counts.
   const ByService since = recoveries_.since();
@@ -216,7 +215,7 @@ void Sweeper::sweep() {
     if (protocol::has_timer(s) && !ticker_.follows(s.facts.id))
       ticker_.follow(entry.flow, s.facts.id);
     ended_outages_.add(entry);
-    lapsed.add(entry);
+    lapsed_.add(entry);
     handled_.add(s, time);
     survey.add(entry.flow, s, state_of(s, alive) == State::held, time);
     const auto its = listeners.find(s.service);
@@ -232,7 +231,8 @@ void Sweeper::sweep() {
     }
     if (s.phase == Phase::ended && s.deadline > time)
       first_expiry_ = std::min(first_expiry_, s.deadline);
-    if (s.phase == Phase::ended && s.deadline <= time && may_have_record(s.store_id, s.reason)) {
+    if (s.phase == Phase::ended && s.deadline <= time && !protocol::is_kept_for_store(s) &&
+        may_have_record(s.store_id, s.reason)) {
       spent.emplace_back(s.service, s.facts.id);
     }
     if (s.phase == Phase::ended && is_reset(s.reason) && !history_.has(s.facts.id)) {
@@ -254,8 +254,7 @@ void Sweeper::sweep() {
   std::vector<Call> unwanted =
       ended_outages_.take_resets(census, listened, drained_services(*setup_));
   datapath_.call_widely(protocol::Op::reset, unwanted);
-  lapsed.forgive(datapath_);
-  unsettled_ |= lapsed.awaits_owners();
+  unsettled_ |= lapsed_.finish();
   handled_.save(*setup_, datapath_.records(), time);
   // Workers that are away are likely to be back before the next sweep.
   if (!is_any_held) publish_listeners(*setup_, datapath_.records(), owners_);

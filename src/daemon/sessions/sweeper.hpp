@@ -9,6 +9,7 @@
 #include "daemon/sessions/ended_outages.hpp"
 #include "daemon/sessions/expiring_holds.hpp"
 #include "daemon/sessions/handled_marks.hpp"
+#include "daemon/sessions/lapsed_debts.hpp"
 #include "daemon/sessions/missed_segments.hpp"
 #include "daemon/sessions/notice_reader.hpp"
 #include "daemon/sessions/orphans.hpp"
@@ -52,6 +53,7 @@ class Sweeper {
   EndedOutages ended_outages_;
   ExpiringHolds expiring_;
   HandledMarks handled_;
+  LapsedDebts lapsed_{datapath_, owners_};
   Strays strays_;
   MissedSegments missed_{datapath_};
   Ticker ticker_{datapath_};

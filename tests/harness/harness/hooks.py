@@ -9,6 +9,7 @@ import re
 import socket
 import struct
 import subprocess
+import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
@@ -20,7 +21,7 @@ INGRESS, EGRESS = 46, 47
 _libc = ctypes.CDLL(None, use_errno=True)
 _SYS_BPF = {"x86_64": 321, "aarch64": 280}[platform.machine()]
 _UPDATE, _LOAD, _ATTACH, _DETACH, _OPEN_PROGRAM, _OPEN_MAP = 2, 5, 8, 9, 13, 14
-_GET_INFO, _QUERY = 15, 16
+_LOOKUP, _GET_INFO, _QUERY = 1, 15, 16
 
 
 def _bpf(command: int, fields: str, *values: int | bytes) -> int:
@@ -138,15 +139,27 @@ class Hook:
 
     def _overwrite(self, name: bytes, value: bytes) -> bool:
         """Writes Holdfast's array of that name. False if another program is on the hook."""
+        return self._exchange(_UPDATE, name, value) is not None
+
+    def _exchange(self, command: int, name: bytes, value: bytes) -> bytes | None:
         key, buffer = ctypes.c_uint32(0), ctypes.create_string_buffer(value)
         for program_id in self.ids():
             if not _name_of(program_id).startswith("hf_"):
-                return False
+                return None
             for map_id in _maps_of(program_id):
                 with _closing(_bpf(_OPEN_MAP, "I", map_id)) as fd:
                     if _info(fd)[24:40].rstrip(b"\0") == name:
-                        _bpf(_UPDATE, "IQQ", fd, ctypes.addressof(key), ctypes.addressof(buffer))
-        return True
+                        _bpf(command, "IQQ", fd, ctypes.addressof(key), ctypes.addressof(buffer))
+        return buffer.raw[:len(value)]
+
+    @contextlib.contextmanager
+    def table_frozen(self) -> Iterator[None]:
+        """As while the daemon moves the table, for at most 50 s."""
+        assert (running := self._exchange(_LOOKUP, b"hf_turn", bytes(8)))
+        until = (int(1000 * time.monotonic()) + 50_000) % 2**32 | 1
+        self._overwrite(b"hf_turn", struct.pack("I", until) + running[4:])
+        yield
+        self._overwrite(b"hf_turn", running)
 
     def make_dormant(self) -> bool:
         """Leaves Holdfast's programs on the hook, passing every packet, with no generation of

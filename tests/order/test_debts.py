@@ -1,0 +1,203 @@
+"""Stored input holds later connections back from before it is written until it is handled."""
+import select
+import time
+
+import pytest
+from harness import wait_until
+from harness.hooks import INGRESS, Hook
+from harness.rig import Rig
+from test_connections import send_reversal
+from tills_and_book import QUIET_SECONDS, Tills
+
+stores_input = pytest.mark.parametrize("kind", ["steps", "streams"])
+
+
+@stores_input
+def test_a_reversal_waits_for_a_payment_whose_worker_died_in_saving_it(rig: Rig, kind: str) -> None:
+    tills = Tills(rig, kind)
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0), tills.make_hold()
+    payer.ask("hello")
+    stall = tills.stall_disk()
+    payer.say(f"hold {hold}")
+    first.wait_for("stalled")
+    first.kill()
+    payer.reset()
+    reverser = send_reversal(tills)
+    stall.unlink()
+    hold.unlink()
+    tills.start(0)
+    reverser.hear()
+
+
+@pytest.mark.parametrize("abandoned", ["serve", "drop"])
+@pytest.mark.parametrize("kind", ["handler", "steps"])
+def test_a_payment_keeps_its_age_if_its_resume_draws_a_reset(rig: Rig, kind: str,
+                                                             abandoned: str) -> None:
+    tills = Tills(rig, kind, f'abandoned = "{abandoned}"')
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0), tills.make_hold()
+    payer.ask("hello")
+    payer.say(f"hold {hold}")
+    first.wait_for("holding")
+    if kind == "steps":
+        payer.wait_acknowledged()
+    stall = tills.stall_disk()
+    hold.unlink()
+    first.wait_for("stalled")
+    first.kill()
+    stall.unlink()
+    payer.say("payment")
+    time.sleep(0.7)  # After a retransmission, only an ACK lets the FIN out.
+    payer.socket.close()
+    reverser = send_reversal(tills)
+    tills.start(0)
+    reverser.hear()
+    if abandoned == "drop":
+        assert "payment" not in tills.verbs()
+        return
+    assert tills.verbs()[-2:] == ["payment", "reversal"]
+    assert int(tills.wait_for("payment")[1]) >= 900 * QUIET_SECONDS
+
+
+def test_a_reversal_waits_for_a_stream_that_rolls_back(rig: Rig) -> None:
+    tills = Tills(rig, "streams")
+    first, _ = tills.start(0), tills.start(1)
+    hold = tills.make_hold()
+    (payer := tills.call(0)).say(f"retry {hold}")
+    first.wait_for("rolled back")
+    reverser = send_reversal(tills)
+    hold.unlink()
+    for each in reverser, payer:
+        each.hear()
+    assert tills.verbs() == ["retry", "reversal"]
+
+
+def test_it_waits_for_a_row_that_a_successor_has_looked_at_in_judging(rig: Rig) -> None:
+    tills = Tills(rig, "streams")
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0), tills.make_hold()
+    payer.say(f"hold {hold}")
+    first.wait_for("holding")
+    first.kill()
+    tills.spawn(0).wait_for("holding")
+    reverser = send_reversal(tills)
+    hold.unlink()
+    reverser.hear()
+
+
+@pytest.mark.parametrize("case", ["new_port", "same_port", "restarted"])
+def test_it_waits_for_a_step_whose_session_ended_long_ago(rig: Rig, case: str) -> None:
+    tills = Tills(rig, "steps", hold_seconds=1)
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0, 4000), tills.make_hold()
+    payer.say(f"hold {hold}")
+    payer.wait_acknowledged()
+    payer.reset()
+    if case == "same_port":
+        payer = tills.call(0, 4000)
+    if case == "restarted":
+        first.kill()
+    time.sleep(3)  # The hold time, and the sweep after it.
+    if case == "restarted":
+        tills.call(1).ask("later")  # A store that has gone holds nobody back for good.
+        tills.start(0).wait_for("holding")
+    reverser = send_reversal(tills)
+    hold.unlink()
+    reverser.hear()
+
+
+def test_a_redial_from_the_same_port_is_served_if_the_store_has_paid(rig: Rig) -> None:
+    tills = Tills(rig, "steps", hold_seconds=600)
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0, 4000), tills.make_hold()
+    payer.say(f"hold {hold}")
+    payer.wait_acknowledged()
+    payer.reset()
+    reverser = send_reversal(tills, 0, 4000)
+    store = tills.store_of(first)
+    first.kill()
+    rig.start_puppet(listen=None, store_id=store).finish_recovery()
+    assert tills.call(1).ask("later")[0] == "later"
+    reverser.socket.close()
+
+
+def test_a_store_of_another_service_with_the_same_id_forgives_nothing(rig: Rig) -> None:
+    tills = Tills(rig, "steps", '[[service]]\nname = "other"\nport = 7900\nuser = "root"')
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0), tills.make_hold()
+    payer.say(f"hold {hold}")
+    payer.wait_acknowledged()
+    rig.start_puppet(listen=None, store_id=tills.store_of(first), service="other").finish_recovery()
+    reverser = send_reversal(tills)
+    select.select([reverser.socket], [], [], 2)
+    assert "reversal" not in tills.verbs()
+    hold.unlink()
+    reverser.hear()
+
+
+@stores_input
+def test_a_debt_that_is_paid_while_the_table_moves_is_withdrawn(rig: Rig, kind: str) -> None:
+    tills = Tills(rig, kind)
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0), tills.make_hold()
+    payer.say(f"hold {hold}")
+    first.wait_for("holding")
+    payer.wait_acknowledged()
+    with Hook(rig, INGRESS).table_frozen():
+        hold.unlink()
+        tills.wait_for("hold")
+        time.sleep(1)  # Longer than the library waits for the filter.
+    assert tills.call(1).ask("later")[0] == "later"
+
+
+def test_a_record_that_ends_behind_the_refill_ends_its_entry(rig: Rig) -> None:
+    tills = Tills(rig, "steps", hold_seconds=600)
+    first, _ = tills.start(0), tills.start(1)
+    (gone := tills.call(0)).ask("hello")
+    first.kill()
+    rig.wait_status(live=0, held=1)
+    records = rig.dir / "control.sock.gateway.records"
+    header = 4096
+
+    def put(slots: bytes) -> None:
+        with records.open("r+b") as file:
+            file.seek(header)
+            file.write(slots)
+
+    still_open = records.read_bytes()[header:]
+    gone.reset()
+    wait_until(lambda: sum(rig.status()["resets"].values()) == 1, "the record's end")
+    ended = records.read_bytes()[header:]
+    put(still_open)
+    rig.drop_state()
+    rig.wait_status(held=1)
+    put(ended)
+    tills.start(0)
+    assert tills.call(1).ask("later")[0] == "later"
+    rig.wait_status(held=0)
+
+
+def test_a_row_gives_its_messages_however_long_its_store_was_away(rig: Rig) -> None:
+    tills = Tills(rig, "streams", hold_seconds=1)
+    first = tills.start(0)
+    payer, hold = tills.call(0), tills.make_hold()
+    payer.say(f"hold {hold}")
+    first.wait_for("holding")
+    first.kill()
+    hold.unlink()
+    wait_until(lambda: rig.status()["resets"].get("hold_expired") == 1, "the end of the hold")
+    time.sleep(4)  # The hold time, and the sweep after it.
+    tills.start(0)
+    assert tills.verbs() == ["hold"]
+
+
+def test_a_stream_that_waits_for_its_turn_notices_a_reset(rig: Rig) -> None:
+    tills = Tills(rig, "streams")
+    first, _ = tills.start(0), tills.start(1)
+    tills.call(0).say(f"hold {tills.make_hold()}")
+    first.wait_for("holding")
+    reverser, rows = send_reversal(tills), rig.dir / "store-1"
+    wait_until(lambda: any(rows.iterdir()), "its row")
+    reverser.reset()
+    wait_until(lambda: not any(rows.iterdir()), "the end of its Stream")
