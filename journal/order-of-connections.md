@@ -68,7 +68,7 @@ A new table cannot know whose input was waiting, so it presumes the worst until 
 |---|---|
 | When a connection opened | Its version record, whose time and TSval are now dated back to the SYN. The format is unchanged. |
 | Its debt | One is presumed for every record, even of a session that its peer has reset. Each owner remembers what it has declared and says it again, and the daemon then forgives the rest. |
-| Uncommitted input | It counts as unknown until the socket is adopted, or for a second after a resume, within which the pulse draws it again. |
+| Uncommitted input | It counts as unknown until the socket is adopted, or after a resume until [its peer has shown](peers-backlog.md) that it has no more. |
 | The input's age | At each sweep the daemon notes, in the file of records, a time before which all input has been handled. Input counts from then, so its age errs high by up to a sweep's gap, or by the daemon's absence. |
 | A connection that nobody had accepted | The daemon finds its socket, and names its address to the owners, whose surveys wait until it is claimed. The socket gives its age, to a tick of the kernel. |
 
@@ -77,8 +77,6 @@ Reading the old table would mend only the rehearsal with `drop-state`.
 
 With four losses under a stalled or killed gateway, none of 19,622 requests was out of order, where one loss had put 476 and 295 out. Nine ages were 0.6 to 0.8 s too high, and none was too low.
 The price is that after a table loss, the idle sessions of a worker that is down hold their addresses' new connections back until it returns or the hold ends.
-
-Input that the lost table alone had, and that the peer does not send again within that second, is like input that the path has lost: this host no longer has a trace of it.
 
 ## A FIN that does not come
 

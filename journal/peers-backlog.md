@@ -25,6 +25,7 @@ In the engine, `LateInput` keeps the filter's date until all that arrived under 
 - Counting an upstream's flights from the application's side covered neither terminals nor new connections, and took a lost flight for silence (AP1, AP4).
 - At first an echo counted only if it was 20 ms later than our ACK, so it took two probes. Linux answers one in half a second (`tcp_invalid_ratelimit`), and 150 queued connections
   took over 20 s after a table loss. I had suspected the daemon's wider list of sockets, but a capture showed the unanswered probes. The first probe now has a TSval of its own, and waits for the ACK of any output in flight.
+- Any two answers at first ended a backlog. The engine's simulation showed that on a long path they can answer probes from before our latest ACK. Without an echo, an answer now counts only a second after the last of those.
 - A probe with one old byte would escape that limit, but the filter has no byte of the stream to send.
 - One short segment is not enough. Linux sends the end of each packet buffer as it is, so a backlog can have them too.
 
@@ -33,9 +34,9 @@ In the engine, `LateInput` keeps the filter's date until all that arrived under 
 - A peer shows what it has kept back only after its first ACK, so a queue of unread connections moves by one in a round trip. With more than 32 at one address, their peers are not waited for.
 - `PeerBacklog` still estimates for an upstream that is unprotected, or whose filter is older than 0.6.0.
 - A deadline asks only upstreams and its own session. Other terminals get `kCatchUp`, as before.
-- The age of input still rests on `kResendMs` and `Line::backlog_until`.
+- The age of input still rests on `Line::backlog_until`.
 - The engine's simulation has no send buffers, so it does not exercise this rule.
 
 ## Cost
-An entry grows by 112 bytes. A timer that fires costs one call, and so does each turn in which an upstream has or may have input. A deadline can come a round trip or two later.
+An entry grows by 128 bytes. A timer that fires costs one call, and so does each turn in which an upstream has or may have input. A deadline can come a round trip or two later.
 An upstream that sends only full segments delays deadlines by up to 30 s, and a terminal that was uploading in a stall does so to its address's new connections. The effect on the main job's speed was not measured.

@@ -18,7 +18,8 @@ constexpr Millis kLongestBacklogMs = 30'000;
 // A peer that is always ahead of us is still no further ahead than its send buffer.
 constexpr Offset kUpstreamsBuffer = Offset{8} << 20;
 constexpr Offset kTerminalsBuffer = Offset{1} << 20;
-constexpr Millis kClockTickMs = 20;  // The filter's clock can be this far behind another.
+constexpr Millis kLongestTripMs = 1000;  // From a probe to its answer.
+constexpr Millis kClockTickMs = 20;      // The filter's clock can be this far behind another.
 // So many signs that are no proof by themselves end a backlog.
 constexpr u8 kSignsOfEnd = 2;
 
@@ -119,26 +120,26 @@ HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset star
       min<u32>(s.facts.agreed.peer_mss - (s.facts.agreed.peer_mss >> 3), kSmallestMss);
   const u32 usual = b.usual_bytes != 0 ? b.usual_bytes : limit >> 2;
   const u64 doublings = 1 + ((static_cast<u64>(now - b.freed_at) >> 12) & 7);
-  if (segment.length > usual << doublings || start + segment.length + limit > s.in.offered) {
+  if (!segment.has(kPsh) || segment.length > usual << doublings ||
+      start + segment.length + limit > s.in.offered) {
     b.signs = 0;
     return;
   }
   merge_paths();
   const u32 full = b.full_bytes;
-  if (segment.has(kPsh) && (full != 0 ? segment.length % full != 0 : segment.length < limit)) {
-    ++b.signs;
-  }
+  if (full != 0 ? segment.length % full != 0 : segment.length < limit) ++b.signs;
 }
 
 // A sender that has room and nothing in flight keeps nothing back. An answer to a probe does not
-// prove that the ACK and the window ahead of that probe have arrived.
-HOLDFAST_INLINE void weigh_silence(Session& s, bool acks_more) {
+// prove that the ACK and the window ahead of that probe have arrived. Without an echo, it may even
+// answer a probe from before that ACK.
+HOLDFAST_INLINE void weigh_silence(Session& s, bool acks_more, Millis now) {
   Backlog& b = s.backlog;
   if (s.in.received != s.in.last_ack_sent || s.in.offered <= s.in.received) return;
   const bool answers = !acks_more && (b.asks != 0 || (is_waking(s) && s.repeats != 0));
   if (b.was_told && (s.window == Window::open || (answers && s.out.acked >= s.updates.floor))) {
     b.signs = kSignsOfEnd;
-  } else if (answers) {
+  } else if (answers && (b.was_told || now >= b.old_answers_until)) {
     ++b.signs;
   }
 }
@@ -187,6 +188,7 @@ HOLDFAST_INLINE void note_room(Session& s, Offset seq, Offset ack, Offset edge, 
     b.freed_at = min(b.freed_at, now);
     if (seq > b.told_from || b.told_from == kNever) b.told_from = s.out.sent_bound;
     b.told_tsval = s.clock.last;
+    b.old_answers_until = b.probed_at + kLongestTripMs;
     b.was_told = false;
     b.asked_at = kNever;
     b.next_ask_at = b.asks = 0;
@@ -233,7 +235,7 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
   if (start != s.in.received || start < b.sent || start > gapless_end(s)) return;
   merge_paths();
   if (segment.span() == 0) {
-    backlog::weigh_silence(s, acks_more);
+    backlog::weigh_silence(s, acks_more, world.now);
   } else {
     backlog::weigh_input(s, segment, start, world.now);
   }

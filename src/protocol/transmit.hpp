@@ -72,6 +72,7 @@ HOLDFAST_INLINE void make_probe(Session& s, Segment& segment, Millis now, bool p
   segment.ack = input_seq(s, s.in.last_ack_sent);
   segment.window = advertised_window(s, s.in.last_ack_sent, pulse);
   if (s.asked_at == 0) s.asked_at = now;
+  s.backlog.probed_at = now;
 }
 
 // A probe whose answer is to say nothing about any window.

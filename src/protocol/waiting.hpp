@@ -43,16 +43,13 @@ struct Waiting {
 };
 static_assert(sizeof(Waiting) == sizeof(Detail));
 
-// A peer has this long after the resume to send again what was lost with the table.
-constexpr Millis kResendMs = 1000;
-
 HOLDFAST_INLINE bool hides_input(const Session& s, Millis now) {
   // The socket of a session that was reset may still have input, until its owner is done with it.
   if (s.phase == Phase::ended) {
     return s.wait.owed_since > 0 && s.wait.owed_since < s.born_at &&
            (s.wait.debtor == s.store_id || s.wait.watched);
   }
-  const bool is_back = s.phase == Phase::live && now - s.changed_at < kResendMs;
+  const bool is_back = s.phase == Phase::live && has_backlog(s, now) && s.backlog.since < s.born_at;
   return is_refilled(s) || (s.may_hide_input && (is_held(s) || is_back));
 }
 

@@ -112,6 +112,22 @@ TEST_F(Backlogs, TheAnswerToAProbeInTheSameTickAsTheAckIsProof) {
   EXPECT_EQ(hidden(), 0);
 }
 
+TEST_F(Backlogs, AnswersToProbesFromBeforeTheLatestAckShowNothing) {
+  t.commit(sent);
+  EXPECT_NE(t.call(Op::ask), "");
+  t.wait(100);
+  EXPECT_NE(t.call(Op::ask), "");
+  const Seq echo = t.last().tsval;
+  send(1448, kAck);
+  t.commit(sent);
+  EXPECT_NE(t.call(Op::ask), "");
+  for (int i = 0; i < 2; ++i) t.peer_sends({.seq = sent, .echo = echo});
+  EXPECT_EQ(hidden(), began);
+  t.wait(kLongestTripMs);
+  for (int i = 0; i < 2; ++i) t.peer_sends({.seq = sent, .echo = echo});
+  EXPECT_EQ(hidden(), 0);
+}
+
 TEST_F(Backlogs, ShortSegmentsEndOneUnlessFullOnesLieBetween) {
   t.commit(sent);
   for (int i = 0; i < 3; ++i) {
