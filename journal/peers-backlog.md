@@ -20,6 +20,11 @@ A probe leaves only when a deadline or a new connection waits for the answer. Th
 
 In the engine, `LateInput` keeps the filter's date until all that arrived under it is handled. A deadline asks the filter after the clock is read, and does not rely on the last poll.
 
+## How it is tested
+`engine-simulation --senders` gives each peer a send buffer, a path and an entry that the real `backlog.hpp` keeps, and orders connections with the real `Turnstile`.
+It requires that nothing unmarked goes ahead of input which a host that acknowledges at once would have had. `engine.catches_EN15` and `engine.catches_EN16` take the two waits out, and it finds both.
+Its paths lose nothing and its windows stay open, so those cases are left to `tests/protocol/backlog_test.cpp` and `tests/order/test_backlogs.py`.
+
 ## What was tried and dropped
 - [The first trial](experiments/backlog-by-timer/README.md) started the daemon's timer at each late ACK. That probed peers for which nothing waited, and it took a short segment beyond a hole for the end.
 - Counting an upstream's flights from the application's side covered neither terminals nor new connections, and took a lost flight for silence (AP1, AP4).
@@ -35,7 +40,7 @@ In the engine, `LateInput` keeps the filter's date until all that arrived under 
 - `PeerBacklog` still estimates for an upstream that is unprotected, or whose filter is older than 0.6.0.
 - A deadline asks only upstreams and its own session. Other terminals get `kCatchUp`, as before.
 - The age of input still rests on `Line::backlog_until`.
-- The engine's simulation has no send buffers, so it does not exercise this rule.
+- Input that the path has lost is not waited for, unless a FIN has come from beyond it.
 
 ## Cost
 An entry grows by 128 bytes. A timer that fires costs one call, and so does each turn in which an upstream has or may have input. A deadline can come a round trip or two later.

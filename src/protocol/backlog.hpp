@@ -215,7 +215,11 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
   backlog::expire(s, world.now);
   merge_paths();
   if (segment.length != 0) b.input_at = world.now;
-  if (b.unheard_end == kNever) backlog::begin(s, world.now, world.now);  // To see it run dry.
+  // A peer that was unheard has yet to run dry. One whose FIN lies beyond a hole may dial again
+  // before it has filled that.
+  if (b.unheard_end == kNever || (segment.has(kFin) && start > gapless_end(s))) {
+    backlog::begin(s, world.now, world.now);
+  }
   merge_paths();
   if (b.since == 0 || b.freed_at == kNever) return;
   backlog::count_input(s, world.now);

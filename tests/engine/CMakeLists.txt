@@ -8,7 +8,7 @@ if(HOLDFAST_SANITIZE STREQUAL thread)
 endif()
 find_package(CLI11 REQUIRED)
 
-add_library(engine_world OBJECT journal.cpp machine.cpp network.cpp
+add_library(engine_world OBJECT journal.cpp machine.cpp network.cpp sender.cpp
             ${PROJECT_SOURCE_DIR}/src/client/framing.cpp)
 target_link_libraries(engine_world PUBLIC holdfast_engine holdfast_journal)
 foreach(call pread pwrite pwritev fsync fdatasync ftruncate renameat unlinkat getrandom nanosleep
@@ -26,7 +26,8 @@ target_link_libraries(engine_models PUBLIC engine_world CLI11::CLI11)
 add_executable(engine-simulation)
 target_link_libraries(engine-simulation PRIVATE engine_models engine_world)
 add_test(NAME engine.schedules COMMAND engine-simulation --schedules 1000)
-set_tests_properties(engine.schedules PROPERTIES TIMEOUT 900)
+add_test(NAME engine.senders COMMAND engine-simulation --senders --schedules 1000)
+set_tests_properties(engine.schedules engine.senders PROPERTIES TIMEOUT 900)
 # About one schedule in a million reaches each of these.
 add_test(NAME engine.unreadable_records COMMAND engine-simulation --seed 5107134)
 add_test(NAME engine.unfit_release COMMAND engine-simulation --seed 37061018219)

@@ -64,6 +64,20 @@ void Checker::check_order(const Commit& commit) const {
     require(sequence - 1 < messages.size() && messages[sequence - 1] == commit.text,
             "bytes: message {} of {} is not what was sent", sequence, peer.id);
   }
+  if (kind == Kind::message && peer.sender) {
+    check_redials(peer, messages[sequence - 1].end() - std::string_view(peer.sent).begin());
+  }
+}
+
+// The message that ends at that offset is being committed.
+void Checker::check_redials(const Connection& peer, std::uint64_t end) const {
+  for (const Commit& each : history_) {
+    if (each.event.kind != Kind::message || each.event.subject.id <= peer.id) continue;
+    const Sender& later = *network_.connections.at(each.event.subject.id).sender;
+    require(peer.upstream || later.name().peer != peer.sender->name().peer ||
+                later.opened_at() <= peer.sender->plain_arrival(end),
+            "redial: {} went ahead of input that {} had written before", later.name().id, peer.id);
+  }
 }
 
 void Checker::check_time_out(const Commit& commit) const {
@@ -78,13 +92,16 @@ void Checker::check_time_out(const Commit& commit) const {
   }
   const std::string answer = "=" + commit.text + "\n";
   for (const Connection& peer : network_.connections | std::views::values) {
-    const std::size_t at = peer.sent.find(answer);
+    const std::size_t at = peer.written().find(answer);
     if (at == std::string::npos || (peer.error && peer.acknowledged < at + answer.size())) continue;
     // What follows a message that has cost the link is never handled.
     if (throwers_.contains(peer.id) || (!options_.framing && is_poison(peer.sent.substr(0, at))))
       continue;
-    require(peer.arrivals.lower_bound(at + answer.size())->second >= commit.deadline,
-            "overtaken: {} timed out although it was answered in time", commit.text);
+    const std::size_t end = at + answer.size();
+    const Time came =
+        peer.sender ? peer.sender->plain_arrival(end) : peer.arrivals.lower_bound(end)->second;
+    require(came >= commit.deadline, "overtaken: {} timed out although it was answered in time",
+            commit.text);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "holdfast/error.hpp"
+#include "turnstile_host.hpp"
 
 namespace holdfast::simulated {
 
@@ -16,6 +17,8 @@ class Wire::Line final : public ports::Line {
     wire_.lines_[saved.id] = this;
     standing_.input_is_over = saved.has(store::kEndDelivered | store::kDiscardsInput);
     released_ = here();
+    has_turn_ = !peer_.sender || peer_.upstream || saved.input.end() > 0;
+    if (!has_turn_) wire_.turnstile_.add(peer_.sender->name());
   }
   Line(const Line&) = delete;
   Line& operator=(const Line&) = delete;
@@ -31,7 +34,7 @@ class Wire::Line final : public ports::Line {
 
   [[nodiscard]] bool readable() const override {
     return phase_ == Phase::open && !standing_.shuts_window && !peer_.error && !wire_.fenced_ &&
-           (saved_.input.end() < peer_.sent.size() || input_ended() != peer_.sent_fin);
+           has_turn_ && (saved_.input.end() < peer_.sent.size() || input_ended() != peer_.sent_fin);
   }
   Time read(std::size_t most) override {
     require(readable(), "port: session {} was read with nothing to read", peer_.id);
@@ -44,6 +47,15 @@ class Wire::Line final : public ports::Line {
     const auto first = peer_.arrivals.upper_bound(saved_.input.end());
     return first == peer_.arrivals.end() ? kNever : first->second;
   }
+  Unread ask_unread(bool waits) override {
+    if (!peer_.sender || peer_.error)
+      return {.since = unread_since(), .knows_backlog = !!peer_.sender};
+    const WaitingInput::Status status = peer_.sender->look(waits && !wire_.fenced_);
+    return {.since = std::min(unread_since(), status.hidden_since),
+            .backlog_since = status.backlog_since,
+            .knows_backlog = true,
+            .unheard_since = status.unheard_since};
+  }
   [[nodiscard]] Time backlog_until() const override { return {}; }
   [[nodiscard]] std::string_view input() const override { return saved_.input.view(); }
   [[nodiscard]] Offer offer() const override { return Offer::now; }
@@ -51,7 +63,10 @@ class Wire::Line final : public ports::Line {
   [[nodiscard]] bool is_bloated() const override { return false; }
   [[nodiscard]] std::uint64_t consumed() const override { return saved_.input.begin(); }
   void consume(std::size_t size) override { saved_.input.drop_before(consumed() + size); }
-  void set_standing(const Standing& standing) override { standing_ = standing; }
+  void set_standing(const Standing& standing) override {
+    standing_ = standing;
+    has_standing_ = true;
+  }
   void owe_records(Time /*arrived*/) override {}
 
   [[nodiscard]] bool output_ended() const override { return saved_.has(store::kOutputEnded); }
@@ -84,6 +99,13 @@ class Wire::Line final : public ports::Line {
   void forget() override {}
 
   [[nodiscard]] bool has_news() const { return told_ != sight() || window_ != peer_.reads_up_to; }
+
+  [[nodiscard]] TurnstileHost::Progress progress() const {
+    // The filter would still have the debt that its last owner declared.
+    if (!has_standing_) return {.owed_since = order::kLongAgo};
+    return {saved_.input.end(), standing_.owed_since, standing_.set_aside};
+  }
+  void grant_turn() { has_turn_ = true; }
 
   void notice() {
     if (phase_ == Phase::open && wire_.network_.is_faulty && wire_.dice_.one_in(100)) {
@@ -139,9 +161,10 @@ class Wire::Line final : public ports::Line {
   }
 
   // All that can change without the engine's doing.
-  using Sight = std::tuple<Phase, std::size_t, bool, std::size_t, bool>;
+  using Sight = std::tuple<Phase, std::size_t, bool, std::size_t, bool, bool>;
   [[nodiscard]] Sight sight() const {
-    return {phase_, peer_.sent.size(), peer_.sent_fin, peer_.received.size(), !peer_.error};
+    return {phase_,       peer_.sent.size(), peer_.sent_fin, peer_.received.size(),
+            !peer_.error, has_turn_};
   }
 
   [[nodiscard]] std::size_t unsent() const {
@@ -159,6 +182,7 @@ class Wire::Line final : public ports::Line {
             "offset: session {} went on from the wrong one", peer_.id);
     if (wire_.dice_.one_in(2)) trim();
     peer_.acknowledged = cut.input;
+    if (peer_.sender) peer_.sender->commit(cut.input);
     peer_.received +=
         saved_.output.from(from).substr(0, std::min(cut.output, peer_.reads_up_to) - from);
     peer_.received_fin = cut.output_ended && peer_.received.size() == cut.output;
@@ -170,6 +194,8 @@ class Wire::Line final : public ports::Line {
   store::SavedSession& saved_;
   Phase phase_;
   bool admitted_ = phase_ == Phase::open;
+  bool has_turn_ = true;
+  bool has_standing_ = false;
   Standing standing_;
   Keeper* keeper_ = nullptr;
   Sight told_;
@@ -210,11 +236,24 @@ void Wire::resume() {
 Time Wire::due() const {
   const auto lines = lines_ | std::views::values;
   if (std::ranges::any_of(lines, &Line::has_news)) return {};
-  return std::ranges::any_of(lines, &Line::awaits_resume) ? resume_at_ : kNever;
+  const Time resume_at = std::ranges::any_of(lines, &Line::awaits_resume) ? resume_at_ : kNever;
+  return std::min(resume_at, turnstile_.due());
+}
+
+void Wire::give_turns() {
+  const auto progress = [&](std::uint64_t id) {
+    return lines_.contains(id) ? lines_[id]->progress() : TurnstileHost::Progress{};
+  };
+  const auto grant = [&](std::uint64_t id) {
+    if (lines_.contains(id)) lines_[id]->grant_turn();
+  };
+  TurnstileHost host(network_, progress, grant);
+  turnstile_.step(host);
 }
 
 void Wire::take_news(std::vector<std::uint64_t>& sessions) {
   sessions.clear();
+  if (!fenced_) give_turns();
   for (const auto& [id, line] : lines_) {
     if (fenced_ || !line->has_news()) continue;
     line->notice();

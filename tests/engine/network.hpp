@@ -9,20 +9,25 @@
 
 #include "control/version_rule.hpp"
 #include "machine.hpp"
+#include "order/turnstile.hpp"
 #include "ports/wire.hpp"
+#include "sender.hpp"
 
 namespace holdfast::simulated {
 
 // What outlives the server's process: the peer, the filter's entry and the version record.
 struct Connection {
   void send(std::string_view bytes) {
+    if (sender) return sender->write(bytes);
     sent += bytes;
     arrivals[sent.size()] = machine::now();
   }
+  [[nodiscard]] const std::string& written() const { return sender ? sender->written() : sent; }
   void end(std::error_code why) { error = error ? error : why; }
 
   std::uint64_t id = 0;
   bool upstream = false;
+  std::unique_ptr<Sender> sender;  // Without one, writing is arriving.
   std::string sent;
   std::map<std::uint64_t, Time> arrivals;  // By where each piece ends.
   bool sent_fin = false;
@@ -41,7 +46,8 @@ struct Connection {
 
 struct Network {
   std::map<std::uint64_t, Connection> connections;
-  Time address_comes;     // Until then, no stored session can be judged.
+  Time address_comes;  // Until then, no stored session can be judged.
+  bool has_senders = false;
   bool is_faulty = true;  // Sockets break, and resumes are put off.
 };
 
@@ -70,9 +76,12 @@ class Wire final : public ports::Wire {
  private:
   class Line;
 
+  void give_turns();
+
   Network& network_;
   Dice& dice_;
   std::map<std::uint64_t, Line*> lines_;
+  order::Turnstile turnstile_;
   Time resume_at_;
   bool fenced_ = false;
   bool found_stale_ = false;

@@ -16,9 +16,9 @@ class Peers {
 
   // One of them connects, sends, closes or resets.
   void act();
-  // The issuer reads its requests, and sends the answers that are due.
+  // The paths deliver. The issuer reads its requests, and sends the answers that are due.
   void answer();
-  [[nodiscard]] Time due() const { return answers_.empty() ? kNever : answers_.begin()->first; }
+  [[nodiscard]] Time due() const;
   void all_leave();
 
  private:

@@ -1,5 +1,6 @@
 # Links the simulation with a copy of one source file, in which `from` has become `to`. The test
-# passes if a failure starts with `message`. Neither text may contain a semicolon.
+# passes if a failure starts with `message`. Neither text may contain a semicolon. Any further
+# arguments are the simulation's.
 function(plant_in_engine name message source from to)
   set(copy ${CMAKE_CURRENT_BINARY_DIR}/mutants/${name}.cpp)
   set(original ${PROJECT_SOURCE_DIR}/src/${source})
@@ -12,7 +13,7 @@ function(plant_in_engine name message source from to)
   set_target_properties(engine_mutant_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF
     RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/mutants)
   add_test(NAME engine.catches_${name}
-           COMMAND engine_mutant_${name} --schedules 20000 --until ${message})
+           COMMAND engine_mutant_${name} --schedules 20000 --until ${message} ${ARGN})
   set_tests_properties(engine.catches_${name} PROPERTIES
     PASS_REGULAR_EXPRESSION "--seed [0-9]+: ${message}" TIMEOUT 900)
 endfunction()
@@ -32,6 +33,9 @@ plant_in_engine(V2 "twice" engine/sessions.cpp
   "!std::exchange(slot->progress().stale, true)" "!(slot->progress().stale = true)")
 plant_in_engine(R3 "hasty time-out" engine/deadlines.cpp "> order::kAway" "> Duration::max()")
 plant_in_engine(P1 "refused" store/disk_reader.cpp "!(answered && disk_answers())" "false")
+plant_in_engine(EN15 "overtaken" engine/slot_waits.cpp
+  "std::min(oldest, late_input_.since())" "oldest" --senders)
+plant_in_engine(EN16 "redial" order/opening_order.cpp "earlier.awaits_peer &&" "false &&" --senders)
 
 # One for each check that those leave untried.
 plant_in_engine(early_ack "early" engine/engine.cpp

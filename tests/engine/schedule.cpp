@@ -74,8 +74,13 @@ struct Process {
 
 class Schedule : Host {
  public:
-  Schedule(std::uint64_t seed, const fs::path& folder, Tally& tally)
-      : Host(seed), folder_(folder), tally_(tally) {}
+  Schedule(std::uint64_t seed, bool has_senders, const fs::path& folder, Tally& tally)
+      : Host(seed), folder_(folder), tally_(tally) {
+    network.has_senders = has_senders;
+    if (!has_senders) return;
+    habits.has_bug = false;
+    options.order_limit = 0s;
+  }
 
   void run() {
     const std::uint64_t turns = 40 + dice.below(120);
@@ -317,11 +322,11 @@ class Schedule : Host {
 
 }  // namespace
 
-void run_schedule(std::uint64_t seed, const fs::path& folder, Tally& tally) {
+void run_schedule(std::uint64_t seed, bool has_senders, const fs::path& folder, Tally& tally) {
   fs::remove_all(folder);
   fs::create_directory(folder);
   machine::reset(seed);
-  Schedule(seed, folder, tally).run();
+  Schedule(seed, has_senders, folder, tally).run();
 }
 
 }  // namespace holdfast::simulated

@@ -11,7 +11,9 @@ namespace holdfast::simulated {
 using Tally = std::map<std::string_view, std::uint64_t>;
 
 // Runs traffic and faults that follow from the seed, and then lets all work end. It keeps its
-// stores in `folder`. Throws Violation or engine::BrokenInvariant.
-void run_schedule(std::uint64_t seed, const std::filesystem::path& folder, Tally& tally);
+// stores in `folder`. Throws Violation or engine::BrokenInvariant. With `has_senders`, the peers
+// have addresses, send buffers and paths, and the application has no bug.
+void run_schedule(std::uint64_t seed, bool has_senders, const std::filesystem::path& folder,
+                  Tally& tally);
 
 }  // namespace holdfast::simulated

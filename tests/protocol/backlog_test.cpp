@@ -147,6 +147,15 @@ TEST_F(Backlogs, AFinInSequenceEndsOne) {
   EXPECT_EQ(hidden(), 0);
 }
 
+TEST_F(Backlogs, AFinBeyondAHoleBeginsOne) {
+  t.commit(sent);
+  ask_and_hear(sent);
+  t.peer_sends({.seq = sent + 10, .flags = kAck | kFin});
+  EXPECT_EQ(hidden(), t.now());
+  send(10);
+  EXPECT_EQ(hidden(), 0);
+}
+
 TEST_F(Backlogs, APeerThatIsAlwaysAheadDoesNotStopTime) {
   while (sent < 3 * kTerminalsBuffer) {
     t.commit(sent);
