@@ -27,6 +27,8 @@ enum class Mark : std::uint64_t {
   // The id of a store whose id does not follow from its siblings'. It is kept for the id that would
   // follow, and an observer sets it.
   alias = 0x4846'414c'4941'5345,
+  // What `change` was when another directory took the store's place. An observer sets it.
+  given_up = 0x4846'4749'5645'5550,
 };
 
 // For a plain owner, each call does nothing and gives zero. Only is_served() waits.

@@ -14,6 +14,6 @@ Found by an independent test of the store, by a model that had not written it, a
 
 The script held in one run at cd22be37, after the fix 10d6b3d9.
 
-**Fix.** The store opens all the same, and its links are replaced when there is room.
+**Fix.** The store opens all the same. Links to a backup are no longer replaced at all, and those to its twin are replaced when there is room.
 
 **Test.** `Copying.AStoreWithNoRoomToReplaceItsLinksStillOpens`, which was not seen to fail. The script was.

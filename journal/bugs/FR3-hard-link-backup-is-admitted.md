@@ -9,16 +9,15 @@ damaged, although the real store still had them.
 
 **Cause.** The logs are written in place, so the backup's stayed current. It lacked only the later records files, at which admission did not look.
 
-**Fix.** A start replaces a log that has a second link, so the backup falls behind the marks. That alone misses a backup of a running store. So the store also
-keeps its directories' birth times, and a copy in another directory is refused if it lacks whole files of unreleased records.
+**Fix.** The store keeps its directories' birth times. A copy in another directory is refused if it lacks whole files of unreleased records, or if it has the
+real logs and is damaged, as it is once a takeover has replaced a file. A linked copy that lacks nothing is the current store, and may serve.
 
-**What lost.** Refusing every store that lacks a file would cost sessions after plain damage, and a standby could see a gap while the running server was
-releasing records.
+**What lost.** The first fix also replaced each linked log at a start, so that the backup fell behind the marks. That could not start on a full disk (BD1), took
+the last room (BI7), stalled takeovers (BI8), and changed birth times before they were saved (BD2). Nothing is copied now.
+Refusing every store that lacks a file would cost sessions after plain damage, and a standby could see a gap while the running server was releasing records.
+So a linked backup that is put back in place, over the real files, counts as damage: the records that it lacks are reported.
 
-**What a test of the fix found.** A linked store on a full disk could not start, so the copying now waits for room. One fault remains: if the first start after a reboot is killed between copying the logs and
-its first batch, their new birth times are not saved. The true store is then refused as a copy until the operator accepts it.
+**Tests.** `test_hard_links_to_a_store_are_refused_once_they_lack_records` in `tests/server/test_doubtful_starts.py`, and
+`test_a_start_copies_no_file_that_a_backup_of_hard_links_shares` in `test_returning_copies.py`.
 
-**Tests.** `test_a_backup_of_hard_links_falls_behind_at_the_next_start` in `tests/server/test_returning_copies.py`, and that of hard links in
-`test_doubtful_starts.py`.
-
-**Cost.** The first start after such a backup copies the logs and the pieces. One row has 16 more bytes.
+**Cost.** One row has 16 more bytes.

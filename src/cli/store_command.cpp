@@ -187,7 +187,8 @@ class StoreCommand {
     });
     if (rows.empty()) return;
     for (const ports::StoredRow& row : rows) matched_.insert(escaped(row.key));
-    const OwnersDirectory owners(reading.places().directory);
+    const store::Places& places = reading.places();
+    const OwnersDirectory owners(leads(places.mirror) ? places.mirror : places.directory);
     const std::filesystem::path directory = owners.path();
     for (const ports::StoredRow& row : rows) store::request_settlement(directory, row.id);
     const auto patience = std::chrono::steady_clock::now() + kTimeToSettle;
@@ -213,6 +214,15 @@ class StoreCommand {
 
   static bool is_served(const std::filesystem::path& directory) {
     return store::Lease::has_had_holder(directory) && store::Lease::Watch(directory).is_held();
+  }
+
+  // A server that has changed its copies' roles looks for requests in the mirror.
+  static bool leads(const std::filesystem::path& mirror) try {
+    const OwnersDirectory owners(mirror);
+    return store::Lease::has_had_holder(owners.path()) &&
+           store::Lease::Watch(owners.path()).leads();
+  } catch (const std::system_error&) {
+    return false;
   }
 
   void complain(const std::filesystem::path& place, std::string_view problem) {

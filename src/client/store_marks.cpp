@@ -14,7 +14,8 @@ std::uint64_t StoreMarks::get(Mark kind) const {
 void StoreMarks::set(Mark kind, std::uint64_t value) const {
   const auto& shim = owner_.impl().shim;
   if (!shim) return;
-  const bool by_observer = kind == Mark::acceptance || kind == Mark::alias;
+  const bool by_observer =
+      kind == Mark::acceptance || kind == Mark::alias || kind == Mark::given_up;
   by_observer ? shim->link().records()->set_mark(observed_, kind, value)
               : shim->set_mark(kind, value);
 }

@@ -1,6 +1,7 @@
 #include "control/copy_marks.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <vector>
 
@@ -23,13 +24,16 @@ std::vector<StoredMark> parse(std::string_view bytes) {
   return marks;
 }
 
+std::uint64_t value_in(const std::vector<StoredMark>& marks, std::uint64_t store_id, Mark kind) {
+  const auto found =
+      std::ranges::find(marks, store_id ^ static_cast<std::uint64_t>(kind), &StoredMark::key);
+  return found == marks.end() ? 0 : found->value;
+}
+
 }  // namespace
 
 bool lacks_copy(std::string_view marks, std::uint64_t store_id) {
-  for (const auto& [key, value] : parse(marks)) {
-    if (key == (store_id ^ static_cast<std::uint64_t>(Mark::copies))) return value != 0;
-  }
-  return false;
+  return value_in(parse(marks), store_id, Mark::copies) != 0;
 }
 
 void confirm_copy_failures(const RecordFile& file, std::string_view saved_marks) {
@@ -45,11 +49,26 @@ void confirm_copy_failures(const RecordFile& file, std::string_view saved_marks)
 
 // The daemon never maps a file, which its user could cut short.
 void add_marks(const RecordFile& file, std::string_view marks) {
-  for (const StoredMark& mark : parse(marks)) {
+  const std::vector<StoredMark> offered = parse(marks);
+  const std::vector<StoredMark> before = parse(file.marks());
+  // A key does not say what kind it is, so this tries each kind that a store's batches set.
+  const auto is_later = [&](const StoredMark& mark) {
+    return std::ranges::any_of(
+        std::array{Mark::application, Mark::change, Mark::backlog, Mark::opening, Mark::copies,
+                   Mark::given_up},
+        [&](Mark kind) {
+          const std::uint64_t id = mark.key ^ static_cast<std::uint64_t>(kind);
+          return value_in(offered, id, Mark::backlog) >> 63 != 0 &&
+                 value_in(offered, id, Mark::change) > value_in(before, id, Mark::change);
+        });
+  };
+  for (const StoredMark& mark : offered) {
+    if (mark.key == 0) continue;
     const std::vector<StoredMark> present = parse(file.marks());
-    const auto place = std::ranges::find(present, 0U, &StoredMark::key);
-    if (place == present.end()) return;
-    if (std::ranges::count(present, mark.key, &StoredMark::key) > 0) continue;
+    auto place = std::ranges::find(present, mark.key, &StoredMark::key);
+    if (place != present.end() && !is_later(mark)) continue;
+    if (place == present.end()) place = std::ranges::find(present, 0U, &StoredMark::key);
+    if (place == present.end()) continue;
     write_at(file.fd(), {reinterpret_cast<const char*>(&mark), sizeof mark},
              RecordHeader::kMarksAt + ((place - present.begin()) * sizeof mark));
   }

@@ -17,7 +17,8 @@ constexpr std::uint64_t kCopyFailureSaved = kCopyFailed + 1;
 bool lacks_copy(std::string_view marks, std::uint64_t store_id);
 void confirm_copy_failures(const RecordFile& file, std::string_view saved_marks);
 
-// Gives the file those of `marks` that it lacks.
+// Gives the file those of `marks` that it lacks, and all of a store's if that has got further
+// there.
 void add_marks(const RecordFile& file, std::string_view marks);
 
 }  // namespace holdfast::control

@@ -36,6 +36,7 @@ add_library(holdfast_daemon STATIC
   datapath/records.cpp
   datapath/lost_copy.cpp datapath/refill.cpp
   datapath/ruleset.cpp
+  datapath/saved_marks.cpp
   datapath/self_test.cpp
   datapath/setup.cpp
   datapath/table_ids.cpp

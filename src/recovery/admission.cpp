@@ -18,9 +18,12 @@ bool has_been_copied(const Copy& copy) {
          std::ranges::none_of(copy.births, has_served);
 }
 
-// Its logs may be current all the same, if they are hard links to the real store's.
+// Its logs may be current all the same, if they are hard links to the real store's. It then lacks
+// the files that were made since, and has only zeros in any that a takeover has replaced.
 bool is_partial(const Copy& copy) {
-  return copy.lacks_files && copy.folder != 0 && copy.last.folders != Births{} &&
+  const bool has_real_logs = copy.last.births[0] != 0 && !has_been_copied(copy);
+  const bool lacks_data = copy.lacks_files || (copy.damaged && has_real_logs);
+  return lacks_data && copy.folder != 0 && copy.last.folders != Births{} &&
          std::ranges::count(copy.last.folders, copy.folder) == 0;
 }
 
@@ -42,7 +45,10 @@ std::string_view describe(Verdict verdict) {
       return "it may be an old copy: its files are not those that served last, and the host has no "
              "mark for it from this boot";
     case Verdict::partial_copy:
-      return "it is a copy that lacks whole files of records which the back end has not taken";
+      return "it is a copy that lacks whole files, as a backup of hard links does";
+    case Verdict::given_up:
+      return "its loss has been accepted, and another directory has served in its place. That one "
+             "may have rows and records which this one lacks";
     case Verdict::unwitnessed:
       return "it has been protected until now, and no daemon answers for its service. So nothing "
              "shows that it is current, and a backup from before this plain start would pass for "
@@ -62,6 +68,7 @@ Verdict Admission::verdict(const Copy& copy) const {
   if (is_behind_back_end(copy)) return Verdict::behind_back_end;
   if (is_unvouched(copy)) return Verdict::unvouched_copy;
   if (is_partial(copy)) return Verdict::partial_copy;
+  if (witness_.given_up) return Verdict::given_up;
   return copy.was_protected() && !has_daemon() ? Verdict::unwitnessed : Verdict::admitted;
 }
 
@@ -75,7 +82,9 @@ bool Admission::vouches_for(const Copy& copy) const {
 
 // The high-water mark vouches for nothing. What a batch gives out bears the position of an earlier
 // one, so a copy can reach the mark and still lack that batch.
-bool Admission::is_stale(const Copy& copy) const { return refutes(copy) || is_unvouched(copy); }
+bool Admission::is_stale(const Copy& copy) const {
+  return refutes(copy) || is_unvouched(copy) || witness_.given_up;
+}
 
 bool Admission::may_repeat(const Copy& copy) const {
   return is_stale(copy) || (copy.was_protected() && !has_exact_marks(copy));

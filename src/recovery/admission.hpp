@@ -59,6 +59,7 @@ struct Witness {
   bool forked = false;  // An old copy has served, so two copies may have the same sequence number.
   std::vector<std::uint64_t> places;  // A checksum of each of the service's addresses and ports.
   std::optional<std::uint64_t> high_water;  // The highest position that the back end has seen.
+  bool given_up = false;  // An operator has let another directory serve in the store's place.
 };
 
 enum class Verdict : std::uint8_t {
@@ -69,6 +70,7 @@ enum class Verdict : std::uint8_t {
   behind_back_end,
   unvouched_copy,
   partial_copy,
+  given_up,
   unwitnessed,  // A plain server would be its first, and cannot reach the marks.
 };
 

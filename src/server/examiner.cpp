@@ -29,7 +29,8 @@ recovery::Witness witness_of(const StoreMarks& marks, const ServerOptions& optio
   recovery::Witness witness{.records_file = marks.file_id(),
                             .mark = marks.get(Mark::change),
                             .sequence = marks.get(Mark::application),
-                            .forked = host::BacklogMark::of(marks.get(Mark::backlog)).forked};
+                            .forked = host::BacklogMark::of(marks.get(Mark::backlog)).forked,
+                            .given_up = is_given_up(marks)};
   for (const Address& place : marks.places()) {
     witness.places.push_back(std::uint64_t{store::checksum(place.to_string())} + 1);
   }
@@ -78,6 +79,13 @@ store::Recovered read_settled(const ServerOptions& options, std::uint64_t store_
 
 }  // namespace
 
+void give_up(const StoreMarks& marks) { marks.set(Mark::given_up, marks.get(Mark::change)); }
+
+bool is_given_up(const StoreMarks& marks) {
+  const std::uint64_t given_up_at = marks.get(Mark::given_up);
+  return given_up_at != 0 && given_up_at == marks.get(Mark::change);
+}
+
 Examiner::Examiner(const ServerOptions& options, Owner& owner, std::uint64_t store_id)
     : marks_(owner, store_id), admission_(witness_of(marks_, options, store_id), options.plain) {}
 
@@ -99,7 +107,7 @@ recovery::Copy Examiner::describe(const store::Recovered& found) const {
 
 bool Examiner::ends_at_marks(const std::filesystem::path& directory) const {
   const recovery::Witness& witness = admission_.witness();
-  if (witness.high_water > witness.mark) return false;
+  if (witness.high_water > witness.mark || witness.given_up) return false;
   const store::BatchHeader last = last_header(directory);
   if (witness.records_file == 0) return (last.flags & store::kServedPlain) != 0;
   return last.sequence >= witness.sequence &&

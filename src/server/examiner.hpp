@@ -12,6 +12,10 @@
 
 namespace holdfast::server {
 
+// A store that is given up is refused until an operator accepts it, and it has served again.
+void give_up(const StoreMarks& marks);
+bool is_given_up(const StoreMarks& marks);
+
 class Examiner {
  public:
   // Reads the marks. Beside a running server, do that before reading the store.

@@ -1,6 +1,8 @@
 #include "server/preflight.hpp"
 
+#include <fcntl.h>
 #include <malloc.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <future>
@@ -20,8 +22,19 @@ namespace {
 using recovery::Start;
 using recovery::Verdict;
 
+constexpr const char* kAcceptanceName = "accept-loss";
+
 std::filesystem::path acceptance_file(const ServerOptions& options) {
-  return options.directory / "accept-loss";
+  return options.directory / kAcceptanceName;
+}
+
+// One that was last touched before it was born has come with a backup, and is nobody's word on this
+// start.
+bool has_acceptance_file(const ServerOptions& options) {
+  struct statx file{};
+  const unsigned times = STATX_MTIME | STATX_BTIME;
+  return statx(AT_FDCWD, acceptance_file(options).c_str(), 0, times, &file) == 0 &&
+         ((file.stx_mask & times) != times || file.stx_mtime.tv_sec + 1 >= file.stx_btime.tv_sec);
 }
 
 // It is kept outside the directory, which a restore replaces.
@@ -107,10 +120,26 @@ const char* doubt_about_new_store(const ServerOptions& options,
                                   std::span<const std::uint64_t> marked, Owner& observer) {
   const auto is_served = [&](std::uint64_t id) { return StoreMarks(observer, id).is_served(); };
   if (!std::ranges::all_of(marked, is_served)) {
-    return "it has no store, although this service has had one that nobody is serving";
+    return "it has no store, although this service has had one that nobody is serving. An "
+           "acceptance gives up every such store, so start the service's other gateways first";
   }
   if (marked.empty() || options.if_taken == IfTaken::refuse) return nullptr;
   return "it has no store, and the server that it would succeed is serving from another directory";
+}
+
+std::vector<std::uint64_t> marked_stores(Owner& observer) {
+  std::vector<std::uint64_t> ids = StoreMarks(observer).stores();
+  std::erase_if(ids, [&](std::uint64_t id) { return is_given_up(StoreMarks(observer, id)); });
+  return ids;
+}
+
+// Nothing says whose place the directory takes, so it is that of each store that nobody serves.
+void give_up_others(std::vector<std::uint64_t> marked, std::span<const KnownStore> own,
+                    Owner& observer) {
+  for (const KnownStore& store : own) std::erase(marked, store.id);
+  for (const std::uint64_t id : marked) {
+    if (const StoreMarks marks(observer, id); !marks.is_served()) give_up(marks);
+  }
 }
 
 Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
@@ -119,7 +148,7 @@ Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
   waiting.passive = true;
   Owner observer(waiting);
   // In this order, since a server that starts here meanwhile makes its store before its marks.
-  const std::vector<std::uint64_t> marked = StoreMarks(observer).stores();
+  const std::vector<std::uint64_t> marked = marked_stores(observer);
   const std::vector<KnownStore> stores = known_stores(options, of_serve, observer);
   const std::vector<recovery::Candidate> candidates = examine_all(stores, observer);
   const bool takes_over = options.if_taken == IfTaken::take_over;
@@ -128,7 +157,7 @@ Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
     throw std::system_error(Errc::store_taken,
                             takes_over ? kOldCopyTakesNothing : kServedElsewhere);
   }
-  const bool accepts = note_option(options, observer) || exists(acceptance_file(options));
+  const bool accepts = note_option(options, observer) || has_acceptance_file(options);
   const char* const doubt = stores.empty() && is_new(options, of_serve)
                                 ? doubt_about_new_store(options, marked, observer)
                                 : nullptr;
@@ -137,6 +166,9 @@ Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
     if (candidates[i].verdict == Verdict::admitted || candidates[i].served_elsewhere) continue;
     refuse(stores[i].options.directory, describe(candidates[i].verdict), step_to_accept(options));
   }
+  const bool returns =
+      std::ranges::count(candidates, Verdict::given_up, &recovery::Candidate::verdict) > 0;
+  if (accepts && (doubt != nullptr || returns)) give_up_others(marked, stores, observer);
   if (accepts) remove(acceptance_file(options));
   if (start == Start::admitted && doubt == nullptr) warn_of_needless_option(options, log);
   if (of_serve) StoreFamily(options).save_aliases(observer);
@@ -175,7 +207,7 @@ bool is_held(const std::filesystem::path& directory) {
 }
 
 bool operator_accepts_loss(const ServerOptions& options) {
-  if (exists(acceptance_file(options))) return true;
+  if (has_acceptance_file(options)) return true;
   if (!options.accept_loss) return false;
   Owner observer = observe(options, random_id());
   return option_at_start(options, marks_of_directory(options, observer)).counts;
@@ -193,6 +225,13 @@ void note_start_beside_server(const ServerOptions& options, bool of_serve, const
   Owner observer = observe(options, random_id());
   note_option(options, observer);
   warn_of_needless_option(options, log);
+  // The copies may have changed roles.
+  for (const std::filesystem::path& copy : {options.directory, options.mirror}) {
+    if (std::error_code failed; !copy.empty() && remove(copy / kAcceptanceName, failed)) {
+      log("removed {}, which accepts nothing beside a running server",
+          (copy / kAcceptanceName).string());
+    }
+  }
   if (of_serve) StoreFamily(options).save_aliases(observer);
 }
 

@@ -40,7 +40,7 @@ Clearance preflight(const ServerOptions& options, bool of_serve, const Log& log,
                     const std::function<bool()>& stopped);
 
 // For a start beside a running server, which has rehearsed instead. It leaves the marks that
-// preflight() would, and accepts nothing.
+// preflight() would, and spends an acceptance without accepting anything.
 void note_start_beside_server(const ServerOptions& options, bool of_serve, const Log& log);
 
 }  // namespace holdfast::server

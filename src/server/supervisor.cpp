@@ -144,9 +144,11 @@ class Supervisor {
   // A standby goes on without the lock.
   bool lock_directory() {
     check_stores(options_, false);
-    if (!await_rival() || (!is_held(options_.directory) && !pass_preflight())) return false;
+    if (!await_rival()) return false;
+    const bool was_free = !is_held(options_.directory);
+    if (was_free && !pass_preflight()) return false;
     lock_ = store::Lease::try_acquire(options_.directory);
-    if (lock_) return true;
+    if (lock_) return was_free || pass_preflight();  // Its holder may have ended just now.
     if (options_.if_taken == IfTaken::refuse) throw std::runtime_error(kDirectoryTaken);
     clearance_ = {};
     const auto stopped = [this] { return signals_.stop_asked(); };

@@ -1,7 +1,6 @@
 #include "store/repair.hpp"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <set>
@@ -202,19 +201,13 @@ void repair_copy(const Lease& lease, const Copy& target, const Copies& copies, c
   Repair(lease, target, copies, survey).run(identity);
 }
 
-// A records file does not change until it is erased, so a backup may go on sharing that.
 void separate_linked_files(const Lease& lease, const Copy& target, const Copies& copies) {
   const int directory = lease.directory();
   for (const std::string& name : list_directory(directory)) {
-    struct stat status{};
-    if (!is_data_file(name) || fstatat(directory, name.c_str(), &status, 0) < 0 ||
-        status.st_nlink < 2)
-      continue;
     const auto shares_it = [&](const Copy& twin) {
       return &twin != &target && is_one_file(directory, twin.directory.get(), name);
     };
-    if (std::ranges::count(kFileNames, name) == 0 && std::ranges::none_of(copies.all, shares_it))
-      continue;
+    if (!is_data_file(name) || std::ranges::none_of(copies.all, shares_it)) continue;
     std::string bytes;
     DiskReader(directory).read(open_file(directory, name, O_RDONLY).get(), {0, UINT64_MAX}, bytes);
     try {

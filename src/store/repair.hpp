@@ -12,8 +12,8 @@ namespace holdfast::store {
 void repair_copy(const Lease& lease, const Copy& target, const Copies& copies, const Survey& survey,
                  const Identity& identity);
 
-// Gives `target` files of its own in place of hard links. A file that it shares with its twin is no
-// second copy, and a backup whose logs go on changing with the store's would pass for current.
+// Replaces each file that `target` shares with its twin, since a hard link is no second copy. Links
+// to a backup stay: admission tells such a backup from the store by its directory.
 void separate_linked_files(const Lease& lease, const Copy& target, const Copies& copies);
 
 // Overwrites the copy's files with zeros, and removes them.

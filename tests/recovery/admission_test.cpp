@@ -53,6 +53,22 @@ struct Admitting : testing::Test {
   Copy store = host.duplicate({});
 };
 
+TEST_F(Admitting, AStoreThatWasGivenUpIsRefusedAndStale) {
+  host.witness.given_up = true;
+  EXPECT_EQ(host.verdict(store), Verdict::given_up);
+  EXPECT_TRUE(host.admission().is_stale(store));
+}
+
+TEST_F(Admitting, DamageRefusesOnlyACopyThatHasTheRealLogsInAnotherDirectory) {
+  store.last.folders = {1, 2};
+  store.folder = 1;
+  store.damaged = true;
+  EXPECT_EQ(host.verdict(store), Verdict::admitted);
+  store.folder = 3;
+  EXPECT_EQ(host.verdict(store), Verdict::partial_copy);
+  EXPECT_EQ(host.verdict(host.duplicate(store)), Verdict::admitted);
+}
+
 TEST_F(Admitting, ANewStoreIsAdmittedAndOneThatHasGoneIsNot) {
   EXPECT_EQ(Host().verdict({}), Verdict::admitted);
   EXPECT_EQ(host.verdict({}), Verdict::old_copy);

@@ -34,6 +34,42 @@ def test_a_successor_with_an_empty_directory_makes_no_store(rig, role):
     exchange_all(terminals)
 
 
+def test_a_store_that_was_given_up_for_an_empty_directory_needs_an_acceptance_to_return(rig):
+    def swap():
+        for old, new in (("store", "aside"), ("hidden", "store"), ("aside", "hidden")):
+            (rig.dir / old).rename(rig.dir / new)
+
+    rig.start_daemon()
+    assert start_serving(rig).terminate() == 0
+    (rig.dir / "hidden").mkdir()
+    for cause in ("nobody is serving", "served in its place", "served in its place"):
+        swap()
+        expect_gateway_refused(rig, cause=cause)
+        accept_loss(rig.dir / "store")
+        for _ in range(2):
+            assert start_serving(rig).terminate() == 0
+
+
+def test_a_standby_spends_an_acceptance(rig):
+    rig.start_daemon()
+    start_serving(rig)
+    accept_loss(rig.dir / "store")
+    assert "accepts nothing" in rig.start_gateway("--standby", wait=False).wait_for("standing by")
+    assert not (rig.dir / "store/accept-loss").exists()
+
+
+def test_an_acceptance_that_comes_with_a_backup_counts_for_nothing(rig):
+    rig.start_daemon()
+    assert start_serving(rig).terminate() == 0
+    shutil.copytree(rig.dir / "store", rig.dir / "backup")
+    accept_loss(rig.dir / "backup")
+    os.utime(rig.dir / "backup/accept-loss", (0, 0))  # A copy keeps the time of its original.
+    assert start_serving(rig).terminate() == 0
+    expect_gateway_refused(rig, store="backup")
+    accept_loss(rig.dir / "backup")
+    start_serving(rig, store="backup")
+
+
 def test_a_worker_makes_no_new_store_in_place_of_one_that_has_vanished(rig):
     rig.start_daemon()
     assert start_serving(rig, workers=1).terminate() == 0
@@ -76,14 +112,19 @@ def test_a_standby_begins_and_ends_the_time_in_which_accept_loss_counts(rig):
     assert counts_since() == 0
 
 
-def test_hard_links_to_a_running_store_are_refused_once_they_lack_records(rig):
+@pytest.mark.parametrize("stopped", [False, True])
+def test_hard_links_to_a_store_are_refused_once_they_lack_records(rig, stopped):
     def start_on_the_backup():
         shop.spawn()
         return shop.process
 
     shop = Shop(rig, mirror=None)
     shop.start()
+    if stopped:
+        assert shop.process.terminate() == 0
     subprocess.run(["cp", "-al", "store", "backup"], cwd=rig.dir, check=True)
+    if stopped:
+        shop.start()
     shop.pay(2)
     wait_until(lambda: list(rig.dir.glob("store/store-0/records-*")), "a records file")
     assert shop.process.terminate() == 0
@@ -96,19 +137,41 @@ def test_hard_links_to_a_running_store_are_refused_once_they_lack_records(rig):
     shop.expect_everything()
 
 
-@pytest.mark.parametrize("change", ["detach", "new name"])
+@pytest.mark.parametrize("change", ["detach", "detach alone", "new name", "new name by restart",
+                                    "removal", "new name later", "old name again"])
 def test_the_marks_outlast_a_change_of_the_daemons(rig, change):
+    def configure(text, restart=False):
+        nonlocal daemon
+        rig.config_path.write_text(text)
+        if restart:
+            assert daemon.terminate() == 0
+            daemon = rig.start_daemon()
+        else:
+            rig.cli("reload")
+
     daemon = rig.start_daemon()
+    original = rig.config_path.read_text()
+    renamed = original.replace('"gateway"', '"renamed"')
     for copy in ("backup", "real"):
         assert start_serving(rig).terminate() == 0
         shutil.copytree(rig.dir / "store", rig.dir / copy)
+        if copy == "backup" and change == "old name again":
+            configure(renamed, restart=True)
     if change == "detach":
         rig.cli("detach")
         assert daemon.wait() == 0
         rig.start_daemon()
+    elif change == "detach alone":
+        assert daemon.terminate() == 0
+        (saved,) = rig.dir.glob("*/*.marks")
+        saved.unlink()  # The gateway has served on, and nobody has saved its marks.
+        rig.cli("detach", "--config", rig.config_path)
+        rig.start_daemon()
     else:
-        rig.config_path.write_text(rig.config_path.read_text().replace('"gateway"', '"renamed"'))
-        rig.cli("reload")
+        if change in ("removal", "new name later"):
+            wait_until(lambda: list(rig.dir.glob("*/*.marks")), "saved marks")
+            configure(original.partition("[[service]]")[0])
+        configure(renamed if "new" in change else original, restart=change != "new name")
     shutil.copytree(rig.dir / "backup", rig.dir / "store", dirs_exist_ok=True)
     expect_gateway_refused(rig)
     shutil.copytree(rig.dir / "real", rig.dir / "store", dirs_exist_ok=True)

@@ -7,6 +7,7 @@ from harness.network import endpoint
 from harness.rig import program
 from python_programs import PYTHON
 from terminals import connect_all, exchange_all
+from testbed import Client
 
 
 class Site:
@@ -60,6 +61,24 @@ def test_a_dry_run_passes_and_a_standby_may_join_once_the_disk_is_mended(rig):
     site.gateway("--standby", until="standing by")
     active.kill()
     exchange_all(terminals)
+
+
+def test_messages_can_be_settled_while_the_mirror_leads(rig):
+    def start():
+        testbed = rig.spawn(*site.inside, program("holdfast-testbed"), endpoint(HOST), site.store,
+                            env={"MIRROR": str(rig.dir / "twin")})
+        testbed.wait_for("serving with")
+        return testbed
+
+    site = Site(rig)
+    first = start()
+    assert Client(rig.connect()).ask("keep a", "echo ok") == "ok"
+    assert first.terminate() == 0
+    site.fail_disk()
+    start()
+    settled = rig.cli("store", "settle", site.store, "--mirror", rig.dir / "twin",
+                      "holdfast/undelivered/a")
+    assert "settled" in settled.stdout
 
 
 STEPS = """

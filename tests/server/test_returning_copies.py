@@ -6,7 +6,7 @@ import pytest
 from harness import wait_until
 from refusals import accept_loss
 from terminals import connect_all, copy_store, exchange_all
-from test_lineage import refused, serve_once, stop_with_no_session
+from test_lineage import serve_once, stop_with_no_session
 from test_mirror import Shop
 
 
@@ -39,13 +39,13 @@ def test_a_clean_stop_does_not_prefer_an_abandoned_mirror_that_has_returned(rig,
     assert "row-2." in rows() and "row-1." not in rows()
 
 
-def test_a_backup_of_hard_links_falls_behind_at_the_next_start(rig):
+def test_a_start_copies_no_file_that_a_backup_of_hard_links_shares(rig):
     rig.start_daemon()
     stop_with_no_session(rig)
     subprocess.run(["cp", "-al", "store", "backup"], cwd=rig.dir, check=True)
     serve_once(rig, "store")
-    refused(rig, "backup")
-    serve_once(rig, "store")
+    for name in ("log-0", "log-1", "pieces", "mirror/log-0"):
+        assert (rig.dir / "store" / name).samefile(rig.dir / "backup" / name)
 
 
 def test_verify_names_a_file_that_both_copies_share_until_a_start_has_parted_them(rig):

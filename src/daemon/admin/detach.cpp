@@ -1,12 +1,11 @@
 #include "daemon/admin/detach.hpp"
 
-#include <fcntl.h>
 #include <netinet/tcp.h>
 
 #include <thread>
 
-#include "base/file.hpp"
 #include "daemon/datapath/holds.hpp"
+#include "daemon/datapath/saved_marks.hpp"
 #include "daemon/datapath/table_ids.hpp"
 #include "daemon/health/drains.hpp"
 #include "daemon/sessions/ticker.hpp"
@@ -104,9 +103,13 @@ void remove_files(const Config& config) {
   }
   // The stores outlast the filter, and only their marks tell them from their backups.
   for (const ServiceConfig& service : config.services) {
-    const fs::path path = marks_path(config, service);
-    constexpr std::size_t kSize = control::RecordHeader::kBytes - control::RecordHeader::kMarksAt;
-    if (read_file(AT_FDCWD, path).find_first_not_of('\0') >= kSize) fs::remove(path);
+    if (const auto marks = last_marks(config, service.name)) {
+      SavedMarks{*marks, service.ports}.write(config, service.name, true);
+    }
+    SavedMarks::remove_if_empty(config, service.name);
+  }
+  for (const std::string& service : SavedMarks::former_services(config)) {
+    SavedMarks::remove_if_empty(config, service);
   }
   rmdir(config.state_dir.c_str());
   for (const ServiceConfig& service : config.services) {

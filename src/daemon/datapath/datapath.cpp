@@ -190,13 +190,15 @@ void Datapath::commit(const Change& change) {
   if (first) cover(found, change.replaced ? Tidying::later : Tidying::now);
   if (change.refills) refill(change.starts_empty ? change.replaced.get() : nullptr);
   write_settings(change, false);  // A new table's waits run from when it began to hear the peers.
+  for (const auto& [index, service] : next.services) {
+    if (!before || before->index_of(service.name) == 0)
+      records_.inherit_marks(next.config, service);
+  }
   if (!before) return;
   for (const auto& [index, service] : before->services) {
     if (next.index_of(service.name) != 0) continue;
     for (const auto& [place, heir] : next.services) {
-      const bool has_its_port =
-          std::ranges::find_first_of(heir.ports, service.ports) != heir.ports.end();
-      if (has_its_port && before->index_of(heir.name) == 0) records_.pass_marks_on(service, heir);
+      if (before->index_of(heir.name) == 0) records_.pass_marks_on(service, heir);
     }
     records_.remove(before->config, service);
   }

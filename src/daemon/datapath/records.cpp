@@ -6,11 +6,10 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
-#include <fstream>
-
 #include "base/check.hpp"
 #include "base/file.hpp"
 #include "control/copy_marks.hpp"
+#include "daemon/datapath/saved_marks.hpp"
 #include "daemon/sys/files.hpp"
 #include "daemon/sys/log.hpp"
 
@@ -95,12 +94,12 @@ fs::path records_path(const Config& config, const ServiceConfig& service) {
   return config.beside_socket(service.name + ".records");
 }
 
-fs::path marks_path(const Config& config, const ServiceConfig& service) {
-  return config.state_dir / (service.name + ".marks");
-}
-
-std::string marks_stamp(const fs::path& path) {
-  return fmt::format("{:016x}", birth_time(AT_FDCWD, path));
+std::optional<std::string> last_marks(const Config& config, const std::string& service) {
+  if (UniqueFd found = open_existing(records_path(config, {.name = service}))) {
+    if (const auto file = RecordFile::open(std::move(found), boot_id())) return file->marks();
+  }
+  auto saved = SavedMarks::read(config, service);
+  return saved ? std::optional(std::move(saved->marks)) : std::nullopt;
 }
 
 RecordFile Records::open_or_create(const Config& config, const ServiceConfig& service) {
@@ -119,16 +118,7 @@ RecordFile Records::open_or_create(const Config& config, const ServiceConfig& se
   }
   if (file) return std::move(*file);
   return create(path, config.sizes.sessions, [&](const RecordFile& made) {
-    const fs::path saved_path = marks_path(config, service);
-    std::ifstream saved(saved_path);
-    std::string marks(control::RecordHeader::kBytes - control::RecordHeader::kMarksAt, '\0');
-    std::string stamp;
-    saved.read(marks.data(), std::ssize(marks)) >> stamp;
-    if (stamp.empty() || stamp == marks_stamp(saved_path)) {
-      made.set_marks(marks);
-    } else {
-      log("ignoring {}, which is a copy and may be out of date", saved_path.native());
-    }
+    if (const auto saved = SavedMarks::read(config, service.name)) made.set_marks(saved->marks);
     write_stamp(made, table_stamp_);
   });
 }
@@ -256,9 +246,23 @@ std::shared_ptr<const RecordFile> Records::of(const std::string& service) const 
 void Records::pass_marks_on(const ServiceConfig& former, const ServiceConfig& heir) const try {
   const auto from = of(former.name);
   const auto to = of(heir.name);
-  if (from && to) control::add_marks(*to, from->marks());
+  if (from && to && SavedMarks{.ports = former.ports}.may_belong_to(heir)) {
+    control::add_marks(*to, from->marks());
+  }
 } catch (const std::system_error& error) {
   log("service {} did not get the marks of {}: {}", heir.name, former.name, error.what());
+}
+
+void Records::inherit_marks(const Config& config, const ServiceConfig& heir) const try {
+  const auto to = of(heir.name);
+  if (!to) return;
+  for (const std::string& former : SavedMarks::former_services(config)) {
+    const auto saved = SavedMarks::read(config, former);
+    if (saved && !saved->may_belong_to(heir)) continue;
+    if (const auto marks = last_marks(config, former)) control::add_marks(*to, *marks);
+  }
+} catch (const std::system_error& error) {
+  log("service {} did not get the marks of a former one: {}", heir.name, error.what());
 }
 
 void Records::remove(const Config& config, const ServiceConfig& service) {
@@ -267,7 +271,6 @@ void Records::remove(const Config& config, const ServiceConfig& service) {
   problems_.erase(service.name);
   unlink(records_path(config, service).c_str());
   unlink(user_path(config, service).c_str());
-  unlink(marks_path(config, service).c_str());
 }
 
 void Records::end(const Setup& setup, std::span<const protocol::Call> resets) const {

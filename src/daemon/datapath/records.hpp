@@ -16,10 +16,8 @@ namespace holdfast::daemon {
 using control::RecordFile;
 
 std::filesystem::path records_path(const Config& config, const ServiceConfig& service);
-// A copy of the stores' marks, with which the next boot's file begins.
-std::filesystem::path marks_path(const Config& config, const ServiceConfig& service);
-// What follows the marks in that file. A file that comes from a backup has another's.
-std::string marks_stamp(const std::filesystem::path& path);
+// The marks in that file, or else the saved ones. For a service that no Records has open.
+std::optional<std::string> last_marks(const Config& config, const std::string& service);
 // A symbolic link, which needs no room, to the number of the user who has been given that file.
 std::filesystem::path user_path(const Config& config, const ServiceConfig& service);
 std::optional<uid_t> last_user(const Config& config, const ServiceConfig& service);
@@ -55,9 +53,11 @@ class Records {
   // Visits that share of the sound records, with those that an owner still has in a deleted file.
   void for_each(const std::string& service, RecordFile::Share share,
                 const std::function<void(const control::Record&)>& visit) const;
-  // For a service that has a new name. Without its marks, an old copy of a store would be admitted.
+  // If `heir` may be `former` under a new name. Without its marks, an old copy would be admitted.
   void pass_marks_on(const ServiceConfig& former, const ServiceConfig& heir) const;
-  // For a service that has been removed.
+  // The same for a name that has gone earlier, or while no daemon ran.
+  void inherit_marks(const Config& config, const ServiceConfig& heir) const;
+  // For a service that has been removed. Its saved marks stay.
   void remove(const Config& config, const ServiceConfig& service);
 
   // Call it before these resets are made, so that no refill can bring their sessions back.

@@ -1,10 +1,7 @@
 #include "daemon/sessions/mark_saver.hpp"
 
-#include <fcntl.h>
-
 #include <condition_variable>
 
-#include "base/file.hpp"
 #include "control/copy_marks.hpp"
 
 namespace holdfast::daemon {
@@ -26,31 +23,32 @@ void MarkSaver::run(const std::stop_token& stop) {
     is_last = pause.wait_for(lock, stop, kGap, [&] { return stop.stop_requested(); });
     const auto setup = datapath_.setup();
     for (const auto& [index, service] : setup->services) {
+      auto file = datapath_.records().of(service.name);
+      if (!file) continue;
+      services_[service.name].file = std::move(file);
+      services_[service.name].ports = service.ports;
+    }
+    for (auto& [name, service] : services_) {
       try {
-        save(setup->config, service, !is_last);
+        save(setup->config, name, service, !is_last);
+        if (setup->index_of(name) == 0) SavedMarks::remove_if_empty(setup->config, name);
       } catch (const std::exception&) {
         continue;  // The disk may be full. The next round tries again.
       }
     }
+    std::erase_if(services_, [&](const auto& each) { return setup->index_of(each.first) == 0; });
   }
 }
 
 // A mark that is behind misses a restore, but never condemns the true store.
-void MarkSaver::save(const Config& config, const ServiceConfig& service, bool sync) {
-  const auto file = datapath_.records().of(service.name);
-  if (!file) return;
-  std::string marks = file->marks();
-  const auto header = control::RecordHeader::of(file->fd());
-  if (!header || header->id != file->id() || marks == saved_[service.name]) return;
-  const std::filesystem::path path = marks_path(config, service);
-  const UniqueFd copy = open_file(AT_FDCWD, path, O_WRONLY | O_CREAT | O_NOFOLLOW);
-  write_at(copy.get(), marks + marks_stamp(path), 0);
-  if (sync) {
-    sync_data(copy.get(), path.native());
-    control::confirm_copy_failures(*file, marks);
-  }
-  saved_[service.name] = std::move(marks);
-  if (!datapath_.records().of(service.name)) unlink(path.c_str());  // A reload has just removed it.
+void MarkSaver::save(const Config& config, const std::string& name, Service& service, bool sync) {
+  const RecordFile& file = *service.file;
+  SavedMarks present{file.marks(), service.ports};
+  const auto header = control::RecordHeader::of(file.fd());
+  if (!header || header->id != file.id() || present == service.saved) return;
+  present.write(config, name, sync);
+  if (sync) control::confirm_copy_failures(file, present.marks);
+  service.saved = std::move(present);
 }
 
 }  // namespace holdfast::daemon

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "daemon/datapath/datapath.hpp"
+#include "daemon/datapath/saved_marks.hpp"
 
 namespace holdfast::daemon {
 
@@ -15,11 +16,17 @@ class MarkSaver {
   explicit MarkSaver(Datapath& datapath);
 
  private:
+  struct Service {
+    std::shared_ptr<const RecordFile> file;  // Until the round after the service's removal.
+    std::vector<u16> ports;
+    SavedMarks saved;
+  };
+
   void run(const std::stop_token& stop);
-  void save(const Config& config, const ServiceConfig& service, bool sync);
+  static void save(const Config& config, const std::string& name, Service& service, bool sync);
 
   Datapath& datapath_;
-  std::map<std::string, std::string> saved_;  // By service.
+  std::map<std::string, Service> services_;  // By name.
   std::jthread thread_;
 };
 
