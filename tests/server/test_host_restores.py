@@ -64,8 +64,8 @@ def test_a_change_of_attributes_and_a_power_failure_cause_no_refusal(rig, change
 def test_a_restore_is_detected_after_a_power_failure(rig):
     """The restore is made in place, so only the marks can show it."""
     def present_marks_are_synced():
-        """They are followed by their file's birth time."""
-        copies = [each.read_bytes()[:-16] for each in rig.dir.glob("*/*.synced")]
+        """They are followed by their file's birth time and the ports."""
+        copies = [each.read_bytes()[:MARKS_BYTES] for each in rig.dir.glob("*/*.synced")]
         return any(len(each) == MARKS_BYTES and each in records_file(rig).read_bytes()
                    for each in copies)
 
