@@ -103,7 +103,8 @@ void remove_files(const Config& config) {
   }
   // The stores outlast the filter, and only their marks tell them from their backups.
   for (const ServiceConfig& service : config.services) {
-    if (const auto marks = last_marks(config, service.name)) {
+    const auto marks = last_marks(config, service.name);
+    if (marks && marks->find_first_not_of('\0') != std::string::npos) {
       SavedMarks{*marks, service.ports}.write(config, service.name, true);
     }
     SavedMarks::remove_if_empty(config, service.name);
