@@ -15,8 +15,16 @@ extern "C" {
 int holdfast_steps_local(holdfast_steps* steps, uint64_t connection, char* local);
 /* How many of the connection's steps are out or wait for their turn. Begun steps do not count. */
 size_t holdfast_steps_uncommitted(holdfast_steps* steps, uint64_t connection);
+/* For how long this host has been ready to hear from the peer, which bounds the peer's silence. It
+ * counts from the last stall of the process or its disk, and is zero during one, or while input of
+ * that connection waits to be read. */
+uint64_t holdfast_steps_listening_ms(holdfast_steps* steps, uint64_t connection);
+/* 1 if a committed step has closed the connection, in this process or an earlier one, and it has
+ * yet to end. */
+int holdfast_steps_is_closed(holdfast_steps* steps, uint64_t connection);
 /* Says whether the application has paused the connection's input. Its steps still come, and later
- * connections wait for them, but no due row does. A restart ends the pause. */
+ * connections wait for them, but no due row does. Nor does the step limit count them. A restart
+ * ends the pause. */
 void holdfast_steps_note_paused(holdfast_steps* steps, uint64_t connection, int paused);
 /* For a layer that resets a connection without the application's word. It is an abort, but the
  * messages that wait are kept as rows under holdfast/undelivered/. One that has been given out or

@@ -22,12 +22,23 @@ jbyteArray array_or_null(JNIEnv* env, const void* bytes, std::size_t size) {
   return size == 0 ? nullptr : array_of(env, bytes, size);
 }
 
+jbyteArray unacknowledged(JNIEnv* env, const holdfast_step* step, jsize index) {
+  const void* bytes = nullptr;
+  const ssize_t size = check(env, holdfast_step_unacknowledged(step, index, &bytes));
+  return array_of(env, bytes, size);
+}
+
+// A peer that has stopped reading can leave more than the heap holds. So only the first messages
+// are copied, and the rest are null.
 jobjectArray unacknowledged_or_null(JNIEnv* env, const holdfast_step* step) {
+  constexpr std::size_t kMostCopied = std::size_t{8} << 20;
+  constexpr std::size_t kArrayHeader = 16;
   if (step->unacknowledged == 0) return nullptr;
-  return arrays_of(env, step->unacknowledged, [&](jsize index) {
+  std::size_t copied = 0;
+  return arrays_of(env, step->unacknowledged, [&](jsize index) -> jbyteArray {
     const void* bytes = nullptr;
-    const ssize_t size = check(env, holdfast_step_unacknowledged(step, index, &bytes));
-    return array_of(env, bytes, size);
+    copied += kArrayHeader + check(env, holdfast_step_unacknowledged(step, index, &bytes));
+    return copied > kMostCopied ? nullptr : unacknowledged(env, step, index);
   });
 }
 
@@ -133,6 +144,16 @@ jlong Java_holdfast_Native_uncommitted(JNIEnv* /*env*/, jclass /*unused*/, jlong
   return static_cast<jlong>(holdfast_steps_uncommitted(steps_of(steps), connection));
 }
 
+jlong Java_holdfast_Native_listeningMillis(JNIEnv* /*env*/, jclass /*unused*/, jlong steps,
+                                           jlong connection) {
+  return static_cast<jlong>(holdfast_steps_listening_ms(steps_of(steps), connection));
+}
+
+jboolean Java_holdfast_Native_isClosed(JNIEnv* /*env*/, jclass /*unused*/, jlong steps,
+                                       jlong connection) {
+  return static_cast<jboolean>(holdfast_steps_is_closed(steps_of(steps), connection));
+}
+
 void Java_holdfast_Native_notePaused(JNIEnv* /*env*/, jclass /*unused*/, jlong steps,
                                      jlong connection, jboolean paused) {
   holdfast_steps_note_paused(steps_of(steps), connection, paused);
@@ -154,6 +175,11 @@ jlongArray Java_holdfast_Native_connections(JNIEnv* env, jclass /*unused*/, jlon
     if (size > 0) env->SetLongArrayRegion(array, 0, size, reinterpret_cast<jlong*>(ids.data()));
     return array;
   });
+}
+
+jbyteArray Java_holdfast_Native_unacknowledged(JNIEnv* env, jclass /*unused*/, jlong step,
+                                               jint index) {
+  return guarded(env, [&] { return unacknowledged(env, step_of(step), index); });
 }
 
 jboolean Java_holdfast_Native_send(JNIEnv* env, jclass /*unused*/, jlong step, jlong connection,

@@ -1,6 +1,6 @@
 # L10. Closing an unreachable terminal did not bring `channelInactive`
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the fixes in the clients, by a model that had not written them.
 
@@ -16,9 +16,8 @@ connection with that note, so the effects still happen once. The connection itse
 **Wrong turns.** These were reasoned through and not built. A limit on the close would reset a terminal that is only slow to take its last reply. A note for every close would
 cure what remains, but a rollback to 0.3.0 would leave such rows in the table for good.
 
-**What remains.** If the process ends within those 2 s, its successor does not know of the close, and `channelInactive` waits for the closed step. So it does after `close()` on a step.
+**After a crash.** A successor did not know of a close from the last 2 s, and waited for the closed step. It now asks the engine whether each stored session has been closed, which needs no note.
 
-**Tests.** `tests/java/test_netty_life.py`: `test_closing_an_unreachable_terminal_brings_channel_inactive_once`, seen to fail without the fix.
-`tests/java/test_netty_known.py` has what remains, as an expected failure.
+**Tests.** `test_closing_an_unreachable_terminal_brings_channel_inactive_once` in `tests/java/test_netty_life.py`, and `test_a_crash_just_after_closing_an_unreachable_terminal_does_not_delay_its_end` in `tests/java/test_netty_delays.py`. Both were seen to fail without their fix.
 
 **Cost.** A timer for each close, and a step and a row for a slow one.

@@ -1,14 +1,18 @@
 # NT14. One terminal that stops reading stops a Netty gateway eleven times
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the Netty channel at 0.5.0, by a model that had not written the product.
 
-**How it shows.** In Netty, pushes to one terminal that does not read can exhaust the heap at eleven starts in a row.
+**How it showed.** In Netty, pushes to one terminal that does not read can exhaust the heap at eleven starts in a row.
 `isWritable()` was never false, and the session was reset with 256 MiB of output. Its closed step then did not fit a heap of that size.
 
-**Cause.** By the log, the binding copies the whole list of unacknowledged output, and the loop does not catch the error.
+**Cause.** The binding copied a closed step's whole list of unacknowledged output into the heap.
 
-**To try.** Fetch that list on demand, and give `isWritable()` its water marks.
+**Fix.** It copies the first 8 MiB, and each further message when the program asks for it.
 
-**Test.** [`netty/deaf_terminal_stops_gateway.py`](../../tests/finds/netty/deaf_terminal_stops_gateway.py) shows it, and is expected to fail.
+**Not done.** `isWritable()` is still always true, and the manual now says so. Water marks would need an event when room returns, without which `ChunkedWriteHandler` would stop in the middle of a step.
+
+**Test.** `test_more_unacknowledged_output_than_the_heap_holds_stops_no_other_session` in `tests/java/test_netty_strains.py`.
+
+**Cost.** Those further messages can be read only while the step is open.

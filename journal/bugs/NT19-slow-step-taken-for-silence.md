@@ -1,14 +1,19 @@
 # NT19. A read time-out takes a slow step for the peer's silence
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the Netty channel at 0.5.0, by a model that had not written the product.
 
-**How it shows.** In Netty, a step that outlasts a read time-out gets its waiting terminal closed.
+**How it showed.** In Netty, a step that outlasts a read time-out gets its waiting terminal closed.
 Behind a time-out of 3 s, all ten terminals were closed as the replies of their 4 s steps left. This remains of U89.
 
-**Cause.** By reading, the postponed check runs at the commit, and the handler counts from the step's start.
+**Cause.** Netty's idle handlers count from their last read, although the peer may have been waiting for us since then.
 
-**To try.** Ask the engine since when it has waited for the peer, and run the time-out only a whole period after that. That should cure NT20 and U90 too.
+**Fix.** Before a channel's timers run, the last read of each such handler is moved up to when this host began to wait for the peer. That is the end of the channel's last message, or of the last stall of the process or its disk.
+During a stall, or while the peer's input waits unread, the channel's timers do not run at all. This also cures [NT20](NT20-held-back-request-times-out.md) and [U90](U90-disk-stall-in-netty.md).
 
-**Test.** [`netty/slow_step_taken_for_silence.py`](../../tests/finds/netty/slow_step_taken_for_silence.py) shows it, and is expected to fail.
+**Wrong turn.** Putting every timer off by a whole period was not built, since it would halve the rate of heartbeats. So a check of the program's own making waits during a delay, and is not moved by it.
+
+**Test.** `test_the_peers_silence_counts_from_the_end_of_a_slow_step` in `tests/java/test_netty_delays.py`.
+
+**Cost.** One native call when a timer is due. A time-out comes later by the length of our own delay.

@@ -16,4 +16,4 @@ U89's fix stays, since its bug dropped acknowledged messages.
 **Test.** `test_an_idle_check_ends_its_wait_if_the_step_is_stuck_and_nothing_more_comes` in `tests/java/test_netty_life.py` failed without the fix. What is left has no test, since U89's tests require that wait.
 
 **Since [the contract](../netty-contract.md)** a timer waits for its channel's steps with no limit, and that test is gone. A step that awaits a lost answer now ends at the limit of `await()`.
-One whose thread blocks for ever still holds its channel's timers, so give blocking calls a time-out.
+One whose thread blocks for ever still holds its channel's timers, so give blocking calls a time-out, or set `stepLimit`, which a pause no longer trips ([NT15](NT15-paused-channel-trips-the-step-limit.md)).

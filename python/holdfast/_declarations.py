@@ -174,6 +174,8 @@ SIGNATURES = {
     "steps_connections": "Zppz",
     "steps_free": "vp",
     "steps_high_water": "ippp",
+    "steps_is_closed": "ipq",
+    "steps_listening_ms": "qpq",
     "steps_local": "ipqp",
     "steps_next": "Zpipz",
     "steps_note_paused": "vpqi",

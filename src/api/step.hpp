@@ -59,6 +59,7 @@ class Step::Impl : public holdfast_step {
   std::shared_ptr<api::StepQueue> queue;
   api::StepList::iterator place;
   engine::Time given_at;
+  engine::Time counted_from;  // For the step limit.
   engine::Duration locked_before{};
   std::thread::id given_to;
 

@@ -119,13 +119,17 @@ Step::Impl& StepQueue::give_out(const engine::Event& event, Time now) {
   Step::Impl& step = out_.back();
   step.start(event, now);
   step.place = std::prev(out_.end());
+  step.counted_from = now;
   step.locked_before = locked_for_;
   step.queue = shared_from_this();
   const engine::Slot* const slot = engine_->find(step.connection);
   if (slot == nullptr) return step;
   if (slot->is_upstream()) step.upstream = static_cast<int>(shard_->upstream_index(slot->id()));
   step.peer_closed = slot->line().peer_closed() ? 1 : 0;
-  if (event.id.kind == engine::Kind::closed) step.lost = slot->unacknowledged();
+  if (event.id.kind == engine::Kind::closed) {
+    step.lost = slot->unacknowledged();
+    paused_.erase(step.connection);
+  }
   step.unacknowledged = step.lost.size();
   return step;
 }
@@ -147,7 +151,12 @@ Outcome StepQueue::commit(Step::Impl& step) {
   Outcome outcome = Outcome::stopped;
   bool completes_a_batch = false;
   use_engine([&] {
+    const engine::Slot* const ending =
+        step.claim.id.kind == engine::Kind::closed ? engine_->find(step.connection) : nullptr;
+    const auto terminal =
+        ending != nullptr && !ending->is_upstream() ? std::optional(ending->peer()) : std::nullopt;
     const bool committed = engine_->commit(step.claim, step.writes, now);
+    if (committed && terminal) leftovers_.note_end(step.connection, *terminal, engine_->rows());
     outcome = committed ? Outcome::committed : Outcome::conflict;
     completes_a_batch = engine_->awaited() == 0;
     wake_loop_if_needed();
@@ -200,6 +209,13 @@ void StepQueue::note_paused(std::uint64_t connection, bool paused) {
   const Lock lock = enter();
   use_engine([&] {
     engine_->note_paused(connection, paused);
+    if (paused && options_.step_limit != 0s) {
+      paused_.insert(connection);
+    } else if (paused_.erase(connection) > 0) {
+      for (Step::Impl& step : out_) {
+        if (step.connection == connection) step.counted_from = Clock::now();
+      }
+    }
     wake_loop_if_needed();
   });
 }

@@ -13,9 +13,11 @@
 #include <string>
 #include <thread>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "api/adapter.hpp"
+#include "api/leftovers.hpp"
 #include "api/step.hpp"
 #include "base/random.hpp"
 #include "client/fork_guard.hpp"
@@ -72,6 +74,8 @@ class StepQueue final : public Adapter, public std::enable_shared_from_this<Step
   [[nodiscard]] std::uint64_t upstream(std::size_t index) const;
   [[nodiscard]] std::optional<Ends> ends(std::uint64_t connection) const;
   [[nodiscard]] std::size_t uncommitted(std::uint64_t connection) const;
+  [[nodiscard]] std::chrono::milliseconds listening_for(std::uint64_t connection) const;
+  [[nodiscard]] bool is_closed(std::uint64_t connection) const;
   [[nodiscard]] std::vector<std::uint64_t> connections() const;
 
   // In a forked child its lock may be held for good, and its notes are the parent's.
@@ -131,8 +135,11 @@ class StepQueue final : public Adapter, public std::enable_shared_from_this<Step
   StepList spare_;
   std::vector<Step::Impl*> dropped_;  // Rolled back by the loop's own thread, under its lock.
   std::unordered_map<std::thread::id, engine::EventId> left_;  // What each has just rolled back.
-  std::map<std::uint64_t, Ends> last_ends_;  // For the steps that were out at the stop.
+  std::unordered_set<std::uint64_t> paused_;  // Connections whose steps the limit does not count.
+  std::map<std::uint64_t, Ends> last_ends_;   // For the steps that were out at the stop.
   std::uint64_t next_begun_ = (random_id() >> 2) + 1;
+
+  Leftovers leftovers_;
 
   std::size_t idle_threads_ = 0;
   std::size_t wakes_ = 0;
@@ -144,6 +151,7 @@ class StepQueue final : public Adapter, public std::enable_shared_from_this<Step
   Clock::duration locked_for_{};  // By the loop, in all.
   Time locked_at_;
   Time gives_way_until_;
+  Time look_for_overdue_at_;  // No step can pass the limit before then.
 
   std::mutex log_mutex_;
   std::optional<std::vector<std::string>> deferred_lines_;

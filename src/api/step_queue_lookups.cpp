@@ -11,9 +11,11 @@ bool StepQueue::stopped() const {
   return stopped_;
 }
 
-// Once it is fenced, the notes of blame are its successor's.
+// Once it is fenced, the notes of blame are its successor's. A stop counts from when it is asked
+// for, since a binding may then answer a step's questions with nothing.
 bool StepQueue::serving() const {
-  return engine_ != nullptr && !stopping_ && !failure_ && !lease_->fenced();
+  return engine_ != nullptr && !stopping_ && !server_.mailbox.stopped() && !failure_ &&
+         !lease_->fenced();
 }
 
 void StepQueue::require_serving() const {
@@ -70,6 +72,22 @@ std::size_t StepQueue::uncommitted(std::uint64_t connection) const {
   const Lock lock = enter();
   const engine::Slot* const slot = engine_ != nullptr ? engine_->find(connection) : nullptr;
   return slot == nullptr ? 0 : slot->uncommitted();
+}
+
+std::chrono::milliseconds StepQueue::listening_for(std::uint64_t connection) const {
+  const Lock lock = enter();
+  if (engine_ == nullptr) return {};
+  const Time now = Clock::now();
+  const host::Line* const line = shard_->line(connection);
+  if (line != nullptr && line->unread_since() != kNever) return {};
+  return floor<std::chrono::milliseconds>(now - shard_->present_since(now));
+}
+
+bool StepQueue::is_closed(std::uint64_t connection) const {
+  const Lock lock = enter();
+  const engine::Slot* const slot = engine_ != nullptr ? engine_->find(connection) : nullptr;
+  return slot != nullptr && slot->progress().discards_input && slot->line().output_ended() &&
+         !slot->is(engine::Slot::Phase::ended);
 }
 
 std::vector<std::uint64_t> StepQueue::connections() const {

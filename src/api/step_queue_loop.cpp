@@ -57,6 +57,7 @@ void StepQueue::attach(host::Shard& shard) {
   locked_at_ = Clock::now();
   shard_ = &shard;
   engine_ = &shard.engine();
+  shard.set_admission([this](const Address& peer) { return leftovers_.admits(peer, *engine_); });
   started_ = true;
   // Stored sessions must not wait for their threads until the last of them has been resumed.
   ready_ = !engine_->sessions().empty();
@@ -86,8 +87,13 @@ void StepQueue::run(Time now) {
 }
 
 void StepQueue::end_overdue_step(Time now) {
-  if (options_.step_limit == 0s || out_.empty()) return;
-  if (now - std::max(out_.front().given_at, turning_since()) <= options_.step_limit) return;
+  if (options_.step_limit == 0s || now < look_for_overdue_at_) return;
+  Time oldest = now;
+  for (const Step::Impl& step : out_) {
+    if (!paused_.contains(step.connection)) oldest = std::min(oldest, step.counted_from);
+  }
+  look_for_overdue_at_ = std::max(oldest, turning_since()) + options_.step_limit;
+  if (now <= look_for_overdue_at_) return;
   server::Log(server_.handler, server_.options.directory)(
       "a step has been out for over {} ms, so the process ends", options_.step_limit.count());
   stopping_ = true;

@@ -107,6 +107,14 @@ size_t holdfast_steps_uncommitted(holdfast_steps* steps, uint64_t connection) {
   return steps != nullptr ? steps->impl.queue().uncommitted(connection) : 0;
 }
 
+uint64_t holdfast_steps_listening_ms(holdfast_steps* steps, uint64_t connection) {
+  return steps != nullptr ? steps->impl.queue().listening_for(connection).count() : 0;
+}
+
+int holdfast_steps_is_closed(holdfast_steps* steps, uint64_t connection) {
+  return steps != nullptr && steps->impl.queue().is_closed(connection) ? 1 : 0;
+}
+
 void holdfast_steps_note_paused(holdfast_steps* steps, uint64_t connection, int paused) {
   if (steps != nullptr) steps->impl.queue().note_paused(connection, paused != 0);
 }

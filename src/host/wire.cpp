@@ -150,6 +150,11 @@ std::unique_ptr<ports::Line> Wire::load(store::SavedSession& session) {
 }
 
 std::unique_ptr<ports::Line> Wire::take_new(store::SavedSession& session) {
+  for (auto& queue = exchange_.new_sessions; admits_ && !queue.empty(); queue.pop_front()) {
+    const Ticket& first = queue.front().session.ticket();
+    if (first.outbound() || admits_(first.peer())) break;
+    queue.front().session.abort();
+  }
   if (exchange_.new_sessions.empty()) return nullptr;
   NewSession next = std::move(exchange_.new_sessions.front());
   exchange_.new_sessions.pop_front();
@@ -193,6 +198,10 @@ void Wire::batch_is_durable() {
   exchange_.debts.batch_is_durable(exchange_.owner);
   durable_.clear();
   durable_.swap(exchange_.agenda.saving);
+}
+
+Time Wire::present_since(Time now) const {
+  return syncs_.began != kNever && now - syncs_.began > kAway ? now : exchange_.returned_at;
 }
 
 void Wire::note_absence(Time began) {

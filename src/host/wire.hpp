@@ -56,6 +56,9 @@ class Wire final : public ports::Wire {
   [[nodiscard]] Line* find(std::uint64_t id) const { return exchange_.find(id); }
   [[nodiscard]] const Upstreams& upstreams() const { return upstreams_; }
   [[nodiscard]] const Syncs& syncs() const { return syncs_; }
+  // The end of the last stall of the process or its disk, which is `now` during one.
+  [[nodiscard]] Time present_since(Time now) const;
+  void set_admission(std::function<bool(const Address&)> admits) { admits_ = std::move(admits); }
   // Every stored session has been presented, and the hold times run again.
   void start_serving();
   [[nodiscard]] bool is_serving() const { return stage_ == Stage::serving; }
@@ -93,6 +96,7 @@ class Wire final : public ports::Wire {
   Upstreams upstreams_{exchange_};
   Stage stage_ = Stage::recovering;
   ReadyFlag owner_ready_;
+  std::function<bool(const Address&)> admits_;
   Syncs syncs_;
 
   // Kept between batches for their memory.

@@ -34,6 +34,7 @@ final class Tasks {
       case "full-pool" -> useFullPool(context);
       case "stray-close" -> CompletableFuture.runAsync(context::close).join();
       case "remind" -> CurrentStep.get().put("reminder", new byte[0], Duration.ZERO);
+      case "settle" -> CurrentStep.get().rows("").forEach(row -> CurrentStep.get().take(row.key()));
       case "reuse" -> writeAndReuse(context);
       case "latin" ->
         context.pipeline().replace(StringDecoder.class, null, new StringDecoder(ISO_8859_1));

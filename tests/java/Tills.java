@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import holdfast.Framing;
 import holdfast.Options;
 import holdfast.Step;
-import holdfast.Steps;
 import holdfast.netty.CurrentStep;
 import holdfast.netty.HoldfastChannel;
 import holdfast.netty.HoldfastEventLoop;
@@ -28,6 +27,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -66,11 +66,12 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     Options options = new Options().directory(folder.resolve("store")).framing(Framing.lines());
     if (variants.contains("upstream")) options = options.upstream("198.18.0.2:7100");
     if (variants.contains("standby")) options = options.ifTaken(Options.IfTaken.STAND_BY);
+    if (variants.contains("step-limit")) options = options.stepLimit(Duration.ofSeconds(3));
     if (variants.contains("concurrent")) options = options.stepsPerConnection(4);
     options =
         options.halfClose(variants.contains("half-close")).plain(variants.contains("plain-trial"));
     if (variants.contains("plain-steps"))
-      forward(options.listen(arguments[0] + ":" + arguments[1]));
+      Forwarder.run(options.listen(arguments[0] + ":" + arguments[1]));
     loop = new HoldfastEventLoop(options);
     everyone = new DefaultChannelGroup(loop);
     EventExecutorGroup group = variants.contains("group") ? new StepExecutorGroup(8) : null;
@@ -85,6 +86,7 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
             Codecs.addTo(pipeline, variants, channel.upstream() >= 0);
             if (variants.contains("remembers")) pipeline.addLast(new Memory());
             if (variants.contains("attempts")) Attempts.addTo(pipeline, group, variants);
+            if (variants.contains("strains")) pipeline.addLast(group, new Strains());
             if (variants.contains("stays-removed") && !name().isEmpty())
               pipeline.remove(Codecs.FirstOfList.class);
             if (variants.contains("inactive-counts")) System.out.println("building");
@@ -100,18 +102,6 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     System.out.println("started");
     SERVER.closeFuture().sync();
     System.out.println("server closed");
-  }
-
-  /** With no Netty, it sends each "c" to the upstream, and drops all else. */
-  private static void forward(Options options) throws InterruptedException {
-    Steps steps = Steps.open(options);
-    System.out.println("started");
-    while (true) {
-      try (Step step = steps.next()) {
-        if (new String(step.body(), UTF_8).equals("c")) step.send(steps.upstream(0), step.bytes());
-        step.commit();
-      }
-    }
   }
 
   @Override
@@ -351,9 +341,13 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     return upstream != null;
   }
 
+  static boolean isOpen(String gate) { return Files.exists(folder.resolve(gate)); }
+
+  static void shut(String gate) { folder.resolve(gate).toFile().delete(); }
+
   static void waitAt(String gate) {
     System.out.println("at " + gate);
-    while (!Files.exists(folder.resolve(gate))) LockSupport.parkNanos(5_000_000);
+    while (!isOpen(gate)) LockSupport.parkNanos(5_000_000);
     System.out.println("past " + gate);
   }
 
@@ -389,6 +383,10 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
       System.out.println("a step is " + ((Step) event).kind());
       if (variants.contains("inactive-throws")) count();
       List<byte[]> lost = ((Step) event).unacknowledged();
+      if (variants.contains("strains")) {
+        System.out.println("lost " + lost.stream().mapToLong(each -> each.length).sum() + " bytes");
+        return;
+      }
       System.out.println("closed, and lost ["
           + lost.stream()
               .map(each -> new String(each, UTF_8).strip())

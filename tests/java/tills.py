@@ -51,7 +51,7 @@ class Tills:
 
     def start(self, *more: str, release: Path | None = None) -> Process:
         flags = [*CHECKED, "-Dio.netty.leakDetection.level=paranoid",
-                 *(each for each in (*self.variants, *more) if each.startswith("-D"))]
+                 *(each for each in (*self.variants, *more) if each.startswith("-"))]
         self.server = java(self.rig, "Tills", HOST, PORT, self.rig.dir, *self.variants, *more,
                            flags=flags, release=release)
         return wait_for(self.server, "started")

@@ -181,3 +181,16 @@ def test_a_write_follows_no_reused_number_in_a_process_that_is_out_of_files(host
     peers = [host.connect() for _ in range(2)]
     assert receive(peers[1], 5) == b"yours"
     assert receive(peers[0], 1) in (b"x", b"!")
+
+
+def test_no_step_commits_once_a_stop_has_been_asked_for(host):
+    """free() hides the upstream at once, and a step that saw none must not take effect."""
+    for attempt in range(20):
+        options = holdfast.ServerOptions(directory=host.dir / f"store-{attempt}", plain=True,
+                                         listen=f"198.18.1.2:{PORT + 1}",
+                                         framing=holdfast.Framing.delimiter(b"\n"))
+        with holdfast.Steps(options) as steps:
+            step = steps.begin()
+            step.put(b"declined", b"")
+            steps.stop()
+            assert not step.commit()

@@ -1,6 +1,7 @@
 """The example switch, killed at every point of a step. Each payment is made exactly once."""
 import collections
 import contextlib
+import json
 import random
 import shutil
 import signal
@@ -257,3 +258,13 @@ def test_the_loss_of_a_second_approval_does_not_reverse_the_first(rig):
         wait_until(lambda: issuer.seen["reverse"]["once"], "the reversal")
     assert pay(other, "last") == ["approved last"]
     assert list(issuer.seen["reverse"]) == ["once"]
+
+
+def test_the_rows_of_approved_payments_have_no_due_time(rig):
+    """The switch of 0.5.0 reverses the payment of any row that falls due."""
+    _, switch, [terminal] = open_switch(rig, 1)
+    assert pay(terminal, "kept") == ["approved kept"]
+    switch.kill()
+    listed = rig.cli("store", "rows", rig.dir / "store", "--json").stdout
+    [row] = [each for each in json.loads(listed) if each["key"] == "done kept"]
+    assert not row.get("due")

@@ -50,9 +50,12 @@ final class Native {
   static native byte[][] clientCertificate(long steps, long connection);
 
   static native long uncommitted(long steps, long connection);
+  static native long listeningMillis(long steps, long connection);
+  static native boolean isClosed(long steps, long connection);
   static native void notePaused(long steps, long connection, boolean paused);
   static native long[] connections(long steps);
 
+  static native byte[] unacknowledged(long step, int index);
   static native boolean send(long step, long connection, byte[] bytes, boolean framed);
   static native void setState(long step, byte[] state);
   static native void endOutput(long step, long connection);

@@ -20,7 +20,7 @@ public final class Steps implements AutoCloseable {
   /** A thread that waits in native code does not see an interrupt, so it looks this often. */
   private static final int LOOK_FOR_INTERRUPT_MILLIS = 200;
 
-  static { Lookups.connect(Steps::local, Steps::uncommitted, Steps::notePaused); }
+  static { Lookups.connect(new ForLayers()); }
 
   private final List<Long> retained = new ArrayList<>();
   /** Calls share it, and close() has it alone while it takes the handle. */
@@ -141,19 +141,6 @@ public final class Steps implements AutoCloseable {
     Log.drain();
   }
 
-  private InetSocketAddress local(long connection) { return address(connection, true); }
-
-  private void notePaused(long connection, boolean paused) {
-    call(null, steps -> {
-      Native.notePaused(steps, connection, paused);
-      return null;
-    });
-  }
-
-  private long uncommitted(long connection) {
-    return call(0L, steps -> Native.uncommitted(steps, connection));
-  }
-
   private InetSocketAddress address(long connection, boolean own) {
     byte[] bytes = call(null, steps -> Native.address(steps, connection, own));
     if (bytes == null) return null;
@@ -171,6 +158,36 @@ public final class Steps implements AutoCloseable {
       return handle == 0 ? ifClosed : function.apply(handle);
     } finally {
       use.unlockRead(stamp);
+    }
+  }
+
+  private static final class ForLayers implements Lookups.Source {
+    @Override
+    public InetSocketAddress local(Steps steps, long connection) {
+      return steps.address(connection, true);
+    }
+
+    @Override
+    public void notePaused(Steps steps, long connection, boolean paused) {
+      steps.call(null, handle -> {
+        Native.notePaused(handle, connection, paused);
+        return null;
+      });
+    }
+
+    @Override
+    public long uncommitted(Steps steps, long connection) {
+      return steps.call(0L, handle -> Native.uncommitted(handle, connection));
+    }
+
+    @Override
+    public long listeningMillis(Steps steps, long connection) {
+      return steps.call(0L, handle -> Native.listeningMillis(handle, connection));
+    }
+
+    @Override
+    public boolean isClosed(Steps steps, long connection) {
+      return steps.call(false, handle -> Native.isClosed(handle, connection));
     }
   }
 }

@@ -4,6 +4,7 @@ handler cannot parse.
 What the gateway keeps for strangers must have a bound: the second thousand must leave under a
 tenth of their bytes in rows. With CONTROL=1 the handler closes the channel in exceptionCaught.
 """
+import contextlib
 import os
 import sys
 import time
@@ -37,7 +38,10 @@ def case(host):
             for _ in range(60):
                 if jrig.ask(terminal, "1250") != "approved 1250":
                     raise rig.Unstaged("a sound terminal was not served")
-            socks = [dial(each) for each in sources]
+            socks = []
+            for source in sources:
+                with contextlib.suppress(ConnectionResetError):  # A refusal is a bound.
+                    socks.append(dial(source))
             rig.send_to(socks, JUNK, 2)
             [each.close() for each in socks]
         time.sleep(2)

@@ -2,6 +2,7 @@ package holdfast.netty;
 
 import holdfast.Step;
 import holdfast.internal.Closes;
+import holdfast.internal.Lookups;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -30,8 +31,6 @@ final class Children {
   private final Set<Long> ended = new HashSet<>();
   /** The stored sessions that restore() has yet to come to. */
   private final Set<Long> lacking = new HashSet<>();
-  /** Those that the channel has reset, although the application had not closed them. */
-  private final Set<Long> brokenOff = new HashSet<>();
   private boolean restored;
 
   Children(HoldfastServerChannel server) { this.server = server; }
@@ -54,7 +53,10 @@ final class Children {
     HoldfastChannel child = (isOwn ? channels : published).get(connection);
     // It has not ended, and a rollback may yet give it a pipeline.
     boolean isHeld = child == null && server.probation().isSetAside(connection);
-    if (isHeld && scope != null && scope.cause().isConsumed()) scope.refuse();
+    if (isHeld && scope != null && scope.cause().isConsumed()) {
+      scope.refuse();
+      server.probation().noteHoldingUp(connection);
+    }
     return child;
   }
 
@@ -85,7 +87,7 @@ final class Children {
     HoldfastChannel child = channels.get(connection);
     if (mustWait(connection, child)) {
       handBack(step);
-    } else if (step.kind() == Step.Kind.MESSAGE && brokenOff.contains(connection)) {
+    } else if (step.kind() == Step.Kind.MESSAGE && takesNoInput(connection)) {
       keepUndelivered(step);
     } else if (server.probation().hasNoPipeline(connection)) {
       serveWithNoPipeline(step);
@@ -97,7 +99,7 @@ final class Children {
     } else if (step.kind() == Step.Kind.CLOSED) {
       close(step, child);
     } else if (isClosed(connection)) {
-      step.commit();  // Input after a close is discarded.
+      step.commit();
     } else if (step.kind() == Step.Kind.ENDED && !server.allowsHalfClose()) {
       Scope scope = new Scope(server, Scope.Cause.CLOSING, step);
       scope.run(() -> scope.writesTo(child).close());
@@ -116,7 +118,6 @@ final class Children {
       Closes.breakOff(step, connection);
       step.commit();
     }
-    if (!isClosed(connection)) brokenOff.add(connection);
     noteClosed(connection);
   }
 
@@ -139,6 +140,11 @@ final class Children {
 
   private boolean mustWait(long connection, HoldfastChannel child) {
     return server.replays().holds(connection) || child != null && child.isRetired();
+  }
+
+  /** Input that is read after a close never becomes a step, so any step was acknowledged before. */
+  private boolean takesNoInput(long connection) {
+    return isClosed(connection) || server.probation().hasNoPipeline(connection);
   }
 
   private void handBack(Step step) {
@@ -241,6 +247,7 @@ final class Children {
           new IllegalStateException("its pipeline could not be built again"));
     } else {
       server.probation().passed(Scope.Cause.REPLAY, connection, true);
+      if (Lookups.isClosed(server.steps(), connection)) retireIfSlowToClose(connection);
       if (hasLostInput) child.reset("release 0.4.0 had some of its input only in a decoder");
     }
   }
@@ -291,7 +298,6 @@ final class Children {
   private void forget(long connection) {
     closed.remove(connection);
     ended.remove(connection);
-    brokenOff.remove(connection);
     server.probation().forget(connection);
     server.attempts().forget(connection);
   }
@@ -299,7 +305,7 @@ final class Children {
   private void retireEarly(long connection) {
     HoldfastChannel child = channels.get(connection);
     if (child == null || !server.isActive() || ended.contains(connection)) return;
-    if (mustWait(connection, child) || child.input().hasOpenSteps()) {
+    if (mustWait(connection, child) || child.input().hasSteps()) {
       retireIfSlowToClose(connection);
       return;
     }

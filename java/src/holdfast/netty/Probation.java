@@ -83,6 +83,8 @@ final class Probation {
   private final Set<Long> knownToFail = new HashSet<>();
   private final Set<Long> mayClose = new HashSet<>();
   private final Set<Long> withNoPipeline = new HashSet<>();
+  /** Those that are set aside, and that another connection's step cannot do without. */
+  private final Set<Long> holdingUp = ConcurrentHashMap.newKeySet();
   private volatile boolean hasFailedAnUpstream;
 
   Probation(HoldfastServerChannel server) { this.server = server; }
@@ -103,6 +105,9 @@ final class Probation {
   /** Safe from any thread. */
   boolean isSetAside(long connection) { return setAside.containsKey(connection); }
 
+  /** Safe from any thread. */
+  void noteHoldingUp(long connection) { holdingUp.add(connection); }
+
   void addWithNoPipeline(long connection) { withNoPipeline.add(connection); }
 
   /**
@@ -114,6 +119,7 @@ final class Probation {
   void forget(long connection) {
     knownToFail.remove(connection);
     mayClose.remove(connection);
+    holdingUp.remove(connection);
     withNoPipeline.remove(connection);
   }
 
@@ -146,7 +152,7 @@ final class Probation {
     Side side = side(child.upstream());
     Tally tally = fault instanceof OtherHandlers other ? rebuildsOf(other.type) : side.tally(cause);
     boolean mustWait = cause == Scope.Cause.REPLAY || !tally.proven && cause != Scope.Cause.OPENED;
-    if (mustWait && !isTimeOut(cause, fault)) {
+    if (mustWait && !isPeersDoing(cause, fault)) {
       putAside(connection,
           new Suspect(
               side, tally, cause, fault instanceof ClosedAfterException, System.nanoTime()));
@@ -171,9 +177,11 @@ final class Probation {
     return fault instanceof OutOfMemoryError || fault.getCause() instanceof OutOfMemoryError;
   }
 
-  /** ReadTimeoutHandler reports a peer's silence in this way, which says nothing of the release. */
-  private static boolean isTimeOut(Scope.Cause cause, Throwable fault) {
-    return cause == Scope.Cause.BEGUN && fault instanceof ChannelException;
+  /** A peer's silence, as ReadTimeoutHandler reports it, or its end says nothing of the release. */
+  private static boolean isPeersDoing(Scope.Cause cause, Throwable fault) {
+    if (cause == Scope.Cause.REPLAY) return false;
+    return cause == Scope.Cause.BEGUN && fault instanceof ChannelException
+        || fault instanceof Writes.Closed || fault.getCause() instanceof Writes.Closed;
   }
 
   private void putAside(long connection, Suspect suspect) {
@@ -206,7 +214,7 @@ final class Probation {
       Suspect suspect = setAside.get(connection);
       Duration wait = suspect.tally.failed.size() > FEW ? WAIT_IF_MANY : WAIT_IF_FEW;
       boolean hasWaited = System.nanoTime() - suspect.sinceNanos >= wait.toNanos();
-      if (mayBeInnocent(suspect) && !hasWaited) continue;
+      if (mayBeInnocent(suspect) && !hasWaited && !holdsUpTheSound(connection, suspect)) continue;
       decide(connection, setAside.remove(connection));
       server.replays().release(connection);
     }
@@ -221,6 +229,16 @@ final class Probation {
     Tally others = terminals.tally(suspect.cause);
     boolean failsAll = others.passed.isEmpty() && !others.failed.isEmpty();
     return !isOutvoted(suspect.tally) && (suspect.side == terminals || failsAll);
+  }
+
+  /**
+   * All that is behind an upstream's message waits with it. That is too dear if the release has
+   * built most pipelines, so such a session is then compared with all the others.
+   */
+  private boolean holdsUpTheSound(long connection, Suspect suspect) {
+    Tally built = suspect.side.tally(Scope.Cause.REPLAY);
+    return holdingUp.contains(connection) && rebuilds.containsValue(suspect.tally)
+        && built.passed.size() >= suspect.tally.failed.size();
   }
 
   private static boolean isOutvoted(Tally tally) {

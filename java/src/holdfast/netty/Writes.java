@@ -80,12 +80,7 @@ final class Writes {
     unflushed.reset();
   }
 
-  void close() {
-    if (closes) return;
-    closes = true;
-    scope.whenCommitted(
-        () -> channel.parent().children().retireIfSlowToClose(channel.connection()));
-  }
+  void close() { closes = true; }
 
   /**
    * Another step may find a channel in a group while it opens, and must not precede its greeting.
