@@ -16,7 +16,7 @@ groups:
             It adopts the running filter and loses nothing.
 
       - alert: HoldfastSessionsHeld
-        expr: holdfast_recovery_seconds > 10
+        expr: holdfast_recovery_seconds > 10 and holdfast_unattended_sessions > 0
         labels: {severity: critical}
         annotations:
           summary: Sessions of {{ $labels.service }} have had no application for over 10 s.
@@ -62,7 +62,7 @@ groups:
             If `holdfast resets` lists none, they were closed in order, by the gateway or by their peers.
 
       - alert: HoldfastRestartingOften
-        expr: increase(holdfast_recoveries_total[5m]) > 5
+        expr: increase(holdfast_restarts_total[5m]) > 5
         labels: {severity: critical}
         annotations:
           summary: The gateway of {{ $labels.service }} on {{ $labels.instance }} keeps restarting.
@@ -80,7 +80,9 @@ groups:
             A restart loses nothing, and delivers the messages again.
 
       - alert: HoldfastGatewayFrozen
-        expr: holdfast_loop_silent_seconds > 5
+        expr: >
+          holdfast_loop_silent_seconds > 5
+          or holdfast_disconnected_owners > 0 and holdfast_disconnected_owners offset 15s > 0
         labels: {severity: critical}
         annotations:
           summary: A worker of {{ $labels.service }} on {{ $labels.instance }} has not run for over 5 s.

@@ -23,15 +23,15 @@ std::uint64_t limit_for(const ports::Journal& journal, std::uint64_t bytes, std:
 
 bool Backlog::review(const ports::Journal& journal) {
   const std::uint64_t bytes = journal.backlog_bytes();
-  const std::uint64_t limit = limit_for(journal, bytes, options_.max_record_backlog);
+  limit_ = limit_for(journal, bytes, options_.max_record_backlog);
   const Level before = level_;
-  if (bytes > limit) {
+  if (bytes > limit_) {
     if (!is_full()) options_.log("input waits for the record reader");
     level_ = Level::full;
-  } else if (bytes > limit - (limit / 8) && is_low()) {
+  } else if (bytes > limit_ - (limit_ / 8) && is_low()) {
     level_ = Level::high;
     options_.log("the largest senders wait for the record reader");
-  } else if (bytes <= limit - (limit / 4) && !is_low()) {
+  } else if (bytes <= limit_ - (limit_ / 4) && !is_low()) {
     level_ = Level::low;
     options_.log("input goes on");
   }

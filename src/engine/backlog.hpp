@@ -10,11 +10,14 @@ namespace holdfast::engine {
 // How near the records that the back end has not taken are to their limit, and who waits for that.
 class Backlog {
  public:
-  explicit Backlog(const Options& options) : options_(options) {}
+  explicit Backlog(const Options& options)
+      : options_(options), limit_(options.max_record_backlog) {}
 
   // True if the level has changed.
   bool review(const ports::Journal& journal);
 
+  // A small disk lowers it.
+  [[nodiscard]] std::uint64_t limit() const { return limit_; }
   [[nodiscard]] bool is_low() const { return level_ == Level::low; }
   [[nodiscard]] bool is_full() const { return level_ == Level::full; }
   // Whether a record that the session appends now counts as late.
@@ -34,6 +37,7 @@ class Backlog {
   enum class Level : std::uint8_t { low, high, full };
 
   const Options& options_;
+  std::uint64_t limit_;
   Level level_ = Level::low;
 };
 

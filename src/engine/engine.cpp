@@ -153,6 +153,7 @@ Engine::Health Engine::health() const {
           .sessions = sessions_.all().size(),
           .set_aside = set_aside_.size() + probation_.set_aside(),
           .records_are_paused = !set_aside_.empty() && set_aside_.rbegin()->kind == Kind::records,
+          .record_limit = shared_.backlog.limit(),
           .memory = memory_.held() + shared_.load.bytes,
           .commits = commits_,
           .lost_races = lost_races_};

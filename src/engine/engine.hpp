@@ -44,9 +44,10 @@ class Engine {
   struct Health {
     Time oldest_unhandled = kNever;  // The arrival of acknowledged input that waits.
     std::size_t sessions = 0;
-    std::size_t set_aside = 0;  // Events that keep ending the process, and sessions that threw.
-    bool records_are_paused = false;  // One of them keeps ending the process.
-    std::uint64_t memory = 0;         // What the sessions held at the last count.
+    std::size_t set_aside = 0;        // Events that keep failing, and sessions that threw.
+    bool records_are_paused = false;  // One of them keeps failing.
+    std::uint64_t record_limit = 0;
+    std::uint64_t memory = 0;  // What the sessions held at the last count.
     std::uint64_t commits = 0;
     std::uint64_t lost_races = 0;
   };

@@ -36,7 +36,10 @@ void Engine::roll_back(const Claim& claim, const Transaction& transaction, Time 
     options().log("a step{} keeps being rolled back, and what follows it may have to wait",
                   slot == nullptr ? "" : " of " + slot->peer().to_string());
   }
-  if (slot == nullptr) return;
+  if (slot == nullptr) {
+    if (count >= kRollBacksToTell) set_aside(claim.id);
+    return;
+  }
   slot->inbox().stop_awaiting();
   if (count >= kRollBacksToSetAside && !slot->is_upstream()) set_aside(claim.id);
 }
@@ -53,6 +56,7 @@ void Engine::fail(const Claim& claim, std::string_view what, Time now) {
         event.kind == Kind::due ? "a due row will be tried again" : "records will be offered again",
         what);
     retries_.emplace(now + kLongestPause, event);
+    set_aside(event);
     backlog_has_changed_ = true;
     return;
   }

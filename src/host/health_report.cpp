@@ -6,7 +6,6 @@ HealthReport::HealthReport(const ServerOptions& options, const engine::Engine& e
                            const Wire& wire, store::Store& store)
     : options_(options), engine_(engine), wire_(wire), store_(store) {
   for (const Address& address : options.upstreams) upstreams_.push_back({address});
-  health_.record_limit_bytes = options.max_record_backlog;
   health_.memory_budget_bytes = engine.options().max_memory;
 }
 
@@ -26,6 +25,7 @@ const Health& HealthReport::after_turn(Time began) {
   health_.sync_time = wire_.syncs().time;
   health_.syncs = wire_.syncs().count;
   health_.record_backlog_bytes = store_.records().backlog_bytes();
+  health_.record_limit_bytes = engine.record_limit;
   health_.disk_full = store_.disk_full();
   health_.copies = options_.no_mirror || store_.lacks_copy() ? 1 : 2;
 

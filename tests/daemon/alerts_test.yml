@@ -40,6 +40,7 @@ tests:
     input_series:
       - {series: 'up{job="holdfast"}', values: 0x20}
       - {series: holdfast_recovery_seconds, values: 11x20}
+      - {series: holdfast_unattended_sessions, values: 1x20}
       - {series: 'holdfast_resets_total{reason="hold_expired"}', values: 0+1x20}
       - {series: holdfast_commit_lag_seconds, values: 3x20}
       - {series: holdfast_loop_silent_seconds, values: 6x20}
@@ -72,11 +73,14 @@ tests:
       - {series: 'holdfast_sessions{instance="bad_release",state="live"}', values: 200x18}
       - {series: 'holdfast_resets_total{instance="gave_up",reason="reset_by_peer"}', values: 0x8 200x9}
       - {series: 'holdfast_sessions{instance="gave_up",state="live"}', values: 200x8 0x9}
-      - {series: 'holdfast_recoveries_total{instance="flapping"}', values: 0+1x18}
+      - {series: 'holdfast_restarts_total{instance="flapping"}', values: 0+1x18}
+      - {series: 'holdfast_recovery_seconds{instance="unreachable_peer"}', values: 30x18}
+      - {series: 'holdfast_unattended_sessions{instance="unreachable_peer"}', values: 0x18}
+      - {series: 'holdfast_disconnected_owners{instance="frozen"}', values: 1x18}
       - {series: 'holdfast_oldest_unhandled_seconds{instance="hung"}', values: 0+10x18}
       - {series: 'holdfast_sessions{instance="upgraded",state="live"}', values: 200x11 0 200x5}
       - {series: 'holdfast_sessions{instance="upgraded",state="held"}', values: 0x11 200 0x5}
-      - {series: 'holdfast_recoveries_total{instance="upgraded"}', values: 0x10 2x7}
+      - {series: 'holdfast_restarts_total{instance="upgraded"}', values: 0x10 2x7}
       - {series: 'holdfast_oldest_unhandled_seconds{instance="upgraded"}', values: 0x11 8 0x5}
       - {series: 'holdfast_upstream_links{instance="upgraded",state="down"}', values: 0x11 1 0x5}
       - {series: 'holdfast_sessions{instance="drained",state="live"}', values: 200x8 0x9}
@@ -89,4 +93,5 @@ tests:
           - {labels: '{instance="gave_up",alertname="HoldfastResetsSurged"}', value: 1}
           - {labels: '{instance="gave_up",alertname="HoldfastSessionsFell"}', value: 1}
           - {labels: '{instance="flapping",alertname="HoldfastRestartingOften"}', value: 1}
+          - {labels: '{instance="frozen",alertname="HoldfastGatewayFrozen"}', value: 1}
           - {labels: '{instance="hung",alertname="HoldfastInputUnhandled"}', value: 1}

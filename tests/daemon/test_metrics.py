@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import HOST, expect_reset, wait_until
+from harness import HOST, TERMINAL, expect_reset, wait_until
 from operating import SMALL, ask, peer_of, reload
 
 HERE = Path(__file__).parent
@@ -116,6 +116,39 @@ def test_an_odd_interface_name_stays_text(rig, stage):
     assert "\x1b" not in rig.cli("status").stdout
     assert json.loads(rig.cli("check", "--config", rig.config_path, "--json").stdout)
     stage.open().verify()
+
+
+def test_a_hand_over_of_all_stores_is_one_restart(rig):
+    rig.start_daemon()
+    for restarts in range(3):
+        gateway = rig.start_gateway(workers=3)
+        rig.terminal().exchange()
+        assert values(rig)['restarts_total{service="gateway"}'] == restarts
+        gateway.kill()
+
+
+def test_only_sessions_that_nobody_is_resuming_are_unattended(rig):
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    rig.terminal().exchange()
+    gateway.kill()
+    wait_until(lambda: values(rig)['unattended_sessions{service="gateway"}'] == 1)
+    rig.net.host.ip(f"route add throw {TERMINAL}")
+    rig.start_gateway(workers=1, wait=False)
+    wait_until(lambda: values(rig)['unattended_sessions{service="gateway"}'] == 0)
+    assert rig.status()["held"] == 1
+
+
+def test_a_frozen_gateway_shows_after_a_restart_of_the_daemon(rig):
+    daemon = rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    rig.terminal().exchange()
+    gateway.freeze()
+    daemon.terminate()
+    rig.start_daemon()
+    wait_until(lambda: values(rig)['disconnected_owners{service="gateway"}'] == 1)
+    gateway.thaw()
+    wait_until(lambda: values(rig)['disconnected_owners{service="gateway"}'] == 0)
 
 
 def test_alert_rules_are_valid_and_fire():

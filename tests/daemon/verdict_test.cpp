@@ -123,6 +123,16 @@ TEST_F(Verify, AStoreMayLoseTwoOwners) {
   EXPECT_THAT(problems(), ElementsAre("keeps_dying"));
 }
 
+TEST_F(Verify, AStoreMayBeStartedFiveTimesHoweverItsOwnersLeave) {
+  for (const u64 store : {2, 1, 1, 1, 1, 1}) {
+    evidence_.events.push_back(
+        {.kind = EventKind::owner_started, .began = kSince, .store_id = store});
+  }
+  EXPECT_THAT(problems(), IsEmpty());
+  evidence_.events.push_back(evidence_.events.back());
+  EXPECT_THAT(problems(), ElementsAre("keeps_dying"));
+}
+
 TEST_F(Verify, WhatIsWrongNow) {
   evidence_.untried = 1;
   evidence_.commit_lag = 6000;

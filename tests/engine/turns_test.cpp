@@ -24,6 +24,27 @@ TEST_F(Turns, APartOfARequestIsOfferedOnceWhateverItsCallbackUnpauses) {
   EXPECT_EQ(offers, 2);
 }
 
+TEST_F(Turns, ADueRowAndARecordThatKeepFailingShowInTheHealth) {
+  bool is_mended = false;
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind == Kind::opened) {
+      transaction.put("row", "value", 1s);
+      transaction.append_record(event.id.subject.id, "record");
+    }
+    if ((event.id.kind == Kind::due || event.id.kind == Kind::records) && !is_mended) {
+      throw Exception();
+    }
+    transaction.consume(event.records.size());
+  };
+  connect();
+  run_for(10s);
+  EXPECT_EQ(engine().health().set_aside, 2);
+  EXPECT_TRUE(engine().health().records_are_paused);
+  is_mended = true;
+  run_for(2s);
+  EXPECT_EQ(engine().health().set_aside, 0);
+}
+
 TEST_F(Turns, UnpausingOffersTheInputAlthoughAnEarlierProcessPausedIt) {
   options.framing.reset();
   Connection& terminal = connect();

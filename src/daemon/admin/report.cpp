@@ -4,6 +4,7 @@
 
 #include "control/convert.hpp"
 #include "control/copy_marks.hpp"
+#include "daemon/admin/listing.hpp"
 #include "daemon/datapath/obstacles.hpp"
 #include "daemon/sys/sockets.hpp"
 
@@ -102,7 +103,8 @@ void add_health(Json& out, const ServiceHealth& health) {
                    {"syncs", totals.syncs},
                    {"sync_seconds", static_cast<double>(totals.sync_us) / 1e6},
                    {"lost_races", totals.lost_races},
-                   {"owner_deaths", health.owner_deaths}};
+                   {"owner_deaths", health.owner_deaths},
+                   {"restarts", health.restarts}};
   for (std::size_t i = 0; i < kStallKinds; ++i) {
     out["stalls"][name_of(static_cast<EventKind>(i))] = health.stalls.at(i);
   }
@@ -201,7 +203,13 @@ void add_host(Json& out, const Sources& sources, const Setup& setup, const Censu
 Json make_status(const Sources& sources, uid_t uid) {
   const auto setup = sources.datapath.setup();
   auto counting = std::async(std::launch::async, count_ordinary, std::cref(*setup));
-  const Census census = take_census(*setup->tables, sources.recoveries.since());
+  std::array<u64, filter::kMaxServices> unattended{};
+  const Census census = take_census(
+      *setup->tables, sources.recoveries.since(), [&](const filter::Entry& entry, bool alive) {
+        const protocol::Session& s = entry.session;
+        if (state_of(s, alive) == State::held && !is_resuming(s, *setup))
+          ++unattended.at(s.service);
+      });
   std::map<u8, u64> ordinary = counting.get();
   const auto owners = sources.owners.list();
   const Drains drains = read_drains(setup->config);
@@ -217,7 +225,11 @@ Json make_status(const Sources& sources, uid_t uid) {
     const u8 index = setup->index_of(service.name);
     const Tally& tally = census.services.at(index);
     Json described = describe_service(service, tally, ordinary[index]);
+    described["unattended"] = unattended.at(index);
     described["owners"] = describe_owners(owners, service.name);
+    described["disconnected_owners"] = std::ranges::count_if(
+        described["owners"],
+        [](const Json& each) { return each["active"] == true && each["connected"] == false; });
     described["failed_store_copies"] =
         count_failed_copies(owners, service.name, sources.datapath.records());
     described["resets"] = sources.history.counts(service.name);

@@ -8,6 +8,7 @@ constexpr Millis kLongestStallMs = 5000;
 constexpr Millis kRecentMs = 10'000;
 constexpr Millis kUsualMs = 300'000;
 constexpr u64 kMostDeathsOfStore = 2;
+constexpr u64 kMostStartsOfStore = 5;
 constexpr u64 kStraySessions = 2;
 constexpr double kFewestExpectedReplies = 10;
 
@@ -103,12 +104,22 @@ void judge_replies(const Evidence& evidence, Verdict& verdict) {
 
 void judge_events(const Evidence& evidence, Verdict& verdict) {
   std::map<u64, u64> deaths;
+  std::map<u64, u64> starts;
   for (const Event& event : evidence.events) {
     const bool is_long = event.ended() - std::max(event.began, evidence.since) > kLongestStallMs;
     if (event.is_stall() && is_long) {
       verdict.problems.push_back({name_of(event.kind), explain(event), true});
     }
     if (event.kind == EventKind::owner_died) ++deaths[event.store_id];
+    if (event.kind == EventKind::owner_started) ++starts[event.store_id];
+  }
+  // A program that ends by an exception gives its store up in order.
+  for (const auto& [store, count] : starts) {
+    if (count <= kMostStartsOfStore ||
+        (deaths.contains(store) && deaths.at(store) > kMostDeathsOfStore))
+      continue;
+    verdict.problems.push_back(
+        {"keeps_dying", fmt::format("store {:016x} was started {} times", store, count), true});
   }
   for (const auto& [store, count] : deaths) {
     std::string text = fmt::format("deaths among the owners of store {:016x}: {}", store, count);
@@ -142,7 +153,7 @@ void judge_present(const Evidence& evidence, Verdict& verdict) {
     add_wait(evidence.commit_lag, kLongestStallMs, "commits_stalled",
              "input has waited for its commit");
   }
-  add_if(levels.records_paused > 0, "records_paused", "a record keeps crashing its reader");
+  add_if(levels.records_paused > 0, "records_paused", "the reader of records keeps failing");
   add_if(levels.disk_full > 0, "disk_full", "a store's disk is full");
   for (const auto& [address, links] : levels.upstreams) {
     add_if(links.connected == 0, "upstream_down",

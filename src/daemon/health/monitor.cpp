@@ -137,7 +137,12 @@ void Monitor::note(const OwnerRecord& owner, EventKind kind) {
                   .store_id = owner.store_id,
                   .pid = owner.pid});
   const std::lock_guard lock(mutex_);
-  if (kind == EventKind::owner_died) ++services_[owner.service].sums.owner_deaths;
+  Service& service = services_[owner.service];
+  if (kind == EventKind::owner_died) ++service.sums.owner_deaths;
+  if (kind == EventKind::owner_started && !service.started.insert(owner.store_id).second) {
+    ++service.sums.restarts;
+    service.started = {owner.store_id};
+  }
 }
 
 ServiceHealth Monitor::health_of(const std::string& service) {

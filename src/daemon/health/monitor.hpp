@@ -1,6 +1,8 @@
 // Keeps each owner's health page, adds them up by service, and records the stalls that they show.
 #pragma once
 
+#include <set>
+
 #include <mutex>
 
 #include "daemon/health/drains.hpp"
@@ -15,6 +17,7 @@ struct ServiceHealth {
   Totals totals;
   std::array<u64, kStallKinds> stalls{};
   u64 owner_deaths = 0;
+  u64 restarts = 0;  // Stores that start again together count as one.
 
   // Of the active owners. Each wait, and the load, is the worst among them.
   u64 unanswered = 0;
@@ -78,6 +81,7 @@ class Monitor {
   struct Service {
     ServiceHealth sums;  // Only those since the daemon started.
     Traffic traffic;
+    std::set<u64> started;  // The stores of the last restart.
   };
 
   // REQUIRES: mutex_.
