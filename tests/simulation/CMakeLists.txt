@@ -4,7 +4,8 @@ find_package(nlohmann_json REQUIRED)
 # Everything but filter.cpp and records.cpp, which alone compile the product's logic.
 add_library(simulation_models OBJECT
   application.cpp application_resume.cpp batch.cpp checkers.cpp excuses.cpp faults.cpp host.cpp
-  main.cpp scenario.cpp scenario_text.cpp simulation.cpp stack.cpp tcp_input.cpp tcp_output.cpp)
+  main.cpp router.cpp scenario.cpp scenario_text.cpp simulation.cpp stack.cpp tcp_input.cpp
+  tcp_output.cpp)
 target_include_directories(simulation_models PUBLIC
   ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(simulation_models PUBLIC fmt::fmt CLI11::CLI11 nlohmann_json::nlohmann_json

@@ -79,6 +79,8 @@ void Excuses::note_tries(Tries& tries, int count) {
     }
     if (!tries.hindrance) ++tries.fair;
     giving_up_ = tries.fair > 1 ? std::nullopt : tries.any_hindrance;
+    // One that goes by the clock may have a single try, so that one has to be answered.
+    if (scenario_.peer.retry_time != 0 && !tries.hindrance) giving_up_.reset();
     lacks_one_answer_ = tries.fair == 2 && tries.any_hindrance;
     if (lost_at_ != scheduler_.now()) tries.hindrance.reset();
   }

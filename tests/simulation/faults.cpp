@@ -24,6 +24,7 @@ void Simulation::inject_due_faults() {
   while (!is_leaping_ && next_fault_ < scenario_.faults.size() &&
          outcome_.steps >= next_fault_step_) {
     const Fault& fault = scenario_.faults[next_fault_];
+    if (scheduler_.now() < last_fault_at_ + fault.after) return;
     if (fault.before_confirm && !application_.has_unconfirmed_save()) return;
     ++next_fault_;
     plan_next_fault();

@@ -56,6 +56,7 @@ struct Fault {
   Kind kind = Kind::crash;
   // It comes up to this many steps after the fault before, so that it can land between any two.
   int within_steps = 0;
+  Time after = 0;               // And no sooner than this after it.
   bool before_confirm = false;  // It then waits until a save is durable and not yet confirmed.
   Time duration = 0;
   Damage damage = Damage::none;
@@ -68,6 +69,7 @@ struct Path {
   int duplicate_percent = 0;
   int straggle_percent = 0;  // Packets that take seconds.
   int fragment_percent = 0;  // Of the peer's segments with data.
+  Time nat_memory = 0;       // If not zero, there is a NAT that forgets a flow so long idle.
 };
 
 struct Workload {

@@ -38,12 +38,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Stack, family, window_rule, prob
                                                 scale, sack, timestamps, nagle, mss, burst, buffer,
                                                 rto, first_probe, ack_delay, tick, retries,
                                                 keep_alive, keep_alive_retries, keep_alive_garbage,
-                                                undoes_by_echo)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fault, kind, within_steps, before_confirm, duration,
+                                                undoes_by_echo, retry_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fault, kind, within_steps, after, before_confirm, duration,
                                                 damage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Path, delay, jitter, loss_percent,
                                                 duplicate_percent, straggle_percent,
-                                                fragment_percent)
+                                                fragment_percent, nat_memory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Workload, start, total, piece, think)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Scenario, peer, kernel, path, input, output, talk,
                                                 closing, outbound, versions, offer_sack, sync,

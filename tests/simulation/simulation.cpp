@@ -75,6 +75,7 @@ void Simulation::flush_peer() {
   const Path& path = scenario_.path;
   for (Packet& packet : terminal_.tcp().take_sent()) {
     trace(packet, true);
+    router_.from_peer(packet, scheduler_.now());
     if (!is_leaping_ && packet.data.length > 1 && dice.percent(path.fragment_percent)) {
       const bool is_cut = is_lossy() && dice.percent(path.loss_percent);
       packet.fragments = is_cut ? Fragments::only_first_arrives : Fragments::all_arrive;
@@ -107,7 +108,19 @@ void Simulation::transmit_to_peer(const Packet& packet) {
   // Nobody can measure the peer's clock from segments that take seconds.
   if (scenario_.path.straggle_percent == 0) clocks_.on_wire(packet, peer);
   storms_.on_wire(scheduler_.now(), peer);
-  travel([this, packet] { terminal_.tcp().receive(packet); });
+  travel([this, packet] { arrive_at_peer(packet); });
+}
+
+void Simulation::arrive_at_peer(const Packet& packet) {
+  if (scenario_.path.nat_memory == 0 || router_.passes(packet, scheduler_.now())) {
+    return terminal_.tcp().receive(packet);
+  }
+  scheduler_.trace("       refused by the NAT");
+  if (packet.rst) return;
+  if (!excuses_.allows_any_reset() && !terminal_.tcp().is_gone()) {
+    throw Violation("promise 3: a NAT answers our segment with a RST");
+  }
+  travel([this, packet] { host_.filter().ingress(refusal(packet)); });
 }
 
 void Simulation::watch() {

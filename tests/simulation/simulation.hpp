@@ -3,6 +3,7 @@
 
 #include "application.hpp"
 #include "excuses.hpp"
+#include "router.hpp"
 
 namespace holdfast::simulation {
 
@@ -28,6 +29,7 @@ class Simulation {
   void carry_to_start();
   void flush_peer();
   void transmit_to_peer(const Packet& packet);
+  void arrive_at_peer(const Packet& packet);
   void lose_packet();
   [[nodiscard]] bool is_lossy() const;
   void travel(const std::function<void()>& arrive);
@@ -51,6 +53,7 @@ class Simulation {
   ClockChecker clocks_;
   PaceChecker pace_;
   StormChecker storms_;
+  Router router_{scenario_.path.nat_memory};
   Terminal terminal_;
   Host host_;
   Application application_;

@@ -60,6 +60,9 @@ struct Stack {
   Time ack_delay = 40;
   Time tick = 1;  // Of the timestamp clock.
   int retries = 15;
+  // If not zero, it gives up by the clock as Linux does: at a second time-out in a row behind an
+  // open window, if its recovery began this long ago. An ACK that moves does not restart that clock.
+  Time retry_time = 0;
   Time keep_alive = 0;  // None.
   int keep_alive_retries = 9;
   bool keep_alive_garbage = false;

@@ -87,6 +87,7 @@ class Tcp {
   void push();
   void arm_timer();
   void restart_idle_timer();
+  bool strikes_out();
   void on_retransmit_timer();
   void on_probe_timer();
   void on_keep_alive_timer();
@@ -139,6 +140,9 @@ class Tcp {
 
   Bytes resent_ = 0;             // The end of what it has sent again.
   std::uint32_t resent_at_ = 0;  // Its clock at the first of those that are unacknowledged.
+
+  Bytes timed_out_up_to_ = 0;  // What it had sent at its last time-out.
+  Time recovering_since_ = kForever;
 
   bool probing_ = false;
   bool refused_ = false;

@@ -142,13 +142,15 @@ void Tcp::take_ack(const Packet& packet, Bytes start, Bytes ack) {
     return;
   }
   const std::uint32_t echo = packet.stamps.value_or(Stamps{}).echo;
-  if (stack_.undoes_by_echo && ack < resent_ && echo != 0 && ahead(echo, resent_at_) < 0) {
+  const bool undoes = stack_.undoes_by_echo && echo != 0 && ahead(echo, resent_at_) < 0;
+  if (undoes && !stack_.sack && ack < resent_) {
     throw Violation("timestamps: an echo undoes a time-out with a retransmission in flight");
   }
   cwnd_ += std::min(ack - una_, 2 * stack_.mss);
   una_ = ack;
   next_ = std::max(next_, una_);
   duplicates_ = backoff_ = strikes_ = 0;
+  if (una_ >= timed_out_up_to_) recovering_since_ = kForever;
   send_timer_ = kForever;
   if (una_ < recover_ && room_ != 0) resend_head();
 }

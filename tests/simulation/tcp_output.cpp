@@ -199,13 +199,18 @@ void Tcp::arm_timer() {
   }
 }
 
+bool Tcp::strikes_out() {
+  if (counts_fins()) return ++fins_ > kFinRepeats;
+  if (is_connected() && room_ == 0) return ++unanswered_ > stack_.retries;
+  if (stack_.retry_time == 0 || !is_connected()) return ++strikes_ > stack_.retries;
+  return ++strikes_ > 1 && now() - recovering_since_ >= stack_.retry_time;
+}
+
 void Tcp::on_retransmit_timer() {
-  const bool excused = is_connected() && room_ == 0;
-  if (counts_fins() ? ++fins_ > kFinRepeats
-                    : (excused ? ++unanswered_ : ++strikes_) > stack_.retries) {
-    return finish(Failure::timed_out);
-  }
+  if (strikes_out()) return finish(Failure::timed_out);
   if (!is_connected()) return send_syn();
+  recovering_since_ = std::min(recovering_since_, now());
+  timed_out_up_to_ = high_;
   next_ = una_;
   cwnd_ = stack_.mss;
   recover_ = duplicates_ = 0;
