@@ -22,12 +22,13 @@ rules lost up to 2.5% of terminals.
 | With the rule | 0 of 200 |
 | With the rule, at 1% loss | 0 of 600 |
 
+Our own socket is Linux without SACK too. It gets the peer's echo only with an ACK for all that it has sent ([CO1](bugs/CO1-own-socket-gives-up.md)).
+
 ## Other stacks
 
-**gVisor** takes no sample of its own once timestamps are agreed, so only an echo ends its back-off. The filter cannot see that a lone request's first copy was lost, and the timer would
-double at each such loss for good. So input after 3 s of silence counts as a retransmission. [Eight lost requests in a row](experiments/echo/test_lost_requests.py) then wait
-0.2, 0.4, 0.8, 1.6, 3.2, 0.2, 0.4 and 0.8 s, where each should wait 0.2. That is a real cost. A shorter silence would lower it, but that echo is open to R1 if a Linux peer follows it with a second request
-within its time-out, just as the delay jumps. By my estimate, for random arrivals at the worst rate, the chance is 0.8% for each second of such a jump with 3 s, and 7% with 1 s.
+**gVisor** takes no sample of its own once timestamps are agreed, so only an echo ends its back-off. The filter cannot see that a lone request's first copy was lost, so the timer
+doubles at each such loss. Of [eight lost requests in a row](experiments/echo/test_lost_requests.py), the last waits 25.6 s, where each should wait 0.2. That is a real cost.
+Release 0.5.0 took input after 3 s of silence for a retransmission, which kept that wait under 3.2 s. But that echo brought R1 back for Linux, as [CO13](bugs/CO13-quiet-terminal-gives-up.md), and gVisor's SYN cannot be told from Linux's.
 
 **lwIP and libslirp** show no growth in the same experiment.
 

@@ -1,8 +1,6 @@
 # AM3. A keep-alive or window probe that reaches the socket can go unanswered
 
-Status: open
-
-The fix and the test below are not yet in the product. They are in [the front and the speed work](../experiments/front-and-speed/README.md).
+Status: fixed
 
 **Found by** the simulation, six times in 40 million schedules. [The table of seeds](../simulation.md#the-last-failures) has each.
 
@@ -16,3 +14,5 @@ the model's Linux answers none that has an old timestamp.
 **Cost.** The filter copies each such packet. A probe whose byte the socket takes draws one more ACK.
 
 **Tests.** `PeersProbe.*`, and `simulation.sockets_answer_lost_with_the_table`, whose scenario failed 1,842 of 20,000 seeds before.
+
+

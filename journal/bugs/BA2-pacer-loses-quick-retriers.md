@@ -1,6 +1,6 @@
 # BA2. A paced recovery loses Linux terminals whose retransmission timer is capped
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the core, by a model that had not written it.
 
@@ -14,4 +14,8 @@ None was lost with 30 terminals on a tenth of the link, which is not paced. Nor 
 In the capture two retries in a row get only the pacer's probes, and the terminal is gone at the third. A load run with kills and freezes lost 6 of 599 such terminals, and the three that were traced had unanswered retries too.
 CW1 names this function too, but needs loss, uploads and `tcp_retries2=5`. Answering every retry should cure this too, but that was not tried.
 
-**Test.** [`core/paced_recovery_loses_quick_retriers.py`](../../tests/finds/core/paced_recovery_loses_quick_retriers.py) shows it, and is expected to fail.
+**Fix.** `can_spare_answer` is gone, so the filter answers every retry whatever the meter says.
+
+**Tests.** `Queue.AnyPeerMayHaveLostEveryAnswerAndGetsThemAll`, which now covers Linux. [`core/paced_recovery_loses_quick_retriers.py`](../../tests/finds/core/paced_recovery_loses_quick_retriers.py) is the finder's script.
+
+**Cost.** Each retry in a paced recovery takes one small packet on the link.

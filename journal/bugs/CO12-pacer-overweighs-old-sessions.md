@@ -1,6 +1,6 @@
 # CO12. After a table loss, the pacer takes every old session for a heavy one
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the filter and the pacer at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,6 @@ Over 220 of 300 terminals had their second reply more than 3 s after the return,
 
 **Cause.** `weight_of` divides the bytes since the session's opening by the time since the refill.
 
-**To try.** Divide by the time since the opening.
+**Fix.** `weight_of` divides by the time since the opening, which the version record keeps.
 
-**Test.** [`core/table_loss_slows_every_reopening.py`](../../tests/finds/core/table_loss_slows_every_reopening.py) shows it, and is expected to fail.
+**Tests.** `Queue.ATableLossMakesNoSessionHeavier`. [`core/table_loss_slows_every_reopening.py`](../../tests/finds/core/table_loss_slows_every_reopening.py) is the finder's script.

@@ -1,6 +1,6 @@
 # CW1. A paced recovery loses uploaders on a lossy link
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent search for the causes of bugs in the pacer, by a model that had not written it.
 
@@ -9,8 +9,12 @@ At 2% loss, 1 to 11 of 150 terminals with `tcp_retries2=5` gave up after an outa
 
 **Cause.** `end_request` shuts a reopened window from a SEQ that the peer ignores, and `can_spare_answer` then leaves its retry unanswered. Linux still counts from the outage's first retransmission.
 
-**To try.** Never let pacing shut an open window or withhold an answer. A prototype lost 2 of 1,050 in place of 32 of 600, and those two were not traced.
-
 **What is unsound.** Without any pacing, `wan.toml` took 22.8 s to resume and lost two sessions.
 
-**Test.** [`core/paced_recovery_loses_uploaders.py`](../../tests/finds/core/paced_recovery_loses_uploaders.py) shows it, and is expected to fail.
+**Fix.** `end_request` and `can_spare_answer` are gone. Pacing never shuts an open window and never withholds an answer.
+
+**Left.** The simulation now has Linux's clock for giving up, and shows what remains, with or without pacing. If the path lost a part of what the peer sent in the outage, the first ACK does not end its recovery, and so does not restart that clock. Two lost tries in a row then end the connection, where a fresh allowance has five. A stopped plain server would have acknowledged the whole flight during the outage.
+
+**Tests.** `Queue.TheReplyToSuchARequestLeavesTheWindowOpen`, and `Queue.AnyPeerMayHaveLostEveryAnswerAndGetsThemAll`. `simulation.paced_uploader_goes_by_the_clock` requires that such a peer gives up only if the path hindered its last try, but it passed before the fix too. [`core/paced_recovery_loses_uploaders.py`](../../tests/finds/core/paced_recovery_loses_uploaders.py) is the finder's script.
+
+**Cost.** A session that has had room for its first request can send up to 14,600 bytes of backlog before its turn.

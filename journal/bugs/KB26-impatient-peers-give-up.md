@@ -1,6 +1,6 @@
 # KB26. Some peers give up in an outage of under 20 s
 
-Status: open
+Status: partly fixed
 
 **Found by** a reading of the journal, the manual and the code of 0.5.0, by a model that had not written them. That reading did not reproduce it.
 
@@ -9,6 +9,8 @@ CO13 is the form that follows a jump in delay.
 
 **Cause.** Such a peer limits the time for which data may stay unacknowledged, and promise 1 forbids that ACK.
 
-**To try.** Offer a stand-in that stores input durably during an outage.
-
 **Test.** There is none.
+
+**Fixed.** The form that follows a jump in delay, as [CO13](CO13-quiet-terminal-gives-up.md).
+
+**Left.** A peer that limits how long its data may stay unacknowledged still gives up at that limit. Only an ACK for uncommitted input would save it, so it needs a stand-in that stores input durably during an outage. That was not built.

@@ -43,7 +43,8 @@ enum class Op : u8 {
   // runs its timer. Out, with Status::pending: delay_ms, and kTended for the next such call.
   tend,
   // For the daemon alone: repeats our last ACK, for a peer whose segment the filter had to drop.
-  // One that has aborted answers with its RST again.
+  // One that has aborted answers with its RST again. In: missed, window, and kIfHeld if the segment
+  // had input, or kPeerWaits to answer only a keep-alive or a window probe.
   answer,
   guard,    // For the daemon alone: names a live session's socket to filter/exit_guard.hpp.
   owe,      // For the owner: sets Wait::owed_since, even of a session that has ended. In: input,
@@ -149,19 +150,29 @@ struct Calm {
   u16 tables;   // How many the session had lost at its last adoption.
 };
 
+// Of a segment that the filter had to drop.
+struct Missed {
+  Seq seq;
+  Seq ack;
+};
+
 struct Call {
   Flow flow;
   u16 flags;
   Status status;
   Reason reason;  // Why the session has ended, or is to end.
   u64 id;
-  Offset input;  // The end of the input that the caller has, without a FIN.
+  union {
+    Offset input;  // The end of the input that the caller has, without a FIN.
+    Missed missed;
+  };
   u32 ifindex;   // The interface of a link-local peer, whom no route can find. Otherwise zero.
   union {
     u32 delay_ms;   // From now until the next tick, or the deadline.
     u32 age_ms;     // Of a connection that is adopted before it was claimed.
     u32 length;     // Of a deposit.
     u16 seq_bands;  // As in Detail.
+    u32 window;     // One more than a missed segment's field, or zero if that had no ACK.
   };
 };
 

@@ -1,4 +1,4 @@
-// The TSecr of segments for the peer.
+// The TSecr of segments for the peer and for our socket.
 //
 // Linux undoes a time-out if an ACK echoes a TSval from before its retransmission. Without SACK,
 // that can leave its count of retransmitted segments wrong for good. It then keeps the time of that
@@ -13,14 +13,9 @@
 
 namespace holdfast::protocol {
 
-// Input after so long a silence may be a retransmission whose earlier copies were all lost. gVisor
-// times only by the echo, so without one here its timer would double at each such loss for ever.
-constexpr Millis kSilenceMs = 3000;
-
 // REQUIRES: the session does not yet count the input [start, stop).
-HOLDFAST_INLINE void note_repeat(Session& s, Offset start, Offset stop, Millis now) {
-  const Millis silence = now - max(s.in.waiting_since, s.born_at);
-  if (start < s.in.received || silence >= kSilenceMs) raise(s.in.repeated, stop);
+HOLDFAST_INLINE void note_repeat(Session& s, Offset start, Offset stop) {
+  if (start < s.in.received) raise(s.in.repeated, stop);
 }
 
 HOLDFAST_INLINE constexpr bool is_harmed_by_echo(const Session& s) {
@@ -39,6 +34,12 @@ HOLDFAST_INLINE void choose_echo(const Session& s, Segment& segment, Offset ack,
   const bool answers_repeat = s.in.last_ack_sent < s.in.repeated || ack == s.in.repeated ||
                               (!moves && s.window == Window::reopened);
   if (!answers_repeat) segment.tsecr = {0};
+}
+
+// Our socket is Linux too. An ACK for all that it has sent leaves no retransmission to miscount.
+HOLDFAST_INLINE Seq echo_for_socket(const Session& s, Seq echo, Offset ack) {
+  const bool could_harm = !s.facts.agreed.sack && ack < s.splice.sent;
+  return could_harm || echo.raw == 0 ? Seq{0} : echo - Offset{s.splice.ts_shift};
 }
 
 }  // namespace holdfast::protocol

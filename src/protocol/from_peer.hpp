@@ -76,7 +76,7 @@ HOLDFAST_INLINE void translate(const Session& s, Segment& segment, Offset ack) {
   const u8 scale = s.facts.agreed.peer_scale;
   segment.ack = socket_seq(s, told);
   segment.window = socket_window(told, ack, Offset{segment.window} << scale, scale);
-  if (segment.tsecr.raw != 0) segment.tsecr = segment.tsecr - Offset{s.splice.ts_shift};
+  segment.tsecr = echo_for_socket(s, segment.tsecr, told);
   u8 kept = 0;
   for (u32 i = 0; i < kMaxSackBlocks && i < segment.sack_count; ++i) {
     const Offset left = max(output_offset(s, segment.sacks[i].left), s.splice.output_start);
@@ -116,7 +116,7 @@ HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, const World&
     raise(s.in.fragment_bound, max(in.start, s.in.socket_rcv_nxt) + kMaxWindowField);
   }
   if (segment.span() != 0) {
-    note_repeat(s, in.start, in.start + segment.span(), now);
+    note_repeat(s, in.start, in.start + segment.span());
     merge_paths();
     begin_wait(s, now);
   }
@@ -178,6 +178,7 @@ HOLDFAST_INLINE void take_in(Session& s, const Segment& segment, const World& wo
   if (!is_waking(s) && segment.span() == 0) arrival.asked_at = s.asked_at;
   s.asked_at = 0;  // Even an answer with an old SEQ shows that the path works.
   s.socket_probes = 0;
+  s.heard_at = world.now;
   if (in.is_near) s.reset_checks = 0;
   merge_paths();
   if (in.trusted && is_zero(s.window)) {
@@ -315,7 +316,10 @@ HOLDFAST_INLINE void deliver(Session& s, Segment& segment, const Incoming& in, c
     if (!is_zero(s.window)) reopen_window(s);
   }
   merge_paths();
-  if (probes || is_zero(s.window) || (!empty && in.start < min(rcv_nxt, s.in.committed))) {
+  const bool needs_zero =
+      is_zero(s.window) && !(would_jam(s) && is_rest_of_flight(s, segment, in.start));
+  merge_paths();
+  if (probes || needs_zero || (!empty && in.start < min(rcv_nxt, s.in.committed))) {
     s.ack_requested = true;
   }
   merge_paths();
@@ -326,7 +330,17 @@ HOLDFAST_INLINE void deliver(Session& s, Segment& segment, const Incoming& in, c
   finish_if_done(s, world);
 }
 
-// A retry or a keep-alive that brings news has to reach the socket, and is answered all the same.
+// A keep-alive or a window probe. The socket's answer is not to be relied on, because Linux gives
+// only two a second, and a table loss can swallow one.
+HOLDFAST_INLINE bool is_counted_probe(const Session& s, const Segment& segment,
+                                      const Incoming& in) {
+  if (in.start == s.in.last_ack_sent) return has_probe_byte(segment);
+  const bool is_in_burst = s.peer_probe_gap != 0 && s.peer_probe_gap < kAnswerGapMs;
+  return in.start == s.in.last_ack_sent - 1 &&
+         (in.brings_ack || (segment.span() <= 1 && !is_in_burst));
+}
+
+// A retry, a keep-alive or a window probe has to reach the socket, and is answered all the same.
 // So is whatever ends a limit on the window, since the socket may have nothing to say.
 HOLDFAST_INLINE bool is_owed_answer_too(const Session& s, const Segment& segment,
                                         const Incoming& in, const World& world) {
@@ -337,8 +351,8 @@ HOLDFAST_INLINE bool is_owed_answer_too(const Session& s, const Segment& segment
   const bool needs_window = s.window == Window::reopened && in.acks_more &&
                             s.out.acked == s.out.sent && world.credit == Credit::unlimited;
   return in.owes_window || in.frees_ack || may_be_retry || needs_window ||
-         (is_zero(s.window) && is_retry(s, segment, in)) ||
-         (in.brings_ack && in.start == s.in.last_ack_sent - 1) || outlasts_meter(s, world);
+         (is_zero(s.window) && is_retry(s, segment, in)) || is_counted_probe(s, segment, in) ||
+         outlasts_meter(s, world);
 }
 
 // RFC 9293 section 3.10.7.4, for a segment with neither SYN nor RST.

@@ -29,6 +29,16 @@ HOLDFAST_INLINE constexpr bool withholds_duplicate(const Session& s) {
          is_long_run(s, s.in.offered - s.in.last_ack_sent);
 }
 
+// A third duplicate ACK starts a fast retransmit, which a zero window blocks. lwIP's time-out then
+// queues the rest of its flight ahead of that segment, and it sends neither for minutes. That does
+// no harm if we have a copy of the segment.
+HOLDFAST_INLINE constexpr bool would_jam(const Session& s) {
+  const Offset oldest = s.in.committed;
+  const bool has_oldest = s.copy.begin <= oldest && s.copy.end >= max(oldest + 1, s.hole.head);
+  return s.kin == Kin::unknown && s.window >= Window::zero &&
+         s.hole.signals >= kDuplicateThreshold - 1 && !has_oldest;
+}
+
 // Follows what the peer makes of a segment that is about to acknowledge `ack`.
 HOLDFAST_INLINE void note_signal(Session& s, const Segment& segment, Offset ack) {
   u32 signals = s.hole.signals;

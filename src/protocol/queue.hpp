@@ -17,7 +17,6 @@ enum class QueueEvent : u8 {
   deferred,   // The socket has output that may not leave yet.
   turn,       // The daemon lets the session send.
   sent,       // Output has left.
-  replied,    // The socket has output for a request that needed a window.
   opened,     // The window is no longer zero.
   leave,      // The daemon lets it reopen, or the phase has changed.
 };
@@ -26,7 +25,7 @@ enum class QueueEvent : u8 {
 HOLDFAST_INLINE constexpr Queue next(Queue queue, QueueEvent event) {
   if (event == QueueEvent::leave) return Queue::none;
   if (queue == Queue::none) return event == QueueEvent::postponed ? Queue::reopening : queue;
-  if (queue == Queue::limited) return event == QueueEvent::replied ? Queue::released : queue;
+  if (queue == Queue::limited) return queue;
   switch (event) {
     case QueueEvent::no_reply:
       return queue == Queue::reopening ? Queue::request : queue;
@@ -56,6 +55,24 @@ HOLDFAST_INLINE constexpr bool awaits_first_ack(const Session& s) {
 // The right edge of its window stays where the peer was last told.
 HOLDFAST_INLINE constexpr bool keeps_edge(const Session& s) {
   return s.paused || s.queue == Queue::limited;
+}
+
+// Pacing only delays, and for no longer than this after the session's own resume, whatever the
+// daemon does. The owner's next `tend` then reopens the window within 2 s, so that an outage of
+// 20 s ends within a user time-out of 30 s.
+constexpr Millis kLongestPacingMs = 6000;
+
+// For any other session, World::credit is unlimited.
+HOLDFAST_INLINE constexpr bool is_metered(const Session& s, Millis now) {
+  if (s.phase != Phase::live) return true;
+  return (s.window >= Window::zero || s.queue != Queue::none || s.timer != Timer::none) &&
+         now - s.changed_at < kLongestPacingMs;
+}
+
+// The pacer probes no other peer. A NAT may have forgotten it, and would answer with a RST.
+HOLDFAST_INLINE constexpr bool is_heard_lately(const Session& s, Millis now) {
+  constexpr Millis kLatelyMs = 20'000;
+  return s.heard_at != 0 && now - s.heard_at < kLatelyMs;
 }
 
 // Its window has to stay zero for now.
@@ -120,7 +137,8 @@ HOLDFAST_INLINE constexpr u16 weight_of(const Session& s, Millis now) {
   constexpr u64 kMsForOneMore = 4500;
   constexpr u64 kMostForWaiting = 4;
   const u64 bytes = static_cast<u64>(s.in.received + s.out.sent);
-  const u64 age = static_cast<u64>(max<Millis>(now - s.born_at, 1));
+  // The offsets count from the opening, and Session::born_at only from the last table loss.
+  const u64 age = static_cast<u64>(max<Millis>(now - s.wait.opened_at, 1));
   const u64 waited =
       s.in.received > s.in.last_ack_sent ? max<Millis>(now - s.in.waiting_since, 0) : 0;
   const u64 backlog = min(waited / kMsForOneMore, kMostForWaiting);

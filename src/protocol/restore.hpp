@@ -4,6 +4,7 @@
 
 #include "protocol/copy.hpp"
 #include "protocol/resume.hpp"
+#include "protocol/search.hpp"
 #include "protocol/waiting.hpp"
 
 namespace holdfast::protocol {
@@ -41,6 +42,8 @@ HOLDFAST_INLINE void refill(Session& s, u8 service, const Call& call, const Deta
   s.out.fin = output_ended ? detail.output_end : kNever;
   s.out.sent_bound = detail.output_end + (output_ended ? 1 : 0);
   s.out.acked = s.out.sent = s.out.edge = s.out.sent_bound;
+  if (call.reason != Reason::none) plan_search(s, detail.output_begin);
+  merge_paths();
   s.out.highest_ack = s.updates.open_seq = -1;
   bound_lost_wl1(s);
   s.clock.last = detail.ts_now;
@@ -113,12 +116,21 @@ HOLDFAST_INLINE bool is_at_rest(const Session& s, const Call& call, const Detail
          socket.peer_window != 0 && !is_isn_in_doubt(s.facts) && call.age_ms == 0;
 }
 
+// Such a peer has had the socket's window, and no zero since. So neither the adoption nor a later
+// splice has anything to tell it.
+HOLDFAST_INLINE void keep_at_rest(Session& s) {
+  on(s, WindowEvent::reopen);
+  on(s, WindowEvent::confirmed);
+  s.in.offered = s.in.edge;
+  s.zero_at = 0;
+}
+
 // Gives a refilled entry to the socket that outlived the table. Nothing has reached that socket
 // since, so its own counters are exact. The entry keeps what it has told the peer meanwhile.
 HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, Detail& socket,
                            const World& world) {
   const Detail::Link& link = socket.splice;
-  s.at_rest = is_at_rest(s, call, socket, world);
+  const bool at_rest = is_at_rest(s, call, socket, world);
   socket.calm.tables = s.later_tables;
   // The socket has missed any window that the peer has shown to the entry.
   const Offset shown = s.out.highest_ack >= 0 ? s.out.edge : 0;
@@ -163,7 +175,7 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, De
   on(s, has_flag(call, kUnprotected) ? PhaseEvent::adopt_plain : PhaseEvent::adopt, world);
   s.deadline = 0;
   note_dropped_input(s, s.wait.began_at, world.now);
-  if (s.at_rest) leave_unasked(s, world.now);
+  if (at_rest) leave_unasked(s, world.now);
   merge_paths();
   // The lost table can have shut the window only for a stalled commit, or before the splice.
   const bool spliced = link.seq_shift != 0 || link.ts_shift != 0;
@@ -173,8 +185,9 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, De
   if (s.window == Window::zero_retrying && s.in.received <= s.in.committed) {
     on(s, WindowEvent::peer_idle);
   }
-  if (may_be_zero && !s.at_rest) return;
+  if (may_be_zero && !at_rest) return;
   s.may_hide_input = false;
+  if (at_rest) return keep_at_rest(s);
   if (s.window == Window::zero_unheard) on(s, WindowEvent::no_answer);
 }
 

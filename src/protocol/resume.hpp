@@ -189,7 +189,6 @@ HOLDFAST_INLINE bool awaits_peers_window(const Session& s) {
 
 // The session has a socket again. Wakes the peer, if it may be waiting for anything.
 HOLDFAST_INLINE void wake_peer(Session& s, const World& world, Made& made) {
-  if (s.at_rest && s.window == Window::reopened_unheard && !was_resumed(s)) return;
   const Millis now = world.now;
   // A peer that has been retrying for long gives up at its first timeout behind an open window,
   // unless the ACK has moved. So the commit of its input is left to reopen the window.
@@ -215,7 +214,8 @@ HOLDFAST_INLINE void wake_peer(Session& s, const World& world, Made& made) {
     return;
   }
   // The old socket's own window may have been full, or paused.
-  const bool cramped = !s.paused && s.in.offered - s.in.last_ack_sent < kTightWindow;
+  const bool cramped =
+      was_resumed(s) && !s.paused && s.in.offered - s.in.last_ack_sent < kTightWindow;
   if (cramped && s.window == Window::open) on(s, WindowEvent::reopen);
   const bool has_news = s.window != Window::open || s.in.committed > s.in.last_ack_sent;
   if (has_news || s.in.received > s.in.last_ack_sent || has_output_on_its_way(s) ||

@@ -68,8 +68,7 @@ struct World {
   // session, and if depends_on_socket().
   bool socket_exists;
   Seq socket_expects;  // Its RCV.NXT, in its own numbers.
-  // Not needed for a live session that has an open window, no timer and no place in the queue.
-  Credit credit;
+  Credit credit;  // Unlimited, unless is_metered().
   u16 piece_bytes;  // Of each segment on the wire, if the peer's packet stands for several.
 };
 

@@ -3,6 +3,7 @@
 
 #include "protocol/copy.hpp"
 #include "protocol/from_socket.hpp"
+#include "protocol/late_answer.hpp"
 #include "protocol/restore.hpp"
 #include "protocol/tick.hpp"
 
@@ -186,7 +187,8 @@ HOLDFAST_INLINE Status reopen(Session& s, const World& world, Made& made) {
 
 // Only a peer that owes us no ACK is asked, so that its next empty segment is the answer.
 HOLDFAST_INLINE Status probe(Session& s, const World& world, Made& made) {
-  if (is_waking(s) || is_unheard(s.window) || s.out.highest_ack != s.out.sent_bound) {
+  if (is_waking(s) || is_unheard(s.window) || s.out.highest_ack != s.out.sent_bound ||
+      !is_heard_lately(s, world.now)) {
     return Status::out_of_range;
   }
   s.asked_at = 0;
@@ -209,19 +211,6 @@ HOLDFAST_INLINE Status ask(Session& s, const World& world, Made& made) {
   return Status::ok;
 }
 
-// Input that came before the refill may have been a retry, and its sender may take a zero window
-// only from a new SEQ. The last that the lost table could have used is new, and needs no note in
-// the version record. It becomes the peer's SND.WL1, so the reopening has to come from further on.
-HOLDFAST_INLINE Status answer(Session& s, const Call& call, const World& world, Made& made) {
-  make_ack(s, made.add(), s.in.last_ack_sent, world.now);
-  if (has_flag(call, kIfHeld) && is_refilled(s) && s.out.highest_ack < 0 &&
-      s.in.committed <= s.in.fin) {
-    make_ack_at(s, made.add(), s.updates.lost_wl1 - 1, s.in.last_ack_sent, world.now);
-    s.answered_late = true;
-  }
-  return Status::ok;
-}
-
 // Most ticks of a recovery repeat a reopening that has arrived, so they wait for credit. Those do
 // not on which a first request, a retransmission or the peer's patience depends.
 HOLDFAST_INLINE bool may_put_off_tick(const Session& s, const World& world) {
@@ -235,10 +224,12 @@ HOLDFAST_INLINE Status by_daemon(Session& s, Op op, Call& call, const World& wor
     if (may_put_off_tick(s, world)) return Status::unfinished;
     merge_paths();
     const Status status = tick(s, world, made);
-    call.delay_ms = static_cast<u32>(next_gap(s, world));
+    merge_paths();
+    call.delay_ms = static_cast<u32>(s.search.step != 0 ? kFirstGapMs : next_gap(s, world));
     return status;
   }
   if (op == Op::refill || op == Op::guard) return Status::ok;
+  if (op == Op::answer) return answer_late(s, call, made, world.now);
   if (s.phase == Phase::ended) return Status::ended;
   if (op == Op::reset && call.reason == Reason::finished && is_refilled(s)) {
     refill_as_finished(s, world);
@@ -246,7 +237,6 @@ HOLDFAST_INLINE Status by_daemon(Session& s, Op op, Call& call, const World& wor
   }
   if (op == Op::reset) return reset(s, call.reason, world, made);
   if (op == Op::probe) return probe(s, world, made);
-  if (op == Op::answer) return answer(s, call, world, made);
   if (op == Op::release) return release(s, world, made);
   if (op == Op::reopen) return reopen(s, world, made);
   if (!is_held(s)) return Status::not_yours;

@@ -3,6 +3,7 @@
 
 #include "protocol/incoming.hpp"
 #include "protocol/relearn.hpp"
+#include "protocol/search.hpp"
 
 namespace holdfast::protocol {
 
@@ -12,8 +13,6 @@ constexpr Millis kAnswerGapMs = 100;
 constexpr Millis kFinAnswerGapMs = 250;
 // So that copies which the path has delayed do not take the answer to a last retry.
 constexpr Millis kSpareFinAnswers = 3;
-// The last retry of a sender that counts them comes longer than this after the one before.
-constexpr Millis kLongestSilenceMs = 3000;
 
 namespace peer {
 
@@ -41,21 +40,15 @@ HOLDFAST_INLINE Offset ack_to_answer_with(const Session& s, const Segment& segme
   return waits ? s.in.last_ack_sent : ack_point(s);
 }
 
-// Linux retries behind our zero window and counts no retries there, so while the meter has no
-// credit an answer would only take a reply's place. In case every answer was lost, it gets one now
-// and then.
-HOLDFAST_INLINE bool can_spare_answer(const Session& s, const Segment& segment, Offset start,
-                                      const World& world) {
-  return world.credit == Credit::spent && s.kin == Kin::linux_like && is_zero(s.window) &&
-         ignores_zero_window(s) && segment.length > 1 && start == s.in.last_ack_sent &&
-         world.now - s.zero_at < kLongestSilenceMs &&
-         ack_to_answer_with(s, segment, world.now) == s.in.last_ack_sent;
+// It is sent for the first time, behind input that is still unacknowledged.
+HOLDFAST_INLINE bool is_rest_of_flight(const Session& s, const Segment& segment, Offset start) {
+  return segment.length > 1 && start > s.in.committed && start + segment.span() > s.in.repeated;
 }
 
 // Turns the segment into our ACK.
 HOLDFAST_INLINE Verdict answer(Session& s, Segment& segment, const Offset& start,
                                const World& world) {
-  if (can_spare_answer(s, segment, start, world)) return Verdict::absorb;
+  if (would_jam(s) && is_rest_of_flight(s, segment, start)) return Verdict::absorb;
   merge_paths();
   // Before a large recovery a keep-alive leaves the window open, which spares a reopening. Most
   // frequent ones come before the daemon can tell whether the recovery will be large.
@@ -79,7 +72,12 @@ HOLDFAST_INLINE Verdict answer(Session& s, Segment& segment, const Offset& start
 HOLDFAST_INLINE Verdict tombstone(Session& s, Segment& segment, Offset start, const World& world) {
   if (segment.has(kRst)) {
     // RFC 5961 section 3. After a refused store we have no window to compare it with.
-    if (s.in.last_ack_sent < 0 || is_in_window(s, start, start, 0)) on(s, TimerEvent::stop);
+    if (s.search.sweeps != 0) {
+      // It may be a router's own answer to our SYN.
+      if (s.repeats < kRepeatsBeforeSearch) s.repeats = kRepeatsBeforeSearch;
+    } else if (s.in.last_ack_sent < 0 || is_in_window(s, start, start, 0)) {
+      on(s, TimerEvent::stop);
+    }
     return s.reason == Reason::finished ? Verdict::pass : Verdict::absorb;  // It ends TIME-WAIT.
   }
   if (!segment.has(kAck)) return Verdict::absorb;
@@ -90,6 +88,7 @@ HOLDFAST_INLINE Verdict tombstone(Session& s, Segment& segment, Offset start, co
     const Offset least = s.out.highest_ack < 0 ? 0 : s.out.acked;
     if (ack >= least && ack <= s.out.sent_bound) s.out.acked = ack;
     raise(s.out.sent, s.out.acked);
+    s.search = {};
     make_reset(segment, segment.ack);
     return Verdict::answer;
   }

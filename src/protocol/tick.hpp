@@ -4,6 +4,7 @@
 #include "protocol/calls.hpp"
 #include "protocol/debt.hpp"
 #include "protocol/relearn.hpp"
+#include "protocol/search.hpp"
 
 namespace holdfast::protocol {
 
@@ -134,6 +135,7 @@ HOLDFAST_INLINE void vary_repeat(const Session& s, Made& made) {
 HOLDFAST_INLINE void run_timer(Session& s, Made& made, const World& world) {
   const bool first = s.first_tick_at == 0;
   if (first) s.first_tick_at = world.now;
+  if (is_searching(s)) return search_for_peer(s, made);
   if (s.timer == Timer::keep_alive) {
     keep_alive(s, made, world);
   } else if (s.timer != Timer::reset) {

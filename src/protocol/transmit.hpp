@@ -44,6 +44,9 @@ HOLDFAST_INLINE void acknowledge(Session& s, Segment& segment, Offset seq, Offse
   if (is_zero(s.window)) s.zero_at = now;
   s.ack_requested = false;
   merge_paths();
+  // A NAT takes a SEQ past our output for unacknowledged data, and would soon forget the flow.
+  if (seq > s.out.sent && s.phase == Phase::live) on(s, TimerEvent::guard);
+  merge_paths();
 }
 
 HOLDFAST_INLINE void start_empty(Session& s, Segment& segment, Millis now) {

@@ -258,6 +258,25 @@ TEST(Pacer, TheFirstRateIsThatOfAllWhoTurnOutToWait) {
   EXPECT_EQ(Recovery(path, 256).run().resumed_after, Recovery(path).run().resumed_after);
 }
 
+TEST(Pacer, PushesDoNotKeepTheWindowsShut) {
+  constexpr u32 kPushed = 400;
+  u32 reopened = 0;
+  Pacer pacer([&](Op op, std::span<Call> calls) {
+    for (Call& call : calls) call.status = protocol::Status::ok;
+    if (op == Op::reopen) reopened += calls.size();
+  });
+  protocol::Meter meter{};
+  Pacer::Survey outage;
+  outage.services[0] = {kPushed, kPushed, kPushed};
+  pacer.take(outage, kCrash);
+  for (u32 id = 0; id < kPushed; ++id) pacer.add({.id = id}, Rank::reply, 2, kReturn);
+  for (Millis now = kReturn; now < kReturn + 4000; ++now) {
+    for (u32 id = now % 40; id < kPushed; id += 40) pacer.add({.id = id}, Rank::repeat, 0, now);
+    pacer.run(meter, now);
+  }
+  EXPECT_EQ(reopened, kPushed);
+}
+
 TEST(Pacer, TheMeterStaysOnWhileTicksWaitForIt) {
   Pacer pacer([](Op, std::span<Call>) {});
   protocol::Meter meter{};

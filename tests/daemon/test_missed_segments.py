@@ -85,6 +85,20 @@ def test_every_retry_is_answered_while_the_table_is_rebuilt(rig, link, stage):
         assert drop.wait() == 0
 
 
+def test_so_is_every_keep_alive(rig, link, stage):
+    peer, session = stage.script(link)
+    session.save()
+    stage.crash()
+    rig.wait_status(held=1)
+    for _ in range(10):
+        drop = rig.spawn(program("holdfast"), "drop-state", "--yes")
+        while drop.running():
+            peer.listen(0)
+            peer.send(seq=-1)
+            peer.expect(ack=0)
+        assert drop.wait() == 0
+
+
 @pytest.mark.skipif(not has_tcx(), reason="its fault waits for a tcx hook")
 def test_the_host_sees_no_segment_of_a_held_session_while_the_table_is_refilled(rig):
     """It would have the wire's numbers, which a stateful firewall there has never seen."""

@@ -1,5 +1,5 @@
 add_executable(protocol_test backlog_test.cpp
-               coincidence_test.cpp header_test.cpp live_test.cpp pace_test.cpp
+               coincidence_test.cpp header_test.cpp live_test.cpp pace_test.cpp probe_test.cpp
   queue_test.cpp refill_test.cpp shift_test.cpp splice_test.cpp standards_test.cpp states_test.cpp
   timer_test.cpp echo_test.cpp hole_test.cpp fragment_test.cpp rest_test.cpp)
 target_compile_definitions(protocol_test PRIVATE

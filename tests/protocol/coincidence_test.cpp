@@ -68,6 +68,21 @@ TEST(Coincidence, ANewSocketProbesWithOutputThatThePeerMayAlreadyHave) {
   EXPECT_EQ(t.socket_sends({.seq = 99}), "socket: seq 0 ack 100 win 64");
 }
 
+// The socket sees the peer's window in whole units of its scale.
+TEST(Coincidence, RoomOfLessThanOneUnitIsNone) {
+  Trace t(Stack{.scale = 14});
+  t.peer_sends({.window = 1});
+  t.socket_sends({.length = 16'400});
+  t.kill_application();
+  t.peer_sends({.ack = 100, .window = 0});
+  t.peer_sends({.seq = 0, .length = 2, .ack = 0, .window = 1, .partial = true});
+  t.resume({.output_end = 16'400});
+  ASSERT_EQ(t.session().out.edge - t.session().out.acked, 16'284);
+  t.socket_sends({.seq = 99});
+  t.socket_sends({.seq = 99});
+  EXPECT_EQ(t.socket_sends({.seq = 99}), "socket: seq 0 ack 100 win 1");
+}
+
 // The new table has heard only an old ACK, and some stacks answer no probe but at RCV.NXT - 1.
 TEST(Coincidence, ItDoesSoAfterATableLossEvenIfACommitHasReopenedOurWindow) {
   constexpr Stored kStore{.output_end = 500, .flags = kVersioned};

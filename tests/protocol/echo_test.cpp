@@ -75,16 +75,25 @@ TEST(Echo, TheRepeatsOfTheAckThatEndsAStallHaveIt) {
   EXPECT_EQ(t.last().tsecr, tsval);
 }
 
-TEST(Echo, InputAfterALongSilenceMayBeARetransmission) {
+TEST(Echo, InputAfterALongSilenceGetsNone) {
   Trace t(Stack{});
   arrives(t, 0);
   t.commit(10);
-  t.wait(kSilenceMs - 1);
+  t.wait(10'000);
   arrives(t, 10);
   EXPECT_EQ(echo_of_commit(t, 20), 0U);
-  t.wait(kSilenceMs);
-  const u32 tsval = arrives(t, 20);
-  EXPECT_EQ(echo_of_commit(t, 30), tsval);
+}
+
+TEST(Echo, OurSocketGetsOneOnlyWithAnAckForAllItsOutput) {
+  for (const bool sack : {false, true}) {
+    Trace t(Stack{.sack = sack});
+    t.socket_sends({.length = 20});
+    const Seq tsval = t.last().tsval;
+    t.peer_sends({.ack = 10, .echo = tsval});
+    EXPECT_EQ(t.last().tsecr.raw, sack ? tsval.raw : 0);
+    t.peer_sends({.ack = 20, .echo = tsval});
+    EXPECT_EQ(t.last().tsecr, tsval);
+  }
 }
 
 }  // namespace

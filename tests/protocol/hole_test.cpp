@@ -108,5 +108,39 @@ TEST(LastByte, ItIsTheOrderOfTheOptionsThatRulesOutLwipAndNotTheScale) {
   EXPECT_TRUE(keeps_last_byte({.timestamps = false, .scale = 7}));
 }
 
+// The first segment of a flight is lost in an outage.
+int answers_to_a_flight(Trace& t, Offset first, Offset last) {
+  int answers = 0;
+  for (Offset at = first; at <= last; at += 1000) {
+    if (t.peer_sends({.seq = at, .length = 1000}).find("peer:") != std::string::npos) ++answers;
+  }
+  return answers;
+}
+
+Trace held_with_room(Kin kin) {
+  Trace t(Stack{.timestamps = false, .kin = kin});
+  t.socket_sends({.window = 60'000});
+  t.kill_application();
+  return t;
+}
+
+TEST(Jam, APeerThatMayBeLwipGetsNoThirdDuplicateBehindAZeroWindow) {
+  Trace t = held_with_room(Kin::unknown);
+  EXPECT_EQ(answers_to_a_flight(t, 1000, 7000), 2);
+  EXPECT_EQ(answers_to_a_flight(t, 0, 7000), 8);  // Those are retries.
+  Trace linux_like = held_with_room(Kin::linux_like);
+  EXPECT_EQ(answers_to_a_flight(linux_like, 1000, 7000), 7);
+}
+
+TEST(Jam, NorFromASocketThatWaitsItsTurn) {
+  Trace t = held_with_room(Kin::unknown);
+  answers_to_a_flight(t, 1000, 2000);
+  t.set_credit(Credit::spent);
+  t.resume({});
+  ASSERT_TRUE(is_zero(t.session().window));
+  EXPECT_EQ(answers_to_a_flight(t, 3000, 3000), 0);
+  EXPECT_EQ(t.socket_sends({.window = 60'000}), "");
+}
+
 }  // namespace
 }  // namespace holdfast::protocol

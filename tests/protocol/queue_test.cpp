@@ -138,16 +138,47 @@ TEST(Queue, TheRestOfARequestGetsAWindowThatDoesNotGrow) {
   EXPECT_EQ(t.call(Op::reopen), "peer: seq 20 ack 14607 win 60000");
 }
 
-TEST(Queue, TheReplyToSuchARequestShutsTheWindowAgain) {
+TEST(Queue, TheReplyToSuchARequestLeavesTheWindowOpen) {
   Trace t = resumed(Credit::spent);
   t.commit(7);
   t.call(Op::release);
   t.peer_sends({.seq = 7, .length = 100, .ack = 20, .window = 60'000});
   t.commit(107, kReplyFollows);
   EXPECT_EQ(t.socket_sends({.seq = 20, .length = 5, .ack = 107, .window = 60'000}),
-            "peer: seq 20+5 ack 7 win 0");
-  EXPECT_EQ(t.call(Op::tick), "");
-  EXPECT_EQ(t.call(Op::reopen), "peer: seq 25 ack 8 win 60099; peer: seq 25 ack 107 win 60000");
+            "peer: seq 20+5 ack 107 win 14500");
+  EXPECT_EQ(t.call(Op::reopen), "peer: seq 25 ack 107 win 60000");
+}
+
+TEST(Queue, AWaitEndsInTimeEvenIfTheDaemonGivesNoTurn) {
+  Trace t = resumed(Credit::spent);
+  t.commit(7, kReplyFollows);
+  t.wait(5999);
+  EXPECT_EQ(t.socket_sends(kReply), "");
+  EXPECT_EQ(t.call(Op::tend), "socket: seq 7 ack 20 win 60000");
+  t.wait(1);
+  EXPECT_TRUE(t.call(Op::tend).ends_with("ack 7 win 60000; socket: seq 7 ack 20 win 60000"));
+  EXPECT_EQ(t.socket_sends(kReply), "peer: seq 20+5 ack 7 win 60000");
+}
+
+TEST(Queue, APeerThatANatMayHaveForgottenIsNotProbed) {
+  Trace t;
+  t.peer_sends({});
+  t.kill_application();
+  t.wait(19'000);
+  EXPECT_NE(t.call(Op::probe), "");
+  t.wait(1000);
+  EXPECT_EQ(t.call(Op::probe), "");
+}
+
+TEST(Queue, ATableLossMakesNoSessionHeavier) {
+  Trace t;
+  const Millis opened_at = t.now();
+  t.wait(1'000'000);
+  t.kill_application();
+  t.lose_table_and_refill({.input = 100'000, .flags = kVersioned});
+  Session from_record = t.session();
+  from_record.wait.opened_at = opened_at;
+  EXPECT_EQ(weight_of(from_record, t.now() + 1000), 2);
 }
 
 TEST(Queue, TheOwnerReopensAndRepeatsOnlyOnceTheDaemonHasGone) {
@@ -275,23 +306,8 @@ TEST(Queue, TheRepeatOfTheRoomForAFirstRequestDoesNot) {
   EXPECT_NE(t.tick(), "");
 }
 
-TEST(Queue, WithoutCreditLinuxsRetriesAreAnsweredOnlyNowAndThen) {
-  Trace t(Stack{.kin = Kin::linux_like});
-  t.socket_sends({.length = 20});
-  t.kill_application();
-  t.set_credit(Credit::spent);
-  EXPECT_NE(t.peer_sends(kRetry), "");
-  EXPECT_NE(t.peer_sends(kRetry), "");
-  EXPECT_EQ(t.peer_sends(kRetry), "");
-  t.wait(kLongestSilenceMs);
-  EXPECT_NE(t.peer_sends(kRetry), "");
-  EXPECT_EQ(t.peer_sends(kRetry), "");
-  t.set_credit(Credit::available);
-  EXPECT_NE(t.peer_sends(kRetry), "");
-}
-
-TEST(Queue, AnyOtherPeerMayHaveLostEveryAnswerAndGetsThemAll) {
-  for (const Kin kin : {Kin::unknown, Kin::other}) {
+TEST(Queue, AnyPeerMayHaveLostEveryAnswerAndGetsThemAll) {
+  for (const Kin kin : {Kin::unknown, Kin::linux_like, Kin::other}) {
     Trace t(Stack{.kin = kin});
     t.socket_sends({.length = 20});
     t.kill_application();

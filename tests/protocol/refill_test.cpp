@@ -236,8 +236,7 @@ TEST(Unheard, APeerThatAsksForRoomGetsIt) {
   Trace t = refilled();
   t.resume(kTrimmed);
   t.peer_sends({.seq = 110, .ack = 30});
-  t.peer_sends({.seq = 99, .ack = 30});
-  EXPECT_TRUE(t.socket_sends({.seq = 30, .ack = 100}).ends_with(" win 1000"));
+  EXPECT_TRUE(t.peer_sends({.seq = 99, .ack = 30}).ends_with(" ack 100 win 1000"));
 }
 
 TEST(LostWl1, EachTablePassesTheLastHoweverManyKeepAlivesCame) {
@@ -355,6 +354,12 @@ TEST(LostWl1, SoIsAPeerWhoseInputCameBeforeTheRefill) {
   EXPECT_TRUE(t.tick().starts_with("peer: seq 94 ack 100 win 1000"));
   EXPECT_EQ(t.peer_sends({.seq = 100, .ack = 30}),
             "socket: seq 100 ack 30 win 1000; peer: seq 94 ack 100 win 1000");
+}
+
+TEST(LateAnswer, ItStaysInsideTheWindowOfTheMissedSegment) {
+  Trace t = refilled({.input = 100, .output_end = 200'000, .flags = kVersioned});
+  EXPECT_EQ(t.answer_late({.seq = 100, .length = 5, .ack = 3000}, kIfHeld),
+            "peer: seq 3000 ack 100 win 0; peer: seq 4000 ack 100 win 0");
 }
 
 // 13 bytes received and 6 committed; 20 bytes sent and acknowledged.

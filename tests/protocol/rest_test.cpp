@@ -27,6 +27,15 @@ TEST_F(AtRest, ThePeerIsSentNothingUntilItSpeaks) {
   EXPECT_EQ(t_.commit(18).substr(0, 27), "peer: seq 20 ack 18 win 995");
 }
 
+TEST_F(AtRest, NorWhenTheApplicationRestarts) {
+  Detail socket = kIdle;
+  socket.window = 60'000;
+  t_.adopt(13, socket);
+  t_.kill_application();
+  EXPECT_EQ(t_.resume({.input = 13, .output_begin = 20, .output_end = 20}), "");
+  EXPECT_FALSE(has_timer(t_.session()));
+}
+
 TEST_F(AtRest, NotIfTheLostTableMayHaveBeenRepeatingAReopening) {
   Detail socket = kIdle;
   --socket.calm.seconds;

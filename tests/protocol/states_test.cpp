@@ -68,7 +68,7 @@ TEST(States, TheTimersAreAsDocumented) {
 TEST(States, TheQueueIsAsDocumented) {
   walk<Queue, QueueEvent>(
       "Queue", {"none", "limited", "reopening", "request", "output", "released"},
-      {"postponed", "no_reply", "deferred", "turn", "sent", "replied", "opened", "leave"});
+      {"postponed", "no_reply", "deferred", "turn", "sent", "opened", "leave"});
 }
 
 }  // namespace

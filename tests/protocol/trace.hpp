@@ -83,13 +83,13 @@ class Trace {
   [[nodiscard]] Millis next_tick_in() const { return delay_; }
   void wait(Millis time) { world_.now += time; }
   void knock() { world_.called_at = world_.now; }
-  void set_credit(Credit credit) { world_.credit = credit; }
+  void set_credit(Credit credit) { credit_ = credit; }
   void set_socket_exists(bool exists) { world_.socket_exists = exists; }
 
   std::string peer_sends(const Line& line) {
     last_ = build(line, kPeerIsn, kLocalIsn);
     Arrival arrival{};
-    from_peer(session_, last_, world_, arrival);
+    from_peer(session_, last_, metered(), arrival);
     if (arrival.copy.length != 0) finish_copy(session_, arrival.copy.length);
     check();
     if (arrival.verdict == Verdict::pass) return spell(last_, false);
@@ -130,7 +130,19 @@ class Trace {
 
   // As the filter does it, a lost entry first.
   std::string call(Op op, Offset input = 0, u16 flags = 0, Reason reason = Reason::none) {
-    Call entry{.flags = flags, .reason = reason, .id = facts_.id, .input = input};
+    return call(op, Call{.flags = flags, .reason = reason, .id = facts_.id, .input = input});
+  }
+
+  // The daemon reports a segment that found no entry.
+  std::string answer_late(const Line& line, u16 flags = kPeerWaits) {
+    const Segment segment = build(line, kPeerIsn, kLocalIsn);
+    return call(Op::answer, Call{.flags = flags,
+                                 .id = facts_.id,
+                                 .missed = {segment.seq, segment.ack},
+                                 .window = segment.window + 1U});
+  }
+
+  std::string call(Op op, Call entry) {
     Made made{};
     world_.cookie = owner_;
     knock();
@@ -140,7 +152,7 @@ class Trace {
       if (status_ != Status::ok) return "";
       refill(session_, kWho.service, entry, detail_, world_);
     }
-    serve(session_, op, kWho, entry, detail_, world_, made);
+    serve(session_, op, kWho, entry, detail_, metered(), made);
     check();
     status_ = entry.status;
     flags_ = entry.flags;
@@ -270,6 +282,11 @@ class Trace {
 
   void check() const { EXPECT_STREQ(check_invariants(session_), nullptr); }
 
+  const World& metered() {
+    world_.credit = is_metered(session_, world_.now) ? credit_ : Credit::unlimited;
+    return world_;
+  }
+
   void present(const Stored& stored) {
     detail_ = {.facts = facts_,
                .output_begin = stored.output_begin,
@@ -316,7 +333,7 @@ class Trace {
 
   std::string leave(u64 cookie) {
     world_.cookie = cookie;
-    const Verdict verdict = from_socket(session_, last_, world_);
+    const Verdict verdict = from_socket(session_, last_, metered());
     check();
     if (verdict == Verdict::pass) return spell(last_, true);
     return verdict == Verdict::answer ? spell(last_, false) : "";
@@ -344,6 +361,7 @@ class Trace {
   Session session_{};
   World world_{
       .now = 1000, .hold_ms = kHoldMs, .table_id = 1, .owner_alive = true, .socket_exists = true};
+  Credit credit_ = Credit::unlimited;
   Facts facts_{};
   Detail detail_{};
   Segment last_{};

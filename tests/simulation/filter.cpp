@@ -107,6 +107,7 @@ Filter::~Filter() = default;
 World Filter::world(std::uint64_t cookie) const {
   const auto expects = hooks_.socket_expects();
   const std::optional<Session>& session = table_->session;
+  const bool is_paced = session && is_metered(*session, scheduler_.now());
   return {.now = scheduler_.now(),
           .hold_ms = kHold,
           .called_at = table_->called_at,
@@ -115,7 +116,7 @@ World Filter::world(std::uint64_t cookie) const {
           .owner_alive = session && session->owner == table_->owner && table_->owner != 0,
           .socket_exists = expects.has_value(),
           .socket_expects = {expects.value_or(0)},
-          .credit = hooks_.credit()};
+          .credit = is_paced ? hooks_.credit() : Credit::unlimited};
 }
 
 void Filter::knock() { table_->called_at = scheduler_.now(); }

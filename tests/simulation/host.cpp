@@ -1,5 +1,7 @@
 #include "host.hpp"
 
+#include <set>
+
 namespace holdfast::simulation {
 namespace {
 
@@ -151,8 +153,13 @@ void Host::reboot(Time duration) {
 
 void Host::note_missed(const Packet& packet) {
   if (!has_daemon()) return;
-  if (packet.rst) missed_ = 0;
-  if (packet.span() != 0 && !missed_) missed_ = protocol::kIfHeld;
+  const auto add = [&](std::uint16_t flags) {
+    missed_.push_back({.flags = flags,
+                       .missed = {{packet.seq}, {packet.ack.value_or(0)}},
+                       .window = packet.ack ? packet.window + 1U : 0});
+  };
+  add(packet.rst ? 0 : protocol::kPeerWaits);
+  if (!packet.rst && packet.span() != 0) add(protocol::kIfHeld);
 }
 
 void Host::refill() {
@@ -170,9 +177,14 @@ void Host::refill() {
   }
   filter_.end_refill();
   const std::optional<Entry> entry = filter_.entry();
-  if (const auto flags = std::exchange(missed_, std::nullopt); flags && entry) {
-    Request request{.call = {.flags = *flags, .id = entry->facts.id}};
-    filter_.call(Filter::kDaemon, Op::answer, request);
+  std::set<std::uint16_t> answered;  // Once for each kind of segment.
+  for (const protocol::Call& call : std::exchange(missed_, {})) {
+    if (!entry || answered.contains(call.flags)) continue;
+    Request request{.call = call};
+    request.call.id = entry->facts.id;
+    if (filter_.call(Filter::kDaemon, Op::answer, request) == Status::ok) {
+      answered.insert(call.flags);
+    }
   }
   wiring_.wake_application();
 }

@@ -83,7 +83,7 @@ class Host final : private Hooks {
   std::uint64_t owner_ = 0;
   Bytes output_sent_ = 0;
   Bytes socket_sent_ = 0;  // The end of what the filter has taken from the present socket.
-  std::optional<std::uint16_t> missed_;  // The flags of the call that answers such a segment.
+  std::vector<protocol::Call> missed_;  // They answer the segments that found no table.
   bool listening_ = false;
   bool has_rebooted_ = false;
   Time daemon_back_at_ = 0;

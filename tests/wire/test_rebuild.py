@@ -207,7 +207,8 @@ def test_a_peer_that_left_unheard_ends_its_session(rig, stage, fault):
         reset_by(talk.peer)
     with pytest.raises(PuppetError, match="ECONNRESET|reset_by_peer"):
         stage.suffer(fault)
-        if fault == "table-lost":  # An idle session's peer is sent nothing before the next output.
+        # The peer of an idle session that was adopted is sent nothing before the next output.
+        if fault in ("table-lost", "table-lost-then-crash"):
             talk.session.write(b"x")
         talk.session.read(1)
     rig.wait_status(live=0, held=0)

@@ -3,14 +3,23 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/late_answer.hpp"
+
 namespace holdfast::daemon {
 
 bool MissedSegments::take(const filter::Notice& notice) {
-  if (notice.kind == filter::NoticeKind::missed_reset) {
-    calls_.push_back({.flow = notice.flow});
-  } else if (notice.kind == filter::NoticeKind::missed_input) {
-    // Once an owner has the session, that wakes the peer.
-    calls_.push_back({.flow = notice.flow, .flags = protocol::kIfHeld});
+  using filter::NoticeKind;
+  const auto add = [&](u16 flags) {
+    calls_.push_back(
+        {.flow = notice.flow, .flags = flags, .missed = notice.missed, .window = notice.window});
+  };
+  if (notice.kind == NoticeKind::missed_reset) {
+    add(0);
+  } else if (notice.kind == NoticeKind::missed_input) {
+    add(protocol::kIfHeld);     // Once an owner has the session, that wakes the peer.
+    add(protocol::kPeerWaits);  // Some keep-alives have a byte.
+  } else if (notice.kind == NoticeKind::missed_empty) {
+    add(protocol::kPeerWaits);
   } else {
     return false;
   }
@@ -26,6 +35,7 @@ void MissedSegments::answer() {
   for (protocol::Call& call : std::exchange(calls_, {})) {
     const auto entry = (*tables)["hf_sessions"].find<filter::Entry>(call.flow, BPF_F_LOCK);
     if (!entry) continue;
+    if (has_flag(call, protocol::kPeerWaits) && !was_probe(entry->session, call.missed)) continue;
     call.id = entry->session.facts.id;
     if (seen.emplace(call.id, call.flags).second) calls.push_back(call);
   }

@@ -24,6 +24,8 @@ constexpr Millis kBacklogWaitMs = 400;
 // Until most of the waiting sessions have joined the queue, spare credit does not show that the
 // first replies are through. Some may never join it.
 constexpr Millis kHeadStartMs = 500;
+// For so long the repeats are mostly of first replies that were lost, and go before any reopening.
+constexpr Millis kRepeatsFirstMs = 1000;
 // A spliced socket has timed only the filter's handshake, so it repeats its output after 200 ms
 // on any path. Less a delayed ACK and a margin, that covers this much of the real round trip.
 constexpr Millis kCoveredMs = 140;
@@ -48,7 +50,8 @@ void Pacer::Survey::add(const protocol::Flow& flow, const protocol::Session& s, 
     if (time - s.in.waiting_since >= kBacklogWaitMs) ++backlogged;
   }
   // The table's order is that of a keyed hash.
-  if (sample.size() < Panel::kSize && !protocol::is_unheard(s.window)) sample.push_back(session);
+  const bool may_probe = !protocol::is_unheard(s.window) && protocol::is_heard_lately(s, time);
+  if (sample.size() < Panel::kSize && may_probe) sample.push_back(session);
 }
 
 u32 Pacer::Survey::total(u32 Service::* count) const {
@@ -129,10 +132,13 @@ void Pacer::probe(Millis time) {
   pace_.set_silence(silence == protocol::kNever ? 0 : silence);
 }
 
-bool Pacer::is_wanted(Millis time) const {
+bool Pacer::may_reopen(Millis time) const {
   const bool have_joined = joined_ >= waiting_ - waiting_ / 8 || time - began_at_ >= kHeadStartMs;
-  return is_pressed() || !repeats_.empty() ||
-         (have_joined && !stragglers_.are_many() && !reopenings_.empty());
+  return have_joined && !stragglers_.are_many() && !reopenings_.empty();
+}
+
+bool Pacer::is_wanted(Millis time) const {
+  return is_pressed() || !repeats_.empty() || may_reopen(time);
 }
 
 bool Pacer::is_behind(const Meter& meter, Millis time) const {
@@ -170,8 +176,11 @@ void Pacer::run(Meter& meter, Millis time) {
 void Pacer::give_turns(Meter& meter, Millis time) {
   if (!requests_.empty()) return serve(requests_, Op::release, 1, meter, time);
   if (!replies_.empty()) return serve(replies_, Op::release, 1, meter, time);
-  if (!repeats_.empty()) return serve(repeats_, Op::release, 1, meter, time);
-  if (!is_wanted(time)) return;
+  // A server that pushes refills the line of repeats for ever, so reopenings get every other batch.
+  const bool yields = has_repeated_ && may_reopen(time) && time - began_at_ >= kRepeatsFirstMs;
+  if (credit(meter, time) > 0) has_repeated_ = !yields;
+  if (!repeats_.empty() && !yields) return serve(repeats_, Op::release, 1, meter, time);
+  if (!may_reopen(time)) return;
   has_reopened_ = true;
   auto& [weight, line] = *reopenings_.begin();
   serve(line, Op::reopen, weight, meter, time);

@@ -70,6 +70,7 @@ class Pacer {
     return is_pressed() || !unconfirmed_.empty() || !repeats_.empty() || !reopenings_.empty();
   }
   [[nodiscard]] bool is_recovering() const { return has_queue() || are_ticks_waiting_; }
+  [[nodiscard]] bool may_reopen(Millis time) const;
   [[nodiscard]] bool is_wanted(Millis time) const;
   [[nodiscard]] protocol::i64 credit(const protocol::Meter& meter, Millis time) const;
   void recover(protocol::u8 service);
@@ -87,6 +88,7 @@ class Pacer {
   bool is_on_ = false;         // The meter.
   bool is_held_back_ = false;  // The last run left sessions waiting, and no credit.
   bool are_ticks_waiting_ = false;
+  bool has_repeated_ = false;  // Repeats had the last batch.
   bool has_reopened_ = false;  // From then on the ACKs of first replies are too few to measure by.
   protocol::Pace pace_{0, 0};
   AckClock ack_clock_;

@@ -49,7 +49,7 @@ Millis Panel::round_trip() const {
 
 bool Panel::represents(const std::vector<SessionRef>& sessions) const {
   const auto is_member = [&](const SessionRef& each) { return places_.contains(each.id); };
-  return 4 * std::ranges::count_if(sessions, is_member) >= 3 * std::ssize(sessions);
+  return 4 * std::ranges::count_if(sessions, is_member) >= std::ssize(sessions);
 }
 
 bool Panel::ask(const CallFilter& call_filter, Member& member, Millis time) {

@@ -38,7 +38,7 @@ class Panel {
   // The median of those, or zero.
   [[nodiscard]] Millis round_trip() const;
 
-  // Whether most of these sessions are its members.
+  // Whether a quarter of these sessions are its members. The sample grows as more peers are heard.
   [[nodiscard]] bool represents(const std::vector<SessionRef>& sessions) const;
 
   // Tells `pace` of the probes that are overdue, and asks their peers again. Returns the silence,
