@@ -30,7 +30,10 @@ HOLDFAST_INLINE u8* find_chunk(const ChunkKey& key) {
 
 // Adds an element of `chunks` chunks to hf_chunks or hf_blocks. Null if the map is full.
 HOLDFAST_INLINE u8* take(const Scratch& x, void* map, const ChunkKey& key, u32 chunks) {
-  if (kernel::put(map, key, x.zeros, BPF_NOEXIST)) count(Counter::chunks_taken, chunks);
+  if (kernel::put(map, key, x.zeros, BPF_NOEXIST)) {
+    count(Counter::chunks_taken, chunks);
+    if (map == &hf_chunks) __sync_fetch_and_sub(&unreserved_chunks(), 1);
+  }
   return kernel::find<u8>(map, key);
 }
 
@@ -41,6 +44,7 @@ HOLDFAST_INLINE bool give_back(const Scratch& x, void* map, const ChunkKey& key,
   erase_bytes(x, bytes, u64{chunks} * kChunkBytes);
   kernel::erase(map, key);
   count(Counter::chunks_freed, chunks);
+  if (map == &hf_chunks) __sync_fetch_and_add(&unreserved_chunks(), 1);
   return true;
 }
 
@@ -101,7 +105,9 @@ HOLDFAST_INLINE u8* chunk_to_fill(const Scratch& x, const Piece& piece) {
   }
   Slot* slot =
       is_bulk(x.arrival.copy.behind + x.arrival.copy.length) ? nullptr : take_slot(piece.key);
-  return slot != nullptr ? room_in(*slot, piece) : take(x, &hf_chunks, piece.key, 1);
+  if (slot != nullptr) return room_in(*slot, piece);
+  const bool has_room = x.copied < x.arrival.copy.leading || unreserved_chunks() > 0;
+  return has_room ? take(x, &hf_chunks, piece.key, 1) : nullptr;
 }
 
 // Copies from the payload, which is at Scratch::cursor.

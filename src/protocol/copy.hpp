@@ -21,6 +21,9 @@ struct CopyJob {
   u32 skip;
   u32 length;
   u32 behind;  // The uncommitted bytes that the copy has before them.
+  // How many of them may belong to the oldest uncommitted segment. Linux wakes only at an ACK for a
+  // whole segment, so these bytes may take room that is reserved for them.
+  u32 leading;
 };
 
 // Whether a copy of this length is worth blocks. Once it has this much, it goes on in blocks or not
@@ -85,8 +88,10 @@ HOLDFAST_INLINE CopyJob plan_copy(Session& s, Offset start, u32 length, ChunkRan
   if (start > copy.end || stop <= copy.end || kept > kMaxCopyBytes) return {};
   copy.busy = 1;
   const Offset added = stop - copy.end;
+  const Offset behind = max<Offset>(kept - added, 0);
+  const Offset leading = max<Offset>(max<Offset>(s.facts.agreed.peer_mss, 536) - behind, 0);
   return {place_of(copy, copy.end), static_cast<u32>(copy.end - start), static_cast<u32>(added),
-          static_cast<u32>(max<Offset>(kept - added, 0))};
+          static_cast<u32>(behind), static_cast<u32>(leading)};
 }
 
 HOLDFAST_INLINE void finish_copy(Session& s, u32 written) {

@@ -68,8 +68,8 @@ struct World {
   // session, and if depends_on_socket().
   bool socket_exists;
   Seq socket_expects;  // Its RCV.NXT, in its own numbers.
-  Credit credit;  // Unlimited, unless is_metered().
-  u16 piece_bytes;  // Of each segment on the wire, if the peer's packet stands for several.
+  Credit credit;       // Unlimited, unless is_metered().
+  u16 piece_bytes;     // Of each segment on the wire, if the peer's packet stands for several.
 };
 
 // Segments for the peer that a call has made. The last one goes out `1 + repeats` times.

@@ -68,6 +68,23 @@ def test_bulk_input_leaves_room_for_small_requests(rig):
             talk.app_reads(BLOCK // 2)
 
 
+@pytest.mark.parametrize("moved", [False, True], ids=["kept", "moved"])
+def test_a_full_copy_still_takes_each_sessions_first_segment(rig, moved):
+    """Only an ACK for a whole segment wakes a Linux peer that has backed off."""
+    stage = Stage(rig, top="input_copy_mib = 1")
+    for _ in range(170):  # More than there is room for.
+        with_uncommitted(stage, 7000)
+    if moved:
+        reload(rig, top="max_sessions = 5000\ninput_copy_mib = 1")
+    late = [with_uncommitted(stage, 7000) for _ in range(170)]
+    stage.crash()
+    stage.conversations = late
+    with rig.net.dropping():
+        stage.restart()
+        for talk in late:
+            talk.app_reads(1448)
+
+
 @pytest.mark.parametrize("writes, committed", [((300,), 0), ((1400,) * 5, 1500), ((100, 59_900), 0),
                                                ((60_000,), 2 * BLOCK + 1500)])
 def test_the_copy_outlives_the_table(rig, stage, writes, committed):

@@ -66,9 +66,9 @@ TEST(States, TheTimersAreAsDocumented) {
 }
 
 TEST(States, TheQueueIsAsDocumented) {
-  walk<Queue, QueueEvent>(
-      "Queue", {"none", "limited", "reopening", "request", "output", "released"},
-      {"postponed", "no_reply", "deferred", "turn", "sent", "opened", "leave"});
+  walk<Queue, QueueEvent>("Queue",
+                          {"none", "limited", "reopening", "request", "output", "released"},
+                          {"postponed", "no_reply", "deferred", "turn", "sent", "opened", "leave"});
 }
 
 }  // namespace

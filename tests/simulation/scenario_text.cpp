@@ -39,8 +39,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Stack, family, window_rule, prob
                                                 rto, first_probe, ack_delay, tick, retries,
                                                 keep_alive, keep_alive_retries, keep_alive_garbage,
                                                 undoes_by_echo, retry_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fault, kind, within_steps, after, before_confirm, duration,
-                                                damage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fault, kind, within_steps, after, before_confirm,
+                                                duration, damage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Path, delay, jitter, loss_percent,
                                                 duplicate_percent, straggle_percent,
                                                 fragment_percent, nat_memory)

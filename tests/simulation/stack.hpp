@@ -61,7 +61,7 @@ struct Stack {
   Time tick = 1;  // Of the timestamp clock.
   int retries = 15;
   // If not zero, it gives up by the clock as Linux does: at a second time-out in a row behind an
-  // open window, if its recovery began this long ago. An ACK that moves does not restart that clock.
+  // open window, if its recovery began this long ago. A partial ACK does not restart that clock.
   Time retry_time = 0;
   Time keep_alive = 0;  // None.
   int keep_alive_retries = 9;

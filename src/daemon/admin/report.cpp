@@ -176,10 +176,10 @@ void add_host(Json& out, const Sources& sources, const Setup& setup, const Censu
                   {"age_seconds", seconds(now() - setup.settings.born_at)},
                   {"entries", census.entries},
                   {"capacity", capacity("hf_sessions")}};
-  out["input_copy"] = {
-      {"bytes", chunks * filter::kChunkBytes},
-      {"capacity_bytes", ((capacity("hf_chunks") + capacity("hf_slots")) * filter::kChunkBytes) +
-                             (capacity("hf_blocks") * filter::kBlockBytes)}};
+  out["input_copy"] = {{"bytes", chunks * filter::kChunkBytes},
+                       {"capacity_bytes", (u64{setup.tables->input_copy_mib()} << 20) +
+                                              (capacity("hf_slots") * filter::kChunkBytes) +
+                                              (capacity("hf_blocks") * filter::kBlockBytes)}};
   out["interfaces"] = Json::array();
   for (const auto& [name, problem] : sources.datapath.interfaces()) {
     out["interfaces"].push_back({{"name", name},

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -54,6 +55,11 @@ struct Sizes {
   u32 sessions = 360'000;  // Tombstones count.
   u32 handshakes = 65'536;
   u32 input_copy_mib = 128;
+
+  // On top of the input copy, for the oldest segment of each session that finds it full.
+  [[nodiscard]] u64 reserved_copy_bytes() const {
+    return std::min(u64{sessions} * 2048, u64{input_copy_mib} << 20);
+  }
 };
 
 struct Config {

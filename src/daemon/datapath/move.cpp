@@ -81,23 +81,27 @@ class Column {
   std::vector<std::byte> converted_;
 };
 
-void copy_map(const Tables& from, const Tables& to, const std::string& name, Lease& lease,
-              const ValuesVisitor& visit = {}) {
+// Returns the number of elements.
+u32 copy_map(const Tables& from, const Tables& to, const std::string& name, Lease& lease,
+             const ValuesVisitor& visit = {}) {
   const Map& source = from[name];
   const Map& target = to[name];
   Column keys(from, to, name + "_key", source.info().key_size, target.info().key_size);
   Column values(from, to, name, source.info().value_size, target.info().value_size);
+  u32 copied = 0;
   try {
     source.scan([&](const std::byte* old_keys, const std::byte* old_values, u32 count) {
       lease.renew();
       const std::byte* const converted = values.convert(old_values, count, visit);
       target.write_batch(keys.convert(old_keys, count), converted, count);
+      copied += count;
     });
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::argument_list_too_long) throw;
     fail("{} is too small for what the filter holds now",
          name == "hf_chunks" || name == "hf_blocks" ? "input_copy_mib" : "max_sessions");
   }
+  return copied;
 }
 
 // Tables from before release 0.5.0 have no roll.
@@ -163,8 +167,9 @@ void queue_leftovers(const Tables& from, const Tables& to) {
   });
 }
 
-// A smaller array lacks the last slots.
-void copy_slots(const Tables& from, const Tables& to, Lease& lease) {
+// A smaller array lacks the last slots. Returns how many of those have gone to hf_chunks.
+u32 copy_slots(const Tables& from, const Tables& to, Lease& lease) {
+  u32 displaced = 0;
   const Map& slots = to["hf_slots"];
   from["hf_slots"].for_each<u32, filter::Slot>([&](u32 index, const filter::Slot& slot) {
     if (slot.session_id == 0) return;
@@ -174,7 +179,9 @@ void copy_slots(const Tables& from, const Tables& to, Lease& lease) {
     if (bpf_map_update_elem(to["hf_chunks"].fd(), &key, slot.bytes, BPF_ANY) != 0) {
       fail("input_copy_mib is too small for what the filter holds now");
     }
+    ++displaced;
   });
+  return displaced;
 }
 
 void copy_counters(const Tables& from, const Tables& to) {
@@ -198,14 +205,15 @@ void move_sessions(const Tables& from, const Tables& to) {
     lease.renew();
     wait_for_running_programs();
     auto others = std::async(std::launch::async, [&] {
-      for (const char* name : {"hf_chunks", "hf_blocks", "hf_openings", "hf_callers"}) {
+      const u32 chunks = copy_map(from, to, "hf_chunks", lease);
+      for (const char* name : {"hf_blocks", "hf_openings", "hf_callers"}) {
         copy_map(from, to, name, lease);
       }
       if (from.layout().contains("hf_copies")) copy_map(from, to, "hf_copies", lease);
       for (const char* name : {"hf_roll", "hf_roll_pages"}) {
         if (from.has(name)) copy_map(from, to, name, lease);
       }
-      copy_slots(from, to, lease);
+      to.note_chunks(chunks + copy_slots(from, to, lease));
       copy_counters(from, to);
     });
     copy_sessions(from, to, lease, frozen_at);

@@ -80,19 +80,28 @@ std::string kernel_name(const bpf_map* map) {
 }
 
 constexpr u32 kMib = 1U << 20;
+constexpr u32 kChunksPerMib = kMib / filter::kChunkBytes;
+constexpr u32 kBlocksPerMib = kMib / 4 / filter::kBlockBytes;
+
+u64 entries_in(const Map& map) {
+  u64 entries = 0;
+  map.scan([&](const std::byte*, const std::byte*, u32 count) { entries += count; });
+  return entries;
+}
 
 std::map<std::string, u32> entries_for(const Sizes& sizes) {
-  const u32 chunks = sizes.input_copy_mib * (kMib / filter::kChunkBytes);
+  const u32 chunks = sizes.input_copy_mib * kChunksPerMib;
+  const auto reserve = static_cast<u32>(sizes.reserved_copy_bytes() / filter::kChunkBytes);
   return {{"hf_sessions", sizes.sessions},
           {"hf_leftovers", sizes.sessions},
           {"hf_roll", sizes.sessions},
           {"hf_openings", sizes.handshakes},
-          {"hf_chunks", chunks},
+          {"hf_chunks", chunks + reserve},
           // A small map of this kind loses entries early, since each CPU sets some aside.
           {"hf_copies", std::max(std::min(sizes.sessions, chunks), 1U << 14)},
           // These are on top of the chunks, which can have the whole setting.
           {"hf_slots", std::min(chunks / 8, filter::kMaxSlots)},
-          {"hf_blocks", sizes.input_copy_mib * (kMib / 4 / filter::kBlockBytes)}};
+          {"hf_blocks", sizes.input_copy_mib * kBlocksPerMib}};
 }
 
 Object open_sized(const Sizes& sizes) {
@@ -162,6 +171,7 @@ Tables Tables::create(const Sizes& sizes, const Tables* predecessor) {
     tables.maps_.emplace(kernel_name(map), duplicate(bpf_map__fd(map)));
   }
   tables.layout_ = own_layout();
+  tables.note_chunks(0);
   const std::string text = nlohmann::json(to_label(tables.layout_)).dump();
   tables.maps_.emplace(kLayoutMap, make_label(kLayoutMap, text.data(), text.size()));
   if (!predecessor) tables.turn().write(filter::turn_of(tables.generation()));
@@ -201,24 +211,26 @@ bool Tables::fit(const Sizes& sizes) const {
 }
 
 u32 Tables::input_copy_mib() const {
-  return (*this)["hf_chunks"].info().max_entries / (kMib / filter::kChunkBytes);
+  return (*this)["hf_blocks"].info().max_entries / kBlocksPerMib;
+}
+
+void Tables::note_chunks(protocol::i64 taken) const {
+  (*this)["hf_unreserved"].put(u32{0}, (protocol::i64{input_copy_mib()} * kChunksPerMib) - taken);
 }
 
 bool Tables::would_input_fit(const Sizes& sizes) const {
-  if (sizes.input_copy_mib >= input_copy_mib()) return true;
   const std::map<std::string, u32> room = entries_for(sizes);
-  const auto entries_in = [&](const char* name) {
-    u64 entries = 0;
-    (*this)[name].scan([&](const std::byte*, const std::byte*, u32 count) { entries += count; });
-    return entries;
-  };
-  u64 chunks = entries_in("hf_chunks");
+  if (sizes.input_copy_mib >= input_copy_mib() &&
+      room.at("hf_chunks") >= (*this)["hf_chunks"].info().max_entries) {
+    return true;
+  }
+  u64 chunks = entries_in((*this)["hf_chunks"]);
   if (has("hf_slots")) {
     (*this)["hf_slots"].for_each<u32, filter::Slot>([&](u32 index, const filter::Slot& slot) {
       if (slot.session_id != 0 && index >= room.at("hf_slots")) ++chunks;
     });
   }
-  return chunks <= room.at("hf_chunks") && entries_in("hf_blocks") <= room.at("hf_blocks");
+  return chunks <= room.at("hf_chunks") && entries_in((*this)["hf_blocks"]) <= room.at("hf_blocks");
 }
 
 UniqueFd Tables::load_unbound(const std::string& name) const {

@@ -47,6 +47,8 @@ class Tables {
   void for_each_session(const std::function<void(const filter::Entry&)>& visit) const;
   [[nodiscard]] bool is_active_owner(u64 cookie) const;
   [[nodiscard]] Counters counters() const;
+  // Sets hf_unreserved from the elements in hf_chunks. REQUIRES: no program uses these tables yet.
+  void note_chunks(protocol::i64 taken) const;
 
  private:
   [[nodiscard]] UniqueFd load_unbound(const std::string& name) const;
