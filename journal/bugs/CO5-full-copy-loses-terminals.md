@@ -1,6 +1,6 @@
 # CO5. A full input copy loses terminals that have a user time-out
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the filter and the pacer at 0.5.0, by a model that had not written the product.
 
@@ -9,8 +9,12 @@ Status: open
 
 **Cause.** By reading, the first senders take all the room. The others have nothing that could be acknowledged, and their next retry is due after their time-out.
 
-**To try.** Reserve room for one whole segment of each session.
-
 **What is unsound.** Keeping one byte is not enough. Linux woke at an ACK for 1,448 bytes, but not at one for 1 or 1,024.
 
-**Test.** [`core/full_copy_loses_timed_terminals.py`](../../tests/finds/core/full_copy_loses_timed_terminals.py) shows it, and is expected to fail.
+**Fix.** The copy has a reserve as large as `input_copy_mib`, up to 2 KiB for each of `max_sessions`. Only the bytes of a session's oldest uncommitted segment may take it. One shared count, which a move sets afresh, keeps all other input within the setting.
+
+**Left.** The reserve has room for 512 full segments for each MiB, which is 65,536 sessions by default. Beyond that, and beyond those that found ordinary room, a peer still waits for its own timer. A reserve for every possible session would take 700 MiB by default.
+
+**Tests.** `test_a_full_copy_still_takes_each_sessions_first_segment` in `tests/daemon/test_input_copy.py`. [`core/full_copy_loses_timed_terminals.py`](../../tests/finds/core/full_copy_loses_timed_terminals.py) is the finder's script.
+
+**Cost.** The tables take about 140 MiB more by default. A chunk that finds no slot costs two more atomic operations.

@@ -18,6 +18,12 @@ HOLDFAST_INLINE void note_repeat(Session& s, Offset start, Offset stop) {
   if (start < s.in.received) raise(s.in.repeated, stop);
 }
 
+// The filter drops that segment while its table is being moved, so the next copy is a repeat.
+HOLDFAST_INLINE void expect_repeat(Session& s, const Segment& segment) {
+  const Offset stop = input_offset(s, segment.seq) + segment.span();
+  if (segment.span() != 0 && stop <= s.in.promised) raise(s.in.repeated, stop);
+}
+
 HOLDFAST_INLINE constexpr bool is_harmed_by_echo(const Session& s) {
   return !s.facts.agreed.sack && s.kin != Kin::other;
 }

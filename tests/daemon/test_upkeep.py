@@ -252,7 +252,7 @@ def test_a_window_reopens_after_table_losses_that_were_not_counted(rig):
 
 
 def test_a_daemon_starts_with_an_input_copy_too_small_for_what_is_held(rig, stage):
-    talks = [stage.open() for _ in range(150)]
+    talks = [stage.open() for _ in range(300)]  # More than 1 MiB and its reserve can take.
     for talk in talks:
         talk.peer_sends(10_000)
         talk.app_reads(10_000)
