@@ -1,6 +1,6 @@
 # N55. A peer with three retries gives up probing a zero window on a lossy path
 
-Status: open
+Status: partly fixed
 
 **Found by** the simulation, twice in 20 million schedules.
 
@@ -13,4 +13,6 @@ A later run of 6 million schedules had one more, in an outage. The filter answer
 
 A plain server would probably lose both peers too, so the checker may be counting too strictly. That was not shown with a control, and no excuse was added.
 
-**Tests.** `simulation.gives_up_probing_a_slow_path` and `simulation.gives_up_probing_too_often`, which are expected to fail.
+**Fixed.** The filter now answers each probe itself ([AM3](AM3-sockets-answer-to-a-probe-is-lost.md)), which cures the second case.
+
+**Tests.** `simulation.probes_outrun_the_sockets_limit` has that case. `simulation.gives_up_probing_a_slow_path` has the first, and is expected to fail.
