@@ -84,7 +84,9 @@ class Connection {
   // In the session's own on_input, on_message or on_timer: a wait for earlier input has ended
   // unfinished. So the payment that this reverses, or the answer that it times out, may still come.
   [[nodiscard]] virtual bool may_overtake() const = 0;
-  // In its own on_input or on_message: such an event may have gone ahead of this input.
+  // In its own on_input or on_message: such an event may have gone ahead of this input. An
+  // upstream's on_open and on_close have these two if a new link has gone ahead of the old one's
+  // end.
   [[nodiscard]] virtual bool overtaken() const = 0;
 
  protected:

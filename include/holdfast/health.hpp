@@ -31,6 +31,9 @@ struct Health {
   // been committed. One that is paused, or waits for its own peer to read, is left out.
   Time oldest_unhandled = kNone;
   Time sync_began = kNone;  // Of the batch that is on its way to the disk.
+  // The new connection that has waited longest behind earlier input of its address.
+  Time held_back_since = kNone;
+  Address held_back;
 
   // Totals since the Owner was opened.
   Time::duration busy{};       // The time that the loop did not sleep.

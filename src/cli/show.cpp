@@ -106,6 +106,11 @@ void print_health(const Json& service) {
   } else if (health["sync_wait_seconds"] >= 1) {
     fmt::print("  warning: a sync has taken {} so far\n", duration(health["sync_wait_seconds"]));
   }
+  if (health.value("held_back_seconds", 0.0) >= 1) {
+    fmt::print(
+        "  warning: a new connection from {} has waited {} for earlier input of that address\n",
+        cell(health, "held_back_address"), duration(health["held_back_seconds"]));
+  }
   for (const auto& [key, text] : kWarnings) {
     if (health[key] != 0) fmt::print("  warning: {} {}\n", cell(health, key), text);
   }

@@ -77,6 +77,10 @@ void HealthWriter::publish(const Health& health) {
   set_upstreams(page, health.upstreams);
   set(page.oldest_unhandled, health.oldest_unhandled);
   set(page.sync_began, health.sync_began);
+  const auto ip = std::bit_cast<std::array<std::uint64_t, 2>>(health.held_back.ip);
+  set(page.held_back_ip[0], ip[0]);
+  set(page.held_back_ip[1], ip[1]);
+  set(page.held_back_since, health.held_back_since);
   set(page.at, health.at);
 }
 

@@ -57,6 +57,9 @@ struct HealthPage {
   std::array<Upstream, 64> upstreams;
 
   Word unanswered;  // Sessions whose last confirmed input has had no output after it.
+
+  Word held_back_since;
+  std::array<Word, 2> held_back_ip;
 };
 
 static_assert(sizeof(HealthPage) <= HealthPage::kBytes && HealthPage::Word::is_always_lock_free);

@@ -190,7 +190,8 @@ void Engine::expire_deadlines(Time now) {
   while (const auto id = shared_.timers.take_passed(now, timer_waits)) {
     Slot& slot = *sessions_.find(*id);
     slot.progress().timer_may_overtake |=
-        has_late_input || shared_.waits.oldest() <= slot.progress().timer;
+        has_late_input ||
+        std::min(sessions_.oldest_input(), slot.unheard_since()) <= slot.progress().timer;
     slot.timer_has_expired();
     sessions_.touched(slot);
   }
@@ -201,7 +202,7 @@ void Engine::expire_deadlines(Time now) {
     const auto id = shared_.due_rows.take_passed(now, row_waits);
     if (!id) return;
     if (!options().takes_due_rows) continue;
-    if (shared_.waits.oldest() <= shared_.rows.find(*id)->due) shared_.rows.mark_overtaking(*id);
+    if (sessions_.oldest_input() <= shared_.rows.find(*id)->due) shared_.rows.mark_overtaking(*id);
     shared_.turns.add(Subject::row(*id));
   }
 }

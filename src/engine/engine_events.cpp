@@ -10,22 +10,6 @@ namespace {
 
 constexpr std::chrono::milliseconds kShortWait{50};
 
-// A handler keeps one state for an upstream, which the close of an earlier link would undo.
-bool awaits_earlier_link(const Slot& link, const Sessions& sessions,
-                         const std::set<EventId>& set_aside) {
-  const auto is_awaited = [&](const auto& entry) {
-    const auto& [id, other] = entry;
-    if (!other->is_upstream() || !other->is(Slot::Phase::ended)) return false;
-    const auto aside = set_aside.lower_bound({Subject::session(id), Kind{}});
-    return other->peer() == link.peer() &&
-           (aside == set_aside.end() || aside->subject != Subject::session(id));
-  };
-  // Two that have both ended unopened must not wait for each other.
-  return link.is_upstream() && std::ranges::any_of(sessions.all(), [&](const auto& entry) {
-           return is_awaited(entry) && (entry.second->is_known() || !link.is(Slot::Phase::ended));
-         });
-}
-
 }  // namespace
 
 std::optional<Event> Engine::take(Time now) {
@@ -95,6 +79,11 @@ std::optional<Event> Engine::next_of(Subject subject, Time now) {
     if (slot == nullptr) return std::nullopt;
     if (!options().has_steps()) frame(*slot, now);
     std::optional<Event> event = slot->next();
+    if (event && event->id.kind == Kind::opened) {
+      event->may_overtake = sessions_.follows_unclosed_link(*slot);
+    } else if (event && event->id.kind == Kind::closed) {
+      event->overtaken = sessions_.has_opened_successor(*slot);
+    }
     // The zero window may have kept it with its sender since any time in the outage.
     if (event && event->id.kind == Kind::message && event->since >= started_ &&
         event->since < slot->line().backlog_until()) {
@@ -187,8 +176,8 @@ void Engine::put_back(const EventId& event) {
 
 bool Engine::is_withheld(const EventId& event, Time now) {
   if (!blame_.can_give(event) ||
-      (event.kind == Kind::opened && !options().has_steps() &&
-       awaits_earlier_link(*slot_of(event.subject), sessions_, set_aside_))) {
+      (event.kind == Kind::opened && sessions_.follows_unclosed_link(*slot_of(event.subject)) &&
+       now < options().end_of_wait(slot_of(event.subject)->added_at()))) {
     hold(event);
     retries_.emplace(now + kShortWait, event);
     return true;

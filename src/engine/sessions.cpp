@@ -1,5 +1,6 @@
 #include "engine/sessions.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/process_failure.hpp"
@@ -33,6 +34,31 @@ bool Sessions::enlist(Slot& slot, List list) {
 
 void Sessions::had_turn(Slot& slot, Turns::Lane lane) {
   slot.listed_ &= ~(lane == Turns::Lane::bulk ? kBulkTurn : kTurn);
+}
+
+std::vector<const Slot*> Sessions::other_links(const Slot& link) const {
+  std::vector<const Slot*> links;
+  if (!link.is_upstream() || shared_.options.has_steps()) return links;
+  for (const std::uint64_t id : upstreams_) {
+    if (id != link.id() && find(id)->peer() == link.peer()) links.push_back(find(id));
+  }
+  return links;
+}
+
+// Two that have both ended unopened must not wait for each other.
+bool Sessions::follows_unclosed_link(const Slot& link) const {
+  return std::ranges::any_of(other_links(link), [&](const Slot* other) {
+    return other->is(Phase::ended) && (other->is_known() || !link.is(Phase::ended));
+  });
+}
+
+bool Sessions::has_opened_successor(const Slot& link) const {
+  if (shared_.options.order_limit == Duration::zero()) return false;
+  const std::uint16_t place = link.stored().streams.origin.upstream_place;
+  return std::ranges::any_of(other_links(link), [&](const Slot* other) {
+    return other->stored().streams.origin.upstream_place == place && other->is_known() &&
+           !other->is(Phase::ended);
+  });
 }
 
 void Sessions::save_later(Slot& slot) {
@@ -258,6 +284,12 @@ bool Sessions::review_upstreams(bool waiting) {
     touched(slot);
   }
   return has_late_input;
+}
+
+Time Sessions::oldest_input() const {
+  Time oldest = shared_.waits.oldest();
+  for (const std::uint64_t id : upstreams_) oldest = std::min(oldest, find(id)->unheard_since());
+  return oldest;
 }
 
 void Sessions::review_progress() {

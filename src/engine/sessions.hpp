@@ -24,6 +24,10 @@ class Sessions {
     return found == slots_.end() ? nullptr : found->second.get();
   }
   [[nodiscard]] const Slots& all() const { return slots_; }
+  // A handler keeps one state for an upstream, which the close of an earlier link would undo. Both
+  // are false for steps.
+  [[nodiscard]] bool follows_unclosed_link(const Slot& link) const;
+  [[nodiscard]] bool has_opened_successor(const Slot& link) const;
   // One of these follows each use of a slot: the first if it has changed what is stored.
   void changed(Slot& slot);
   void touched(Slot& slot);
@@ -47,6 +51,8 @@ class Sessions {
   void note_absence(Time began);
   // Calls each one's review_late_input(). True if any has input for which a deadline may wait.
   bool review_upstreams(bool waiting);
+  // The oldest input that is yet to be handled, or that an upstream may not have been able to send.
+  [[nodiscard]] Time oldest_input() const;
   // Finds the sessions whose input stands still.
   void review_progress();
   [[nodiscard]] Time next_review() const { return watched_.empty() ? kNever : review_at_; }
@@ -64,6 +70,7 @@ class Sessions {
   };
 
   static bool enlist(Slot& slot, List list);
+  [[nodiscard]] std::vector<const Slot*> other_links(const Slot& link) const;
   Slot& add(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::Line> line);
   void distrust_store();
   void doubt_records(bool is_stale);

@@ -68,6 +68,7 @@ class Slot {
   [[nodiscard]] bool is_sealed() const { return sealed_; }
   [[nodiscard]] bool owes_resumed() const { return owes_resumed_ && out_ == 0; }
   [[nodiscard]] bool is_inherited() const { return inherited_; }
+  [[nodiscard]] Time added_at() const { return added_at_; }
   [[nodiscard]] bool timer_is_due() const { return timer_is_due_; }
   [[nodiscard]] std::uint64_t state_changes() const { return state_changes_; }
 
@@ -129,6 +130,8 @@ class Slot {
 
   // The arrival of the oldest input that has been read, and is still to be handled.
   [[nodiscard]] Time owed_since() const;
+  // As the wire last said: the date of input that its peer may have, and that nothing waits for.
+  [[nodiscard]] Time unheard_since() const { return unheard_since_; }
   [[nodiscard]] Waits::Rank timer_rank() const;
   // While this holds, review_progress() is called once in Waits::kBetweenReviews.
   [[nodiscard]] bool may_stand_still() const;
@@ -185,6 +188,8 @@ class Slot {
   std::error_code ending_;  // Why the engine has ended it.
   std::uint64_t state_changes_ = 0;
   std::uint64_t late_record_bytes_ = 0;  // Appended since the backlog was last low.
+  Time unheard_since_ = kNever;
+  const Time added_at_ = shared_.now;
   std::uint64_t progress_mark_ = 0;
   std::uint32_t out_ = 0;
   int senders_ = 0;  // Transactions that are out and have reserved it.

@@ -128,6 +128,7 @@ void Slot::note_absence(Time began) {
 
 ports::Line::Unread Slot::ask_wire(bool waiting) {
   const auto unread = is(Phase::ended) ? ports::Line::Unread{} : line_->ask_unread(waiting);
+  unheard_since_ = unread.unheard_since;
   // A terminal is not followed from turn to turn, so its backlog may already have been read.
   if (!is_upstream() && !has_late_input()) late_input_.date_back(unread.backlog_since);
   late_input_.note_answer(unread.since, inbox_.waiting_since(),

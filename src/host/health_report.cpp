@@ -21,6 +21,10 @@ const Health& HealthReport::after_turn(Time began) {
   health_.records_paused = engine.records_are_paused;
   health_.undelivered = engine_.rows().undelivered();
 
+  const Newcomers::Waiter waiter = wire_.newcomers().first();
+  health_.held_back_since = waiter.since;
+  health_.held_back = waiter.session.peer;
+
   health_.sync_began = wire_.syncs().began;
   health_.sync_time = wire_.syncs().time;
   health_.syncs = wire_.syncs().count;

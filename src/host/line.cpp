@@ -53,6 +53,7 @@ Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
       input_is_over_(saved.has(store::kEndDelivered | store::kDiscardsInput)) {
   if (!is_upstream_ && is_protected_ && saved.input.end() == 0) turn_ = Turn::unasked;
   if (saved.has(store::kWentAhead)) turn_ = Turn::ahead;
+  if (saved.has(store::kCameLate)) late_until_ = exchange_.now;
   exchange_.lines[id()] = this;
   ++Capacity::sessions;
 }
@@ -224,8 +225,9 @@ void Line::save() {
   const client::Cut cut = core_.now();
   if (cut.input_ended) saved_.flags |= store::kInputEnded;
   if (cut.output_ended) saved_.flags |= store::kOutputEnded;
-  saved_.flags =
-      (saved_.flags & ~store::kWentAhead) | (turn_ == Turn::ahead ? store::kWentAhead : 0);
+  saved_.flags &= ~(store::kWentAhead | store::kCameLate);
+  if (turn_ == Turn::ahead) saved_.flags |= store::kWentAhead;
+  if (standing_.owed_since <= late_until_) saved_.flags |= store::kCameLate;
   if (!was_admitted()) return;
   saved_.version = core_.next_version();
   exchange_.agenda.saving.push_back({id(), {saved_.version, cut}, standing_.input_is_over});

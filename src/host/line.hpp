@@ -96,6 +96,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void grant_turn();
   // Its wait for its turn ends unfinished.
   void go_ahead();
+  // For the workers that have the earlier input.
+  void tell_of_overtaking();
 
   // line_output.cpp: writing, and trimming what is acknowledged.
 
@@ -153,6 +155,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void declare(const WaitingInput::Debt& owed);
   void ask_for_turn();
   void line_up();
+  void date_late_input();
 
   // line_output.cpp
   std::uint64_t may_drop(std::uint64_t offset) override;
@@ -167,7 +170,9 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   Standing standing_;
 
   order::Arrivals arrivals_;
-  Time opened_at_ = kAtOnce;  // If this process has accepted it, or has asked for its turn.
+  Time opened_at_ = kAtOnce;       // If this process has accepted it, or has asked for its turn.
+  Time late_until_ = Time::min();  // What had come by then, its peer had kept for too long.
+  Time ask_if_late_at_ = kAtOnce;
   Time resumed_at_ = kAtOnce;
   Time awaits_fin_until_;
   Time records_since_ = kNever;                 // See Debts::add().

@@ -23,6 +23,7 @@ Time Line::read(std::size_t most) {
   if (encrypts() ? read_records(buffer) : core_.read(buffer)) {
     is_established_ |= !core_.handshaking() && !has_ended();
     since = core_.read_end() > from ? date_read(from) : exchange_.now;
+    if (core_.read_end() > from) date_late_input();
   }
   // The socket may have repeated input that became durable since its predecessor broke.
   core_.commit();
@@ -87,6 +88,18 @@ Time Line::date_read(std::uint64_t from) {
   arrivals_.note_answer(since, status.arrived, Clock::now());
   if (is_first && status.may_hide_close) await_fin(status.drops_abandoned);
   return arrivals_.unread_since();
+}
+
+// The filter gives a peer up only after seconds, so a busy line need not ask at each read.
+void Line::date_late_input() {
+  if (!is_protected_ || exchange_.now < ask_if_late_at_) return;
+  const auto status = WaitingInput(exchange_.owner).look(name());
+  if (!status) return;
+  if (status->unheard_since == kNever) {
+    ask_if_late_at_ = exchange_.now + order::kCatchUp;
+  } else {
+    late_until_ = Clock::now();
+  }
 }
 
 bool Line::peer_closed() const { return fin_ >= Fin::seen || input_ended() || has_ended(); }
@@ -176,16 +189,19 @@ void Line::line_up() {
   exchange_.newcomers.add(name(), exchange_);
 }
 
-void Line::go_ahead() {
+void Line::tell_of_overtaking() {
   WaitingInput(exchange_.owner).note_overtaking(opened_at_ != kAtOnce ? opened_at_ : exchange_.now);
+}
+
+void Line::go_ahead() {
   grant_turn();
   turn_ = Turn::ahead;
 }
 
 Time Line::overtaken_before() const {
-  if (is_upstream_ || exchange_.options.order_limit.count() == 0) return Time::min();
+  if (is_upstream_ || exchange_.options.order_limit.count() == 0) return late_until_;
   const Time before = WaitingInput(exchange_.owner).overtaken_before();
-  return turn_ == Turn::ahead && before == opened_at_ ? Time::min() : before;
+  return turn_ == Turn::ahead && before == opened_at_ ? late_until_ : std::max(before, late_until_);
 }
 
 void Line::grant_turn() {

@@ -7,9 +7,13 @@ namespace {
 
 using Status = WaitingInput::Status;
 
+// No event tells that another connection's peer has been heard, so the filter is asked again.
+constexpr std::chrono::seconds kBetweenDoubts{5};
+
 class Lines final : public order::Turnstile::Host {
  public:
-  explicit Lines(Exchange& exchange) : exchange_(exchange) {}
+  Lines(Exchange& exchange, std::deque<Newcomers::Waiter>& in_doubt)
+      : exchange_(exchange), in_doubt_(in_doubt) {}
 
   order::Time now() override { return Clock::now(); }
   std::optional<Status> look(const WaitingInput::Name& session) override {
@@ -27,7 +31,7 @@ class Lines final : public order::Turnstile::Host {
     order::Standing standing = Host::standing_of(known);
     if (known.debt.ended) {
       standing.arrived = 0;
-      standing.hidden_since = kNever;
+      standing.hidden_since = standing.unheard_since = kNever;
     }
     if (line != nullptr) standing.taken = line->saved().input.end();
     return standing;
@@ -35,9 +39,16 @@ class Lines final : public order::Turnstile::Host {
   void grant(std::uint64_t id) override {
     if (Line* const line = exchange_.find(id)) line->grant_turn();
   }
+  void grant_in_doubt(std::uint64_t id) override {
+    Line* const line = exchange_.find(id);
+    if (line == nullptr) return;
+    line->go_ahead();
+    in_doubt_.push_back({line->name(), exchange_.now, exchange_.now + kBetweenDoubts});
+  }
 
  private:
   Exchange& exchange_;
+  std::deque<Newcomers::Waiter>& in_doubt_;
 };
 
 }  // namespace
@@ -51,12 +62,17 @@ void Newcomers::add(const WaitingInput::Name& session, const Exchange& exchange)
 
 void Newcomers::step(Exchange& exchange) {
   if (exchange.now < due()) return;
-  Lines lines(exchange);
+  for (; first_of(in_doubt_).until <= exchange.now; in_doubt_.pop_front()) {
+    const WaitingInput::Name& session = in_doubt_.front().session;
+    if (exchange.find(session.id) != nullptr) turnstile_.add(session);
+  }
+  Lines lines(exchange, in_doubt_);
   turnstile_.step(lines);
   for (; !waiters_.empty(); waiters_.pop_front()) {
     Line* const line = exchange.find(waiters_.front().session.id);
     if (line == nullptr || line->turn() != Line::Turn::waiting) continue;
     if (exchange.now < waiters_.front().until) break;
+    line->tell_of_overtaking();
     line->go_ahead();
   }
   exchange.debts.send(exchange.owner);
@@ -72,6 +88,7 @@ void Newcomers::drop_the_gone(const Exchange& exchange) {
   std::erase_if(waiters_,
                 [&](const Waiter& each) { return exchange.find(each.session.id) == nullptr; });
   turnstile_ = {};
+  in_doubt_.clear();
   for (const auto& [id, line] : exchange.lines) {
     if (line->turn() == Line::Turn::waiting || line->turn() == Line::Turn::ahead) {
       turnstile_.add(line->name());

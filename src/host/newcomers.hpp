@@ -20,17 +20,23 @@ class Newcomers {
   };
 
   void add(const WaitingInput::Name& session, const Exchange& exchange);
-  [[nodiscard]] Time due() const { return std::min(turnstile_.due(), first().until); }
+  [[nodiscard]] Time due() const {
+    return std::min({turnstile_.due(), first().until, first_of(in_doubt_).until});
+  }
   // Calls Line::grant_turn() for those that may go on, and Line::go_ahead() at the limit.
   void step(Exchange& exchange);
   // The one that has waited longest, as of the last step.
-  [[nodiscard]] Waiter first() const { return waiters_.empty() ? Waiter() : waiters_.front(); }
+  [[nodiscard]] Waiter first() const { return first_of(waiters_); }
 
  private:
+  static Waiter first_of(const std::deque<Waiter>& all) {
+    return all.empty() ? Waiter() : all.front();
+  }
   void drop_the_gone(const Exchange& exchange);
 
   order::Turnstile turnstile_;
   std::deque<Waiter> waiters_;
+  std::deque<Waiter> in_doubt_;  // They have gone ahead of a peer that could not be heard.
   std::size_t added_ = 0;
 };
 

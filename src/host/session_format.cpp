@@ -94,10 +94,11 @@ Progress SessionFormat::progress_of(const store::SavedSession& saved) const {
 }
 
 void SessionFormat::save(const Progress& progress, store::SavedSession& saved) const {
-  saved.flags = (saved.flags & (store::kInputEnded | store::kOutputEnded | store::kWentAhead)) |
-                (progress.threw * store::kThrewFirst) |
-                flag_if(progress.end_handled, store::kEndDelivered) |
-                flag_if(progress.waiting_since != kNever, store::kInputWaits);
+  saved.flags =
+      (saved.flags &
+       (store::kInputEnded | store::kOutputEnded | store::kWentAhead | store::kCameLate)) |
+      (progress.threw * store::kThrewFirst) | flag_if(progress.end_handled, store::kEndDelivered) |
+      flag_if(progress.waiting_since != kNever, store::kInputWaits);
   for (const auto& [member, flag] : kFlags) saved.flags |= flag_if(progress.*member, flag);
   saved.timer_ms = progress.timer == kNever
                        ? 0

@@ -54,6 +54,7 @@ class Wire final : public ports::Wire {
   [[nodiscard]] Time due() const;
 
   [[nodiscard]] Line* find(std::uint64_t id) const { return exchange_.find(id); }
+  [[nodiscard]] const Newcomers& newcomers() const { return exchange_.newcomers; }
   [[nodiscard]] const Upstreams& upstreams() const { return upstreams_; }
   [[nodiscard]] const Syncs& syncs() const { return syncs_; }
   // The end of the last stall of the process or its disk, which is `now` during one.

@@ -45,9 +45,15 @@ std::vector<std::uint64_t> OpeningOrder::advance(const Look& look) {
   for (const Newcomer& newcomer : newcomers_) {
     for (; next != earlier_.end() && next->opening < newcomer.opening; ++next) {
       if (next->waits_since >= oldest) continue;
-      next->handled =
-          next->waits_since > last_opening || is_handled(*next, look(next->id), last_opening);
-      if (!next->handled) oldest = next->waits_since;
+      next->handled = next->waits_since > last_opening;
+      if (next->handled) continue;
+      const Standing standing = look(next->id);
+      next->handled = is_handled(*next, standing, last_opening);
+      if (!next->handled) {
+        oldest = next->waits_since;
+      } else if (!standing.set_aside) {
+        unheard_since_ = std::min({unheard_since_, standing.hidden_since, standing.unheard_since});
+      }
     }
     if (oldest <= newcomer.opening.at) {
       *kept++ = newcomer;

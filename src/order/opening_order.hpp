@@ -30,8 +30,9 @@ struct Standing {
   std::uint64_t taken = 0;    // What lies below this is either handled or owed.
   Time owed_since = kNever;   // No later than the reading of the oldest input that is owed.
   bool set_aside = false;
-  Time backlog_since = kNever;  // These two are as in WaitingInput::Status.
+  Time backlog_since = kNever;  // These three are as in WaitingInput::Status.
   Time hidden_since = kNever;
+  Time unheard_since = kNever;
 };
 
 // Holds new connections back until the input is handled that was waiting, on earlier connections of
@@ -59,6 +60,8 @@ class OpeningOrder {
   // that hold back a newcomer whom no earlier one does, so a long chain costs one look.
   std::vector<std::uint64_t> advance(const Look& look);
   [[nodiscard]] bool done() const { return newcomers_.empty(); }
+  // Whether one that was given goes ahead of input that an earlier peer may still have.
+  [[nodiscard]] bool may_overtake(Opening opening) const { return unheard_since_ <= opening.at; }
   // Of the earliest that still waits. REQUIRES: !done().
   [[nodiscard]] Opening first() const { return newcomers_.front().opening; }
   // How many earlier connections are not yet known to be handled.
@@ -81,6 +84,7 @@ class OpeningOrder {
   // Both are in the order of opening.
   std::vector<Earlier> earlier_;
   std::vector<Newcomer> newcomers_;
+  Time unheard_since_ = kNever;
 };
 
 }  // namespace holdfast::order

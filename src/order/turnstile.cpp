@@ -45,7 +45,8 @@ Standing Turnstile::Host::standing_of(const Status& status) {
           .owed_since = status.debt.since,
           .set_aside = status.debt.set_aside,
           .backlog_since = status.backlog_since,
-          .hidden_since = status.hidden_since};
+          .hidden_since = status.hidden_since,
+          .unheard_since = status.unheard_since};
 }
 
 void Turnstile::add(const Name& session) {
@@ -166,7 +167,12 @@ void Turnstile::advance(Host& host, Queue& queue, Time now) {
     return host.standing_of(*status);
   });
   for (const std::uint64_t id : released) {
-    queue.has_lost_one ? queue.arrived.push_back(queue.waiting.at(id).name) : host.grant(id);
+    const Seen& own = queue.waiting.at(id);
+    if (queue.has_lost_one) {
+      queue.arrived.push_back(own.name);
+    } else {
+      queue.order.may_overtake(own.opening) ? host.grant_in_doubt(id) : host.grant(id);
+    }
     queue.waiting.erase(id);
   }
   // A new table may break a tie the other way. Two workers would then wait for each other.

@@ -29,6 +29,8 @@ class Turnstile {
     [[nodiscard]] virtual Standing standing_of(const Status& status);
     // That session's input may be read.
     virtual void grant(std::uint64_t id) = 0;
+    // The same, although an earlier connection's peer has not shown that it has nothing left.
+    virtual void grant_in_doubt(std::uint64_t id) { grant(id); }
 
    protected:
     ~Host() = default;

@@ -117,6 +117,10 @@ constexpr std::uint32_t kRowPage = 1U << 23;
 constexpr std::uint32_t kWentAhead = 1U << 24;
 // The session's timer, or the row, is not waiting for some earlier input.
 constexpr std::uint32_t kMayOvertake = 1U << 25;
+// Its input came from a peer that others had stopped waiting for.
+constexpr std::uint32_t kCameLate = 1U << 26;
+// Its output was ended by a drain.
+constexpr std::uint32_t kDrained = 1U << 27;
 
 struct Entry {
   std::uint32_t checksum = 0;

@@ -190,12 +190,16 @@ class Links : public Endings {
     program = [&](const Event& event, Transaction&) {
       if (event.id.kind == Kind::closed && failures-- > 0) throw Failure();
       kinds.push_back(event.id.kind);
+      marks += std::string(event.may_overtake ? "may_overtake " : "") +
+               (event.overtaken ? "overtaken " : "");
     };
     connect(true);
     run_for(10s);
     program = nullptr;
     return kinds;
   }
+
+  std::string marks;
 };
 
 TEST_F(Links, ANewOneWaitsForACloseThatHasCrashed) {
@@ -206,8 +210,14 @@ TEST_F(Links, ANewOneWaitsForACloseThatHasThrown) {
   EXPECT_THAT(replace_link<Exception>(1), ElementsAre(Kind::closed, Kind::opened));
 }
 
-TEST_F(Links, ANewOneDoesNotWaitForACloseThatIsSetAside) {
-  EXPECT_THAT(replace_link<Exception>(100), ElementsAre(Kind::opened));
+TEST_F(Links, ANewOneWaitsForACloseThatIsSetAside) {
+  EXPECT_THAT(replace_link<Exception>(3), ElementsAre(Kind::closed, Kind::opened));
+}
+
+TEST_F(Links, BothAreMarkedIfTheLimitEndsThatWait) {
+  options.order_limit = 2s;
+  EXPECT_THAT(replace_link<Exception>(3), ElementsAre(Kind::opened, Kind::closed));
+  EXPECT_EQ(marks, "may_overtake overtaken ");
 }
 
 }  // namespace

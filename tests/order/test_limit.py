@@ -1,9 +1,12 @@
 """A wait for earlier input ends unfinished only at the service's limit, and never in silence."""
+import json
+
 import pytest
-from harness import wait_until
+from harness import TERMINAL, wait_until
 from harness.rig import Rig
+from test_backlogs import mend, wait_for_retransmission
 from test_connections import send_reversal
-from tills_and_book import Tills
+from tills_and_book import Caller, Tills
 
 
 def test_a_reversal_waits_for_a_payment_behind_a_long_reply(rig: Rig) -> None:
@@ -41,3 +44,64 @@ def test_both_are_marked_at_the_limit(rig: Rig, worker: int, crashes: bool) -> N
     assert payer.hear()[0] == "payment+late"
     assert payer.ask("next")[0] == "next"
     wait_until(lambda: reverser.ask("later")[0] == "later", "the end of the marks")
+
+
+def lose_all_from(rig: Rig, caller: Caller) -> None:
+    port = caller.socket.getsockname()[1]
+    rig.net.router.run("nft", "add table inet loss; add chain inet loss data "
+                       "{ type filter hook forward priority 0; }; "
+                       f"add rule inet loss data tcp sport {port} drop")
+
+
+def test_both_are_marked_if_the_earlier_peer_cannot_be_heard(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    first, _ = tills.start(0), tills.start(1)
+    payer = tills.call(0)
+    payer.ask("hello")
+    first.freeze()
+    payer.say("heartbeat")
+    wait_for_retransmission(payer)
+    lose_all_from(rig, payer)
+    payer.say("payment")
+    reverser = send_reversal(tills)
+    first.thaw()
+    assert reverser.hear()[0] == "reversal+ahead"
+    mend(rig)
+    payer.socket.settimeout(120)
+    assert [payer.hear()[0], payer.hear()[0]] == ["heartbeat", "payment+late"]
+    wait_until(lambda: reverser.ask("later")[0] == "later", "the end of the marks", 60)
+
+
+def test_a_time_out_is_marked_if_the_upstream_cannot_be_heard(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    till, issuer = tills.start_with_issuer()
+    issuer.ask("hello")
+    till.freeze()
+    issuer.say("row 1")
+    wait_for_retransmission(issuer)
+    lose_all_from(rig, issuer)
+    issuer.say("answer")
+    till.thaw()
+    tills.wait_for("timed-out+ahead")
+    mend(rig)
+    wait_until(lambda: "answer+late" in tills.verbs(), "the answer", 120)
+
+
+def test_the_operator_sees_an_address_that_is_held_back(rig: Rig) -> None:
+    def story() -> list[str]:
+        events = json.loads(rig.cli("why", TERMINAL, "--json").stdout)["events"]
+        return [each["kind"] for each in events]
+
+    tills = Tills(rig, "handler")
+    tills.start(0)
+    operator = tills.call(0)
+    operator.ask("hello")
+    tills.call(0).say("pause", "payment")
+    tills.wait_for("pause")
+    reverser = send_reversal(tills, 0)
+    wait_until(lambda: "held_back" in story(), "the event")
+    assert rig.status()["health"]["held_back_address"] == TERMINAL
+    assert f"a new connection from {TERMINAL} has waited" in rig.cli("status").stdout
+    operator.say("unpause")
+    reverser.hear()
+    wait_until(lambda: rig.status()["health"]["held_back_address"] is None, "the end of the wait")

@@ -76,6 +76,8 @@ constexpr auto kServiceMetrics = std::to_array<ServiceMetric>({
     {"loop_silent_seconds", "/health/silent_seconds", "The longest time since a loop's last turn."},
     {"loop_load_ratio", "/health/loop_load", "The share of its time that the busiest loop works."},
     {"sync_wait_seconds", "/health/sync_wait_seconds", "The age of the oldest unfinished sync."},
+    {"held_back_seconds", "/health/held_back_seconds",
+     "The longest present wait of a new connection for earlier input of its address."},
     {"record_backlog_bytes", "/health/record_backlog_bytes", "Records that wait for their reader."},
     {"record_backlog_ratio", "/health/record_backlog_use",
      "The fullest backlog's share of its limit."},

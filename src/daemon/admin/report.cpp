@@ -70,6 +70,7 @@ void add_recovery(Json& out, const Recoveries::Record& record, const Tally& tall
 Json describe_loops(const ServiceHealth& health) {
   if (health.reporting == 0) return nullptr;
   const Levels& levels = health.levels;
+  const std::string held_back = health.held_back.to_string();
   Json upstreams = Json::array();
   for (const auto& [address, links] : levels.upstreams) {
     upstreams.push_back({{"address", address.to_string()},
@@ -80,6 +81,9 @@ Json describe_loops(const ServiceHealth& health) {
           {"silent_seconds", seconds(health.silence)},
           {"loop_load", health.loop_load},
           {"sync_wait_seconds", seconds(health.sync_wait)},
+          {"held_back_seconds", seconds(health.held_back_wait)},
+          {"held_back_address",
+           health.held_back_wait > 0 ? Json(held_back.substr(0, held_back.rfind(':'))) : Json()},
           {"record_backlog_bytes", levels.record_backlog_bytes},
           {"record_backlog_use", levels.record_backlog_use},
           {"memory_bytes", levels.memory_bytes},

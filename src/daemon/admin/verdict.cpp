@@ -107,7 +107,8 @@ void judge_events(const Evidence& evidence, Verdict& verdict) {
   std::map<u64, u64> starts;
   for (const Event& event : evidence.events) {
     const bool is_long = event.ended() - std::max(event.began, evidence.since) > kLongestStallMs;
-    if (event.is_stall() && is_long) {
+    // Any peer can hold back its own address, which is no fault of the release.
+    if (event.is_stall() && event.kind != EventKind::held_back && is_long) {
       verdict.problems.push_back({name_of(event.kind), explain(event), true});
     }
     if (event.kind == EventKind::owner_died) ++deaths[event.store_id];

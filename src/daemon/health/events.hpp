@@ -16,6 +16,7 @@ enum class EventKind : u8 {
   slow_sync,
   slow_handling,
   no_commits,  // All that can be seen of one that does not publish.
+  held_back,
   // Moments in the life of a store.
   owner_started,
   owner_died,
@@ -27,7 +28,7 @@ enum class EventKind : u8 {
   drain,
   daemon_started,
 };
-constexpr std::size_t kStallKinds = 4;
+constexpr std::size_t kStallKinds = 5;
 
 const char* name_of(EventKind kind);
 

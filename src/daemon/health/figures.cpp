@@ -15,6 +15,11 @@ double share(u64 part, u64 limit) {
   return limit == 0 ? 0 : static_cast<double>(part) / static_cast<double>(limit);
 }
 
+Address address_of(const std::array<HealthPage::Word, 2>& words, u64 port) {
+  const std::array<u64, 2> ip{words[0], words[1]};
+  return {std::bit_cast<decltype(Address::ip)>(ip), static_cast<u16>(port)};
+}
+
 Levels read_levels(const HealthPage& page) {
   Levels levels{.record_backlog_bytes = amount(page.record_backlog_bytes),
                 .memory_bytes = amount(page.memory_bytes),
@@ -26,8 +31,7 @@ Levels read_levels(const HealthPage& page) {
   levels.record_backlog_use = share(levels.record_backlog_bytes, amount(page.record_limit_bytes));
   levels.memory_use = share(levels.memory_bytes, amount(page.memory_budget_bytes));
   for (const HealthPage::Upstream& each : page.upstreams) {
-    const std::array<u64, 2> ip{each.ip[0], each.ip[1]};
-    const Address address{std::bit_cast<decltype(Address::ip)>(ip), static_cast<u16>(each.port)};
+    const Address address = address_of(each.ip, each.port);
     if (address.port == 0) break;
     Levels::Links& links = levels.upstreams[address];
     ++links.wanted;
@@ -74,12 +78,14 @@ Figures read_figures(const HealthPage& page, Millis time) {
     return std::min(static_cast<Millis>(word / 1000), time);
   };
   // The owner writes `at` last, so the waits that are read after it are no older.
-  return {.waits = {moment(page.at), moment(page.oldest_unhandled), moment(page.sync_began)},
+  return {.waits = {moment(page.at), moment(page.oldest_unhandled), moment(page.sync_began), 0,
+                    moment(page.held_back_since)},
           .totals = {amount(page.requests), amount(page.replies), amount(page.busy_us),
                      amount(page.sync_us), amount(page.syncs), amount(page.lost_races)},
           .levels = read_levels(page),
           .unanswered = amount(page.unanswered),
-          .heeds_drain = page.heeds_drain != 0};
+          .heeds_drain = page.heeds_drain != 0,
+          .held_back = address_of(page.held_back_ip, 0)};
 }
 
 }  // namespace holdfast::daemon

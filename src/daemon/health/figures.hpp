@@ -20,6 +20,7 @@ struct Waits {
   Millis unhandled_since = 0;
   Millis sync_since = 0;
   Millis uncommitted_since = 0;  // From the table, for an owner that does not publish.
+  Millis held_back_since = 0;
 };
 
 struct Totals {
@@ -65,6 +66,7 @@ struct Figures {
   Levels levels;
   u64 unanswered = 0;
   bool heeds_drain = false;
+  Address held_back;
 };
 
 // No time in the result is after `time`, and no sum of its numbers over a host's owners overflows.

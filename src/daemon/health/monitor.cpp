@@ -168,6 +168,10 @@ ServiceHealth Monitor::health_of(const std::string& service) {
     raise(health.silence, waits.heard_at);
     raise(health.oldest_unhandled, waits.unhandled_since);
     raise(health.sync_wait, waits.sync_since);
+    if (waits.held_back_since != 0 && time - waits.held_back_since > health.held_back_wait) {
+      health.held_back_wait = time - waits.held_back_since;
+      health.held_back = each.figures.held_back;
+    }
     health.loop_load = std::max(health.loop_load, each.load);
   }
   return health;

@@ -26,6 +26,8 @@ struct ServiceHealth {
   Millis silence = 0;
   Millis oldest_unhandled = 0;
   Millis sync_wait = 0;
+  Millis held_back_wait = 0;
+  Address held_back;
   double loop_load = 0;
   u64 heeding_drain = 0;
 };

@@ -13,6 +13,7 @@ std::vector<Stall> Stalls::update(const Waits& waits, Millis time) {
   follow(EventKind::slow_sync, waits.sync_since, seen_at, changes);
   follow(EventKind::slow_handling, waits.unhandled_since, seen_at, changes);
   follow(EventKind::no_commits, waits.uncommitted_since, time, changes);
+  follow(EventKind::held_back, waits.held_back_since, seen_at, changes);
   return changes;
 }
 
@@ -22,7 +23,8 @@ void Stalls::follow(EventKind kind, Millis since, Millis seen_at, std::vector<St
   const Millis began = since == 0 ? seen_at : std::max(since, counts_from);
   const bool is_long = seen_at - began >= kShortestMs;
   // A backlog of messages is one stall for as long as its oldest is late. Each sync is its own.
-  const bool is_another = stall && kind != EventKind::slow_handling && began > stall->began;
+  const bool is_queue = kind == EventKind::slow_handling || kind == EventKind::held_back;
+  const bool is_another = stall && !is_queue && began > stall->began;
   if (stall && (!is_long || is_another)) {
     counts_from = std::max(stall->until, is_another ? began : seen_at);
     changes.push_back({kind, stall->began, counts_from, true});
