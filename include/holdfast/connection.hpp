@@ -67,7 +67,8 @@ class Connection {
 
   // Half-close: a FIN follows the queued output, and input goes on.
   virtual void end_output() = 0;
-  // end_output(), and further input is discarded. Input that waits becomes an undelivered row.
+  // end_output(), and no more input is offered. Input that waits becomes an undelivered row. What
+  // comes later is in input() during on_close, and max_input of it resets the session.
   virtual void close() = 0;
   // Resets the connection when the callback returns. Queued output is dropped.
   virtual void abort() = 0;
@@ -88,6 +89,9 @@ class Connection {
   // upstream's on_open and on_close have these two if a new link has gone ahead of the old one's
   // end.
   [[nodiscard]] virtual bool overtaken() const = 0;
+  // In on_close: the end of the output, which the peer is not known to have. It may have arrived
+  // after all. Otherwise it is empty. Valid until the callback returns.
+  [[nodiscard]] virtual std::string_view unacknowledged() const = 0;
 
  protected:
   Connection() = default;

@@ -526,6 +526,8 @@ int holdfast_conn_may_overtake(const holdfast_conn* conn);
 int holdfast_due_may_overtake(const holdfast_row* row);
 /* 1 if such an event may have gone ahead of the input that this callback is for. */
 int holdfast_conn_overtaken(const holdfast_conn* conn);
+/* For HOLDFAST_ON_CLOSE. Returns the size of the output that the peer is not known to have. */
+ssize_t holdfast_conn_unacknowledged(const holdfast_conn* conn, const void** bytes);
 /* For callbacks only. Null if there is no such session just now. */
 holdfast_conn* holdfast_server_find(holdfast_server* server, uint64_t id);
 holdfast_conn* holdfast_server_upstream(holdfast_server* server, size_t index);

@@ -54,6 +54,7 @@ SIGNATURES = {
     "conn_set_state": "ippz",
     "conn_set_timer": "ipq",
     "conn_state": "Zpp",
+    "conn_unacknowledged": "Zpp",
     "context_for_set_result": "p",
     "due_may_overtake": "ip",
     "due_may_repeat": "ip",

@@ -122,6 +122,11 @@ class Connection:
         return native.borrow("conn_input", self.handle)
 
     @property
+    def unacknowledged(self) -> bytes:
+        """In on_close: the end of the output, which the peer is not known to have."""
+        return native.borrow("conn_unacknowledged", self.handle)
+
+    @property
     def can_send(self) -> bool:
         return bool(call("conn_can_send", self.handle))
 

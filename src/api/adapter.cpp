@@ -22,6 +22,10 @@ void Adapter::prepare(store::Lease& lease, engine::Options& options, engine::Eng
   options.on_log = [log = server::Log(server_.handler, given.directory)](std::string_view line) {
     log("{}", line);
   };
+  options.on_framing = [this](bool starts) {
+    if (vitals_->phase() != Phase::unwatched)
+      vitals_->enter(starts ? Phase::application : Phase::library);
+  };
 
   if (server_.role.on_loaded) server_.role.on_loaded(start.loaded.sessions.size());
   start.notes = notes_.emplace(lease.directory(), most_out_).notes();

@@ -13,6 +13,7 @@ using engine::Kind;
 void CallbackConnection::bind(const engine::Slot* slot) {
   slot_ = slot;
   sent_ = 0;
+  unacknowledged_.reset();
   has_new_state_ = silenced_ = aborted_ = false;
 }
 
@@ -39,8 +40,9 @@ void CallbackConnection::send(std::string_view bytes) {
   // callback is running. What is meant for an upstream is never dropped in silence.
   const bool bystander = !is_own() && !outbound();
   if (!can_send()) {
+    if (slot_->progress().drained && !silenced_) return call_.writes.send(id(), bytes);
     // Nor is it a fault to answer input that is offered after the session's end, or that has
-    // crossed the FIN of a drain.
+    // crossed the FIN of a drain under release 0.5.0.
     const bool answers_late =
         (handles_input() && !slot_->is_usable()) || (call_.shard->is_draining() && !outbound());
     if (bystander || answers_late || !slot_->line().was_admitted()) return;
@@ -56,6 +58,12 @@ void CallbackConnection::send(std::string_view bytes) {
 std::size_t CallbackConnection::room() const {
   const std::size_t before = silenced_ ? 0 : slot_->room();
   return before - std::min(before, sent_);
+}
+
+std::string_view CallbackConnection::unacknowledged() const {
+  if (!is_own() || call_.event->id.kind != Kind::closed) return {};
+  if (!unacknowledged_) unacknowledged_ = slot_->unacknowledged_bytes();
+  return *unacknowledged_;
 }
 
 std::string_view CallbackConnection::state() const {

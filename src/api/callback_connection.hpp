@@ -45,6 +45,7 @@ class CallbackConnection final : public Connection {
 
   void send(std::string_view bytes) override;
   [[nodiscard]] bool can_send() const override { return !silenced_ && slot_->can_send(); }
+  [[nodiscard]] std::string_view unacknowledged() const override;
   [[nodiscard]] std::size_t room() const override;
 
   [[nodiscard]] std::string_view state() const override;
@@ -65,6 +66,7 @@ class CallbackConnection final : public Connection {
   Call& call_;
   const engine::Slot* slot_ = nullptr;
   std::string state_;
+  mutable std::optional<std::string> unacknowledged_;
   std::size_t sent_ = 0;
   bool has_new_state_ = false;
   bool silenced_ = false;

@@ -59,6 +59,10 @@ ssize_t holdfast_conn_input(const holdfast_conn* conn, const void** bytes) {
   return guarded([&] { return lend(of(conn).input(), bytes); });
 }
 
+ssize_t holdfast_conn_unacknowledged(const holdfast_conn* conn, const void** bytes) {
+  return guarded([&] { return lend(of(conn).unacknowledged(), bytes); });
+}
+
 int holdfast_conn_pause_input(holdfast_conn* conn, int paused) {
   return guarded([&] { of(conn).pause_input(paused != 0); });
 }

@@ -175,6 +175,9 @@ void Engine::apply_to(Slot& slot, const Transaction& transaction, const Transact
       return shared_.timers.set(Subject::session(entry.id), slot.progress().timer, now);
     case Op::set_state:
       return slot.set_state(transaction.bytes_of(entry));
+    case Op::drain:
+      slot.progress().drained = true;
+      return slot.end_output();
     case Op::end_output:
       return slot.end_output();
     case Op::close:
@@ -200,7 +203,8 @@ void Engine::note_paused(std::uint64_t session, bool paused) {
 
 void Engine::forget(Slot& slot, bool input_was_taken) {
   if (!input_was_taken && slot.has_stranded_input()) slot.keep_input_as_row();
-  if (!options().has_steps()) keep_output_as_rows(slot, shared_);
+  if (!options().has_steps() && (slot.is_upstream() || slot.progress().drained))
+    keep_output_as_rows(slot, shared_);
   probation_.forget(slot.id());
   const Subject subject = Subject::session(slot.id());
   blame_.forget(subject);

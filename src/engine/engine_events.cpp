@@ -205,8 +205,10 @@ void Engine::frame(Slot& slot, Time now) {
     const std::size_t before = inbox.count();
     std::error_code error;
     blame_.give(event, true);
+    if (options().on_framing) options().on_framing(true);
     const auto failure =
         failure_of([&] { error = inbox.frame(*options().framing_for(slot.is_upstream())); });
+    if (options().on_framing) options().on_framing(false);
     const bool is_incomplete = !failure && !error && inbox.count() == before;
     acquit(event, !is_incomplete);
     if (failure) {

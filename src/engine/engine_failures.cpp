@@ -61,8 +61,7 @@ void Engine::fail(const Claim& claim, std::string_view what, Time now) {
     return;
   }
   if (event.kind == Kind::closed) {
-    // The session stays in the store, and a successor must give it nothing but this close.
-    slot->progress().discards_input = true;
+    slot->note_failed_close();
     sessions_.changed(*slot);
     const unsigned count = probation_.close_threw(slot->id());
     if (count == 1) {

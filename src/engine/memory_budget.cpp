@@ -1,36 +1,43 @@
 #include "engine/memory_budget.hpp"
 
 #include <functional>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 namespace holdfast::engine {
 
 void MemoryBudget::count(Sessions& sessions, std::uint64_t batched) {
   const std::uint64_t share = options_.max_memory;
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> sizes;
+  // Sessions that are over go first, and then the largest.
+  std::vector<std::tuple<bool, std::uint64_t, std::uint64_t>> sizes;
   std::uint64_t stored = 0;
   held_ = 0;
   for (const auto& [id, slot] : sessions.all()) {
     const std::optional<std::uint64_t> size = slot->memory();
     if (!size) continue;
-    sizes.emplace_back(*size, id);
+    if (*size > 0) sizes.emplace_back(slot->close_has_failed(), *size, id);
     held_ += *size;
+    if (slot->close_has_failed()) continue;
     stored += *size - slot->line().output_in_budget() + slot->stored().streams.output.size();
   }
   const bool was_loaded_within_share = count_at_ == 0 && stored <= share;
   allowed_ = was_loaded_within_share ? share : std::clamp(2 * stored, share, allowed_);
   if (held_ > allowed_) std::ranges::sort(sizes, std::greater{});
-  for (const auto& [size, id] : sizes) {
+  for (const auto& [is_over, size, id] : sizes) {
     if (held_ <= allowed_) break;
     Slot& slot = *sessions.find(id);
+    held_ -= size;
+    if (is_over) {
+      slot.drop_leftovers();
+      sessions.changed(slot);
+      continue;
+    }
     if (!slot.is(Slot::Phase::ended)) {
       options_.log("resetting {}, which holds {} bytes: all sessions together may hold {}",
                    slot.peer().to_string(), size, allowed_);
     }
     slot.end_for_memory();
     sessions.touched(slot);
-    held_ -= size;
   }
   count_at_ = batched + std::max(allowed_ - held_, share / 16);
 }

@@ -24,8 +24,6 @@ struct Options {
   };
 
   [[nodiscard]] bool has_steps() const { return style == Style::steps; }
-  // What is meant for an upstream has been acknowledged to others, so its loss is never silent.
-  [[nodiscard]] bool lists_output(bool upstream) const { return upstream || has_steps(); }
   // When a wait for earlier input ends unfinished, if it began then.
   [[nodiscard]] Time end_of_wait(Time began) const {
     return order_limit == Duration::zero() || began == kNever ? kNever : began + order_limit;
@@ -66,6 +64,8 @@ struct Options {
 
   // It is called by whichever thread is using the engine.
   std::function<void(std::string_view line)> on_log;
+  // Called on the loop's thread as a framing starts and ends, since that can be application code.
+  std::function<void(bool starts)> on_framing;
 };
 
 }  // namespace holdfast::engine

@@ -22,6 +22,7 @@ class Outbox final : public ports::Line::Keeper {
   void add(std::string_view message, ports::Line& line, bool was_sent);
   std::uint64_t acknowledged(std::uint64_t offset) override;
   [[nodiscard]] std::uint64_t peer_has() const { return peer_has_; }
+  [[nodiscard]] std::size_t weight() const { return weight_; }
   // The list is saved with the session, so a long one is worth asking what has been acknowledged.
   [[nodiscard]] bool wants_trim() const { return weight_ >= trim_at_; }
   [[nodiscard]] std::vector<std::string> list() const;

@@ -26,12 +26,33 @@ Slot::Slot(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::
       came_at_full_backlog_(!inherited_ && !is_upstream() && shared.backlog.is_full()) {
   if (!line_->input().empty()) inbox_.has_read(std::min(progress().waiting_since, shared.now));
   source_.set(progress().carried > 0 ? inbox_.waiting_since() : progress().waiting_since);
-  if (options().lists_output(is_upstream()) || !stored_->sent.empty()) line_->set_keeper(outbox_);
+  if (lists_output() || options().takes_input_at_close || !stored_->sent.empty())
+    line_->set_keeper(outbox_);
   // A handler's abort has left this input for the `closed` event to show.
   if (progress().discards_input && !options().has_steps() && !line_->input().empty()) halt(true);
 }
 
 bool Slot::is_usable() const { return is_current() && !is_ending() && line_->is_established(); }
+
+// What is meant for an upstream has been acknowledged to others, so its loss is never silent. Of a
+// terminal's output a handler is shown the bytes, which need no list unless they are encrypted.
+bool Slot::lists_output() const {
+  return is_upstream() || options().has_steps() ||
+         (options().takes_input_at_close && line_->encrypts());
+}
+
+std::string Slot::unacknowledged_bytes() const {
+  const StreamWindow& output = stored_->streams.output;
+  std::string bytes;
+  if (!lists_output() && !line_->encrypts()) {
+    const bool has_all = line_->error() == Errc::finished;
+    if (!has_all) bytes = output.from(std::clamp(outbox_.peer_has(), output.begin(), output.end()));
+    for (const ports::Sent& sent : stored_->unacknowledged()) bytes += sent.copy;
+  } else {
+    for (const std::string& message : outbox_.list()) bytes += message;
+  }
+  return bytes;
+}
 
 std::size_t Slot::uncommitted() const {
   const bool has_end = line_->input_ended() && !progress().end_handled;
@@ -172,7 +193,11 @@ void Slot::send(std::string_view bytes) {
   }
   const bool is_sent = can_send();
   if (is_sent) line_->send(bytes);
-  if (options().lists_output(is_upstream())) outbox_.add(bytes, *line_, is_sent);
+  if (lists_output() || progress().drained) outbox_.add(bytes, *line_, is_sent);
+  // No window slows down a peer that ignores a drain's FIN.
+  if (progress().drained && outbox_.weight() > options().most_waiting) {
+    end(std::make_error_code(std::errc::no_buffer_space));
+  }
   shared_.batches.add(bytes.size());
 }
 
@@ -264,6 +289,8 @@ std::optional<ResetCause> Slot::reset_cause() const {
 }
 
 bool Slot::has_stranded_input() const {
+  const bool followed_close = progress().discards_input && halt_ != Halt::aborted;
+  if (followed_close && !options().has_steps()) return true;
   return inbox_.was_waiting() && inbox_.waiting_since() != kNever;
 }
 
@@ -272,7 +299,10 @@ void Slot::keep_input_as_row() {
   if (bytes.empty()) return;
   options().log("{} bytes from {} were not handled, and are kept under {}", bytes.size(),
                 peer().to_string(), ports::undelivered_prefix(id()));
-  shared_.rows.put(ports::undelivered_input_key(id()), bytes);
+  // A close may have kept earlier input.
+  const std::string key = ports::undelivered_input_key(id());
+  const Rows::Row* const earlier = progress().discards_input ? shared_.rows.find(key) : nullptr;
+  shared_.rows.put(key, earlier != nullptr ? std::string(earlier->value).append(bytes) : bytes);
 }
 
 std::size_t Slot::keep_messages_as_rows() {

@@ -55,6 +55,8 @@ class Slot {
   [[nodiscard]] std::size_t uncommitted() const;
   // As in Step.
   [[nodiscard]] std::vector<std::string> unacknowledged() const { return outbox_.list(); }
+  // As in Connection.
+  [[nodiscard]] std::string unacknowledged_bytes() const;
 
   // slot.cpp: its events, and what a transaction does to it.
 
@@ -114,6 +116,10 @@ class Slot {
   void note_incomplete_input();
   // What it holds of the memory that is limited, or nothing if ending it would free none.
   [[nodiscard]] std::optional<std::uint64_t> memory() const;
+  [[nodiscard]] bool close_has_failed() const { return close_has_failed_; }
+  void note_failed_close();
+  // Those are its incomplete input, and its output.
+  void drop_leftovers();
   void end_for_memory();
   void note_absence(Time began);
   // Asks the wire about an upstream's input, before any is read. A deadline may be `waiting`.
@@ -145,6 +151,7 @@ class Slot {
   [[nodiscard]] const Options& options() const { return shared_.options; }
   [[nodiscard]] const Framing* framing() const { return options().framing_for(is_upstream()); }
   [[nodiscard]] Kind next_input() const;
+  [[nodiscard]] bool lists_output() const;
   [[nodiscard]] bool timer_yields() const;
   [[nodiscard]] bool owes_end() const;
   [[nodiscard]] std::optional<ResetCause> reset_cause() const;
@@ -160,6 +167,7 @@ class Slot {
   [[nodiscard]] bool may_offer() const;
   [[nodiscard]] bool has_enough_messages() const;
   [[nodiscard]] std::size_t size_of_rest() const;
+  [[nodiscard]] std::size_t size_of_leftovers() const;
   void end_if_bloated();
   [[nodiscard]] bool is_left_unread() const;
   [[nodiscard]] bool shuts_window() const;
@@ -202,6 +210,7 @@ class Slot {
   const bool inherited_;
   bool owes_resumed_;
   bool sealed_ = false;
+  bool close_has_failed_ = false;
   bool rest_is_out_ = false;
   bool timer_is_due_ = false;
   bool knows_pause_ = false;  // This process has paused or unpaused it.

@@ -104,9 +104,10 @@ bool Slot::read(std::size_t most) {
   if (count > 0) inbox_.has_read(since);
   shared_.batches.add(line_->encrypts() ? stored_->streams.input.end() - records_end : count);
   if (peer_backlog_) peer_backlog_->note_read(count, shared_.now);
-  if (progress().discards_input || line_->offer() == ports::Line::Offer::never) {
-    inbox_.take_rest(inbox_.rest().size());
-  }
+  if (line_->offer() == ports::Line::Offer::never) inbox_.take_rest(inbox_.rest().size());
+  if (!progress().discards_input) return true;
+  inbox_.take_rest(0);
+  if (size_of_rest() >= options().max_input) end(std::make_error_code(std::errc::message_size));
   return true;
 }
 
@@ -114,8 +115,33 @@ bool Slot::read(std::size_t most) {
 // Messages that wait for steps have a limit of their own.
 std::optional<std::uint64_t> Slot::memory() const {
   if (is_upstream() || !is_current()) return std::nullopt;
+  if (close_has_failed_) return size_of_leftovers();
   if (is_ending() && !(owes_input() && waits_for_records())) return std::nullopt;
   return state().size() + size_of_rest() + line_->output_in_budget();
+}
+
+// Whole messages would take as much room as rows.
+std::size_t Slot::size_of_leftovers() const {
+  return (inbox_.was_waiting() ? 0 : stored_->streams.input.size()) +
+         stored_->streams.output.size();
+}
+
+void Slot::note_failed_close() {
+  // The session stays in the store, and a successor must give it nothing but this close.
+  progress().discards_input = true;
+  if (!std::exchange(close_has_failed_, true)) shared_.batches.add(size_of_leftovers());
+}
+
+void Slot::drop_leftovers() {
+  options().log("dropping {} bytes of {}, whose close keeps failing: memory is short",
+                size_of_leftovers(), peer().to_string());
+  if (!inbox_.was_waiting()) {
+    inbox_.recall();
+    inbox_.take_rest(inbox_.rest().size());
+  }
+  StreamWindow& output = stored_->streams.output;
+  outbox_.acknowledged(output.end());
+  output.drop_before(output.end());
 }
 
 // Its input then no longer waits for the reader of records.
@@ -168,12 +194,11 @@ bool Slot::settle() {
   if (line_->offer() == ports::Line::Offer::never && !now.discards_input) {
     end(Errc::reset_by_peer);
     now.discards_input = now.end_handled = true;  // Carried messages are older, and are owed.
+    if (halt_ == Halt::none && !inbox_.rest().empty()) inbox_.take_rest(inbox_.rest().size());
     changed = true;
   }
-  if (now.discards_input && halt_ == Halt::none && !inbox_.rest().empty()) {
-    inbox_.take_rest(inbox_.rest().size());
-    changed = true;
-  }
+  // It is kept for the `closed` event.
+  if (now.discards_input && halt_ == Halt::none && inbox_.rest_is_new()) inbox_.take_rest(0);
   end_if_bloated();
   if (now.broken && keep_messages_as_rows() > 0) changed = true;
   if (!options().half_close && now.opened && owes_end()) {

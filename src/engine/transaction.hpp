@@ -25,6 +25,8 @@ class Transaction {
   // No delay cancels it.
   void set_timer(std::uint64_t session, Delay delay) { add(Op::set_timer, session, {}, {}, delay); }
   void end_output(std::uint64_t session) { add(Op::end_output, session); }
+  // The same for a drain. What is sent afterwards is listed as unacknowledged.
+  void drain(std::uint64_t session) { add(Op::drain, session); }
   // After either, input that waits is kept as rows or shown by the `closed` event.
   void close(std::uint64_t session) { add(Op::close, session); }
   void abort(std::uint64_t session) { add(Op::abort, session); }
@@ -65,6 +67,7 @@ class Transaction {
     set_state,
     set_timer,
     end_output,
+    drain,
     close,
     abort,
     break_off,

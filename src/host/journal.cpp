@@ -16,6 +16,7 @@ Journal::Journal(const Setup& setup, Registry& registry, ports::Loaded& loaded)
     : lease_(setup.lease),
       registry_(registry),
       log_(setup.log),
+      lacks_handler_(setup.lacks_handler),
       format_{registry.boot(), store::Clock::now(), setup.steps},
       opening_(registry),
       store_(setup.lease, opening_.gate(), found_, setup.keys, setup.limits, setup.follower,

@@ -23,6 +23,8 @@ namespace holdfast::host {
 
 // Throws store::Unusable if a handler must not serve from it.
 void require_no_steps(const store::Recovered& found);
+// The same if steps must not.
+void require_no_handler(const store::Recovered& found);
 
 class Journal final : public ports::Journal {
  public:
@@ -34,6 +36,7 @@ class Journal final : public ports::Journal {
     std::filesystem::path mirror;
     std::function<void(std::string_view)> log;
     bool steps = false;
+    bool lacks_handler = false;  // Nothing runs timers or takes records.
   };
 
   // Opens the store, and fills `loaded`. Throws what the store and the registry do.
@@ -91,6 +94,7 @@ class Journal final : public ports::Journal {
   const store::Lease& lease_;
   Registry& registry_;
   std::function<void(std::string_view)> log_;
+  bool lacks_handler_;
   SessionFormat format_;
   Opening opening_;
   store::Recovered found_;  // Until it is loaded.

@@ -17,8 +17,28 @@ void require_no_steps(const store::Recovered& found) {
   }
 }
 
+void require_no_handler(const store::Recovered& found) {
+  bool had_steps = false;
+  for (const store::SavedSession& each : found.sessions) {
+    const auto key = OwnKey::of(each);
+    had_steps |= key && key->space == KeySpace::number;
+    if (each.has(store::kRow) || each.timer_ms == 0) continue;
+    throw store::Unusable("the store has a handler's timers, which steps would never run");
+  }
+  // Release 0.5.0 let steps serve from such a store, so they may go on.
+  if (!had_steps && found.records.released < found.records.end) {
+    throw store::Unusable(
+        "the store has records that wait for on_records, which steps do not have");
+  }
+}
+
 void Journal::load(ports::Loaded& loaded) {
   if (!format_.steps) require_no_steps(found_);
+  if (lacks_handler_) {
+    require_no_handler(found_);
+    const std::uint64_t left = store_.records().end() - store_.records().released();
+    if (left > 0) log("{} records wait for a handler's on_records", left);
+  }
   registry_.store_is_open(store_, found_);
   loaded.stale = opening_.is_stale();
   loaded.accepted = opening_.was_accepted();

@@ -31,7 +31,8 @@ Shard::Shard(const Parts& parts, server::Tenure tenure, Application& application
                          .follower = tenure_.follower.get(),
                          .mirror = server::places_of(parts.options).mirror,
                          .log = [&log = parts.log](std::string_view line) { log("{}", line); },
-                         .steps = parts.role.takes_steps},
+                         .steps = parts.role.takes_steps,
+                         .lacks_handler = parts.role.takes_steps},
           lineage_, *loaded_),
       wire_(parts.options, parts.log, tenure_.owner, poller_, journal_->store(),
             {.at = now_, .handed_over = tenure_.handed_over, .siblings = parts.role.siblings}) {}

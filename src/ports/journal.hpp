@@ -29,8 +29,9 @@ struct Progress {
   bool discards_input = false;
   bool wants_room = false;
   bool timer_may_overtake = false;
-  bool broken = false;  // A message is lost or cannot be handled, so the rest become rows.
-  bool stale = false;   // It was found in an old copy, and its version record has not admitted it.
+  bool drained = false;  // A drain has ended its output, which the application does not expect.
+  bool broken = false;   // A message is lost or cannot be handled, so the rest become rows.
+  bool stale = false;    // It was found in an old copy, and its version record has not admitted it.
   bool may_repeat = false;
   bool given_up = false;   // Release 0.4.0 has told the application that the session is gone.
   std::uint8_t threw = 0;  // A bit for each engine::Kind for which an exception has set it aside.

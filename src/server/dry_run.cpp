@@ -21,13 +21,13 @@ std::uint64_t progress_of(const store::SavedSession& session) {
 
 // Returns how many sessions are out of reach because of this process's limits.
 std::size_t count_store(const ServerOptions& options, Owner& owner, std::uint64_t store_id,
-                        DryRun& counts, bool takes_steps = true) {
+                        DryRun& counts, std::optional<bool> takes_steps = {}) {
   auto [found, verdict] = server::Survey(options, owner, store_id);
   if (verdict != recovery::Verdict::admitted) {
     if (!options.accept_loss) server::refuse(options.directory, describe(verdict));
     server::Log({}, options.directory)("a start would accept the loss: {}", describe(verdict));
   }
-  if (!takes_steps) host::require_no_steps(found);
+  if (takes_steps) *takes_steps ? host::require_no_handler(found) : host::require_no_steps(found);
   std::erase_if(found.sessions, [](const auto& each) { return each.has(store::kRow); });
   // An operator may now destroy a key that this has not needed.
   store::sync_copies(server::places_of(options), server::keys_of(options));

@@ -63,7 +63,8 @@ bool run_shard(Server& server, const Assignment& assignment, const Handler& hand
 class Worker {
  public:
   Worker(const std::vector<Assignment>& assignments, const Handler& handler)
-      : assignments_(assignments), handler_(handler), left_(assignments.size()) {
+      : assignments_(assignments), handler_(handler) {
+    host::Capacity::stores = assignments.size();
     if (interpreter && assignments.size() > 1) first_thread_.emplace();
     if (handler.on_log) {
       handler_.on_log = [this, &handler](std::string_view line) {
@@ -108,7 +109,7 @@ class Worker {
 
   void run(std::size_t index) {
     const bool clean = run_shard(servers_[index], assignments_[index], handler_);
-    if (--left_ > 0 && !stopping) {
+    if (--host::Capacity::stores > 0 && !stopping) {
       assignments_[index].tell(News::gone);
     } else if (!clean) {
       failed_ = true;
@@ -117,7 +118,8 @@ class Worker {
 
   void make_room(std::size_t sessions) {
     const std::size_t others = stored_.fetch_add(sessions);
-    if (others == 0 || sessions == 0 || others + sessions <= host::most_sockets()) return;
+    const std::size_t stores = host::Capacity::stores;
+    if (stores == 1 || sessions == 0 || others + sessions <= host::most_sockets(stores)) return;
     stored_ -= sessions;
     throw Crowded();
   }
@@ -127,7 +129,6 @@ class Worker {
   std::optional<CallbackThread> first_thread_;
   Handler handler_;
   std::deque<Server> servers_;
-  std::atomic<std::size_t> left_;
   std::atomic<std::size_t> stored_ = 0;
   std::atomic<bool> failed_ = false;
 };

@@ -180,6 +180,107 @@ TEST_F(Endings, StepsDoNotOpenAHandlersSessionAgain) {
   EXPECT_THAT(kinds, ElementsAre(Kind::closed));
 }
 
+// What the `closed` event showed.
+class Closes : public Endings {
+ protected:
+  Closes() {
+    program = [this](const Event& event, Transaction&) {
+      if (event.id.kind != Kind::closed) return;
+      if (throws) throw Exception();
+      input += event.bytes;
+      output += engine().find(event.id.subject.id)->unacknowledged_bytes();
+    };
+  }
+  void send_across_a_close(bool restarts) {
+    Connection& peer = open();
+    end(&Transaction::close, peer);
+    peer.send("pay\n");
+    run_for(1s);
+    ASSERT_EQ(peer.acknowledged, 4);
+    if (restarts) die(Death::killed);
+    peer.sent_fin = true;
+    run_for(1s);
+  }
+
+  bool throws = false;
+  std::string input;
+  std::string output;
+};
+
+TEST_F(Closes, ShowAHandlerTheInputThatCrossedItsFin) {
+  send_across_a_close(false);
+  send_across_a_close(true);
+  EXPECT_EQ(input, "pay\npay\n");
+}
+
+TEST_F(Closes, ShowStepsThatInput) {
+  use_steps();
+  send_across_a_close(false);
+  send_across_a_close(true);
+  EXPECT_EQ(input, "pay\npay\n");
+}
+
+TEST_F(Closes, KeepThatInputIfNoCallbackTakesIt) {
+  options.takes_input_at_close = false;
+  send_across_a_close(false);
+  send_across_a_close(true);
+  EXPECT_THAT(undelivered(), ElementsAre("pay\n", "pay\n"));
+}
+
+TEST_F(Closes, ComeEarlyForAPeerThatSendsTooMuchAfterTheFin) {
+  options.max_input = 4;
+  Connection& peer = open();
+  end(&Transaction::close, peer);
+  peer.send("pay\n");
+  run_for(1s);
+  EXPECT_EQ(peer.error, Errc::aborted);
+}
+
+TEST_F(Closes, ShowAHandlerWhatItsTerminalNeverGot) {
+  Connection& peer = open();
+  peer.reads_up_to = 0;
+  send(peer, "approved\n");
+  run_for(1s);
+  peer.end(Errc::rebooted);
+  die(Death::killed);
+  run_for(1s);
+  EXPECT_EQ(output, "approved\n");
+  EXPECT_THAT(undelivered(), IsEmpty());
+}
+
+TEST_F(Closes, KeepAnAnswerThatFollowedADrainsFin) {
+  Connection& peer = open();
+  end(&Transaction::drain, peer);
+  die(Death::killed);
+  run_for(1s);
+  send(peer, "approved\n");
+  peer.sent_fin = true;
+  run_for(1s);
+  peer.end(Errc::finished);
+  run_for(1s);
+  EXPECT_EQ(output, "approved\n");
+  EXPECT_THAT(undelivered(), ElementsAre("approved\n"));
+}
+
+TEST_F(Closes, ThatKeepThrowingStayWithinTheLimitOnMemory) {
+  options.max_memory = 100'000;
+  throws = true;
+  Connection& witness = open();
+  witness.send(std::string(40'000, 'w'));
+  for (int count = 0; count < 20; ++count) {
+    Connection& peer = open();
+    peer.send(std::string(20'000, 'x'));
+    run_for(100ms);
+    peer.end(Errc::reset_by_peer);
+  }
+  run_for(1s);
+  std::size_t held = 0;
+  for (const auto& [id, slot] : engine().sessions()) held += slot->input().size();
+  EXPECT_LE(held, options.max_memory);
+  EXPECT_FALSE(witness.error);
+  EXPECT_EQ(engine().sessions().size(), 21);
+}
+
 class Links : public Endings {
  protected:
   // Gives the events that succeed, after a link has been replaced whose close fails so often.

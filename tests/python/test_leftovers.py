@@ -1,0 +1,94 @@
+"""What a session or a store still owes is shown, kept or refused, and never dropped."""
+import socket
+import struct
+import sys
+
+import pytest
+from harness import wait_until
+
+PROGRAM = """
+import os, sys, time
+from holdfast import *
+def say(*words): os.write(1, (" ".join(map(str, words)) + "\\n").encode())
+def measure(data):
+    if data.startswith(b"block") and sys.argv[2] == "blocking": time.sleep(600)
+    return data.find(b"\\n") + 1
+options = ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1], if_taken=IfTaken.STAND_BY,
+                        framing=Framing.function(measure))
+class Teller(Handler):
+    def on_message(self, connection, frame):
+        word = frame.message.strip()
+        if word == b"timer": connection.set_timer(600)
+        if word == b"record": connection.append_record(word)
+        if word == b"long": connection.send(b"x" * 20_000_000)
+        connection.send(frame.message)
+        say("handled", word.decode())
+    def on_records(self, records): return 0
+    def on_close(self, connection, reason):
+        say("closed", len(connection.unacknowledged), connection.unacknowledged[-6:], "end")
+if sys.argv[2] == "handler":
+    Server(options, Teller()).run()
+else:
+    for step in Steps(options):
+        step.reply(step.data) if step.kind == StepKind.MESSAGE else step.commit()
+"""
+
+
+def spawn(host, style):
+    return host.spawn(sys.executable, "-c", PROGRAM, host.dir / "store", style)
+
+
+def start(host, style="handler"):
+    server = spawn(host, style)
+    wait_until(lambda: host.net.host.run("ss", "-Hltn", "sport = 7000"), "the listener")
+    return server, host.connect()
+
+
+def ask(peer, line):
+    peer.sendall(line)
+    return peer.recv(len(line), socket.MSG_WAITALL)
+
+
+def test_on_close_has_the_output_that_the_peer_never_got(host):
+    server, peer = start(host)
+    assert ask(peer, b"hello\n") == b"hello\n"
+    peer.sendall(b"long\n")
+    assert peer.recv(1) == b"x"
+    peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    peer.close()
+    server.wait_for(r"b'xlong\n' end")
+    assert 0 < int(server.output().split("closed ")[1].split()[0]) <= 20_000_004
+
+
+def test_a_request_behind_the_fin_of_a_cancelled_drain_is_handled(host):
+    server, peer = start(host)
+    assert ask(peer, b"hello\n") == b"hello\n"
+    host.cli("drain", "--rate", "200", "--patience", "1", check=False)
+    assert peer.recv(1) == b""
+    host.cli("drain", "--cancel")
+    wait_until(lambda: host.net.host.run("ss", "-Hltn", "sport = 7000"), "the listener")
+    peer.sendall(b"late\n")
+    server.wait_for("handled late")
+    peer.close()
+    server.wait_for(r"closed 5 b'late\n' end")
+    wait_until(lambda: host.status()["health"]["undelivered"] == 1, "the answer's row")
+
+
+@pytest.mark.parametrize("what", ["timer", "record"])
+def test_steps_are_refused_a_store_with_work_for_a_handler(host, what):
+    server, peer = start(host)
+    line = f"{what}\n".encode()
+    assert ask(peer, line) == line
+    standby = spawn(host, "steps")
+    assert standby.wait(60) == 1 and f"{what}s" in standby.output().splitlines()[-1]
+    server.kill()
+    successor = spawn(host, "steps")
+    assert successor.wait(60) == 1 and f"{what}s" in successor.output().splitlines()[-1]
+    spawn(host, "handler")
+    assert ask(peer, b"hello\n") == b"hello\n"
+
+
+def test_a_standby_replaces_a_loop_whose_framing_blocks(host):
+    _, peer = start(host, "blocking")
+    spawn(host, "steps").wait_for("standing by")
+    assert ask(peer, b"block\n") == b"block\n"
