@@ -165,8 +165,8 @@ void Sessions::notice(Slot& slot) {
   if (phase == Phase::loaded || (before == Phase::loaded && !take_verdict(slot))) return;
   if (phase == Phase::ended && !slot.line().is_established()) return forget(slot);
   if (phase != before) slot.note_absence(order::kLongAgo);
-  // For what the peer acknowledged last.
-  if (phase == Phase::ended && before != phase && shared_.options.has_steps()) save_later(slot);
+  // For the reason, and for what the peer acknowledged last.
+  if (phase == Phase::ended && before != phase) save_later(slot);
   // A stored timer waits for a socket, since until then its peer cannot be heard.
   const Subject subject = Subject::session(slot.id());
   if (phase == Phase::open && before != phase && !slot.timer_is_due() &&

@@ -45,13 +45,17 @@ std::string Slot::unacknowledged_bytes() const {
   const StreamWindow& output = stored_->streams.output;
   std::string bytes;
   if (!lists_output() && !line_->encrypts()) {
-    const bool has_all = line_->error() == Errc::finished;
+    const bool has_all = reason() == Errc::finished;
     if (!has_all) bytes = output.from(std::clamp(outbox_.peer_has(), output.begin(), output.end()));
     for (const ports::Sent& sent : stored_->unacknowledged()) bytes += sent.copy;
   } else {
     for (const std::string& message : outbox_.list()) bytes += message;
   }
   return bytes;
+}
+
+std::error_code Slot::reason() const {
+  return progress().finished ? make_error_code(Errc::finished) : line_->error();
 }
 
 std::size_t Slot::uncommitted() const {
@@ -127,7 +131,7 @@ std::optional<Event> Slot::next() const {
     next.may_overtake = progress().timer_may_overtake;
   } else if (kind == Kind::closed) {
     next.bytes = next.body = line_->input();
-    next.reason = line_->error();
+    next.reason = reason();
   }
   if (kind == Kind::message || kind == Kind::input) {
     next.may_overtake = line_->turn() == ports::Line::Turn::ahead;
@@ -163,6 +167,7 @@ void Slot::finish(const EventId& event, std::size_t consumed) {
     case Kind::input:
       rest_is_out_ = false;
       inbox_.take_rest(consumed);
+      if (consumed > 0) progress().was_paused = paused_;
       break;
     case Kind::message:
       inbox_.finish(event.sequence);
@@ -220,6 +225,7 @@ void Slot::pause(bool paused) {
   // A restart unpauses, but the program may be ending a pause that an earlier process began.
   const bool was_paused = paused_ || (inherited_ && !knows_pause_);
   paused_ = paused;
+  progress().was_paused = paused && framing() == nullptr;
   knows_pause_ = true;
   if (was_paused && !paused && framing() == nullptr) inbox_.renew_rest();
 }
@@ -236,6 +242,7 @@ void Slot::close() {
       !inbox_.rest().empty()) {
     return;
   }
+  const bool declined = has_declined_input();
   // After a restart, the messages that an earlier close spared look as if they were never out.
   if (std::exchange(progress().discards_input, true)) return;
   // Once the session is ending, what no batch has saved is never acknowledged.
@@ -251,7 +258,7 @@ void Slot::close() {
     // A handler's message can be out only because it is set aside.
     inbox_.recall();
   }
-  if (is_owed && inbox_.rest_is_new()) keep_input_as_row();
+  if ((is_owed && inbox_.rest_is_new()) || declined) keep_input_as_row();
   inbox_.take_rest(inbox_.rest().size());
 }
 
@@ -290,7 +297,7 @@ std::optional<ResetCause> Slot::reset_cause() const {
 
 bool Slot::has_stranded_input() const {
   const bool followed_close = progress().discards_input && halt_ != Halt::aborted;
-  if (followed_close && !options().has_steps()) return true;
+  if ((followed_close && !options().has_steps()) || has_declined_input()) return true;
   return inbox_.was_waiting() && inbox_.waiting_since() != kNever;
 }
 

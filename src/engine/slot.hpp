@@ -152,6 +152,7 @@ class Slot {
   [[nodiscard]] const Framing* framing() const { return options().framing_for(is_upstream()); }
   [[nodiscard]] Kind next_input() const;
   [[nodiscard]] bool lists_output() const;
+  [[nodiscard]] std::error_code reason() const;
   [[nodiscard]] bool timer_yields() const;
   [[nodiscard]] bool owes_end() const;
   [[nodiscard]] std::optional<ResetCause> reset_cause() const;
@@ -160,6 +161,7 @@ class Slot {
   [[nodiscard]] bool is_ending() const { return ending_ || is(Phase::ended); }
 
   [[nodiscard]] bool is_paused() const { return paused_ && !options().has_steps(); }
+  [[nodiscard]] bool has_declined_input() const;
   [[nodiscard]] bool waits_for_room() const;
   [[nodiscard]] bool waits_for_records() const;
   // Input waits, and will be handled unless the application says otherwise.

@@ -13,6 +13,12 @@ constexpr std::size_t kWaitingMessages = 256;
 
 }  // namespace
 
+// A restart unpauses, so what the handler then leaves may be whole, and no part of a message.
+bool Slot::has_declined_input() const {
+  return progress().was_paused && !paused_ && framing() == nullptr && !progress().discards_input &&
+         !inbox_.rest_is_new() && !inbox_.rest().empty();
+}
+
 // An upstream may not read again until its replies are taken, so its input never waits for room.
 bool Slot::waits_for_room() const {
   return progress().wants_room && !is_upstream() && !is_ending();
@@ -129,6 +135,7 @@ std::size_t Slot::size_of_leftovers() const {
 void Slot::note_failed_close() {
   // The session stays in the store, and a successor must give it nothing but this close.
   progress().discards_input = true;
+  halt(true);
   if (!std::exchange(close_has_failed_, true)) shared_.batches.add(size_of_leftovers());
 }
 
@@ -220,6 +227,7 @@ void Slot::save() {
   inbox_.save();
   unhandled_.set(unhandled_since());
   if (is(Phase::loaded)) return;
+  progress().finished = is(Phase::ended) && reason() == Errc::finished;
   if (outbox_.wants_trim()) line_->trim();
   line_->save();
 }

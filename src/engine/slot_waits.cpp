@@ -7,6 +7,7 @@
 namespace holdfast::engine {
 
 Time Slot::owed_since() const {
+  if (has_declined_input() && !is_ending()) return arrival();
   const bool has_steps = options().has_steps() && inbox_.count() > 0;
   const bool is_left_over = progress().discards_input || (is_ending() && !owes_input());
   return has_steps || !is_left_over ? inbox_.waiting_since() : kNever;
@@ -18,7 +19,7 @@ Time Slot::unread_since() const {
 
 Wait Slot::obstacle() const {
   if (is_set_aside()) return Wait::failure;
-  if (paused_) return Wait::pause;
+  if (paused_ || has_declined_input()) return Wait::pause;
   if (options().has_steps() && inbox_.count() > 0) return Wait::application;
   if (line_->turn() == ports::Line::Turn::waiting) return Wait::turn;
   if (waits_for_room()) return Wait::reply;
@@ -30,7 +31,7 @@ Wait Slot::wait() const {
 }
 
 Waits::Rank Slot::timer_rank() const {
-  if (!paused_ && obstacle() != Wait::turn) return Waits::Rank::moving;
+  if (obstacle() < Wait::turn) return Waits::Rank::moving;
   return is_upstream() ? Waits::Rank::paused_upstream : Waits::Rank::paused;
 }
 
@@ -81,9 +82,7 @@ void Slot::tell_others() {
     oldest = std::min(oldest, late_input_.since());
   }
   if (oldest == kNever) idle_reviews_ = 0;
-  // A failure is waited for even if the session is paused too.
-  const Waits::Rank rank = is_set_aside() ? Waits::Rank::moving : timer_rank();
-  source_.move_to(shared_.waits.of(stands_still() ? Waits::Rank::still : rank));
+  source_.move_to(shared_.waits.of(stands_still() ? Waits::Rank::still : timer_rank()));
   source_.set(oldest);
   if (progress().waiting_since != kNever || progress().carried > 0) {
     unhandled_.set(unhandled_since());

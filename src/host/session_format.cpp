@@ -15,7 +15,9 @@ constexpr std::uint64_t kMonotonic = std::uint64_t{1} << 63;
 // The TLS state of an unfinished handshake has only its format and its role.
 constexpr std::size_t kHandshakeState = 2;
 
-constexpr std::array<std::pair<bool Progress::*, std::uint32_t>, 7> kFlags{{
+constexpr std::array<std::pair<bool Progress::*, std::uint32_t>, 9> kFlags{{
+    {&Progress::was_paused, store::kWasPaused},
+    {&Progress::finished, store::kFinished},
     {&Progress::drained, store::kDrained},
     {&Progress::timer_may_overtake, store::kMayOvertake},
     {&Progress::discards_input, store::kDiscardsInput},

@@ -30,8 +30,11 @@ struct Progress {
   bool wants_room = false;
   bool timer_may_overtake = false;
   bool drained = false;  // A drain has ended its output, which the application does not expect.
-  bool broken = false;   // A message is lost or cannot be handled, so the rest become rows.
-  bool stale = false;    // It was found in an old copy, and its version record has not admitted it.
+  // A handler that takes bytes had paused it, and has neither unpaused it nor consumed any since.
+  bool was_paused = false;
+  bool finished = false;  // It has ended in order, which the wire remembers only for a time.
+  bool broken = false;    // A message is lost or cannot be handled, so the rest become rows.
+  bool stale = false;  // It was found in an old copy, and its version record has not admitted it.
   bool may_repeat = false;
   bool given_up = false;   // Release 0.4.0 has told the application that the session is gone.
   std::uint8_t threw = 0;  // A bit for each engine::Kind for which an exception has set it aside.

@@ -262,6 +262,49 @@ TEST_F(Closes, KeepAnAnswerThatFollowedADrainsFin) {
   EXPECT_THAT(undelivered(), ElementsAre("approved\n"));
 }
 
+TEST_F(Closes, ThatThrowKeepTheirInput) {
+  Connection& peer = open();
+  peer.send("half");
+  run_for(1s);
+  throws = true;
+  peer.end(Errc::reset_by_peer);
+  run_for(500ms);
+  throws = false;
+  run_for(2s);
+  EXPECT_EQ(input, "half");
+}
+
+TEST_F(Closes, KeepTheirReasonAfterTheWireHasForgottenIt) {
+  Connection& peer = open();
+  throws = true;
+  peer.end(Errc::finished);
+  run_for(500ms);
+  die(Death::killed);
+  peer.error = Errc::gone;
+  std::error_code reason;
+  program = [&](const Event& event, Transaction&) { reason = event.reason; };
+  run_for(1s);
+  EXPECT_EQ(reason, Errc::finished);
+}
+
+TEST_F(Closes, KeepARequestThatWasPausedBeforeARestart) {
+  options.framing.reset();
+  Connection& peer = open();
+  Transaction pause;
+  pause.pause_input(peer.id, true);
+  takes_events = false;
+  peer.send("pay");
+  run_for(100ms);
+  commit(pause);
+  takes_events = true;
+  run_for(100ms);
+  die(Death::killed);
+  run_for(1s);
+  EXPECT_EQ(engine().find(peer.id)->wait(), engine::Wait::pause);
+  end(&Transaction::close, peer);
+  EXPECT_THAT(undelivered(), ElementsAre("pay"));
+}
+
 TEST_F(Closes, ThatKeepThrowingStayWithinTheLimitOnMemory) {
   options.max_memory = 100'000;
   throws = true;
