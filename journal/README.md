@@ -79,6 +79,7 @@ independent tests by models that had not written the code. The scripts that they
 | [Nonces](tls-nonces.md) | Why no two readable records share a nonce, and the two holes that the argument found. |
 | [Secrets in memory](secrets-in-memory.md) | A process with a key dumps no core, and locks all of its memory if it may. |
 | [The input horizon](input-horizon.md) | A deadline waits for the input from before it, by one rule for timers and rows. |
+| [Why input waits](waiting-input.md) | Order and deadlines wait for all input, and a wait that ends unfinished marks both events. |
 | [The order of connections](order-of-connections.md) | The filter tells a worker whose earlier input a new connection has to wait for. |
 | [Whose fault it is](whose-fault.md) | When a crash or an exception is blamed on a session, and when on the release. |
 | [Failover](failover.md) | A standby follows the store, and takes it as soon as its writer has gone. |

@@ -10,11 +10,11 @@ input can wait, and each gave up after 5 s.
 | Stop the clock while away | Heartbeats come too late. See [Whose fault it is](whose-fault.md). |
 | Take the limit out of `waits_for_upstream()` | It saw neither a step that was out nor input in the socket, and handlers' timers did not use it. |
 | Wait for all input, for 5 s at most | That is the bug again, for any longer stall. |
-| Wait for all input, without limit | One terminal's slow step would stop every heartbeat. |
-| **No limit for upstreams and the timer's own session, and 5 s for the rest** | Those two are where an answer comes from. The same trial reverses none (one run). |
+| No limit for upstreams and the timer's own session, and 5 s for the rest | Release 0.5.0 did so. But an issuer may dial in ([KB5](bugs/KB5-time-out-overtakes-a-dialling-issuer.md)). |
+| **Wait for all input, up to a limit that the service sets** | One terminal's slow step stops every heartbeat until then. See [why input waits](waiting-input.md). |
 
 Each session tells `InputHorizon` one time, which is when its oldest unhandled input arrived. That
-input may be in the filter, the socket, the session's buffer or a step. The times lie in two ordered
+input may be in the filter, the socket, the session's buffer or a step. The times lie in a few ordered
 sets, so an idle session costs nothing, and testing a deadline reads the first of each.
 
 ## Knowing when input arrived

@@ -28,10 +28,10 @@ a debt ahead of the commit. A step that commits in its message's own batch decla
 - A reset ended the wait although the payment's callback was still running. The owner now says when it is done.
 - A debt that an old copy of the store does not have held its address for a hold time. The daemon now
   forgives what a store's new owner has not repeated.
-- A terminal's step that could never commit shut its address out for good. It is now set aside after 30 s. Doing that at once would lose
-  the order in every brief outage of a database.
+- A terminal's step that could never commit shut its address out for good. Release 0.5.0 set it aside after 30 s, which lost
+  the order in any longer outage of a database.
 - Paused input held later connections back. In the audit, with no fault at all, handlers that pause for slow readers made new connections wait
-  up to 123 s, against 3 s before. A pause now sets input aside.
+  up to 123 s, against 3 s before. So 0.5.0 set that aside too. Both now [keep their place](waiting-input.md), up to the service's limit.
 - **A shared address never recovered.** An independent test put 600 terminals behind one address, with
   2 s of patience. After an outage of 11 s, 0.4.0 was back at 1,700 requests a second in 3 s. Strict
   order stayed at 220, since each connection waited a step and a sync for the last, while 300 a second

@@ -1,6 +1,6 @@
 # AA3. One terminal's waiting input keeps its whole address from connecting
 
-Status: partly fixed
+Status: fixed
 
 **Found by** [an independent test](../reports/admission-mirror-and-order.md), by a model that had not written the ordering.
 
@@ -11,10 +11,11 @@ Status: partly fixed
 - One message whose step was always rolled back kept a new connection waiting for all of the 45 s that the test watched.
 - So did the input of a store that never came back, for two hold times, or for one after `holdfast reset`.
 
-**Fix.** A long queue [goes to the workers in runs](../order-of-connections.md#a-crowd-behind-one-address), and the first case recovers in 3 to 18 s, in strict order. A step is set aside after 30 s of roll-backs, and the second case
-was answered after 28 s. The third now ends with the hold, or at once after the operator's reset.
+**Fix.** A long queue [goes to the workers in runs](../order-of-connections.md#a-crowd-behind-one-address), and the first case recovers in 3 to 18 s, in strict order. The third ends with the hold, or at once after the operator's reset.
+For the rest, a service sets [`order_limit`](../waiting-input.md). A connection then goes ahead after that time, and both it and the late input are marked. `holdfast status` names an address that is held back, and `holdfast why` lists the wait.
 
-**What is left.** Input whose step is merely slow still holds its address's new connections back without limit. The input of a lost
-store whose peer has reset does so for a hold time. An address whose terminals dial faster than their first requests can be handled, one at a time, does not catch up.
+**What was tried or rejected.** Setting a step aside after 30 s ended the second case, but let reversals overtake their payments in silence ([KB4](KB4-set-aside-payment-loses-its-place.md)).
 
-**Test.** `test_a_crowd_from_one_address_is_handled_in_order` in `tests/order/test_connections.py`. There is no expected failure, since what is left follows from [the rule](../../docs/server.md#late-requests).
+**Test.** `test_both_are_marked_at_the_limit` and `test_the_operator_sees_an_address_that_is_held_back` in `tests/order/test_limit.py`, and `test_a_crowd_from_one_address_is_handled_in_order` in `tests/order/test_connections.py`. The finder's script now sets the limit.
+
+**Cost.** There is no limit by default, because a right answer comes before a quick one. So a service whose terminals share an address has to set one.

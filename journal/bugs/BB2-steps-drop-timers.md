@@ -1,6 +1,6 @@
 # BB2. A release on steps uses up a handler's timers, and leaves its records unmentioned
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients and connectors, by a model that had not written them.
 
@@ -14,6 +14,10 @@ Status: open
 
 **Cause.** By reading: `Slot::next_kind` gives a stored timer whatever the style, and `kind_of` (`src/api/step.cpp`) turns every kind that it does not know into `begun`. Steps set `takes_records` to false. `require_no_steps` (`src/host/journal_loading.cpp`) has no counterpart for this direction.
 
-**Cure to try.** Refuse steps a store that has timers or unreleased records, in a standby's checks too.
+**Fix.** Steps are refused a store that has a timer or an unreleased record, in a standby's checks too. The sessions stay held for a handler. A store with records from which steps have served before still opens, as it did under 0.5.0, and each start logs how many wait.
 
-**Test.** [`clients/steps_drop_a_handlers_timers.py`](../../tests/finds/clients/steps_drop_a_handlers_timers.py) shows it, and is expected to fail.
+**What was tried or rejected.** Leaving the timers dormant would survive a rollback, but would drop them in silence if the release stayed.
+
+**Test.** `test_steps_are_refused_a_store_with_work_for_a_handler` in `tests/python/test_leftovers.py`.
+
+**Cost.** A program that moves to steps first needs a release that cancels its timers and appends no records.

@@ -1,6 +1,6 @@
 # BF3. Sessions whose `on_close` throws keep their buffers outside `max_memory`
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the engine's endings, by a model that had not written them.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** By reading: `Slot::memory` leaves out a session that is ending, because it used to go at once. Now it stays, with its input, until its close succeeds.
 
-**A possible fix.** Count such sessions, and at the limit drop their incomplete input or give their close up with a row. This has not been tried.
+**Fix.** A session whose close has failed counts against `max_memory` with its incomplete input and its output. At the limit it loses those, with a line in the log, before any open session is reset. Its close is still tried again.
 
-**Test.** `throwing_closes_escape_the_memory_limit.py`.
+**What is left.** Its state and its whole messages are kept whatever the limit, since rows would take the same memory.
+
+**Test.** `Closes.ThatKeepThrowingStayWithinTheLimitOnMemory` in `tests/engine/endings_test.cpp`.

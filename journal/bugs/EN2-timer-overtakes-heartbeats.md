@@ -1,6 +1,6 @@
 # EN2. A session's timer overtakes its own heartbeats during a download
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the engine at 0.5.0, by a model that had not written the product.
 
@@ -9,8 +9,10 @@ A timer of 3 s ran with six heartbeats waiting, and the download was reset half 
 
 **Cause.** It is that of EN1. Input is also never offered between two `drained` events.
 
-**To try.** Hold the timer while its session has such input.
+**Fix.** [The rule for waiting input](../waiting-input.md) holds the timer for as long as the peer goes on reading. After 30 s in which it takes nothing, the timer runs with `may_overtake`, since it may be what ends that session.
 
-**What is unsound.** Offering input before `on_drain` corrupts replies, since a handler would begin an answer in the middle of another.
+**What was tried or rejected.** Offering input before `on_drain` corrupts replies, since a handler would begin an answer in the middle of another.
 
-**Test.** [`engine/timer_overtakes_heartbeat_in_download.py`](../../tests/finds/engine/timer_overtakes_heartbeat_in_download.py) shows it, and is expected to fail.
+**Test.** `Waits.ATimerWaitsForHeartbeatsBehindADownloadOfAnyLength` in `tests/engine/waits_test.cpp`.
+
+**Cost.** The store's other deadlines wait too, up to `order_limit`.

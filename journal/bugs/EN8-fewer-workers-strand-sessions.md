@@ -1,6 +1,6 @@
 # EN8. With fewer workers, sessions that seem to fit are reset
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the engine at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,8 @@ With 16 stores in one worker under a limit of 20,000 files, 293 of 19,916 sessio
 
 **Cause.** The worker keeps 64 files spare in all, but each store takes about 22.
 
-**To try.** Keep spare files for each store.
+**Fix.** A worker keeps 32 more files spare for each further store, both when it decides whether stores fit together and when it accepts.
 
-**Test.** [`engine/fewer_workers_strand_sessions.py`](../../tests/finds/engine/fewer_workers_strand_sessions.py) shows it, and is expected to fail.
+**Test.** `test_a_worker_keeps_files_for_each_of_its_stores` in `tests/server/test_shards.py`.
+
+**Cost.** A worker with several stores holds that many fewer sessions.

@@ -1,6 +1,6 @@
 # KB17. A blocked framing function or upstream's step goes unnoticed
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the journal, the manual and the code of 0.5.0, by a model that had not written them. An independent test then reproduced it.
 
@@ -9,8 +9,10 @@ Nobody was served for 20 s although a standby was ready. In the second form, non
 
 **Cause.** The watchdog takes framing for the library's own work. Time-outs wait for every upstream's input, and `step_limit` is off by default.
 
-**To try.** Watch framing as application code. Let that wait end, and mark the time-outs that go ahead.
+**Fix.** The watchdog takes a framing for application code. `order_limit` ends a time-out's wait for an upstream's step, and the time-out is marked.
 
-**What is unsound.** A default limit on upstreams' steps would turn a slow database into crashes, and so into KB1.
+**What was tried or rejected.** A default limit on upstreams' steps would turn a slow database into crashes. A default limit on the wait would reverse payments that were answered in time.
 
-**Test.** [`again/blocked_framing_goes_unnoticed.py`](../../tests/finds/again/blocked_framing_goes_unnoticed.py) and [`again/upstream_step_stops_time_outs.py`](../../tests/finds/again/upstream_step_stops_time_outs.py) show it, and are expected to fail.
+**Test.** `test_a_standby_replaces_a_loop_whose_framing_blocks` in `tests/python/test_leftovers.py`, and `Waits.TheLimitEndsTheWaitAndARestartKeepsTheMark` in `tests/engine/waits_test.cpp`. The finder's second script now sets the limit.
+
+**Cost.** Without a limit the time-outs still wait. A Python framing that waits for the interpreter's lock for longer than `hang_limit` counts as hung.

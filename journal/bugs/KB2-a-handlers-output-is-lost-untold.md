@@ -1,6 +1,6 @@
 # KB2. A handler's committed output is lost without a word
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a review of the code and the manual, and then shown on the real system by a model that had written neither.
 
@@ -8,10 +8,10 @@ Status: partly fixed
 
 **Cause.** The engine listed sent messages only for steps.
 
-**Fix.** It lists what a handler sends to an upstream too. When that link's close commits, each `send()` that is not known to be acknowledged becomes an undelivered row.
+**Fix.** `Connection::unacknowledged()` shows `on_close` the output that any peer is not known to have. Each such `send()` to an upstream also becomes an undelivered row.
 
-**What is left.** A handler still does not learn what an accepted connection never got. Rows would not do for that, since anyone could fill the store by asking for a download and resetting. It needs a new call on `Connection`. Output that 0.5.0 sent before an upgrade is not listed either.
+**What was tried or rejected.** Rows would not do for terminals, since anyone could fill the store by asking for a download and resetting.
 
-**Test.** `Endings.WhatAHandlersUpstreamNeverGotIsKept` in `tests/engine/endings_test.cpp`.
+**Test.** `Endings.WhatAHandlersUpstreamNeverGotIsKept` and `Closes.ShowAHandlerWhatItsTerminalNeverGot` in `tests/engine/endings_test.cpp`, and `test_on_close_has_the_output_that_the_peer_never_got` in `tests/python/test_leftovers.py`.
 
-**Cost.** Each `send()` to an upstream takes 16 more bytes in the store until it is acknowledged, and with TLS a copy of its text. A link that fails usually leaves some rows, if only of heartbeats.
+**Cost.** Each `send()` to an upstream takes 16 more bytes in the store until it is acknowledged. With TLS the store also keeps a copy of the clear text, for terminals too if the handler has an `on_close`. What 0.5.0 sent inside TLS before an upgrade is not shown.

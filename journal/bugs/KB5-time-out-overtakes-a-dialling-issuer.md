@@ -1,6 +1,6 @@
 # KB5. A time-out overtakes the answer of an issuer that dials in
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the journal, the manual and the code of 0.5.0, by a model that had not written them. An independent test then reproduced it.
 
@@ -9,6 +9,8 @@ All ten payments were reversed, although their answers had been acknowledged wit
 
 **Cause.** Only an upstream's input is waited for without limit, and paused input not at all.
 
-**To try.** Wait for all input that the host has, or mark a time-out that has not.
+**Fix.** [The rule for waiting input](../waiting-input.md) makes a deadline wait for every session's input alike. The limit of 5 s is gone. Paused input is waited for until it has stood still for 30 s, and the deadline is then marked.
 
-**Test.** [`again/time_out_overtakes_dialling_issuer.py`](../../tests/finds/again/time_out_overtakes_dialling_issuer.py) shows it, and is expected to fail.
+**Test.** `Waits.ARowWaitsForTheSlowStepOfAnIssuerThatHasDialledIn` and `Waits.ARowWaitsForAPausedAnswer` in `tests/engine/waits_test.cpp`.
+
+**Cost.** Any step that blocks or keeps failing stops its store's time-outs, up to `order_limit`.

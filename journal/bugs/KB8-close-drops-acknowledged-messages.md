@@ -1,6 +1,6 @@
 # KB8. `close()` and `abort()` drop acknowledged messages
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a review of the code and the manual, and then shown on the real system by a model that had written neither.
 
@@ -8,12 +8,10 @@ Status: partly fixed
 
 **Cause.** Both calls emptied the session's inbox. A handler's `close()` did the same, and so did its `abort()` if it had no `on_close` to show the input to. The simulation's checker excused all of these.
 
-**Fix.** Waiting input becomes undelivered rows in the same transaction. After `abort()`, input that no batch has saved is never acknowledged, so it is not kept. Nor is an incomplete message.
+**Fix.** Waiting input becomes undelivered rows in the same transaction. After `abort()`, input that no batch has saved is never acknowledged, so it is not kept. Input that is read after `close()` is stored and shown to the closing event, or becomes a row if a handler has no `on_close`.
 
-**What was tried or rejected.** Showing the messages in the closed step would need a new stored form for a message that waits and must not be given out. An earlier release would misread it after a rollback.
+**What was tried or rejected.** Showing the waiting messages in the closed step would need a new stored form, which an earlier release would misread. Making rows of all that crosses a FIN would raise an alert for every heartbeat, and answering it with a RST could destroy the last reply.
 
-**What is left.** Input that is read after `close()` is still acknowledged and discarded, as that call says. A program that wants it uses `end_output()`. Keeping it would make a row of every heartbeat that crosses a FIN, and answering it with a RST could destroy the last reply.
+**Test.** The cases of `Endings` that end a session with input waiting, and the first four of `Closes`, in `tests/engine/endings_test.cpp`. The simulation requires a step or a row for every message that was acknowledged before the close.
 
-**Test.** The five cases of `Endings` in `tests/engine/endings_test.cpp` that end a session with input waiting. The simulation now requires a step or a row for every message that was acknowledged before the close.
-
-**Cost.** There are more rows to settle. A stranger whose junk waits behind the message that gets it closed leaves rows too, and those have no limit yet (Y85). `abort()` keeps less of that than `close()`.
+**Cost.** There are more rows to settle. A peer that sends `max_input` after the close is reset.

@@ -1,6 +1,6 @@
 # OP4. After a cancelled drain, requests behind its FIN are not handled
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,8 @@ All 20 sessions ended as `handler_failed`. After a restart during the drain, the
 
 **Cause.** `CallbackConnection::send` asks whether a drain is on now, and not whether one has ended this session's output.
 
-**To try.** Store that fact with the session.
+**Fix.** The session stores that a drain has ended its output. An answer to it is then no error, and is kept as an undelivered row.
 
-**Test.** [`tools/cancelled_drain_drops_requests.py`](../../tests/finds/tools/cancelled_drain_drops_requests.py) shows it, and is expected to fail.
+**Test.** `test_a_request_behind_the_fin_of_a_cancelled_drain_is_handled` in `tests/python/test_leftovers.py`.
+
+**Cost.** A drain can leave rows to settle. A peer that ignores the FIN is reset once 256 KiB of answers have been kept for it.

@@ -1,6 +1,6 @@
 # OP6. One slow reader makes `verify` fail every release
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools at 0.5.0, by a model that had not written the product.
 
@@ -9,8 +9,6 @@ It also raises `HoldfastInputUnhandled`. Any peer can thus bar an upgrade, or br
 
 **Cause.** Input counts as unhandled even while the library holds it back because its peer is not reading.
 
-**To try.** For health, count only input that waits for the application or after a failure.
+**Fix.** Health asks [why the input waits](../waiting-input.md), and leaves out what is paused or behind its own peer's reply. Order and deadlines still wait for it. `verify` does not count an address that is held back.
 
-**What is unsound.** Order needs the opposite answer for the same input (EN1), so one shared predicate cannot serve both.
-
-**Test.** [`tools/slow_reader_fails_every_release.py`](../../tests/finds/tools/slow_reader_fails_every_release.py) shows it, and is expected to fail.
+**Test.** `Waits.TheOperatorIsNotToldOfInputThatWaitsForItsOwnPeer` in `tests/engine/waits_test.cpp`.

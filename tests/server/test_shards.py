@@ -84,3 +84,13 @@ def test_stores_whose_sessions_do_not_fit_into_one_process_get_one_each(rig):
     exchange_all(terminals)
     assert "need more descriptors" in gateway.wait_for("serving with 1 of 1")
     assert len(gateway.children()) == 2
+
+
+def test_a_worker_keeps_files_for_each_of_its_stores(rig):
+    rig.start_daemon()
+    gateway = start(rig, line="serving", workers=6)
+    terminals = connect_all(rig, 190)
+    gateway.kill()
+    rig.spawn("prlimit", "--nofile=256", program("holdfast-gateway"), "--dir", rig.dir / "store",
+              "--listen", endpoint(HOST))
+    exchange_all(terminals)
