@@ -45,6 +45,7 @@ def test_it_waits_until_the_limit_for_another_terminals_step(rig: Rig) -> None:
 
 
 def test_paused_input_holds_back_a_row_but_not_its_own_timer(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "0"
     tills = Tills(rig, "handler")
     _, issuer = tills.start_with_issuer()
     issuer.say("row 200", "timer 400", "pause", "other")

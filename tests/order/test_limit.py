@@ -10,6 +10,7 @@ from tills_and_book import Caller, Tills
 
 
 def test_a_reversal_waits_for_a_payment_behind_a_long_reply(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "0"
     tills = Tills(rig, "handler")
     tills.start(0)
     tills.start(1)
@@ -54,6 +55,7 @@ def lose_all_from(rig: Rig, caller: Caller) -> None:
 
 
 def test_both_are_marked_if_the_earlier_peer_cannot_be_heard(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "0"
     tills = Tills(rig, "handler")
     first, _ = tills.start(0), tills.start(1)
     payer = tills.call(0)
@@ -73,6 +75,7 @@ def test_both_are_marked_if_the_earlier_peer_cannot_be_heard(rig: Rig) -> None:
 
 
 def test_a_time_out_is_marked_if_the_upstream_cannot_be_heard(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "0"
     tills = Tills(rig, "handler")
     till, issuer = tills.start_with_issuer()
     issuer.ask("hello")

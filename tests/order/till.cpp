@@ -1,8 +1,8 @@
 // Writes each line that it handles to a book, which several of these processes can share.
 // Usage: order-till handler|steps|streams ADDR:PORT DIR BOOK [UPSTREAM]
 //
-// A line is answered, and booked, as "LINE AGE_MS PEER_CLOSED". Marks follow its first word, as
-// "+ahead" and "+late". ORDER_LIMIT_MS sets that option. Some lines do more:
+// A line is answered, and booked, as "LINE AGE_MS PEER_CLOSED". If ORDER_LIMIT_MS sets that
+// option, even to 0, marks follow the first word as "+ahead" and "+late". Some lines do more:
 //   download    has a handler send a line of 32 MiB ahead of its answer
 //   hold FILE   takes as long as that file exists, and prints "holding" first
 //   pause       pauses a handler's or a Stream's input, until `unpause`
@@ -36,6 +36,7 @@ using holdfast::Step;
 using std::chrono::milliseconds;
 
 int book_file = -1;
+bool shows_marks = false;
 std::array<char, PATH_MAX> stall_file{};
 
 void wait_for_disk() {
@@ -61,6 +62,7 @@ struct Line {
 };
 
 std::string marks_of(const auto& event) {
+  if (!shows_marks) return {};
   return std::string(event.may_overtake() ? "+ahead" : "") + (event.overtaken() ? "+late" : "");
 }
 
@@ -95,7 +97,7 @@ void serve_with_handler(const holdfast::ServerOptions& options) {
                     .on_timer = [](Connection& connection) { book("tick" + marks_of(connection)); },
                     .on_due =
                         [](holdfast::Server&, const holdfast::DueRow& row) {
-                          book(row.may_overtake ? "timed-out+ahead" : "timed-out");
+                          book(shows_marks && row.may_overtake ? "timed-out+ahead" : "timed-out");
                         },
                     .on_start = [](holdfast::Server&) { std::cerr << "ready\n"; }})
       .run();
@@ -223,8 +225,10 @@ int main(int argc, char** argv) {
                                   .framing = holdfast::Framing::delimiter("\n")};
   book_file = open(argv[4], O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   // NOLINTNEXTLINE(concurrency-mt-unsafe): it has one thread so far.
-  if (const char* const limit = getenv("ORDER_LIMIT_MS"))
+  if (const char* const limit = getenv("ORDER_LIMIT_MS")) {
     options.order_limit = milliseconds(std::stoi(limit));
+    shows_marks = true;
+  }
   if (argc > 5) options.upstreams = {holdfast::Address::parse(argv[5])};
   if (std::string_view(argv[1]) == "streams") {
     std::cerr << "ready\n";
