@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** By reading. `before` is the program that is enabled now, which on the second run is the new one. `take_back` returns to that, although the link `previous` still names the good one.
 
-**Fix.** The link `proven` names the release from before a switch until that switch has ended either way. A later switch goes back to that.
+**Fix.** The link `proven` names the release from before a switch until that switch has ended either way. The same switch, run again, goes back to that. At first any later switch did, which was [BK3](BK3-failed-take-back-spoils-the-next-switch.md).
 
 **Test.** `test_an_interrupted_switch_that_is_run_again_is_taken_back_to_the_sound_release` in `tests/daemon/test_switch.py`.

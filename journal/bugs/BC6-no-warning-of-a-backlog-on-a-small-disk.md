@@ -1,6 +1,6 @@
 # BC6. `HoldfastNearALimit` stays quiet when the disk's room lowers the limit on records
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools and procedures, by a model that had not written them.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** By reading. `HealthReport` publishes `max_record_backlog` as the limit, whereas `limit_for` in `src/engine/backlog.cpp` applies a lower one.
 
-**Fix.** None yet. A cure to try: publish the limit that is in force.
+**Fix.** The engine publishes the limit that is in force.
 
-**Test.** [`tools/small_disk_backlog_gives_no_warning.py`](../../tests/finds/tools/small_disk_backlog_gives_no_warning.py) shows it, and is expected to fail.
+**Test.** Only `tools/small_disk_backlog_gives_no_warning.py` in `tests/finds/`, which then held.

@@ -1,6 +1,6 @@
 # OP11. A program that keeps dying of an exception has no deaths
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,8 @@ The manual's Python program died 12 times in 30 s, and `status` counted none.
 
 **Cause.** By reading, the program releases its store as it unwinds, which the daemon records as an orderly leave.
 
-**To try.** Count a store's starts, or let the library say that nobody had asked it to stop.
+**Fix.** `verify` also fails if one store has been started six times, however its owners left. `status` counts such a loop under `restarts`, and still not under `owner_deaths`.
 
-**Test.** [`tools/crash_loop_by_exception_looks_well.py`](../../tests/finds/tools/crash_loop_by_exception_looks_well.py) shows it, and is expected to fail.
+**What was rejected.** The library cannot always know that an exception is why its store is being released.
+
+**Test.** `Verify.AStoreMayBeStartedFiveTimesHoweverItsOwnersLeave`.

@@ -1,6 +1,6 @@
 # OP7. A release whose `on_records` or `on_due` always throws is called well
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,8 @@ The back end lacked 330 of 390 payments, and in the other form 340 time-outs nev
 
 **Cause.** By reading, such an event is only retried, and `Engine::health` does not count retries.
 
-**To try.** Count every event that keeps failing or being rolled back.
+**Fix.** A due row or a call for records counts as set aside from its first exception, or its eighth roll-back, until it succeeds.
 
-**Test.** [`tools/failing_records_look_well.py`](../../tests/finds/tools/failing_records_look_well.py) shows it, and is expected to fail.
+**Test.** `Turns.ADueRowAndARecordThatKeepFailingShowInTheHealth`.
+
+**Cost.** A reader that throws because its back end is away also makes `verify` fail.

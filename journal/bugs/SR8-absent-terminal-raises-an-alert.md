@@ -1,6 +1,6 @@
 # SR8. One unreachable terminal makes a sound restart raise a critical alert
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of what the code assumes of other software at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,6 @@ The others were served after 0.1 s, but the recovery was still open after 25 s.
 
 **Cause.** By reading, `holdfast_recovery_seconds` runs while any session is held, even one that the gateway keeps trying to resume.
 
-**To try.** Alert on the age of the oldest session that nobody is resuming.
+**Fix.** The alert also needs `holdfast_unattended_sessions`, which leaves out those that an owner is resuming.
 
-**Test.** [`sources/absent_terminal_raises_no_application.py`](../../tests/finds/sources/absent_terminal_raises_no_application.py) shows it, and is expected to fail.
+**Test.** `test_only_sessions_that_nobody_is_resuming_are_unattended` in `tests/daemon/test_metrics.py`, and `alerts_test.yml`.

@@ -1,6 +1,6 @@
 # SR9. A restart of the daemon clears `HoldfastGatewayFrozen`
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of what the code assumes of other software at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,6 @@ After 75 s all 50 terminals waited, and only a warning fired.
 
 **Cause.** By reading, a frozen worker cannot ask the new daemon for a health page, so its series ends.
 
-**To try.** Count an owner that has not reconnected as silent since the daemon's start.
+**Fix.** The alert also fires when `holdfast_disconnected_owners` has been above zero for 15 s.
 
-**Test.** [`sources/daemon_restart_silences_frozen_alert.py`](../../tests/finds/sources/daemon_restart_silences_frozen_alert.py) shows it, and is expected to fail.
+**Test.** `test_a_frozen_gateway_shows_after_a_restart_of_the_daemon` in `tests/daemon/test_metrics.py`, and `alerts_test.yml`.

@@ -146,7 +146,10 @@ Treatment Blame::treatment(const EventId& event, bool from_upstream) const {
                            event.kind != Kind::closed;
   if (past.was_cause && (blocks_link || is_hopeless)) return Treatment::give_up;
   // To isolate each try of one that keeps coming back stops the others, so that takes two deaths.
-  const bool seems_innocent = known.returns > 0 && !past.has_relapsed;
+  const Duration time_alone =
+      kTimeAlone * (1U << std::min<unsigned>(past.deaths, kMostDoublings)) / 4;
+  const bool seems_innocent =
+      known.returns > 0 && (!past.has_relapsed || known.tried_for > time_alone);
   const Treatment trial = seems_innocent ? Treatment::run : Treatment::run_alone;
   if (known.has_waited || was_stopped_) return trial;
   if (count >= kGuilty && next_try(past) > started_) return Treatment::set_aside;
@@ -196,9 +199,11 @@ void Blame::give(Event& event, bool alone) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
-unsigned Blame::take_back(const Claim& claim, bool left) {
+unsigned Blame::take_back(const Claim& claim, bool left, Duration out_for) {
   notes_[claim.note].state = left ? State::left : State::waiting;
-  return ++known_.try_emplace(claim.id, Known{claim.note}).first->second.returns;
+  Known& known = known_.try_emplace(claim.id, Known{claim.note}).first->second;
+  known.tried_for += out_for;
+  return ++known.returns;
 }
 
 void Blame::thread_went_on(const EventId& event) {

@@ -81,6 +81,9 @@ class Blame {
   // Only a death after it has been guilty for this long resets its session. A close, a row or a
   // record is never given up.
   static constexpr Duration kTimeForRollback = std::chrono::minutes(15);
+  // After a second death, a suspect that keeps coming back is alone for this long in all, which
+  // doubles with each further death.
+  static constexpr Duration kTimeAlone = std::chrono::milliseconds(250);
   // A fault with more events out than this says so little of each that it counts as a kill.
   static constexpr std::size_t kMostSuspects = 64;
 
@@ -106,7 +109,7 @@ class Blame {
   // Another event has been given out beside one that was alone.
   void has_company(std::uint32_t note) { notes_[note].state = BlameNote::State::among_others; }
   // Returns how often this process has had it back.
-  unsigned take_back(const Claim& claim, bool left);
+  unsigned take_back(const Claim& claim, bool left, Duration out_for = {});
   void thread_went_on(const EventId& event);
   // Its note is free at once, or once the next batch is durable.
   void forget(const Claim& claim);
@@ -125,6 +128,7 @@ class Blame {
     std::uint32_t note = 0;
     bool has_just_faulted = false;
     unsigned returns = 0;
+    Duration tried_for{};
     bool has_waited = false;
     BlameHistory past;
   };

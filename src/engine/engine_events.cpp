@@ -146,6 +146,7 @@ void Engine::give(Event& event, Time now) {
   blame_.give(event, is_isolated || !options().has_steps());
   is_isolated ? isolation_.begin(event, blame_.deaths(event.id), now) : isolation_.end();
   event.number = next_number_++;
+  event.given_at = now;
   ++out_;
   hold(event.id);
   if (event.id.kind == Kind::records) offered_records_ = event.records.size();

@@ -28,7 +28,7 @@ std::string in_words(Duration pause) {
 void Engine::roll_back(const Claim& claim, const Transaction& transaction, Time now) {
   come_back(claim, transaction);
   if (claim.id.kind == Kind::none) return;
-  const unsigned count = blame_.take_back(claim, true);
+  const unsigned count = blame_.take_back(claim, true, now - claim.given_at);
   const Duration pause = 1ms * (1U << std::min(count, 16U));
   retries_.emplace(now + std::min(pause, kLongestPause), claim.id);
   Slot* const slot = slot_of(claim.id.subject);

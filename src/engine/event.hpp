@@ -63,6 +63,7 @@ struct Claim {
 
   // For the engine.
   std::uint32_t note = 0;
+  Time given_at;
   std::uint64_t state_changes = 0;
 };
 

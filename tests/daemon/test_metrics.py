@@ -122,9 +122,10 @@ def test_a_hand_over_of_all_stores_is_one_restart(rig):
     rig.start_daemon()
     for restarts in range(3):
         gateway = rig.start_gateway(workers=3)
-        rig.terminal().exchange()
-        assert values(rig)['restarts_total{service="gateway"}'] == restarts
+        gateway.wait_for("serving with 3")
+        assert rig.status()["totals"]["restarts"] == restarts
         gateway.kill()
+    wait_until(lambda: values(rig)['restarts_total{service="gateway"}'] == 2)
 
 
 def test_only_sessions_that_nobody_is_resuming_are_unattended(rig):

@@ -170,6 +170,20 @@ def test_a_release_stays_if_the_one_before_it_cannot_serve_again(rig, host, old,
     terminal.exchange()
 
 
+def test_a_failed_switch_goes_back_to_the_release_that_an_interrupted_one_left_serving(rig, host):
+    rig.start_daemon()
+    host.write("old", f"exec {rig.dir}/sound \"$@\"")
+    assert host.switch("old") == 0
+    terminal = rig.terminal()
+    terminal.exchange()
+    assert host.switch("sound", interrupt_when=lambda: host.programs() == {"sound"}) < 0
+    host.write("old", "exit 1")
+    terminal.exchange()
+    assert host.switch("idle", patience=1) == 1
+    assert host.programs() == {"sound"}
+    terminal.exchange()
+
+
 def test_an_interrupted_first_switch_can_be_taken_back_to_the_single_unit(rig, host):
     rig.start_daemon()
     host.systemctl("enable", "gateway")

@@ -153,6 +153,17 @@ TEST_F(BlameTest, ARollBackInEachLifeDoesNotKeepASuspectAmongOthers) {
   }
 }
 
+TEST_F(BlameTest, ASuspectWhoseTriesAreSlowStopsTheOthersLongerOnlyAfterMoreDeaths) {
+  for (const Treatment expected :
+       {Treatment::run, Treatment::run, Treatment::run, Treatment::run, Treatment::run_alone}) {
+    give(1, false);
+    restart(Death::fault);
+    blame.put_off(message_of(1));
+    blame.take_back(give(1, true), false, 1500ms);
+    EXPECT_EQ(treatment(1), expected);
+  }
+}
+
 TEST_F(BlameTest, StrikesFromAReleaseThatKeptNoTimesLeaveTheWholeTimeForARollback) {
   die_in(1, Death::fault, 2);
   now += 1h;
