@@ -59,7 +59,7 @@ holdfast_add_pytest(FILES test_under_load.py LABELS heavy ENVIRONMENT
 if(HOLDFAST_SANITIZE)
   return()
 endif()
-foreach(version IN ITEMS 0.3.0 0.4.0)
+foreach(version IN ITEMS 0.3.0 0.4.0 0.5.0)
   string(REPLACE . _ name ${version})
   add_test(NAME daemon.build_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/build-release ${version}
                                              ${PROJECT_BINARY_DIR}/release-${version})
