@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(holdfast VERSION 0.5.0 LANGUAGES C CXX
+project(holdfast VERSION 0.6.0 LANGUAGES C CXX
         DESCRIPTION "Keeps TCP connections through a server's crash")
 
 option(HOLDFAST_PROGRAMS "Build the daemon, the filter and the applications" ${PROJECT_IS_TOP_LEVEL})

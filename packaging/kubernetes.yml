@@ -29,7 +29,7 @@ spec:
       automountServiceAccountToken: false
       containers:
         - name: daemon
-          image: localhost/holdfast:0.5.0
+          image: localhost/holdfast:0.6.0
           securityContext:
             capabilities: {drop: [ALL], add: [SYS_ADMIN, NET_ADMIN]}
           # Twice what `holdfast check` says, since an upgrade builds new tables beside the old.
@@ -70,7 +70,7 @@ spec:
       terminationGracePeriodSeconds: 5
       initContainers:
         - name: folders
-          image: localhost/holdfast:0.5.0
+          image: localhost/holdfast:0.6.0
           # The gateway starts although one of the disks is dead.
           command: [sh, -c, "chown 7000 /store /mirror; chmod 700 /store /mirror; true"]
           volumeMounts: &mounts
@@ -81,7 +81,7 @@ spec:
       # kubelet may wait longer than the hold time before it restarts a container.
       containers:
         - name: first
-          image: localhost/holdfast:0.5.0
+          image: localhost/holdfast:0.6.0
           command: &gateway [holdfast-gateway, --standby, --listen, "0.0.0.0:7000", --workers, "4",
                              --dir, /store, --mirror, /mirror]
           securityContext: &unprivileged
@@ -92,7 +92,7 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts: *mounts
         - name: second
-          image: localhost/holdfast:0.5.0
+          image: localhost/holdfast:0.6.0
           command: *gateway
           securityContext: *unprivileged
           volumeMounts: *mounts
