@@ -178,13 +178,13 @@ bool Engine::awaits_paused_input(Time due, Waits::Rank rank, Time now) const {
 }
 
 void Engine::expire_deadlines(Time now) {
-  sessions_.review_progress();
+  sessions_.review_waits();
   bool has_late_input = false;
   const auto timer_waits = [&](std::uint64_t id) {
     Slot& slot = *sessions_.find(id);
     const Time due = slot.progress().timer;
     if (awaits_paused_input(due, slot.timer_rank(), now)) return true;
-    has_late_input = slot.timer_awaits_input();
+    has_late_input = slot.holds_own_timer() || slot.timer_awaits_input();
     return has_late_input && now < options().end_of_wait(std::max(due, started_));
   };
   while (const auto id = shared_.timers.take_passed(now, timer_waits)) {

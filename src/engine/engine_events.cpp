@@ -207,9 +207,14 @@ void Engine::frame(Slot& slot, Time now) {
     std::error_code error;
     blame_.give(event, true);
     if (options().on_framing) options().on_framing(true);
-    const auto failure =
-        failure_of([&] { error = inbox.frame(*options().framing_for(slot.is_upstream())); });
+    const Framing& framing = *options().framing_for(slot.is_upstream());
+    const bool peeks = !slot.may_offer();
+    const auto failure = failure_of([&] {
+      if (peeks) return inbox.peek(framing);
+      error = inbox.frame(framing);
+    });
     if (options().on_framing) options().on_framing(false);
+    if (peeks && inbox.has_peeked()) return acquit(event, false);
     const bool is_incomplete = !failure && !error && inbox.count() == before;
     acquit(event, !is_incomplete);
     if (failure) {

@@ -55,6 +55,15 @@ std::error_code Inbox::frame(const Framing& framing) {
   return {};
 }
 
+void Inbox::peek(const Framing& framing) {
+  peeked_at_ = rest_offset();
+  const Frame frame = framing.find(rest(), searched_);
+  if (frame || frame.error) return;
+  peeked_at_ = UINT64_MAX;
+  searched_ = rest().size();
+  rest_is_new_ = false;
+}
+
 std::optional<Inbox::Message> Inbox::next() const {
   if (stragglers_ && !stragglers_->returned.empty()) return message(*stragglers_->returned.begin());
   return next_fresh();

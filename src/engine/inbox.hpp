@@ -50,6 +50,10 @@ class Inbox {
   void take_rest(std::size_t size);
   // Looks for one more message. Throws what the framing's function does, with nothing changed.
   std::error_code frame(const Framing& framing);
+  // Frames nothing, but the rest is no longer new if it is only a part of a message.
+  void peek(const Framing& framing);
+  // That has found something else, which frame() will find again.
+  [[nodiscard]] bool has_peeked() const { return peeked_at_ == rest_offset(); }
 
   // The first message that is neither out nor done.
   [[nodiscard]] std::optional<Message> next() const;
@@ -118,6 +122,7 @@ class Inbox {
   std::size_t first_ = 0;  // Those before this index have left the input.
   std::unique_ptr<Stragglers> stragglers_;
   order::Arrivals arrivals_;
+  std::uint64_t peeked_at_ = UINT64_MAX;
   std::uint64_t last_given_ = 0;
   std::uint64_t last_unawaited_ = 0;
   std::uint64_t saved_waiting_end_ = 0;

@@ -22,6 +22,7 @@ Sessions::Sessions(Shared& shared, ports::Wire& wire, ports::Loaded& loaded)
       continue;
     }
     Slot& slot = add(std::move(stored), std::move(line));
+    watch(slot);
     if (loaded.may_repeat && !std::exchange(slot.progress().may_repeat, true)) save_later(slot);
   }
   // Another service or the daemon has the version records, so no session will be found current.
@@ -30,6 +31,10 @@ Sessions::Sessions(Shared& shared, ports::Wire& wire, ports::Loaded& loaded)
 
 bool Sessions::enlist(Slot& slot, List list) {
   return (std::exchange(slot.listed_, slot.listed_ | list) & list) == 0;
+}
+
+void Sessions::watch(Slot& slot) {
+  if (slot.has_waiting_input() && enlist(slot, kWatched)) watched_.push_back(slot.id());
 }
 
 void Sessions::had_turn(Slot& slot, Turns::Lane lane) {
@@ -77,7 +82,7 @@ void Sessions::touched(Slot& slot) {
   if (slot.settle()) save_later(slot);
   const std::uint64_t id = slot.id();
   if (slot.ending_ && !slot.is(Phase::ended) && enlist(slot, kAborting)) aborting_.push_back(id);
-  if (slot.may_stand_still() && enlist(slot, kWatched)) watched_.push_back(id);
+  watch(slot);
 
   // Steps are framed as they are read, and a callback's message as its turn comes.
   const bool has_steps = shared_.options.has_steps();
@@ -292,15 +297,17 @@ Time Sessions::oldest_input() const {
   return oldest;
 }
 
-void Sessions::review_progress() {
+void Sessions::review_waits() {
   if (shared_.now < next_review()) return;
+  const bool was_away = shared_.now > review_at_ + Waits::kBetweenReviews;
   review_at_ = shared_.now + Waits::kBetweenReviews;
   for (const std::uint64_t id : std::exchange(watched_, {})) {
     Slot* const slot = find(id);
     if (slot == nullptr) continue;
     slot->listed_ &= ~kWatched;
-    slot->review_progress();
-    touched(*slot);
+    if (!slot->has_waiting_input()) continue;
+    slot->review_wait(was_away);
+    watch(*slot);
   }
 }
 

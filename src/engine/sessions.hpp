@@ -53,8 +53,8 @@ class Sessions {
   bool review_upstreams(bool waiting);
   // The oldest input that is yet to be handled, or that an upstream may not have been able to send.
   [[nodiscard]] Time oldest_input() const;
-  // Finds the sessions whose input stands still.
-  void review_progress();
+  // Finds the sessions whose input has held deadlines back for long enough.
+  void review_waits();
   [[nodiscard]] Time next_review() const { return watched_.empty() ? kNever : review_at_; }
   void backlog_has_changed();
   void save();
@@ -70,6 +70,7 @@ class Sessions {
   };
 
   static bool enlist(Slot& slot, List list);
+  void watch(Slot& slot);
   [[nodiscard]] std::vector<const Slot*> other_links(const Slot& link) const;
   Slot& add(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::Line> line);
   void distrust_store();

@@ -111,6 +111,8 @@ class Slot {
   [[nodiscard]] bool can_read() const;
   // True if that has changed what is stored.
   bool read(std::size_t most);
+  [[nodiscard]] bool may_offer() const;
+  // Unless may_offer(), that is only to learn whether its input has a whole message.
   [[nodiscard]] bool wants_framing() const;
   // The framing or the application needs more than the input has.
   void note_incomplete_input();
@@ -139,9 +141,10 @@ class Slot {
   // As the wire last said: the date of input that its peer may have, and that nothing waits for.
   [[nodiscard]] Time unheard_since() const { return unheard_since_; }
   [[nodiscard]] Waits::Rank timer_rank() const;
-  // While this holds, review_progress() is called once in Waits::kBetweenReviews.
-  [[nodiscard]] bool may_stand_still() const;
-  void review_progress();
+  [[nodiscard]] bool holds_own_timer() const;
+  // While this holds, review_wait() is called once in Waits::kBetweenReviews.
+  [[nodiscard]] bool has_waiting_input() const { return source_.is_set(); }
+  void review_wait(bool was_away);
 
  private:
   friend class Sessions;
@@ -166,7 +169,6 @@ class Slot {
   [[nodiscard]] bool waits_for_records() const;
   // Input waits, and will be handled unless the application says otherwise.
   [[nodiscard]] bool owes_input() const;
-  [[nodiscard]] bool may_offer() const;
   [[nodiscard]] bool has_enough_messages() const;
   [[nodiscard]] std::size_t size_of_rest() const;
   [[nodiscard]] std::size_t size_of_leftovers() const;
@@ -179,7 +181,8 @@ class Slot {
   [[nodiscard]] Time unread_since() const;
   // What its input would wait for, if it had any.
   [[nodiscard]] Wait obstacle() const;
-  [[nodiscard]] bool stands_still() const;
+  [[nodiscard]] bool is_out_of_patience(Time oldest) const;
+  void hold_deadlines(Time oldest);
   [[nodiscard]] bool holds_nothing_back() const;
   [[nodiscard]] bool is_overtaken(Time arrived) const;
   [[nodiscard]] Time unhandled_since() const;
@@ -200,13 +203,14 @@ class Slot {
   std::uint64_t late_record_bytes_ = 0;  // Appended since the backlog was last low.
   Time unheard_since_ = kNever;
   const Time added_at_ = shared_.now;
-  std::uint64_t progress_mark_ = 0;
+  std::uint64_t taken_ = 0;  // The output that its peer had at the last review.
   std::uint32_t out_ = 0;
   int senders_ = 0;  // Transactions that are out and have reserved it.
   int set_aside_ = 0;
   Phase seen_ = Phase::loaded;  // By Sessions.
   std::uint8_t listed_ = 0;     // In the lists of Sessions, as bits.
   std::uint8_t passed_ = 0;     // As Progress::threw.
+  std::uint8_t reviews_ = 0;    // Since it last had no input that waits.
   std::uint8_t idle_reviews_ = 0;
   Halt halt_ = Halt::none;
   const bool inherited_;

@@ -51,14 +51,15 @@ bool Slot::has_enough_messages() const {
 
 bool Slot::wants_framing() const {
   if (!inbox_.rest_is_new() || framing() == nullptr || rest_is_out_) return false;
-  if (!is_current() || !line_->is_established() || !may_offer()) return false;
+  if (!is_current() || !line_->is_established()) return false;
+  if (!may_offer()) return halt_ == Halt::none && inbox_.count() == 0 && !inbox_.has_peeked();
   if (options().has_steps()) return !has_enough_messages();
   return inbox_.count() == 0 && out_ == 0 && progress().opened && !owes_resumed_;
 }
 
 // A handler that has just blocked itself gets the same bytes again later.
 void Slot::note_incomplete_input() {
-  if (!may_offer()) return inbox_.renew_rest();
+  if (!may_offer() && framing() == nullptr) return inbox_.renew_rest();
   if (inbox_.rest().size() >= options().max_input) {
     end(std::make_error_code(std::errc::message_size));
   }

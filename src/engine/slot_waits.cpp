@@ -21,6 +21,7 @@ Wait Slot::obstacle() const {
   if (is_set_aside()) return Wait::failure;
   if (paused_ || has_declined_input()) return Wait::pause;
   if (options().has_steps() && inbox_.count() > 0) return Wait::application;
+  if (!is_current() || (is(Phase::held) && inbox_.waiting_since() == kNever)) return Wait::resume;
   if (line_->turn() == ports::Line::Turn::waiting) return Wait::turn;
   if (waits_for_room()) return Wait::reply;
   return is_left_unread() || waits_for_records() ? Wait::records : Wait::application;
@@ -35,25 +36,49 @@ Waits::Rank Slot::timer_rank() const {
   return is_upstream() ? Waits::Rank::paused_upstream : Waits::Rank::paused;
 }
 
-bool Slot::stands_still() const {
+// Reviews are counted as well as time, so that a stall of the process uses up no patience.
+bool Slot::is_out_of_patience(Time oldest) const {
+  if (oldest == kNever) return false;
+  const Wait wait = obstacle();
   // A layer's timers are rows, so nothing says which of them would end a pause.
-  if (options().has_steps() && obstacle() == Wait::pause) return true;
-  return idle_reviews_ >= Waits::kReviewsToStandStill && may_need_deadline(obstacle());
+  if (options().has_steps() && wait == Wait::pause) return true;
+  const auto patience = patience_for(wait, is_upstream());
+  return patience && reviews_ * Waits::kBetweenReviews >= *patience &&
+         oldest <= shared_.now - *patience;
 }
 
-bool Slot::may_stand_still() const { return source_.is_set() && may_need_deadline(obstacle()); }
+void Slot::hold_deadlines(Time oldest) {
+  if (oldest == kNever) reviews_ = idle_reviews_ = 0;
+  source_.move_to(shared_.waits.of(is_out_of_patience(oldest) ? Waits::Rank::still : timer_rank()));
+  source_.set(oldest);
+}
 
-void Slot::review_progress() {
-  if (obstacle() == Wait::reply && is(Phase::open)) line_->trim();
+bool Slot::holds_own_timer() const {
+  return source_.holds_back({.due = progress().timer}) && timer_rank() == Waits::Rank::moving &&
+         !holds_nothing_back();
+}
+
+void Slot::review_wait(bool was_away) {
+  const auto count = [](std::uint8_t& reviews) { reviews += reviews < UINT8_MAX ? 1 : 0; };
+  if (was_away) reviews_ = 0;
+  count(reviews_);
+  const bool awaits_peer = obstacle() == Wait::reply;
+  if (awaits_peer && is(Phase::open)) line_->trim();
   const std::uint64_t taken = std::max(outbox_.peer_has(), stored_->streams.output.begin());
-  const std::uint64_t mark = line_->consumed() + (obstacle() == Wait::reply ? taken : 0);
-  if (std::exchange(progress_mark_, mark) != mark) idle_reviews_ = 0;
-  if (idle_reviews_ < Waits::kReviewsToStandStill) ++idle_reviews_;
+  if (std::exchange(taken_, taken) != taken || !awaits_peer) idle_reviews_ = 0;
+  count(idle_reviews_);
+  hold_deadlines(source_.oldest());
 }
 
-bool Slot::holds_nothing_back() const { return progress().discards_input || stands_still(); }
+bool Slot::holds_nothing_back() const {
+  if (progress().discards_input) return true;
+  if (is_upstream()) return is_out_of_patience(source_.oldest());
+  return idle_reviews_ >= Waits::kReviewsToStandStill && obstacle() == Wait::reply;
+}
 
 bool Slot::is_overtaken(Time arrived) const {
+  // A reboot has taken the other workers' word with it.
+  if (may_repeat() && !is_upstream() && options().order_limit != Duration::zero()) return true;
   if (is_upstream()) arrived = std::min(arrived, late_input_.since());
   return arrived <= std::max(shared_.overtaken_before, line_->overtaken_before());
 }
@@ -81,9 +106,7 @@ void Slot::tell_others() {
     }
     oldest = std::min(oldest, late_input_.since());
   }
-  if (oldest == kNever) idle_reviews_ = 0;
-  source_.move_to(shared_.waits.of(stands_still() ? Waits::Rank::still : timer_rank()));
-  source_.set(oldest);
+  hold_deadlines(oldest);
   if (progress().waiting_since != kNever || progress().carried > 0) {
     unhandled_.set(unhandled_since());
   }

@@ -5,6 +5,7 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 #include "engine/event.hpp"
 #include "order/input_horizon.hpp"
@@ -16,20 +17,27 @@ enum class Wait : std::uint8_t {
   application,  // It is being handled, or is about to be.
   failure,      // An event of its session has failed, and is set aside.
   records,      // The back end is too far behind.
+  resume,       // Its session has no socket, perhaps because its peer cannot be reached.
   reply,        // Its peer has yet to take earlier output.
   turn,         // An earlier connection of its address has input that waits.
   pause,
 };
 
-// Nothing but the application's progress, or a rollback, ends the others. A deadline may be what
-// ends these, as when a timer aborts a peer that does not read.
-constexpr bool may_need_deadline(Wait wait) { return wait >= Wait::reply; }
+// For how long input holds back the deadlines of other sessions. An upstream's is where answers
+// come from, but a deadline may be what ends its pause.
+constexpr std::optional<std::chrono::seconds> patience_for(Wait wait, bool upstream) {
+  constexpr std::chrono::seconds kForApplication{30};
+  constexpr std::chrono::seconds kForOthers{5};
+  if (wait == Wait::pause) return kForApplication;
+  if (upstream) return std::nullopt;
+  return wait <= Wait::failure ? kForApplication : kForOthers;
+}
 
 // The oldest input of one store that waits, by which deadlines it holds back.
 class Waits {
  public:
-  // Such input holds no deadline back once it has made no progress for so many reviews.
   static constexpr std::chrono::seconds kBetweenReviews{1};
+  // A session's own timer runs once its peer has taken none of a reply for so many reviews.
   static constexpr std::uint8_t kReviewsToStandStill = 30;
 
   // A timer is the usual way to end its own session's pause. So it waits only for the input of

@@ -91,7 +91,8 @@ void Line::judged(Judged verdict) {
   if (!saved_.input.empty() || is_upstream_) {
     filter_has_input_ = ask_filter().arrived > saved_.input.end();
   }
-  if (turn_ == Turn::ahead) line_up();
+  // The filter may have forgotten one that has ended, so its stored input keeps the mark.
+  if (turn_ == Turn::ahead && !has_ended()) line_up();
   if (was_admitted() && has_ended()) abandon(exchange_.owner, saved_);
   tell_engine();
 }
@@ -227,7 +228,8 @@ void Line::save() {
   if (cut.output_ended) saved_.flags |= store::kOutputEnded;
   saved_.flags &= ~(store::kWentAhead | store::kCameLate);
   if (turn_ == Turn::ahead) saved_.flags |= store::kWentAhead;
-  if (standing_.owed_since <= late_until_) saved_.flags |= store::kCameLate;
+  if (standing_.owed_since != kNever && standing_.owed_since <= overtaken_before())
+    saved_.flags |= store::kCameLate;
   if (!was_admitted()) return;
   saved_.version = core_.next_version();
   exchange_.agenda.saving.push_back({id(), {saved_.version, cut}, standing_.input_is_over});

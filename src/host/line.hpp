@@ -156,6 +156,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void ask_for_turn();
   void line_up();
   void date_late_input();
+  // When the latest connection opened that has gone ahead, unless it is this one.
+  [[nodiscard]] Time overtaking() const;
 
   // line_output.cpp
   std::uint64_t may_drop(std::uint64_t offset) override;

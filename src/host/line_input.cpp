@@ -95,9 +95,8 @@ void Line::date_late_input() {
   if (!is_protected_ || exchange_.now < ask_if_late_at_) return;
   const auto status = WaitingInput(exchange_.owner).look(name());
   if (!status) return;
-  if (status->unheard_since == kNever) {
-    ask_if_late_at_ = exchange_.now + order::kCatchUp;
-  } else {
+  if (status->backlog_since == kNever) ask_if_late_at_ = exchange_.now + order::kCatchUp;
+  if (status->unheard_since != kNever || (!is_upstream_ && status->backlog_since <= overtaking())) {
     late_until_ = Clock::now();
   }
 }
@@ -198,10 +197,13 @@ void Line::go_ahead() {
   turn_ = Turn::ahead;
 }
 
-Time Line::overtaken_before() const {
-  if (is_upstream_ || exchange_.options.order_limit.count() == 0) return late_until_;
+Time Line::overtaking() const {
   const Time before = WaitingInput(exchange_.owner).overtaken_before();
-  return turn_ == Turn::ahead && before == opened_at_ ? late_until_ : std::max(before, late_until_);
+  return turn_ == Turn::ahead && before == opened_at_ ? Time::min() : before;
+}
+
+Time Line::overtaken_before() const {
+  return is_upstream_ ? late_until_ : std::max(overtaking(), late_until_);
 }
 
 void Line::grant_turn() {

@@ -55,6 +55,7 @@ class Lines final : public order::Turnstile::Host {
 
 void Newcomers::add(const WaitingInput::Name& session, const Exchange& exchange) {
   const auto limit = exchange.options.order_limit;
+  if (waiters_.empty()) moved_at_ = exchange.now;
   waiters_.push_back({session, exchange.now, limit.count() == 0 ? kNever : exchange.now + limit});
   turnstile_.add(session);
   ++added_;
@@ -70,13 +71,21 @@ void Newcomers::step(Exchange& exchange) {
   turnstile_.step(lines);
   for (; !waiters_.empty(); waiters_.pop_front()) {
     Line* const line = exchange.find(waiters_.front().session.id);
+    if (line != nullptr && line->turn() == Line::Turn::granted) moved_at_ = exchange.now;
     if (line == nullptr || line->turn() != Line::Turn::waiting) continue;
-    if (exchange.now < waiters_.front().until) break;
+    if (exchange.now < waiters_.front().until && !fill_the_worker(exchange)) break;
     line->tell_of_overtaking();
     line->go_ahead();
   }
   exchange.debts.send(exchange.owner);
   drop_the_gone(exchange);
+}
+
+// The other addresses would be refused. A crowd that is only passing through keeps its order.
+bool Newcomers::fill_the_worker(const Exchange& exchange) const {
+  const std::size_t share = exchange.capacity.most() / 8;
+  return waiters_.size() > share && exchange.capacity.room_for_sessions() < share &&
+         exchange.now > moved_at_ + order::kLongestCatchUp;
 }
 
 // Input that waits for days would otherwise keep a note of every connection that its address makes.

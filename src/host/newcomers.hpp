@@ -32,12 +32,14 @@ class Newcomers {
   static Waiter first_of(const std::deque<Waiter>& all) {
     return all.empty() ? Waiter() : all.front();
   }
+  [[nodiscard]] bool fill_the_worker(const Exchange& exchange) const;
   void drop_the_gone(const Exchange& exchange);
 
   order::Turnstile turnstile_;
   std::deque<Waiter> waiters_;
   std::deque<Waiter> in_doubt_;  // They have gone ahead of a peer that could not be heard.
   std::size_t added_ = 0;
+  Time moved_at_;  // When the first of the waiters last got its turn.
 };
 
 }  // namespace holdfast::host

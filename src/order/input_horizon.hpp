@@ -33,13 +33,13 @@ class InputHorizon {
     [[nodiscard]] bool is_set() const { return place_ != times_->end(); }
     // Call set() next.
     void move_to(InputHorizon& horizon);
+    [[nodiscard]] Time oldest() const { return is_set() ? *place_ : kNever; }
     // For the session's own timer, which has to pass this test as well as passes_at().
     [[nodiscard]] bool holds_back(const Deadline& deadline) const {
       return oldest() <= deadline.due;
     }
 
    private:
-    [[nodiscard]] Time oldest() const { return is_set() ? *place_ : kNever; }
     void clear();
 
     std::multiset<Time>* times_;

@@ -55,6 +55,7 @@ class Bench : public testing::Test {
     handle_all(now);
     while (engine().read(now)) handle_all(now);
     engine().save(now);
+    process_->wire.resume();
   } catch (const Crash&) {
     ++crashes;
     die(engine::Death::fault);

@@ -129,6 +129,7 @@ class Wire::Line final : public ports::Line {
       if (!admitted_) peer_.end(Errc::stale_store);
     }
     phase_ = wire_.network_.is_faulty && wire_.dice_.one_in(4) ? Phase::held : Phase::open;
+    if (peer_.is_unreachable) phase_ = Phase::held;
     if (peer_.error) phase_ = Phase::ended;
     transmit();
   }

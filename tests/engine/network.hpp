@@ -32,6 +32,7 @@ struct Connection {
   std::map<std::uint64_t, Time> arrivals;  // By where each piece ends.
   bool sent_fin = false;
   std::uint64_t reads_up_to = UINT64_MAX;  // Its window ends there.
+  bool is_unreachable = false;             // So it is not resumed.
   std::uint64_t acknowledged = 0;
   std::string received;
   bool received_fin = false;

@@ -75,21 +75,64 @@ TEST_F(Waits, ATimerWaitsForHeartbeatsBehindADownloadOfAnyLength) {
   EXPECT_THAT(book, ElementsAre("heartbeat", "timer"));
 }
 
-TEST_F(Waits, APeerThatReadsNothingHoldsDeadlinesBackOnlyOnce) {
+TEST_F(Waits, APeerThatReadsNothingHoldsItsOwnTimerBackForHalfAMinute) {
   Connection& terminal = open();
   terminal.reads_up_to = 0;
   terminal.send("timer\ndownload\nheartbeat\n");
   run_for(28s);
   ASSERT_THAT(book, IsEmpty());
   run_for(4s);
-  ASSERT_THAT(book, ElementsAre("timer ahead"));
-  open().send("pay\n");
-  run_for(2100ms);
   terminal.reads_up_to = 1000;
   run_for(1s);
   terminal.send("next\n");
   run_for(1s);
-  EXPECT_THAT(book, ElementsAre("timer ahead", "time-out ahead", "heartbeat late", "next"));
+  EXPECT_THAT(book, ElementsAre("timer ahead", "heartbeat late", "next"));
+}
+
+TEST_F(Waits, ASlowDownloadHoldsOtherDeadlinesBackOnlyOnce) {
+  Connection& terminal = open();
+  terminal.reads_up_to = 0;
+  terminal.send("download\nheartbeat\n");
+  open().send("pay\n");
+  for (; terminal.reads_up_to < 65; ++terminal.reads_up_to) {
+    run_for(100ms);
+    ASSERT_TRUE(book.empty() || terminal.reads_up_to >= 45);
+  }
+  open().send("timer\n");
+  run_for(2100ms);
+  EXPECT_THAT(book, ElementsAre("time-out ahead", "timer ahead"));
+}
+
+TEST_F(Waits, ASessionThatCannotBeResumedHoldsOtherDeadlinesBackForSeconds) {
+  open().send("pay\n");
+  Connection& absent = open();
+  die(Death::killed);
+  absent.is_unreachable = true;
+  absent.send("request\n");
+  run_for(7s);
+  absent.is_unreachable = false;
+  run_for(1s);
+  EXPECT_THAT(book, ElementsAre("time-out ahead", "request late"));
+}
+
+TEST_F(Waits, HalfAMessageOfAPausedSessionHoldsNothingBack) {
+  Connection& terminal = open();
+  terminal.send("pay\npause\nansw");
+  run_for(2100ms);
+  EXPECT_EQ(engine().find(terminal.id)->wait(), engine::Wait::none);
+  terminal.send("er\n");
+  unpause(terminal);
+  EXPECT_THAT(book, ElementsAre("time-out", "answer"));
+}
+
+TEST_F(Waits, AStallOfTheProcessUsesUpNoPatience) {
+  Connection& issuer = open();
+  issuer.send("pay\npause\nanswer\n");
+  run_for(20s);
+  machine::advance_to(machine::now() + 1min);
+  run_for(20s);
+  unpause(issuer);
+  EXPECT_THAT(book, ElementsAre("answer"));
 }
 
 TEST_F(Waits, ARowWaitsForAPausedAnswer) {
@@ -137,7 +180,7 @@ TEST_F(Waits, ARowWaitsForTheSlowStepOfAnIssuerThatHasDialledIn) {
   run_for(100ms);
   const std::optional<Event> slow = engine().take(machine::now());
   takes_events = true;
-  run_for(5min);
+  run_for(25s);
   engine().commit(slow.value(), {}, machine::now());
   run_for(1s);
   EXPECT_THAT(book, ElementsAre("answer"));

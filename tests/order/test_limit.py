@@ -2,8 +2,9 @@
 import json
 
 import pytest
-from harness import TERMINAL, wait_until
-from harness.rig import Rig
+from harness import HOST, TERMINAL, wait_until
+from harness.network import endpoint
+from harness.rig import Rig, program
 from test_backlogs import mend, wait_for_retransmission
 from test_connections import send_reversal
 from tills_and_book import Caller, Tills
@@ -108,3 +109,20 @@ def test_the_operator_sees_an_address_that_is_held_back(rig: Rig) -> None:
     operator.say("unpause")
     reverser.hear()
     wait_until(lambda: rig.status()["health"]["held_back_address"] is None, "the end of the wait")
+
+
+def test_connections_that_wait_do_not_fill_their_worker(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "0"
+    tills = Tills(rig, "handler")
+    till = rig.spawn("prlimit", "--nofile=160", program("order-till"), "handler", endpoint(HOST),
+                     rig.dir / "store", tills.book)
+    till.wait_for("ready")
+    wait_until(lambda: rig.net.host.run("ss", "-Hltn"), "the listener")
+    tills.call().say("pause", "payment")
+    tills.wait_for("pause")
+    for _ in range(90):
+        caller = tills.call()
+        caller.say("reversal")
+        caller.socket.close()
+    wait_until(lambda: tills.verbs()[1:], "the first of them", 60)
+    assert tills.verbs()[1] in ("reversal+ahead", "reversal+ahead+late")

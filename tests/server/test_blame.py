@@ -66,7 +66,7 @@ def test_a_bad_release_with_few_requests_loses_neither_stored_nor_new_sessions(r
     stored, _ = stored_clients(bed, 2)
     bed.process.kill()
     bed.start(env={"FLAW": "on_input"})
-    new = bed.client()
+    new = Client(rig.connect(namespace=rig.net.router))  # It would wait behind its own address.
     for each in (stored, new):
         each.say("count")
         wait_acknowledged(each)
