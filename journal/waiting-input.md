@@ -3,20 +3,26 @@
 Release 0.5.0 called input "set aside" if it was paused, failing or behind a long reply, and then hid it from time-outs and later connections. The drain and health each had another definition.
 Now `Slot::obstacle()` gives one answer, and each of them asks it.
 
-| The input waits for | A later connection | A deadline | Health counts it |
-|---|---|---|---|
-| The application, a failed event or `on_records` | Waits | Waits | Yes |
-| Its peer, to read a reply | Waits | Waits while the peer makes progress | No |
-| Its turn, or the end of a pause | Waits | Waits for 30 s without progress | No |
+| A terminal's input waits for | A later connection waits | Its own timer waits | Other deadlines wait | Health counts it |
+|---|---|---|---|---|
+| The application, or a failed event | Yes | Yes | 30 s | Yes |
+| `on_records` | Yes | Yes | 5 s | Yes |
+| Its resume | Yes | Yes | 5 s | No |
+| Its peer, to read a reply | Yes | While the peer reads | 5 s | No |
+| Its turn | Yes | No | 5 s | No |
+| The end of a pause | Yes | No | 30 s | No |
 
-The drain spares all of these. `order_limit` ends any of the waits, and is unset by default.
+Deadlines wait for an upstream's input without limit, unless that is paused. The drain spares all of these. `order_limit` ends any of the waits, and is unset by default.
 
 ## Why a deadline cannot wait for ever
 
-The last two rows may be waiting for the deadline itself. An idle timer is what ends a peer that does not read. The manual has a handler pause its terminals while the upstream has no room, and a heartbeat timer is what
-gives that upstream up. To wait without limit would deadlock both programs. So such input holds deadlines back until it has stood still for 30 s, and then none at all, so that they are late only once.
+Input may be waiting for the deadline itself. An idle timer is what ends a peer that does not read. The manual has a handler pause its terminals while the upstream has no room, and a heartbeat timer is what
+gives that upstream up.
 
-A rate limiter pauses a session and sets its timer, which cannot wait 30 s. So a paused session's timer does not wait for paused input, except that a terminal's waits for an upstream's. The ranks in `engine/waits.hpp` rule out a cycle.
+The first version therefore ended only waits that made no progress. But one slow download, one terminal that was switched off or an absent back end then stopped all of a store's time-outs for minutes.
+So each piece of input has a fixed time from its arrival. After that it holds no other deadline back, so they are late only once, but they are marked for as long as it waits.
+
+A rate limiter pauses a session and sets its timer, which cannot wait that long. So a paused session's timer does not wait for paused input, except that a terminal's waits for an upstream's. The ranks in `engine/waits.hpp` rule out a cycle.
 Netty's timers are rows, which belong to no session, so rows do not wait for a paused channel. All of these are marked.
 
 ## The marks
@@ -31,5 +37,4 @@ A peer that could not be heard raises neither time, because one dead terminal wo
 ## What is not marked
 
 - A step that is already out when it is overtaken. Refusing its commit would run every slow step twice.
-- After a reboot, input that another connection had overtaken. It has `may_repeat`.
 - What a terminal had kept in its own buffer, if it was one of a crowd that was not asked. The connection that went ahead is marked.

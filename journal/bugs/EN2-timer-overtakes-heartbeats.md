@@ -15,4 +15,4 @@ A timer of 3 s ran with six heartbeats waiting, and the download was reset half 
 
 **Test.** `Waits.ATimerWaitsForHeartbeatsBehindADownloadOfAnyLength` in `tests/engine/waits_test.cpp`.
 
-**Cost.** The store's other deadlines wait too, up to `order_limit`.
+**Cost.** The store's other deadlines wait for that input too, for 5 s.

@@ -9,8 +9,10 @@ All ten payments were reversed, although their answers had been acknowledged wit
 
 **Cause.** Only an upstream's input is waited for without limit, and paused input not at all.
 
-**Fix.** [The rule for waiting input](../waiting-input.md) makes a deadline wait for every session's input alike. The limit of 5 s is gone. Paused input is waited for until it has stood still for 30 s, and the deadline is then marked.
+**Fix.** [The rule for waiting input](../waiting-input.md) makes a deadline wait 30 s for a terminal's input, whether that is in a slow step, paused or failing. The deadline and the late input are then marked.
+
+**What was tried or rejected.** A wait without limit let one terminal stop every time-out of its store ([BK5](BK5-one-download-stops-all-time-outs.md)).
 
 **Test.** `Waits.ARowWaitsForTheSlowStepOfAnIssuerThatHasDialledIn` and `Waits.ARowWaitsForAPausedAnswer` in `tests/engine/waits_test.cpp`.
 
-**Cost.** Any step that blocks or keeps failing stops its store's time-outs, up to `order_limit`.
+**Cost.** A terminal's step that blocks or keeps failing makes its store's time-outs up to 30 s late, or `order_limit`.

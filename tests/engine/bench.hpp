@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "engine/engine.hpp"
+#include "holdfast/error.hpp"
 #include "journal.hpp"
 #include "ports/undelivered.hpp"
 
@@ -46,6 +47,13 @@ class Bench : public testing::Test {
   void die(engine::Death death) {
     process_.reset();
     last_death_ = death;
+  }
+
+  void reboot() {
+    die(engine::Death::blameless);
+    for (auto& [id, peer] : network.connections) peer.end(Errc::rebooted);
+    ++marks_.boot;
+    notes_ = {};
   }
 
   void turn() try {

@@ -170,6 +170,16 @@ TEST_F(Waits, TheLimitEndsTheWaitAndARestartKeepsTheMark) {
   EXPECT_THAT(book, ElementsAre("time-out ahead", "answer late"));
 }
 
+TEST_F(Waits, WithALimitARebootMarksWhatWasStored) {
+  options.order_limit = 5s;
+  Connection& terminal = open();
+  terminal.send("pause\npayment\n");
+  run_for(1s);
+  reboot();
+  run_for(1s);
+  EXPECT_THAT(book, ElementsAre("payment late"));
+}
+
 TEST_F(Waits, ARowWaitsForTheSlowStepOfAnIssuerThatHasDialledIn) {
   options.style = engine::Options::Style::steps;
   Connection& issuer = open();

@@ -126,3 +126,19 @@ def test_connections_that_wait_do_not_fill_their_worker(rig: Rig) -> None:
         caller.socket.close()
     wait_until(lambda: tills.verbs()[1:], "the first of them", 60)
     assert tills.verbs()[1] in ("reversal+ahead", "reversal+ahead+late")
+
+
+def test_the_mark_outlasts_the_limit(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "300"
+    tills = Tills(rig, "steps")
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0), tills.make_hold()
+    payer.say(f"hold {hold}", "payment")
+    payer.wait_acknowledged()
+    assert tills.call(1).ask("reversal")[0] == "reversal+ahead"
+    first.kill()
+    hold.unlink()
+    rig.env["ORDER_LIMIT_MS"] = "0"
+    tills.start(0)
+    payer.hear()
+    assert payer.hear()[0] == "payment+late"

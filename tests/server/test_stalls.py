@@ -1,5 +1,4 @@
 """The server's own stalls are not taken for its peers' silence."""
-import select
 import time
 
 import pytest
@@ -52,10 +51,9 @@ def test_a_timer_waits_for_input_that_the_backlog_keeps_back(rig):
     filler.say("record " + "x" * 800_000)
     wait_until(lambda: "input waits" in bed.process.output(), "a full backlog")
     waiter.say("cancel", "echo first")
-    assert not select.select([waiter.socket, clock.socket], [], [], 9)[0]
+    assert clock.hear() == "tick"
     hold.unlink()
     assert waiter.hear() == "first"
-    assert clock.hear() == "tick"
 
 
 def test_timers_run_although_every_sync_is_a_stall(rig):
