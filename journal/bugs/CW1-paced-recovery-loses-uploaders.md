@@ -15,6 +15,8 @@ At 2% loss, 1 to 11 of 150 terminals with `tcp_retries2=5` gave up after an outa
 
 **Left.** The simulation now has Linux's clock for giving up, and shows what remains, with or without pacing. If the path lost a part of what the peer sent in the outage, the first ACK does not end its recovery, and so does not restart that clock. Two lost tries in a row then end the connection, where a fresh allowance has five. A stopped plain server would have acknowledged the whole flight during the outage.
 
+**A failed attempt** [shut the window again](../experiments/borrowed-time/README.md) while such a hole stood still. It saved up to half of those peers, and hung another. The finder's script lost none of 150 in one run without it.
+
 **Tests.** `Queue.TheReplyToSuchARequestLeavesTheWindowOpen`, and `Queue.AnyPeerMayHaveLostEveryAnswerAndGetsThemAll`. `simulation.paced_uploader_goes_by_the_clock` requires that such a peer gives up only if the path hindered its last try, but it passed before the fix too. [`core/paced_recovery_loses_uploaders.py`](../../tests/finds/core/paced_recovery_loses_uploaders.py) is the finder's script.
 
 **Cost.** A session that has had room for its first request can send up to 14,600 bytes of backlog before its turn.

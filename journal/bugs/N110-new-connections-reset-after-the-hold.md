@@ -8,7 +8,9 @@ Status: open
 The checker counts 218 such resets in that trial. In `sealed`, three new connections were reset too, two of them as `stale_store`. In `stale-switch`, one SYN was refused when the checker expected an open port.
 In the six resets that the audit printed, no input had been committed and no reply had been read. The checker found no early ACK.
 
-**Cause.** It has not been traced. A guess for `late` is that the terminals whose hold had ended dialled again while the port still counted as held, and that closing the port then reset those handshakes.
-If so, they should have been refused. The audit with seed 730417 had no such finding, so a later fix may be the cause.
+**Cause.** By reading, the resets in `late` are `EndedOutages` at work. When the stored sessions' hold expires and nothing listens, the daemon also resets the connections that the filter has accepted in that outage, however young, so that their terminals can fail over.
+[The manual](../../docs/hosts.md#balancers) says so, but the audit gives each connection a hold time of its own. A gateway that returns a second later would have served them. The findings in `sealed` and `stale-switch` have not been traced.
+
+**To try.** Give each such connection its own 20 s. Its terminal would then fail over that much later, when the gateway is gone for good.
 
 **Test.** There is none in the suite. `tests/audit/run --seed 298511 --trials late` has the same faults, and was not run again.
