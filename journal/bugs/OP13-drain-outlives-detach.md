@@ -11,8 +11,8 @@ Status: fixed
 
 **Fix.** The library gives a rate of zero once the filter is detached.
 
-**What was tried or rejected.** The daemon could clear the rates as it stops, but a detach also works without a daemon.
+**What was tried or rejected.** That alone failed about one run in five without a daemon: the new listener needed a marked socket from the daemon, unless a spare was left. After a detach it is now an ordinary socket. The daemon could clear the rates as it stops, but a detach also works without a daemon.
 
 **Test.** `test_a_detach_ends_a_drain` in `tests/daemon/test_health.py`, with and without a daemon.
 
-**Cost.** During a drain, each turn makes one more call to the filter.
+**Cost.** During a drain, each turn makes one more call to the filter. If the filter is attached again, that listener's sessions are unprotected until the gateway restarts.

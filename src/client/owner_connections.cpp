@@ -15,9 +15,10 @@ using client::throw_if;
 
 namespace {
 
-UniqueFd open_socket(client::Shim* shim, int family, bool marked, const char* doing) {
+UniqueFd open_socket(client::Shim* shim, int family, const char* doing) {
   UniqueFd socket;
-  if (!marked) throw_if(client::open_tcp_socket(family, false, socket), doing);
+  if (shim == nullptr || shim->is_detached())
+    throw_if(client::open_tcp_socket(family, false, socket), doing);
   while (!socket) {
     client::DaemonLink& link = shim->link();
     const std::uint64_t heard = link.messages();
@@ -99,8 +100,7 @@ UniqueFd Owner::listen(const Address& address) {
                       control::address_of(service->place.address, address.port).to_string()));
     }
   }
-  UniqueFd listener =
-      open_socket(impl_->shim.get(), address.family(), impl_->shim != nullptr, "listen");
+  UniqueFd listener = open_socket(impl_->shim.get(), address.family(), "listen");
   if (impl_->shim) client::keep_syns(listener.get());
   int cause = client::bind_to(listener.get(), address);
   // The kernel cuts the backlog to net.core.somaxconn.
@@ -149,8 +149,7 @@ UniqueFd Owner::connect(const Address& upstream, const std::optional<Address>& s
                                                    upstream.to_string() + " is being resumed");
     }
   }
-  const bool marked = impl_->shim && !impl_->shim->is_detached();
-  UniqueFd socket = open_socket(impl_->shim.get(), upstream.family(), marked, "connect");
+  UniqueFd socket = open_socket(impl_->shim.get(), upstream.family(), "connect");
   if (source) check_cause(client::bind_to(socket.get(), *source), "connect from", *source);
   check_cause(client::connect_to(socket.get(), upstream), "connect to", upstream);
   return socket;

@@ -113,6 +113,9 @@ def test_a_detach_ends_a_drain(rig, daemon_runs):
     rig.cli("detach", "--config", rig.config_path)
     wait_until(lambda: not is_refused(rig), "the listener")
     echo(rig.connect())
+    rig.start_daemon()
+    wait_until(lambda: rig.status()["health"], "the gateway's return")
+    echo(rig.connect())
 
 
 def test_a_drain_resets_a_connection_that_was_accepted_in_an_outage(rig):

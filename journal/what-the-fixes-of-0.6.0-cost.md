@@ -1,0 +1,17 @@
+# What the fixes of 0.6.0 cost
+
+No fix was timed alone. Each table compares a commit of this release with 0.5.0 (5c613f5), on `tollgate.toml`, in three runs of each that took turns on a machine that ran nothing else.
+
+## After the store's judgement, the endings and TLS (8d182c93)
+
+No run lost a session.
+
+| | 0.5.0 | 8d182c93 |
+|---|---|---|
+| Resume p99.9 of the worst fault, in seconds | 0.71, 0.72, 0.55 | 0.60, 0.53, **2.40** |
+| CPU seconds per Gbit | 4.1, 4.4, 5.8 | 4.5, 5.6, 5.8 |
+
+The 2.40 s misses the target, and has not been traced. That run also waited longest for its virtual processors.
+
+Three cases of `tests/drill/test_main_job.py` failed near that commit, on a machine of 32 cores whose load was 50 to 85. `test_the_shim_fails` had 2,229 resets without an excuse, and in another a worker exited with 1.
+They passed on the quiet machine. They have not been traced, nor compared with 0.5.0 under the same load.
