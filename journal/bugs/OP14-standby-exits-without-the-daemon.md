@@ -11,4 +11,6 @@ It exits with 1, and says that the daemon does not answer. Release 0.4.0 does th
 
 **Fix.** The rehearsal waits for the daemon in the function that every other start uses.
 
+**What failed.** Waiting always made a successor with a mistyped socket wait for ever, which an existing test caught. It waits only if a daemon has left its files beside that socket.
+
 **Test.** `test_one_that_starts_while_the_daemon_is_away_waits_for_it` in `tests/server/test_standby.py`.

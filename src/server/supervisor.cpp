@@ -152,7 +152,8 @@ class Supervisor {
     if (options_.if_taken == IfTaken::refuse) throw std::runtime_error(kDirectoryTaken);
     clearance_ = {};
     const auto stopped = [this] { return signals_.stop_asked(); };
-    if (!outwait_daemon_and_rival(log_, true, stopped, [this] { rehearse(); })) return false;
+    if (!outwait_daemon_and_rival(log_, has_had_daemon(options_), stopped, [this] { rehearse(); }))
+      return false;
     while (options_.if_taken == IfTaken::take_over && !lock_) {
       if (signals_.stop_asked()) return false;
       // The old supervisor finds itself fenced before it starts another worker.

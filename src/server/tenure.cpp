@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/random.hpp"
+#include "control/channel.hpp"
 #include "host/clock.hpp"
 #include "host/opening.hpp"
 #include "server/dying.hpp"
@@ -278,6 +279,12 @@ void rehearse_start(const ServerOptions& options) {
   const Owner owner(owner_options(options, random_id(), IfTaken::refuse));
   if (options.listen) try_address(*options.listen);
   std::ranges::for_each(options.also_listen, try_address);
+}
+
+bool has_had_daemon(const ServerOptions& options) {
+  const std::string socket = options.socket_path.empty() ? control::default_socket_path()
+                                                         : std::string(options.socket_path);
+  return access((socket + ".owners").c_str(), F_OK) == 0;
 }
 
 bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,

@@ -36,6 +36,9 @@ void rehearse_start(const ServerOptions& options);
 // resume its sessions.
 void rehearse_store(ServerOptions options, bool takes_steps);
 
+// Whether a daemon has left its files beside the socket, as it has not beside a mistyped one.
+bool has_had_daemon(const ServerOptions& options);
+
 // Repeats `attempt` while a rival may be dying, and while the daemon is away if there
 // `may_be_sessions` waiting. False if it is `stopped` first.
 bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
