@@ -1,6 +1,6 @@
 # BA3. A Session that is destroyed after both FINs is never held: it can be neither resumed nor reset
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the core, by a model that had not written it.
 
@@ -10,10 +10,10 @@ For the 20 s that the script watches, every `resume()` of 20 sessions failed wit
 
 If the terminal's FIN comes after the Session is destroyed, all 20 resume and are acknowledged, or with `RESUME=0` are reset.
 
-**Cause.** This comes from reading the code. `Session::Impl::let_go` (`src/client/session.cpp`) tells the filter only through the RST of `disconnect()`. A socket that has had both FINs is closed, and sends none. `local::decide` (`src/protocol/from_socket.hpp`) would also ignore a RST then, by `!is_socket_finished(s)`.
-The entry stays live while its owner lives, `may_arm` refuses it, and the filter answers each retry with a zero window, so the terminal does not give up either.
-By reading, a destroyed Stream does the same. So does a socket in LAST-ACK or one that has timed out, until its peer sends again.
+**Cause.** A Session that is destroyed told the filter only through its socket's RST. A socket that has had both FINs, or has timed out, sends none. The entry stayed live for as long as its owner did, so no resume could arm it and no hold began.
 
-**Cure to try.** Have the destructor tell the filter by a call, and let an owner arm its own session if that has no socket.
+**Fix.** If its output has ended or its socket has timed out, the destructor also says so in a call, `Op::let_go`. A daemon before 0.6.0 refuses that call, and behaves as before. A Stream's session goes the same way.
 
-**Test.** [`core/dropped_session_is_never_held.py`](../../tests/finds/core/dropped_session_is_never_held.py) shows it, and is expected to fail.
+**Test.** `test_a_session_that_is_dropped_after_both_fins_can_be_resumed` in `tests/client/test_dropped.py` failed without the fix. The case of a time-out has no test.
+
+**Cost.** One more call to the filter when such a Session is destroyed.

@@ -1,6 +1,6 @@
 # BA4. After a crash, a session with a small SO_RCVBUF has a zero window for good
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the core, by a model that had not written it.
 
@@ -11,9 +11,11 @@ An upload of 20 kB took 0.3 s before the kill. After it none of 20 finished in 2
 
 All finish without the kill, and with 2,048 at scale 10.
 
-**Cause.** This comes from reading the code. The first socket agreed the listener's scale, and Linux rounds its own window up to that unit. `Splicer::arm` (`src/client/splice.cpp`) applies the option before `connect()`, so the new socket takes a scale of zero and offers less than one agreed unit.
-`window_field` (`src/protocol/numbers.hpp`) rounds that down to zero. The socket takes its window to be open, and so never offers more.
+**Cause.** The first socket had agreed on its listener's window scale, and Linux rounds a window up to that unit. A splice set the small `SO_RCVBUF` before `connect()`, so the new socket took a scale of zero and offered less than one
+agreed unit. The filter has to round that down to zero, while the socket took its window to be open.
 
-**Cure to try.** Apply `SO_RCVBUF` after the handshake, or round a window that is not zero up to one unit and give the socket that much room.
+**Fix.** If the session has a scale, a buffer below 128 KiB is set after the splice's handshake, as it was on the first socket. A larger one is still set before it, since it may be what gave the session its scale.
 
-**Test.** [`core/small_buffer_shuts_window_for_good.py`](../../tests/finds/core/small_buffer_shuts_window_for_good.py) shows it, and is expected to fail.
+**Test.** `test_a_small_receive_buffer_keeps_its_window_through_a_crash` in `tests/client/test_dropped.py` failed without the fix.
+
+**Cost.** None.

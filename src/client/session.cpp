@@ -45,6 +45,9 @@ Session::Impl::~Impl() {
   if (let_go_) return;
   // No later call can return this error, and the peer would wait for the hold time unexplained.
   if (fd_shown_ && state_.is_protected && !fork_guard_.forked()) state_.name_hang_up();
+  // A socket that has had both FINs, or has timed out, sends no RST to say that it has gone.
+  const bool may_be_closed = (state_.flags & kShutDown) != 0 || failure_ == ETIMEDOUT;
+  if (may_be_closed && state_.is_protected && !fork_guard_.forked()) tell_filter(Op::let_go);
   let_go(Errc::gone, state_.is_protected);
 }
 
@@ -53,7 +56,8 @@ void Session::Impl::let_go(std::error_code why, bool reset) {
   // In a child the lock may belong to a thread that was not copied, and the socket is the parent's.
   const bool forked = fork_guard_.forked();
   if (shim_ && !forked) {
-    if (!state_.is_protected) forget_unprotected();
+    // The filter keeps the entry while the socket lingers, so that its last segments pass.
+    if (!state_.is_protected) tell_filter(Op::close);
     shim_->forget(state_);
   }
   if (state_.owns_fd()) {
@@ -65,10 +69,9 @@ void Session::Impl::let_go(std::error_code why, bool reset) {
   let_go_ = why;
 }
 
-// The filter keeps the entry for as long as the socket lingers, so that its last segments pass.
-void Session::Impl::forget_unprotected() noexcept {
+void Session::Impl::tell_filter(Op op) noexcept {
   try {
-    static_cast<void>(shim_->end(Op::close, state_));
+    static_cast<void>(shim_->end(op, state_));
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): it goes with the owner.
   }
 }

@@ -82,7 +82,7 @@ class Session::Impl {
   ssize_t failed(int cause);
   void keep_seq_bands(std::uint16_t bands);
   void fit_window_to(std::uint64_t committed);
-  void forget_unprotected() noexcept;
+  void tell_filter(protocol::Op op) noexcept;
   std::error_code update();
   void consume_carried(std::size_t count);
   void let_go(std::error_code why, bool reset);

@@ -228,6 +228,7 @@ std::error_code Shim::end(Op op, SessionState& session, ResetCause cause) {
   if (const auto refused = refusal()) return refused;
   Call call = session.call();
   if (op == Op::abort) call.reason = control::reason_of(cause);
+  if (op == Op::let_go) call.input = static_cast<protocol::Offset>(session.splice.cookie);
   const Call asked = call;
   if (calls_.call_one(op, call) == Status::ok) return {};
   if (call.status == Status::untouched && !session.is_protected) return {};  // After a detach.

@@ -94,7 +94,8 @@ class Shim : public std::enable_shared_from_this<Shim> {
   // Sends a state that has kShutDown, and shuts the socket down once the filter has that state. The
   // filter would take an earlier FIN for a crash.
   std::error_code shut_down(SessionState& session);
-  // Closes or aborts. A call that is missed is kept, and made when the filter answers again.
+  // Closes, aborts or lets go. A call that is missed is kept, and made when the filter answers
+  // again.
   std::error_code end(protocol::Op op, SessionState& session, ResetCause cause = {});
 
  private:

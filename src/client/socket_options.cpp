@@ -16,6 +16,9 @@ using control::get_bits;
 // Bits of SO_BUF_LOCK. A buffer that the application has not sized is left to the kernel's tuning.
 constexpr int kSendBufferSet = 1;
 constexpr int kReceiveBufferSet = 2;
+// A socket that connects with a smaller receive buffer takes a window scale of zero. Its window can
+// then be less than one unit of the agreed scale, which the peer would see as zero for good.
+constexpr int kSmallBuffer = 128 << 10;
 
 struct Name {
   int level;
@@ -119,13 +122,18 @@ void start_keep_alive(int socket) {
   for (const int value : {0, 1}) setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &value, sizeof value);
 }
 
-void apply_options(int socket, int family, const control::PackedOptions& options) {
+void apply_options(int socket, int family, const control::PackedOptions& options,
+                   unsigned agreed_scale, Handshake handshake) {
   unsigned at = 0;
   for (const Option& option : kOptions) {
     if (get_bits(options, at, 1) != 0) {
       auto value = static_cast<int>(get_bits(options, at + 1, option.bits) << option.dropped_bits);
+      const bool is_late =
+          option.buffer_lock == kReceiveBufferSet && agreed_scale > 0 && value < kSmallBuffer;
       if (option.buffer_lock != 0) value /= 2;  // The kernel doubles the size that it is given.
-      setsockopt(socket, option.in(family).level, option.in(family).name, &value, sizeof value);
+      if (is_late == (handshake == Handshake::done)) {
+        setsockopt(socket, option.in(family).level, option.in(family).name, &value, sizeof value);
+      }
     }
     at += 1 + option.bits;
   }

@@ -11,7 +11,10 @@ namespace holdfast::client {
 bool is_kept_option(int family, int level, int name);
 // Those in which the socket differs from a new one.
 control::PackedOptions read_options(int socket, int family);
-void apply_options(int socket, int family, const control::PackedOptions& options);
+// Call it once before the socket connects, and once afterwards.
+enum class Handshake : bool { to_come, done };
+void apply_options(int socket, int family, const control::PackedOptions& options,
+                   unsigned agreed_scale, Handshake handshake);
 // For a spliced socket. Linux does not start the keep-alive timer at the end of a simultaneous
 // open.
 void start_keep_alive(int socket);

@@ -22,6 +22,13 @@ int family_of(const Attempt& attempt) {
   return control::local_of(attempt.entry.call.flow).family();
 }
 
+void restore_options(Attempt& attempt, const protocol::Detail& session, Handshake handshake) {
+  if (const auto options = attempt.record.impl().held()->options()) {
+    apply_options(attempt.socket.get(), family_of(attempt), *options,
+                  session.facts.agreed.local_scale, handshake);
+  }
+}
+
 }  // namespace
 
 void Attempt::fail(std::error_code why) {
@@ -106,12 +113,11 @@ void Splicer::arm(std::span<Attempt> attempts) {
     control::HeldRecord& held = *attempt.record.impl().held();
     // Arming commits the stored input, so the peer may be left with none to show its SND.WL1 by.
     held.seq_bands() = std::max(held.seq_bands().load(), entry.detail.seq_bands);
-    auto options = held.options();
-    if (!options) {
-      options = shim_->listeners().options_for(control::local_of(entry.call.flow));
+    if (!held.options()) {
+      const auto options = shim_->listeners().options_for(control::local_of(entry.call.flow));
       if (options) held.set_options(*options);
     }
-    if (options) apply_options(fd, family_of(attempt), *options);
+    restore_options(attempt, entry.detail, Handshake::to_come);
     // The peer may still use the old socket's window, and a new socket would drop much of that.
     grow_receive_buffer(fd, entry.detail.promised_window);
     attempt.step = Step::armed;
@@ -177,6 +183,7 @@ void Splicer::settle(std::span<Attempt> attempts) {
     if (status == Status::ok) {
       attempt.settled = entry.detail;
       attempt.step = Step::settled;
+      restore_options(attempt, entry.detail, Handshake::done);
       start_keep_alive(attempt.socket.get());
       // A route's congctl undoes the daemon's choice at connect(2).
       control::avoid_bbr(attempt.socket.get());

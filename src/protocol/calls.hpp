@@ -52,7 +52,8 @@ enum class Op : u8 {
             // that the owner has named all that its store owes.
   forgive,  // For the daemon alone: clears that, if `input` is still the Wait::debtor. With
             // kLeftToStore, it only changes the Term.
-  ask,  // Has the peer show whether it has a backlog. Takes any session of the caller's service.
+  ask,     // Has the peer show whether it has a backlog. Takes any session of the caller's service.
+  let_go,  // For the owner: holds a live session, if `input` is still its socket's cookie.
 
   // Entries are a Call and a Detail. A position is input, output_begin, output_end, kInputEnded
   // and kOutputEnded. A description is id, facts, sent_bound, received, acked, promised_window,

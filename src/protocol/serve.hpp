@@ -103,6 +103,10 @@ HOLDFAST_INLINE Status by_owner(Session& s, Op op, const Claimant& who, const Ca
   // The owner of a refilled session has yet to adopt it, as if it had no entry.
   if (is_refilled(s)) return Status::not_found;
   if (!owns || op == Op::refuse) return Status::not_yours;
+  if (op == Op::let_go) {
+    if (s.splice.cookie == static_cast<u64>(call.input)) on(s, PhaseEvent::socket_lost, world);
+    return Status::ok;
+  }
   if (op == Op::settle && s.phase == Phase::armed) local::offer_syn(s, made, world);
   if (s.phase != Phase::live) return op == Op::settle && !is_free ? Status::pending : Status::held;
   switch (op) {

@@ -12,7 +12,7 @@ add_executable(client_kernel_test
 target_link_libraries(client_kernel_test PRIVATE holdfast holdfast_base PkgConfig::isal GTest::gtest_main)
 
 holdfast_add_pytest(FILES test_kernel.py JOBS 8 LABELS tsan)
-holdfast_add_pytest(FILES test_absences.py test_owner.py test_records.py JOBS 8)
+holdfast_add_pytest(FILES test_absences.py test_dropped.py test_owner.py test_records.py JOBS 8)
 holdfast_add_pytest(FILES test_laps.py JOBS 4 LABELS nosan)
 
 if(HOLDFAST_FUZZ AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
