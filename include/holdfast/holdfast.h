@@ -354,6 +354,10 @@ int holdfast_stream_flags_of(const holdfast_stream* stream, unsigned wanted);
 
 /* How long it may stay full with nothing consumed, before HOLDFAST_MESSAGE_TOO_LONG. */
 int holdfast_stream_set_patience(holdfast_stream* stream, unsigned seconds);
+/* The longest that its first input waits for earlier connections, and the marks that then apply. */
+int holdfast_stream_set_order_limit(holdfast_stream* stream, unsigned ms);
+int holdfast_stream_may_overtake(const holdfast_stream* stream);
+int holdfast_stream_overtaken(const holdfast_stream* stream);
 
 int holdfast_stream_pump(holdfast_stream* stream);
 /* How long ago the input's first byte reached this host, and 1 if the peer has sent a FIN or RST.

@@ -169,9 +169,13 @@ class Stream {
   // Changes StreamLimits::patience.
   void set_patience(std::chrono::seconds patience);
 
+  // The longest that its first input waits for earlier connections. Zero, the default, is no limit.
+  // Set it before the first pump(), and give all of a service's Streams the same.
+  void set_order_limit(std::chrono::milliseconds limit);
+
   // Reads and writes until the socket would block. An accepted session's first input stays unread
   // until what was waiting on its address's earlier connections, when it opened, has been consumed
-  // and confirmed, or is paused or incomplete. An event follows then.
+  // and confirmed, or is incomplete. An event follows then.
   void pump();
   // Input waits although the socket may not show it, because it was in the row or came during the
   // outage. Treat it as an event: pump(), and look at input().
@@ -212,6 +216,11 @@ class Stream {
   // Linux may keep a FIN from an outage back until you have confirmed the input before it.
   [[nodiscard]] bool peer_closed() const;
 
+  // The order's limit has let it go ahead of earlier input that has yet to be handled.
+  [[nodiscard]] bool may_overtake() const;
+  // A connection that opened after the first byte of input() came may have gone ahead of it.
+  [[nodiscard]] bool overtaken() const;
+
   // Queues output. Throws std::logic_error after end_output().
   void send(std::string_view bytes);
   void end_output();
@@ -220,6 +229,7 @@ class Stream {
   // It is zero while handshaking().
   [[nodiscard]] std::size_t room() const;
   // Back-pressure of your own, such as while the Stream that you forward to has no room().
+  // Later connections from its address wait for the input that it has.
   void pause_input(bool paused);
 
   // Whether anything has happened since the last snapshot that waits for the next one. Input that

@@ -245,6 +245,20 @@ class Stream(Handle):
         """How long it may stay full with nothing consumed, before MESSAGE_TOO_LONG."""
         call("stream_set_patience", self.handle, min(unsigned(seconds), 2**32 - 1))
 
+    def set_order_limit(self, ms: int) -> None:
+        """The longest that its first input waits for earlier connections. Zero is no limit."""
+        call("stream_set_order_limit", self.handle, min(unsigned(ms), 2**32 - 1))
+
+    @property
+    def may_overtake(self) -> bool:
+        """That limit has let it go ahead of earlier input that has yet to be handled."""
+        return bool(call("stream_may_overtake", self.handle))
+
+    @property
+    def overtaken(self) -> bool:
+        """A connection that opened after this input came may have gone ahead of it."""
+        return bool(call("stream_overtaken", self.handle))
+
     def pump(self) -> None:
         call("stream_pump", self.handle)
 

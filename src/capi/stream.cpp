@@ -142,6 +142,18 @@ int holdfast_stream_set_patience(holdfast_stream* stream, unsigned seconds) {
   return guarded([&] { need(stream).stream.set_patience(std::chrono::seconds(seconds)); });
 }
 
+int holdfast_stream_set_order_limit(holdfast_stream* stream, unsigned ms) {
+  return guarded([&] { need(stream).stream.set_order_limit(std::chrono::milliseconds(ms)); });
+}
+
+int holdfast_stream_may_overtake(const holdfast_stream* stream) {
+  return guarded([&] { return need(stream).stream.may_overtake() ? 1 : 0; });
+}
+
+int holdfast_stream_overtaken(const holdfast_stream* stream) {
+  return guarded([&] { return need(stream).stream.overtaken() ? 1 : 0; });
+}
+
 int holdfast_stream_pump(holdfast_stream* stream) {
   return guarded([&] { need(stream).stream.pump(); });
 }

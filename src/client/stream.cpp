@@ -114,6 +114,20 @@ void Stream::set_patience(std::chrono::seconds patience) {
   impl_->restart_patience();
 }
 
+void Stream::set_order_limit(std::chrono::milliseconds limit) {
+  constexpr std::chrono::milliseconds kLongest = std::chrono::years(10);
+  if (limit.count() < 0) throw std::invalid_argument("a negative limit on the order");
+  impl_->turn.set_limit(std::min(limit, kLongest));
+}
+
+bool Stream::may_overtake() const { return impl_->turn.may_overtake(); }
+
+bool Stream::overtaken() const {
+  const StreamCore& core = impl_->core;
+  return !core.input().empty() &&
+         impl_->turn.is_overtaken(impl_->ages.arrival_of(core.now().consumed));
+}
+
 void Stream::pump() {
   Impl& self = *impl_;
   self.turn_away();
@@ -154,7 +168,10 @@ Frame Stream::message(const Framing& framing) {
   if (frame.error && !self.core.is(Phase::held)) self.has_bad_frame = true;
   if (!bytes.empty()) self.unconsumed.note_look({begin, self.input_end()});
   if (frame) self.unconsumed.note_message();
-  if (!frame && !frame.error) self.overlooked = false;  // Only part of a message is left.
+  if (!frame && !frame.error) {  // Only part of a message is left.
+    self.overlooked = false;
+    if (!bytes.empty()) self.unconsumed.note_no_message();
+  }
   self.searched = {begin, frame || frame.error ? 0 : bytes.size(), framing.delimiter_};
   // Without a socket there is nothing to reset yet, and the same input is there after resume().
   if (frame.error && self.core.is(Phase::open)) {
@@ -243,8 +260,12 @@ std::size_t Stream::room() const {
 void Stream::pause_input(bool paused) {
   const bool was_paused = std::exchange(impl_->paused, paused);
   impl_->core.pause_input(impl_->wants_pause());
-  if (paused || was_paused) impl_->restart_patience();
+  if (paused || was_paused) {
+    impl_->restart_patience();
+    impl_->unconsumed.forget_looks();
+  }
   impl_->declare_debt();
+  if (was_paused && !paused) impl_->let_others_on();
 }
 
 bool Stream::changed() const {
@@ -254,8 +275,7 @@ bool Stream::changed() const {
                        (!StreamCore::is_version(last.version) || last.cut != self.core.now());
   if (!changed && self.pending.empty()) self.turn_away();  // Otherwise a save follows, or goes on.
   if (changed) return true;
-  self.suspect.end_handling();
-  self.unconsumed.end_turn(self.core.now().consumed);
+  self.end_turn();
   self.declare_debt();
   return false;
 }

@@ -265,9 +265,7 @@ void Stream::Impl::declare_debt() {
   // The filter sees the rest of the input for as long as the session lasts.
   const bool ended = core.is(Phase::ended);
   const std::uint64_t begin = core.durable().cut.consumed;
-  // Only a splice shows how much of a row's output is unwritten.
-  const bool aside =
-      ended ? !gives_messages() : (core.is(Phase::open) && is_set_aside()) || core.reset_at();
+  const bool aside = ended ? !gives_messages() : core.reset_at().has_value();
   const bool owes = !aside && unconsumed.may_have_message({begin, ended ? input_end() : saved_end});
   turn.declare({.since = owes ? ages.arrival_of(begin) : order::kNever,
                 .set_aside = !ended && !owes && (aside || (is_full() && saved_end == input_end())),
@@ -276,7 +274,7 @@ void Stream::Impl::declare_debt() {
 
 void Stream::Impl::let_others_on() {
   turn.let_others_on();
-  if (core.session() == nullptr || is_set_aside() || suspect.is_hidden() ||
+  if (core.session() == nullptr || is_held_up() || suspect.is_hidden() ||
       core.ticket().outbound() || !unconsumed.needs_look({core.now().consumed, saved_end})) {
     return;
   }
@@ -364,12 +362,12 @@ void Stream::Impl::set_timer() {
 
 // No output can leave, and no room can come, unless a handshake is read.
 bool Stream::Impl::wants_pause() {
-  return !core.handshaking() && (is_set_aside() || suspect.is_hidden() || is_full());
+  return !core.handshaking() && (is_held_up() || suspect.is_hidden() || is_full());
 }
 
 // Limits count unwritten and not unacknowledged output, because an event comes when it can shrink.
 // An upstream may not read again until its replies are taken, so it never waits for that.
-bool Stream::Impl::is_set_aside() const {
+bool Stream::Impl::is_held_up() const {
   return paused || suspect.is_set_aside() ||
          (core.unwritten() >= limits.output && !core.ticket().outbound());
 }

@@ -59,7 +59,11 @@ class Stream::Impl final : client::StreamCore::Observer {
   // The application has finished with this Stream's input, and with any other on this thread.
   void turn_away() {
     client::Suspect::end_for_this_thread();
+    end_turn();
+  }
+  void end_turn() {
     suspect.end_handling();
+    if (is_held_up()) unconsumed.forget_looks();
     unconsumed.end_turn(core.now().consumed);
   }
   void receive();
@@ -141,8 +145,8 @@ class Stream::Impl final : client::StreamCore::Observer {
   void judged_as_held(Judged verdict);
   void judged_as_ended(const Judged& verdict);
   void take_socket();
-  // Its input holds nobody back. Input that is only staggered still does.
-  [[nodiscard]] bool is_set_aside() const;
+  // The application cannot be expected to take its input for now.
+  [[nodiscard]] bool is_held_up() const;
   [[nodiscard]] bool is_full() const {
     return core.input().size() >= limits.input || core.is_bloated();
   }

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <algorithm>
 #include <array>
 
 #include "client/session_impl.hpp"
@@ -18,7 +19,7 @@ StreamOrder::~StreamOrder() {
   if (!its) return;
   declared_ && declared_->ended ? declare({.ended = true})
                                 : its->owed_input().leave_to_store(name_.id);
-  if (ask_again_at_) its->stream_turns().forget(name_.id);
+  if (turn_ != Turn::granted) its->stream_turns().forget(name_);
 }
 
 std::shared_ptr<Shim> StreamOrder::shim() const {
@@ -29,15 +30,17 @@ void StreamOrder::attach(StreamCore& core) {
   if (!core.ticket().is_protected() || core.ticket().outbound()) return;
   shim_ = core.record().impl().shim();
   name_ = WaitingInput::Name::of(core.ticket());
-  has_turn_ = core.now().input > 0;
   declared_.reset();
+  if (turn_ != Turn::awaited || core.now().input == 0) return;
+  // A row does not say whether it went ahead, so it may have if any connection has.
+  turn_ = overtaken_before(shim().get()) == order::Time::min() ? Turn::granted : Turn::ahead;
 }
 
 bool StreamOrder::may_read(StreamCore& core) {
-  const auto its = has_turn_ ? nullptr : shim();
+  const auto its = turn_ == Turn::awaited ? shim() : nullptr;
   if (!its) return true;
   if (core.session() == nullptr) {
-    if (std::exchange(ask_again_at_, std::nullopt)) its->stream_turns().forget(name_.id);
+    if (std::exchange(ask_again_at_, std::nullopt)) its->stream_turns().forget(name_);
     return true;
   }
   const int socket = core.session()->fd_for_polling();
@@ -46,9 +49,36 @@ bool StreamOrder::may_read(StreamCore& core) {
     if (poll(&polled, 1, 0) == 0) return false;
     if (unread_bytes(socket) == 0) return true;  // The read gives the input's end, or an error.
   }
+  const order::Time now = order::Time::clock::now();
+  if (!ask_again_at_) waits_since_ = now;
   ask_again_at_ = its->stream_turns().ask(name_, socket);
-  has_turn_ = !ask_again_at_;
-  return has_turn_;
+  if (!ask_again_at_) {
+    turn_ = Turn::granted;
+  } else if (limit_.count() > 0) {
+    ask_again_at_ = std::min(*ask_again_at_, waits_since_ + limit_);
+    if (now >= waits_since_ + limit_) go_ahead(*its);
+  }
+  return turn_ != Turn::awaited;
+}
+
+void StreamOrder::go_ahead(Shim& shim) {
+  const auto own = look_at_input(&shim, name_);
+  ahead_at_ = own && own->session.id == name_.id ? own->opened_at : waits_since_;
+  note_overtaking(&shim, ahead_at_);
+  turn_ = Turn::ahead;
+  ask_again_at_.reset();
+  static_cast<void>(may_overtake());  // From now on its socket wants no event for its turn.
+}
+
+bool StreamOrder::may_overtake() {
+  const auto its = turn_ == Turn::ahead ? shim() : nullptr;
+  if (its && !its->stream_turns().ask(name_, -1)) turn_ = Turn::granted;
+  return turn_ == Turn::ahead;
+}
+
+bool StreamOrder::is_overtaken(order::Time arrived) const {
+  const order::Time before = overtaken_before(shim().get());
+  return arrived <= before && before != ahead_at_;
 }
 
 void StreamOrder::declare(const WaitingInput::Debt& debt) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -28,19 +29,33 @@ class StreamOrder {
   [[nodiscard]] bool may_read(StreamCore& core);
   // Set while its input waits.
   [[nodiscard]] std::optional<order::Time> ask_again_at() const { return ask_again_at_; }
+  // These three are as those of Stream. The last takes the input's arrival.
+  void set_limit(std::chrono::milliseconds limit) { limit_ = limit; }
+  [[nodiscard]] bool may_overtake();
+  [[nodiscard]] bool is_overtaken(order::Time arrived) const;
   // Call it before the input that is owed is saved or spliced. Repeating it costs nothing.
   void declare(const WaitingInput::Debt& debt);
   // Call it after a commit.
   void let_others_on();
 
  private:
+  enum class Turn : std::uint8_t {
+    awaited,
+    ahead,  // It is read, although earlier input may still wait.
+    granted,
+  };
+
+  void go_ahead(Shim& shim);
   // Null in a forked child, and for a session that has no order.
   [[nodiscard]] std::shared_ptr<Shim> shim() const;
 
   const ForkGuard fork_guard_;
   std::weak_ptr<Shim> shim_;
   WaitingInput::Name name_;
-  bool has_turn_ = true;
+  Turn turn_ = Turn::awaited;
+  std::chrono::milliseconds limit_{};
+  order::Time waits_since_;
+  order::Time ahead_at_;  // Its opening, if it has gone ahead in this process.
   std::optional<order::Time> ask_again_at_;
   std::optional<WaitingInput::Debt> declared_;
 };

@@ -26,6 +26,7 @@ std::optional<order::Time> StreamTurns::ask(const WaitingInput::Name& session, i
   if (has_turn) askers_.erase(asker);
   has_askers_ = !askers_.empty();
   if (has_turn) return std::nullopt;
+  if (socket < 0) return order::kNever;
   const order::Time time = now();
   last_appointment_ =
       std::min(std::max({last_appointment_ + kBetweenAppointments, turnstile_.due(), time}),
@@ -33,9 +34,9 @@ std::optional<order::Time> StreamTurns::ask(const WaitingInput::Name& session, i
   return last_appointment_;
 }
 
-void StreamTurns::forget(std::uint64_t id) {
+void StreamTurns::forget(const WaitingInput::Name& session) {
   const std::scoped_lock lock(mutex_);
-  askers_.erase(id);
+  if (askers_.erase(session.id) != 0) turnstile_.forget(session);
   has_askers_ = !askers_.empty();
 }
 

@@ -19,9 +19,10 @@ class StreamTurns final : order::Turnstile::Host {
   explicit StreamTurns(Shim& shim) : shim_(shim) {}
 
   // Nothing once the session has its turn. Otherwise ask again at that time, or at an earlier event
-  // of the socket.
+  // of the socket. A session that has gone ahead of its turn gives no socket, and asks when it
+  // likes.
   std::optional<order::Time> ask(const WaitingInput::Name& session, int socket);
-  void forget(std::uint64_t id);
+  void forget(const WaitingInput::Name& session);
   // Input that others may wait for has been handled.
   void note_progress();
 

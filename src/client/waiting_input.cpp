@@ -201,20 +201,28 @@ void WaitingInput::declare(std::span<const std::pair<Name, Debt>> debts) const {
   client::declare_input(owner_.impl().shim.get(), debts);
 }
 
-void WaitingInput::note_overtaking(Time opened_at) const {
-  if (!owner_.impl().shim) return;
-  const auto records = owner_.impl().shim->link().records();
+void client::note_overtaking(Shim* shim, WaitingInput::Time opened_at) {
+  if (shim == nullptr) return;
+  const auto records = shim->link().records();
   const auto word = records->word(control::HeaderWord::overtaken_before);
   const std::int64_t time = ceil<milliseconds>(opened_at.time_since_epoch()).count();
   for (std::int64_t seen = word; seen < time && !word.compare_exchange_weak(seen, time);) {
   }
 }
 
-WaitingInput::Time WaitingInput::overtaken_before() const {
-  if (!owner_.impl().shim) return Time::min();
-  const auto records = owner_.impl().shim->link().records();
+WaitingInput::Time client::overtaken_before(Shim* shim) {
+  if (shim == nullptr) return WaitingInput::Time::min();
+  const auto records = shim->link().records();
   const std::int64_t time = records->word(control::HeaderWord::overtaken_before);
-  return time == 0 ? Time::min() : time_of(time);
+  return time == 0 ? WaitingInput::Time::min() : time_of(time);
+}
+
+void WaitingInput::note_overtaking(Time opened_at) const {
+  client::note_overtaking(owner_.impl().shim.get(), opened_at);
+}
+
+WaitingInput::Time WaitingInput::overtaken_before() const {
+  return client::overtaken_before(owner_.impl().shim.get());
 }
 
 }  // namespace holdfast

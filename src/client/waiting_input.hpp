@@ -14,6 +14,8 @@ std::optional<WaitingInput::Status> look_at_input(Shim* shim, const WaitingInput
                                                   bool asks = false);
 std::optional<std::vector<WaitingInput::Status>> survey_input(Shim* shim, const Address& peer);
 void declare_input(Shim* shim, std::span<const Declaration> debts);
+void note_overtaking(Shim* shim, WaitingInput::Time opened_at);
+WaitingInput::Time overtaken_before(Shim* shim);
 // Dates a new record back to its connection's opening, which a later table then knows.
 void date_from_opening(Shim& shim, control::Origin& origin);
 

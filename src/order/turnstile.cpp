@@ -55,6 +55,15 @@ void Turnstile::add(const Name& session) {
   due_ = std::min(due_, queue.survey_at);
 }
 
+// Those that have had their survey stay, since no more join them while they wait.
+void Turnstile::forget(const Name& session) {
+  const auto queue = queues_.find({session.peer.ip});
+  if (queue == queues_.end()) return;
+  std::erase_if(queue->second.arrived, [&](const Name& each) { return each.id == session.id; });
+  std::erase_if(queue->second.behind,
+                [&](const auto& each) { return each.second.id == session.id; });
+}
+
 void Turnstile::hurry() {
   for (auto& [address, queue] : queues_) {
     if (queue.waiting.empty()) continue;

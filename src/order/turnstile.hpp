@@ -37,6 +37,8 @@ class Turnstile {
   };
 
   void add(const Name& session);
+  // It needs no turn any more, although it may still be granted one.
+  void forget(const Name& session);
   [[nodiscard]] Time due() const { return due_; }
   void step(Host& host);
   // Some input has been handled, so the next step is due as soon as it can be afforded.

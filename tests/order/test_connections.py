@@ -142,8 +142,9 @@ def test_an_operators_reset_ends_the_wait_for_a_store_that_is_gone(rig: Rig) -> 
     assert tills.call(1).ask("later")[0] == "later"
 
 
-def test_paused_input_keeps_its_place(rig: Rig) -> None:
-    tills = Tills(rig, "handler")
+@pytest.mark.parametrize("kind", ["handler", "streams"])
+def test_paused_input_keeps_its_place(rig: Rig, kind: str) -> None:
+    tills = Tills(rig, kind)
     tills.start(0)
     tills.start(1)
     operator = tills.call(0)
@@ -154,15 +155,6 @@ def test_paused_input_keeps_its_place(rig: Rig) -> None:
     operator.say("unpause")
     reverser.hear()
     assert tills.verbs()[2:] == ["unpause", "payment", "reversal"]
-
-
-def test_a_streams_paused_input_holds_nobody_back(rig: Rig) -> None:
-    tills = Tills(rig, "streams")
-    tills.start(0)
-    tills.start(1)
-    tills.call(0).say("pause", "payment")
-    for number in 1, 0:
-        assert tills.call(number).ask("later")[0] == "later"
 
 
 @every_kind

@@ -142,3 +142,26 @@ def test_the_mark_outlasts_the_limit(rig: Rig) -> None:
     tills.start(0)
     payer.hear()
     assert payer.hear()[0] == "payment+late"
+
+
+@pytest.mark.parametrize("ending", ["none", "reset"])
+def test_a_paused_stream_holds_its_address_only_until_the_limit(rig: Rig, ending: str) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "300"
+    tills = Tills(rig, "streams")
+    tills.start(0)
+    second = tills.start(1)
+    (operator := tills.call(0)).ask("hello")
+    payer = tills.call(0)
+    payer.say("pause", "payment")
+    payer.hear()
+    if ending == "reset":
+        payer.reset()
+    reverser = tills.call(1)
+    assert reverser.ask("hello")[0] == "hello+ahead"
+    second.kill()
+    tills.start(1)
+    assert reverser.ask("reversal")[0] == "reversal+ahead"
+    operator.ask("unpause")
+    operator.ask("next")
+    tills.wait_for("payment+late")
+    wait_until(lambda: reverser.ask("later")[0] == "later", "the end of the marks")

@@ -125,7 +125,9 @@ void serve_with_steps(const holdfast::ServerOptions& options) {
 class Streams {
  public:
   explicit Streams(const holdfast::ServerOptions& options, const holdfast::Address& address)
-      : directory_(options.directory), owner_({.port = address.port, .store_id = address.port}) {
+      : directory_(options.directory),
+        limit_(options.order_limit),
+        owner_({.port = address.port, .store_id = address.port}) {
     create_directories(directory_);
     std::vector<Stream*> loaded;
     for (const auto& row : std::filesystem::directory_iterator(directory_)) {
@@ -158,21 +160,27 @@ class Streams {
   // The newest goes first, so that nothing but the library puts them in order.
   void serve_all() {
     std::for_each(streams_.rbegin(), streams_.rend(), [&](Stream& each) { serve(each); });
-    streams_.remove_if([&](const Stream& each) {
-      if (each.error()) remove(row_of(each));
-      return static_cast<bool>(each.error());
+    streams_.remove_if([&](Stream& each) {
+      const bool is_done = each.error() && &each != paused_ && !each.message(framing_);
+      if (is_done) remove(row_of(each));
+      return is_done;
     });
   }
 
   void serve(Stream& stream) {
+    stream.set_order_limit(limit_);
     stream.pump();
     save(stream);
+    if (&stream == paused_) return;
     if (stream.input().starts_with("retry ")) retry(stream);
     while (const holdfast::Frame frame = stream.message(framing_)) {
-      const Line line(frame.body);
-      if (line.verb == "pause") return stream.pause_input(true);
+      const Line line(frame.body, marks_of(stream));
       stream.send(handle(line, stream.input_age(), stream.peer_closed()));
       stream.consume(frame.message.size());
+      if (line.verb == "unpause") std::exchange(paused_, nullptr)->pause_input(false);
+      if (line.verb != "pause") continue;
+      (paused_ = &stream)->pause_input(true);
+      break;
     }
     save(stream);
   }
@@ -205,6 +213,8 @@ class Streams {
 
   holdfast::Framing framing_ = holdfast::Framing::delimiter("\n");
   std::filesystem::path directory_;
+  milliseconds limit_;
+  Stream* paused_ = nullptr;
   holdfast::Owner owner_;
   holdfast::UniqueFd listener_;
   std::list<Stream> streams_;

@@ -95,5 +95,16 @@ TEST_F(Turns, AConnectionFromBeforeAllWaitingInputNeedsNoSurvey) {
   EXPECT_EQ(surveys, 0);
 }
 
+TEST_F(Turns, OneThatIsForgottenIsNotKeptWhileItsAddressWaits) {
+  open(1);
+  arrive(2);
+  run();
+  arrive(3);
+  run();
+  turnstile.forget(all[3].session);
+  all[1].committed = all[2].committed = 10;
+  EXPECT_EQ(run(), Ids{2});
+}
+
 }  // namespace
 }  // namespace holdfast::order

@@ -41,6 +41,18 @@ TEST(Unconsumed, AMessageStaysOwedWhenALaterOneIsFound) {
   EXPECT_TRUE(input.may_have_message({0, 10}));
 }
 
+TEST(Unconsumed, OnlyAFramingShowsThatPausedInputIsIncomplete) {
+  Unconsumed input;
+  input.note_look({0, 4});
+  input.end_turn(0);
+  input.forget_looks();
+  EXPECT_TRUE(input.needs_look({0, 4}));
+  input.note_look({0, 4});
+  input.note_no_message();
+  input.forget_looks();
+  EXPECT_FALSE(input.may_have_message({0, 4}));
+}
+
 TEST(Unconsumed, WhatFollowsConsumedInputNeedsALookOfItsOwn) {
   Unconsumed input;
   input.note_look({0, 10});

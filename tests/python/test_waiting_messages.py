@@ -251,6 +251,7 @@ def test_those_in_doubt_do_not_pass_for_a_last_fragment(host):
         stream.pause_input(False)
         peer.shutdown(socket.SHUT_WR)
         wait_until(lambda: stream.pump() or stream.input_ended)
+        assert stream.input == SENT  # What it has looked at and left does not keep the record.
         save(stream)
         reset(peer)
         wait_until(lambda: not has_record(host, stream.ticket), "its record to be freed", 60)

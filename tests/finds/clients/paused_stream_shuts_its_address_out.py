@@ -1,5 +1,5 @@
-"""A Stream's input that is paused must hold nobody back, also after its peer has reset the
-connection.
+"""A Stream's input that is paused must hold nobody back past the order's limit, also after
+its peer has reset the connection.
 
 A request waits for a busy back end, so the program pauses its Stream. The terminal gives up with
 a reset, and the program keeps the Stream until it can take that acknowledged message, as the

@@ -3,7 +3,7 @@
 Terminals reach it through one NAT or balancer, and make 100 connections a second, with one
 request on each. The program puts all ready Streams in one transaction, which takes COMMIT_MS
 (20). Nobody may wait over 3 s. With CONTROL=1 the terminals have 200 addresses. Give
-build/release-0.4.0/build/bin as an argument to see that release.
+build/release-0.4.0/build/bin as an argument to see that release. LIMIT_MS sets the order's limit.
 """
 import os
 import select
@@ -25,6 +25,8 @@ for _ in range(10_000_000):
     for session in owner.process_events().accepted + owner.accept(listener):
         streams[key := next(keys)] = Stream(session)
         streams[key].watch(poller.fileno(), key)
+        if limit := int(sys.argv[4]):
+            streams[key].set_order_limit(limit)
         ready.add(key)
     versions = []
     for stream in map(streams.get, ready):
@@ -50,7 +52,7 @@ def case(host):
     sources = [f"198.18.0.{10 + each}" for each in range(200 if kit.CONTROL else 1)]
     rig.sh("printf 'addr add %s/24 dev wire\\n' " + " ".join(sources) + " | ip -batch -")
     host.start_daemon()
-    host.start_python(APP, os.environ.get("COMMIT_MS", "20"))
+    host.start_python(APP, os.environ.get("COMMIT_MS", "20"), os.environ.get("LIMIT_MS", "0"))
     host.listening()
     poller, asked, waits, gave_up, made, began = select.epoll(), {}, [], 0, 0, time.monotonic()
     while (made < RATE * SECONDS or asked) and time.monotonic() < began + 80:

@@ -1,7 +1,7 @@
 """A small program on Streams, for the scripts here: till.py ADDRESS STORE STORE_ID [pause].
 
 It echoes lines. One that starts with "wait N" waits until the file STORE.go has been there for N
-seconds, paused or not.
+seconds, paused or not. With `pause`, the order has a limit of 1 s.
 """
 import itertools
 import os
@@ -33,6 +33,7 @@ for _ in range(10_000_000):
     for session in owner.process_events().accepted + owner.accept(listener):
         streams[key := next(keys)] = Stream(session)
         streams[key].watch(poller.fileno(), key)
+        pauses and streams[key].set_order_limit(1000)
         ready.add(key)
     for key in ready:
         stream = streams[key]
