@@ -91,8 +91,13 @@ HOLDFAST_INLINE void follow(Session& s, const Session& last) {
   s.line = last.line;
   s.forerunner = last.forerunner;
   s.forerunner_store_id = last.forerunner_store_id;
-  if (last.wait.owed_since <= 0) return;
+  // Its owner may have read input, and have had no chance yet to declare it.
+  const bool is_in_hand = last.wait.watched && last.wait.owed_since == 0 &&
+                          min(last.in.received, last.in.fin) > last.in.committed &&
+                          s.forerunner.wait.owed_since <= 0;
+  if (last.wait.owed_since <= 0 && !is_in_hand) return;
   s.forerunner = {last.wait, last.facts.id, last.deadline};
+  if (is_in_hand) s.forerunner.wait.owed_since = last.wait.began_at;
   s.forerunner_store_id = last.store_id;
 }
 

@@ -201,3 +201,23 @@ def test_a_stream_that_waits_for_its_turn_notices_a_reset(rig: Rig) -> None:
     wait_until(lambda: any(rows.iterdir()), "its row")
     reverser.reset()
     wait_until(lambda: not any(rows.iterdir()), "the end of its Stream")
+
+
+def test_a_redial_from_the_same_port_waits_for_a_step_that_is_not_yet_stored(rig: Rig) -> None:
+    tills = Tills(rig, "steps")
+    first = tills.start(0)
+    other, payer, hold = tills.call(0), tills.call(0, 4000), tills.make_hold()
+    for each in other, payer:
+        each.ask("hello")
+    stall = tills.stall_disk()
+    other.say("other")
+    first.wait_for("stalled")
+    payer.say(f"hold {hold}")
+    first.wait_for("holding")
+    payer.reset()
+    reverser = send_reversal(tills, 0, 4000)
+    stall.unlink()
+    select.select([reverser.socket], [], [], QUIET_SECONDS)
+    hold.unlink()
+    reverser.hear()
+    assert tills.verbs()[-2:] == ["hold", "reversal"]
