@@ -146,9 +146,8 @@ class Stream {
   //
   // Errc::crashes_application if the process kept dying between this
   // Stream's input() and the next snapshot() or pump(), with nothing consumed durably. The same
-  // goes for deaths during its save. Unless they were faults such as SIGSEGV, the last one counts
-  // only once another Stream has consumed something, and input() is empty for up to 10 s while it
-  // waits for that. With up to three suspects, a death in a handler then counts all the same. The
+  // goes for deaths during its save. The deaths must have gone on for at least 15 minutes, in which
+  // input() is empty for up to a minute after each start, so that other Streams are served. The
   // Streams of a batch that keeps failing are first shown their input at different times. If the
   // session broke but did not end (Errc::try_again), resume() takes this Stream again.
   [[nodiscard]] std::error_code error() const;

@@ -1,6 +1,6 @@
 # U82. A locked database or a bad release reset each waiting stream in turn
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the clients, by a model that had not written them.
 
@@ -10,18 +10,14 @@ failure, five of five ordinary terminals were reset as `crashes_application`. A 
 **Cause.** The fix of [Y22](Y22-outage-blames-a-batch.md) covered deaths during a save. Twelve deaths while a stream was being handled still reset it, with nothing
 to show that any message could have succeeded.
 
-**Fix.** They now set it aside as those in a save do, and its last try comes once another stream has consumed something. Three faults of the working
-thread's own, such as SIGSEGV, still reset it at once.
+**First fixes.** Such deaths came to set a stream aside, as those in a save do, until another stream had consumed something. That caused [Y82](Y82-bad-answer-stops-the-gateway.md) and [Y86](Y86-bad-answers-on-several-links.md), whose fixes reset up to three suspects
+after all. No count can tell the two cases apart, since both show a few handlers that fail and no other stream that succeeds.
 
-There is one exception, for a stream that the dying process has itself saved. A successor clears the mark of a stream whose row is from its predecessor, since
-that save may have consumed the message. A program that saves before it handles would thus never have been rid of a bad message, so its twelfth death counts as before.
+**Fix.** Time tells them apart. The strikes that used to reset a session now only convict it (`src/client/conviction.hpp`). The time of that takes the place of the count in its version record, and so outlives the process.
+Its tries come after pauses that double from 1 s up to a minute, and the first success of another stream ends one pause. Only a death after 15 minutes resets it, or after an hour while over three streams fail and none succeeds.
+An outage that lasts longer than that, and ends the process in a handler, still costs the sessions that wait.
 
-**What is left.** If at most three streams have a request at one time ([Y105](Y105-requests-trickle-in-an-outage.md)), they are still reset, one death and up to 10 s later than before. Sparing them
-caused [Y82](Y82-bad-answer-stops-the-gateway.md) and [Y86](Y86-bad-answers-on-several-links.md). The library sees the same in both cases: a few handlers that fail, and no other stream that consumes anything.
-`test_a_database_that_stays_down_does_not_cost_the_few_busy_sessions` is expected to fail.
+**Tests.** `test_a_database_that_stays_down_does_not_cost_the_few_busy_sessions` in `tests/python/test_blame.py` was an expected failure, and passes. `tests/client/conviction_test.cpp` bounds the time and the deaths.
+The tests that expected an early reset now move the recorded time back, and then expect it.
 
-**Tests.** In `tests/python/test_blame.py`, the handler's case of `test_a_database_that_stays_down_costs_no_session_and_no_wait_after_it` failed before.
-`test_a_program_that_saves_before_it_handles_is_rid_of_a_bad_message_too` guards the exception. Two tests expected the reset after twelve deaths with no other
-traffic. They now expect the wait, and then the reset after one more death.
-
-**Cost.** A message that makes a handler throw is reset after 13 deaths and not 12, and up to 10 s later.
+**Cost.** A bad message ends the process about 22 more times, and keeps its session and its address waiting for 15 minutes. A bad answer on an upstream's link stops that link for as long, unless an operator resets it.

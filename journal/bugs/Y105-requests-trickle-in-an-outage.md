@@ -1,6 +1,6 @@
 # Y105. An outage resets any number of streams if their requests come seconds apart
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the last fixes, by a model that had not written them.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Since the fix of [Y86](Y86-bad-answers-on-several-links.md), up to three suspects are reset. Each of these is reset before there are four.
 
-**Why it is open.** It is what is left of [U82](U82-outage-blames-the-handled-stream.md), whose account shows that the library cannot tell this from bad messages. Before that fix, all twelve were reset.
+**Fix.** That of [U82](U82-outage-blames-the-handled-stream.md): no stream is reset within 15 minutes, however few fail.
 
-**Test.** `test_a_database_that_stays_down_does_not_cost_the_few_busy_sessions` in `tests/python/test_blame.py` expects the failure for one such group.
+**Test.** `test_a_database_that_stays_down_does_not_cost_the_few_busy_sessions` in `tests/python/test_blame.py` covers one such group. The twelve terminals were not run again.

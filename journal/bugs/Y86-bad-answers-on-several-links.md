@@ -1,6 +1,6 @@
 # Y86. A bad answer on each of several links stopped a gateway on streams for good
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the fixes, by a model that had not written them.
 
@@ -9,11 +9,8 @@ second, and no terminal was answered in 45 s.
 
 **Cause.** The fix of [Y82](Y82-bad-answer-stops-the-gateway.md) covered only one suspect.
 
-**Fix.** It covers up to three, which is where the server layer begins to take failures for a bad release.
+**Fix.** A first fix covered up to three suspects. With that of [U82](U82-outage-blames-the-handled-stream.md), any number are convicted, end the process only about once a minute, and are reset after an hour.
 
-**What is left.** Four such streams, while no other can consume anything, keep ending the process until a release or `holdfast reset` deals with them. That
-comes from the fix of [U82](U82-outage-blames-the-handled-stream.md), which stays because its bug was worse. There an ordinary outage of the database reset every busy session, and here none is reset.
+**Test.** The case of four in `test_a_bad_message_is_reset_although_all_other_streams_wait_for_it` in `tests/python/test_blame.py` was an expected failure, and passes.
 
-**Test.** `test_a_bad_message_is_reset_although_all_other_streams_wait_for_it` in `tests/python/test_blame.py` failed before for two and three streams, and is expected to fail for four.
-
-**Cost.** An outage that only two or three streams meet resets them, as in 0.3.0.
+**Cost.** Such a gateway answers nobody for that hour, unless a release or `holdfast reset` deals with the links.

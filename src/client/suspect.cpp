@@ -15,7 +15,7 @@
 namespace holdfast::client {
 namespace {
 
-// In place of the strikes that would reset it, unless the last was for a fault such as SIGSEGV.
+// In place of the strikes that would convict it, unless the last was for a fault such as SIGSEGV.
 constexpr std::uint32_t kSetAside = std::uint32_t{1} << 16;
 // The same if the last was for a save that was not alone. Later strikes are added to it.
 constexpr std::uint32_t kStaggered = 2 * kSetAside;
@@ -62,7 +62,7 @@ Suspect::Clock::duration random_steps(std::uint32_t most) {
 // A thread that once worked on the Stream may take its charge back while another uses the Stream.
 struct Suspect::Charge {
   enum class Save : std::uint8_t { none, alone, shared };
-  enum class Try : std::uint8_t { ordinary, of_few, last, last_staggered };
+  enum class Try : std::uint8_t { ordinary, unproven, last, last_staggered };
 
   static std::shared_ptr<Charge>& of_this_thread() {
     thread_local std::shared_ptr<Charge> last;
@@ -82,7 +82,7 @@ struct Suspect::Charge {
 
   // A death between the two writes leaves a small count.
   void store(std::uint32_t value) {
-    const bool is_mark = value >= kSetAside;
+    const bool is_mark = value >= kSetAside && !Conviction::is_one(value);
     if (marked && !is_mark) record.impl().set_spare_bit(marked = false);
     strikes() = is_mark ? count_of_mark(value) : value;
     if (!marked && is_mark) record.impl().set_spare_bit(marked = true);
@@ -92,7 +92,8 @@ struct Suspect::Charge {
     const std::uint32_t after = before + kStrikesForADeath;
     const bool handled = handler != std::thread::id();
     if (!handled && save == Save::none) return before;
-    if (handled && turn == Try::of_few) return kStrikesToReset;
+    if (Conviction::is_one(before)) return after_try;
+    if (handled && turn == Try::unproven) return kStrikesToReset;
     if (after < kStrikesToReset || before >= kStaggered || (handled && confirmed)) return after;
     if (handled || save == Save::alone) return turn == Try::ordinary ? kSetAside : after;
     return turn == Try::last_staggered ? after : kStaggered;
@@ -107,9 +108,10 @@ struct Suspect::Charge {
   VersionRecord record;    // It keeps the strikes mapped.
   bool abandoned = false;  // The Stream has gone, and its strikes stand.
   std::mutex mutex;
-  std::uint32_t before = 0;  // The strikes, if the process lives.
-  bool marked = false;       // The record's spare bit.
-  bool confirmed = false;    // A save of it has succeeded in this process.
+  std::uint32_t before = 0;     // The strikes, if the process lives.
+  std::uint32_t after_try = 0;  // Its Conviction if the process dies, once it has one.
+  bool marked = false;          // The record's spare bit.
+  bool confirmed = false;       // A save of it has succeeded in this process.
   std::thread::id handler;
   Save save = Save::none;
   Try turn = Try::ordinary;
@@ -132,6 +134,8 @@ bool Suspect::admit(const VersionRecord& record, std::uint64_t loaded_version) {
   const control::HeldRecord* const held = record ? record.impl().held() : nullptr;
   if (held == nullptr) return true;
   charge_->record = record;
+  loaded_at_ = Clock::now();
+  if (Conviction::is_one(held->crashes())) return admit(Conviction(held->crashes(), loaded_at_));
   charge_->marked = record.impl().spare_bit();
   std::uint32_t strikes = charge_->marked ? mark_of_count(held->crashes()) : held->crashes().load();
   // The predecessor's save may have succeeded.
@@ -142,7 +146,7 @@ bool Suspect::admit(const VersionRecord& record, std::uint64_t loaded_version) {
   if (charge_->marked || strikes != held->crashes() || strikes >= kSetAside)
     charge_->store(strikes);
   charge_->before = strikes;
-  if (strikes < kSetAside) return strikes < kStrikesToReset;
+  if (strikes < kSetAside) return strikes < kStrikesToReset || admit(Conviction(loaded_at_));
   if (!std::exchange(counted_, true)) ++suspects;
   if (strikes >= kStaggered) {
     stagger_ = random_steps(std::min(strikes, kStaggeredAndSetAside) - kStaggered + 1);
@@ -153,11 +157,29 @@ bool Suspect::admit(const VersionRecord& record, std::uint64_t loaded_version) {
   return true;
 }
 
+bool Suspect::admit(Conviction conviction) {
+  if (conviction.is_final()) return false;
+  charge_->store(charge_->before = charge_->after_try = conviction.word());
+  conviction_ = conviction;
+  if (!std::exchange(counted_, true)) ++suspects;
+  return true;
+}
+
+void Suspect::try_if_due(Conviction conviction) {
+  const bool others_succeed = progress_in == getpid();
+  const Clock::time_point now = Clock::now();
+  if (now < conviction.next_try(loaded_at_, others_succeed)) return;
+  conviction_.reset();
+  const Conviction next = conviction.after_death(now, others_succeed, suspects <= kFewSuspects);
+  charge_->change([&](Charge& it) { it.after_try = next.word(); });
+}
+
 Suspect::Clock::time_point Suspect::look_again() const {
   return shown_at_ && !aside_until_ ? *shown_at_ : Clock::now() + kLookAgain;
 }
 
 void Suspect::reconsider(bool has_socket) {
+  if (conviction_) return try_if_due(*conviction_);
   if (aside_until_ && progress_in != getpid()) {
     if (suspects > 1 && has_socket && !shown_at_) {
       shown_at_ = Clock::now() + kStaggerStep + random_steps(2);
@@ -165,9 +187,7 @@ void Suspect::reconsider(bool has_socket) {
     if (Clock::now() < std::min(*aside_until_, shown_at_.value_or(*aside_until_))) return;
     aside_until_.reset();
     stagger_.reset();
-    if (suspects <= kFewSuspects) {
-      charge_->change([](Charge& it) { it.turn = Charge::Try::of_few; });
-    }
+    charge_->change([](Charge& it) { it.turn = Charge::Try::unproven; });
   } else if (aside_until_) {
     aside_until_.reset();
     shown_at_.reset();

@@ -9,7 +9,8 @@
 // set the Stream aside, and it has one last try once another Stream has saved something. Until
 // then, its tries do not count. A death in a handler does count if this process has saved the
 // Stream, because a successor clears the mark of a Stream whose row its predecessor saved.
-// It also counts after the time aside if the suspects are few, since all others may wait for them.
+// It also counts after the time aside, since all others may wait for it. A Stream that has all its
+// strikes is not reset at once: see conviction.hpp.
 //
 // A save of several Streams does not show which is at fault, and the same batch would form after
 // each restart. So those Streams are first staggered: each is shown its input at a random time, and
@@ -21,6 +22,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/conviction.hpp"
 #include "holdfast/version_record.hpp"
 
 namespace holdfast::client {
@@ -40,7 +42,7 @@ class Suspect {
   [[nodiscard]] bool admit(const VersionRecord& record, std::uint64_t loaded_version);
   // Its input must not be shown yet. Only reconsider() ends that, which is due at look_again().
   [[nodiscard]] bool is_hidden() const { return is_set_aside() || stagger_.has_value(); }
-  [[nodiscard]] bool is_set_aside() const { return aside_until_.has_value(); }
+  [[nodiscard]] bool is_set_aside() const { return aside_until_ || conviction_; }
   [[nodiscard]] Clock::time_point look_again() const;
   // A stagger runs only while it has a socket, since the rows may have been loaded long before.
   void reconsider(bool has_socket);
@@ -59,10 +61,15 @@ class Suspect {
  private:
   struct Charge;
 
+  bool admit(Conviction conviction);
+  void try_if_due(Conviction conviction);
+
   std::shared_ptr<Charge> charge_;
   std::optional<Clock::time_point> aside_until_;
   std::optional<Clock::duration> stagger_;  // It follows any time aside.
   std::optional<Clock::time_point> shown_at_;
+  std::optional<Conviction> conviction_;  // Until its try in this process.
+  Clock::time_point loaded_at_;
   bool counted_ = false;  // Among the process's suspects.
 };
 

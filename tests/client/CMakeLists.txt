@@ -1,7 +1,8 @@
 include(${PROJECT_SOURCE_DIR}/cmake/pytest.cmake)
 
 add_executable(client_test
-  channel_test.cpp ended_rule_test.cpp protocol_sample_test.cpp record_test.cpp ticket_test.cpp)
+  channel_test.cpp conviction_test.cpp ended_rule_test.cpp protocol_sample_test.cpp
+  record_test.cpp ticket_test.cpp)
 target_link_libraries(client_test PRIVATE holdfast holdfast_control PkgConfig::isal GTest::gtest_main)
 gtest_discover_tests(client_test)
 

@@ -6,6 +6,9 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstring>
+#include <fstream>
+#include <sstream>
 
 #include "holdfast/stream.hpp"
 #include "stream_stage.hpp"
@@ -325,6 +328,25 @@ TEST_F(StreamRules, WithNoPatienceAMessageOverTheLimitIsRefusedInItsOwnTurn) {
   expect_reset();
 }
 
+// Moves the time of its conviction 16 minutes back, by docs/ticket-format.md.
+void age_conviction(std::uint64_t id) {
+  constexpr std::size_t kFromIdToCrashes = 104;
+  constexpr std::uint32_t kTime = 0x7fff'ff80;
+  std::fstream file(std::string(secure_getenv("HOLDFAST_SOCKET")) + ".gateway.records");
+  std::ostringstream contents;
+  contents << file.rdbuf();
+  const std::string bytes = contents.str();
+  const std::size_t at =
+      bytes.find(std::string_view(reinterpret_cast<const char*>(&id), sizeof id)) +
+      kFromIdToCrashes;
+  std::uint32_t word = 0;
+  std::memcpy(&word, &bytes.at(at), sizeof word);
+  word = (word & ~kTime) | ((word - (16 * 60 << 7)) & kTime);
+  file.clear();
+  file.seekp(static_cast<std::streamoff>(at));
+  file.write(reinterpret_cast<const char*>(&word), sizeof word);
+}
+
 // Destroying a Stream that is being worked on is what an uncaught exception does.
 TEST_F(StreamRules, AMessageThatKeepsEndingTheApplicationCostsItsSession) {
   receive("poison");
@@ -344,6 +366,12 @@ TEST_F(StreamRules, AMessageThatKeepsEndingTheApplicationCostsItsSession) {
   wait_until([&] { return its.pump(), its.input() == "ask"; });
   its.consume(3);
   save(its);
+  ASSERT_EQ(stream_.input(), "poison");
+  crash_and_load(row);
+  ASSERT_EQ(stream_.input(), "poison");
+  stream_ = Stream(Snapshot::decode(row));
+  age_conviction(stream_.ticket().id());
+  crash_and_load(row);
   ASSERT_EQ(stream_.input(), "poison");
   crash_and_load(row);
   EXPECT_EQ(stream_.input(), "");

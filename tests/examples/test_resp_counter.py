@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import HOST, PORT, expect_reset, wait_until
+from harness.convictions import age_convictions
 from victim import Victim
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -141,9 +142,10 @@ def test_a_command_that_crashes_the_counter_costs_only_its_session(rig, counter)
         assert peer.recv(100) == b"+PONG\r\n"
     counter.process.kill()
     bad.sendall(b"*1\r\n$6\r\npoison\r\n")
-    for _ in range(3):
+    for _ in range(3 + 2):  # One try begins its time, and one follows that.
         assert rig.spawn(*counter.argv[:1], "-c", FLAWED, *counter.argv[1:],
                          **counter.options).wait() == -signal.SIGSEGV
+        age_convictions(rig, 16)
     counter.start()
     assert expect_reset(bad) == b""
     good.sendall(PING)

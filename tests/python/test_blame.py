@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import expect_reset, receive, wait_until
+from harness.convictions import age_convictions
 from holdfast import IfTaken, Owner, Snapshot, Status, Stream, Ticket
 from test_client import accept
 
@@ -48,6 +49,15 @@ def die():
     os.kill(os.getpid(), signal.SIGKILL)
 
 
+def expect_reset_in_time(host, life):
+    """The Stream has all its strikes, and the life fails on its input."""
+    assert in_a_process(life) is None
+    age_convictions(host, 14)
+    assert in_a_process(life) is None
+    age_convictions(host, 2)
+    assert [in_a_process(life) for _ in range(2)] == [None, Status.CRASHES_APPLICATION]
+
+
 def die_in_the_save_of(stream):
     if stream.input:
         stream.consume(len(stream.input))
@@ -69,7 +79,7 @@ def test_a_message_whose_save_keeps_failing_is_reset_once_another_is_saved(host)
         return die_in_the_save_of(suspect)
 
     assert in_a_process(serve_the_other_first) is None
-    assert in_a_process(lambda _: die_in_the_save_of(Stream(poison))) == Status.CRASHES_APPLICATION
+    expect_reset_in_time(host, lambda _: die_in_the_save_of(Stream(poison)))
     expect_reset(peer)
 
 
@@ -90,11 +100,11 @@ def test_asking_for_a_flag_does_not_clear_a_suspect(host):
 
     assert [in_a_process(life) for _ in range(LIMIT + 1)] == [None] * LIMIT + [0]
     assert in_a_process(serve_the_other_first) is None
-    assert in_a_process(life) == Status.CRASHES_APPLICATION
+    expect_reset_in_time(host, life)
     expect_reset(peer)
 
 
-def fail_in_every_handler(host, count):
+def fail_in_every_handler(host, count, minutes):
     """No other Stream has anything to consume. Gives the peers whose sessions are blamed."""
     peers, rows = zip(*stored(host, *[b"answer"] * count))
 
@@ -112,27 +122,22 @@ def fail_in_every_handler(host, count):
 
     deaths = count * LIMIT + 1
     assert [in_a_process(life) for _ in range(deaths)] == [None] * deaths
+    assert in_a_process(life) is None
+    age_convictions(host, minutes)
+    assert in_a_process(life) is None
     bits = in_a_process(blamed)
     return [peer for number, peer in enumerate(peers) if bits >> number & 1]
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
-
-
-@pytest.mark.parametrize("count", [1, 2, 3, pytest.param(
-    4, marks=open_bug("Y86: four bad messages look like a bad release"))])
-def test_a_bad_message_is_reset_although_all_other_streams_wait_for_it(host, count):
-    if not (peers := fail_in_every_handler(host, count)):
-        pytest.fail("no session was reset")
-    [peer] = peers
+@pytest.mark.parametrize("count, minutes", [(1, 16), (2, 16), (3, 16), (4, 61)])
+def test_a_bad_message_is_reset_although_all_other_streams_wait_for_it(host, count, minutes):
+    [peer] = fail_in_every_handler(host, count, minutes)
     expect_reset(peer)
 
 
-@open_bug("U82: an outage that only a few Streams meet looks like a bad message")
-def test_a_database_that_stays_down_does_not_cost_the_few_busy_sessions(host):
-    if fail_in_every_handler(host, 2):
-        pytest.fail("a session was reset")
+@pytest.mark.parametrize("count, minutes", [(2, 10), (4, 50)])
+def test_a_database_that_stays_down_does_not_cost_the_few_busy_sessions(host, count, minutes):
+    assert not fail_in_every_handler(host, count, minutes)
 
 
 def test_a_program_that_saves_before_it_handles_is_rid_of_a_bad_message_too(host):
@@ -148,8 +153,8 @@ def test_a_program_that_saves_before_it_handles_is_rid_of_a_bad_message_too(host
             die()
         return stream.error.status
 
-    lives = [in_a_process(life) for _ in range(LIMIT + 1)]
-    assert lives == [None] * LIMIT + [Status.CRASHES_APPLICATION]
+    assert [in_a_process(life) for _ in range(LIMIT)] == [None] * LIMIT
+    expect_reset_in_time(host, life)
     expect_reset(peer)
 
 
@@ -209,10 +214,11 @@ def test_a_message_that_fails_a_batch_costs_only_its_session(host, tmp_path):
     def life(owner):
         return serve_in_batches(owner, rows, lambda message: message == b"poison", [rows[1]])
 
-    for _ in range(30):
+    for _ in range(30 + 2):  # One try begins its time, and one follows that.
         busy.sendall(b"pay")
         if in_a_process(life) == 0:
             break
+        age_convictions(host, 16)
     expect_reset(guilty)
     waiting = {row: peer for row, peer in zip([rows[0], *rows[2:]], [first, *others, busy])
                if not select.select([peer], [], [], 1)[0]}
