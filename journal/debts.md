@@ -9,7 +9,7 @@ In 0.5.0 the word came late, belonged to a process, and expired with its session
 2. A word that the filter does not take is kept and repeated, and no commit passes it.
 3. A debt belongs to the store. While the store has an owner, it lasts however long ago its session ended.
 4. A new owner repeats the debts that it finds, and the daemon then forgives the rest. An owner from before 0.5.0 repeats none.
-5. If the store has had no owner for the hold time, its ended sessions hold nobody back, since it may never return. Their entries and version records stay, so that a late owner can still
+5. If the store has had no owner for the hold time, its ended sessions hold nobody back, since it may never return. Connections from their addresses [are marked](bugs/BK7-forgiven-debt-has-no-mark.md) instead. Their entries and version records stay, so that a late owner can still
    give their messages and declare them again. A full table takes those entries back.
 
 A Stream that is destroyed while its session lasts leaves its debt to the store. That debt ends a hold time after the session, since its own process will never withdraw it.

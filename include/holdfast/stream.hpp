@@ -215,7 +215,8 @@ class Stream {
   // Linux may keep a FIN from an outage back until you have confirmed the input before it.
   [[nodiscard]] bool peer_closed() const;
 
-  // The order's limit has let it go ahead of earlier input that has yet to be handled.
+  // It has gone ahead of earlier input that may be yet to be handled, because of the order's limit,
+  // a peer that cannot be heard, or a store that has been away for the hold time.
   [[nodiscard]] bool may_overtake() const;
   // A connection that opened after the first byte of input() came may have gone ahead of it.
   [[nodiscard]] bool overtaken() const;

@@ -124,8 +124,7 @@ bool Stream::may_overtake() const { return impl_->turn.may_overtake(); }
 
 bool Stream::overtaken() const {
   const StreamCore& core = impl_->core;
-  return !core.input().empty() &&
-         impl_->turn.is_overtaken(impl_->ages.arrival_of(core.now().consumed));
+  return impl_->turn.is_overtaken(core, impl_->ages.arrival_of(core.now().consumed));
 }
 
 void Stream::pump() {

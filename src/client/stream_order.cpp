@@ -51,8 +51,11 @@ bool StreamOrder::may_read(StreamCore& core) {
   }
   const order::Time now = order::Time::clock::now();
   if (!ask_again_at_) waits_since_ = now;
-  ask_again_at_ = its->stream_turns().ask(name_, socket);
-  if (!ask_again_at_) {
+  const StreamTurns::Answer answer = its->stream_turns().ask(name_, socket);
+  ask_again_at_ = answer.ask_again_at;
+  if (answer.is_in_doubt) {
+    go_ahead(*its);
+  } else if (!ask_again_at_) {
     turn_ = Turn::granted;
   } else if (limit_.count() > 0) {
     ask_again_at_ = std::min(*ask_again_at_, waits_since_ + limit_);
@@ -72,12 +75,16 @@ void StreamOrder::go_ahead(Shim& shim) {
 
 bool StreamOrder::may_overtake() {
   const auto its = turn_ == Turn::ahead ? shim() : nullptr;
-  if (its && !its->stream_turns().ask(name_, -1)) turn_ = Turn::granted;
+  if (!its) return turn_ == Turn::ahead;
+  const StreamTurns::Answer answer = its->stream_turns().ask(name_, -1);
+  if (!answer.ask_again_at && !answer.is_in_doubt) turn_ = Turn::granted;
   return turn_ == Turn::ahead;
 }
 
-bool StreamOrder::is_overtaken(order::Time arrived) const {
-  const order::Time before = overtaken_before(shim().get());
+// A row whose session had ended when it was loaded is never attached.
+bool StreamOrder::is_overtaken(const StreamCore& core, order::Time arrived) const {
+  if (core.input().empty() || core.ticket().outbound() || fork_guard_.forked()) return false;
+  const order::Time before = overtaken_before(core.record().impl().shim().get());
   return arrived <= before && before != ahead_at_;
 }
 

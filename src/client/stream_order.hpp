@@ -32,7 +32,7 @@ class StreamOrder {
   // These three are as those of Stream. The last takes the input's arrival.
   void set_limit(std::chrono::milliseconds limit) { limit_ = limit; }
   [[nodiscard]] bool may_overtake();
-  [[nodiscard]] bool is_overtaken(order::Time arrived) const;
+  [[nodiscard]] bool is_overtaken(const StreamCore& core, order::Time arrived) const;
   // Call it before the input that is owed is saved or spliced. Repeating it costs nothing.
   void declare(const WaitingInput::Debt& debt);
   // Call it after a commit.

@@ -15,7 +15,7 @@ constexpr std::chrono::seconds kFurthestAppointment{1};
 
 }  // namespace
 
-std::optional<order::Time> StreamTurns::ask(const WaitingInput::Name& session, int socket) {
+StreamTurns::Answer StreamTurns::ask(const WaitingInput::Name& session, int socket) {
   const std::scoped_lock lock(mutex_);
   const auto [asker, is_new] = askers_.try_emplace(session.id);
   if (is_new) turnstile_.add(session);
@@ -23,15 +23,16 @@ std::optional<order::Time> StreamTurns::ask(const WaitingInput::Name& session, i
   turnstile_.step(*this);
   asker->second.socket = socket;
   const bool has_turn = asker->second.has_turn;
+  const bool is_in_doubt = asker->second.is_in_doubt;
   if (has_turn) askers_.erase(asker);
   has_askers_ = !askers_.empty();
-  if (has_turn) return std::nullopt;
-  if (socket < 0) return order::kNever;
+  if (has_turn) return {.is_in_doubt = is_in_doubt};
+  if (socket < 0) return {order::kNever};
   const order::Time time = now();
   last_appointment_ =
       std::min(std::max({last_appointment_ + kBetweenAppointments, turnstile_.due(), time}),
                time + kFurthestAppointment);
-  return last_appointment_;
+  return {last_appointment_};
 }
 
 void StreamTurns::forget(const WaitingInput::Name& session) {
@@ -62,6 +63,11 @@ void StreamTurns::grant(std::uint64_t id) {
   if (asker->second.socket < 0) return;
   signal_output(asker->second.socket);
   StandIn::pass_on_events();
+}
+
+void StreamTurns::grant_in_doubt(std::uint64_t id) {
+  if (const auto asker = askers_.find(id); asker != askers_.end()) asker->second.is_in_doubt = true;
+  grant(id);
 }
 
 }  // namespace holdfast::client

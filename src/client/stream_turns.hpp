@@ -16,12 +16,17 @@ class Shim;
 // them, so whichever is pumped or confirmed does that for all. Safe from any thread.
 class StreamTurns final : order::Turnstile::Host {
  public:
+  struct Answer {
+    // Nothing once the session may be read. Otherwise ask again at that time, or at an earlier
+    // event of the socket.
+    std::optional<order::Time> ask_again_at;
+    bool is_in_doubt = false;  // Earlier input may be left, for which nobody can wait.
+  };
+
   explicit StreamTurns(Shim& shim) : shim_(shim) {}
 
-  // Nothing once the session has its turn. Otherwise ask again at that time, or at an earlier event
-  // of the socket. A session that has gone ahead of its turn gives no socket, and asks when it
-  // likes.
-  std::optional<order::Time> ask(const WaitingInput::Name& session, int socket);
+  // A session that has gone ahead of its turn gives no socket, and asks when it likes.
+  Answer ask(const WaitingInput::Name& session, int socket);
   void forget(const WaitingInput::Name& session);
   // Input that others may wait for has been handled.
   void note_progress();
@@ -30,12 +35,14 @@ class StreamTurns final : order::Turnstile::Host {
   struct Asker {
     int socket = -1;
     bool has_turn = false;
+    bool is_in_doubt = false;
   };
 
   order::Time now() override { return order::Time::clock::now(); }
   std::optional<WaitingInput::Status> look(const WaitingInput::Name& session) override;
   std::optional<std::vector<WaitingInput::Status>> survey(const Address& peer) override;
   void grant(std::uint64_t id) override;
+  void grant_in_doubt(std::uint64_t id) override;
 
   Shim& shim_;
   std::atomic<bool> has_askers_ = false;

@@ -10,6 +10,7 @@ namespace {
 
 using protocol::BacklogState;
 using protocol::Op;
+using protocol::Term;
 using protocol::Wait;
 using std::chrono::milliseconds;
 using CallStatus = protocol::Status;
@@ -38,6 +39,7 @@ Status status_of(const WaitingCall& entry, std::uint64_t id, const Wait& wait) {
       .debt = {.set_aside = wait.owed_since == Wait::kSetAside},
       .peer_closed = true};
   if (wait.owed_since > 0) status.debt.since = time_of(wait.owed_since);
+  if (wait.term == Term::lapsed) status.unheard_since = status.waits_since;
   return status;
 }
 
@@ -99,6 +101,15 @@ WaitingInput::Time handled_before(const control::RecordMap& records) {
                                      : records.word(control::HeaderWord::handled_before).load());
 }
 
+// A new connection is about to pass input that a store which is away has yet to handle.
+void note_if_lapsed(client::Shim& shim, const protocol::Waiting& waiting) {
+  if (waiting.wait.term == Term::lapsed) {
+    client::note_overtaking(&shim, time_of(waiting.uncommitted_since));
+  } else if (waiting.forerunner.wait.term == Term::lapsed) {
+    client::note_overtaking(&shim, time_of(waiting.wait.opened_at));
+  }
+}
+
 // What the next table is going to presume. See protocol::presume_wait().
 std::optional<Status> presumed(client::Shim& shim, const WaitingInput::Name& session) {
   const auto records = shim.link().records();
@@ -125,6 +136,7 @@ std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name
   if (result == CallStatus::busy) return std::nullopt;
   if (is_to_be_repeated(*shim, result)) return presumed(*shim, session);
   if (entry.call.status != CallStatus::ok) return Status{};
+  if (asks) note_if_lapsed(*shim, entry.waiting);
   if (entry.waiting.id != session.id) {
     return entry.waiting.forerunner.id == session.id ? forerunner_of(entry) : Status{};
   }
@@ -134,6 +146,9 @@ std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name
   Status status = session_of(entry);
   const auto records = shim->link().records();
   status.all_handled_before = handled_before(*records);
+  if (const std::int64_t lapsed = records->word(control::HeaderWord::lapsed_since); lapsed != 0) {
+    status.all_handled_before = std::min(status.all_handled_before, time_of(lapsed));
+  }
   prolong_runs_if_late(*records, status);
   return status;
 }
@@ -150,7 +165,10 @@ std::optional<std::vector<Status>> client::survey_input(Shim* shim, const Addres
     if (entry.waiting.backlog == BacklogState::unasked) {
       unasked.push_back(call_for(found.back().session));
     }
-    if (entry.waiting.forerunner.wait.owed_since > 0) found.push_back(forerunner_of(entry));
+    note_if_lapsed(*shim, entry.waiting);
+    const Wait& earlier = entry.waiting.forerunner.wait;
+    if (earlier.owed_since > 0 || earlier.term == Term::lapsed)
+      found.push_back(forerunner_of(entry));
   }
   if (shim == nullptr) return found;
   if (!unasked.empty()) shim->calls().call(Op::ask, std::span(unasked));

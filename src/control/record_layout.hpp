@@ -128,6 +128,8 @@ struct RecordHeader {
 
 // Words at the end of the header, by their offsets. Each is zero in a new file.
 enum class HeaderWord : std::uint8_t {
+  // The daemon's: the oldest stored input that is unhandled and no longer waited for, or zero.
+  lapsed_since = 72,
   overtaken_before = 80,  // The owners'. See WaitingInput::note_overtaking().
   runs_until = 88,        // The owners'. See client/runs.hpp.
   listeners = 96,         // The daemon's: how many owners listen.

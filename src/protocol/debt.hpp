@@ -14,6 +14,11 @@ HOLDFAST_INLINE bool is_kept_for_store(const Session& s) {
   return outlasts_hold(s.wait) || outlasts_hold(s.forerunner.wait);
 }
 
+// Its store has not come back, and may never.
+HOLDFAST_INLINE bool is_given_up(const Session& s) {
+  return s.reason == Reason::hold_expired || s.reason == Reason::reset_by_operator;
+}
+
 // The session holds nobody back any more, whatever it owes.
 HOLDFAST_INLINE bool has_lapsed(const Session& s, Millis now) {
   return s.phase == Phase::ended && s.wait.term != Term::served && now >= s.deadline &&
@@ -22,6 +27,11 @@ HOLDFAST_INLINE bool has_lapsed(const Session& s, Millis now) {
 
 HOLDFAST_INLINE bool has_lapsed(const Forerunner& earlier, Millis now) {
   return earlier.wait.term != Term::served && now >= earlier.until;
+}
+
+HOLDFAST_INLINE void describe_as_lapsed(Wait& wait) {
+  if (wait.owed_since > 0) wait.term = Term::lapsed;
+  wait.owed_since = 0;
 }
 
 }  // namespace holdfast::protocol

@@ -28,7 +28,7 @@ struct Waiting {
   // These two leave out a FIN.
   Offset arrived;  // The end of the input that can be read without a retransmission.
   Offset committed;
-  Millis uncommitted_since;  // Zero if nothing is.
+  Millis uncommitted_since;  // Zero if nothing is. With Term::lapsed, when the session ended.
   bool peer_closed;
   bool is_callers;  // The caller's store has claimed the session.
   bool may_hide_fin;
@@ -149,7 +149,7 @@ HOLDFAST_INLINE void describe_backlog(const Session& s, Waiting& out, Millis now
 HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& world) {
   out.wait = s.wait;
   out.forerunner = s.forerunner;
-  if (has_lapsed(s.forerunner, world.now)) out.forerunner.wait.owed_since = 0;
+  if (has_lapsed(s.forerunner, world.now)) describe_as_lapsed(out.forerunner.wait);
   out.id = s.facts.id;
   out.abandoned = world.abandoned;
   out.had_outage = is_held(s) || was_resumed(s);
@@ -179,11 +179,10 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
     out.wait.began_at = max(s.wait.began_at, s.changed_at);
   }
   merge_paths();
-  // Its store has not come back, and may never.
-  const bool is_given_up =
-      s.reason == Reason::hold_expired || s.reason == Reason::reset_by_operator;
-  if ((is_given_up && !world.owner_alive) || has_lapsed(s, world.now)) {
-    out.wait.owed_since = out.arrived = 0;
+  if ((is_given_up(s) && !world.owner_alive) || has_lapsed(s, world.now)) {
+    describe_as_lapsed(out.wait);
+    out.arrived = 0;
+    out.uncommitted_since = s.changed_at;
     out.may_hide_input = false;
   }
 }
@@ -191,7 +190,8 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
 HOLDFAST_INLINE bool has_input(const Waiting& waiting) {
   return waiting.arrived > waiting.committed || waiting.wait.owed_since > 0 ||
          waiting.forerunner.wait.owed_since > 0 || waiting.may_hide_input ||
-         waiting.backlog >= BacklogState::hidden || waiting.is_unheard;
+         waiting.backlog >= BacklogState::hidden || waiting.is_unheard ||
+         waiting.wait.term == Term::lapsed || waiting.forerunner.wait.term == Term::lapsed;
 }
 
 }  // namespace holdfast::protocol

@@ -221,3 +221,28 @@ def test_a_redial_from_the_same_port_waits_for_a_step_that_is_not_yet_stored(rig
     hold.unlink()
     reverser.hear()
     assert tills.verbs()[-2:] == ["hold", "reversal"]
+
+
+@stores_input
+@pytest.mark.parametrize("ending", ["none", "reset", "same_port"])
+def test_both_are_marked_once_a_store_has_been_away_for_the_hold_time(rig: Rig, kind: str,
+                                                                      ending: str) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "600000"
+    tills = Tills(rig, kind, hold_seconds=2)
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0, 4000), tills.make_hold()
+    payer.say(f"hold {hold}", "payment")
+    first.wait_for("holding")
+    payer.wait_acknowledged()
+    if ending != "none":
+        payer.reset()
+    if ending == "same_port":
+        tills.call(0, 4000)
+    first.kill()
+    hold.unlink()
+    silent = tills.call(1)
+    assert tills.call(1).ask("reversal")[0].startswith("reversal+ahead")
+    time.sleep(3)  # Until a sweep has passed over the debt.
+    assert silent.ask("refund")[0].startswith("refund+ahead")
+    tills.start(0)
+    tills.wait_for("payment+late")

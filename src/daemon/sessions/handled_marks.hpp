@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "daemon/datapath/records.hpp"
 #include "order/handled_mark.hpp"
@@ -13,10 +14,12 @@ class HandledMarks {
  public:
   void add(const protocol::Session& s, Millis began_at) {
     order::HandledMark& mark = marks_[s.service];
-    if (s.forerunner.wait.owed_since > 0 && !protocol::has_lapsed(s.forerunner, began_at)) {
+    if (protocol::has_lapsed(s.forerunner, began_at)) {
+      add_lapsed(s.service, s.forerunner.wait);
+    } else if (s.forerunner.wait.owed_since > 0) {
       mark.add_owed(time_of(s.forerunner.wait.owed_since));
     }
-    if (protocol::has_lapsed(s, began_at)) return;
+    if (protocol::has_lapsed(s, began_at)) return add_lapsed(s.service, s.wait);
     if (s.wait.owed_since > 0) mark.add_owed(time_of(s.wait.owed_since));
     if (protocol::hides_input(s, began_at)) mark.add_owed(time_of(s.wait.began_at));
     if (const Millis since = protocol::hidden_since(s, began_at)) mark.add_owed(time_of(since));
@@ -33,6 +36,9 @@ class HandledMarks {
       // The filter's clock is coarser than ours.
       const order::Time mark = marks_[index].finish(time_of(began_at)) - kClockTick;
       const auto file = records.of(service.name);
+      const Millis lapsed_since = std::exchange(lapsed_since_[index], 0);
+      if (file)
+        control::set_header_word(file->fd(), control::HeaderWord::lapsed_since, lapsed_since);
       if (file && control::header_word(file->fd(), control::HeaderWord::stray_addresses) == 0) {
         control::set_header_word(file->fd(), control::HeaderWord::handled_before,
                                  mark.time_since_epoch() / std::chrono::milliseconds(1));
@@ -54,9 +60,16 @@ class HandledMarks {
     return !filter::is_leftover(s.phase) && s.in.committed < (is_open ? s.in.fin : b.sent);
   }
 
+  // It is kept apart, since after a table loss the mark dates all input.
+  void add_lapsed(u8 service, const protocol::Wait& wait) {
+    Millis& oldest = lapsed_since_[service];
+    if (wait.owed_since > 0 && (oldest == 0 || wait.owed_since < oldest)) oldest = wait.owed_since;
+  }
+
   static order::Time time_of(Millis time) { return order::Time(std::chrono::milliseconds(time)); }
 
   std::map<u8, order::HandledMark> marks_;
+  std::map<u8, Millis> lapsed_since_;
 };
 
 }  // namespace holdfast::daemon
