@@ -14,7 +14,7 @@ limit the watcher asks `/proc` about the thread.
 | The thread is | Asleep or in a callback | In the library |
 |---|---|---|
 | Stopped, or in a frozen control group | Counts | Counts |
-| Sleeping | Counts | Does not: it waits for the daemon or the store's writer |
+| Sleeping | Counts, but only the process's processor time while another of its threads is runnable | Does not: it waits for the daemon or the store's writer |
 | Runnable | Its processor time counts | A fifth of that counts |
 | In an uninterruptible wait, or under a debugger | Does not | Does not |
 
@@ -43,5 +43,5 @@ because the replacement ran it first and hung again before any reply had left. A
 
 ## Cost
 A callback that used to block for over 2 s, such as an `on_records` that waits for its back end, now ends the worker unless `hang_limit` is raised. A framing function that blocks
-is not found, since it runs in the library's phase, and one that spins is found after five times the limit. A frozen control group is recognised by the thread's `wchan`, which no test
-checks. If that fails, it is found only if it was frozen asleep or in a callback.
+is not found, since it runs in the library's phase, and one that spins is found after five times the limit. A frozen control group is recognised by the thread's `wchan`, or by
+[a thread that only ticks](bugs/FR6-keyed-gateway-stays-frozen.md) where `/proc` hides that.

@@ -1,14 +1,17 @@
-# FR10. Under a CPU quota, a sound Python worker is killed as hung
+# FR10. Under a CPU quota, a sound Python worker was killed as hung
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the packages and units under systemd at 0.5.0, by a model that had not written the product.
 
-**How it shows.** Under a tight CPU quota, a sound Python worker with a busy second thread is killed as hung again and again.
-With `CPUQuota=10%`, five workers were killed in 20 s.
+**How it showed.** With `CPUQuota=10%` and a busy second thread, five workers were killed in 20 s.
 
-**Cause.** By reading, the callback sleeps on the interpreter's lock while its holder is throttled, and `Stall::share` counts all of that sleep.
+**Cause.** The callback slept on the interpreter's lock while its holder was throttled, and all of that sleep counted.
 
-**To try.** Leave out the time for which the group was throttled, or in which any of the process's threads was waiting for a processor.
+**Fix.** While another thread of the process is runnable, a sleeping callback is charged only the processor time that the whole process gets.
 
-**Test.** [`field/quota_kills_python_worker.py`](../../tests/finds/field/quota_kills_python_worker.py) shows it, and is expected to fail.
+**What lost.** The control group's count of throttled time would not cover a crowded host.
+
+**Tests.** `StallTest.ACallbackBehindAnotherThreadIsChargedOnlyWhatTheProcessGot`.
+
+**Cost.** A real hang beside a starved thread is found later. A watcher reads each thread's state once a loop has been silent for a quarter of its limit.

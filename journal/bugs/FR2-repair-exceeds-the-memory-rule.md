@@ -1,14 +1,17 @@
-# FR2. A repair needs more memory than the manual asks for
+# FR2. A repair needed more memory than the manual asks for
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the packages and units under systemd at 0.5.0, by a model that had not written the product.
 
-**How it shows.** Repairing a damaged or restored copy can need more memory than the sizing rule gives, so every start is killed.
-A worker that served in 74 MiB was killed 14 times in a row under `MemoryMax=288M`, and all 20 terminals were reset.
+**How it showed.** A worker that served in 74 MiB was killed 14 times in a row under `MemoryMax=288M`, and all 20 terminals were reset.
 
-**Cause.** By reading, `survey_fully` holds all four logs and a recovered image of each copy at once.
+**Cause.** `survey_fully` held all four logs and a recovered image of each copy at once.
 
-**To try.** Map the logs, rank the copies by their headers, and recover one copy at a time.
+**Fix.** It keeps one image at a time, and recovers the chosen copy again if that was not the last. With 54 MB of rows, the peak of a repair fell from 176 to 124 MiB, against 61 MiB for a sound start.
 
-**Test.** [`field/repair_exceeds_the_memory_rule.py`](../../tests/finds/field/repair_exceeds_the_memory_rule.py) shows it, and is expected to fail.
+**What is left.** A repair still holds both copies' logs, where the sizing rule counts one copy's.
+
+**Tests.** Only [the finder's script](../../tests/finds/field/repair_exceeds_the_memory_rule.py) measures it.
+
+**Cost.** A repair may recover one copy twice.

@@ -1,16 +1,20 @@
-# FR6. A standby does not replace a keyed worker whose control group is frozen
+# FR6. A standby did not replace a keyed worker whose control group was frozen
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the packages and units under systemd at 0.5.0, by a model that had not written the product.
 
-**How it shows.** With a store key, a standby does not replace a busy worker that is frozen with its control group.
-The standby took three of four stores, and 8 to 12 of 40 terminals still waited after 25 s.
+**How it showed.** The standby took three of four stores, and 8 to 12 of 40 terminals still waited after 25 s.
 
-**Cause.** A key makes the process non-dumpable, which hides its `wchan` from its own user. The watchdog then takes it to be asleep inside the library, and does not count that time.
+**Cause.** A key makes the process non-dumpable, which hides its `wchan` from its own user. The watchdog then took it to be asleep inside the library, and did not count that time.
 
-**To try.** Give each process a second pulse, from a thread that never waits.
+**Fix.** Each store has a thread that does nothing but tick in the lease. If neither it nor the loop has moved for the limit, and it is not seen to wait for a
+processor or a disk, the process is frozen. A supervisor has no such thread, since it forks, and now says when it sleeps.
 
-**What is unsound.** Reading `cgroup.events` would leave SR3.
+**What lost.** Reading `cgroup.events` would leave SR3, and a standby in another container.
 
-**Test.** [`field/keyed_gateway_stays_frozen.py`](../../tests/finds/field/keyed_gateway_stays_frozen.py) shows it, and is expected to fail.
+**The same test found** that a standby's watchdog for its rival's supervisor added an uninitialized time to the limit.
+
+**Tests.** `tests/watch/watchdog_test.cpp`.
+
+**Cost.** One more thread for each store, which wakes four times in each `hang_limit`.

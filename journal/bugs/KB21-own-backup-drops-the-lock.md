@@ -1,16 +1,18 @@
-# KB21. A gateway that reads its own lease loses its lock
+# KB21. A gateway that read its own lease lost its lock
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the journal, the manual and the code of 0.5.0, by a model that had not written them. An independent test then reproduced it.
 
-**How it shows.** A gateway that copies its own store's files loses its lock, and a standby displaces it.
-The sound gateway exited with 1. No reply was wrong, and no session was lost.
+**How it showed.** A gateway copied its own directory as a backup, and its standby displaced it. No reply was wrong, and no session was lost.
 
 **Cause.** Closing any descriptor of a file drops the process's POSIX locks on it.
 
-**To try.** Ask the robust futex as well before a takeover.
+**Fix.** The store's writer also holds an open file description lock, which survives that. Such a lock outlives its process in a forked child, and is dropped late
+at a death. So it is held only while the robust futex is armed, which overrules it. A successor never takes the holder's futex, whose reservation was dropped too.
 
-**What is unsound.** The futex needs the boot's id beside it, since after a power failure it can say "alive" for ever.
+**What lost.** The futex alone says "alive" for ever in a copy of the file, or after a power failure. Taking the POSIX lock again now and then would race with a standby.
 
-**Test.** [`again/own_backup_drops_the_lock.py`](../../tests/finds/again/own_backup_drops_the_lock.py) shows it, and is expected to fail.
+**Tests.** `Leases.OneStaysHeldAfterItsHolderHasReadItsFile`.
+
+**Cost.** One more lock for each copy. A standby cannot learn such a holder's process id, so it fences one that hangs without killing it.

@@ -22,10 +22,14 @@ chosen. The erasure after a stop admits only the same store at the stopping serv
 server would rest on the clock alone, and would erase the other history unasked. Our first version refused a half-made copy only if it was chosen, so a
 half-made mirror with empty logs beside a missing directory became a new store.
 
-**What is left.** A plain server whose restored copy has also overtaken the old mirror's sequence number cannot tell that mirror from one that merely fell
-behind, and overwrites it. The engine's simulation has no separate mirror, so it does not reach these faults.
+**A restored copy that had overtaken the old mirror** still overwrote it in a plain server, since that mirror looked as if it had merely fallen behind. The store
+now keeps where each of its last eight openings began. If a later one lacked the mirror's batches, the two have parted, and the start is refused
+(`test_a_plain_store_that_overtakes_its_old_mirror_overwrites_only_its_own_past`). Once eight more openings have begun beyond the mirror's end, nothing shows
+that, and the abandoned history is overwritten. The history that has served last loses nothing either way.
+
+**What is not covered.** The engine's simulation has no separate mirror, so it does not reach these faults.
 
 **Tests.** `tests/store/two_histories_test.cpp` stops a repair at every write, with either copy as the abandoned one. MI2 has
 `test_a_clean_stop_does_not_prefer_an_abandoned_mirror_that_has_returned` in `tests/server/test_returning_copies.py`. All failed without the fix.
 
-**Cost.** Remaking a copy takes six more syncs. Where two histories disagree and no mark decides, the operator must move one away.
+**Cost.** Remaking a copy takes six more syncs. Where two histories disagree and no mark decides, the operator must move one away. One row has 128 more bytes.

@@ -1,6 +1,6 @@
 # MI9. A gateway and its standby kept to the leases on a dead disk
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the mirror, by a model that had not written it.
 
@@ -18,8 +18,8 @@ supervisor whose disk fails stops its workers and begins again from the mirror, 
 **What lost.** A first version made a nameless file twice a second to probe the disk. That writes to an idle disk and blocks on a frozen one, so the supervisor
 now probes only once a log fails to open.
 
-**What is left.** The leases are still mapped from the stores' disks, so a dead XFS can raise SIGBUS first (MI12). A single `Server` that stands by does not
-change roles while it waits.
+**Later forms.** A single `Server` that stands by now changes roles when it gets the lease, or fails to. A dead XFS that refuses a mapped page no longer ends
+the process first ([MI12](MI12-dead-xfs-mirror-raises-sigbus.md)).
 
 **Tests.** `tests/server/test_failed_directory.py`, in which the directory becomes read-only. The suite has no XFS, so MI7 and MI18 were checked there only with
 the finder's scripts.

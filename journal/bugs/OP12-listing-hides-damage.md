@@ -1,14 +1,15 @@
-# OP12. `holdfast store rows` does not mention damage
+# OP12. `holdfast store rows` did not mention damage
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools at 0.5.0, by a model that had not written the product.
 
-**How it shows.** `holdfast store rows`, `sessions` and `undelivered` list part of a damaged store as if it were all.
-It listed 281 of 300 rows, and exited with 0.
+**How it showed.** `rows` listed 281 of a damaged store's 300 rows, and exited with 0. So did `sessions` and `undelivered`.
 
-**Cause.** By reading, those subcommands never ask `is_damaged()`.
+**Cause.** Only `verify` asked whether the store was damaged.
 
-**To try.** Check for damage once, for every subcommand.
+**Fix.** Every subcommand still lists what there is, and then names a damaged store and exits with 1.
 
-**Test.** [`tools/listing_hides_damage.py`](../../tests/finds/tools/listing_hides_damage.py) shows it, and is expected to fail.
+**Tests.** `test_it_verifies_each_copy_with_the_key` in `tests/journal/test_store_command.py`.
+
+**Cost.** None.

@@ -17,4 +17,6 @@ does not help a write through a mapping there. The mark stays, since it costs no
 
 On Linux 7.3 the same filling killed no worker in three runs. A snapshot of the volume brings the deaths back there, since it makes even a marked file be copied once.
 
+Since the fix of [MI12](MI12-dead-xfs-mirror-raises-sigbus.md) the signal is caught. The gateway ends with an error that names the lease, and still cannot serve until there is room.
+
 **Test.** `test_no_worker_dies_on_a_full_btrfs_disk` in `tests/known/test_stores.py` takes such a snapshot, and is expected to fail.

@@ -1,14 +1,15 @@
-# SR3. Under `hidepid`, a supervisor does not replace its frozen keyed worker
+# SR3. Under `hidepid`, a supervisor did not replace its frozen keyed worker
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of what the code assumes of other software at 0.5.0, by a model that had not written the product.
 
-**How it shows.** With `hidepid` and a store key, a supervisor does not replace its own frozen worker.
-All 20 terminals still waited 25 s after a SIGSTOP. Without either setting, every freeze was mended.
+**How it showed.** All 20 terminals still waited 25 s after a SIGSTOP. Without either setting, every freeze was mended.
 
-**Cause.** By reading, `hidepid` also hides one's own process once it is non-dumpable, and the watchdog counts no hidden time inside the library.
+**Cause.** `hidepid` also hides one's own process once it is non-dumpable, and the watchdog counts no hidden time inside the library.
 
-**To try.** Use the second pulse of FR6. A supervisor can also learn of a stop from `waitpid`.
+**Fix.** A watcher that cannot see a thread asks `waitid` whether its child is stopped. Any other watcher has the ticker of [FR6](FR6-keyed-gateway-stays-frozen.md).
 
-**Test.** [`sources/hidden_worker_stays_frozen.py`](../../tests/finds/sources/hidden_worker_stays_frozen.py) shows it, and is expected to fail.
+**Tests.** `tests/watch/watchdog_test.cpp`.
+
+**Cost.** None.

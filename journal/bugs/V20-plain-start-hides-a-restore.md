@@ -26,4 +26,4 @@ The tests are `test_a_backup_from_before_a_plain_start_is_an_old_copy` in `tests
 
 **That start is now refused** until the daemon runs or the operator accepts (`test_a_first_plain_start_needs_the_daemon_or_an_acceptance` in `test_doubtful_starts.py`). After an acceptance it still leaves no trace,
 so a backup from before it would pass for current. [No program on this host can cure that](../beyond-this-host.md).
-The finder's script expects that start to serve, so it no longer gets as far as the restore.
+The finder's script counts that refusal as the promise kept. Only what follows an acceptance is left.

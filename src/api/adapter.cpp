@@ -32,6 +32,7 @@ void Adapter::prepare(store::Lease& lease, engine::Options& options, engine::Eng
   start.histories = notes_->histories();
   start.outage_began = notes_->served_at();
   start.last_death = vitals_.emplace(lease, *server_.role.pulse, given.hang_limit).last_death();
+  vitals_->start_ticker();
   const bool is_worker = server_.role.on_standing_by != nullptr;
   start.may_be_mended = notes_->note_program(program_fingerprint(is_worker), start.last_death);
 }

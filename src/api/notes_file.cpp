@@ -1,6 +1,7 @@
 #include "api/notes_file.hpp"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <utility>
@@ -18,12 +19,20 @@ UniqueFd open_notes(int directory, std::size_t size) {
   return file;
 }
 
+// The notes only count crashes, so a block that cannot be read must not keep the store from
+// serving.
+store::Mapping map_notes(int directory, std::size_t size) try {
+  return {open_notes(directory, size).get(), store::kBlameName};
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::io_error || unlinkat(directory, store::kBlameName, 0) < 0) throw;
+  return {open_notes(directory, size).get(), store::kBlameName};
+}
+
 }  // namespace
 
 NotesFile::NotesFile(int directory, std::size_t capacity)
-    : mapping_(open_notes(directory, sizeof(Head) + (capacity * sizeof(engine::BlameNote)) +
-                                         (kHistories * sizeof(engine::BlameHistory)))
-                   .get()),
+    : mapping_(map_notes(directory, sizeof(Head) + (capacity * sizeof(engine::BlameNote)) +
+                                        (kHistories * sizeof(engine::BlameHistory)))),
       notes_(reinterpret_cast<engine::BlameNote*>(&head() + 1), capacity) {
   if (head().boot == host::this_boot().id && head().size == notes_.size_bytes()) return;
   if (head().boot != 0) std::ranges::fill(std::as_writable_bytes(notes_), std::byte{});

@@ -34,6 +34,27 @@ std::jthread watch_for_systemd(const Server::Impl& server) {
   });
 }
 
+// The directory's disk may fail while a standby waits. A worker leaves that to its supervisor.
+std::optional<server::Tenure> acquire(Server::Impl& server, const server::Log& log) {
+  const auto attempt = [&] {
+    server::check_store(server.options);
+    return server::Tenure::acquire(server.options, log, server.mailbox, server.role);
+  };
+  const auto has_failed = [&] {
+    return !server.role.on_standing_by && server::must_change_roles(server.options, false);
+  };
+  try {
+    // A dead disk's lease may still be taken in the page cache.
+    if (auto tenure = attempt(); !tenure || !has_failed()) return tenure;
+  } catch (const std::system_error&) {
+    if (!has_failed()) throw;
+  }
+  std::swap(server.options.directory, server.options.mirror);
+  log("the disk of {} has failed, so it goes on from {}", server.options.mirror.string(),
+      server.options.directory.string());
+  return attempt();
+}
+
 }  // namespace
 
 void server::validate(const ServerOptions& options, const Handler& handler) {
@@ -102,8 +123,8 @@ void Server::run() try {
   const server::Log log(impl_->handler, impl_->options.directory);
   const std::jthread feeder = watch_for_systemd(*impl_);
   grow_descriptor_table();  // Now, since a standby has time to spare.
-  server::check_store(impl_->options);
-  auto tenure = server::Tenure::acquire(impl_->options, log, impl_->mailbox, impl_->role);
+  server::watch_mapped_files();
+  auto tenure = acquire(*impl_, log);
   if (!tenure) return;
   {
     api::Callbacks callbacks(*this);

@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "api/steps_impl.hpp"
+#include "base/thread_signals.hpp"
 
 namespace holdfast {
 namespace {
@@ -18,14 +19,6 @@ ServerOptions checked(ServerOptions options, const StepOptions& given) {
     throw std::invalid_argument("step_limit must be from zero to 100 years");
   }
   return options;
-}
-
-// So that the application's signals go to its own threads.
-void block_signals() {
-  sigset_t signals;
-  sigfillset(&signals);
-  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) sigdelset(&signals, fault);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
 Step::Impl& present(Step::Impl* step) {

@@ -113,6 +113,9 @@ class StoreCommand {
       try {
         StoreReading reading(places, keys.empty() ? Keys() : Keys(keys.front(), keys));
         (this->*action)(reading);
+        if (action != &StoreCommand::verify && reading.found().is_damaged()) {
+          complain(places.directory, "it is damaged, so this may not be all that it had");
+        }
       } catch (const std::runtime_error& error) {
         complain(places.directory, error.what());
       }

@@ -50,9 +50,13 @@ class SignalStack {
 
 struct sigaction programs_bus_action;  // Set once, before on_bus_error() can run.
 
+std::atomic<bool (*)(const void*)> absorb_other = nullptr;
+
 bool absorb(int signal, const siginfo_t& info) {
+  const auto other = absorb_other.load();
   return signal == SIGBUS && info.si_code == BUS_ADRERR &&
-         control::RecordMap::absorb_fault(info.si_addr);
+         (control::RecordMap::absorb_fault(info.si_addr) ||
+          (other != nullptr && other(info.si_addr)));
 }
 
 // The program's handler is called, and not raised, since a JVM's recovers by changing the context.
@@ -124,6 +128,11 @@ void watch_bus_errors() {
   static std::once_flag preceded;
   std::call_once(preceded, precede_programs_bus_handler);
   take(SIGBUS);
+}
+
+void watch_bus_errors(bool (*absorb)(const void* address)) {
+  absorb_other = absorb;
+  watch_bus_errors();
 }
 
 void charge_crashes_to(std::optional<std::atomic_ref<std::uint32_t>> counter) {

@@ -46,5 +46,8 @@ class CrashFlag {
 // Lets the program survive a file of version records that is cut short. Any other SIGBUS goes on to
 // the handler that the program had at the first call.
 void watch_bus_errors();
+// The same for other mappings. `absorb` is called in the handler, and gives true for one of its
+// own.
+void watch_bus_errors(bool (*absorb)(const void* address));
 
 }  // namespace holdfast::client

@@ -57,7 +57,10 @@ recovery::Copy copy_of(const store::Recovered& found) {
 store::Assessor assessor_for(recovery::Admission admission) {
   return [admission = std::move(admission)](const store::Recovered& found) {
     const recovery::Copy copy = copy_of(found);
-    return store::Standing{copy.last.base, admission.refutes(copy), admission.vouches_for(copy)};
+    return store::Standing{copy.last.base,
+                           admission.refutes(copy),
+                           admission.vouches_for(copy),
+                           {copy.last.beginnings.begin(), copy.last.beginnings.end()}};
   };
 }
 

@@ -87,7 +87,7 @@ void Shard::wait(Time latest) {
   const Time last_turn = std::exchange(now_, Clock::now());
   wire_.begin_turn(now_, now_ - kAway > std::max(due, last_turn));
   poller_.dispatch();
-  if (lease().fenced()) throw store::Fenced();
+  lease().check_fence();
 }
 
 void Shard::turn() {

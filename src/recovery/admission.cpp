@@ -103,6 +103,8 @@ Opening Admission::next_opening(const Copy& copy, std::uint64_t now_us,
   Opening next = copy.last;
   next.base = start - copy.sequence;
   next.births = births;
+  std::shift_right(next.beginnings.begin(), next.beginnings.end(), 1);
+  next.beginnings.front() = {next.base, copy.sequence};
   if (has_daemon()) {
     next.records_file = witness_.records_file;
     next.start = start;

@@ -20,6 +20,9 @@ namespace holdfast::recovery {
 // A sum of files' birth times, which no copy keeps, for a store and its mirror. Zero if unknown.
 using Births = std::array<std::uint64_t, 2>;
 
+// An opening's base, and the sequence number of the last batch that it found.
+using Beginning = std::array<std::uint64_t, 2>;
+
 // What a store knows of its last opening. This is the layout of its row, and the fields that an
 // earlier release did not write are zero.
 struct Opening {
@@ -32,6 +35,7 @@ struct Opening {
   Births births{};
   std::uint64_t place = 0;  // One of Witness::places.
   Births folders{};  // Of the copies' directories, which not even a copy of hard links keeps.
+  std::array<Beginning, 8> beginnings{};  // Of this opening and those before, the latest first.
 };
 
 // A copy of a store, as it was loaded. One that is missing is all zeros.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <set>
 
@@ -27,11 +28,15 @@ std::set<unsigned> stores_in(const std::filesystem::path& directory) {
   return numbers;
 }
 
-// A mirror whose disk has failed has none, and its stores go on without it.
-std::set<unsigned> mirrored_stores(const ServerOptions& options) try {
-  return stores_in(options.mirror);
+std::set<unsigned> listable_stores(const std::filesystem::path& directory) try {
+  return stores_in(directory);
 } catch (const std::system_error&) {
   return {};
+}
+
+// A mirror whose disk has failed has none, and its stores go on without it.
+std::set<unsigned> mirrored_stores(const ServerOptions& options) {
+  return listable_stores(options.mirror);
 }
 
 // A file without a name shows that, and leaves nothing behind.
@@ -40,8 +45,17 @@ bool is_on_failed_disk(const std::filesystem::path& directory) {
   return !probe && (errno == EIO || errno == EROFS);
 }
 
+// A lease cannot be replaced, since that would not fence its holder.
+bool cannot_lead(const std::filesystem::path& copy) {
+  const auto has_bad_lease = [&](unsigned number) {
+    return store::Lease::is_unreadable(store_path(copy, number));
+  };
+  return is_on_failed_disk(copy) || store::Lease::is_unreadable(copy) ||
+         std::ranges::any_of(listable_stores(copy), has_bad_lease);
+}
+
 bool only_mirror_works(const ServerOptions& options) {
-  return is_on_failed_disk(options.directory) && !is_on_failed_disk(options.mirror) &&
+  return cannot_lead(options.directory) && !cannot_lead(options.mirror) &&
          (is_store(options.mirror) || !mirrored_stores(options).empty());
 }
 
@@ -88,9 +102,10 @@ ServerOptions led_by_working_copy(ServerOptions options) {
   return options;
 }
 
-bool must_change_roles(const ServerOptions& options) {
+bool must_change_roles(const ServerOptions& options, bool of_serve) {
   if (options.mirror.empty()) return false;
-  const std::filesystem::path log = store_path(options.directory, 0) / store::kFileNames[0];
+  const std::filesystem::path log =
+      (of_serve ? store_path(options.directory, 0) : options.directory) / store::kFileNames[0];
   const bool opens =
       UniqueFd(open(log.c_str(), O_RDONLY | O_CLOEXEC)) && access(log.c_str(), W_OK) == 0;
   return !opens && only_mirror_works(options);

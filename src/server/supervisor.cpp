@@ -99,6 +99,7 @@ class Supervisor {
     if (!lock_directory()) return;
     plan_workers();
     while (!signals_.stop_asked() && !must_change_roles(options_)) {
+      if (lock_) lock_->check_page();
       if (lock_ && !lock_->current()) throw std::system_error(Errc::fenced);
       if (!lock_) try_succession();
       read_reports();
@@ -137,7 +138,9 @@ class Supervisor {
   };
 
   void sleep_until(Clock::time_point time) {
+    if (vitals_) vitals_->enter(watch::Phase::sleeping);
     poller_.wait_until(time);
+    if (vitals_) vitals_->enter(watch::Phase::library);
     poller_.dispatch();
   }
 
@@ -495,6 +498,7 @@ int serve(const ServerOptions& options, const Handler& handler, unsigned workers
       throw std::invalid_argument(
           fmt::format("workers must be from 1 to {}", server::kMostWorkers));
     }
+    server::watch_mapped_files();
     ServerOptions led = server::led_by_working_copy(options);
     while (!server::Supervisor(led, handler, log, workers).run()) {
       log("the disk of {} has failed, so the workers start again from {}", led.directory.string(),

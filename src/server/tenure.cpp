@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/random.hpp"
+#include "client/crash_watch.hpp"
 #include "control/channel.hpp"
 #include "host/clock.hpp"
 #include "host/opening.hpp"
@@ -308,6 +309,8 @@ bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
   }
   return false;
 }
+
+void watch_mapped_files() { client::watch_bus_errors(store::Mapping::absorb_fault); }
 
 void report_ready() { sd_notify(0, "READY=1"); }
 

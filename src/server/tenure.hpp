@@ -48,6 +48,9 @@ bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
 // Tells systemd, if that has started the process, that it serves or stands by.
 void report_ready();
 
+// From now on, a disk that refuses a page of a lease fails that copy, and not the whole process.
+void watch_mapped_files();
+
 // Erases what is dead in the store, unless a successor wants it. The paths may lead to other files
 // by now, so it touches only a store that has `reached` as far. REQUIRES: its Tenure has ended.
 void erase_after_stop(const ServerOptions& options, const Log& log, HighWater reached);

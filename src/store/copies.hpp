@@ -1,11 +1,13 @@
 // A store and its mirror hold the same bytes in the same places. This reads them as one.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "store/recovery.hpp"
 
@@ -36,6 +38,8 @@ struct Standing {
   // vouch for it is not refuted, or an older one could be chosen and overwrite it.
   bool refuted = false;
   bool vouched = false;  // It is known to have every batch that was acknowledged.
+  // For each of its latest openings, the base and the sequence number of the last batch it found.
+  std::vector<std::array<std::uint64_t, 2>> beginnings;
 };
 using Assessor = std::function<Standing(const Recovered&)>;
 

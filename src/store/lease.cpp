@@ -49,7 +49,7 @@ Lease::Lease(const std::filesystem::path& path)
       directory_(make_and_open(path_)),
       notice_lock_(directory(), kLeaseName),
       file_(directory(), kLeaseName),
-      mapping_(with_page(file_.fd())) {}
+      mapping_(with_page(file_.fd()), (path_ / kLeaseName).native()) {}
 
 Lease::~Lease() {
   if (holder_ != 0 && !fenced()) death_notice().give();
@@ -57,7 +57,9 @@ Lease::~Lease() {
 
 void Lease::take_number() {
   for (std::uint64_t notice = 0; notice < kNotices; ++notice) {
-    if (!notice_lock_.try_lock(notice + 1)) continue;
+    // The holder may have lost the lock on its notice.
+    const bool is_holders = notice == (page().word >> kHolderShift) % kNotices;
+    if (is_holders || !notice_lock_.try_lock(notice + 1)) continue;
     holder_ = ((random_id() >> kHolderShift | 2 * kNotices) & ~(kNotices - 1)) | notice;
     death_notice().clear();
     if (file_.try_lock(holder_)) return;
@@ -75,7 +77,7 @@ int Lease::with_page(int file) {
 
 bool Lease::holder_lives(std::uint64_t word) const {
   const std::uint64_t holder = word >> kHolderShift;
-  return !notice_of(holder).given() && file_.locker(holder).has_value();
+  return !notice_of(holder).given() && (file_.locker(holder) || file_.locker(kPresent + holder));
 }
 
 std::unique_ptr<Lease> Lease::try_acquire(const std::filesystem::path& path) {
@@ -86,6 +88,7 @@ std::unique_ptr<Lease> Lease::try_acquire(const std::filesystem::path& path) {
     if (lease->replace_holder(word, [] {})) return lease;
   }
   ++lease->page().requests;
+  lease->check_page();
   return nullptr;
 }
 
@@ -117,6 +120,23 @@ std::unique_ptr<Lease> Lease::take_for(const Lease& principal, const std::filesy
 bool Lease::has_had_holder(const std::filesystem::path& path) {
   std::error_code unreachable;
   return exists(path / kLeaseName, unreachable);
+}
+
+bool Lease::is_unreadable(const std::filesystem::path& path) try {
+  return has_had_holder(path) && Lease(path).mapping_.is_lost();
+} catch (const std::system_error& error) {
+  return error.code() == std::errc::io_error;
+}
+
+void Lease::fail() const {
+  check_page();
+  throw Fenced();
+}
+
+void Lease::check_page() const {
+  if (!mapping_.is_lost()) return;
+  throw std::system_error(EIO, std::generic_category(),
+                          fmt::format("write to {}", (path_ / kLeaseName).string()));
 }
 
 void Lease::remove_directory() const {
@@ -152,6 +172,7 @@ bool Lease::replace_holder(std::uint64_t word, const std::function<void()>& once
   requests_seen_ = page().requests;
   if (!page().word.compare_exchange_strong(word, settling)) return false;
   page().principal = 0;
+  check_page();
   once_fenced();
 
   for (const std::string& name : list_directory(directory())) {
@@ -169,7 +190,7 @@ bool Lease::replace_holder(std::uint64_t word, const std::function<void()>& once
     erase_replaced(old.get(), std::move(bytes));
   }
   if (may_write) replace_blame();
-  if (!page().word.compare_exchange_strong(settling, holder_ << kHolderShift)) throw Fenced();
+  if (!page().word.compare_exchange_strong(settling, holder_ << kHolderShift)) fail();
   return true;
 }
 
@@ -200,13 +221,14 @@ void Lease::require_room_to_copy(std::uint64_t files) const {
 
 bool Lease::is_in_place() const {
   std::error_code missing;
-  return equivalent(path_ / kLeaseName, fmt::format("/proc/self/fd/{}", file_.fd()), missing);
+  return !mapping_.is_lost() &&
+         equivalent(path_ / kLeaseName, fmt::format("/proc/self/fd/{}", file_.fd()), missing);
 }
 
 Lease::Announcement::Announcement(const Lease& lease, unsigned file)
     : lease_(lease), word_(lease.holder_ << kHolderShift | 1U << file) {
   std::uint64_t idle = lease.holder_ << kHolderShift;
-  if (!lease.page().word.compare_exchange_strong(idle, word_)) throw Fenced();
+  if (!lease.page().word.compare_exchange_strong(idle, word_)) lease.fail();
 }
 
 Lease::Announcement::~Announcement() {

@@ -48,6 +48,7 @@ class Fenced : public std::exception {
 // a copy, which the write cannot reach.
 class Lease {
  public:
+  class Presence;
   class Watch;
   static constexpr std::size_t kPulseSize = 64;
 
@@ -60,6 +61,7 @@ class Lease {
   // same lease are fenced. Throws Unusable if the server of another directory keeps the mirror.
   static std::unique_ptr<Lease> take_for(const Lease& principal, const std::filesystem::path& path);
   static bool has_had_holder(const std::filesystem::path& path);
+  static bool is_unreadable(const std::filesystem::path& path);
   // Without taking the lease. All zeros if there is none.
   static SyncNote read_note(int directory);
 
@@ -68,9 +70,14 @@ class Lease {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] int directory() const { return directory_.get(); }
   // Ask before relying on a change.
-  [[nodiscard]] bool fenced() const { return page().word.load() >> kHolderShift != holder_; }
+  [[nodiscard]] bool fenced() const {
+    return page().word.load() >> kHolderShift != holder_ || mapping_.is_lost();
+  }
+  // Throws std::system_error if the disk has refused a page of the lease.
+  void check_page() const;
+  // Throws that, or else Fenced.
   void check_fence() const {
-    if (fenced()) throw Fenced();
+    if (fenced()) fail();
   }
   // False once it is fenced, or path() has another lease file.
   [[nodiscard]] bool current() const { return !fenced() && is_in_place(); }
@@ -79,8 +86,6 @@ class Lease {
 
   // Whether a successor is ready, and will take it over unless it is given up soon.
   [[nodiscard]] bool asked_to_leave() const { return page().asked_to_leave.load() == holder_; }
-  // For the thread that calls change() to arm, if no other thread does so from then on.
-  [[nodiscard]] DeathNotice& death_notice() const { return notice_of(holder_); }
 
   // Runs `change`, which writes to kFileNames[file]. One at a time. Throws Fenced.
   template <typename Change>
@@ -115,6 +120,8 @@ class Lease {
   // A holder's number ends in that of its death notice. A lock on the byte after that small number
   // reserves the notice, so the kernel never marks it for an earlier holder.
   static constexpr std::uint64_t kNotices = 256;
+  // Added to a holder's number, it gives the byte that a Presence locks.
+  static constexpr std::uint64_t kPresent = std::uint64_t{1} << 60;
 
   struct Page {
     std::atomic<std::uint64_t> word;
@@ -148,6 +155,8 @@ class Lease {
   [[nodiscard]] DeathNotice& notice_of(std::uint64_t holder) const {
     return page().notices[holder % kNotices];
   }
+  [[noreturn]] void fail() const;
+  [[nodiscard]] DeathNotice& death_notice() const { return notice_of(holder_); }
   [[nodiscard]] bool is_in_place() const;
   [[nodiscard]] std::uint64_t file_id() const;
   void take_number();
@@ -166,6 +175,24 @@ class Lease {
   Mapping mapping_;
   std::uint64_t holder_ = 0;
   std::uint64_t requests_seen_ = 0;
+};
+
+// For the thread that calls change(), if no other thread does so from then on. It arms the death
+// notice, and takes a second lock. The holder's own is dropped if the program closes any descriptor
+// of the file, as a backup does. This one is not, but a forked child may keep it. So it is held
+// only while the notice would overrule it.
+class Lease::Presence {
+ public:
+  explicit Presence(const Lease& lease) : lease_(lease), arming_(lease.death_notice()) {
+    lease_.file_.set_lasting_lock(kPresent + lease_.holder_, true);
+  }
+  Presence(const Presence&) = delete;
+  Presence& operator=(const Presence&) = delete;
+  ~Presence() { lease_.file_.set_lasting_lock(kPresent + lease_.holder_, false); }
+
+ private:
+  const Lease& lease_;
+  DeathNotice::Arming arming_;
 };
 
 // A lease as a process that waits for it sees it. The holder depends on nothing that this does.

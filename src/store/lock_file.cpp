@@ -79,6 +79,11 @@ bool LockFile::try_lock(std::uint64_t byte) {
   return true;
 }
 
+void LockFile::set_lasting_lock(std::uint64_t byte, bool held) const {
+  struct flock lock = lock_on(byte, held ? F_WRLCK : F_UNLCK);
+  fcntl(fd_, F_OFD_SETLK, &lock);
+}
+
 std::optional<pid_t> LockFile::locker(std::uint64_t byte) const {
   const std::scoped_lock guard(registry().mutex);
   struct flock lock = lock_on(byte, F_WRLCK);

@@ -22,7 +22,10 @@ class LockFile {
   [[nodiscard]] int fd() const { return fd_; }
   // The lock lasts as long as this object. REQUIRES: it has none yet, and `byte` is not zero.
   [[nodiscard]] bool try_lock(std::uint64_t byte);
-  // The process that has the lock, which may be this one. Zero if it is in another PID namespace.
+  // A lock of the open file description, which no other descriptor's close drops. It may fail.
+  void set_lasting_lock(std::uint64_t byte, bool held) const;
+  // The process that has the lock, which may be this one. Zero if it is in another PID namespace,
+  // or the lock is a lasting one.
   [[nodiscard]] std::optional<pid_t> locker(std::uint64_t byte) const;
 
  private:

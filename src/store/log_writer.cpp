@@ -6,9 +6,9 @@
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <csignal>
 
 #include "base/check.hpp"
+#include "base/thread_signals.hpp"
 #include "store/directory.hpp"
 
 namespace holdfast::store {
@@ -80,10 +80,8 @@ bool LogWriter::poll() {
 }
 
 void LogWriter::run() try {
-  sigset_t all;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, nullptr);  // Signals belong to the application's threads.
-  const DeathNotice::Arming arming(lease_.death_notice());
+  block_signals();
+  const Lease::Presence presence(lease_);
   for (;;) {
     scrubber_->step(eraser_.durable_cursor());
     std::unique_lock lock(mutex_);

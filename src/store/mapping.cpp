@@ -5,27 +5,58 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
+#include <functional>
 #include <utility>
 
 #include "base/check.hpp"
 #include "base/file.hpp"
 
 namespace holdfast::store {
+namespace {
 
-Mapping::Mapping(int file) : size_(file_size(file)) {
+// For a signal handler, which can take no lock. Each of a process's stores has up to four.
+std::array<std::atomic<Mapping*>, 4096> listed;
+
+void replace_listed(Mapping* old, Mapping* next) {
+  for (auto& place : listed) {
+    if (Mapping* expected = old; place.compare_exchange_strong(expected, next)) return;
+  }
+}
+
+}  // namespace
+
+Mapping::Mapping(int file, std::string_view name) : size_(file_size(file)) {
   if (size_ == 0) return;
   void* data = mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-  if (data == MAP_FAILED) check(-1, "map a store's file");
+  if (data == MAP_FAILED) check(-1, "map {}", name);
   // Reading it all in now makes a disk error an exception rather than a SIGBUS.
   if (madvise(data, size_, MADV_POPULATE_READ) < 0) {
     munmap(data, size_);
-    throw std::system_error(std::make_error_code(std::errc::io_error), "read a store's file");
+    throw std::system_error(EIO, std::generic_category(), fmt::format("read {}", name));
   }
   data_ = static_cast<char*>(data);
+  replace_listed(nullptr, this);
 }
 
 Mapping::~Mapping() {
-  if (data_ != nullptr) munmap(data_, size_);
+  if (data_ == nullptr) return;
+  replace_listed(this, nullptr);
+  munmap(data_, size_);
+}
+
+bool Mapping::absorb_fault(const void* address) {
+  const auto* const place = static_cast<const char*>(address);
+  for (Mapping* const each : listed) {
+    if (each == nullptr || std::less<>()(place, each->data_) ||
+        !std::less<>()(place, each->data_ + each->size_)) {
+      continue;
+    }
+    each->is_lost_ = true;
+    return mmap(each->data_, each->size_, PROT_READ | PROT_WRITE,
+                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED;
+  }
+  return false;
 }
 
 void reserve_for_mapping(int file, std::size_t size, std::string_view name) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <string_view>
 
@@ -8,16 +9,21 @@ namespace holdfast::store {
 // A whole file in memory, shared with the page cache.
 class Mapping {
  public:
-  explicit Mapping(int file);
+  Mapping(int file, std::string_view name);
   Mapping(const Mapping&) = delete;
   Mapping& operator=(const Mapping&) = delete;
   ~Mapping();
 
   [[nodiscard]] char* data() const { return data_; }
+  // Its file system has refused a page, so it has become zeros that no other process sees.
+  [[nodiscard]] bool is_lost() const { return is_lost_; }
+  // For a handler of SIGBUS. If the address is in a mapping, that is lost, and this gives true.
+  static bool absorb_fault(const void* address);
 
  private:
   char* data_ = nullptr;
   std::size_t size_;
+  std::atomic<bool> is_lost_ = false;
 };
 
 // Gives a file that will be mapped its blocks now, since a full disk would later show as SIGBUS.

@@ -27,7 +27,7 @@ dev_t device_of(int directory) {
 
 MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& mirror,
                                const Keys& keys, const Gate& gate, Follower* follower,
-                               Recovered& found)
+                               Recovered& found, Clock::duration scrub_gap)
     : lease_(lease),
       event_(check(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create an eventfd")),
       sides_{Side{lease.path(), &lease}, Side{mirror}},
@@ -65,7 +65,7 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
   }
   if (copies.all.size() > wanted) retire_inner_mirror(copies.all.back(), result.found.records);
   found = std::move(result.found);
-  start_writers(found.records);
+  start_writers(found.records, scrub_gap);
 }
 
 template <typename Action>
@@ -132,14 +132,14 @@ void MirroredWriter::retire_inner_mirror(const Copy& inner, FoundRecords records
       fmt::format("the former mirror in {} was not erased: {}", inner.path.string(), error.what()));
 }
 
-void MirroredWriter::start_writers(const FoundRecords& records) {
+void MirroredWriter::start_writers(const FoundRecords& records, Clock::duration scrub_gap) {
   for (const Side* side : working_) directories_.push_back(side->lease->directory());
   share_a_disk_ = device_of(directories_.front()) == device_of(directories_.back());
   for (Side* side : std::vector(working_)) {
     attempt(*side, [&] {
       side->writer = std::make_unique<LogWriter>(
           *side->lease, event_.get(),
-          std::make_unique<Scrubber>(*side->lease, store_id_, directories_, records));
+          std::make_unique<Scrubber>(*side->lease, store_id_, directories_, records, scrub_gap));
     });
   }
 }

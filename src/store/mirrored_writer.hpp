@@ -26,7 +26,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   // Recovers the better copy into `found`, has `gate` admit it, and only then makes both equal to
   // it. Throws Unusable, Fenced, std::system_error and whatever the gate does.
   MirroredWriter(const Lease& lease, const std::filesystem::path& mirror, const Keys& keys,
-                 const Gate& gate, Follower* follower, Recovered& found);
+                 const Gate& gate, Follower* follower, Recovered& found, Clock::duration scrub_gap);
 
   [[nodiscard]] std::uint64_t store_id() const { return store_id_; }
   // Of the copies that were made equal. They stay open if one fails.
@@ -71,7 +71,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   void take_mirror();
   void repair(Side& side, const Copies& copies, const Survey& survey);
   void retire_inner_mirror(const Copy& inner, FoundRecords records);
-  void start_writers(const FoundRecords& records);
+  void start_writers(const FoundRecords& records, Clock::duration scrub_gap);
   // Leaves the copy out if `action` shows that it has failed.
   template <typename Action>
   void attempt(Side& side, const Action& action);

@@ -1,10 +1,12 @@
 #include "store/scrubber.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "store/directory.hpp"
 
 namespace holdfast::store {
 namespace {
@@ -17,21 +19,51 @@ constexpr std::chrono::milliseconds kPause{10};
 }  // namespace
 
 Scrubber::Scrubber(const Lease& lease, std::uint64_t store_id, std::span<const int> directories,
-                   const FoundRecords& records)
-    : lease_(lease), store_id_(store_id), released_(records.released), disks_(directories) {
+                   const FoundRecords& records, std::optional<Clock::duration> gap)
+    : lease_(lease),
+      store_id_(store_id),
+      released_(records.released),
+      disks_(directories),
+      gap_(gap) {
   if (directories.size() < 2) return;
   disks_.prefer(lease.directory());
   for (const RecordRun& run : records.runs) {
     if (!run.bytes && run.end > released_) runs_.push_back(run);
   }
+  plan_next_step();
+  if (!runs_.empty()) due_ = {};
+}
+
+// The page cache would hide what the disk has lost.
+void Scrubber::begin_round() try {
+  for (const std::string& name : list_directory(lease_.directory())) {
+    std::optional<RecordRun> run = parse_records_name(name);
+    const UniqueFd file = run ? open_if_present(lease_.directory(), name) : UniqueFd();
+    if (!file) continue;
+    drop_cached_pages(file.get());
+    for (const DiskReader* disk : disks_.in_order()) {
+      struct stat status{};
+      if (fstatat(disk->directory(), name.c_str(), &status, 0) < 0) continue;
+      run->size = std::max<std::uint64_t>(run->size, status.st_size);
+    }
+    runs_.push_back(std::move(*run));
+  }
+} catch (const std::system_error&) {
+  return;  // The process may be out of descriptors. The rest waits for the next round.
+}
+
+void Scrubber::plan_next_step() {
+  const std::optional<Clock::duration> pause = runs_.empty() ? gap_ : kPause;
+  due_ = pause ? Clock::now() + *pause : Clock::time_point::max();
 }
 
 void Scrubber::step(std::uint64_t erasable) {
-  if (runs_.empty() || Clock::now() < due_) return;
+  if (Clock::now() < due_) return;
+  if (runs_.empty()) begin_round();
   for (std::uint64_t cost = 0; cost < kStep && !runs_.empty();) {
     cost += check_next_record(std::max(erasable, released_));
   }
-  due_ = Clock::now() + kPause;
+  plan_next_step();
 }
 
 void Scrubber::finish() {

@@ -12,24 +12,25 @@
 
 namespace holdfast::store {
 
-// Goes once through the records files that a copy had at its opening, and puts back from its twin
-// what damage has taken. They may hold a gigabyte, which is too much for a start to wait for. It
-// belongs to the thread that writes and erases that copy, so it cannot bring an erased record back.
+// Goes through a copy's records files after its opening, and again after each `gap`, and puts back
+// from its twin what damage has taken. They may hold a gigabyte, which is too much for a start to
+// wait for. It belongs to the thread that writes and erases that copy, so it cannot bring an erased
+// record back.
 class Scrubber {
  public:
   // `directories` are those of all copies. With only one, there is nothing to do.
   Scrubber(const Lease& lease, std::uint64_t store_id, std::span<const int> directories,
-           const FoundRecords& records);
+           const FoundRecords& records, std::optional<Clock::duration> gap = {});
 
-  [[nodiscard]] Clock::time_point due() const {
-    return runs_.empty() ? Clock::time_point::max() : due_;
-  }
+  [[nodiscard]] Clock::time_point due() const { return due_; }
   // Does a little, if it is due. Records below `erasable` may have been erased.
   void step(std::uint64_t erasable);
   // Does all that is left. Throws std::system_error rather than skip what it cannot read.
   void finish();
 
  private:
+  void begin_round();
+  void plan_next_step();
   std::optional<StoredRecord> next_if_readable(TwinReader& reader) const;
   // Gives what that has cost, in bytes read.
   std::uint64_t check_next_record(std::uint64_t erasable);
@@ -41,7 +42,8 @@ class Scrubber {
   std::deque<RecordRun> runs_;
   std::optional<TwinReader> reader_;  // Of the front run.
   UniqueFd mended_;                   // Its file, once that has been written to.
-  Clock::time_point due_;
+  std::optional<Clock::duration> gap_;
+  Clock::time_point due_ = Clock::time_point::max();
   bool is_thorough_ = false;
 };
 

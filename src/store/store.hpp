@@ -35,6 +35,8 @@ struct Limits {
   std::chrono::milliseconds seal_delay{100};
   // The pause between records files, as they are moved to a new key.
   std::chrono::milliseconds encryption_pause{250};
+  // The pause between two checks of all records files.
+  std::chrono::milliseconds scrub_gap = std::chrono::hours(1);
 };
 
 // How far a batch took a session.

@@ -165,6 +165,8 @@ Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher,
     Copies::attempt(each.copy(), [&] { candidates.push_back(each.recover(loaded, result)); });
     if (!each.copy().is_readable()) continue;
     candidates.back().standing = assess(result.found);
+    // Only one copy's sessions are in memory at a time.
+    if (&each != &loaded.back()) result.found = {};
     results.push_back(std::move(result));
   }
   copies.require_cover();
@@ -185,7 +187,13 @@ Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher,
     copy.sound = copy.in_step && !copy.half_made && results[i].patches.empty() &&
                  (i == best || lacks_nothing);
   }
-  return std::move(results[*best]);
+  const auto chosen = std::ranges::find(loaded, &copies.all[results[*best].chosen],
+                                        [](const LoadedCopy& each) { return &each.copy(); });
+  if (&*chosen == &loaded.back()) return std::move(results[*best]);
+  Survey result{.chosen = results[*best].chosen};
+  results.clear();
+  chosen->recover(loaded, result);
+  return result;
 }
 
 }  // namespace

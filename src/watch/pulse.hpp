@@ -22,6 +22,7 @@ enum class Phase : std::uint8_t {
 // It lives in shared memory, and all zeros mean that there is no loop.
 struct Pulse {
   static constexpr unsigned kPhaseBits = 2;
+  static constexpr unsigned kTickBits = 8;
   static Phase phase_of(std::uint64_t beat) {
     return static_cast<Phase>(beat & ((1U << kPhaseBits) - 1));
   }
@@ -36,6 +37,10 @@ struct Pulse {
   // These two tell a successor how the loop ended.
   std::atomic<engine::Death> death;
   client::CrashSigns crash;
+  // A thread that waits for nothing but the clock, and so stops only if the whole process does. It
+  // writes the holder's number, since earlier releases have no such thread, and below it a count.
+  std::atomic<std::int32_t> ticker;
+  std::atomic<std::uint64_t> tick;
 };
 static_assert(sizeof(Pulse) <= 64);
 

@@ -21,12 +21,14 @@ struct Sighting {
     hidden,    // It is in another container, or another user's.
     runnable,  // It may still be waiting for a processor.
     asleep,
+    behind,   // Asleep while another thread of its process is runnable, which may hold a lock.
     excused,  // It waits for a disk or for a lock of the kernel's, or a debugger has it.
     frozen,   // By a signal, or with its control group.
   };
 
   State state = State::hidden;
   Duration processor_time{};
+  Duration process_time{};  // That of all threads of its process.
 };
 
 // Adds up the time for which one loop has not turned, and could have.
@@ -51,8 +53,10 @@ class Stall {
     if (length_ + gap < grace) return length_ += gap;
     const Sighting seen = look();
     const Duration worked = last_ ? seen.processor_time - last_->processor_time : Duration();
+    const Duration all_worked = last_ ? seen.process_time - last_->process_time : Duration();
     last_ = seen;
-    return length_ += share(phase, seen.state, gap, std::min(worked, kLongestGap));
+    return length_ +=
+           share(phase, seen.state, gap, std::min(worked, kLongestGap), std::min(all_worked, gap));
   }
 
   // Whether the loop did this to itself, as opposed to being stopped from outside.
@@ -62,11 +66,13 @@ class Stall {
   }
 
  private:
-  static Duration share(Phase phase, Sighting::State state, Duration gap, Duration worked) {
+  static Duration share(Phase phase, Sighting::State state, Duration gap, Duration worked,
+                        Duration all_worked) {
     using enum Sighting::State;
     if (state == frozen) return gap;
     if (state == excused) return {};
     if (phase == Phase::library) return worked / kLibraryDiscount;
+    if (state == behind) return all_worked;
     return state == runnable ? worked : gap;
   }
 

@@ -3,8 +3,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <csignal>
 #include <cstdlib>
+
+#include "base/thread_signals.hpp"
 
 namespace holdfast::watch {
 namespace {
@@ -13,6 +16,19 @@ engine::Death death_of(const Pulse& pulse) {
   if (pulse.death != engine::Death::killed) return pulse.death;
   if (pulse.crash.threw) return engine::Death::orderly;
   return pulse.crash.faulted ? engine::Death::fault : engine::Death::killed;
+}
+
+void tick(const std::stop_token& stop, const store::Lease& lease, std::chrono::milliseconds gap) {
+  block_signals();
+  Pulse& pulse = Pulse::in(lease.pulse());
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any pause;
+  for (std::uint8_t count = 0; !stop.stop_requested() && !lease.fenced(); ++count) {
+    pulse.ticker = gettid();
+    pulse.tick = lease.holder() << Pulse::kTickBits | count;
+    pause.wait_for(lock, stop, gap, [] { return false; });
+  }
 }
 
 }  // namespace
@@ -40,6 +56,11 @@ Vitals::Vitals(const store::Lease& lease, Pulse& own, std::chrono::milliseconds 
 Vitals::~Vitals() {
   enter(Phase::unwatched);
   if (!lease_.fenced()) shared_.death = ending_;
+}
+
+void Vitals::start_ticker() {
+  const std::chrono::milliseconds gap(own_.limit_ms / 4);
+  if (gap.count() != 0) ticker_ = std::jthread(tick, std::cref(lease_), gap);
 }
 
 void Vitals::die_of_hang() {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <thread>
 
 #include "client/crash_watch.hpp"
 #include "engine/blame.hpp"
@@ -51,6 +52,8 @@ class Vitals {
     if (!lease_.fenced()) shared_.beat.store(beat_, std::memory_order_relaxed);
   }
 
+  // For a loop that may wait inside the library, so that a standby can tell that from a freeze.
+  void start_ticker();
   // What the successor is told if this is destroyed, and the process has not died first.
   void will_end_as(engine::Death death) { ending_ = death; }
   // Ends the process at once, and tells the successor that it hung.
@@ -65,6 +68,7 @@ class Vitals {
   client::CrashFlag crash_flag_;
   std::uint64_t beat_;
   engine::Death ending_ = engine::Death::blameless;
+  std::jthread ticker_;
 };
 
 }  // namespace holdfast::watch

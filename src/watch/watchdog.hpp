@@ -30,9 +30,10 @@ class Watchdog {
   Verdict judge(const Pulse& pulse, pid_t process);
 
  private:
-  Duration deference_;
+  Duration deference_{};
   Time next_look_;
   Stall stall_;
+  Stall stillness_;  // Of the whole process, which shows a freeze that /proc does not.
 };
 
 // Tells the next server of that store that this loop hung, unless another has the store already.

@@ -73,6 +73,9 @@ def test_it_verifies_each_copy_with_the_key(rig: Rig) -> None:
     for copy, state in (("store-0/mirror", "repairable"), ("store-0", "damaged")):
         (rig.dir / "store" / copy / "pieces").write_bytes(b"")
         assert verify() == (1, state)
+        for listing in ("sessions", "rows", "undelivered"):
+            done = rig.cli("store", listing, rig.dir / "store", *key, check=False)
+            assert done.returncode == ("it is damaged" in done.stderr) == (state == "damaged")
 
 
 @pytest.mark.parametrize("link", ["store-0/lease", "store-0"])

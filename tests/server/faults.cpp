@@ -6,13 +6,16 @@
 // FAULT_TEXT kills the gateway as soon as it has written a batch with that text. That too
 // leaves out the mirror, since a start may drop a last batch that only the mirror has.
 // FAULT_NO_ROUTES makes so many of a worker's first splices fail to connect.
+// FAULT_UNREADABLE is the inode of a file that has a block which no mapping can read.
 //
 // While these files exist in FAULT_DIR, the disk is
 //   full      refusing writes        slow     50 ms a sync
 //   failing   failing syncs          stalled  not finishing syncs
 // While `last` exists there, each copy takes no write after the one with that file's bytes.
 #include <netinet/in.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -73,6 +76,16 @@ void wait_if_past_the_last(int fd, std::span<const iovec> parts) {
   is_past = !text.view().empty() && contains(parts, text.view());
 }
 
+bool is_unreadable(const void* mapping) {
+  const std::string inode = setting("FAULT_UNREADABLE", "");
+  std::ifstream maps(inode.empty() ? "" : "/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (std::stoull(line, nullptr, 16) != reinterpret_cast<std::uintptr_t>(mapping)) continue;
+    return line.find(" " + inode + " ") != std::string::npos;
+  }
+  return false;
+}
+
 int fail_with(int error) {
   errno = error;
   return -1;
@@ -114,6 +127,11 @@ int fdatasync(int fd) {
 
 ssize_t pwrite(int fd, const void* bytes, size_t length, off_t offset) {
   return STEPPED_ON_DISK(pwrite, fd, bytes, length, offset);
+}
+
+int madvise(void* place, size_t length, int advice) noexcept {
+  if (advice == MADV_POPULATE_READ && is_unreadable(place)) return fail_with(EFAULT);
+  return static_cast<int>(syscall(SYS_madvise, place, length, advice));
 }
 
 int accept4(int fd, sockaddr* address, socklen_t* length, int flags) {

@@ -1,4 +1,5 @@
 """The directory's disk stops taking writes, and the leases on it with it. The mirror must lead."""
+import os
 import sys
 
 import pytest
@@ -6,7 +7,7 @@ from harness import HOST, wait_until
 from harness.network import endpoint
 from harness.rig import program
 from python_programs import PYTHON
-from terminals import connect_all, exchange_all
+from terminals import connect_all, exchange_all, start_faulty_gateway
 from testbed import Client
 
 
@@ -79,6 +80,59 @@ def test_messages_can_be_settled_while_the_mirror_leads(rig):
     settled = rig.cli("store", "settle", site.store, "--mirror", rig.dir / "twin",
                       "holdfast/undelivered/a")
     assert "settled" in settled.stdout
+
+
+@pytest.mark.parametrize("name", ["lease", "store-0/lease", "store-0/blame"])
+def test_one_unreadable_block_of_a_mapped_file_stops_no_start(rig, name):
+    mirror = ("--mirror", str(rig.dir / "twin"))
+    rig.start_daemon()
+    gateway = rig.start_gateway(*mirror, workers=1)
+    terminals = connect_all(rig, 2)
+    assert gateway.terminate() == 0
+    with (rig.dir / "store" / name).open() as bad:  # So that no new file gets its inode.
+        start_faulty_gateway(rig, *mirror, unreadable=os.fstat(bad.fileno()).st_ino)
+        exchange_all(terminals)
+
+
+@pytest.mark.parametrize("name", ["twin/store-0/lease", "store/store-0/lease",
+                                  "store/store-0/blame"])
+def test_a_mapped_page_that_the_disk_refuses_kills_no_worker(rig, name):
+    rig.start_daemon()
+    gateway = rig.start_gateway("--mirror", str(rig.dir / "twin"), workers=1)
+    terminals, workers = connect_all(rig, 2), gateway.children()
+    os.truncate(rig.dir / name, 0)  # Each access then raises SIGBUS.
+    for _ in range(3):
+        exchange_all(terminals)
+    assert "signal 7" not in gateway.output()
+    assert (gateway.children() == workers) == (name != "store/store-0/lease")
+
+
+LONE_SERVER = """
+import holdfast, sys
+class Echo(holdfast.Handler):
+    def on_input(self, connection, data):
+        connection.send(data)
+        return len(data)
+holdfast.Server(holdfast.ServerOptions(listen=sys.argv[1], directory=sys.argv[2],
+                                       mirror=sys.argv[3], if_taken=holdfast.IfTaken.STAND_BY),
+                Echo()).run()
+"""
+
+
+def test_a_lone_standby_changes_roles_while_it_waits(rig):
+    def start():
+        return rig.spawn(*site.inside, sys.executable, "-c", LONE_SERVER, endpoint(HOST),
+                         site.store, rig.dir / "twin", env=PYTHON)
+
+    site = Site(rig)
+    active = start()
+    wait_until(lambda: rig.net.host.run("ss", "-Hltn", "sport = 7000"), "the listener")
+    client = Client(rig.connect())
+    assert client.ask("before") == "before"
+    start().wait_for("standing by")
+    site.fail_disk()
+    active.kill()
+    assert client.ask("after") == "after"
 
 
 STEPS = """

@@ -39,6 +39,35 @@ def test_a_clean_stop_does_not_prefer_an_abandoned_mirror_that_has_returned(rig,
     assert "row-2." in rows() and "row-1." not in rows()
 
 
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_plain_store_that_overtakes_its_old_mirror_overwrites_only_its_own_past(rig, restored):
+    shop = Shop(rig)
+    shop.env |= {"FLAW": "plain"}
+    shop.start()
+    shop.pay()
+    shop.process.kill()
+    shutil.copytree(rig.dir / "store", rig.dir / "backup")
+    shop.start()
+    shop.pay(3)
+    shop.process.kill()
+    (rig.dir / "twin").rename(rig.dir / "away")
+    if restored:
+        shutil.rmtree(rig.dir / "store")
+        (rig.dir / "backup").rename(rig.dir / "store")
+    for _ in range(2):
+        shop.start()
+        shop.pay()
+        for _ in range(100):
+            shop.clients[-1].ask("count")
+        shop.process.kill()
+    (rig.dir / "twin").rename(rig.dir / "hidden")
+    (rig.dir / "away").rename(rig.dir / "twin")
+    shop.spawn()
+    shop.process.wait_for("without the other" if restored else "was repaired")
+    kept = b"".join(each.read_bytes() for each in rig.dir.glob("twin/store-0/*"))
+    assert b"payment-3" in kept
+
+
 def test_a_start_copies_no_file_that_a_backup_of_hard_links_shares(rig):
     rig.start_daemon()
     stop_with_no_session(rig)

@@ -167,7 +167,7 @@ TEST_F(Following, TheDeathOfTheThreadThatWritesFreesTheLeaseWithNoCopy) {
   if (child == 0) {
     lease = Lease::try_acquire(path);
     raise(SIGSTOP);
-    const DeathNotice::Arming arming(lease->death_notice());
+    const Lease::Presence presence(*lease);
     std::thread([] { pause(); }).detach();
     lease->change(0, [] { syscall(SYS_exit, 0); });
   }

@@ -30,6 +30,20 @@ TEST_F(Leases, HaveOneHolderAtATime) {
   EXPECT_NE(Lease::try_acquire(path), nullptr);
 }
 
+TEST_F(Leases, OneStaysHeldAfterItsHolderHasReadItsFile) {
+  const auto is_held_for_another_process = [&] {
+    const pid_t child = fork();
+    if (child == 0) _exit(Lease::Watch(path).is_held() ? 0 : 1);
+    int status = -1;
+    waitpid(child, &status, 0);
+    return status == 0;
+  };
+  EXPECT_FALSE(read_file(lease->directory(), "lease").empty());
+  EXPECT_TRUE(is_held_for_another_process());
+  close();
+  EXPECT_FALSE(is_held_for_another_process());
+}
+
 TEST_F(Leases, OneThatHasItsBlocksIsTakenOnAFullDisk) {
   close();
   disk.refuses_to_reserve = true;
@@ -50,7 +64,7 @@ TEST_F(Leases, ATakeoverEndsThePredecessorsCommits) {
 
 TEST_F(Leases, ThePredecessorsMappingCannotReachTheSuccessorsNotesOfBlame) {
   set_file("blame", "before");
-  const Mapping old(open_file(lease->directory(), "blame", O_RDWR).get());
+  const Mapping old(open_file(lease->directory(), "blame", O_RDWR).get(), "blame");
   const auto successor = Lease::take_over(path, [] {});
   *old.data() = '#';
   EXPECT_EQ(file("blame"), "before");

@@ -71,6 +71,19 @@ TEST_P(Return, ARepairOfAnAbandonedHistoryMayBeKilledAtAnyStep) {
   }
 }
 
+TEST_P(Return, RecordsThatAreDamagedWhileTheStoreServesAreMendedInTime) {
+  limits.scrub_gap = std::chrono::milliseconds(10);
+  fill();
+  const std::string name = records_name({.end = 2});
+  const std::string whole = read_file(AT_FDCWD, spared() / name);
+  ASSERT_FALSE(whole.empty());
+  for (const auto& copy : {harmed(), spared()}) {
+    write_at(open_file(AT_FDCWD, copy / name, O_WRONLY).get(), "#", whole.find("first-in-a-file"));
+    ASSERT_TRUE(eventually([&] { return read_file(AT_FDCWD, copy / name) == whole; }));
+  }
+  expect_everything();
+}
+
 TEST_P(Return, AHalfMadeCopyNeverServesAlone) {
   fill();
   restore({}, harmed());

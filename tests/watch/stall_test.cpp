@@ -29,6 +29,7 @@ class StallTest : public testing::Test {
     Duration length{};
     for (; time > 0s; time -= kGap) {
       thread_.processor_time += kGap * percent_of_a_processor / 100;
+      thread_.process_time += kGap * percent_of_a_processor / 100;
       length = look_after(kGap);
     }
     return length;
@@ -73,6 +74,12 @@ TEST_F(StallTest, EachBeatStartsTheCountAgain) {
 TEST_F(StallTest, AStarvedThreadIsChargedOnlyWhatItGot) {
   enter(Phase::application);
   EXPECT_EQ(spend(60s + kGap, runnable, 1), 600ms);
+}
+
+TEST_F(StallTest, ACallbackBehindAnotherThreadIsChargedOnlyWhatTheProcessGot) {
+  enter(Phase::application);
+  EXPECT_EQ(spend(3s + kGap, behind, 10), 300ms);
+  EXPECT_EQ(spend(2s, behind, 400), 2300ms);
 }
 
 TEST_F(StallTest, WaitsForTheDiskAndTheDaemonDoNotCount) {

@@ -2,7 +2,8 @@
 down, and the answer takes that row.
 
 The backup is put back, and daemon and gateway are started. A store is current, or it is refused
-(server.md, rule 5), so the answered payment must not be reversed unmarked. With CONTROL=1 the
+(server.md, rule 5), so the answered payment must not be reversed unmarked. It is enough that
+the plain start is refused, and so answers nothing. With CONTROL=1 the
 daemon runs during the plain start.
 """
 import time
@@ -38,6 +39,12 @@ def case(host):
     serve(b"pay\n")
     rig.sh(f"cp -a {host.store} {host.store}.old")
     CONTROL or stop(host, "daemon")
+    if not CONTROL:
+        host.start_python(APP, "plain")
+        wait(lambda: host.procs["app"].poll(), 10)
+        if host.procs["app"].poll() and "no daemon answers" in host.log("app"):
+            return True, "the plain start was refused"
+        stop(host)
     serve(b"answer\n", "plain")
     if said(host, "TAKEN") != ["True"]:
         raise rig.Unstaged("the answer was late")
