@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The marks were kept under the service's name, and were deleted with its version records. A restore in place keeps the birth times, so nothing else showed it.
 
-**Fix.** A file of marks is never deleted unless it has none, and the last marks are saved before the version records go. The file also has the service's ports.
-At each start of the daemon, and when a reload adds it, a service gets the marks of any former one that shared a port. If both know a store, the later change wins,
+**Fix.** A file of marks is never deleted unless it has none, and the last marks are saved before the version records go. The file also has the service's address and ports.
+At each start of the daemon, and when a reload adds it, a service gets the marks of any former one that shared those. If both know a store, the later change wins,
 so a service can return to an earlier name.
 
 **What lost.** The first fix passed the marks on only within one reload. Renaming the saved file would miss the newer marks that a gateway sets while no daemon runs.

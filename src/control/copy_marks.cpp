@@ -47,6 +47,14 @@ void confirm_copy_failures(const RecordFile& file, std::string_view saved_marks)
   }
 }
 
+bool are_empty_or_overlap(std::string_view marks, std::string_view others) {
+  std::vector<StoredMark> own = parse(marks);
+  std::erase_if(own, [](const StoredMark& mark) { return mark.key == 0; });
+  const std::vector<StoredMark> theirs = parse(others);
+  return own.empty() || std::ranges::find_first_of(own, theirs, {}, &StoredMark::key,
+                                                   &StoredMark::key) != own.end();
+}
+
 // The daemon never maps a file, which its user could cut short.
 void add_marks(const RecordFile& file, std::string_view marks) {
   const std::vector<StoredMark> offered = parse(marks);

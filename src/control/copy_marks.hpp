@@ -17,6 +17,9 @@ constexpr std::uint64_t kCopyFailureSaved = kCopyFailed + 1;
 bool lacks_copy(std::string_view marks, std::uint64_t store_id);
 void confirm_copy_failures(const RecordFile& file, std::string_view saved_marks);
 
+// Whether `marks` has none at all, or has a key in common with `others`.
+bool are_empty_or_overlap(std::string_view marks, std::string_view others);
+
 // Gives the file those of `marks` that it lacks, and all of a store's if that has got further
 // there.
 void add_marks(const RecordFile& file, std::string_view marks);

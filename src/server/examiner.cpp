@@ -24,13 +24,20 @@ class Refusal final : public std::system_error {
   std::runtime_error text_;  // A string that is copied without throwing.
 };
 
-recovery::Witness witness_of(const StoreMarks& marks, const ServerOptions& options,
-                             std::uint64_t store_id) {
+// A new store's first batch only says that it was opened.
+bool any_store_has_acted(Owner& owner) {
+  return std::ranges::any_of(kept_stores(owner), [&](std::uint64_t id) {
+    return StoreMarks(owner, id).get(Mark::application) != 1;
+  });
+}
+
+recovery::Witness witness_of(Owner& owner, const ServerOptions& options, std::uint64_t store_id) {
+  const StoreMarks marks(owner, store_id);
   recovery::Witness witness{.records_file = marks.file_id(),
                             .mark = marks.get(Mark::change),
                             .sequence = marks.get(Mark::application),
                             .forked = host::BacklogMark::of(marks.get(Mark::backlog)).forked,
-                            .given_up = is_given_up(marks)};
+                            .given_up = is_given_up(marks) && any_store_has_acted(owner)};
   for (const Address& place : marks.places()) {
     witness.places.push_back(std::uint64_t{store::checksum(place.to_string())} + 1);
   }
@@ -86,8 +93,14 @@ bool is_given_up(const StoreMarks& marks) {
   return given_up_at != 0 && given_up_at == marks.get(Mark::change);
 }
 
+std::vector<std::uint64_t> kept_stores(Owner& owner) {
+  std::vector<std::uint64_t> ids = StoreMarks(owner).stores();
+  std::erase_if(ids, [&](std::uint64_t id) { return is_given_up(StoreMarks(owner, id)); });
+  return ids;
+}
+
 Examiner::Examiner(const ServerOptions& options, Owner& owner, std::uint64_t store_id)
-    : marks_(owner, store_id), admission_(witness_of(marks_, options, store_id), options.plain) {}
+    : marks_(owner, store_id), admission_(witness_of(owner, options, store_id), options.plain) {}
 
 recovery::Copy Examiner::describe(const store::Recovered& found) const {
   recovery::Copy copy = host::copy_of(found);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "holdfast/server.hpp"
 #include "holdfast/store_marks.hpp"
@@ -12,9 +13,11 @@
 
 namespace holdfast::server {
 
-// A store that is given up is refused until an operator accepts it, and it has served again.
+// Once another has acted in its place, a store that is given up needs an acceptance to serve again.
 void give_up(const StoreMarks& marks);
 bool is_given_up(const StoreMarks& marks);
+// The ids of the service's marked stores that are not given up.
+std::vector<std::uint64_t> kept_stores(Owner& owner);
 
 class Examiner {
  public:

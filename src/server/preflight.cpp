@@ -127,12 +127,6 @@ const char* doubt_about_new_store(const ServerOptions& options,
   return "it has no store, and the server that it would succeed is serving from another directory";
 }
 
-std::vector<std::uint64_t> marked_stores(Owner& observer) {
-  std::vector<std::uint64_t> ids = StoreMarks(observer).stores();
-  std::erase_if(ids, [&](std::uint64_t id) { return is_given_up(StoreMarks(observer, id)); });
-  return ids;
-}
-
 // Nothing says whose place the directory takes, so it is that of each store that nobody serves.
 void give_up_others(std::vector<std::uint64_t> marked, std::span<const KnownStore> own,
                     Owner& observer) {
@@ -148,7 +142,7 @@ Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
   waiting.passive = true;
   Owner observer(waiting);
   // In this order, since a server that starts here meanwhile makes its store before its marks.
-  const std::vector<std::uint64_t> marked = marked_stores(observer);
+  const std::vector<std::uint64_t> marked = kept_stores(observer);
   const std::vector<KnownStore> stores = known_stores(options, of_serve, observer);
   const std::vector<recovery::Candidate> candidates = examine_all(stores, observer);
   const bool takes_over = options.if_taken == IfTaken::take_over;
@@ -166,9 +160,15 @@ Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
     if (candidates[i].verdict == Verdict::admitted || candidates[i].served_elsewhere) continue;
     refuse(stores[i].options.directory, describe(candidates[i].verdict), step_to_accept(options));
   }
-  const bool returns =
-      std::ranges::count(candidates, Verdict::given_up, &recovery::Candidate::verdict) > 0;
-  if (accepts && (doubt != nullptr || returns)) give_up_others(marked, stores, observer);
+  bool takes_a_place = doubt != nullptr;
+  for (std::size_t i = 0; i < stores.size(); ++i) {
+    const StoreMarks marks(observer, stores[i].id);
+    if (!is_given_up(marks)) continue;
+    takes_a_place = true;
+    // Nothing has acted in its place, and its siblings must not seem to have.
+    if (candidates[i].verdict == Verdict::admitted) marks.set(Mark::given_up, 0);
+  }
+  if (takes_a_place) give_up_others(marked, stores, observer);
   if (accepts) remove(acceptance_file(options));
   if (start == Start::admitted && doubt == nullptr) warn_of_needless_option(options, log);
   if (of_serve) StoreFamily(options).save_aliases(observer);

@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import wait_until
+from harness import HOST, wait_until
 from refusals import accept_loss, expect_refusal
 from terminals import connect_all, exchange_all
 from test_mirror import Shop
@@ -34,20 +34,36 @@ def test_a_successor_with_an_empty_directory_makes_no_store(rig, role):
     exchange_all(terminals)
 
 
-def test_a_store_that_was_given_up_for_an_empty_directory_needs_an_acceptance_to_return(rig):
+@pytest.mark.parametrize("back", ["store", "backup"])
+def test_a_store_that_was_given_up_for_an_empty_directory_needs_an_acceptance_to_return(rig, back):
     def swap():
         for old, new in (("store", "aside"), ("hidden", "store"), ("aside", "hidden")):
             (rig.dir / old).rename(rig.dir / new)
 
     rig.start_daemon()
     assert start_serving(rig).terminate() == 0
+    if back == "backup":
+        shutil.copytree(rig.dir / "store", rig.dir / "backup")
+        assert start_serving(rig).terminate() == 0
+        shutil.copytree(rig.dir / "backup", rig.dir / "store", dirs_exist_ok=True)
     (rig.dir / "hidden").mkdir()
-    for cause in ("nobody is serving", "served in its place", "served in its place"):
+    replaced = "served in its place"
+    for cause in ("nobody is serving", "old copy" if back == "backup" else replaced, replaced):
         swap()
         expect_gateway_refused(rig, cause=cause)
         accept_loss(rig.dir / "store")
-        for _ in range(2):
-            assert start_serving(rig).terminate() == 0
+        gateway = start_serving(rig)
+        connect_all(rig, 1)
+        assert gateway.terminate() == 0
+
+
+def test_an_empty_directory_that_never_acted_is_given_up_when_the_real_store_returns(rig):
+    rig.start_daemon()
+    assert start_serving(rig).terminate() == 0
+    assert start_serving(rig, "--accept-loss", store="empty").terminate() == 0
+    gateway = start_serving(rig)
+    assert "serving with 2 of 2" in gateway.output() and gateway.terminate() == 0
+    expect_gateway_refused(rig, cause="served in its place", store="empty")
 
 
 def test_a_standby_spends_an_acceptance(rig):
@@ -175,6 +191,20 @@ def test_the_marks_outlast_a_change_of_the_daemons(rig, change):
     shutil.copytree(rig.dir / "backup", rig.dir / "store", dirs_exist_ok=True)
     expect_gateway_refused(rig)
     shutil.copytree(rig.dir / "real", rig.dir / "store", dirs_exist_ok=True)
+    start_serving(rig)
+
+
+def test_a_retired_neighbours_marks_stay_its_own(rig):
+    neighbour = 'address = "127.0.0.2"'
+    rig.write_config(service=neighbour)
+    daemon = rig.start_daemon()
+    retired = rig.start_gateway(address="127.0.0.2", store="retired", wait=False)
+    retired.wait_for("serving with")
+    assert retired.terminate() == 0 and daemon.terminate() == 0
+    rig.config_path.write_text(rig.config_path.read_text().replace('"gateway"', '"other"').replace(
+        neighbour, f'address = "{HOST}"'))
+    rig.start_daemon()
+    expect_gateway_refused(rig, cause="another service", store="retired")
     start_serving(rig)
 
 

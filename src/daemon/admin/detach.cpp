@@ -105,7 +105,7 @@ void remove_files(const Config& config) {
   for (const ServiceConfig& service : config.services) {
     const auto marks = last_marks(config, service.name);
     if (marks && marks->find_first_not_of('\0') != std::string::npos) {
-      SavedMarks{*marks, service.ports}.write(config, service.name, true);
+      SavedMarks::of(service, *marks).write(config, service.name, true);
     }
     SavedMarks::remove_if_empty(config, service.name);
   }

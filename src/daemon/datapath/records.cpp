@@ -246,9 +246,9 @@ std::shared_ptr<const RecordFile> Records::of(const std::string& service) const 
 void Records::pass_marks_on(const ServiceConfig& former, const ServiceConfig& heir) const try {
   const auto from = of(former.name);
   const auto to = of(heir.name);
-  if (from && to && SavedMarks{.ports = former.ports}.may_belong_to(heir)) {
-    control::add_marks(*to, from->marks());
-  }
+  if (!from || !to) return;
+  const SavedMarks left = SavedMarks::of(former, from->marks());
+  if (left.belong_with(SavedMarks::of(heir, to->marks()))) control::add_marks(*to, left.marks);
 } catch (const std::system_error& error) {
   log("service {} did not get the marks of {}: {}", heir.name, former.name, error.what());
 }
@@ -256,10 +256,11 @@ void Records::pass_marks_on(const ServiceConfig& former, const ServiceConfig& he
 void Records::inherit_marks(const Config& config, const ServiceConfig& heir) const try {
   const auto to = of(heir.name);
   if (!to) return;
+  const SavedMarks own = SavedMarks::of(heir, to->marks());
   for (const std::string& former : SavedMarks::former_services(config)) {
-    const auto saved = SavedMarks::read(config, former);
-    if (saved && !saved->may_belong_to(heir)) continue;
-    if (const auto marks = last_marks(config, former)) control::add_marks(*to, *marks);
+    SavedMarks left = SavedMarks::read(config, former).value_or(SavedMarks());
+    left.marks = last_marks(config, former).value_or("");
+    if (!left.marks.empty() && left.belong_with(own)) control::add_marks(*to, left.marks);
   }
 } catch (const std::system_error& error) {
   log("service {} did not get the marks of a former one: {}", heir.name, error.what());

@@ -9,7 +9,7 @@
 #include <sstream>
 
 #include "base/file.hpp"
-#include "control/record_layout.hpp"
+#include "control/copy_marks.hpp"
 #include "daemon/sys/log.hpp"
 
 namespace holdfast::daemon {
@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kSize = control::RecordHeader::kBytes - control::RecordHeader::kMarksAt;
 constexpr const char* kExtension = ".marks";
+constexpr const char* kAnyAddress = "*";
 
 // It follows the marks. A file that comes from a backup has another's.
 std::string stamp_of(const fs::path& path) {
@@ -26,6 +27,12 @@ std::string stamp_of(const fs::path& path) {
 }
 
 }  // namespace
+
+SavedMarks SavedMarks::of(const ServiceConfig& service, std::string marks) {
+  const bool is_any = service.address.ip == Address().ip;
+  return {std::move(marks), is_any ? kAnyAddress : Address{service.address.ip}.to_string(),
+          service.ports};
+}
 
 fs::path SavedMarks::path(const Config& config, const std::string& service) {
   return config.state_dir / (service + kExtension);
@@ -43,9 +50,8 @@ std::optional<SavedMarks> SavedMarks::read(const Config& config, const std::stri
     log("ignoring {}, which is a copy and may be out of date", file.native());
     return std::nullopt;
   }
-  if (std::string heading; words >> heading) {
-    saved.ports.emplace(std::istream_iterator<u16>(words), std::istream_iterator<u16>());
-  }
+  words >> saved.address;
+  saved.ports.assign(std::istream_iterator<u16>(words), std::istream_iterator<u16>());
   return saved;
 }
 
@@ -70,14 +76,20 @@ void SavedMarks::remove_if_empty(const Config& config, const std::string& servic
 void SavedMarks::write(const Config& config, const std::string& service, bool sync) const {
   const fs::path file = path(config, service);
   const UniqueFd copy = open_file(AT_FDCWD, file, O_WRONLY | O_CREAT | O_NOFOLLOW);
-  const std::string places = ports ? fmt::format(" ports {}", fmt::join(*ports, " ")) : "";
-  write_at(copy.get(), marks + stamp_of(file) + places + "\n", 0);
+  const std::string line =
+      fmt::format("{} {} {}\n", stamp_of(file), address, fmt::join(ports, " "));
+  write_at(copy.get(), marks + line, 0);
   if (sync) sync_data(copy.get(), file.native());
 }
 
-bool SavedMarks::may_belong_to(const ServiceConfig& service) const {
-  return !ports || *ports == service.ports ||
-         std::ranges::find_first_of(*ports, service.ports) != ports->end();
+// Two services cannot have one port of one address at once. Without a port they may be neighbours.
+bool SavedMarks::belong_with(const SavedMarks& heirs) const {
+  const bool may_be_it = control::are_empty_or_overlap(heirs.marks, marks);
+  if (address.empty()) return may_be_it;
+  if (address != heirs.address && address != kAnyAddress && heirs.address != kAnyAddress)
+    return false;
+  if (ports.empty() && heirs.ports.empty()) return may_be_it;
+  return std::ranges::find_first_of(ports, heirs.ports) != ports.end();
 }
 
 }  // namespace holdfast::daemon

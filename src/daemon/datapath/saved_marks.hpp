@@ -11,6 +11,7 @@
 namespace holdfast::daemon {
 
 struct SavedMarks {
+  static SavedMarks of(const ServiceConfig& service, std::string marks);
   static std::filesystem::path path(const Config& config, const std::string& service);
   // Nothing if there is no such file, or it comes from a backup.
   static std::optional<SavedMarks> read(const Config& config, const std::string& service);
@@ -19,12 +20,13 @@ struct SavedMarks {
   static void remove_if_empty(const Config& config, const std::string& service);
 
   void write(const Config& config, const std::string& service, bool sync) const;
-  // Whether `service` may be the one that these were saved for, under a new name.
-  [[nodiscard]] bool may_belong_to(const ServiceConfig& service) const;
+  // Whether the service that has those may be the one that had these, under a new name.
+  [[nodiscard]] bool belong_with(const SavedMarks& heirs) const;
   bool operator==(const SavedMarks&) const = default;
 
   std::string marks;
-  std::optional<std::vector<u16>> ports;  // Release 0.5.0 did not save them.
+  std::string address;  // It is empty if release 0.5.0 saved them, which noted no ports either.
+  std::vector<u16> ports;
 };
 
 }  // namespace holdfast::daemon

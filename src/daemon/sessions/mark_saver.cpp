@@ -26,7 +26,7 @@ void MarkSaver::run(const std::stop_token& stop) {
       auto file = datapath_.records().of(service.name);
       if (!file) continue;
       services_[service.name].file = std::move(file);
-      services_[service.name].ports = service.ports;
+      services_[service.name].config = service;
     }
     for (auto& [name, service] : services_) {
       try {
@@ -43,7 +43,7 @@ void MarkSaver::run(const std::stop_token& stop) {
 // A mark that is behind misses a restore, but never condemns the true store.
 void MarkSaver::save(const Config& config, const std::string& name, Service& service, bool sync) {
   const RecordFile& file = *service.file;
-  SavedMarks present{file.marks(), service.ports};
+  SavedMarks present = SavedMarks::of(service.config, file.marks());
   const auto header = control::RecordHeader::of(file.fd());
   if (!header || header->id != file.id() || present == service.saved) return;
   present.write(config, name, sync);

@@ -18,7 +18,7 @@ class MarkSaver {
  private:
   struct Service {
     std::shared_ptr<const RecordFile> file;  // Until the round after the service's removal.
-    std::vector<u16> ports;
+    ServiceConfig config;
     SavedMarks saved;
   };
 
