@@ -10,7 +10,7 @@ Status: partly fixed
 
 **Fix.** It keeps one image at a time, and recovers the chosen copy again if that was not the last. With 54 MB of rows, the peak of a repair fell from 176 to 124 MiB, against 61 MiB for a sound start.
 
-**What is left.** A repair still holds both copies' logs, where the sizing rule counts one copy's.
+**What is left.** Both forms of the finder's script now hold. But a repair still holds both copies' logs, where the sizing rule counts one copy's.
 
 **Tests.** Only [the finder's script](../../tests/finds/field/repair_exceeds_the_memory_rule.py) measures it.
 
