@@ -7,7 +7,7 @@ CONTROL=1 gives `other` a port of its own.
 """
 import os
 import time
-from kit import CONTROL, HOST, Peer, run, sh, soon
+from kit import CONTROL, HOST, Peer, run, soon
 
 OTHER, THIRD, PORT = "127.0.0.2", "127.0.0.3", 7001 if CONTROL else 7000
 
