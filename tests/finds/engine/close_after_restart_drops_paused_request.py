@@ -38,7 +38,7 @@ class Switch(Handler):
         print("closed", len(peer.input))
         if peer.input:
             peer.server.put(b"unhandled/%d" % peer.id, peer.input)
-sys.exit(serve(ServerOptions(listen=sys.argv[1], directory=sys.argv[2], upstreams=[sys.argv[3]]), Switch()))
+sys.exit(serve(ServerOptions(listen=sys.argv[1], directory=sys.argv[2], upstreams=[sys.argv[3]], order_limit_ms=100), Switch()))
 """
 FIN = bool(os.environ.get("FIN"))
 

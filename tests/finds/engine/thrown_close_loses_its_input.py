@@ -23,7 +23,7 @@ class Switch(Handler):
         if peer.input:
             peer.server.put(b"unhandled/%d" % peer.id, peer.input)
         print("closed", len(peer.input))
-sys.exit(serve(ServerOptions(listen=sys.argv[1], directory=sys.argv[2], framing=Framing.delimiter(b"\\n")), Switch()))
+sys.exit(serve(ServerOptions(listen=sys.argv[1], directory=sys.argv[2], framing=Framing.delimiter(b"\\n"), order_limit_ms=100), Switch()))
 """
 CUT = bool(os.environ.get("CUT"))
 
