@@ -4,7 +4,9 @@ All must end, and the fastest within 8 s of that. (Release 0.5.0 also lets a few
 CONTROL=1 leaves the kill out. OUTAGE=2 starts the gateway only after the last ACKs have come in.
 """
 import threading
-from lab import CONTROL, Link, dial_all, now, rig, run, setting, sh, time, until, warm
+import time
+from lab import CONTROL, Link, dial_all, now, rig, run, setting, sh, until
+from rig import warm
 
 COUNT, SIZE = 4, setting("SIZE", 4_000_000)
 

@@ -3,7 +3,10 @@ after about 17 s. Each terminal has made a request of 100 bytes meanwhile, and t
 
 CONTROL=1 has a link of 20 Mbit/s, so that the recovery ends within 6 s.
 """
-from lab import CONTROL, Link, dial_all, exchange, now, rig, run, setting, sh, socket, tally, time, warm
+import socket
+import time
+from lab import CONTROL, Link, dial_all, now, rig, run, setting, sh
+from rig import exchange, tally, warm
 
 
 def case(host):

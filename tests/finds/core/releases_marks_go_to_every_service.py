@@ -3,7 +3,9 @@ The first start of a service on port 7000 must be admitted.
 
 CONTROL=1 retires the service by a reload. UPGRADE=0 stays on the release.
 """
-from lab import CONTROL, run, setting, signal, time, until
+import signal
+import time
+from lab import CONTROL, run, setting, until
 
 
 def case(host):

@@ -3,7 +3,10 @@ The daemon is upgraded, and the gateway is then restarted. Every terminal's next
 
 CONTROL=1 loses the table after the upgrade instead. UPGRADE=0 stays on the release.
 """
-from lab import CONTROL, Unstaged, exchange, move_behind_nat, run, setting, sh, signal, tally, time, warm
+import signal
+import time
+from lab import CONTROL, Unstaged, move_behind_nat, run, setting, sh
+from rig import exchange, tally, warm
 
 
 def case(host):
