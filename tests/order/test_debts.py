@@ -31,17 +31,15 @@ def test_a_reversal_waits_for_a_payment_whose_worker_died_in_saving_it(rig: Rig,
 
 
 @pytest.mark.parametrize("abandoned", ["serve", "drop"])
-@pytest.mark.parametrize("kind", ["handler", "steps"])
-def test_a_payment_keeps_its_age_if_its_resume_draws_a_reset(rig: Rig, kind: str,
-                                                             abandoned: str) -> None:
-    tills = Tills(rig, kind, f'abandoned = "{abandoned}"')
+def test_a_payment_keeps_its_age_if_its_resume_draws_a_reset(rig: Rig, abandoned: str) -> None:
+    """With a handler, a long stall would shut the window, and keep the payment with its sender."""
+    tills = Tills(rig, "steps", f'abandoned = "{abandoned}"')
     first, _ = tills.start(0), tills.start(1)
     payer, hold = tills.call(0), tills.make_hold()
     payer.ask("hello")
     payer.say(f"hold {hold}")
     first.wait_for("holding")
-    if kind == "steps":
-        payer.wait_acknowledged()
+    payer.wait_acknowledged()
     stall = tills.stall_disk()
     hold.unlink()
     first.wait_for("stalled")
