@@ -25,6 +25,11 @@ So each piece of input has a fixed time from its arrival. After that it holds no
 A rate limiter pauses a session and sets its timer, which cannot wait that long. So a paused session's timer does not wait for paused input, except that a terminal's waits for an upstream's. The ranks in `engine/waits.hpp` rule out a cycle.
 Netty's timers are rows, which belong to no session, so rows do not wait for a paused channel. All of these are marked.
 
+## Ties
+
+The filter counts in milliseconds, and a tie is ordered. That was harmless while such a wait was short. But a test that opened two connections and then stopped reading the first left the second waiting for good, because the first's requests
+came in the millisecond of the second's opening. So the filter also notes the microsecond of each opening and of the start of each wait. Where it lacks either, a tie is still ordered.
+
 ## The marks
 
 Nothing is stored for each late message. A marked deadline raises one time in its store, and input that had come by then is `overtaken`. A connection that goes ahead does the same with a word in the header of

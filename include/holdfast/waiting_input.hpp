@@ -55,6 +55,9 @@ class WaitingInput {
     bool had_outage = false;  // It is held, or has been resumed.
     bool is_ours = false;     // This owner's store has claimed the session.
     Time all_handled_before;  // No input of the service from before then waits. Only from look().
+    // So far into their milliseconds, it had opened and its input had not begun to wait.
+    std::chrono::microseconds opened_by{999};
+    std::chrono::microseconds waits_from{0};
     // Input that was kept in the peer's own buffer may have been written as early as this.
     Time backlog_since = Time::max();
     Time hidden_since = Time::max();   // The same, of what may still be there.

@@ -8,9 +8,9 @@ Status: fixed
 
 **Cause.** By reading: a restart unpauses and offers the input. The handler declines it, which clears `rest_is_new()`. `Slot::close` keeps only input that is new, so it takes these requests for half a message. `Slot::owes_end` also lets `on_end` run, which the pause had held back.
 
-**Fix.** The session stores that its handler has paused it. Input that the handler declines after a restart then counts as paused: it keeps its place in the order, and a close keeps it as a row.
+**Fix.** The session stores that its handler has paused it. A close then keeps as a row what the handler has declined after a restart.
 
-**What was tried or rejected.** Restoring the pause itself would hang a program that relies on a restart to end it.
+**What was tried or rejected.** Restoring the pause itself would hang a program that relies on a restart to end it. Letting that input keep its place in the order shut addresses out (BK11).
 
 **What is left.** `on_end` can still come before the handler unpauses, since the declined input may be only a part of a message.
 

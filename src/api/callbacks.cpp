@@ -83,6 +83,7 @@ void Callbacks::prepare(store::Lease& lease, engine::Options& options, Engine::S
 void Callbacks::attach(host::Shard& shard) {
   call_.shard = &shard;
   engine_ = &shard.engine();
+  shard.set_admission([this](const Address& peer) { return leftovers_.admits(peer, *engine_); });
   handle_all(&Engine::take_resumed, Clock::now());
   if (handler_.on_start) run_task([this] { handler_.on_start(call_.server); });
   Adapter::attach(shard);
@@ -128,13 +129,21 @@ Time Callbacks::handle_all(std::optional<Event> (Engine::*source)(Time), Time no
     if (failure) {
       engine_->fail(*event, *failure, now);
     } else {
-      engine_->commit(*event, call_.writes, now);
+      commit(*event, now);
     }
     if (stopping_) break;  // The shard decides how long the last records may take.
     const bool is_fruitless = event->id.kind == Kind::input && call_.writes.consumed() == 0;
     if (is_fruitless && ++fruitless == kMostFruitless) break;
   }
   return now;
+}
+
+void Callbacks::commit(const Event& event, Time now) {
+  const std::uint64_t id = event.id.subject.id;
+  const bool ends_terminal = event.id.kind == Kind::closed && !event.from_upstream;
+  const Address peer = ends_terminal ? engine_->find(id)->peer() : Address();
+  engine_->commit(event, call_.writes, now);
+  if (ends_terminal) leftovers_.note_end(id, peer, engine_->rows());
 }
 
 void Callbacks::dispatch(const Event& event) {

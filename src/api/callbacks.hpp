@@ -6,6 +6,7 @@
 
 #include "api/adapter.hpp"
 #include "api/callback_connection.hpp"
+#include "api/leftovers.hpp"
 
 namespace holdfast::api {
 
@@ -41,11 +42,13 @@ class Callbacks final : public Adapter, public Table {
   [[nodiscard]] std::unique_lock<std::recursive_mutex> exclude_other_shards() const;
   // Handles each event that `source` gives, and returns the time.
   Time handle_all(std::optional<engine::Event> (engine::Engine::*source)(Time), Time now);
+  void commit(const engine::Event& event, Time now);
   void dispatch(const engine::Event& event);
 
   const Handler& handler_;
   engine::Engine* engine_ = nullptr;
   Call call_;
+  Leftovers leftovers_;
   CallbackConnection own_{call_};
   std::unordered_map<std::uint64_t, CallbackConnection> others_;
 };

@@ -38,6 +38,8 @@ Status status_of(const WaitingCall& entry, std::uint64_t id, const Wait& wait) {
       .waits_since = time_of(wait.began_at),
       .debt = {.set_aside = wait.owed_since == Wait::kSetAside},
       .peer_closed = true};
+  if (wait.opened_micro != 0) status.opened_by = std::chrono::microseconds(wait.opened_micro - 1);
+  if (wait.began_micro != 0) status.waits_from = std::chrono::microseconds(wait.began_micro - 1);
   if (wait.owed_since > 0) status.debt.since = time_of(wait.owed_since);
   if (wait.term == Term::lapsed) status.unheard_since = status.waits_since;
   return status;

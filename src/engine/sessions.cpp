@@ -34,7 +34,7 @@ bool Sessions::enlist(Slot& slot, List list) {
 }
 
 void Sessions::watch(Slot& slot) {
-  if (slot.has_waiting_input() && enlist(slot, kWatched)) watched_.push_back(slot.id());
+  if (slot.needs_reviews() && enlist(slot, kWatched)) watched_.push_back(slot.id());
 }
 
 void Sessions::had_turn(Slot& slot, Turns::Lane lane) {
@@ -305,9 +305,9 @@ void Sessions::review_waits() {
     Slot* const slot = find(id);
     if (slot == nullptr) continue;
     slot->listed_ &= ~kWatched;
-    if (!slot->has_waiting_input()) continue;
+    if (!slot->needs_reviews()) continue;
     slot->review_wait(was_away);
-    watch(*slot);
+    slot->ending_ ? touched(*slot) : watch(*slot);
   }
 }
 

@@ -143,7 +143,7 @@ class Slot {
   [[nodiscard]] Waits::Rank timer_rank() const;
   [[nodiscard]] bool holds_own_timer() const;
   // While this holds, review_wait() is called once in Waits::kBetweenReviews.
-  [[nodiscard]] bool has_waiting_input() const { return source_.is_set(); }
+  [[nodiscard]] bool needs_reviews() const { return source_.is_set() || overruns_close(); }
   void review_wait(bool was_away);
 
  private:
@@ -175,6 +175,8 @@ class Slot {
   void end_if_bloated();
   [[nodiscard]] bool is_left_unread() const;
   [[nodiscard]] bool shuts_window() const;
+  [[nodiscard]] bool overruns_close() const;
+  void end_if_overrunning();
   [[nodiscard]] bool may_read() const;
   ports::Line::Unread ask_wire(bool waiting);
 

@@ -10,6 +10,7 @@ namespace {
 
 // A session's window closes once so many messages wait behind those that may be out.
 constexpr std::size_t kWaitingMessages = 256;
+constexpr std::size_t kMostAfterClose = std::size_t{16} << 10;
 
 }  // namespace
 
@@ -93,8 +94,25 @@ bool Slot::shuts_window() const {
          (!may_offer() || set_aside_ > 0);
 }
 
+// Unlike a session's input, rows count against no limit on memory.
+bool Slot::overruns_close() const {
+  const bool is_shown = options().has_steps() || options().takes_input_at_close;
+  const std::size_t most =
+      is_shown ? options().max_input : std::min(options().max_input, kMostAfterClose);
+  return progress().discards_input && !is_ending() && size_of_rest() >= most;
+}
+
+// A RST could destroy the last reply, so that gets some time first.
+void Slot::end_if_overrunning() {
+  if (!overruns_close()) return;
+  if (is(Phase::open)) line_->trim();
+  if (line_->unacknowledged() > 0 && reviews_ * Waits::kBetweenReviews < order::kLongestCatchUp)
+    return;
+  end(std::make_error_code(std::errc::message_size));
+}
+
 bool Slot::may_read() const {
-  if (is_left_unread() || ending_) return false;
+  if (is_left_unread() || ending_ || overruns_close()) return false;
   // What the window has let in is read and committed, or an impatient peer would give up on it.
   // Without the filter the kernel has acknowledged it, and not reading is what closes the window.
   return !shuts_window() || (line_->is_protected() && size_of_rest() < options().max_input);
@@ -112,9 +130,7 @@ bool Slot::read(std::size_t most) {
   shared_.batches.add(line_->encrypts() ? stored_->streams.input.end() - records_end : count);
   if (peer_backlog_) peer_backlog_->note_read(count, shared_.now);
   if (line_->offer() == ports::Line::Offer::never) inbox_.take_rest(inbox_.rest().size());
-  if (!progress().discards_input) return true;
-  inbox_.take_rest(0);
-  if (size_of_rest() >= options().max_input) end(std::make_error_code(std::errc::message_size));
+  if (progress().discards_input) inbox_.take_rest(0);
   return true;
 }
 

@@ -7,7 +7,6 @@
 namespace holdfast::engine {
 
 Time Slot::owed_since() const {
-  if (has_declined_input() && !is_ending()) return arrival();
   const bool has_steps = options().has_steps() && inbox_.count() > 0;
   const bool is_left_over = progress().discards_input || (is_ending() && !owes_input());
   return has_steps || !is_left_over ? inbox_.waiting_since() : kNever;
@@ -19,7 +18,7 @@ Time Slot::unread_since() const {
 
 Wait Slot::obstacle() const {
   if (is_set_aside()) return Wait::failure;
-  if (paused_ || has_declined_input()) return Wait::pause;
+  if (paused_) return Wait::pause;
   if (options().has_steps() && inbox_.count() > 0) return Wait::application;
   if (!is_current() || (is(Phase::held) && inbox_.waiting_since() == kNever)) return Wait::resume;
   if (line_->turn() == ports::Line::Turn::waiting) return Wait::turn;
@@ -48,7 +47,7 @@ bool Slot::is_out_of_patience(Time oldest) const {
 }
 
 void Slot::hold_deadlines(Time oldest) {
-  if (oldest == kNever) reviews_ = idle_reviews_ = 0;
+  if (oldest == kNever && !overruns_close()) reviews_ = idle_reviews_ = 0;
   source_.move_to(shared_.waits.of(is_out_of_patience(oldest) ? Waits::Rank::still : timer_rank()));
   source_.set(oldest);
 }
@@ -62,6 +61,7 @@ void Slot::review_wait(bool was_away) {
   const auto count = [](std::uint8_t& reviews) { reviews += reviews < UINT8_MAX ? 1 : 0; };
   if (was_away) reviews_ = 0;
   count(reviews_);
+  end_if_overrunning();
   const bool awaits_peer = obstacle() == Wait::reply;
   if (awaits_peer && is(Phase::open)) line_->trim();
   const std::uint64_t taken = std::max(outbox_.peer_has(), stored_->streams.output.begin());

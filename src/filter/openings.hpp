@@ -106,6 +106,8 @@ HOLDFAST_STEP int hf_establish(Packet* packet) {
                      kernel::call<BPF_FUNC_get_prandom_u32, u32>();
   __builtin_memset(&x.fresh, 0, sizeof x.fresh);
   establish(x.fresh.session, x.opening, max<u64>(random ^ table_id, 1), table_id, x.world.now);
+  Wait& wait = x.fresh.session.wait;
+  if (wait.opened_at == x.world.now) wait.opened_micro = x.world.micro;
   const int insertion = insert_making_room(packet, x);
   if (insertion == kRetry) return kStillOpening;
   kernel::erase(&hf_openings, x.flow);

@@ -69,7 +69,7 @@ HOLDFAST_INLINE bool predict(const Packet* packet, Scratch& x, bool from_peer) {
   if (!is_header_within(packet, x) || decode_start(header, x.segment)) return false;
   measure_segment(x);
   x.link_bytes = kEthernetBytes;
-  x.world.now = kernel::now();
+  kernel::read_time(x.world);
   return take_turn(x) && !x.frozen;
 }
 

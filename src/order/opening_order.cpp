@@ -45,7 +45,8 @@ std::vector<std::uint64_t> OpeningOrder::advance(const Look& look) {
   for (const Newcomer& newcomer : newcomers_) {
     for (; next != earlier_.end() && next->opening < newcomer.opening; ++next) {
       if (next->waits_since >= oldest) continue;
-      next->handled = next->waits_since > last_opening;
+      next->handled =
+          std::chrono::floor<std::chrono::milliseconds>(next->waits_since) > last_opening;
       if (next->handled) continue;
       const Standing standing = look(next->id);
       next->handled = is_handled(*next, standing, last_opening);
@@ -55,7 +56,7 @@ std::vector<std::uint64_t> OpeningOrder::advance(const Look& look) {
         unheard_since_ = std::min({unheard_since_, standing.hidden_since, standing.unheard_since});
       }
     }
-    if (oldest <= newcomer.opening.at) {
+    if (oldest <= newcomer.opening.at + newcomer.opened_by) {
       *kept++ = newcomer;
     } else {
       released.push_back(newcomer.id);

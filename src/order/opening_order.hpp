@@ -48,6 +48,7 @@ class OpeningOrder {
   struct Newcomer {
     std::uint64_t id = 0;
     Opening opening;
+    Time::duration opened_by{};  // After `opening.at`, which is coarse.
   };
   // Gives a connection's present standing, which is all defaults if it is gone.
   using Look = std::function<Standing(std::uint64_t id)>;

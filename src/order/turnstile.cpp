@@ -30,7 +30,8 @@ Time::duration rest_after(Time::duration work) {
 Opening opening_of(const Turnstile::Status& status) { return {status.opened_at, status.number}; }
 
 Time oldest_of(const Turnstile::Status& status) {
-  return std::min(status.waits_since, status.backlog_since);
+  return status.backlog_since < status.waits_since ? status.backlog_since
+                                                   : status.waits_since + status.waits_from;
 }
 
 }  // namespace
@@ -123,7 +124,7 @@ void Turnstile::reorder(Host& host, const Address& address, Queue& queue) {
   queue.earlier.clear();
   for (const Status& status : *found) {
     standings.push_back(host.standing_of(status));
-    queue.earlier[status.session.id] = {status.session, opening_of(status)};
+    queue.earlier[status.session.id] = {status.session, opening_of(status), status.opened_by};
   }
   for (const auto& [opening, name] : std::exchange(queue.behind, {})) {
     queue.waiting[name.id] = {name, opening};
@@ -131,7 +132,8 @@ void Turnstile::reorder(Host& host, const Address& address, Queue& queue) {
   std::vector<OpeningOrder::Newcomer> newcomers;
   for (const auto& [id, own] : queue.waiting) {
     const auto seen = queue.earlier.find(id);  // The table may have been replaced since the look.
-    newcomers.push_back({id, (seen != queue.earlier.end() ? seen->second : own).opening});
+    const Seen& latest = seen != queue.earlier.end() ? seen->second : own;
+    newcomers.push_back({id, latest.opening, latest.opened_by});
   }
   queue.order = {standings, std::move(newcomers)};
   queue.has_lost_one = false;
@@ -151,7 +153,8 @@ std::optional<std::vector<Turnstile::Status>> Turnstile::survey(Host& host, cons
   }
   if (!found) return found;
   Time oldest = began - kAway;  // The filter's clock is coarser than ours.
-  for (const Status& status : *found) oldest = std::min(oldest, oldest_of(status));
+  for (const Status& status : *found)
+    oldest = std::min({oldest, status.waits_since, status.backlog_since});
   if (handled_before_.size() >= kMostRememberedSurveys) handled_before_.clear();
   handled_before_[address] = oldest;
   return found;

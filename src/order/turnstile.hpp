@@ -48,6 +48,7 @@ class Turnstile {
   struct Seen {
     Name name;
     Opening opening;
+    Time::duration opened_by = Status().opened_by;
   };
   // Those of one address.
   struct Queue {

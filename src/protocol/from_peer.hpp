@@ -118,7 +118,7 @@ HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, const World&
   if (segment.span() != 0) {
     note_repeat(s, in.start, in.start + segment.span());
     merge_paths();
-    begin_wait(s, now);
+    begin_wait(s, now, world.micro);
   }
   merge_paths();
   if (in.trusted) hear_of_backlog(s, segment, in.start, in.ack, in.acks_more, world);

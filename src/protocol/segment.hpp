@@ -70,6 +70,7 @@ struct World {
   Seq socket_expects;  // Its RCV.NXT, in its own numbers.
   Credit credit;       // Unlimited, unless is_metered().
   u16 piece_bytes;     // Of each segment on the wire, if the peer's packet stands for several.
+  u16 micro;           // Which microsecond of `now` it is, from 1, or zero if unknown.
 };
 
 // Segments for the peer that a call has made. The last one goes out `1 + repeats` times.

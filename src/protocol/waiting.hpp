@@ -54,13 +54,15 @@ HOLDFAST_INLINE bool hides_input(const Session& s, Millis now) {
 }
 
 // Call it before Input::received grows.
-HOLDFAST_INLINE void begin_wait(Session& s, Millis now) {
+HOLDFAST_INLINE void begin_wait(Session& s, Millis now, u16 micro = 0) {
   if (s.in.received > s.in.committed) return;
   s.in.waiting_since = now;
   if (s.wait.owed_since > 0) return;
   s.backlog.began_at = has_backlog(s, now) ? s.backlog.since : 0;
   merge_paths();
-  if (!hides_input(s, now)) s.wait.began_at = now;
+  if (hides_input(s, now)) return;
+  s.wait.began_at = now;
+  s.wait.began_micro = micro;
 }
 
 // For an entry that is made again. Whatever the lost table knew of its input, this
@@ -177,6 +179,7 @@ HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& 
       s.in.fin == kNever && !out.may_hide_input) {
     out.may_hide_input = true;
     out.wait.began_at = max(s.wait.began_at, s.changed_at);
+    out.wait.began_micro = 0;
   }
   merge_paths();
   if ((is_given_up(s) && !world.owner_alive) || has_lapsed(s, world.now)) {

@@ -232,8 +232,25 @@ TEST_F(Closes, ComeEarlyForAPeerThatSendsTooMuchAfterTheFin) {
   Connection& peer = open();
   end(&Transaction::close, peer);
   peer.send("pay\n");
-  run_for(1s);
+  run_for(2s);
   EXPECT_EQ(peer.error, Errc::aborted);
+}
+
+TEST_F(Closes, KeepLittleOfAnUploadThatWasRefusedAndSendTheRefusalFirst) {
+  options.takes_input_at_close = false;
+  program = [](const Event& event, Transaction& transaction) {
+    if (event.id.kind != Kind::message) return;
+    transaction.send(event.id.subject.id, "no\n");
+    transaction.close(event.id.subject.id);
+  };
+  Connection& peer = open();
+  peer.send("upload\n" + std::string(2'000'000, 'x'));
+  run_for(7s);
+  EXPECT_EQ(peer.received, "no\n");
+  EXPECT_EQ(peer.error, Errc::aborted);
+  ASSERT_EQ(undelivered().size(), 1);
+  EXPECT_LT(undelivered().front().size(), 300'000);
+  EXPECT_GE(undelivered().front().size() + 7, peer.acknowledged);
 }
 
 TEST_F(Closes, ShowAHandlerWhatItsTerminalNeverGot) {
@@ -300,7 +317,7 @@ TEST_F(Closes, KeepARequestThatWasPausedBeforeARestart) {
   run_for(100ms);
   die(Death::killed);
   run_for(1s);
-  EXPECT_EQ(engine().find(peer.id)->wait(), engine::Wait::pause);
+  EXPECT_EQ(engine().find(peer.id)->wait(), engine::Wait::none);  // It may be half a message.
   end(&Transaction::close, peer);
   EXPECT_THAT(undelivered(), ElementsAre("pay"));
 }

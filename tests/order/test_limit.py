@@ -165,3 +165,18 @@ def test_a_paused_stream_holds_its_address_only_until_the_limit(rig: Rig, ending
     operator.ask("next")
     tills.wait_for("payment+late")
     wait_until(lambda: reverser.ask("later")[0] == "later", "the end of the marks")
+
+
+def test_nothing_waits_for_input_that_came_just_after_it_opened(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    tills.start(0)
+    operator = tills.call(0)
+    operator.ask("hello")
+    for _ in range(20):
+        earlier = tills.call(0)
+        earlier.ask("pause")
+        later = tills.call(0)
+        earlier.say("payment")  # Usually in the millisecond of that opening.
+        assert later.ask("other")[0] == "other"
+        operator.ask("unpause")
+        earlier.hear()
