@@ -15,10 +15,9 @@ extern "C" {
 int holdfast_steps_local(holdfast_steps* steps, uint64_t connection, char* local);
 /* How many of the connection's steps are out or wait for their turn. Begun steps do not count. */
 size_t holdfast_steps_uncommitted(holdfast_steps* steps, uint64_t connection);
-/* For how long this host has been ready to hear from the peer, which bounds the peer's silence. It
- * counts from the last stall of the process or its disk, and is zero during one, or while input of
- * that connection waits to be read. */
-uint64_t holdfast_steps_listening_ms(holdfast_steps* steps, uint64_t connection);
+/* For how long the process and its disk have stalled in all, which is no peer's silence. It is -1
+ * during a stall, and while input of that connection waits to be read. */
+int64_t holdfast_steps_stalled_ms(holdfast_steps* steps, uint64_t connection);
 /* 1 if a committed step has closed the connection, in this process or an earlier one, and it has
  * yet to end. */
 int holdfast_steps_is_closed(holdfast_steps* steps, uint64_t connection);

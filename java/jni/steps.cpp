@@ -144,9 +144,9 @@ jlong Java_holdfast_Native_uncommitted(JNIEnv* /*env*/, jclass /*unused*/, jlong
   return static_cast<jlong>(holdfast_steps_uncommitted(steps_of(steps), connection));
 }
 
-jlong Java_holdfast_Native_listeningMillis(JNIEnv* /*env*/, jclass /*unused*/, jlong steps,
-                                           jlong connection) {
-  return static_cast<jlong>(holdfast_steps_listening_ms(steps_of(steps), connection));
+jlong Java_holdfast_Native_stalledMillis(JNIEnv* /*env*/, jclass /*unused*/, jlong steps,
+                                         jlong connection) {
+  return static_cast<jlong>(holdfast_steps_stalled_ms(steps_of(steps), connection));
 }
 
 jboolean Java_holdfast_Native_isClosed(JNIEnv* /*env*/, jclass /*unused*/, jlong steps,

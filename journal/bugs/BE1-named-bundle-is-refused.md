@@ -24,4 +24,4 @@ Status: fixed
 
 **Fix.** The search for binary data passes over `friendlyName:` lines. The other files above are still refused, each with its reason.
 
-**Test.** It is in `tests/tls/channel_test.cpp`, and was not seen to fail. The script failed before the fix, and holds with it.
+**Test.** `MayHaveAnyByteInABundlesName` in `tests/tls/channel_test.cpp` fails with the fix taken out. The script failed before the fix, and holds with it.

@@ -22,4 +22,4 @@ Status: fixed
 
 **Fix.** Three answers, or a FIN after data, now show that an upstream has taken our certificate.
 
-**Test.** It is in `tests/tls/channel_test.cpp`, and was not seen to fail. The script failed before the fix, and holds for steps and handlers after 3 idle seconds.
+**Test.** `AreAcceptedByAServerThatKeepsAnswering` in `tests/tls/channel_test.cpp` fails with the fix taken out. The test of the FIN beside it was not seen to fail. The script failed before the fix, and holds for steps and handlers after 3 idle seconds.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It is over only once the step's own work starts.
 
-**Test.** `test_a_timers_step_is_undone_while_the_closed_step_waits_for_another_channel` in `tests/java/test_netty_strains.py`.
+**Test.** `test_a_step_is_undone_in_a_channel_whose_closed_step_waits_for_another` in `tests/java/test_netty_strains.py`.
 
 **Cost.** None.

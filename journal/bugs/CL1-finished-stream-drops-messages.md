@@ -18,7 +18,7 @@ now false while `message()` withholds input, so that input stays in `undelivered
 **Wrong turns.** Reporting the loss as `finished` was considered. It would end the Stream at a moment that depends on the daemon, and a program that
 takes one message in each transaction would drop the rest.
 
-**Tests.** `test_they_outlast_the_entry_and_record_of_a_session_that_closed_in_order` and `test_those_in_doubt_do_not_pass_for_a_last_fragment` in
+**Tests.** `test_they_outlast_the_hold_time_of_a_session_that_closed_in_order` and `test_those_in_doubt_do_not_pass_for_a_last_fragment` in
 `tests/python/test_waiting_messages.py`. Both were seen to fail without the fix.
 
 **Cost.** None while the entry exists. If the process dies after the record has gone, nothing vouches for the row, and its messages are in

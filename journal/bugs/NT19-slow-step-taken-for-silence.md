@@ -9,10 +9,10 @@ Behind a time-out of 3 s, all ten terminals were closed as the replies of their 
 
 **Cause.** Netty's idle handlers count from their last read, although the peer may have been waiting for us since then.
 
-**Fix.** Before a channel's timers run, the last read of each such handler is moved up to when this host began to wait for the peer. That is the end of the channel's last message, or of the last stall of the process or its disk.
+**Fix.** Before a channel's timers run, the last read of each such handler is moved up to the end of the channel's last message, and on by the length of any stall of the process or its disk.
 During a stall, or while the peer's input waits unread, the channel's timers do not run at all. This also cures [NT20](NT20-held-back-request-times-out.md) and [U90](U90-disk-stall-in-netty.md).
 
-**Wrong turn.** Putting every timer off by a whole period was not built, since it would halve the rate of heartbeats. So a check of the program's own making waits during a delay, and is not moved by it.
+**Wrong turns.** The first fix counted from the end of the last stall, so one slow sync in each period kept a silent peer for ever. An independent test found that. Putting every timer off by a whole period was not built, since it would halve the rate of heartbeats. So a check of the program's own making waits during a delay, and is not moved by it.
 
 **Test.** `test_the_peers_silence_counts_from_the_end_of_a_slow_step` in `tests/java/test_netty_delays.py`.
 

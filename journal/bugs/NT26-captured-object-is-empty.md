@@ -15,7 +15,7 @@ What 0.5.0 stored has no such notes, so its objects are taken to be where they w
 
 **Wrong turns.** These were reasoned through and not built. Refusing such a replay would stop correct programs after their first crash. Loading into the new object would put programs at risk that capture nothing, since records and views cannot be refilled.
 
-**Limits.** The search goes six fields deep and stays out of the JDK's classes, so it does not reach into a static or transient map. The manual forbids keeping a kept object there.
+**Limits.** A service that sessions share is searched only once. The search goes six fields deep and stays out of the JDK's classes, so it does not reach into a static or transient map. The manual forbids keeping a kept object there.
 
 **Test.** `test_listeners_and_timers_get_the_stored_objects_for_those_that_they_captured` in `tests/java/test_netty_stored.py`.
 

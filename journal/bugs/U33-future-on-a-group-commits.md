@@ -1,24 +1,19 @@
 # U33. A future's task that threw on a `StepExecutorGroup` was committed half done
 
-Status: fixed
-
-**Cured by** [the contract](../netty-contract.md). A future joins its step through `await()`, and its failure undoes the step. A program that drops a complete future has caught its exception. Its test is `test_an_exception_that_nobody_takes_undoes_its_step` in `tests/java/test_netty_exceptions.py`. What follows is the account from before that, whose code and tests are mostly gone.
+Status: partly fixed
 
 **Found by** an independent test of the Netty channel, by a model that had not written it.
 
 **How it showed.** The task of `supplyAsync(book, group).thenAccept(reply)` put a debit and threw. The debit committed without its credit.
 
-**Cause.** The future took the exception, and only the executor of `hold()` looked at that ([J8](J8-exception-commits.md)).
+**Cause.** A `CompletableFuture` keeps the exception of a stage in an object that only the program has, and calls nobody.
 
-**Fix.** Before an executor runs the task of any asynchronous stage, it wraps that task's function (`Futures`). If the function throws, the wrapper waits up to 200 ms for the step's other tasks to finish the chain, and undoes the step unless
-a stage or a caller will be given the exception. A stage that only throws again the failure that it was given undoes nothing.
+**Fix.** Under [the contract](../netty-contract.md), no asynchronous stage runs in a step. A future joins its step through `await()`, and its failure undoes the step.
 
-**Wrong turns.** Using the rule of `hold()` was reasoned through and not built. It would reset every session whose failure is answered in `whenComplete()`, or by a stage that is added a moment after the task has thrown.
-The first fix called the function itself and completed the future, which served only `supplyAsync()` and `runAsync()`.
+**What remains.** A stage that is added to a complete future runs inside the handler's own call. If it throws and the program drops the result, the half that was done commits, just as after an empty `catch`.
 
-**What remains.** A synchronous stage, as with `thenApply()`, is not watched. On a complete future it runs inside the handler's own call, and passes through no code of the channel's, so no fix is possible there. Nor is a step undone if the task saved nothing and another of its tasks is still at work.
+**Wrong turns.** The first fix wrapped the functions of asynchronous stages through a private field of the JDK, and could not reach this case. [Refusing every stage that uses the step](../experiments/dropped-futures/README.md) does reach it, but resets sound sessions too.
 
-**Tests.** `tests/java/test_netty_bytes.py`: `test_an_exception_of_run_async_on_a_group_undoes_its_step_unless_a_stage_is_given_it` and `test_so_does_that_of_any_later_stage_on_a_group`, both seen to fail without the fix.
-`tests/java/test_netty_known.py` has what remains, as an expected failure.
+**Test.** `test_an_exception_that_nobody_takes_undoes_its_step` in `tests/java/test_netty_exceptions.py`. What remains is an expected failure in `tests/java/test_netty_known.py`.
 
-**Cost.** The binding replaces one private field of the JDK, and runs the task as before without it. A task that saves something and throws resets its session if its result is asked for only after 200 ms.
+**Cost.** None.

@@ -16,8 +16,17 @@ def end() -> None:
     flush_files()
 
 
+def _all_objects() -> list[object]:
+    if not gc.get_freeze_count():
+        return gc.get_objects()
+    gc.unfreeze()  # Frozen ones are not listed.
+    objects = gc.get_objects()
+    gc.freeze()
+    return objects
+
+
 def flush_files() -> None:
-    for each in gc.get_objects():
+    for each in _all_objects():
         if not issubclass(type(each), io.IOBase):  # isinstance() would run a proxy's code.
             continue
         try:

@@ -74,13 +74,17 @@ std::size_t StepQueue::uncommitted(std::uint64_t connection) const {
   return slot == nullptr ? 0 : slot->uncommitted();
 }
 
-std::chrono::milliseconds StepQueue::listening_for(std::uint64_t connection) const {
+std::chrono::milliseconds StepQueue::stalled_for(std::uint64_t connection) const {
   const Lock lock = enter();
+  constexpr std::chrono::milliseconds kNotListening{-1};
   if (engine_ == nullptr) return {};
-  const Time now = Clock::now();
-  const host::Line* const line = shard_->line(connection);
-  if (line != nullptr && line->unread_since() != kNever) return {};
-  return floor<std::chrono::milliseconds>(now - shard_->present_since(now));
+  const engine::Slot* const slot = engine_->find(connection);
+  // A peer that does not read its replies has only itself to blame for unread input.
+  if (slot != nullptr && !slot->progress().wants_room && slot->line().unread_since() != kNever) {
+    return kNotListening;
+  }
+  const auto stalled = shard_->stalled_for(Clock::now());
+  return stalled ? floor<std::chrono::milliseconds>(*stalled) : kNotListening;
 }
 
 bool StepQueue::is_closed(std::uint64_t connection) const {

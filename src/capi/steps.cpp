@@ -107,8 +107,8 @@ size_t holdfast_steps_uncommitted(holdfast_steps* steps, uint64_t connection) {
   return steps != nullptr ? steps->impl.queue().uncommitted(connection) : 0;
 }
 
-uint64_t holdfast_steps_listening_ms(holdfast_steps* steps, uint64_t connection) {
-  return steps != nullptr ? steps->impl.queue().listening_for(connection).count() : 0;
+int64_t holdfast_steps_stalled_ms(holdfast_steps* steps, uint64_t connection) {
+  return steps != nullptr ? steps->impl.queue().stalled_for(connection).count() : 0;
 }
 
 int holdfast_steps_is_closed(holdfast_steps* steps, uint64_t connection) {

@@ -50,7 +50,7 @@ class Shard {
   // A request can cross the drain's FIN, and it is no fault to answer that.
   [[nodiscard]] bool is_draining() const { return drainer_.is_on(); }
   [[nodiscard]] const Line* line(std::uint64_t session) const { return wire_.find(session); }
-  [[nodiscard]] Time present_since(Time now) const { return wire_.present_since(now); }
+  [[nodiscard]] auto stalled_for(Time now) const { return wire_.stalled_for(now); }
   // From now on, a new connection is reset unread unless this returns true for its peer.
   void set_admission(std::function<bool(const Address&)> admits) {
     wire_.set_admission(std::move(admits));

@@ -200,11 +200,13 @@ void Wire::batch_is_durable() {
   durable_.swap(exchange_.agenda.saving);
 }
 
-Time Wire::present_since(Time now) const {
-  return syncs_.began != kNever && now - syncs_.began > kAway ? now : exchange_.returned_at;
+std::optional<Clock::duration> Wire::stalled_for(Time now) const {
+  if (syncs_.began != kNever && now - syncs_.began > kAway) return std::nullopt;
+  return stalled_for_;
 }
 
 void Wire::note_absence(Time began) {
+  stalled_for_ += exchange_.now - std::max(began, exchange_.returned_at);
   exchange_.left_at = began;
   exchange_.returned_at = exchange_.now;
 }

@@ -57,8 +57,8 @@ class Wire final : public ports::Wire {
   [[nodiscard]] const Newcomers& newcomers() const { return exchange_.newcomers; }
   [[nodiscard]] const Upstreams& upstreams() const { return upstreams_; }
   [[nodiscard]] const Syncs& syncs() const { return syncs_; }
-  // The end of the last stall of the process or its disk, which is `now` during one.
-  [[nodiscard]] Time present_since(Time now) const;
+  // The length of all stalls of the process and its disk, or nothing during one.
+  [[nodiscard]] std::optional<Clock::duration> stalled_for(Time now) const;
   void set_admission(std::function<bool(const Address&)> admits) { admits_ = std::move(admits); }
   // Every stored session has been presented, and the hold times run again.
   void start_serving();
@@ -98,6 +98,7 @@ class Wire final : public ports::Wire {
   Stage stage_ = Stage::recovering;
   ReadyFlag owner_ready_;
   std::function<bool(const Address&)> admits_;
+  Clock::duration stalled_for_{};
   Syncs syncs_;
 
   // Kept between batches for their memory.

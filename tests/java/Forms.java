@@ -8,16 +8,35 @@ import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** The {@link Rules} for classes on which reflection and serialization differ. */
 final class Forms {
   private Forms() {}
+
+  static void check(String rule) throws Exception {
+    switch (rule) {
+      case "sound-classes" -> soundClasses();
+      case "captures" -> captures();
+      case "origins" -> origins();
+      case "copies" -> copies();
+      case "dropped" -> dropped();
+      default -> throw new IllegalArgumentException(rule);
+    }
+  }
 
   static void soundClasses() {
     Rules.assertSetBack(new Locked(), each -> each.sum++);
@@ -48,13 +67,59 @@ final class Forms {
     payment.refund.card = "5500";
     payment.refund.refund = payment;
     payment.terminal = 7;
-    Payment copy = (Payment) Copy.of(payment);
+    SharedParts parts = new SharedParts();
+    Payment copy = (Payment) Copy.of(payment, parts);
     payment.tags.clear();
     payment.refund.card = null;
     assert "4111".equals(copy.card) && copy.terminal == 7 && copy.tags.equals(List.of("chip"));
     assert "5500".equals(copy.refund.card) && copy.refund.refund == copy;
     assert copy.service == payment.service;
-    Rules.assertRefuses(() -> Copy.of(new Frame()), "Override replace()");
+    payment.track.put(0, (byte) 1);
+    assert copy.track.get(0) == 0 && !parts.haveChanged();
+    Copy.of(payment, parts);
+    payment.owner.terminal++;
+    assert parts.haveChanged();
+    Rules.assertRefuses(() -> Copy.of(new Frame(), parts), "Override replace()");
+  }
+
+  /** A lambda cannot be changed, and the service has a field whose class cannot be loaded. */
+  static void captures() throws ReflectiveOperationException, IOException {
+    Object service = new Lacking().load().getConstructor().newInstance();
+    Captures captures = new Captures();
+    for (int session = 0; session < 3; session++) {
+      Payment made = new Payment();
+      Payment stored = new Payment();
+      Supplier<Object> listener = () -> made;
+      Object[] holder = {service, listener};
+      captures.redirect(List.of((Object) holder), new IdentityHashMap<>(Map.of(made, stored)));
+      assert ((Supplier<?>) holder[1]).get() == stored;
+    }
+  }
+
+  /** A replay adds to a collection that has been loaded, or under a key that it computes. */
+  static void origins() {
+    assertFound(new HashSet<Object>(), Set::add);
+    assertFound(new ArrayDeque<Object>(), Deque::push);
+    assertFound(new ArrayList<Object>(), List::add);
+    assertFound(new HashMap<Integer, Object>(), (map, item) -> map.put(map.size(), item));
+    Lacking loader = new Lacking();
+    String description = Declarer.ofCaller();
+    assert !Declarer.mayDeclareLater(description, List.of(loader));
+    assert Declarer.mayDeclareLater(description, List.of(loader, Forms.class.getClassLoader()));
+  }
+
+  private static <T> void assertFound(T container, BiConsumer<T, Object> add) {
+    Object stored = new OnScale(2);
+    Object made = new OnScale(2);
+    List<Slot> slots = Rules.slotsOf(container);
+    Origins first = new Origins();
+    add.accept(container, stored);
+    first.note(Origins.OPENED, slots, Set.of());
+    Set<Object> loaded = new Snapshot().add(slots).objects().keySet();
+    Origins second = new Origins();
+    add.accept(container, made);
+    second.note(Origins.OPENED, slots, loaded);
+    assert second.load(first.among(loaded)).get(made) == stored : container;
   }
 
   static void dropped() {
@@ -70,6 +135,20 @@ final class Forms {
     Rules.assertRefuses(() -> Stored.read(changed), "cannot read scaled");
     Declare.dropped("scaled");
     assert Stored.read(changed).equals(Map.of("count", 7));
+  }
+
+  /** It can load the service, and none of the other classes here. */
+  private static final class Lacking extends ClassLoader {
+    Lacking() { super(null); }
+
+    Class<?> load() throws IOException {
+      byte[] code = Forms.class.getResourceAsStream("Forms$Service.class").readAllBytes();
+      return defineClass(null, code, 0, code.length);
+    }
+  }
+
+  public static final class Service {
+    private Mode optional;
   }
 
   private enum Mode { STRIPE }
@@ -126,13 +205,13 @@ final class Forms {
     private static final long serialVersionUID = 1;
     private final transient Object service = Thread.currentThread();
     private final transient List<String> tags = new ArrayList<>();
+    private final transient ByteBuffer track = ByteBuffer.allocate(1);
+    private final transient Message owner = new Message();
     private transient String card;
     private Payment refund;
   }
 
   private static final class Frame extends DefaultByteBufHolder {
-    private int channel;
-
     Frame() { super(Unpooled.EMPTY_BUFFER); }
   }
 }

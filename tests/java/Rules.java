@@ -69,10 +69,7 @@ public final class Rules {
       case "turns" -> turns();
       case "bases" -> bases();
       case "serial-forms" -> assertSetBack(new WritesItself(), each -> each.sum++);
-      case "sound-classes" -> Forms.soundClasses();
-      case "copies" -> Forms.copies();
-      case "dropped" -> Forms.dropped();
-      default -> throw new IllegalArgumentException(arguments[0]);
+      default -> Forms.check(arguments[0]);
     }
     System.out.println("passed");
   }
@@ -204,9 +201,9 @@ public final class Rules {
     }
   }
 
-  static Snapshot snapshotOf(Object value) {
-    return new Snapshot().add(fieldsOf(new Keeps(value)).kept());
-  }
+  static List<Slot> slotsOf(Object value) { return fieldsOf(new Keeps(value)).kept(); }
+
+  static Snapshot snapshotOf(Object value) { return new Snapshot().add(slotsOf(value)); }
 
   static <T> void assertSetBack(T value, Consumer<T> change) {
     Keeps handler = new Keeps(value);

@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 final class Strains extends SimpleChannelInboundHandler<String> {
   private static final AttributeKey<Integer> GONE = Declare.keptAttribute("gone");
   private static final AtomicInteger ATTEMPTS = new AtomicInteger();
+  private static volatile Channel newest;
 
   @Kept private int unsettled;
   private transient Future<?> deadline;
@@ -24,7 +25,7 @@ final class Strains extends SimpleChannelInboundHandler<String> {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    context.executor().scheduleWithFixedDelay(() -> settle(context), 20, 20, MILLISECONDS);
+    newest = context.channel();
     context.fireChannelActive();
   }
 
@@ -38,6 +39,10 @@ final class Strains extends SimpleChannelInboundHandler<String> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event.equals("settle")) {
+      unsettled = 0;
+      return;
+    }
     int attempt = ATTEMPTS.incrementAndGet();
     context.write("attempt " + attempt + " finds " + (deadline == null ? "none\n" : "one\n"));
     deadline = context.executor().schedule(() -> {}, 3_600_000, MILLISECONDS);
@@ -61,6 +66,7 @@ final class Strains extends SimpleChannelInboundHandler<String> {
         case "shut-down" -> shutDown(context);
         case "guard" -> other(context).pipeline().addFirst(new ReadTimeoutHandler(1, MILLISECONDS));
         case "arm-other" -> other(context).pipeline().fireUserEventTriggered("approved");
+        case "settle-leaver" -> settleLeaver(context);
         case "contend" -> contend(context);
         case "flood" -> other(context).writeAndFlush("x".repeat(1 << 20) + "\n");
         default -> Tills.obey(context, command);
@@ -87,13 +93,10 @@ final class Strains extends SimpleChannelInboundHandler<String> {
     Tills.obey(context, "wait call-" + ATTEMPTS.incrementAndGet() + "+nonsense");
   }
 
-  private void settle(ChannelHandlerContext context) {
-    if (unsettled == 0 || !Tills.isOpen("settle") || context.channel().closeFuture().isDone())
-      return;
-    unsettled = 0;
-    Tills.count();
-    Tills.waitAt("settled");
-    Tills.shut("settle");
+  /** The newest channel is the one that a closed step's next attempt has been given. */
+  private static void settleLeaver(ChannelHandlerContext context) {
+    while (newest == context.channel() || newest.isActive()) LockSupport.parkNanos(5_000_000);
+    newest.pipeline().fireUserEventTriggered("settle");
   }
 
   private static Channel other(ChannelHandlerContext context) {

@@ -343,8 +343,6 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
 
   static boolean isOpen(String gate) { return Files.exists(folder.resolve(gate)); }
 
-  static void shut(String gate) { folder.resolve(gate).toFile().delete(); }
-
   static void waitAt(String gate) {
     System.out.println("at " + gate);
     while (!isOpen(gate)) LockSupport.parkNanos(5_000_000);

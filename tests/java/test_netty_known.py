@@ -17,3 +17,14 @@ def test_a_pause_outlasts_a_crash(rig):
     send(peer, "say too soon")
     site.sync()
     assert select.select([peer], [], [], 5)[0] == []
+
+
+@pytest.mark.xfail(reason="U33: a future that the program drops hides its stage's exception",
+                   strict=True, raises=AssertionError)
+def test_a_stage_that_throws_on_a_dropped_future_commits_nothing(rig):
+    site = Tills(rig)
+    culprit, other = site.connect(), site.connect()
+    send(culprit, "forget inline,say done")
+    select.select([culprit], [], [], 60)
+    send(other, "own-rows")
+    expect(other, "rows 0")

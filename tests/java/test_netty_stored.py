@@ -6,7 +6,7 @@ from jvm import java, wait_for
 from tills import Tills, expect, read_line, send
 
 
-@pytest.mark.parametrize("rule", ["sound-classes", "copies", "dropped"])
+@pytest.mark.parametrize("rule", ["sound-classes", "copies", "captures", "origins", "dropped"])
 def test_the_rules_for_classes_with_a_serial_form_of_their_own(rig, rule):
     wait_for(java(rig, "holdfast.netty.Rules", rule, native=False), "passed")
 

@@ -29,8 +29,8 @@ def test_a_message_that_also_shuts_the_loop_down_does_not_come_again(rig):
     expect(peer, "count 1", "count 2")
 
 
-def test_a_timers_step_is_undone_while_the_closed_step_waits_for_another_channel(rig):
-    site = Tills(rig, "strains", "group")
+def test_a_step_is_undone_in_a_channel_whose_closed_step_waits_for_another(rig):
+    site = Tills(rig, "strains", "apologizes", "group")
     leaver, busy, rival = site.connect(), site.connect(), site.connect()
     send(leaver, "sell,say sold")
     expect(leaver, "sold")
@@ -38,15 +38,8 @@ def test_a_timers_step_is_undone_while_the_closed_step_waits_for_another_channel
     site.wait("at busy")
     reset(leaver)
     site.wait("leaving")
-    # Its next attempt has no news until it gets the turn, and comes after a short pause.
-    send(rival, "dawdle,say waited")
-    expect(rival, "waited")
-    site.open("settle")
-    site.wait("at settled")
-    send(rival, "count")
-    expect(rival, "count 1")
-    site.open("settled")
-    wait_until(lambda: not (rig.dir / "settle").exists(), "the timer's end", 60)
+    send(rival, "settle-leaver,nonsense")
+    expect(rival, "sorry")
     site.open("busy")
     site.wait(" unsettled")
     assert "left with 1 unsettled" in site.server.output()

@@ -64,10 +64,11 @@ def test_all_callbacks_of_a_worker_share_one_thread(host):
 
 
 BUFFERS = """
-import atexit
+import atexit, gc
 books = open(sys.argv[1] + ".books", "a")
 books.write("before, ")
 atexit.register(os.write, 1, b"the supervisor's hook")
+gc.freeze()
 
 class Books(Prices):
     def on_start(self, server):

@@ -3,6 +3,7 @@ import contextlib
 import os
 import socket
 import struct
+import sys
 import time
 
 import pytest
@@ -292,3 +293,45 @@ def test_a_malformed_frame_and_a_failed_transaction_lose_none(host):
             assert stream.message(framing) is None and not stream.input_ended
             assert stream.error.status is Status.BAD_MESSAGE and stream.undelivered == sent[5:]
             stream.roll_back()
+
+
+COLLECTOR = """
+import os, sys, holdfast
+
+class Collector(holdfast.Handler):
+    def on_open(self, connection):
+        connection.end_output()
+        connection.pause_input(True)
+        connection.set_timer(0.1)
+
+    def on_timer(self, connection):
+        if os.path.exists(sys.argv[1] + ".ready"):
+            connection.pause_input(False)
+        else:
+            connection.set_timer(0.1)
+
+    def on_message(self, connection, frame):
+        print("handled", flush=True)
+
+    def on_close(self, connection, reason):
+        print("ended as", reason.status.name, flush=True)
+
+options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1],
+                                 framing=holdfast.Framing.delimiter(b"\\n"))
+sys.exit(holdfast.serve(options, Collector()))
+"""
+
+
+def test_a_handler_gets_its_paused_messages_after_the_hold_time(host):
+    server = host.spawn(sys.executable, "-c", COLLECTOR, host.dir / "store")
+    wait_until(lambda: "serving" in server.output(), "the start", 60)
+    shorten_the_hold(host)
+    peer = host.connect()
+    assert peer.recv(1) == b""
+    peer.sendall(b"pay\n" * 5)
+    peer.shutdown(socket.SHUT_WR)
+    wait_until(lambda: peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_CLOSE)
+    time.sleep(4)
+    (host.dir / "store.ready").touch()
+    wait_until(lambda: "ended as" in server.output(), "the end", 60)
+    assert server.output().count("handled") == 5 and "ended as FINISHED" in server.output()

@@ -90,6 +90,7 @@ class Worker {
 
   void gather() {
     for (const Id key : poller_.wait(relay_.busy())) handle(key);
+    stop_if_fenced();
     for (const Id id : relay_.serve()) {
       Stream& stream = relay_.stream(id);
       held_.insert(&stream);
@@ -126,7 +127,7 @@ class Worker {
       add(owner_.claim(std::move(connecting_)));
     } else if (key == kOwner) {
       holdfast::Events events = owner_.process_events();
-      if (events.fenced) throw std::runtime_error("fenced: a successor took over");
+      fenced_ |= events.fenced;
       for (auto& each : events.accepted) add(std::move(each));
       for (auto& each : events.connected) add(std::move(each));
     } else {
@@ -156,12 +157,17 @@ class Worker {
   // its events, and new connections must be accepted.
   void finish(std::future<void> writing) {
     if (!writing.valid()) return;
-    while (writing.wait_for(kLookAround) == std::future_status::timeout) {
+    while (!fenced_ && writing.wait_for(kLookAround) == std::future_status::timeout) {
       for (const Id key : poller_.wait(true)) {
         if (key != kTick) handle(key);
       }
     }
     writing.get();
+    stop_if_fenced();
+  }
+
+  void stop_if_fenced() const {
+    if (fenced_) throw std::runtime_error("fenced: a successor took over");
   }
 
   void confirm() {
@@ -180,6 +186,7 @@ class Worker {
   Owner& owner_;
   SessionTable table_;
   bool recovered_ = false;
+  bool fenced_ = false;
   std::vector<Stream*> unresumed_;
   std::unordered_set<Stream*> held_;  // Broken but not ended: resume them again.
 };

@@ -50,7 +50,7 @@ final class Native {
   static native byte[][] clientCertificate(long steps, long connection);
 
   static native long uncommitted(long steps, long connection);
-  static native long listeningMillis(long steps, long connection);
+  static native long stalledMillis(long steps, long connection);
   static native boolean isClosed(long steps, long connection);
   static native void notePaused(long steps, long connection, boolean paused);
   static native long[] connections(long steps);

@@ -181,8 +181,8 @@ public final class Steps implements AutoCloseable {
     }
 
     @Override
-    public long listeningMillis(Steps steps, long connection) {
-      return steps.call(0L, handle -> Native.listeningMillis(handle, connection));
+    public long stalledMillis(Steps steps, long connection) {
+      return steps.call(0L, handle -> Native.stalledMillis(handle, connection));
     }
 
     @Override

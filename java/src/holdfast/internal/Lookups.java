@@ -12,7 +12,7 @@ public final class Lookups {
     InetSocketAddress local(Steps steps, long connection);
     void notePaused(Steps steps, long connection, boolean paused);
     long uncommitted(Steps steps, long connection);
-    long listeningMillis(Steps steps, long connection);
+    long stalledMillis(Steps steps, long connection);
     boolean isClosed(Steps steps, long connection);
   }
 
@@ -33,8 +33,8 @@ public final class Lookups {
     return source.uncommitted(steps, connection);
   }
 
-  public static long listeningMillis(Steps steps, long connection) {
-    return source.listeningMillis(steps, connection);
+  public static long stalledMillis(Steps steps, long connection) {
+    return source.stalledMillis(steps, connection);
   }
 
   public static boolean isClosed(Steps steps, long connection) {

@@ -6,9 +6,11 @@ import io.netty.util.AttributeMap;
 import io.netty.util.DefaultAttributeMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** A session's attributes, each of which has been declared as kept or as transient. */
@@ -65,9 +67,18 @@ final class Attributes implements AttributeMap {
   /** Takes out the loaded ones that this release does not keep, and returns their names. */
   List<String> removeUnclaimed(Map<String, Object> remarks) {
     List<String> names = new ArrayList<>(values.keySet());
-    names.removeIf(name -> Declare.claims(name, (String) remarks.get(DECLARER + name)));
+    names.removeIf(
+        name -> Declare.claims(name, (String) remarks.get(DECLARER + name), this::loaders));
     names.forEach(values::remove);
     return names;
+  }
+
+  /** A launcher may have the program in a loader that is not the thread's. */
+  private List<ClassLoader> loaders() {
+    Set<ClassLoader> loaders = new LinkedHashSet<>();
+    loaders.add(Thread.currentThread().getContextClassLoader());
+    channel.contexts().forEach(context -> loaders.add(context.type().getClassLoader()));
+    return new ArrayList<>(loaders);
   }
 
   boolean isEmpty() { return values.isEmpty(); }

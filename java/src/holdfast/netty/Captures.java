@@ -14,7 +14,6 @@ import java.util.stream.Stream;
  * a pipeline was built again. It follows fields and arrays, and stays out of the JDK's classes.
  */
 final class Captures {
-  /** It runs for each stored session, so it must not search all of a service that they share. */
   private static final int DEEPEST = 6;
   private static final int LONGEST_ARRAY = 16;
   private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
@@ -27,19 +26,29 @@ final class Captures {
     }
   };
 
-  private final Map<Object, Object> replacements;
+  private Map<Object, Object> replacements;
   /** The least depth at which each object has been searched. */
-  private final Map<Object, Integer> searched = new IdentityHashMap<>();
+  private Map<Object, Integer> searched = new IdentityHashMap<>();
+  /** What the last session led to as well is a service, which is not searched for each of them. */
+  private Map<Object, Integer> searchedBefore;
 
-  private Captures(Map<Object, Object> storedFor) {
+  /** For the event loop. */
+  void redirect(List<Object> holders, Map<Object, Object> storedFor) {
+    if (storedFor.isEmpty()) return;
     replacements = new IdentityHashMap<>(storedFor);
     storedFor.values().forEach(stored -> replacements.put(stored, stored));
+    searchedBefore = searched;
+    searched = new IdentityHashMap<>();
+    holders.forEach(holder -> redirect(holder, 0));
   }
 
-  static void redirect(List<Object> holders, Map<Object, Object> storedFor) {
-    if (storedFor.isEmpty()) return;
-    Captures captures = new Captures(storedFor);
-    holders.forEach(holder -> captures.redirect(holder, 0));
+  /** Whether its fields are worth a look. */
+  static boolean mayHoldAny(Object object) {
+    try {
+      return !Layout.isValue(object) && !Layout.of(object).isFixture && !(object instanceof Scope);
+    } catch (LinkageError lacking) {
+      return false;  // A library's class may have a field whose type is not installed.
+    }
   }
 
   private static boolean isOpen(Class<?> type) {
@@ -49,10 +58,9 @@ final class Captures {
   /** Returns what is to take the object's place, which is itself if it could be changed. */
   private Object redirect(Object object, int depth) {
     if (replacements.containsKey(object)) return replacements.get(object);
-    if (Layout.isValue(object) || Layout.of(object).isFixture || object instanceof Scope
-        || depth >= searched.getOrDefault(object, DEEPEST))
-      return object;
+    if (!mayHoldAny(object) || depth >= searched.getOrDefault(object, DEEPEST)) return object;
     searched.put(object, depth);
+    if (searchedBefore.containsKey(object)) return object;
     if (object instanceof Object[] array && array.length <= LONGEST_ARRAY) {
       for (int i = 0; i < array.length; i++) {
         Object item = array[i];

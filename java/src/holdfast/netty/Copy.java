@@ -12,12 +12,11 @@ import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
 import java.io.Serializable;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Copies a message that waits for an encoder, since its writer may use the object again. Java's
@@ -28,13 +27,17 @@ final class Copy {
   private record Shared(int index) implements Serializable {}
 
   private final Object message;
+  private final SharedParts parts;
   private final List<Object> shared = new ArrayList<>(0);
   /** The objects that have fields which serialization leaves out. */
   private final List<Object> partial = new ArrayList<>(0);
   private final Map<String, Class<?>> classes = new HashMap<>();
   private boolean isAtOmitted;
 
-  private Copy(Object message) { this.message = message; }
+  private Copy(Object message, SharedParts parts) {
+    this.message = message;
+    this.parts = parts;
+  }
 
   /** Whether the message cannot change, or has nothing that a copy could take apart from it. */
   static boolean isNeedless(Object message) {
@@ -43,15 +46,19 @@ final class Copy {
         && !(message instanceof Serializable && !SerialForm.of(message).omitted.isEmpty());
   }
 
-  /** @throws Refusal if it cannot be copied whole */
-  static Object of(Object message) {
+  /**
+   * The parts that the copy has to share with the message are given to {@code parts}.
+   *
+   * @throws Refusal if it cannot be copied whole
+   */
+  static Object of(Object message, SharedParts parts) {
     if (message instanceof ByteBuf bytes) return bytes.copy();
     if (message instanceof ByteBufHolder holder) return ofHolder(holder);
     boolean isHttp = message.getClass().getName().startsWith("io.netty.handler.codec.http.");
     Object head = isHttp ? Http.copyHead(message) : null;
     if (head != null) return head;
     try {
-      return new Copy(message).make();
+      return new Copy(message, parts).make();
     } catch (IOException | ClassNotFoundException unfit) {
       throw new Refusal("a mutable message for an encoder that has @Kept fields must be"
               + " Serializable",
@@ -63,15 +70,11 @@ final class Copy {
   private static Object ofHolder(ByteBufHolder holder) {
     ByteBufHolder copy = holder.copy();
     Class<?> type = holder.getClass();
-    if (copy.getClass() == type || type.getName().startsWith("io.netty.")
-        || Stream.of(type.getDeclaredFields()).allMatch(Copy::isStatic))
-      return copy;
+    if (copy.getClass() == type || type.getName().startsWith("io.netty.")) return copy;
     copy.release();
-    throw new Refusal("a message for an encoder that has @Kept fields would lose its own fields,"
+    throw new Refusal("a message for an encoder that has @Kept fields would change its class,"
         + " since copy() does not give a " + type.getName() + ". Override replace()");
   }
-
-  private static boolean isStatic(Field field) { return Modifier.isStatic(field.getModifiers()); }
 
   private Object make() throws IOException, ClassNotFoundException {
     var bytes = new ByteArrayOutputStream();
@@ -103,6 +106,19 @@ final class Copy {
     }
   }
 
+  /** For what cannot be serialized. */
+  private Object copyOrShare(Object object) {
+    if (object instanceof ByteBuffer bytes) {
+      ByteBuffer copy = ByteBuffer.allocate(bytes.capacity()).put(bytes.duplicate().clear());
+      return copy.order(bytes.order()).limit(bytes.limit()).position(bytes.position());
+    }
+    // The original is about to be released, with its buffers.
+    if (object instanceof ByteBuf bytes && message instanceof ReferenceCounted)
+      return Unpooled.copiedBuffer(bytes);
+    parts.add(object);
+    return object;
+  }
+
   private void notePartial(Object object) {
     if (!Layout.isValue(object) && !SerialForm.of(object).omitted.isEmpty()) partial.add(object);
   }
@@ -118,7 +134,6 @@ final class Copy {
       classes.put(type.getName(), type);
     }
 
-    /** What a transient field holds and cannot be serialized is most likely a service. */
     @Override
     protected Object replaceObject(Object object) {
       if (object instanceof Serializable) {
@@ -126,10 +141,7 @@ final class Copy {
         return object;
       }
       if (!isAtOmitted && !Fields.isConstant(object)) return object;
-      // The original is about to be released, with its buffers.
-      shared.add(object instanceof ByteBuf bytes && message instanceof ReferenceCounted
-              ? Unpooled.copiedBuffer(bytes)
-              : object);
+      shared.add(copyOrShare(object));
       return new Shared(shared.size() - 1);
     }
   }

@@ -2,9 +2,11 @@ package holdfast.netty;
 
 import holdfast.internal.Log;
 import io.netty.util.AttributeKey;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Says what becomes of state that no field's declaration covers. It holds for the whole JVM. */
 public final class Declare {
@@ -48,7 +50,7 @@ public final class Declare {
   static String declarerOf(String attribute) { return DECLARERS.get(attribute); }
 
   /** Whether this release keeps a stored attribute. Release 0.5.0 stored no declarer. */
-  static boolean claims(String attribute, String declarer) {
+  static boolean claims(String attribute, String declarer, Supplier<List<ClassLoader>> loaders) {
     if (IS_KEPT.containsKey(attribute)) return IS_KEPT.get(attribute);
     if (isDropped(attribute)) return false;
     if (declarer == null) {
@@ -60,7 +62,8 @@ public final class Declare {
       return true;
     }
     if (declarer.equals(DECLARERS.get(attribute))) return true;
-    if (!Declarer.mayDeclareLater(declarer)) return IS_KEPT.getOrDefault(attribute, false);
+    if (!Declarer.mayDeclareLater(declarer, loaders.get()))
+      return IS_KEPT.getOrDefault(attribute, false);
     DECLARERS.putIfAbsent(attribute, declarer);
     return true;
   }

@@ -26,15 +26,21 @@ final class Declarer {
   }
 
   /** Initializes such a class. True if the code is unchanged, and so may declare the key yet. */
-  static boolean mayDeclareLater(String description) {
+  static boolean mayDeclareLater(String description, List<ClassLoader> loaders) {
     String name = description.split(" ")[0];
     boolean isInitializer = name.equals(description);
+    for (ClassLoader loader : loaders) {
+      Class<?> type = find(name, isInitializer, loader);
+      if (type != null) return !isInitializer && withDigest(type).equals(description);
+    }
+    return false;
+  }
+
+  private static Class<?> find(String name, boolean initializes, ClassLoader loader) {
     try {
-      ClassLoader loader = Thread.currentThread().getContextClassLoader();
-      Class<?> type = Class.forName(name, isInitializer, loader);
-      return !isInitializer && withDigest(type).equals(description);
+      return Class.forName(name, initializes, loader);
     } catch (ClassNotFoundException | LinkageError gone) {
-      return false;
+      return null;
     }
   }
 

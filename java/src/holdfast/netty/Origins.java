@@ -2,6 +2,7 @@ package holdfast.netty;
 
 import java.io.Serializable;
 import java.lang.reflect.Field;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Where the kept objects were when the pipeline was built, for those that were made then. A restart
@@ -26,10 +29,10 @@ final class Origins {
   synchronized void note(String time, List<Slot> slots, Set<Object> stored) {
     Set<Object> known = Collections.newSetFromMap(new IdentityHashMap<>());
     known.addAll(byPlace.values());
-    Map<Object, String> found = new IdentityHashMap<>();
-    slots.forEach(slot -> walk(time + slot.name(), slot.get(), found));
-    found.forEach((object, place) -> {
-      if (!known.contains(object) && !stored.contains(object)) byPlace.put(place, object);
+    Walk walk = new Walk(object -> !known.contains(object) && !stored.contains(object), true);
+    slots.forEach(slot -> walk.enter(time + slot.name(), slot.get()));
+    walk.found.forEach((object, place) -> {
+      if (walk.isNew.test(object)) byPlace.put(place, object);
     });
   }
 
@@ -56,39 +59,64 @@ final class Origins {
   }
 
   /** For what release 0.5.0 stored, whose objects are taken to be where they were made. */
-  static Map<String, Object> presume(List<Slot> slots) {
+  synchronized Map<String, Object> presume(List<Slot> slots) {
     Map<String, Object> remarks = new HashMap<>();
     for (Slot slot : slots) {
-      Map<Object, String> found = new IdentityHashMap<>();
-      walk(slot.name(), slot.get(), found);
-      found.forEach((object, place) -> {
+      Walk walk = new Walk(object -> true, false);
+      walk.enter(slot.name(), slot.get());
+      walk.found.forEach((object, place) -> {
         remarks.put(OPENED + place, object);
         // Otherwise the handler may have been made with a stand-in that all sessions share.
         if (slot.isFinal()) remarks.put(MADE + place, object);
       });
     }
+    remarks.keySet().retainAll(byPlace.keySet());
     return remarks;
   }
 
-  private static void walk(String place, Object object, Map<Object, String> found) {
-    if (Fields.isConstant(object) || found.putIfAbsent(object, place) != null) return;
-    walkMembers(place, object, found);
-    if (!(object instanceof Serializable)) return;
-    for (Field field : Layout.of(object).readable)
-      walk(place + "." + field.getName(), Slot.read(object, field), found);
-  }
+  /**
+   * Names the place of each object. A replay may add to a collection that has been loaded, so a
+   * member is known by its rank among the new ones, unless it has a name.
+   */
+  private static final class Walk {
+    private final Map<Object, String> found = new IdentityHashMap<>();
+    private final Predicate<Object> isNew;
+    private final boolean trustsOrder;
 
-  /** Items are counted from the end, since a restart may append to a list that it has loaded. */
-  private static void walkMembers(String place, Object object, Map<Object, String> found) {
-    if (object instanceof Map<?, ?> map) {
+    Walk(Predicate<Object> isNew, boolean trustsOrder) {
+      this.isNew = isNew;
+      this.trustsOrder = trustsOrder;
+    }
+
+    void enter(String place, Object object) {
+      if (Fields.isConstant(object) || found.putIfAbsent(object, place) != null) return;
+      if (object instanceof Map<?, ?> map) {
+        enterMap(place, map);
+      } else if (object instanceof Collection<?> items) {
+        enterNew(place, items.stream(), items instanceof List || items instanceof Deque);
+      } else if (object instanceof Object[] array) {
+        enterNew(place, Stream.of(array), true);
+      } else if (object instanceof AtomicReference<?> cell) {
+        enter(place + ".get", cell.get());
+      }
+      if (!(object instanceof Serializable)) return;
+      for (Field field : Layout.of(object).readable)
+        enter(place + "." + field.getName(), Slot.read(object, field));
+    }
+
+    /** A key that is no name may have been computed from what was loaded. */
+    private void enterMap(String place, Map<?, ?> map) {
+      if (map.keySet().stream().noneMatch(key -> key instanceof String || key instanceof Enum))
+        enterNew(place, map.values().stream(), false);
       map.forEach((key, value) -> {
-        if (Layout.isValue(key)) walk(place + "[" + key + "]", value, found);
+        if (Layout.isValue(key)) enter(place + "[" + key + "]", value);
       });
-    } else if (object instanceof List || object instanceof Deque || object instanceof Object[]) {
-      Object[] items = object instanceof Object[] array ? array : Snapshot.members(object);
-      for (int i = 0; i < items.length; i++) walk(place + (i - items.length), items[i], found);
-    } else if (object instanceof AtomicReference<?> cell) {
-      walk(place + ".get", cell.get(), found);
+    }
+
+    private void enterNew(String place, Stream<?> members, boolean isOrdered) {
+      List<?> added = members.filter(each -> !Fields.isConstant(each)).filter(isNew).toList();
+      if (added.size() > 1 && !(isOrdered && trustsOrder)) return;
+      for (int i = 0; i < added.size(); i++) enter(place + "#" + i, added.get(i));
     }
   }
 }
