@@ -27,7 +27,6 @@ void Leftovers::note_end(std::uint64_t connection, const Address& peer, const en
   if (size == 0) return;
   sources_[connection] = peer.ip;
   shares_[peer.ip] += size;
-  total_ += size;
   if (sources_.size() > 2 * rows.undelivered()) count(rows);  // Most have been taken.
 }
 

@@ -26,7 +26,7 @@ class Leftovers {
 
   std::unordered_map<std::uint64_t, Ip> sources_;  // By connection.
   std::map<Ip, std::uint64_t> shares_;
-  std::uint64_t total_ = 0;
+  std::uint64_t total_ = 0;  // At the last count.
   host::Time count_at_;
   host::Time complain_at_;
 };
