@@ -2,6 +2,7 @@
 import atexit
 import gc
 import io
+from typing import Any
 
 from . import _native as native
 
@@ -16,7 +17,7 @@ def end() -> None:
     flush_files()
 
 
-def _all_objects() -> list[object]:
+def _all_objects() -> list[Any]:
     if not gc.get_freeze_count():
         return gc.get_objects()
     gc.unfreeze()  # Frozen ones are not listed.
