@@ -1,5 +1,6 @@
 """The host's own delays are not the peer's silence, and a pause is no hang. See Idlers.java."""
 import select
+import time
 
 from harness import PORT, wait_until
 from harness.rig import program
@@ -38,6 +39,24 @@ def test_an_idle_check_does_not_take_a_disk_stall_for_the_peers_silence(rig):
     site.wait("silent", site.server.output().count("silent") + 1)
 
 
+def test_stalls_that_come_in_every_period_do_not_hide_a_silent_peer(rig):
+    stalled = rig.dir / "stalled"
+    rig.env.update(LD_PRELOAD=program("../lib/libstalled-disk.so"), STALLED=str(stalled))
+    site = Tills(rig, "slow-idle")
+    _, busy = site.connect(), site.connect()
+
+    def is_noticed_after_a_stall():
+        stalled.touch()
+        send(busy, "say approved")
+        time.sleep(0.4)
+        stalled.unlink()
+        expect(busy, "approved")
+        time.sleep(0.8)
+        return "silent" in site.server.output()
+
+    wait_until(is_noticed_after_a_stall, "an idle event", 60)
+
+
 def test_a_peer_is_not_silent_while_its_first_message_waits_for_its_turn(rig):
     site = Tills(rig, "group", "slow-idle")
     first = site.connect()
@@ -71,4 +90,4 @@ def test_a_crash_just_after_closing_an_unreachable_terminal_does_not_delay_its_e
         expect(other, "kicked")
         first = site.server
         site.crash()
-        wait_until(lambda: "inactive gone" in first.output() + site.server.output(), "its end", 20)
+        wait_until(lambda: "inactive gone" in first.output() + site.server.output(), "its end", 5)

@@ -2,8 +2,24 @@
 import select
 
 import pytest
+from harness.rig import program
 
-from tills import Tills, expect, send
+from tills import Tills, expect, seems_silent_during, send
+
+
+@pytest.mark.xfail(reason="U90: a sync counts as a stall only after 0.25 s", strict=False)
+def test_a_short_idle_check_does_not_take_a_disk_stall_for_the_peers_silence(rig):
+    stalled = rig.dir / "stalled"
+    rig.env.update(LD_PRELOAD=program("../lib/libstalled-disk.so"), STALLED=str(stalled))
+    site = Tills(rig, "reader-idle")
+    peer = site.connect()
+    stalled.touch()
+    send(peer, "wait stalled,say approved")
+    site.wait("past stalled")
+    try:
+        assert not seems_silent_during(site, peer, 2)
+    finally:
+        stalled.unlink()
 
 
 @pytest.mark.xfail(reason="NT16: a crash ends a pause",
