@@ -88,7 +88,13 @@ void Checker::check_time_out(const Commit& commit) const {
   if (commit.may_overtake) {
     require(options_.order_limit > 0s || !first_crashes_.empty() || !throwers_.empty(),
             "needless mark: {} could have waited for all input", commit.text);
-    return;
+    // Nothing else ends the wait for an upstream.
+    const auto has_failed = [&](const Connection& peer) {
+      return peer.upstream && (first_crashes_.contains(peer.id) || throwers_.contains(peer.id));
+    };
+    if (options_.order_limit > 0s ||
+        std::ranges::any_of(network_.connections | std::views::values, has_failed))
+      return;
   }
   const std::string answer = "=" + commit.text + "\n";
   for (const Connection& peer : network_.connections | std::views::values) {

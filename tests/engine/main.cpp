@@ -14,11 +14,13 @@ int main(int count, char** arguments) {
   std::uint64_t first = 1;
   std::uint64_t schedules = 1;
   std::string until;
-  bool has_senders = false;
+  holdfast::simulated::Variant variant;
   app.add_option("--seed", first, "The first schedule's seed");
   app.add_option("--schedules", schedules, "How many to run");
   app.add_option("--until", until, "Stop at a failure that starts with this");
-  app.add_flag("--senders", has_senders, "Give the peers addresses, send buffers and paths");
+  app.add_flag("--senders", variant.has_senders,
+               "Give the peers addresses, send buffers and paths");
+  app.add_flag("--limit", variant.has_limit, "Limit the wait for earlier input to 3 s");
   app.add_flag("--trace", holdfast::simulated::traces, "Print each commit, batch and death");
   CLI11_PARSE(app, count, arguments);
 
@@ -27,7 +29,7 @@ int main(int count, char** arguments) {
   for (std::uint64_t seed = first; seed < first + schedules; ++seed) {
     ++tally["schedules"];
     try {
-      holdfast::simulated::run_schedule(seed, has_senders, folder, tally);
+      holdfast::simulated::run_schedule(seed, variant, folder, tally);
     } catch (const std::exception& failure) {
       ++tally["failed"];
       fmt::print("--seed {}: {}\n", seed, failure.what());

@@ -22,7 +22,7 @@ constexpr int kMostQuietTurns = 20'000;
 
 // What outlives the server's processes.
 struct Host {
-  explicit Host(std::uint64_t seed) : dice(seed) { options.order_limit = seed % 3 == 2 ? 3s : 0s; }
+  explicit Host(std::uint64_t seed) : dice(seed) {}
 
   Dice dice;
   Network network;
@@ -74,12 +74,12 @@ struct Process {
 
 class Schedule : Host {
  public:
-  Schedule(std::uint64_t seed, bool has_senders, const fs::path& folder, Tally& tally)
+  Schedule(std::uint64_t seed, Variant variant, const fs::path& folder, Tally& tally)
       : Host(seed), folder_(folder), tally_(tally) {
-    network.has_senders = has_senders;
-    if (!has_senders) return;
+    if (variant.has_limit) options.order_limit = 3s;
+    network.has_senders = variant.has_senders;
+    if (!variant.has_senders) return;
     habits.has_bug = false;
-    options.order_limit = 0s;
   }
 
   void run() {
@@ -322,11 +322,11 @@ class Schedule : Host {
 
 }  // namespace
 
-void run_schedule(std::uint64_t seed, bool has_senders, const fs::path& folder, Tally& tally) {
+void run_schedule(std::uint64_t seed, Variant variant, const fs::path& folder, Tally& tally) {
   fs::remove_all(folder);
   fs::create_directory(folder);
   machine::reset(seed);
-  Schedule(seed, has_senders, folder, tally).run();
+  Schedule(seed, variant, folder, tally).run();
 }
 
 }  // namespace holdfast::simulated

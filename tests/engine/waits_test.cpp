@@ -196,6 +196,22 @@ TEST_F(Waits, ARowWaitsForTheSlowStepOfAnIssuerThatHasDialledIn) {
   EXPECT_THAT(book, ElementsAre("answer"));
 }
 
+TEST_F(Waits, ARowOutwaitsAnyStepOfAnUpstream) {
+  options.style = engine::Options::Style::steps;
+  Connection& issuer = open(true);
+  open().send("pay\n");
+  run_for(100ms);
+  takes_events = false;
+  issuer.send("other\nanswer\n");
+  run_for(100ms);
+  const std::optional<Event> slow = engine().take(machine::now());
+  takes_events = true;
+  run_for(10min);
+  engine().commit(slow.value(), {}, machine::now());
+  run_for(1s);
+  EXPECT_THAT(book, ElementsAre("answer"));
+}
+
 TEST_F(Waits, ARollbackSavesAnUpstreamsDeadlyAnswer) {
   answers_crash = true;
   open(true).send("pay\nanswer\n");

@@ -6,7 +6,7 @@ import pytest
 from harness.rig import Rig
 from tills_and_book import Tills
 
-# Longer than any wait for input that does not concern a deadline.
+# Longer than the wait for a terminal that is held up. tests/engine/waits_test.cpp goes further.
 LONG_STALL = 7.5
 
 
