@@ -22,7 +22,7 @@ rules lost up to 2.5% of terminals.
 | With the rule | 0 of 200 |
 | With the rule, at 1% loss | 0 of 600 |
 
-Our own socket is Linux without SACK too. It gets the peer's echo only with an ACK for all that it has sent ([CO1](bugs/CO1-own-socket-gives-up.md)).
+Our own socket is Linux without SACK too. It gets the peer's echo only with an ACK that leaves no retransmission in flight ([CO1](bugs/CO1-own-socket-gives-up.md)).
 
 ## Other stacks
 

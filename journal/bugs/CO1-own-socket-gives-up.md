@@ -11,10 +11,10 @@ With stock settings, 17 of 100 sessions ended as `timed_out` when the loss came 
 
 **What is unsound.** A socket that alone believes in SACK ignores duplicate ACKs. Splicing again after the time-out only hides the fault.
 
-**Fix.** Without SACK, `echo_for_socket` gives our socket a TSecr of zero unless the ACK covers all that it has sent. Such an ACK leaves no retransmission to miscount. Upstream sockets go through the same code.
+**Fix.** Without SACK, `echo_for_socket` gives our socket a TSecr of zero if the ACK may leave a retransmission in flight. At first every partial ACK lost its echo, which caused [BL3](BL3-download-crawls-after-a-quick-restart.md). The runs below were made then. Upstream sockets go through the same code.
 
 **Left.** No session was lost in any of four runs of the finder's script. But in two of three on the path of 600 ms, one terminal of 100 still waited 7 s after the loss had ended, which the script also counts. One run with `sack = true` had none. That wait was not traced.
 
-**Tests.** `Echo.OurSocketGetsOneOnlyWithAnAckForAllItsOutput`, and `simulation.delay_jumps_past_our_own_time_out`, which failed 1,993 of 2,000 seeds before. Every drawn schedule now checks the socket's echoes too. [`core/gateway_gives_up_in_a_blink.py`](../../tests/finds/core/gateway_gives_up_in_a_blink.py) is the finder's script.
+**Tests.** `Echo.OurSocketGetsNoneWhileARetransmissionStaysInFlight`, and `simulation.delay_jumps_past_our_own_time_out`, which failed 1,993 of 2,000 seeds before. Every drawn schedule now checks the socket's echoes too. [`core/gateway_gives_up_in_a_blink.py`](../../tests/finds/core/gateway_gives_up_in_a_blink.py) is the finder's script.
 
-**Cost.** A needless time-out in the middle of a long reply is undone only by F-RTO or by the last ACK.
+**Cost.** Eight bytes in each entry.

@@ -11,8 +11,8 @@ With 25 notices a second, none of 400 terminals had a new request answered in up
 
 **What is unsound.** A share of the turns for reopenings passes the script, but bounds no wait.
 
-**Fix.** The filter ends a session's pacing 6 s after its own resume (`is_metered`). Its output then passes, and its owner's next `tend` reopens the window, as if the daemon had died. That bounds every line of the pacer, and the ticks that it puts off. So that the bound is seldom reached, reopenings also get every other batch after the first second.
+**Fix.** The filter ends a session's pacing 20 s after its own resume (`is_metered`). Its output then passes, and its owner's next `tend` reopens the window, as if the daemon had died. That bounds every line of the pacer, and the ticks that it puts off. So that the bound is seldom reached, reopenings also get every other batch after the first second. A first bound of 6 s caused [BL5](BL5-end-of-pacing-loses-terminals.md).
 
 **Tests.** `Queue.AWaitEndsInTimeEvenIfTheDaemonGivesNoTurn`, `Pacer.PushesDoNotKeepTheWindowsShut`, and `test_a_wait_for_credit_ends_by_itself` in `tests/wire/test_queue.py`. [`core/pushes_keep_windows_shut.py`](../../tests/finds/core/pushes_keep_windows_shut.py) is the finder's script.
 
-**Cost.** On a link so narrow that a recovery takes over 6 s, the remaining windows open within 2 s more, unpaced.
+**Cost.** On a link so narrow that a recovery takes over 20 s, the remaining windows open within 2 s more, unpaced.

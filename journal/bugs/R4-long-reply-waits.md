@@ -12,7 +12,7 @@ waits for the reopening, and `weight_of` puts those sessions last.
 
 **Fix.** The first 64 KiB are queued as `Rank::repeat`. With no such bound, one download would starve all reopenings.
 
-**Left.** The end of a longer reply still waits for its reopening, though [for 6 s at most](CO2-pushes-keep-windows-shut.md). A shorter one can crawl, as [RG1](RG1-paced-reply-crawls.md).
+**Left.** The end of a longer reply still waits for its reopening, though [for 20 s at most](CO2-pushes-keep-windows-shut.md). A shorter one can crawl, as [RG1](RG1-paced-reply-crawls.md).
 
 **Test.** `Queue.ALongFirstReplyDoesNotWaitForTheReopening` in `tests/protocol/queue_test.cpp`. It replaces a test among 400 real sessions, which
 passed with the fix, but which a busy machine could fail by reopening the window before the peer's ACK.

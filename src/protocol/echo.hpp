@@ -42,9 +42,13 @@ HOLDFAST_INLINE void choose_echo(const Session& s, Segment& segment, Offset ack,
   if (!answers_repeat) segment.tsecr = {0};
 }
 
-// Our socket is Linux too. An ACK for all that it has sent leaves no retransmission to miscount.
-HOLDFAST_INLINE Seq echo_for_socket(const Session& s, Seq echo, Offset ack) {
-  const bool could_harm = !s.facts.agreed.sack && ack < s.splice.sent;
+// Our socket is Linux too, but its retransmissions are in plain sight. An ACK that covers them all
+// leaves none to miscount. The next ACK may pass before the socket has acted on this one, so the
+// segment that follows this one counts as sent again.
+HOLDFAST_INLINE Seq echo_for_socket(Session& s, Seq echo, Offset ack) {
+  constexpr Offset kTimestampsBytes = 12;
+  const bool could_harm = !s.facts.agreed.sack && ack < min(s.splice.resent, s.splice.sent);
+  raise(s.splice.resent, ack + max<Offset>(s.facts.agreed.peer_mss, 536) - kTimestampsBytes);
   return could_harm || echo.raw == 0 ? Seq{0} : echo - Offset{s.splice.ts_shift};
 }
 

@@ -71,7 +71,7 @@ HOLDFAST_INLINE void learn(Session& s, const Segment& segment, Offset start, Off
 
 // The socket may not yet have sent again all that the peer has, and it drops a segment that
 // acknowledges more. So the ACK and the SACK blocks are clamped to what it has sent.
-HOLDFAST_INLINE void translate(const Session& s, Segment& segment, Offset ack) {
+HOLDFAST_INLINE void translate(Session& s, Segment& segment, Offset ack) {
   const Offset told = min(max(ack, s.splice.output_start), s.splice.sent);
   const u8 scale = s.facts.agreed.peer_scale;
   segment.ack = socket_seq(s, told);

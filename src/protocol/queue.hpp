@@ -58,9 +58,12 @@ HOLDFAST_INLINE constexpr bool keeps_edge(const Session& s) {
 }
 
 // Pacing only delays, and for no longer than this after the session's own resume, whatever the
-// daemon does. The owner's next `tend` then reopens the window within 2 s, so that an outage of
-// 20 s ends within a user time-out of 30 s.
-constexpr Millis kLongestPacingMs = 6000;
+// daemon does. The owner's next `tend` then reopens the window within 2 s. A narrow link needs that
+// long, since the windows that are left then all open together.
+constexpr Millis kLongestPacingMs = 20'000;
+// Linux gets its ACK after this long, even if its window stays zero. With 2 s for the `tend`, an
+// outage of 20 s then ends within a user time-out of 30 s.
+constexpr Millis kLongestQueuedAckMs = 6000;
 
 // For any other session, World::credit is unlimited.
 HOLDFAST_INLINE constexpr bool is_metered(const Session& s, Millis now) {

@@ -125,6 +125,14 @@ HOLDFAST_INLINE void keep_at_rest(Session& s) {
   s.zero_at = 0;
 }
 
+// Release 0.5.0 left such a session `reopened_unheard`, with no timer.
+HOLDFAST_INLINE void convert_rest(Session& s) {
+  if (s.phase == Phase::live && !was_resumed(s) && s.window == Window::reopened_unheard &&
+      s.timer == Timer::none && !s.paused) {
+    keep_at_rest(s);
+  }
+}
+
 // Gives a refilled entry to the socket that outlived the table. Nothing has reached that socket
 // since, so its own counters are exact. The entry keeps what it has told the peer meanwhile.
 HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, Detail& socket,
@@ -159,6 +167,7 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, De
   s.splice = {.input_start = link.input_start,
               .output_start = link.output_start,
               .sent = socket.sent,
+              .resent = socket.sent,
               // With output in flight or room for more, a new ACK will set it.
               .wl1 = socket.acked == socket.sent && socket.peer_window < s.facts.agreed.peer_mss
                          ? kNever

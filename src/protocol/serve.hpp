@@ -256,8 +256,14 @@ HOLDFAST_INLINE Op duty_of_owner(const Session& s, const Call& call, const World
   return is_waking(s) && has_flag(call, kTended) ? Op::tick : Op::tend;
 }
 
+// Another stack may be probing with a byte, and has to get the window first. See announce().
+HOLDFAST_INLINE bool is_queued_ack_due(const Session& s, Millis now) {
+  return is_queued(s) && now - s.changed_at >= kLongestQueuedAckMs &&
+         ack_point(s) > s.in.last_ack_sent && (s.kin == Kin::linux_like || ignores_zero_window(s));
+}
+
 // Says whether and when the owner is to call again, once `done` has been done.
-HOLDFAST_INLINE Status plan_tending(const Session& s, Op done, Call& call, const World& world,
+HOLDFAST_INLINE Status plan_tending(Session& s, Op done, Call& call, const World& world,
                                     Made& made) {
   if (s.owner != world.cookie || s.phase != Phase::live) return Status::not_yours;
   if (done == Op::tick) return is_waking(s) ? Status::pending : Status::ok;
@@ -266,6 +272,8 @@ HOLDFAST_INLINE Status plan_tending(const Session& s, Op done, Call& call, const
     // Linux counts each try that was refused as a window probe that got no answer, and gives up
     // after tcp_retries2 of them, which takes 8 s. Any ACK clears the count.
     if (has_deferred_output(s)) prompt_socket(s, made);
+    merge_paths();
+    if (is_queued_ack_due(s, world.now)) make_ack(s, made.add(), ack_point(s), world.now);
     return Status::pending;
   }
   // The daemon may also have gone between a reopening and its first tick. And a session whose

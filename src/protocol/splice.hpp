@@ -49,7 +49,7 @@ HOLDFAST_INLINE bool scales(const Session& s, const Segment& syn) {
 HOLDFAST_INLINE void join(Session& s, const Segment& syn, Offset input_start, const World& world) {
   Splice& splice = s.splice;
   splice.input_start = splice.wl1 = input_start;
-  splice.sent = splice.output_start;
+  splice.sent = splice.resent = splice.output_start;
   splice.seq_shift = (output_seq(s, splice.output_start - 1) - Offset{syn.seq.raw}).raw;
   splice.ts_shift = (read_clock(s.clock, world.now) - Offset{syn.tsval.raw}).raw;
   // After a table loss, only a shift that is not zero shows that this socket was spliced.

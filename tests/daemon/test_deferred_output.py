@@ -5,7 +5,7 @@ from harness import Stage, wait_until
 from operating import EGRESS, Hook
 
 CROWD = 260  # So many stay held with input waiting, which keeps the meter on.
-LONGEST_PACING = 5.99
+LONGEST_PACING = 19.99
 
 
 def test_a_reply_outlasts_its_wait_although_the_application_is_blocked(rig):
@@ -32,7 +32,7 @@ def test_a_reply_outlasts_its_wait_although_the_application_is_blocked(rig):
         talk.app_writes(5)
         wait_until(lambda: talk.session.progress()[1] == talk.written, "the write")
         stage.app.process.freeze()
-        wait_until(lambda: any(each.length == 5 for each in talk.trace().to_peer), "the reply")
+        wait_until(lambda: any(each.length == 5 for each in talk.trace().to_peer), "the reply", 60)
         assert time.monotonic() - restarted_at >= LONGEST_PACING
         stage.app.process.thaw()
     stage.daemon.thaw()

@@ -84,14 +84,15 @@ TEST(Echo, InputAfterALongSilenceGetsNone) {
   EXPECT_EQ(echo_of_commit(t, 20), 0U);
 }
 
-TEST(Echo, OurSocketGetsOneOnlyWithAnAckForAllItsOutput) {
+TEST(Echo, OurSocketGetsNoneWhileARetransmissionStaysInFlight) {
   for (const bool sack : {false, true}) {
     Trace t(Stack{.sack = sack});
-    t.socket_sends({.length = 20});
+    t.socket_sends({.length = 9000});
     const Seq tsval = t.last().tsval;
-    t.peer_sends({.ack = 10, .echo = tsval});
+    t.socket_sends({.length = 4000});
+    t.peer_sends({.ack = 2000, .echo = tsval});
     EXPECT_EQ(t.last().tsecr.raw, sack ? tsval.raw : 0);
-    t.peer_sends({.ack = 20, .echo = tsval});
+    t.peer_sends({.ack = 4000, .echo = tsval});
     EXPECT_EQ(t.last().tsecr, tsval);
   }
 }

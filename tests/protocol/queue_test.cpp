@@ -152,7 +152,7 @@ TEST(Queue, TheReplyToSuchARequestLeavesTheWindowOpen) {
 TEST(Queue, AWaitEndsInTimeEvenIfTheDaemonGivesNoTurn) {
   Trace t = resumed(Credit::spent);
   t.commit(7, kReplyFollows);
-  t.wait(5999);
+  t.wait(19'999);
   EXPECT_EQ(t.socket_sends(kReply), "");
   EXPECT_EQ(t.call(Op::tend), "socket: seq 7 ack 20 win 60000");
   t.wait(1);
@@ -277,6 +277,16 @@ Trace replied_after_retries() {
   t.socket_sends(kReply);
   t.peer_sends({.ack = 25, .window = 60'000});
   return t;
+}
+
+TEST(Queue, LinuxGetsItsAckInTimeWhileItsWindowStillWaits) {
+  Trace t = replied_after_retries();
+  t.wait(5999);
+  EXPECT_EQ(t.call(Op::tend), "");
+  t.wait(1);
+  EXPECT_EQ(t.call(Op::tend), "peer: seq 25 ack 7 win 0");
+  EXPECT_EQ(t.call(Op::tend), "");
+  EXPECT_EQ(t.call(Op::reopen), "peer: seq 25 ack 7 win 60000");
 }
 
 TEST(Queue, AReopeningWeighsMoreAfterALongWait) {

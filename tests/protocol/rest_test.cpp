@@ -36,6 +36,18 @@ TEST_F(AtRest, NorWhenTheApplicationRestarts) {
   EXPECT_FALSE(has_timer(t_.session()));
 }
 
+TEST_F(AtRest, ThatOfRelease050IsConverted) {
+  t_.adopt(13, kIdle);
+  Session old = t_.session();
+  old.window = Window::reopened_unheard;
+  Session waking = old;
+  waking.timer = Timer::probe;
+  convert_rest(old);
+  convert_rest(waking);
+  EXPECT_EQ(old.window, Window::open);
+  EXPECT_EQ(waking.window, Window::reopened_unheard);
+}
+
 TEST_F(AtRest, NotIfTheLostTableMayHaveBeenRepeatingAReopening) {
   Detail socket = kIdle;
   --socket.calm.seconds;

@@ -93,8 +93,8 @@ def test_a_wait_for_credit_ends_by_itself(rig, paced):
             talk.session.commit(talk.read, reply_follows=True)
             talk.app_writes(5)
             has_waited = not any(each.length == 5 for each in talk.trace().to_peer)
+            wait_until(lambda: has_reopened(talk), "the reopening", 60)
             talk.peer_reads()
-            wait_until(lambda: has_reopened(talk), "the reopening")
         stage.daemon.thaw()
         return has_waited
 

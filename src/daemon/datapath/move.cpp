@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "protocol/backlog.hpp"
+#include "protocol/restore.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -147,6 +148,7 @@ void copy_sessions(const Tables& from, const Tables& to, Lease& lease, Millis fr
     for (auto& entry : std::span(reinterpret_cast<filter::Entry*>(values), count)) {
       protocol::Session& s = entry.session;
       if (filter::is_leftover(s.phase)) continue;
+      protocol::convert_rest(s);
       protocol::note_move(s, frozen_at, time);
       if (s.facts.agreed.outbound) continue;
       ++inbound[s.service];
