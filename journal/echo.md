@@ -40,3 +40,7 @@ The same order of options has replaced a wrong guess, that Linux offers a window
 ## Tests
 
 `tests/protocol/echo_test.cpp` has the rule. In `simulation.delay_jumps_past_the_time_out`, the model peer fails at step 2. That scenario at once found that a session's first input counted as following a silence.
+`simulation.delay_jumps_past_our_own_time_out` applies the same check to our socket.
+
+The drawn schedules check our socket too, but only for output that was in flight at its last time-out (`acks_queue`). ACKs queue between the filter and the model's socket, which may meanwhile send new output
+and repeat it in a fast retransmit. That undoes no time-out. The wider check failed 16 of 300,000 schedules, and the one that was traced was of this kind.

@@ -38,7 +38,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Stack, family, window_rule, prob
                                                 scale, sack, timestamps, nagle, mss, burst, buffer,
                                                 rto, first_probe, ack_delay, tick, retries,
                                                 keep_alive, keep_alive_retries, keep_alive_garbage,
-                                                undoes_by_echo, retry_time)
+                                                undoes_by_echo, acks_queue, retry_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fault, kind, within_steps, after, before_confirm,
                                                 duration, damage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Path, delay, jitter, loss_percent,

@@ -92,7 +92,7 @@ Stack draw_peer(Dice& dice, Time round_trip) {
 }
 
 Stack draw_kernel(Dice& dice, Time round_trip) {
-  Stack stack{.undoes_by_echo = true, .sack = true, .timestamps = true};
+  Stack stack{.undoes_by_echo = true, .acks_queue = true, .sack = true, .timestamps = true};
   stack.nagle = dice.percent(30);
   stack.burst = dice.one_of({1, 16});
   stack.buffer = dice.one_of({4096, 0xffff, 0xffff, 1 << 20});

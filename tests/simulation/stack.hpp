@@ -48,6 +48,7 @@ struct Stack {
   bool postpones_retries = false;  // Every arrival starts its retransmission timer again.
   bool resets_after_gap = false;   // If its FIN is acknowledged by a SEQ past RCV.NXT.
   bool undoes_by_echo = false;     // And may then lose count of its retransmissions for good.
+  bool acks_queue = false;         // Only what was in flight at a time-out counts for that.
   int scale = -1;                  // None.
   bool sack = false;
   bool timestamps = false;

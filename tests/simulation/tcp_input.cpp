@@ -143,7 +143,8 @@ void Tcp::take_ack(const Packet& packet, Bytes start, Bytes ack) {
   }
   const std::uint32_t echo = packet.stamps.value_or(Stamps{}).echo;
   const bool undoes = stack_.undoes_by_echo && echo != 0 && ahead(echo, resent_at_) < 0;
-  if (undoes && !stack_.sack && ack < std::min(resent_, timed_out_up_to_)) {
+  const Bytes at_risk = stack_.acks_queue ? std::min(resent_, timed_out_up_to_) : resent_;
+  if (undoes && !stack_.sack && ack < at_risk) {
     throw Violation("timestamps: an echo undoes a time-out with a retransmission in flight");
   }
   cwnd_ += std::min(ack - una_, 2 * stack_.mss);
