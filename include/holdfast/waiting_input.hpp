@@ -62,7 +62,6 @@ class WaitingInput {
     Time backlog_since = Time::max();
     Time hidden_since = Time::max();   // The same, of what may still be there.
     Time unheard_since = Time::max();  // The same, of what is no longer waited for.
-    bool knows_backlog = false;        // The filter is recent enough to say.
   };
 
   explicit WaitingInput(Owner& owner) : owner_(owner) {}

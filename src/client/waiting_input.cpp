@@ -60,7 +60,6 @@ Status session_of(const WaitingCall& entry) {
     status.arrived = Status::kUnknown;
     status.uncommitted_since = status.waits_since;
   }
-  status.knows_backlog = waiting.backlog != BacklogState::unknown;
   if (waiting.backlog >= BacklogState::arrived) {
     status.backlog_since = recent_time(waiting.backlog_began_at);
   }

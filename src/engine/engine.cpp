@@ -145,7 +145,7 @@ Time Engine::due() const {
   }
   // A loop that slept until a distant deadline could not tell that it was stopped just before it.
   return std::min({due, shared_.timers.due(), shared_.due_rows.due(), probation_.due(),
-                   sessions_.next_review(), now + order::kAway});
+                   sessions_.next_review(), roll_call_.due(), now + order::kAway});
 }
 
 Engine::Health Engine::health() const {
@@ -166,6 +166,7 @@ Slot* Engine::slot_of(Subject subject) const {
 void Engine::note_absence(Time began, Time now) {
   shared_.horizon.note_absence(began, now);
   sessions_.note_absence(began);
+  roll_call_.note_absence(began);
 }
 
 Time Engine::first_deadline() const {
@@ -184,7 +185,7 @@ void Engine::expire_deadlines(Time now) {
     Slot& slot = *sessions_.find(id);
     const Time due = slot.progress().timer;
     if (awaits_paused_input(due, slot.timer_rank(), now)) return true;
-    has_late_input = slot.holds_own_timer() || slot.timer_awaits_input();
+    has_late_input = slot.holds_own_timer() || slot.awaits_input_from(due);
     return has_late_input && now < options().end_of_wait(std::max(due, started_));
   };
   while (const auto id = shared_.timers.take_passed(now, timer_waits)) {
@@ -195,8 +196,11 @@ void Engine::expire_deadlines(Time now) {
     slot.timer_has_expired();
     sessions_.touched(slot);
   }
+  roll_call_.step(now);
   const auto row_waits = [&](std::uint64_t id) {
-    return awaits_paused_input(shared_.rows.find(id)->due, Waits::Rank::moving, now);
+    const Time due = shared_.rows.find(id)->due;
+    if (awaits_paused_input(due, Waits::Rank::moving, now)) return true;
+    return roll_call_.holds_back(due, now) && now < options().end_of_wait(std::max(due, started_));
   };
   for (std::size_t left = kDueInATurn; left > 0; --left) {
     const auto id = shared_.due_rows.take_passed(now, row_waits);

@@ -14,6 +14,7 @@
 #include "engine/isolation.hpp"
 #include "engine/memory_budget.hpp"
 #include "engine/probation.hpp"
+#include "engine/roll_call.hpp"
 #include "engine/sessions.hpp"
 #include "engine/transaction.hpp"
 
@@ -175,6 +176,7 @@ class Engine {
   MemoryBudget memory_;
   const bool had_sessions_;
   Sessions sessions_;
+  RollCall roll_call_{sessions_};
 
   const Time started_;
   const Time outage_began_;

@@ -19,7 +19,6 @@ Slot::Slot(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::
       inbox_(*line_, *stored_, shared.journal, shared.load),
       source_(shared.horizon),
       unhandled_(shared.unhandled),
-      peer_backlog_(line_->is_upstream() ? std::make_unique<order::PeerBacklog>() : nullptr),
       seen_(line_->phase()),
       inherited_(seen_ == Phase::loaded),
       owes_resumed_(options().takes_resumed && progress().opened),

@@ -13,7 +13,6 @@
 #include "engine/shared.hpp"
 #include "holdfast/address.hpp"
 #include "order/late_input.hpp"
-#include "order/peer_backlog.hpp"
 
 namespace holdfast::engine {
 
@@ -127,8 +126,8 @@ class Slot {
   // Asks the wire about an upstream's input, before any is read. A deadline may be `waiting`.
   void review_late_input(bool waiting);
   [[nodiscard]] bool has_late_input() const { return late_input_.since() != kNever; }
-  // Asks the wire whether input that was written before its timer's deadline has yet to be handled.
-  bool timer_awaits_input();
+  // Asks the wire whether input that was written by then has yet to be handled.
+  bool awaits_input_from(Time time);
   void backlog_has_changed();
   // Does what follows from any change. True if that changes what is stored.
   bool settle();
@@ -178,7 +177,7 @@ class Slot {
   [[nodiscard]] bool overruns_close() const;
   void end_if_overrunning();
   [[nodiscard]] bool may_read() const;
-  ports::Line::Unread ask_wire(bool waiting);
+  void ask_wire(bool waiting);
 
   [[nodiscard]] Time unread_since() const;
   // What its input would wait for, if it had any.
@@ -198,7 +197,6 @@ class Slot {
   order::InputHorizon::Source source_;
   order::InputHorizon::Source unhandled_;
   order::LateInput late_input_;
-  std::unique_ptr<order::PeerBacklog> peer_backlog_;  // Of an upstream, unless the wire knows.
 
   std::error_code ending_;  // Why the engine has ended it.
   std::uint64_t state_changes_ = 0;

@@ -128,7 +128,6 @@ bool Slot::read(std::size_t most) {
   const std::size_t count = line_->input().size() - before;
   if (count > 0) inbox_.has_read(since);
   shared_.batches.add(line_->encrypts() ? stored_->streams.input.end() - records_end : count);
-  if (peer_backlog_) peer_backlog_->note_read(count, shared_.now);
   if (line_->offer() == ports::Line::Offer::never) inbox_.take_rest(inbox_.rest().size());
   if (progress().discards_input) inbox_.take_rest(0);
   return true;
@@ -172,35 +171,28 @@ void Slot::drop_leftovers() {
 void Slot::end_for_memory() { ending_ = std::make_error_code(std::errc::not_enough_memory); }
 
 void Slot::note_absence(Time began) {
-  if (peer_backlog_) peer_backlog_->note_absence(began, shared_.now);
   if (is_upstream()) late_input_.date_back(began);
 }
 
-ports::Line::Unread Slot::ask_wire(bool waiting) {
+void Slot::ask_wire(bool waiting) {
   const auto unread = is(Phase::ended) ? ports::Line::Unread{} : line_->ask_unread(waiting);
   unheard_since_ = unread.unheard_since;
   // A terminal is not followed from turn to turn, so its backlog may already have been read.
   if (!is_upstream() && !has_late_input()) late_input_.date_back(unread.backlog_since);
   late_input_.note_answer(unread.since, inbox_.waiting_since(),
                           std::max(unread.seen_at, shared_.now));
-  return unread;
 }
 
 void Slot::review_late_input(bool waiting) {
   if (!is_current() || !(waiting || has_late_input() || line_->readable())) return;
-  const auto unread = ask_wire(waiting && !holds_nothing_back());
-  if (unread.knows_backlog) {
-    peer_backlog_.reset();
-  } else if (!peer_backlog_) {
-    peer_backlog_ = std::make_unique<order::PeerBacklog>();
-  }
+  ask_wire(waiting && !holds_nothing_back());
 }
 
-bool Slot::timer_awaits_input() {
+bool Slot::awaits_input_from(Time time) {
   if (is_upstream() || !is_current()) return false;  // The horizon has waited for an upstream's.
   if (!holds_nothing_back() && timer_rank() == Waits::Rank::moving && !is_ending()) {
     ask_wire(true);
-    if (late_input_.since() <= progress().timer) return true;
+    if (late_input_.since() <= time) return true;
   }
   late_input_ = {};
   return false;

@@ -99,13 +99,7 @@ void Slot::tell_others() {
   line_->set_standing(standing);
 
   Time oldest = std::min(standing.owed_since, unread_since());
-  if (is_upstream() && !standing.set_aside) {
-    if (peer_backlog_ && !is(Phase::ended)) {
-      peer_backlog_->note_window(standing.shuts_window, shared_.now);
-      oldest = peer_backlog_->oldest(oldest, shared_.now);
-    }
-    oldest = std::min(oldest, late_input_.since());
-  }
+  if (is_upstream() && !standing.set_aside) oldest = std::min(oldest, late_input_.since());
   hold_deadlines(oldest);
   if (progress().waiting_since != kNever || progress().carried > 0) {
     unhandled_.set(unhandled_since());

@@ -52,7 +52,7 @@ Line::Unread Line::ask_unread(bool waits) {
   } else if (status->arrived > core_.read_end()) {
     since = std::min(since, arrivals_.unread_since());
   }
-  return {since, status->backlog_since, Clock::now(), status->knows_backlog, status->unheard_since};
+  return {since, status->backlog_since, Clock::now(), status->unheard_since};
 }
 
 Time Line::backlog_until() const {

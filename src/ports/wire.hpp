@@ -85,7 +85,6 @@ class Line {
     Time since = kNever;          // No input that has yet to be read was written before then.
     Time backlog_since = kNever;  // Nor was any of its last backlog, which may have been read.
     Time seen_at{};               // When that was so, if later than the turn began.
-    bool knows_backlog = false;   // Otherwise these leave out what the peer may still have.
     Time unheard_since = kNever;  // The date of a backlog that is no longer waited for.
   };
   // Asks the filter. If the caller `waits` for a better answer, the peer may be asked too.

@@ -49,11 +49,10 @@ class Wire::Line final : public ports::Line {
   }
   Unread ask_unread(bool waits) override {
     if (!peer_.sender || peer_.error)
-      return {.since = unread_since(), .knows_backlog = !!peer_.sender};
+      return {.since = unread_since()};
     const WaitingInput::Status status = peer_.sender->look(waits && !wire_.fenced_);
     return {.since = std::min(unread_since(), status.hidden_since),
             .backlog_since = status.backlog_since,
-            .knows_backlog = true,
             .unheard_since = status.unheard_since};
   }
   [[nodiscard]] Time backlog_until() const override { return {}; }

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "order/peer_backlog.hpp"
 #include "times.hpp"
 
 namespace holdfast::order {
@@ -31,14 +30,6 @@ TEST(LateInput, ALinkThatIsNeverIdleDoesNotStopTime) {
   LateInput input;
   for (int ms = 100; ms <= 1000; ms += 10) input.note_answer(at(ms - 15), at(ms - 25), at(ms));
   EXPECT_GE(input.since(), at(900));
-}
-
-TEST(PeerBacklog, TheServersOwnLongTurnDoesNotEndIt) {
-  PeerBacklog backlog;
-  backlog.note_absence(at(0), at(1000));
-  backlog.note_read(PeerBacklog::kLargeRead, at(1900));
-  backlog.note_absence(at(1900), at(3000));
-  EXPECT_EQ(backlog.oldest(kNever, at(3000)), at(0));
 }
 
 }  // namespace

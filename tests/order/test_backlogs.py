@@ -125,6 +125,31 @@ def test_a_row_waits_for_an_answer_behind_a_late_ack(rig: Rig, kind: str) -> Non
     tills.wait_for("timed-out")
 
 
+@both_kinds
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_a_row_waits_for_a_terminals_answer_too(rig: Rig, kind: str, fault: str) -> None:
+    tills = Tills(rig, kind)
+    till, caller = tills.start(), tills.call()
+    caller.ask("hello")
+    getattr(till, fault)()
+    caller.say("row 500")
+    wait_for_retransmission(caller)
+    cut_off_data(rig, caller)
+    caller.say("answer")
+    time.sleep(0.5)  # A shorter freeze is no stall.
+    if fault == "kill":
+        tills.start()
+    else:
+        till.thaw()
+    caller.hear()
+    time.sleep(OVERDUE_SECONDS)
+    mend(rig)
+    tills.wait_for("answer")
+    assert "timed-out" not in tills.verbs()
+    caller.say("row 10")
+    tills.wait_for("timed-out")
+
+
 def test_a_timer_waits_for_its_terminals_answer_behind_a_late_ack(rig: Rig) -> None:
     tills = Tills(rig, "handler")
     till, caller = tills.start(), tills.call()

@@ -1,0 +1,46 @@
+#include "engine/roll_call.hpp"
+
+#include <algorithm>
+
+namespace holdfast::engine {
+namespace {
+
+// Each costs a call to the filter, and a recovery needs most of the loop's time.
+constexpr std::size_t kAskedInAStep = 256;
+
+}  // namespace
+
+// An absence during a call waits for the next, so a server that is always late still runs its rows.
+bool RollCall::holds_back(Time due, Time now) {
+  if (unsettled_.empty() && next_since_ <= due) {
+    since_ = std::exchange(next_since_, kNever);
+    began_at_ = ask_at_ = now;
+    for (const auto& [id, slot] : sessions_.all()) {
+      if (!slot->is_upstream()) unsettled_.push_back({id});
+    }
+    step(now);
+  }
+  return since() <= due;
+}
+
+bool RollCall::is_unsettled(Time due) const {
+  return since() <= due || (unheard_.first <= due && due <= unheard_.second);
+}
+
+void RollCall::step(Time now) {
+  if (now < due()) return;
+  ask_at_ = now + Deadlines::kAskAgain;
+  for (std::size_t left = std::min(unsettled_.size(), kAskedInAStep); left > 0; --left) {
+    const Terminal terminal = unsettled_.front();
+    unsettled_.pop_front();
+    Slot* const slot = sessions_.find(terminal.id);
+    if (slot == nullptr) continue;
+    if (slot->awaits_input_from(began_at_)) {
+      unsettled_.push_back({terminal.id, true});
+    } else if (terminal.was_awaited && slot->unheard_since() != kNever) {
+      unheard_ = {unheard_.second < since_ ? since_ : unheard_.first, now};
+    }
+  }
+}
+
+}  // namespace holdfast::engine

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <utility>
+
+#include "engine/sessions.hpp"
+
+namespace holdfast::engine {
+
+// Any terminal may have the answer that a row waits for. So after an absence, a due row waits until
+// each has shown that the absence has left no input in its own buffer. Nobody is asked until a row
+// is due.
+class RollCall {
+ public:
+  explicit RollCall(Sessions& sessions) : sessions_(sessions) {}
+
+  void note_absence(Time began) { next_since_ = std::min(next_since_, began); }
+  // For a row that could otherwise go ahead.
+  bool holds_back(Time due, Time now);
+  // The same without asking, or a terminal that it would wait for could not be heard.
+  [[nodiscard]] bool is_unsettled(Time due) const;
+
+  [[nodiscard]] Time due() const { return unsettled_.empty() ? kNever : ask_at_; }
+  void step(Time now);
+
+ private:
+  struct Terminal {
+    std::uint64_t id;
+    bool was_awaited = false;
+  };
+
+  [[nodiscard]] Time since() const { return unsettled_.empty() ? next_since_ : since_; }
+
+  Sessions& sessions_;
+  Time next_since_ = order::kLongAgo;  // The first absence that no call has begun for.
+  // These four are of the latest call.
+  Time since_ = kNever;
+  Time began_at_;
+  Time ask_at_;
+  std::deque<Terminal> unsettled_;
+  std::pair<Time, Time> unheard_{kNever, order::kLongAgo};  // Deadlines in this span are in doubt.
+};
+
+}  // namespace holdfast::engine
