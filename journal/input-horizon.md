@@ -26,14 +26,10 @@ ago, the filter is asked, which costs one call. The same time gives handlers and
 I first meant to use the filter's `waiting_since`. A partial commit moves that forward, so it can make
 input look new. `Wait::began_at` moves only when nothing waits, and so errs toward older.
 
-## The guess that stays
+## Input that has not arrived
 
-The plan was to be rid of the guess that a read of 8 KiB means a backlog. But stalled steps shut the
-upstream's window, so answers that were sent in time stay in the upstream's own buffer, and arrive
-after the deadline. TCP does not say where that backlog ends, and its timestamps date a segment's
-sending and not the write. So `PeerBacklog` dates input back to the shutting for as long as it keeps
-the window shut, and only then falls back on the old guess. Every 10 MiB moves the date on, so that
-an upstream which is always ahead of us cannot stop time.
+Stalled steps shut the upstream's window, so answers that were sent in time stay in the upstream's own buffer, and arrive
+after the deadline. Until 0.6.0 the end of such a backlog was guessed from the sizes of reads. Now [the peer's TCP shows it](peers-backlog.md).
 
 Netty's timers live in the JVM, and follow only the part of the rule about their own channel.
 Time-outs that an upstream answers are rows there, as elsewhere.

@@ -19,6 +19,7 @@ None of these counts while the peer's SND.NXT is known to lie beyond what has ar
 A probe leaves only when a deadline or a new connection waits for the answer. The waiting worker asks for it, so it needs no daemon. An idle peer is not probed after a move or a table loss, since a NAT may have forgotten it.
 
 In the engine, `LateInput` keeps the filter's date until all that arrived under it is handled. A deadline asks the filter after the clock is read, and does not rely on the last poll.
+After a start or a stall, the first row that is due begins a `RollCall` of all terminals, 256 at a time. Nothing says which of them has a row's answer.
 
 ## How it is tested
 `engine-simulation --senders` gives each peer a send buffer, a path and an entry that the real `backlog.hpp` keeps, and orders connections with the real `Turnstile`.
@@ -37,8 +38,9 @@ Its paths lose nothing and its windows stay open, so those cases are left to `te
 ## What is left
 - A wait ends unmarked once a peer has left probes unanswered for 3 s, or has had room for 30 s. A send buffer is taken to hold at most 8 MiB for an upstream, and 1 MiB for a terminal.
 - A peer shows what it has kept back only after its first ACK, so a queue of unread connections moves by one in a round trip. With more than 32 at one address, their peers are not waited for.
-- `PeerBacklog` still estimates for an upstream that is unprotected, or whose filter is older than 0.6.0.
-- A deadline asks only upstreams and its own session. Other terminals get `kCatchUp`, as before.
+- Nothing is known of the buffer of a peer that is unprotected, or whose filter is older than 0.6.0. The estimate that they had in 0.5.0 is gone.
+- A timer asks only upstreams and its own session, since one slow upload would otherwise stop every heartbeat. Other terminals, and connections that have yet to be accepted, get `kCatchUp`.
+- A row asks the terminals only after a start or a stall. The loop does not notice a move of the table.
 - The age of input still rests on `Line::backlog_until`.
 - Input that the path has lost is not waited for, unless a FIN has come from beyond it.
 

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** A backlog was taken to be over 0.25 s after its last large read, even if the server itself had spent that time.
 
-**Fix.** [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived. The estimate that remains for other sessions now outlasts the server's own absences.
+**Fix.** [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived. A first cure prolonged the estimate at each absence, which caused [BF4](BF4-slow-callbacks-stop-all-time-outs.md).
 
-**Test.** `test_a_row_waits_for_an_answer_behind_a_late_ack` in `tests/order/test_backlogs.py`, `LateInput.*` and `PeerBacklog.TheServersOwnLongTurnDoesNotEndIt`.
+**Test.** `test_a_row_waits_for_an_answer_behind_a_late_ack` in `tests/order/test_backlogs.py`, and `LateInput.*`.
 
 **Cost.** [The account of the rule](../peers-backlog.md) has its cost, its limits and the attempts that were dropped.
