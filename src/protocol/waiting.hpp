@@ -12,7 +12,7 @@
 namespace holdfast::protocol {
 
 enum class BacklogState : u8 {
-  none,  // A filter before 0.6.0 always says this.
+  none,     // A filter before 0.6.0 always says this.
   arrived,  // It may have yet to be handled.
   hidden,   // The peer may have more.
   unasked,  // The same, and Op::ask would send it a probe.

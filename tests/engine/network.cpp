@@ -48,8 +48,7 @@ class Wire::Line final : public ports::Line {
     return first == peer_.arrivals.end() ? kNever : first->second;
   }
   Unread ask_unread(bool waits) override {
-    if (!peer_.sender || peer_.error)
-      return {.since = unread_since()};
+    if (!peer_.sender || peer_.error) return {.since = unread_since()};
     const WaitingInput::Status status = peer_.sender->look(waits && !wire_.fenced_);
     return {.since = std::min(unread_since(), status.hidden_since),
             .backlog_since = status.backlog_since,
