@@ -206,7 +206,10 @@ void Engine::expire_deadlines(Time now) {
     const auto id = shared_.due_rows.take_passed(now, row_waits);
     if (!id) return;
     if (!options().takes_due_rows) continue;
-    if (sessions_.oldest_input() <= shared_.rows.find(*id)->due) shared_.rows.mark_overtaking(*id);
+    const Time due = shared_.rows.find(*id)->due;
+    if (sessions_.oldest_input() <= due || roll_call_.is_unsettled(due)) {
+      shared_.rows.mark_overtaking(*id);
+    }
     shared_.turns.add(Subject::row(*id));
   }
 }
