@@ -50,6 +50,8 @@ void Engine::receive(Time now) {
   }
   retry(now);
   shared_.rows.settle();
+  for (const auto& [id, shut_at] : shared_.reopened) roll_call_.note_reopening(id, shut_at);
+  shared_.reopened.clear();
   // In a stall of the disk, peers get no ACK and no reply, so their silence means nothing.
   if (shared_.batches.is_stalled(now)) return;
   expire_deadlines(now);

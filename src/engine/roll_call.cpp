@@ -10,13 +10,27 @@ constexpr std::size_t kAskedInAStep = 256;
 
 }  // namespace
 
+void RollCall::note_absence(Time began) {
+  next_since_ = std::min(next_since_, began);
+  calls_all_ = true;
+}
+
+void RollCall::note_reopening(std::uint64_t id, Time shut_at) {
+  next_since_ = std::min(next_since_, shut_at);
+  calls_all_ |= reopened_.size() > sessions_.all().size();  // Most of them have gone.
+  if (!calls_all_) reopened_.insert(id);
+}
+
 // An absence during a call waits for the next, so a server that is always late still runs its rows.
 bool RollCall::holds_back(Time due, Time now) {
   if (unsettled_.empty() && next_since_ <= due) {
     since_ = std::exchange(next_since_, kNever);
     began_at_ = ask_at_ = now;
-    for (const auto& [id, slot] : sessions_.all()) {
-      if (!slot->is_upstream()) unsettled_.push_back({id});
+    const std::set<std::uint64_t> reopened = std::exchange(reopened_, {});
+    if (std::exchange(calls_all_, false)) {
+      for (const auto& [id, slot] : sessions_.all()) unsettled_.push_back({id});
+    } else {
+      for (const std::uint64_t id : reopened) unsettled_.push_back({id});
     }
     step(now);
   }

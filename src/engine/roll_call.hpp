@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <set>
 #include <utility>
 
 #include "engine/sessions.hpp"
@@ -15,7 +16,9 @@ class RollCall {
  public:
   explicit RollCall(Sessions& sessions) : sessions_(sessions) {}
 
-  void note_absence(Time began) { next_since_ = std::min(next_since_, began); }
+  void note_absence(Time began);
+  // That terminal's window had been shut since then.
+  void note_reopening(std::uint64_t id, Time shut_at);
   // For a row that could otherwise go ahead.
   bool holds_back(Time due, Time now);
   // The same without asking, or a terminal that it would wait for could not be heard.
@@ -34,6 +37,8 @@ class RollCall {
 
   Sessions& sessions_;
   Time next_since_ = order::kLongAgo;  // The first absence that no call has begun for.
+  bool calls_all_ = true;
+  std::set<std::uint64_t> reopened_;  // Otherwise the next call is of these.
   // These four are of the latest call.
   Time since_ = kNever;
   Time began_at_;

@@ -42,6 +42,8 @@ struct Shared {
   Backlog backlog;
   Batches batches;
   Inbox::Load load;
+  // The sessions whose windows have reopened since the last turn, and when each was shut.
+  std::vector<std::pair<std::uint64_t, Time>> reopened;
 };
 
 }  // namespace holdfast::engine

@@ -202,6 +202,7 @@ class Slot {
   std::uint64_t state_changes_ = 0;
   std::uint64_t late_record_bytes_ = 0;  // Appended since the backlog was last low.
   Time unheard_since_ = kNever;
+  Time shut_at_ = kNever;  // Of its window, while that stays shut.
   const Time added_at_ = shared_.now;
   std::uint64_t taken_ = 0;  // The output that its peer had at the last review.
   std::uint32_t out_ = 0;

@@ -97,6 +97,11 @@ void Slot::tell_others() {
       .reads = may_read(),
       .input_is_over = progress().end_handled || progress().discards_input};
   line_->set_standing(standing);
+  if (standing.shuts_window) {
+    shut_at_ = std::min(shut_at_, shared_.now);
+  } else if (shut_at_ != kNever) {
+    shared_.reopened.emplace_back(id(), std::exchange(shut_at_, kNever));
+  }
 
   Time oldest = std::min(standing.owed_since, unread_since());
   if (is_upstream() && !standing.set_aside) oldest = std::min(oldest, late_input_.since());

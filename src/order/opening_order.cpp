@@ -8,10 +8,9 @@ OpeningOrder::OpeningOrder(const std::vector<Standing>& waiting, std::vector<New
     : newcomers_(std::move(newcomers)) {
   earlier_.reserve(waiting.size());
   const auto is_unread = [](const Standing& each) { return each.taken == 0 && each.arrived > 0; };
-  const bool is_crowd = std::ranges::count_if(waiting, is_unread) > kMostAskedInTurn;
+  asks_in_turn_ = std::ranges::count_if(waiting, is_unread) <= kMostAskedInTurn;
   for (const Standing& each : waiting) {
-    earlier_.push_back(
-        {each.id, each.opening, each.waits_since, each.arrived, !(is_crowd && is_unread(each))});
+    earlier_.push_back({each.id, each.opening, each.waits_since, each.arrived, is_unread(each)});
   }
   std::ranges::sort(earlier_, {}, &Earlier::opening);
   std::ranges::sort(newcomers_, {}, &Newcomer::opening);
@@ -20,7 +19,10 @@ OpeningOrder::OpeningOrder(const std::vector<Standing>& waiting, std::vector<New
 // What it has taken since is newer, so a connection that is never idle holds nobody back for good.
 bool OpeningOrder::is_handled(Earlier& earlier, const Standing& standing, Time last_opening) {
   if (standing.set_aside) return true;
-  if (earlier.awaits_peer && standing.hidden_since <= last_opening) {
+  // The newcomers are marked for one silent peer already, and each further one would take as long.
+  if (earlier.was_unread && standing.unheard_since != kNever) asks_in_turn_ = false;
+  const bool awaits_peer = asks_in_turn_ || !earlier.was_unread;
+  if (awaits_peer && standing.hidden_since <= last_opening) {
     earlier.ends_backlog = false;
     return false;
   }

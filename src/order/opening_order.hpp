@@ -74,18 +74,19 @@ class OpeningOrder {
     Opening opening;
     Time waits_since;
     std::uint64_t end;
-    bool awaits_peer;
+    bool was_unread;
     bool ends_backlog = false;  // `end` takes in what its peer had been keeping.
     Time taken_by = kNever;     // When it was first seen to have taken its input up to `end`.
     bool handled = false;
   };
 
-  static bool is_handled(Earlier& earlier, const Standing& standing, Time last_opening);
+  bool is_handled(Earlier& earlier, const Standing& standing, Time last_opening);
 
   // Both are in the order of opening.
   std::vector<Earlier> earlier_;
   std::vector<Newcomer> newcomers_;
   Time unheard_since_ = kNever;
+  bool asks_in_turn_ = true;  // The peers of connections that were unread are waited for too.
 };
 
 }  // namespace holdfast::order

@@ -20,6 +20,8 @@ constexpr Offset kUpstreamsBuffer = Offset{8} << 20;
 constexpr Offset kTerminalsBuffer = Offset{1} << 20;
 constexpr Millis kLongestTripMs = 1000;  // From a probe to its answer.
 constexpr Millis kClockTickMs = 20;      // The filter's clock can be this far behind another.
+// A prompt ACK only adds its wait to each round trip, and a send buffer drains in a few of those.
+constexpr Millis kMostRounds = 32;
 // So many signs that are no proof by themselves end a backlog.
 constexpr u8 kSignsOfEnd = 2;
 
@@ -40,20 +42,29 @@ HOLDFAST_INLINE bool is_ack_late(const Session& s, Millis now) {
          (s.facts.agreed.outbound || now - s.in.waiting_since >= kLateAckMs);
 }
 
+// How far behind plain TCP the input can be for the ACK that now waits, or kNever if it is stalled.
+HOLDFAST_INLINE Millis lag_of_ack(const Session& s, Millis now) {
+  const Millis wait = now - s.in.waiting_since;
+  return wait >= kLateAckMs ? kNever : kMostRounds * (wait + 2);
+}
+
 // The peer may still have input that it wrote at this time or later. Zero if it has none.
 HOLDFAST_INLINE Millis hidden_since(const Session& s, Millis now) {
   if (s.phase == Phase::ended || s.phase == Phase::unprotected) return 0;
   const Offset end = gapless_end(s);
   if (end >= s.in.fin) return 0;
-  if (has_backlog(s, now)) return s.backlog.since;
   const bool awaits_us = end > s.in.committed || is_held(s);  // And not a segment that was lost.
-  return awaits_us && is_ack_late(s, now) ? s.in.waiting_since : 0;
+  const Millis waited_since = awaits_us && is_ack_late(s, now) ? s.in.waiting_since : 0;
+  merge_paths();
+  if (!has_backlog(s, now)) return waited_since;
+  return max(s.backlog.since, (waited_since != 0 ? waited_since : now) - s.backlog.lag);
 }
 
 // The time for a backlog has run out while the peer ignored our probes, or was still sending.
 HOLDFAST_INLINE bool is_given_up(const Session& s, Millis now) {
   const Backlog& b = s.backlog;
-  if (b.since == 0 || has_backlog(s, now) || b.next_ask_at == kNever) return false;
+  if (b.since == 0 || has_backlog(s, now) || b.next_ask_at == kNever || b.lag != kNever)
+    return false;
   return b.asked_at != kNever || b.input_at - b.freed_at >= kLongestBacklogMs - kSilentBacklogMs;
 }
 
@@ -85,10 +96,20 @@ HOLDFAST_INLINE void expire(Session& s, Millis now) {
   merge_paths();
 }
 
-HOLDFAST_INLINE void begin(Session& s, Millis since, Millis now) {
+HOLDFAST_INLINE void begin(Session& s, Millis since, Millis now, Millis lag = kNever) {
   Backlog& b = s.backlog;
   expire(s, now);
-  if (b.since != 0) return;
+  if (b.since != 0) {
+    if (b.lag == kNever) return;
+    if (lag != kNever) {
+      b.lag = max(b.lag - (b.lag >> 6), lag);  // One slow sync is forgotten in time.
+      return;
+    }
+    since = min(since, max(b.since, since - b.lag));  // A stall takes over from prompt ACKs.
+    b.usual_bytes = b.mean_bytes;
+  }
+  merge_paths();
+  b.lag = lag;
   b.since = max<Millis>(since, 1);
   if (b.began_at == 0) b.began_at = b.since;
   b.freed_at = b.marked_at = now;
@@ -115,6 +136,7 @@ HOLDFAST_INLINE void count_input(Session& s, Millis now) {
 // peer may only have become busier.
 HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset start, Millis now) {
   constexpr u32 kSmallestMss = 1200;  // Of a path that can carry IPv6.
+  constexpr u32 kOptionBytes = 40;
   Backlog& b = s.backlog;
   const u32 limit =
       min<u32>(s.facts.agreed.peer_mss - (s.facts.agreed.peer_mss >> 3), kSmallestMss);
@@ -127,7 +149,10 @@ HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset star
   }
   merge_paths();
   const u32 full = b.full_bytes;
-  if (full != 0 ? segment.length % full != 0 : segment.length < limit) ++b.signs;
+  const bool is_short =
+      segment.length < limit ||
+      (segment.length <= usual && segment.length + kOptionBytes < s.facts.agreed.peer_mss);
+  if (full != 0 ? segment.length % full != 0 : is_short) ++b.signs;
 }
 
 // A sender that has room and nothing in flight keeps nothing back. An answer to a probe does not
@@ -148,7 +173,7 @@ HOLDFAST_INLINE void weigh_silence(Session& s, bool acks_more, Millis now) {
 
 // Call it before the commit point moves.
 HOLDFAST_INLINE void note_late_ack(Session& s, Millis now) {
-  if (is_ack_late(s, now)) backlog::begin(s, s.in.waiting_since, now);
+  if (is_ack_late(s, now)) backlog::begin(s, s.in.waiting_since, now, lag_of_ack(s, now));
   s.backlog.told_from = s.out.sent;
   merge_paths();
 }
@@ -159,7 +184,7 @@ HOLDFAST_INLINE void note_dropped_input(Session& s, Millis since, Millis now) {
   backlog::begin(s, since, now);
   raise(s.backlog.freed_at, now);
   s.backlog.sent = s.backlog.asked_at = kNever;
-  s.backlog.signs = 0;
+  s.backlog.next_ask_at = s.backlog.signs = 0;
 }
 
 // A NAT that has forgotten an idle flow would answer a probe with a RST. So its peer is not asked,
@@ -171,8 +196,10 @@ HOLDFAST_INLINE void leave_unasked(Session& s, Millis now) {
 
 // The table has stood frozen since then.
 HOLDFAST_INLINE void note_move(Session& s, Millis frozen_at, Millis now) {
-  const bool is_idle = now - max(s.in.waiting_since, s.born_at) >= kLongestBacklogMs &&
-                       (!has_backlog(s, now) || s.backlog.next_ask_at == kNever);
+  const bool has_rested = s.backlog.next_ask_at == kNever && s.in.waiting_since <= s.born_at;
+  const bool is_idle =
+      (has_rested || now - max(s.in.waiting_since, s.born_at) >= kLongestBacklogMs) &&
+      (!has_backlog(s, now) || s.backlog.next_ask_at == kNever);
   note_dropped_input(s, is_ack_late(s, now) ? s.in.waiting_since : frozen_at, now);
   if (is_idle) leave_unasked(s, now);
 }
@@ -181,7 +208,10 @@ HOLDFAST_INLINE void note_move(Session& s, Millis frozen_at, Millis now) {
 HOLDFAST_INLINE void note_room(Session& s, Offset seq, Offset ack, Offset edge, Millis now) {
   Backlog& b = s.backlog;
   backlog::expire(s, now);
-  if (is_zero(s.window) || (s.facts.agreed.outbound && edge <= s.in.received)) {
+  // A sender leaves unused any room for less than a segment.
+  const Offset least = s.paused ? s.facts.agreed.peer_mss : 1;
+  if (is_zero(s.window) ||
+      ((s.facts.agreed.outbound || s.paused) && edge - s.in.received < least)) {
     backlog::begin(s, s.in.received > s.in.last_ack_sent ? s.in.waiting_since : now, now);
     b.freed_at = b.asked_at = b.told_from = kNever;
   } else if (b.since != 0 && (b.freed_at == kNever || ack > s.in.last_ack_sent)) {
@@ -249,9 +279,18 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
   b.unheard_end = min(b.unheard_end, b.sent);
 }
 
+// Our zero window has answered an idle peer's keep-alive, and no owner is there to reopen it. The
+// peer can show nothing, so it counts as silent unless it goes on probing.
+HOLDFAST_INLINE bool is_shut_while_idle(const Session& s) {
+  return s.phase == Phase::held && is_zero(s.window) && s.in.received <= s.in.committed &&
+         !s.may_hide_input;
+}
+
 // Whether the answer to a probe could show anything now.
 HOLDFAST_INLINE bool is_worth_asking(const Session& s, Millis now) {
   const Backlog& b = s.backlog;
+  if (is_shut_while_idle(s)) return has_backlog(s, now) && b.asked_at == kNever;
+  merge_paths();
   return has_backlog(s, now) && b.freed_at != kNever && !is_zero(s.window) &&
          now >= b.next_ask_at && (b.sent == kNever || gapless_end(s) <= s.in.committed);
 }
@@ -263,6 +302,7 @@ HOLDFAST_INLINE bool note_asked(Session& s, Millis now) {
   constexpr u8 kDoublings = 4;
   Backlog& b = s.backlog;
   b.asked_at = min(b.asked_at, now);
+  if (is_zero(s.window)) return false;
   const bool needs_empty_segment = b.sent == kNever && now - b.asked_at >= kLateAckMs;
   if (has_output_on_its_way(s) && !needs_empty_segment) {
     b.next_ask_at = now + kFirstGap;

@@ -35,7 +35,7 @@ plant_in_engine(R3 "hasty time-out" engine/deadlines.cpp "> order::kAway" "> Dur
 plant_in_engine(P1 "refused" store/disk_reader.cpp "!(answered && disk_answers())" "false")
 plant_in_engine(EN15 "overtaken" engine/slot_waits.cpp
   "std::min(oldest, late_input_.since())" "oldest" --senders)
-plant_in_engine(EN16 "redial" order/opening_order.cpp "earlier.awaits_peer &&" "false &&" --senders)
+plant_in_engine(EN16 "redial" order/opening_order.cpp "(awaits_peer &&" "(false &&" --senders)
 
 # One for each check that those leave untried.
 plant_in_engine(early_ack "early" engine/engine.cpp

@@ -75,6 +75,18 @@ TEST_F(Openings, ACrowdOfUnreadConnectionsIsNotAskedOneByOne) {
   EXPECT_EQ(advance(order, 2001), Ids{2});
 }
 
+TEST_F(Openings, OnlyOneSilentPeerOfAnUnreadConnectionIsWaitedFor) {
+  for (int id = 1; id <= 3; ++id) open(id, id, id).hidden_since = at(id);
+  OpeningOrder order = survey({2, 3});
+  all[1].taken = 10;
+  EXPECT_EQ(advance(order, 1000), Ids{});
+  all[1].unheard_since = std::exchange(all[1].hidden_since, kNever);
+  EXPECT_EQ(advance(order, 4000), Ids{2});
+  all[2].taken = 10;
+  EXPECT_EQ(advance(order, 4001), Ids{3});
+  EXPECT_TRUE(order.may_overtake(all[3].opening));
+}
+
 TEST_F(Openings, InputThatCameAfterTheOpeningIsNotOrdered) {
   open(1, 0, 150);
   open(2, 100, 300);

@@ -189,5 +189,76 @@ TEST_F(Backlogs, AfterAMoveAnIdlePeerIsNotProbed) {
   EXPECT_EQ(hidden_since(s, now + kSilentBacklogMs), 0);
 }
 
+TEST_F(Backlogs, AMoveLeavesAPeerUnaskedThatALostTableHadLeftSo) {
+  t.commit(sent);
+  Session s = t.session();
+  s.born_at = s.in.waiting_since = t.now();
+  leave_unasked(s, t.now());
+  const Millis now = t.now() + 1000;
+  note_move(s, now, now);
+  EXPECT_FALSE(is_worth_asking(s, now));
+  EXPECT_EQ(hidden_since(s, now + kSilentBacklogMs), 0);
+}
+
+TEST_F(Backlogs, AHeldPeerThatOnlyKeepsAliveIsGivenUpAsSilent) {
+  t.commit(sent);
+  ask_and_hear(sent);
+  Session s = t.session();
+  s.phase = Phase::held;
+  s.window = Window::zero;
+  note_room(s, 0, sent, sent, t.now());
+  ASSERT_TRUE(is_worth_asking(s, t.now()));
+  EXPECT_FALSE(note_asked(s, t.now()));
+  EXPECT_EQ(hidden_since(s, t.now() + kSilentBacklogMs), 0);
+  EXPECT_EQ(unheard_since(s, t.now() + kSilentBacklogMs), t.now());
+}
+
+TEST_F(Backlogs, APauseThatClosesTheWindowBeginsOne) {
+  t.commit(sent);
+  ask_and_hear(sent);
+  Session s = t.session();
+  s.paused = true;
+  note_room(s, 0, sent, sent + 100, t.now());
+  EXPECT_EQ(hidden_since(s, t.now() + 60'000), t.now());
+}
+
+// Its messages are of nearly a segment, so none looks short.
+class BusyUpstream : public Backlogs {
+ protected:
+  BusyUpstream() {
+    t.commit(sent);
+    ask_and_hear(sent);
+    s = t.session();
+    s.facts.agreed.outbound = true;
+    now = t.now();
+    for (int i = 0; i < 500; ++i) write_and_commit(2);
+  }
+
+  void write_and_commit(Millis sync) {
+    s.in.waiting_since = now += 10;
+    hear_of_backlog(s, {.length = 1300, .flags = kPushed}, s.in.received, 0, false, {.now = now});
+    s.in.socket_rcv_nxt = s.in.received += 1300;
+    note_late_ack(s, now += sync);
+    s.in.offered = s.in.received + 60'000;
+    note_room(s, 0, s.in.received, s.in.offered, now);
+    s.in.last_ack_sent = s.in.committed = s.in.received;
+  }
+
+  Session s{};
+  Millis now = 0;
+};
+
+TEST_F(BusyUpstream, PromptAcksKeepNothingBackForLong) {
+  EXPECT_GT(hidden_since(s, now), now - 200);
+}
+
+TEST_F(BusyUpstream, AStallKeepsItsDateUntilTheMessagesAreAsBefore) {
+  const Millis stall = now;
+  write_and_commit(1000);
+  EXPECT_LE(hidden_since(s, now + 5000), stall + 10);
+  for (int i = 0; i < 3; ++i) write_and_commit(2);
+  EXPECT_GT(hidden_since(s, now), stall + 1000);
+}
+
 }  // namespace
 }  // namespace holdfast::protocol
