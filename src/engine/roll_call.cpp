@@ -7,6 +7,8 @@ namespace {
 
 // Each costs a call to the filter, and a recovery needs most of the loop's time.
 constexpr std::size_t kAskedInAStep = 256;
+// One slow upload is not to stop every time-out.
+constexpr auto kPatience = patience_for(Wait::reply, false).value_or(std::chrono::seconds());
 
 }  // namespace
 
@@ -49,9 +51,10 @@ void RollCall::step(Time now) {
     unsettled_.pop_front();
     Slot* const slot = sessions_.find(terminal.id);
     if (slot == nullptr) continue;
-    if (slot->awaits_input_from(began_at_)) {
+    const bool has_input = slot->awaits_input_from(began_at_);
+    if (has_input && now - began_at_ < kPatience) {
       unsettled_.push_back({terminal.id, true});
-    } else if (terminal.was_awaited && slot->unheard_since() != kNever) {
+    } else if (has_input || (terminal.was_awaited && slot->unheard_since() != kNever)) {
       unheard_ = {unheard_.second < since_ ? since_ : unheard_.first, now};
     }
   }

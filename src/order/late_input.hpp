@@ -13,8 +13,9 @@ class LateInput {
  public:
   // All that waits, and all that comes before the next answer, may be as old as this.
   void date_back(Time since) {
-    if (since == kNever) return;
-    since_ = std::min(since_, since);
+    next_ = std::min(next_, since);
+    if (since > since_ || since == kNever) return;
+    since_ = since;
     until_ = next_ = kNever;
   }
 

@@ -26,6 +26,16 @@ TEST(LateInput, ASecondBacklogKeepsItsOwnDate) {
   EXPECT_EQ(input.since(), at(2000));
 }
 
+TEST(LateInput, NorDoesAServerThatIsOftenAway) {
+  LateInput input;
+  for (int ms = 1000; ms <= 9000; ms += 1000) {
+    input.date_back(at(ms));
+    input.note_answer(at(ms), kNever, at(ms + 300));
+    input.note_answer(at(ms + 200), kNever, at(ms + 900));
+  }
+  EXPECT_GE(input.since(), at(7000));
+}
+
 TEST(LateInput, ALinkThatIsNeverIdleDoesNotStopTime) {
   LateInput input;
   for (int ms = 100; ms <= 1000; ms += 10) input.note_answer(at(ms - 15), at(ms - 25), at(ms));
