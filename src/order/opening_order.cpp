@@ -16,11 +16,25 @@ OpeningOrder::OpeningOrder(const std::vector<Standing>& waiting, std::vector<New
   std::ranges::sort(newcomers_, {}, &Newcomer::opening);
 }
 
+void OpeningOrder::follow(const OpeningOrder& last) {
+  for (Earlier& each : earlier_) {
+    if (std::ranges::count(last.passed_over_, each.id) == 0) continue;
+    passed_over_.push_back(each.id);
+    each.was_unread = true;
+    asks_in_turn_ = false;
+  }
+}
+
 // What it has taken since is newer, so a connection that is never idle holds nobody back for good.
 bool OpeningOrder::is_handled(Earlier& earlier, const Standing& standing, Time last_opening) {
   if (standing.set_aside) return true;
   // The newcomers are marked for one silent peer already, and each further one would take as long.
-  if (earlier.was_unread && standing.unheard_since != kNever) asks_in_turn_ = false;
+  if (earlier.was_unread && standing.unheard_since != kNever && asks_in_turn_) {
+    asks_in_turn_ = false;
+    for (const Earlier& each : earlier_) {
+      if (each.was_unread) passed_over_.push_back(each.id);
+    }
+  }
   const bool awaits_peer = asks_in_turn_ || !earlier.was_unread;
   if (awaits_peer && standing.hidden_since <= last_opening) {
     earlier.ends_backlog = false;

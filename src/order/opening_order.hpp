@@ -56,6 +56,8 @@ class OpeningOrder {
   // REQUIRES: `waiting` has each of the address's connections that had unhandled input at some time
   // after all the newcomers had opened.
   OpeningOrder(const std::vector<Standing>& waiting, std::vector<Newcomer> newcomers);
+  // It replaces that one, and does not wait again for the peers that it has passed over.
+  void follow(const OpeningOrder& last);
 
   // Gives the newcomers whose input may now be handled, each once. It looks only at connections
   // that hold back a newcomer whom no earlier one does, so a long chain costs one look.
@@ -86,6 +88,7 @@ class OpeningOrder {
   std::vector<Earlier> earlier_;
   std::vector<Newcomer> newcomers_;
   Time unheard_since_ = kNever;
+  std::vector<std::uint64_t> passed_over_;  // Those that were unread when a peer fell silent.
   bool asks_in_turn_ = true;  // The peers of connections that were unread are waited for too.
 };
 

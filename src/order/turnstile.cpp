@@ -135,7 +135,8 @@ void Turnstile::reorder(Host& host, const Address& address, Queue& queue) {
     const Seen& latest = seen != queue.earlier.end() ? seen->second : own;
     newcomers.push_back({id, latest.opening, latest.opened_by});
   }
-  queue.order = {standings, std::move(newcomers)};
+  const OpeningOrder last = std::exchange(queue.order, {standings, std::move(newcomers)});
+  queue.order.follow(last);
   queue.has_lost_one = false;
   queue.moved_at = host.now();
   queue.look_at = kLongAgo;

@@ -22,6 +22,7 @@ constexpr Millis kLongestTripMs = 1000;  // From a probe to its answer.
 constexpr Millis kClockTickMs = 20;      // The filter's clock can be this far behind another.
 // A prompt ACK only adds its wait to each round trip, and a send buffer drains in a few of those.
 constexpr Millis kMostRounds = 32;
+constexpr u32 kLongestWrite = 16'384;  // More than this between two PSH flags is bulk.
 // So many signs that are no proof by themselves end a backlog.
 constexpr u8 kSignsOfEnd = 2;
 
@@ -132,7 +133,7 @@ HOLDFAST_INLINE void count_input(Session& s, Millis now) {
 
 // Whether that input left its sender's buffer empty. One that has more sends no short segment while
 // it has room (RFC 9293 section 3.8.6.2.1). But Linux sends the end of each packet buffer as it is,
-// so the segment must not look like several writes either. That test eases with time, since the
+// so all since the last PSH must not look like several writes. That test eases with time, since the
 // peer may only have become busier.
 HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset start, Millis now) {
   constexpr u32 kSmallestMss = 1200;  // Of a path that can carry IPv6.
@@ -142,17 +143,18 @@ HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset star
       min<u32>(s.facts.agreed.peer_mss - (s.facts.agreed.peer_mss >> 3), kSmallestMss);
   const u32 usual = b.usual_bytes != 0 ? b.usual_bytes : limit >> 2;
   const u64 doublings = 1 + ((static_cast<u64>(now - b.freed_at) >> 12) & 7);
-  if (!segment.has(kPsh) || segment.length > usual << doublings ||
+  const u32 length = b.write_bytes;
+  if (length > usual << doublings || length == kLongestWrite ||
       start + segment.length + limit > s.in.offered) {
     b.signs = 0;
     return;
   }
   merge_paths();
+  if (!segment.has(kPsh)) return;
   const u32 full = b.full_bytes;
   const bool is_short =
-      segment.length < limit ||
-      (segment.length <= usual && segment.length + kOptionBytes < s.facts.agreed.peer_mss);
-  if (full != 0 ? segment.length % full != 0 : is_short) ++b.signs;
+      length < limit || (length <= usual && length + kOptionBytes < s.facts.agreed.peer_mss);
+  if (full != 0 ? length % full != 0 : is_short) ++b.signs;
 }
 
 // A sender that has room and nothing in flight keeps nothing back. An answer to a probe does not
@@ -229,7 +231,6 @@ HOLDFAST_INLINE void note_room(Session& s, Offset seq, Offset ack, Offset edge, 
 HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset start, Offset ack,
                                      bool acks_more, const World& world) {
   constexpr u32 kLeastFull = 256;
-  constexpr u32 kMostCounted = 16'384;
   Backlog& b = s.backlog;
   if (world.piece_bytes != 0 && segment.length > world.piece_bytes) {
     b.full_bytes = world.piece_bytes;
@@ -238,8 +239,11 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
   }
   merge_paths();
   if (segment.length != 0) {
-    const u32 length = min<u32>(segment.length, kMostCounted);
-    b.mean_bytes = static_cast<u16>(b.mean_bytes == 0 ? length : (7 * b.mean_bytes + length) >> 3);
+    const u32 length = min<u32>((b.was_pushed ? 0 : b.write_bytes) + segment.length, kLongestWrite);
+    b.write_bytes = static_cast<u16>(length);
+    b.was_pushed = segment.has(kPsh);
+    const u32 mean = b.mean_bytes == 0 ? length : (7 * b.mean_bytes + length) >> 3;
+    if (b.was_pushed) b.mean_bytes = static_cast<u16>(mean);
   }
   merge_paths();
   backlog::expire(s, world.now);

@@ -85,6 +85,11 @@ TEST_F(Openings, OnlyOneSilentPeerOfAnUnreadConnectionIsWaitedFor) {
   all[2].taken = 10;
   EXPECT_EQ(advance(order, 4001), Ids{3});
   EXPECT_TRUE(order.may_overtake(all[3].opening));
+  all[3].taken = 10;
+  open(4, 3000, 3000);
+  OpeningOrder next = survey({4});
+  next.follow(order);
+  EXPECT_EQ(advance(next, 4002), Ids{4});
 }
 
 TEST_F(Openings, InputThatCameAfterTheOpeningIsNotOrdered) {

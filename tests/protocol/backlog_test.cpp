@@ -139,6 +139,23 @@ TEST_F(Backlogs, ShortSegmentsEndOneUnlessFullOnesLieBetween) {
   EXPECT_EQ(hidden(), 0);
 }
 
+TEST_F(Backlogs, WritesOfSeveralSegmentsEndOneIfTheyAreAsLongAsUsual) {
+  const auto write = [&] {
+    send(1448, kAck);
+    send(552);
+    t.commit(sent);
+  };
+  for (int i = 0; i < 20; ++i) write();
+  ask_and_hear(sent);
+  send(10);
+  t.wait(300);
+  t.commit(sent);
+  write();
+  EXPECT_NE(hidden(), 0);
+  write();
+  EXPECT_EQ(hidden(), 0);
+}
+
 TEST_F(Backlogs, AFinInSequenceEndsOne) {
   t.commit(sent);
   t.peer_sends({.seq = sent + 10, .flags = kAck | kFin});
