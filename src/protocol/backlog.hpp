@@ -152,8 +152,8 @@ HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset star
   merge_paths();
   if (!segment.has(kPsh)) return;
   const u32 full = b.full_bytes;
-  const bool is_short =
-      length < limit || (length <= usual && length + kOptionBytes < s.facts.agreed.peer_mss);
+  const bool is_short = length < limit || (length <= usual + (usual >> 3) &&
+                                           length + kOptionBytes < s.facts.agreed.peer_mss);
   if (full != 0 ? length % full != 0 : is_short) ++b.signs;
 }
 
@@ -243,6 +243,8 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
     b.write_bytes = static_cast<u16>(length);
     b.was_pushed = segment.has(kPsh);
     const u32 mean = b.mean_bytes == 0 ? length : (7 * b.mean_bytes + length) >> 3;
+    // A stall may come before any backlog has ended.
+    if (b.was_pushed && b.mean_bytes == 0 && length > kLeastFull) b.usual_bytes = b.write_bytes;
     if (b.was_pushed) b.mean_bytes = static_cast<u16>(mean);
   }
   merge_paths();

@@ -90,8 +90,7 @@ TEST_F(Backlogs, OneThatIsGivenUpKeepsItsDateUntilThePeerRunsDry) {
   send(1448, kAck);
   t.commit(sent);
   EXPECT_EQ(unheard(), began);
-  send(10);
-  send(10);
+  for (int i = 0; i < 3; ++i) send(10);
   EXPECT_EQ(unheard(), began);
   t.commit(sent);
   EXPECT_EQ(unheard(), 0);
@@ -134,6 +133,7 @@ TEST_F(Backlogs, ShortSegmentsEndOneUnlessFullOnesLieBetween) {
     send(1448, kAck);
     send(200);
   }
+  send(200);
   EXPECT_EQ(hidden(), began);
   send(200);
   EXPECT_EQ(hidden(), 0);
