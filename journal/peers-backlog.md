@@ -5,14 +5,15 @@ A withheld ACK, a zero window or a frozen table keeps input in the peer's own bu
 Several rules each guessed how long such a *backlog* takes to come, and a narrow, long or lossy link beat every one.
 
 ## The rule
-The filter notes since when it may have kept each peer waiting (`src/protocol/backlog.hpp`). For an upstream, any ACK that waits for a sync counts. For a terminal, one that is 0.2 s late does. Only the peer ends the backlog:
+The filter notes since when it may have kept each peer waiting (`src/protocol/backlog.hpp`). An ACK that is 0.2 s late counts, and so does a window that we have shut. An upstream can also be held up by a prompt ACK, but only by its wait in each round trip, so such a backlog is taken to be at most 32 of those waits old.
+Only the peer ends any other:
 
 | What it sends | How sure that is |
 |---|---|
 | A FIN in sequence | It is exact. |
 | An empty segment at our ACK, once it has shown that it has that ACK and an open window | It is exact, unless the peer corks or paces. |
 | Two answers to probes, where it cannot show that | It is wrong only if the path has lost every copy of our ACK. |
-| Two short segments with PSH that leave room in the window, and no unusually long one between them | It is a strong hint. A busy link gives nothing better. |
+| Two writes, as PSH shows them, that end in a short segment, leave room in the window and are of its usual length | It is a strong hint. A busy link gives nothing better. |
 
 None of these counts while the peer's SND.NXT is known to lie beyond what has arrived. After a move or a loss of the table, a retransmission looks like new input, so the peer must first show its SND.NXT.
 
@@ -36,14 +37,15 @@ Its paths lose nothing and its windows stay open, so those cases are left to `te
 - One short segment is not enough. Linux sends the end of each packet buffer as it is, so a backlog can have them too.
 
 ## What is left
-- A wait ends unmarked once a peer has left probes unanswered for 3 s, or has had room for 30 s. A send buffer is taken to hold at most 8 MiB for an upstream, and 1 MiB for a terminal.
-- A peer shows what it has kept back only after its first ACK, so a queue of unread connections moves by one in a round trip. With more than 32 at one address, their peers are not waited for.
+- A wait ends, with a mark, once a peer has left probes unanswered for 3 s, or has had room for 30 s. A send buffer is taken to hold at most 8 MiB for an upstream, and 1 MiB for a terminal.
+- A peer shows what it has kept back only after its first ACK, so a queue of unread connections moves by one in a round trip. With more than 32 at one address, or once one has proved silent, their peers are not waited for, and what goes ahead is marked.
 - Nothing is known of the buffer of a peer that is unprotected, or whose filter is older than 0.6.0. The estimate that they had in 0.5.0 is gone.
 - A timer asks only upstreams and its own session, since one slow upload would otherwise stop every heartbeat. Other terminals, and connections that have yet to be accepted, get `kCatchUp`.
 - A row asks the terminals only after a start or a stall. The loop does not notice a move of the table.
 - The age of input still rests on `Line::backlog_until`.
+- A writer that our window had blocked may refill its buffer only after its TCP has shown that buffer empty.
 - Input that the path has lost is not waited for, unless a FIN has come from beyond it.
 
 ## Cost
-An entry grows by 128 bytes. A timer that fires costs one call, and so does each turn in which an upstream has or may have input. A deadline can come a round trip or two later.
+An entry grows by 136 bytes. A timer that fires costs one call, and so does each turn in which an upstream has or may have input. A deadline can come a round trip or two later.
 An upstream that sends only full segments delays deadlines by up to 30 s, and a terminal that was uploading in a stall does so to its address's new connections. The effect on the main job's speed was not measured.

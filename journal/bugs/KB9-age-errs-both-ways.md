@@ -10,4 +10,6 @@ Status: open
 
 **To try.** Give both bounds, from the time since which the filter may have kept the peer waiting.
 
+**Considered.** The filter now has that time, but asks a peer only while something waits. A peer without timestamps can therefore keep a backlog open for 30 s, and its next fresh request would count as old as the outage. So ages do not use it yet.
+
 **Test.** There is none.
