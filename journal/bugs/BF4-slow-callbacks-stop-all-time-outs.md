@@ -1,6 +1,6 @@
 # BF4. With a busy upstream, a slow callback each second stops all time-outs
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the order of input and time-outs, by a model that had not written it.
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** By reading: each absence piles up 8 KiB by itself, so that read sets `may_prolong_` in `PeerBacklog`. The next absence then moves both `until_` and `latest_`, while `since_` stays at the first absence. Only `kMostBytes` moves that on, after 10 to 20 MiB, which is 50 to 100 s at this rate. Syncs of over 0.25 s are absences too.
 
-**A possible fix.** Do not move `latest_`, or move `since_` up to the new absence if the link has run dry since the last. This has not been tried.
+**Fix.** `PeerBacklog` is gone, and [the peer's TCP shows](../peers-backlog.md) where a backlog ends. That alone left the script broken. Each absence renewed the older date in `LateInput`, and the filter took no write of 2,000 bytes for a sign.
+It now weighs whole writes against the peer's usual ones, starting with its first. The script's timer then ran after 3.3 s.
 
-**Test.** `slow_callbacks_stop_all_time_outs.py`. It depends on the sizes of reads, and did not show at 50 kB a second.
+**Test.** `LateInput.NorDoesAServerThatIsOftenAway`, `Backlogs.WritesOfSeveralSegmentsEndOneIfTheyAreAsLongAsUsual` and `slow_callbacks_stop_all_time_outs.py`. It depends on the sizes of reads, and did not show at 50 kB a second.

@@ -1,6 +1,6 @@
 # CH2. A time-out overtakes an upstream's backlog while the server is busy with it
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of why tests fail by chance, by a model that had not written the code.
 
@@ -9,6 +9,9 @@ Status: fixed
 **Cause.** A backlog was taken to be over 0.25 s after its last large read, even if the server itself had spent that time.
 
 **Fix.** [The filter learns from the peer](../peers-backlog.md) when its backlog has arrived. A first cure prolonged the estimate at each absence, which caused [BF4](BF4-slow-callbacks-stop-all-time-outs.md).
+
+**What is left.** A backlog that does not fit in the peer's send buffer blocks its writer. If that writer is then slow to wake, its TCP shows an empty buffer, and the timer goes ahead with no mark.
+`test_an_upstreams_long_backlog_comes_before_overdue_timers` failed so in 16 of 16 runs on a starved core. It now gives the issuer a buffer that holds all of its backlog. A wait after a large backlog would narrow the gap, and has not been tried.
 
 **Test.** `test_a_row_waits_for_an_answer_behind_a_late_ack` in `tests/order/test_backlogs.py`, and `LateInput.*`.
 

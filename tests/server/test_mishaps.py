@@ -117,10 +117,11 @@ def test_an_upstreams_long_backlog_comes_before_overdue_timers(relay):
     assert waiter.ask("timer 500", "echo set") == "set"
     relay.process.kill()
     relay.halted_clock.unlink()
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(relay.far.say, *["work " + "x" * 1000] * 1000, f"tell {waiter_id} approved")
-        relay.start()
-        assert [waiter.hear(), waiter.hear()] == ["approved", "tick"]
+    # SO_SNDBUFFORCE. A writer that is blocked, and then gets no CPU, leaves its TCP with no backlog.
+    relay.far.socket.setsockopt(socket.SOL_SOCKET, 32, 4 << 20)
+    relay.far.say(*["work " + "x" * 1000] * 1000, f"tell {waiter_id} approved")
+    relay.start()
+    assert [waiter.hear(), waiter.hear()] == ["approved", "tick"]
 
 
 def test_an_upstream_that_writes_before_it_reads_on_does_not_deadlock(relay):
