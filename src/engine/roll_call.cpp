@@ -50,7 +50,7 @@ void RollCall::step(Time now) {
     const Terminal terminal = unsettled_.front();
     unsettled_.pop_front();
     Slot* const slot = sessions_.find(terminal.id);
-    if (slot == nullptr) continue;
+    if (slot == nullptr || slot->is_outwaited()) continue;
     const bool has_input = slot->awaits_input_from(began_at_);
     if (has_input && now - began_at_ < kPatience) {
       unsettled_.push_back({terminal.id, true});

@@ -128,6 +128,8 @@ class Slot {
   [[nodiscard]] bool has_late_input() const { return late_input_.since() != kNever; }
   // Asks the wire whether input that was written by then has yet to be handled.
   bool awaits_input_from(Time time);
+  // Other sessions' deadlines have waited long enough for its input.
+  [[nodiscard]] bool is_outwaited() const { return is_out_of_patience(source_.oldest()); }
   void backlog_has_changed();
   // Does what follows from any change. True if that changes what is stored.
   bool settle();

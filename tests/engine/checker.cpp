@@ -80,13 +80,26 @@ void Checker::check_redials(const Connection& peer, std::uint64_t end) const {
   }
 }
 
+// Time-outs wait only 5 s for a terminal whose input stands behind a full backlog of records.
+bool Checker::has_outwaited_a_terminal() const {
+  return std::ranges::any_of(network_.connections | std::views::values, [&](const auto& peer) {
+    if (!peer.sender || peer.upstream) return false;
+    return std::ranges::any_of(peer.arrivals, [&](const auto& arrival) {
+      const std::uint64_t whole = sequence_at(peer.id, arrival.first) - 1;
+      return arrival.second <= machine::now() - 5s && whole > 0 && !has(peer.id, Kind::closed) &&
+             !has(peer.id, Kind::message, whole);
+    });
+  });
+}
+
 void Checker::check_time_out(const Commit& commit) const {
   if (const auto left = requests_left_.find(commit.text); left != requests_left_.end()) {
     require(machine::now() - left->second >= kPaymentTimeOut - 250ms,
             "hasty time-out: the issuer did not get its time for {}", commit.text);
   }
   if (commit.may_overtake) {
-    require(options_.order_limit > 0s || !first_crashes_.empty() || !throwers_.empty(),
+    require(options_.order_limit > 0s || !first_crashes_.empty() || !throwers_.empty() ||
+                has_outwaited_a_terminal(),
             "needless mark: {} could have waited for all input", commit.text);
     // Nothing else ends the wait for an upstream.
     const auto has_failed = [&](const Connection& peer) {

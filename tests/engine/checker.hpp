@@ -79,6 +79,7 @@ class Checker {
  private:
   void check_order(const Commit& commit) const;
   void check_redials(const Connection& peer, std::uint64_t end) const;
+  [[nodiscard]] bool has_outwaited_a_terminal() const;
   void check_time_out(const Commit& commit) const;
   void check_messages(const Connection& peer, const engine::Rows& rows) const;
   [[nodiscard]] std::string committed_for(std::uint64_t session) const;
