@@ -1,6 +1,6 @@
 # BL5. The end of pacing loses terminals that release 0.5.0 kept
 
-Status: partly fixed
+Status: open
 
 **Found by** an independent test of the wire, by a model that had not written it.
 
@@ -14,8 +14,10 @@ Peers then retry behind an open window, where Linux counts their retries. They g
 
 **The other side.** With a user time-out of 30 s and stock retries on 1 Mbit/s, this build lost 2 of 900 and the release 252, in one run each. So the bound helps those terminals.
 
-**Fix.** A peer with a user time-out needs its ACK, and not its window. So after 6 s Linux gets that ACK with the window still zero, and pacing itself ends only after 20 s.
+**An attempt, which is in the product.** A peer with a user time-out needs its ACK, and not its window. So after 6 s Linux gets that ACK with the window still zero, and pacing itself ends only after 20 s.
 
-**Left.** In one run 6 of 900 still timed out, which is within the range of 0.5.0, and is AC3. The case with a user time-out was not run again.
+**It did not cure the loss.** Four runs then lost 3, 6, 88 and 364 of 900, on a busy machine, while two runs of 0.5.0 beside them lost none. So the end of pacing was not the whole cause.
+Without the early ACK, three runs lost 8 to 28. With reopenings also kept behind repeats for 6 s, three lost 69 to 110. The link already drops more in the first 2 s than with 0.5.0.
+The case with a user time-out was not run again.
 
 **Test.** `Queue.LinuxGetsItsAckInTimeWhileItsWindowStillWaits`.
