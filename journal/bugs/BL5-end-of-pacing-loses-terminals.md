@@ -17,7 +17,7 @@ Peers then retry behind an open window, where Linux counts their retries. They g
 **An attempt, which is in the product.** A peer with a user time-out needs its ACK, and not its window. So after 6 s Linux gets that ACK with the window still zero, and pacing itself ends only after 20 s.
 
 **It did not cure the loss.** Four runs then lost 3, 6, 88 and 364 of 900, on a busy machine, while two runs of 0.5.0 beside them lost none. So the end of pacing was not the whole cause.
-Without the early ACK, three runs lost 8 to 28. With reopenings also kept behind repeats for 6 s, three lost 69 to 110. The link already drops more in the first 2 s than with 0.5.0.
+Without the early ACK, three runs lost 8 to 28. With reopenings also kept behind repeats for 6 s, three lost 69 to 110. With retries left unanswered again, as before [BA2](BA2-pacer-loses-quick-retriers.md), four lost 0, 0, 35 and 118. The link already drops more in the first 2 s than with 0.5.0.
 The case with a user time-out was not run again.
 
 **Test.** `Queue.LinuxGetsItsAckInTimeWhileItsWindowStillWaits`.
