@@ -59,13 +59,14 @@ bool Slot::holds_own_timer() const {
 
 void Slot::review_wait(bool was_away) {
   const auto count = [](std::uint8_t& reviews) { reviews += reviews < UINT8_MAX ? 1 : 0; };
-  if (was_away) reviews_ = 0;
-  count(reviews_);
-  end_if_overrunning();
+  if (!was_away) count(reviews_);
   const bool awaits_peer = obstacle() == Wait::reply;
-  if (awaits_peer && is(Phase::open)) line_->trim();
+  if ((awaits_peer || overruns_close()) && is(Phase::open)) line_->trim();
   const std::uint64_t taken = std::max(outbox_.peer_has(), stored_->streams.output.begin());
-  if (std::exchange(taken_, taken) != taken || !awaits_peer) idle_reviews_ = 0;
+  const bool is_taking = std::exchange(taken_, taken) != taken;
+  if (is_taking && overruns_close()) reviews_ = 0;
+  end_if_overrunning();
+  if (is_taking || !awaits_peer) idle_reviews_ = 0;
   count(idle_reviews_);
   hold_deadlines(source_.oldest());
 }

@@ -69,9 +69,17 @@ void Newcomers::step(Exchange& exchange) {
   }
   Lines lines(exchange, in_doubt_);
   turnstile_.step(lines);
+  // Only the first has been waiting all along. Those behind it may have had their turns long ago.
+  const Line* const oldest = exchange.find(first().session.id);
+  if (oldest != nullptr && oldest->turn() == Line::Turn::granted) moved_at_ = exchange.now;
+  if (fill_the_worker(exchange)) {
+    std::erase_if(waiters_, [&](const Waiter& each) {
+      const Line* const line = exchange.find(each.session.id);
+      return line == nullptr || line->turn() != Line::Turn::waiting;
+    });
+  }
   for (; !waiters_.empty(); waiters_.pop_front()) {
     Line* const line = exchange.find(waiters_.front().session.id);
-    if (line != nullptr && line->turn() == Line::Turn::granted) moved_at_ = exchange.now;
     if (line == nullptr || line->turn() != Line::Turn::waiting) continue;
     if (exchange.now < waiters_.front().until && !fill_the_worker(exchange)) break;
     line->tell_of_overtaking();
