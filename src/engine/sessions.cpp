@@ -299,14 +299,14 @@ Time Sessions::oldest_input() const {
 
 void Sessions::review_waits() {
   if (shared_.now < next_review()) return;
-  const bool was_away = shared_.now > review_at_ + Waits::kBetweenReviews;
+  const Duration lateness = shared_.now - review_at_;
   review_at_ = shared_.now + Waits::kBetweenReviews;
   for (const std::uint64_t id : std::exchange(watched_, {})) {
     Slot* const slot = find(id);
     if (slot == nullptr) continue;
     slot->listed_ &= ~kWatched;
     if (!slot->needs_reviews()) continue;
-    slot->review_wait(was_away);
+    slot->review_wait(lateness);
     slot->ending_ ? touched(*slot) : watch(*slot);
   }
 }

@@ -145,7 +145,7 @@ class Slot {
   [[nodiscard]] bool holds_own_timer() const;
   // While this holds, review_wait() is called once in Waits::kBetweenReviews.
   [[nodiscard]] bool needs_reviews() const { return source_.is_set() || overruns_close(); }
-  void review_wait(bool was_away);
+  void review_wait(Duration lateness);
 
  private:
   friend class Sessions;

@@ -57,9 +57,11 @@ bool Slot::holds_own_timer() const {
          !holds_nothing_back();
 }
 
-void Slot::review_wait(bool was_away) {
+void Slot::review_wait(Duration lateness) {
   const auto count = [](std::uint8_t& reviews) { reviews += reviews < UINT8_MAX ? 1 : 0; };
-  if (!was_away) count(reviews_);
+  // A stall counts as one review. Only a long one, after which all must catch up, starts anew.
+  if (lateness > Waits::kBetweenReviews * Waits::kReviewsToStandStill) reviews_ = 0;
+  count(reviews_);
   const bool awaits_peer = obstacle() == Wait::reply;
   if ((awaits_peer || overruns_close()) && is(Phase::open)) line_->trim();
   const std::uint64_t taken = std::max(outbox_.peer_has(), stored_->streams.output.begin());

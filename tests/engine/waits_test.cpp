@@ -135,6 +135,34 @@ TEST_F(Waits, AStallOfTheProcessUsesUpNoPatience) {
   EXPECT_THAT(book, ElementsAre("answer"));
 }
 
+TEST_F(Waits, ShortStallsDoNotRenewATerminalsPatience) {
+  Connection& terminal = open();
+  terminal.reads_up_to = 0;
+  terminal.send("download\nheartbeat\n");
+  open().send("pay\n");
+  for (int stalls = 0; stalls < 5; ++stalls) {
+    run_for(2s);
+    machine::advance_to(machine::now() + 2500ms);
+  }
+  EXPECT_THAT(book, ElementsAre("time-out ahead"));
+}
+
+TEST_F(Waits, AReplyThatIsBeingReadOutlastsTooMuchInputAfterTheClose) {
+  options.takes_input_at_close = false;
+  program = [](const Event& event, Transaction& transaction) {
+    if (event.id.kind != Kind::message) return;
+    transaction.send(event.id.subject.id, std::string(1000, 'x'));
+    transaction.close(event.id.subject.id);
+  };
+  Connection& terminal = open();
+  terminal.reads_up_to = 0;
+  terminal.send("download\n");
+  run_for(100ms);
+  terminal.send(std::string(20'000, 'y'));
+  for (; terminal.reads_up_to <= 1000; terminal.reads_up_to += 10) run_for(200ms);
+  EXPECT_EQ(terminal.received.size(), 1000);
+}
+
 TEST_F(Waits, ARowWaitsForAPausedAnswer) {
   Connection& issuer = open();
   issuer.send("pay\npause\nanswer\n");

@@ -1,0 +1,17 @@
+# BN6. A handler's ordinary closes end with their address being refused
+
+Status: open
+
+**Found by** an independent test of the bounds on waits, by a model that had not written them.
+
+**Kind and promise.** A refusal of service in plain use, brought by the fixes of KB8 and BK10. Rule 4 of the server layer. Only the manual of steps mentions this refusal, and the limits in the manual of handlers do not.
+
+**How it shows.** A handler with no `on_close` answers a request with one line and calls `close()`. Each terminal has sent 16,000 more bytes with its request, which is below the limit of BK10. All share one address, as behind a NAT or a balancer. After 1,122 to 1,175 such calls the log says "refusing 198.18.0.2", and the next caller gets no answer (2 of 2). By reading, every new connection of that address is refused until the rows are taken or the process restarts, and smaller remainders only take longer to get there.
+
+**Control.** Release 0.5.0 answers all 1,500.
+
+**Cause.** What a close discarded under 0.5.0 is now kept as undelivered rows, which a program written for 0.5.0 has no reason to take. `Callbacks::attach()` now installs `Leftovers`, which refuses an address once such rows take 16 MiB.
+
+**Script.** `NAT=1 close_cuts_a_long_reply.py`.
+
+**What was rejected.** Leaving such rows out of the count would let a stranger fill the store with them, as in Y85.
