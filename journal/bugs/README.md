@@ -26,109 +26,45 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | KB, CE, CW | A reading of the journal, the documents and the tests of 0.5.0, and studies of causes in the engine and on the wire |
 | BA, BB, BC | Fifth tests of [the core](../reports/core-fifth-test.md), [the clients](../reports/clients-fifth-test.md) and [the operator's tools](../reports/operators-tools-fifth-test.md) |
 | BD, BE, BF | Tests of the first fixes of 0.6.0, to [the store](../reports/store-fixes-of-0.6.0.md), [TLS and the clients](../reports/library-fixes-of-0.6.0.md) and [the engine](../reports/engine-fixes-of-0.6.0.md) |
+| BG, BH, BI | Sixth tests of [the core](../reports/core-sixth-test.md), [the clients](../reports/netty-fixes-of-0.6.0.md) and [the operator's tools](../reports/operators-tools-sixth-test.md) |
+| BJ to BN | Tests of the later fixes of 0.6.0, to [backlogs and blame](../reports/backlog-and-blame-of-0.6.0.md), [waits and marks](../reports/waits-and-marks-of-0.6.0.md), [the wire and admission](../reports/wire-and-admission-of-0.6.0.md), [debts and Netty](../reports/debts-and-netty-of-0.6.0.md), and [the bounds on waits](../reports/bounds-on-waits-of-0.6.0.md) |
+| BO | Loads that were run while those fixes were made |
+| DB | A reading of the debts between stores |
 | N | The simulation, the test suite, and readings by those who made the fixes |
 
 ## Open
 
-- [AF1](AF1-connection-from-a-bypass-hangs.md). A connection that opens while the filter is bypassed can hang
-- [AF2](AF2-dial-refused-while-both-restart.md). A dial is refused while gateway and daemon both restart
 - [AH1](AH1-lost-session-holds-its-address.md). A session that its store lacks holds its whole address back for the hold time
 - [AH2](AH2-input-under-a-frozen-owner-is-dropped.md). Input that comes between a table loss and its frozen owner's return waits for the peer's timer
 - [AH3](AH3-old-socket-answers-a-redial.md). An ended session's socket can answer a redial with its own numbers
-- [AH4](AH4-window-ignored-after-a-pulse-and-a-table-loss.md). A peer ignores its reopened window for minutes after a pulse, a crash and a table loss
 - [AH5](AH5-old-copy-under-a-standby-resets-more.md). An old copy under a standby can cost more sessions than the restore itself
-- [AM1](AM1-socket-never-sees-the-peers-window.md). A new socket never sees the peer's window, and gives up
-- [AM2](AM2-input-waits-behind-the-kept-byte.md). Input can wait over a second behind the byte whose ACK is kept back
-- [AM3](AM3-sockets-answer-to-a-probe-is-lost.md). A keep-alive or window probe that reaches the socket can go unanswered
-- [AM4](AM4-no-new-seq-left-to-shut-the-window.md). After a table loss, a strict peer can miss our zero window
 - [AM5](AM5-peer-of-a-lost-session-times-out.md). The peer of a session that is already lost can time out before its RST
-- [AM6](AM6-room-of-less-than-one-unit.md). A new socket is shown less than one unit of room, and gives up
 - [AM7](AM7-models-probes-outrun-a-slow-path.md). The simulation fails a peer that spends its probes within one round trip
 - [AN1](AN1-a-million-sessions-saturate-the-host.md). A million sessions saturate the host with no fault
-- [AP2](AP2-reused-port-wins-a-tie.md). A connection from a reused port overtook one that had opened in the same millisecond
-- [AP5](AP5-overtaken-in-a-resize.md). A request was overtaken once, around a resize of the table
 - [AQ1](AQ1-three-downloads-reset-under-overload.md). Three downloads were reset after an upgrade and a table loss on an overloaded host
-- [AS1](AS1-ack-waits-for-a-hole-that-has-filled.md). The ACK waits for a time-out although the hole has filled
-- [BA1](BA1-one-waiting-byte-hides-acks.md). While one byte or a FIN waits for its commit, the socket hears no ACK from a peer without window scaling
-- [BA2](BA2-pacer-loses-quick-retriers.md). A paced recovery loses Linux terminals whose retransmission timer is capped
-- [BA3](BA3-destroyed-session-stays-live.md). A Session that is destroyed after both FINs is never held: it can be neither resumed nor reset
-- [BA4](BA4-small-buffer-shuts-the-window.md). After a crash, a session with a small SO_RCVBUF has a zero window for good
-- [BB2](BB2-steps-drop-timers.md). A release on steps uses up a handler's timers, and leaves its records unmentioned
-- [BB4](BB4-python-worker-exits-unflushed.md). A clean stop of Python's `serve()` drops what its workers have buffered
-- [BC3](BC3-rollback-shuts-an-address-out.md). A rollback to 0.4.0 with a message waiting shuts that address out of the other processes
-- [BC4](BC4-second-switch-keeps-a-bad-release.md). A `gateway-switch` that is interrupted and run again takes a bad release "back" to itself
-- [BC6](BC6-no-warning-of-a-backlog-on-a-small-disk.md). `HoldfastNearALimit` stays quiet when the disk's room lowers the limit on records
-- [BD2](BD2-linked-store-refused-after-a-kill.md). A kill in the first start after a reboot gets the true store refused, if it has a backup of hard links
 - [BE2](BE2-first-revocation-stops-all.md). The first revocation stops the gateway, or all handshakes, if the file also has a partner's issuing authority
 - [BE5](BE5-unreadable-authorities-refuse-all.md). A program that gave up root refuses every handshake once its unchanged authorities are installed again and a worker crashes
-- [BE6](BE6-sound-kept-class-is-refused.md). Netty now refuses `@Kept` classes that Java stores whole, and resets their sessions
-- [BF3](BF3-throwing-closes-escape-the-memory-limit.md). Sessions whose `on_close` throws keep their buffers outside `max_memory`
-- [BF4](BF4-slow-callbacks-stop-all-time-outs.md). With a busy upstream, a slow callback each second stops all time-outs
-- [CE1](CE1-window-stays-shut-after-an-adoption.md). A window stays shut after a table loss under a frozen Stream program
-- [CL3](CL3-reversal-overtakes-a-streams-stored-payment.md). A reversal overtakes a payment that is stored in a Stream's row
-- [CL6](CL6-postgres-gateway-reorders-redials.md). The PostgreSQL example lets a redial overtake a request
-- [CL7](CL7-dropped-python-step-deadlocks.md). A dropped Python step deadlocks a server that frames by a function
-- [CL8](CL8-python-framing-copies-all-input.md). One upload stalls every Stream of a Python program that frames by a function
-- [CL9](CL9-paused-stream-shuts-its-address-out.md). A paused Stream shuts its address out once its peer resets
-- [CL10](CL10-streams-behind-one-address-fall-behind.md). A Stream program serves one new connection of an address in each transaction
-- [CL11](CL11-old-process-shuts-addresses-out.md). After a table loss, a process of 0.4.0 shuts addresses out of newer ones
-- [CL12](CL12-postgres-gateway-loses-all-in-a-stall.md). The PostgreSQL example loses its sessions if the table is lost while its database is down
-- [CL13](CL13-reset-waiting-stream-spins.md). A reset of a waiting Stream makes a `select()` loop spin
-- [CL14](CL14-resize-shuts-addresses-out.md). A resize leaves some addresses shut out
-- [CO1](CO1-own-socket-gives-up.md). The gateway's own socket gives up after one second of loss
-- [CO2](CO2-pushes-keep-windows-shut.md). Frequent pushes keep every window shut after a crash
-- [CO3](CO3-probes-reset-idle-terminals-behind-a-nat.md). The pacer's probes reset idle terminals behind a NAT
-- [CO4](CO4-lwip-hangs-after-a-lost-segment.md). lwIP waits for minutes if its first segment in an outage is not kept
-- [CO5](CO5-full-copy-loses-terminals.md). A full input copy loses terminals that have a user time-out
-- [CO6](CO6-nat-resets-after-a-table-loss.md). A table loss makes a NAT reset sessions that have a long reply waiting
-- [CO7](CO7-restart-after-a-table-loss-probes-idle-peers.md). The first restart after a table loss resets idle terminals behind a NAT
-- [CO8](CO8-nat-forgets-early-after-a-table-loss.md). After a table loss, a NAT forgets an idle terminal in 300 s
-- [CO9](CO9-reset-does-not-pass-a-nat.md). After a reboot, the reset does not reach a terminal behind a NAT
+- [BJ6](BJ6-writes-kept-apart-end-a-backlog.md). A sender that keeps its writes apart has its backlog ended at once
+- [BL5](BL5-end-of-pacing-loses-terminals.md). The end of pacing loses terminals that release 0.5.0 kept
+- [BM6](BM6-rolled-back-header-shuts-address-out.md). Half a message shuts an address out if a Stream's parser rolls its header back
+- [BM8](BM8-deaf-stream-shuts-its-address-out.md). One terminal that stops reading shuts its address out of a Stream program
+- [BN3](BN3-a-table-loss-unmarks-a-lapsed-debt.md). After a table loss, a reversal goes ahead unmarked when one hold time is over
+- [BN6](BN6-ordinary-closes-shut-an-address-out.md). A handler's ordinary closes end with their address being refused
+- [BO1](BO1-shifted-ack-to-a-half-open-connection.md). A half-open connection gets a shifted ACK after a table loss
 - [CO10](CO10-download-crawls-without-sack.md). A download crawls after its slow start has overrun a queue
 - [CO11](CO11-upload-crawls-after-an-outage.md). An upload crawls after an outage on a clean link
-- [CO12](CO12-pacer-overweighs-old-sessions.md). After a table loss, the pacer takes every old session for a heavy one
-- [CO13](CO13-quiet-terminal-gives-up.md). A quiet terminal gives up in a short outage after a jump in delay
-- [CW1](CW1-paced-recovery-loses-uploaders.md). A paced recovery loses uploaders on a lossy link
-- [EN1](EN1-long-reply-lets-a-reversal-overtake.md). A reversal overtakes a payment that waits behind a long reply
-- [EN2](EN2-timer-overtakes-heartbeats.md). A session's timer overtakes its own heartbeats during a download
-- [EN3](EN3-due-row-overtakes-during-a-listing.md). A due row overtakes an answer while another step lists rows
-- [EN7](EN7-blame-counts-deaths.md). A bad release resets its sessions within seconds if its command line names its log
-- [EN8](EN8-fewer-workers-strand-sessions.md). With fewer workers, sessions that seem to fit are reset
-- [EN10](EN10-two-stores-crash-in-turn.md). In a worker with two stores, deadly events are never set aside
-- [EN11](EN11-slow-steps-hide-a-deadly-one.md). A deadly step is never set aside while other steps take over 6 s
-- [EN12](EN12-a-roll-back-hides-a-deadly-step.md). A deadly step that is rolled back once in each life crashes the process for ever
-- [EN13](EN13-debt-expires-with-its-entry.md). A reversal overtakes a payment whose session ended a hold time ago
-- [EN15](EN15-narrow-link-reverses-approvals.md). Time-outs overtake a backlog on a narrow or long link
-- [EN16](EN16-heartbeat-hides-a-payment.md). A heartbeat lets a reversal overtake its payment
-- [EN17](EN17-two-standbys-reset-sessions.md). With two standbys, a bad release resets its sessions within seconds
-- [FR1](FR1-unplugged-mirror-stops-the-unit.md). systemd stops the gateway when its mirror's disk disappears
-- [FR2](FR2-repair-exceeds-the-memory-rule.md). A repair needs more memory than the manual asks for
-- [FR5](FR5-oom-kill-restarts-the-gateway.md). An OOM kill of one worker restarts the whole gateway
-- [FR6](FR6-keyed-gateway-stays-frozen.md). A standby does not replace a keyed worker whose control group is frozen
-- [FR7](FR7-memory-high-is-ignored.md). The default `max_memory` ignores `MemoryHigh=`
 - [FR8](FR8-refused-purge-removes-the-gateway.md). A refused purge has already removed the gateway's program
 - [FR9](FR9-frozen-disk-fires-the-watchdog.md). On Linux 6.1, a frozen file system fires systemd's watchdog
-- [FR10](FR10-quota-kills-a-python-worker.md). Under a CPU quota, a sound Python worker is killed as hung
 - [FR11](FR11-paused-machine-fires-the-watchdog.md). A pause of the virtual machine fires systemd's watchdog
-- [FR12](FR12-reflinked-backup-raises-sigbus.md). After a reflinked backup, a full XFS disk raises SIGBUS
 - [FR13](FR13-unit-does-not-fit-stream-programs.md). The shipped unit does not work for a Stream program
-- [KB1](KB1-deadly-answer-reverses-a-payment.md). An answer that crashes a release lets its payment time out
-- [KB4](KB4-set-aside-payment-loses-its-place.md). A payment that is paused or set aside loses its place
-- [KB5](KB5-time-out-overtakes-a-dialling-issuer.md). A time-out overtakes the answer of an issuer that dials in
-- [KB6](KB6-drain-guesses-the-end.md). A drain can end a session that is owed an answer
 - [KB9](KB9-age-errs-both-ways.md). An input's age can be too low or too high
-- [KB11](KB11-no-repair-while-serving.md). A damaged or failed copy is not remade until a restart
 - [KB12](KB12-erasure-is-late-or-partial.md). Erasure is slow for a large backlog, and skips failed copies
 - [KB13](KB13-restored-memory.md). Restoring a virtual machine's memory goes unnoticed
 - [KB16](KB16-unreviewed-cryptography.md). Two uses of cryptography are unchecked
-- [KB17](KB17-blocked-framing-or-upstream-step.md). A blocked framing function or upstream's step goes unnoticed
 - [KB18](KB18-slow-callback-is-killed.md). A sound callback that blocks for 1.5 s kills its worker
 - [KB19](KB19-failed-copy-needs-the-daemon.md). A copy that fails while the daemon is down stops its worker
 - [KB20](KB20-locked-memory-after-dropping-root.md). A process that opens a keyed store and then drops root cannot allocate
-- [KB21](KB21-own-backup-drops-the-lock.md). A gateway that reads its own lease loses its lock
-- [KB23](KB23-uncaught-exception-counts-as-a-crash.md). An uncaught exception in C++ steps counts as a crash
 - [KB25](KB25-crash-resets-tls-handshakes.md). A crash resets the TLS handshakes that are under way
-- [KB26](KB26-impatient-peers-give-up.md). Some peers give up in an outage of under 20 s
 - [KB27](KB27-old-tls-terminals-are-refused.md). Old TLS terminals are refused after the upgrade from 0.4.0
 - [KB28](KB28-untraced-early-failures.md). Some connections in fault runs failed for no known reason
 - [KB30](KB30-unfollowed-leads.md). Four leads have not been followed
@@ -141,45 +77,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [KB37](KB37-drain-never-closes-a-chatty-terminal.md). A drain never closes a terminal with frequent unanswered heartbeats
 - [KB38](KB38-no-way-back-to-0.4.0.md). Some stores cannot go back to 0.4.0
 - [KB39](KB39-small-faults-of-the-commands.md). Four small faults of the commands and alerts
-- [LG1](LG1-kill-in-a-sync-breaks-the-order.md). A kill during a sync lets a reversal overtake its payment
-- [LG2](LG2-reset-at-the-resume-hides-the-age.md). A RST just after the resume costs a payment its age and its place
-- [LG3](LG3-resize-lets-reversals-overtake.md). A resize lets reversals overtake payments
-- [LG4](LG4-resize-lets-time-outs-overtake.md). A resize lets time-outs overtake answers
-- [LG6](LG6-pacing-lets-timers-overtake.md). A paced recovery lets a timer overtake its terminal's answer
-- [LG7](LG7-slow-disk-lets-time-outs-overtake.md). A slow disk lets time-outs overtake answers
-- [LG8](LG8-unaccepted-connections-lose-their-order.md). A table loss under a frozen gateway loses the order of new connections
-- [LG9](LG9-same-port-redial-waits.md). A redial from the same port waits a whole hold time after a kill
-- [LG10](LG10-reset-in-a-table-loss-shuts-an-address-out.md). A reset during a table loss shuts its address out
-- [LG11](LG11-daemon-start-refuses-dials.md). A daemon that starts in an outage refuses a few connections
-- [MI11](MI11-bad-sector-in-the-lease.md). One unreadable block in `lease` or `blame` stops the store
-- [MI12](MI12-dead-xfs-mirror-raises-sigbus.md). A quiet server dies of SIGBUS when a copy's XFS disk dies
-- [NT8](NT8-renamed-attribute-is-lost.md). A renamed kept attribute is lost in silence
-- [NT14](NT14-deaf-terminal-stops-netty.md). One terminal that stops reading stops a Netty gateway eleven times
-- [NT15](NT15-paused-channel-trips-the-step-limit.md). With `stepLimit`, a paused channel ends the process
-- [NT17](NT17-http-codec-resets.md). `HttpServerCodec` resets a session that is answered in a later step
-- [NT18](NT18-chunked-response-resets-the-upstream.md). A chunked HTTP response from an upstream's step resets the upstream
-- [NT19](NT19-slow-step-taken-for-silence.md). A read time-out takes a slow step for the peer's silence
-- [NT20](NT20-held-back-request-times-out.md). A read time-out closes terminals whose request is held back
-- [NT24](NT24-dropped-field-still-stops.md). `Declare.dropped()` does not drop a field that cannot be loaded
-- [NT25](NT25-new-field-bars-a-rollback.md). A Netty release that adds a kept field cannot be rolled back
-- [NT26](NT26-captured-object-is-empty.md). What `channelActive` has captured is empty after a restart
-- [NT27](NT27-copied-message-loses-fields.md). A copied message loses its transient fields
-- [OP3](OP3-take-back-leaves-no-gateway.md). A switch that is taken back can leave no gateway running
-- [OP4](OP4-cancelled-drain-drops-requests.md). After a cancelled drain, requests behind its FIN are not handled
-- [OP6](OP6-slow-reader-fails-verify.md). One slow reader makes `verify` fail every release
-- [OP7](OP7-failing-records-look-well.md). A release whose `on_records` or `on_due` always throws is called well
-- [OP10](OP10-drain-ignores-unprotected-connections.md). `holdfast drain` succeeds while terminals are still connected
-- [OP11](OP11-exceptions-count-as-no-deaths.md). A program that keeps dying of an exception has no deaths
-- [OP12](OP12-listing-hides-damage.md). `holdfast store rows` does not mention damage
-- [OP13](OP13-drain-outlives-detach.md). After a drain and `holdfast detach`, the gateway never listens again
-- [OP14](OP14-standby-exits-without-the-daemon.md). A standby that starts while the daemon is away exits
 - [RG1](RG1-paced-reply-crawls.md). A reply of 20 kB crawls in a paced recovery
-- [SR3](SR3-hidden-worker-stays-frozen.md). Under `hidepid`, a supervisor does not replace its frozen keyed worker
-- [SR5](SR5-held-alert-comes-late.md). `HoldfastSessionsHeld` can fire too late to save the sessions
-- [SR7](SR7-restart-alert-counts-recoveries.md). `HoldfastRestartingOften` counts recoveries, not restarts
-- [SR8](SR8-absent-terminal-raises-an-alert.md). One unreachable terminal makes a sound restart raise a critical alert
-- [SR9](SR9-daemon-restart-clears-the-frozen-alert.md). A restart of the daemon clears `HoldfastGatewayFrozen`
-- [SR10](SR10-hang-up-raises-sessions-lost.md). One terminal's hang-up raises `HoldfastSessionsLost`
 - [TL14](TL14-verify-takes-handshakes-for-requests.md). `verify` takes TLS 1.3 handshakes for unanswered requests
 - [AA1](AA1-hung-mirror-stalls-the-store.md). A mirror whose disk hangs stalls its store
 - [A7](A7-download-slows-after-crash.md). A download on a long path slows down after a crash
@@ -204,43 +102,48 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [L5](L5-upgrade-runs-out-of-files.md). An upgraded program on streams could run out of files
 - [L7](L7-one-store-stalls-another.md). One store's stalled database holds up another store's replies in the same process
 - [N13](N13-late-commits-inflate-the-timer.md). Late commits lengthen a peer's timer, and input that is lost with the table then waits for it
-- [N54](N54-keep-alive-before-the-refill.md). A keep-alive that arrives before the refill is not answered
-- [N55](N55-impatient-prober-on-a-lossy-path.md). A peer with three retries gives up probing a zero window on a lossy path
 - [N110](N110-new-connections-reset-after-the-hold.md). New connections are reset just after a hold ends, or a store is put back
 - [P4](P4-full-btrfs-kills-the-worker.md). On a full btrfs disk the worker dies of SIGBUS over and over
 - [Q81](Q81-redials-push-out-tombstones.md). With the daemon away, very many redials make the filter forget older tombstones
 - [Q87](Q87-absent-peers-fill-the-neighbour-table.md). Terminals that are switched off keep the neighbour table full, and others wait
 - [U83](U83-closed-upstream-is-not-redialled.md). An upstream that was closed for its silence is not dialled again
-- [U90](U90-disk-stall-in-netty.md). In Netty, a disk stall makes a read time-out close the terminals that wait for their replies
 - [V22](V22-timer-waits-for-absent-terminal.md). A stored timer did not run while its terminal could not be reached
 - [V85](V85-takeover-after-an-upgrade.md). A takeover after the daemon's upgrade from 0.3.0 resets the connections that were being accepted
 - [V86](V86-reload-misses-a-moved-socket.md). `systemctl reload holdfast` fails if `socket` is not the default
 - [Y25](Y25-later-sigbus-handler.md). A truncated file of version records still kills a program that blocks SIGBUS or handles it later
-- [Y105](Y105-requests-trickle-in-an-outage.md). An outage resets any number of streams if their requests come seconds apart
-- [Y85](Y85-strangers-fill-the-store.md). Any peer whose lines made a handler throw could fill the store for good
 - [AC3](AC3-short-queue-loses-sessions-after-the-return.md). Impatient terminals behind a short queue are lost after the gateway's return
 
 ## Partly fixed
 
-- [BC2](BC2-detach-forgets-the-marks.md). `holdfast detach` or a service's new name deleted the marks
-- [BE4](BE4-stale-row-gives-unsent.md). A stale row's `unsent()` gives back a payment that was delivered, and it is paid twice
-- [CL4](CL4-python-handler-with-fewer-workers.md). With fewer workers than stores, a Python handler gave wrong answers
-- [EN5](EN5-a-new-link-opens-before-the-old-one-closes.md). After a crash, a handler gets a new link's `on_open` before the old one's `on_close`
-- [EN14](EN14-a-close-is-given-up.md). A closed step that is given up loses the list of what its peer never got
-- [KB2](KB2-a-handlers-output-is-lost-untold.md). A handler's committed output is lost without a word
+- [AP2](AP2-reused-port-wins-a-tie.md). A connection from a reused port overtakes one that opened in the same tick
+- [BJ1](BJ1-a-thrown-answer-blocks-its-link.md). An upstream's message that throws in C++ blocks its link, and approved payments are declined
+- [BJ9](BJ9-resize-after-a-loss-shuts-addresses-out.md). A resize within 3 s of a table loss shuts addresses out for 30 s
+- [BK7](BK7-forgiven-debt-has-no-mark.md). After the hold time, a reversal goes ahead of a stored payment, and neither is marked
+- [BM1](BM1-static-key-is-refused.md). A kept attribute whose key is in a static field stopped a restart
+- [BM4](BM4-captured-object-is-still-empty.md). A listener still got an empty object after a restart, if a collection was involved
+- [CH2](CH2-long-turn-ends-a-backlog.md). A time-out overtakes an upstream's backlog while the server is busy with it
+- [CL9](CL9-paused-stream-shuts-its-address-out.md). A paused Stream shuts its address out once its peer resets
+- [CL10](CL10-streams-behind-one-address-fall-behind.md). A Stream program serves one new connection of an address in each transaction
+- [CO1](CO1-own-socket-gives-up.md). The gateway's own socket gives up after one second of loss
+- [CO5](CO5-full-copy-loses-terminals.md). A full input copy loses terminals that have a user time-out
+- [CO8](CO8-nat-forgets-early-after-a-table-loss.md). After a table loss, a NAT forgets an idle terminal in 300 s
+- [CW1](CW1-paced-recovery-loses-uploaders.md). A paced recovery loses uploaders on a lossy link
+- [EN16](EN16-heartbeat-hides-a-payment.md). A reversal overtakes a payment that waits behind a heartbeat
+- [FR2](FR2-repair-exceeds-the-memory-rule.md). A repair needed more memory than the manual asks for
+- [FR12](FR12-reflinked-backup-raises-sigbus.md). After a reflinked backup, a full XFS disk raised SIGBUS
+- [KB6](KB6-drain-guesses-the-end.md). A drain can end a session that is owed an answer
 - [KB7](KB7-ended-record-goes-early.md). An ended session's record went early, which left its messages in doubt
-- [KB8](KB8-close-drops-acknowledged-messages.md). `close()` and `abort()` drop acknowledged messages
 - [KB10](KB10-a-schedule-ends-with-a-read-error.md). A schedule of the engine's simulation ends with the store's read error
-- [MI7](MI7-a-dead-xfs-ends-the-gateway.md). The gateway exited when its directory's XFS disk died
-- [MI9](MI9-roles-are-chosen-once.md). A gateway and its standby kept to the leases on a dead disk
-- [MI10](MI10-a-standby-watches-a-dead-disk.md). A standby on a dead disk never replaced a frozen gateway
-- [MI19](MI19-a-plain-store-loses-to-an-old-mirror.md). A plain store lost to a returning mirror
+- [KB11](KB11-no-repair-while-serving.md). A damaged or failed copy is not remade until a restart
+- [KB26](KB26-impatient-peers-give-up.md). Some peers give up in an outage of under 20 s
+- [MI11](MI11-bad-sector-in-the-lease.md). One unreadable block in `lease` or `blame` stopped the store
 - [NT16](NT16-pause-outlives-its-step.md). A pause was no part of its step
 - [NT21](NT21-timers-are-not-undone.md). Setting or cancelling a timer was not undone
 - [SR6](SR6-common-name-refused.md). `CN=` did not work for an address, or beside a DNS name
+- [N55](N55-impatient-prober-on-a-lossy-path.md). A peer with three retries gives up probing a zero window on a lossy path
+- [U90](U90-disk-stall-in-netty.md). In Netty, a disk stall makes a read time-out close the terminals that wait for their replies
+- [Y85](Y85-strangers-fill-the-store.md). Any peer whose lines made a handler throw could fill the store for good
 - [R4](R4-long-reply-waits.md). In a paced recovery, the end of a long reply waits for every other session
-- [AD7](AD7-stream-overtaken-while-its-worker-starts.md). A Stream's waiting request can be overtaken while its process starts
-- [AA3](AA3-one-terminal-delays-its-address.md). One terminal's waiting input keeps its whole address from connecting
 - [D2](D2-container-takes-the-hosts-tables.md). A container's daemon took over the host's tables
 - [G9](G9-synproxy.md). Under SYNPROXY, sessions showed as protected and none resumed
 - [G11](G11-many-interfaces-outlast-the-watchdog.md). A resize on a host with 400 interfaces outlasted the watchdog
@@ -255,67 +158,208 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K59](K59-stale-text.md). Some pages say what is no longer true
 - [K65](K65-checkers-accept-long-stalls.md). The checkers accept long stalls
 - [K66](K66-tests-loosened-after-failing.md). Other tests were loosened after they failed
-- [L10](L10-close-never-completes.md). Closing an unreachable terminal did not bring `channelInactive`
-- [U82](U82-outage-blames-the-handled-stream.md). A locked database or a bad release reset each waiting stream in turn
 - [U84](U84-framing-mistake-resets-streams.md). In Python, a mistake in a framing function reset every stream that had input
 - [V20](V20-plain-start-hides-a-restore.md). A start with `plain`, or for another service, hid a restore
 - [V26](V26-records-fill-the-disk.md). A disk that records had filled stayed full if `on_records` wrote a row
 - [X21](X21-moved-store-called-a-copy.md). A store that had been moved counted as an old copy
 - [X43](X43-many-senders-fill-the-disk.md). Many senders of records still fill the disk for good
-- [Y86](Y86-bad-answers-on-several-links.md). A bad answer on each of several links stopped a gateway on streams for good
 - [Y100](Y100-idle-check-waits-for-ever.md). An idle time-out never came while a step was stuck with input behind it
 - [AD6](AD6-a-stop-and-a-backlog-still-stall.md). An orderly restart and the back end's return stall terminals for longer than intended
 - [AC2](AC2-frozen-disk-is-called-a-frozen-worker.md). A frozen file system is explained as a frozen worker
+- [U33](U33-future-on-a-group-commits.md). A future's task that threw on a `StepExecutorGroup` was committed half done
 
 ## Fixed
 
+- [AE6](AE6-backlog-loses-its-date.md). An upstream's backlog loses its date when its link ends
+- [AF1](AF1-connection-from-a-bypass-hangs.md). A connection that opens while the filter is bypassed can hang
+- [AF2](AF2-dial-refused-while-both-restart.md). A dial is refused while gateway and daemon both restart
+- [AG3](AG3-table-loss-lets-time-outs-overtake.md). Time-outs overtake answers when the table is lost
+- [AH4](AH4-window-ignored-after-a-pulse-and-a-table-loss.md). A peer ignores its reopened window for minutes after a pulse, a crash and a table loss
+- [AJ4](AJ4-slow-ack-holds-answers-back.md). A slow ACK keeps answers with the issuer until after their deadline
 - [AK1](AK1-the-simulation-took-its-own-kill-for-a-failure.md). The engine's simulation can take its own kill for a failure
 - [AK3](AK3-a-schedule-ends-with-an-unfit-release.md). A schedule of the engine's simulation ends with an unfit release
 - [AK4](AK4-last-batch-only-in-the-mirror.md). After a power failure, a last batch that only the mirror had was ignored
+- [AM1](AM1-socket-never-sees-the-peers-window.md). A new socket never sees the peer's window, and gives up
+- [AM2](AM2-input-waits-behind-the-kept-byte.md). Input can wait over a second behind the byte whose ACK is kept back
+- [AM3](AM3-sockets-answer-to-a-probe-is-lost.md). A keep-alive or window probe that reaches the socket can go unanswered
+- [AM4](AM4-no-new-seq-left-to-shut-the-window.md). After a table loss, a strict peer can miss our zero window
+- [AM6](AM6-room-of-less-than-one-unit.md). A new socket is shown less than one unit of room, and gives up
+- [AP1](AP1-silence-after-a-table-loss.md). After a table loss, an issuer's silence is taken for the end of its backlog
+- [AP4](AP4-lost-flight-ends-a-backlog.md). One lost flight lets time-outs overtake the rest of a backlog
+- [AP5](AP5-overtaken-in-a-resize.md). A request is overtaken around a resize
+- [AS1](AS1-ack-waits-for-a-hole-that-has-filled.md). The ACK waits for a time-out although the hole has filled
+- [BA1](BA1-one-waiting-byte-hides-acks.md). While one byte or a FIN waits for its commit, the socket hears no ACK
+- [BA2](BA2-pacer-loses-quick-retriers.md). A paced recovery loses Linux terminals whose retransmission timer is capped
+- [BA3](BA3-destroyed-session-stays-live.md). A Session that is destroyed after both FINs is never held: it can be neither resumed nor reset
+- [BA4](BA4-small-buffer-shuts-the-window.md). After a crash, a session with a small SO_RCVBUF has a zero window for good
 - [BB1](BB1-steps-open-a-handlers-sessions-again.md). A release on steps opens a handler's sessions a second time
+- [BB2](BB2-steps-drop-timers.md). A release on steps uses up a handler's timers, and leaves its records unmentioned
 - [BB3](BB3-a-fin-discards-a-part-of-a-message.md). An orderly close discards acknowledged input that is no whole message
+- [BB4](BB4-python-worker-exits-unflushed.md). A clean stop of Python's `serve()` dropped what its workers had buffered
 - [BB5](BB5-chdir-loses-the-store.md). A change of working directory lost the store's path
 - [BB6](BB6-python-server-on-a-thread.md). Python's `Server.run()` failed on a thread once the main thread had finished
 - [BB7](BB7-bad-frame-and-roll-back.md). A malformed frame and a failed transaction lost a Stream's messages
+- [BC2](BC2-detach-forgets-the-marks.md). `holdfast detach` or a service's new name deleted the marks
+- [BC3](BC3-rollback-shuts-an-address-out.md). A rollback to 0.4.0 with a message waiting shuts that address out of the other processes
+- [BC4](BC4-second-switch-keeps-a-bad-release.md). A `gateway-switch` that is interrupted and run again takes a bad release "back" to itself
 - [BC5](BC5-converted-store-keeps-its-old-mirror.md). A single Server's mirror was left behind when its store moved into `store-0`
+- [BC6](BC6-no-warning-of-a-backlog-on-a-small-disk.md). `HoldfastNearALimit` stays quiet when the disk's room lowers the limit on records
 - [BD1](BD1-linked-store-needs-room.md). A store with a backup of hard links cannot start unless its disk has room for a copy of its files
+- [BD2](BD2-linked-store-refused-after-a-kill.md). A kill in the first start after a reboot got the true store refused, if it had a backup of hard links
 - [BD3](BD3-delivered-records-come-back.md). A returning mirror has its delivered records copied back into the sound copy, which can fill and fail
 - [BE1](BE1-named-bundle-is-refused.md). A PEM file that `openssl pkcs12 -nodes` wrote stops the start, if the bundle's name has certain letters
 - [BE3](BE3-answered-payments-are-listed.md). Payments that an upstream answered long ago are called unacknowledged, and its FIN is told as a reset
+- [BE4](BE4-stale-row-gives-unsent.md). A stale row's `unsent()` gives back a payment that was delivered, and it is paid twice
+- [BE6](BE6-sound-kept-class-is-refused.md). Netty refused kept classes that Java stores whole
 - [BF1](BF1-a-refused-payment-runs-after-its-reversal.md). A payment whose callback threw is carried out at the next start, after its reversal
 - [BF2](BF2-unpausing-after-a-restart-offers-nothing.md). After a restart, unpausing does not offer the request that waits
+- [BF3](BF3-throwing-closes-escape-the-memory-limit.md). Sessions whose `on_close` throws keep their buffers outside `max_memory`
+- [BF4](BF4-slow-callbacks-stop-all-time-outs.md). With a busy upstream, a slow callback each second stops all time-outs
+- [BG1](BG1-a-close-that-throws-loses-its-input.md). An `on_close` that throws once loses the acknowledged input that it was shown
+- [BG2](BG2-close-drops-a-request-behind-an-inherited-pause.md). After a restart, `close()` drops an acknowledged request that waited behind a pause
+- [BG3](BG3-a-late-close-calls-a-finished-session-lost.md). A close that is tried again after the hold time and a restart calls a finished session lost
+- [BH1](BH1-fatal-error-no-longer-stops.md). A Netty handler that closed the server channel at a fatal error lost its messages
+- [BH2](BH2-waiting-close-loses-kept-fields.md). A closed step that waited for another channel let a timer lose a kept sum
+- [BH3](BH3-netty-discards-messages-that-were-out.md). Netty's `close()` dropped acknowledged messages that were out as steps
+- [BH4](BH4-stop-hides-the-upstream.md). At a clean stop, a step was told that there was no upstream, and still committed
+- [BH5](BH5-switch-rollback-reverses-approvals.md). After a rollback, the example switch reversed the payments that it had approved
+- [BH6](BH6-switch-reverses-after-a-repeat.md). The example switch reversed a payment whose terminal had its approval
+- [BH7](BH7-added-time-out-resets-the-upstream.md). A terminal's read time-out reset the upstream whose step had added it
+- [BH8](BH8-odd-pipeline-blocks-the-upstream.md). One pipeline that could not be rebuilt stopped every answer of an upstream
+- [BH9](BH9-failed-call-repeats-for-ever.md). A slow call that threw was repeated without limit if its step had read a busy row
+- [BH10](BH10-ended-terminals-stop-a-sound-release.md). Terminals that reset during an outage made a sound Netty release stop
+- [BH11](BH11-upstreams-timer-is-not-undone.md). A timer that one channel's step set in another's handler was not undone
+- [BH12](BH12-shutdown-message-still-repeats.md). A shutdown message that also shut the event loop down stopped later starts
+- [BI1](BI1-drained-port-is-guarded-only-at-first.md). A drained port is guarded only for its first seconds
+- [BI2](BI2-drain-strands-handshakes.md). A drain leaves terminals hanging whose handshakes were under way, and reports success
+- [BI3](BI3-abandoned-store-comes-back.md). A store that was given up for an empty directory was admitted again
+- [BI4](BI4-marks-lost-by-restart-or-detach.md). The marks were lost if a new name came with a restart, or a detach found no daemon
+- [BI5](BI5-standby-leaves-the-acceptance-file.md). The file `accept-loss` outlasted starts through a standby
+- [BI6](BI6-settle-fails-after-a-change-of-roles.md). `holdfast store settle` settled nothing while the mirror led
+- [BI7](BI7-links-take-the-last-room.md). A start spent the disk's last room on parting hard links
+- [BI8](BI8-links-stall-a-takeover.md). After a backup of hard links, a takeover copied the whole store
+- [BI9](BI9-new-tables-forget-a-drain.md). New tables forget a drain until their first sweep, and accept terminals that nobody serves
+- [BI10](BI10-drain-refused-after-a-start.md). `holdfast drain` says that a gateway which has just started cannot be drained
+- [BJ2](BJ2-a-busy-upstream-stops-all-timers.md). With no fault, an upstream's ordinary traffic stops every timer for many seconds
+- [BJ3](BJ3-a-keep-alive-shuts-an-address-out.md). An idle terminal's keep-alive shuts its address out while its worker is down
+- [BJ4](BJ4-silent-dials-wait-in-turn.md). Dials from an outage whose terminals have gone cost their address 3 s each, in turn
+- [BJ5](BJ5-old-answers-end-a-backlog.md). Late answers to earlier probes end a backlog, and time-outs overtake the rest
+- [BJ7](BJ7-retried-suspects-stop-the-others.md). After two crashes, steps that are being rolled back stop all other terminals
+- [BJ8](BJ8-resize-after-a-loss-probes-idle-terminals.md). A resize soon after a table loss probes idle terminals, and a NAT resets them
+- [BK1](BK1-absent-terminal-stops-all-time-outs.md). One terminal that is switched off in an outage stops every time-out of its store
+- [BK2](BK2-waiting-redials-fill-the-worker.md). Closed connections that wait for their turn pile up, until the worker refuses every address
+- [BK3](BK3-failed-take-back-spoils-the-next-switch.md). `gateway-switch` keeps a bad release, because it goes back to one that it has already found unable to serve
+- [BK4](BK4-pause-hides-a-payment.md). A reversal overtakes, with no mark, a payment that a pause has kept in its terminal's buffer
+- [BK5](BK5-one-download-stops-all-time-outs.md). One terminal's heartbeat during a slow download stops the time-outs of all others
+- [BK6](BK6-overtaken-mark-is-lost.md). The marks of an overtaking are lost in a reboot, and a payment can lack its mark in two other ways
+- [BK8](BK8-half-a-message-shuts-an-address-out.md). Half a message from a paused terminal shuts its address out, and stops all time-outs for 30 s
+- [BK9](BK9-full-backlog-stops-all-time-outs.md). A full backlog of records stops every time-out until the back end returns
+- [BK10](BK10-input-after-close-fills-memory.md). A peer that goes on sending after a handler's `close()` fills the memory and the store, past `max_memory`
+- [BK11](BK11-old-pause-shuts-an-address-out.md). After a restart, half a message from a session that was once paused shuts its address out
+- [BL1](BL1-stand-in-returns-after-a-restore.md). A stand-in directory was admitted again after a backup had been accepted in its place
+- [BL2](BL2-neighbour-inherits-marks.md). A service inherited the marks of a retired one that had its port on another address
+- [BL3](BL3-download-crawls-after-a-quick-restart.md). A download crawls after a quick restart on a long, clean path
+- [BL4](BL4-upgrade-keeps-the-lost-tables-doubt.md). CO7 remains for sessions whose table was lost before the upgrade
+- [BM2](BM2-copied-message-shares-a-part.md). A copied message shared a transient part with its writer
+- [BM3](BM3-copied-holder-loses-its-class.md). A copied `ByteBufHolder` lost its class
+- [BM5](BM5-frozen-file-is-not-flushed.md). A Python worker did not flush a file that was open at `gc.freeze()`
+- [BM7](BM7-slow-sync-restarts-idle-clocks.md). A slow sync now and then kept Netty's idle handlers from ever firing
+- [BN1](BN1-one-waiting-reversal-goes-ahead-in-a-busy-worker.md). In a worker that is seven eighths full, one waiting reversal goes ahead after 5 s although no limit is set
+- [BN2](BN2-a-slow-callback-renews-every-wait.md). An occasional slow callback lets one terminal stop all time-outs again
+- [BN4](BN4-a-full-worker-frees-one-place-in-5-s.md). Waiting redials still fill a worker if other terminals have dialled between them
+- [BN5](BN5-input-after-a-close-cuts-the-last-reply.md). A terminal that sends 16 KiB after a handler's `close()` loses the rest of a reply that it is reading
+- [CE1](CE1-window-stays-shut-after-an-adoption.md). A window stays zero after a table loss under a frozen Stream program
 - [CH1](CH1-address-stalls-at-the-file-limit.md). At its limit on files, a Stream program stopped serving an address
-- [CH2](CH2-long-turn-ends-a-backlog.md). A time-out overtakes an upstream's backlog while the server is busy with it
 - [CH3](CH3-a-refill-shows-the-host-wire-numbers.md). During a refill, the host's firewall sees a held session's segment with the wire's numbers
 - [CH4](CH4-predecessor-maps-the-blame.md). A fenced predecessor could change its successor's notes of blame
 - [CL1](CL1-finished-stream-drops-messages.md). A paused Stream dropped its messages a hold time after an orderly close
 - [CL2](CL2-finished-row-is-doubted.md). After a crash, a finished Stream's waiting messages were taken to be in doubt
+- [CL3](CL3-reversal-overtakes-a-streams-stored-payment.md). A reversal overtakes a payment that is stored in a Stream's row
+- [CL4](CL4-python-handler-with-fewer-workers.md). With fewer workers than stores, a Python handler gave wrong answers
 - [CL5](CL5-switch-reverses-an-approval.md). The example switch debited a repeated payment twice, and then reversed it
+- [CL6](CL6-postgres-gateway-reorders-redials.md). The PostgreSQL example lets a redial overtake a request
+- [CL7](CL7-dropped-python-step-deadlocks.md). A dropped Python step deadlocks a server that frames by a function
+- [CL8](CL8-python-framing-copies-all-input.md). One upload stalls every Stream of a Python program that frames by a function
+- [CL11](CL11-old-process-shuts-addresses-out.md). After a table loss, a process of 0.4.0 shuts addresses out of newer ones
+- [CL12](CL12-postgres-gateway-loses-all-in-a-stall.md). The PostgreSQL example loses its sessions if the table is lost while its database is down
+- [CL13](CL13-reset-waiting-stream-spins.md). A reset of a waiting Stream makes a `select()` loop spin
+- [CL14](CL14-resize-shuts-addresses-out.md). A resize leaves some addresses shut out
 - [CL15](CL15-a-finished-session-is-told-as-damaged.md). A handler's session that closed in order ends as `no_record`
+- [CO2](CO2-pushes-keep-windows-shut.md). Frequent pushes keep every window shut after a crash
+- [CO3](CO3-probes-reset-idle-terminals-behind-a-nat.md). The pacer's probes reset idle terminals behind a NAT
+- [CO4](CO4-lwip-hangs-after-a-lost-segment.md). lwIP waits for minutes if its first segment in an outage is not kept
+- [CO6](CO6-nat-resets-after-a-table-loss.md). A table loss makes a NAT reset sessions that have a long reply waiting
+- [CO7](CO7-restart-after-a-table-loss-probes-idle-peers.md). The first restart after a table loss resets idle terminals behind a NAT
+- [CO9](CO9-reset-does-not-pass-a-nat.md). After a reboot, the reset does not reach a terminal behind a NAT
+- [CO12](CO12-pacer-overweighs-old-sessions.md). After a table loss, the pacer takes every old session for a heavy one
+- [CO13](CO13-quiet-terminal-gives-up.md). A quiet terminal gives up in a short outage after a jump in delay
+- [DB1](DB1-another-service-forgives-a-debt.md). A reversal overtakes its payment if another service has a store with the same id
+- [DB2](DB2-same-port-redial-passes-a-step.md). A redial from the same port overtakes a payment that is read and not yet stored
+- [EN1](EN1-long-reply-lets-a-reversal-overtake.md). A reversal overtakes a payment that waits behind a long reply
+- [EN2](EN2-timer-overtakes-heartbeats.md). A session's timer overtakes its own heartbeats during a download
+- [EN3](EN3-due-row-overtakes-during-a-listing.md). A due row overtakes an answer while another step lists rows
 - [EN4](EN4-a-handler-overtakes-the-sign-on.md). A handler's payment reaches a new upstream link ahead of its sign-on
+- [EN5](EN5-a-new-link-opens-before-the-old-one-closes.md). After a crash, a handler gets a new link's `on_open` before the old one's `on_close`
 - [EN6](EN6-half-a-request-spins-a-worker.md). Half a request spins a worker for good
+- [EN7](EN7-blame-counts-deaths.md). A bad release resets its sessions within seconds if its command line names its log
+- [EN8](EN8-fewer-workers-strand-sessions.md). With fewer workers, sessions that seem to fit are reset
 - [EN9](EN9-downloads-starve-long-requests.md). While downloads keep a handler busy, a request of over 16 KiB is not read
+- [EN10](EN10-two-stores-crash-in-turn.md). In a worker with two stores, deadly events are never set aside
+- [EN11](EN11-slow-steps-hide-a-deadly-one.md). A deadly step is never set aside while other steps take over 6 s
+- [EN12](EN12-a-roll-back-hides-a-deadly-step.md). A deadly step that is rolled back once in each life crashes the process for ever
+- [EN13](EN13-debt-expires-with-its-entry.md). A reversal overtakes a payment whose session ended a hold time ago
+- [EN14](EN14-a-close-is-given-up.md). A closed step that is given up loses the list of what its peer never got
+- [EN15](EN15-narrow-link-reverses-approvals.md). After a crash, approvals that came over a narrow link are reversed
+- [EN17](EN17-two-standbys-reset-sessions.md). With two standbys, a bad release resets its sessions within seconds
+- [FR1](FR1-unplugged-mirror-stops-the-unit.md). systemd stops the gateway when its mirror's disk disappears
 - [FR3](FR3-hard-link-backup-is-admitted.md). A backup of hard links was admitted as current
 - [FR4](FR4-linked-mirror-is-no-copy.md). A mirror that was hard-linked to its store passed for a second copy
+- [FR5](FR5-oom-kill-restarts-the-gateway.md). An OOM kill of one worker restarts the whole gateway
+- [FR6](FR6-keyed-gateway-stays-frozen.md). A standby did not replace a keyed worker whose control group was frozen
+- [FR7](FR7-memory-high-is-ignored.md). The default `max_memory` ignores `MemoryHigh=`
+- [FR10](FR10-quota-kills-a-python-worker.md). Under a CPU quota, a sound Python worker was killed as hung
+- [KB1](KB1-deadly-answer-reverses-a-payment.md). An answer that crashes a release lets its payment time out
+- [KB2](KB2-a-handlers-output-is-lost-untold.md). A handler's committed output is lost without a word
 - [KB3](KB3-a-close-that-throws-is-lost.md). An `on_close` that throws is never called again
+- [KB4](KB4-set-aside-payment-loses-its-place.md). A payment that is paused or set aside loses its place
+- [KB5](KB5-time-out-overtakes-a-dialling-issuer.md). A time-out overtakes the answer of an issuer that dials in
+- [KB8](KB8-close-drops-acknowledged-messages.md). `close()` and `abort()` drop acknowledged messages
 - [KB14](KB14-handshakes-stall-a-worker.md). TLS handshakes could stall a worker
 - [KB15](KB15-dumps-after-a-change-of-user.md). A program that gave up root could dump its secrets
+- [KB17](KB17-blocked-framing-or-upstream-step.md). A blocked framing function or upstream's step goes unnoticed
+- [KB21](KB21-own-backup-drops-the-lock.md). A gateway that read its own lease lost its lock
+- [KB23](KB23-uncaught-exception-counts-as-a-crash.md). An uncaught exception in C++ steps counts as a crash
 - [KB24](KB24-unanswered-at-the-file-limit.md). The Redis example left a client unanswered at its limit on files
 - [KB29](KB29-empty-directory-is-served.md). A mistyped or unmounted directory was served as a new store
+- [LG1](LG1-kill-in-a-sync-breaks-the-order.md). A kill during a sync lets a reversal overtake its payment
+- [LG2](LG2-reset-at-the-resume-hides-the-age.md). A RST just after the resume costs a payment its age and its place
+- [LG3](LG3-resize-lets-reversals-overtake.md). A resize or an upgrade lets a reversal overtake its payment
+- [LG4](LG4-resize-lets-time-outs-overtake.md). A move or a loss of the table lets time-outs overtake answers
 - [LG5](LG5-no-close-after-a-reset-in-a-table-loss.md). After a table loss, a session never gets its close
+- [LG6](LG6-pacing-lets-timers-overtake.md). A paced recovery lets a timer overtake its terminal's answer
+- [LG7](LG7-slow-disk-lets-time-outs-overtake.md). A slow disk lets time-outs overtake answers that wait for our ACKs
+- [LG8](LG8-unaccepted-connections-lose-their-order.md). After a table loss, a payment on a connection that was not yet accepted is overtaken
+- [LG9](LG9-same-port-redial-waits.md). A redial from the same port waits a whole hold time after a kill
+- [LG10](LG10-reset-in-a-table-loss-shuts-an-address-out.md). A reset during a table loss shuts its address out
+- [LG11](LG11-daemon-start-refuses-dials.md). A daemon that starts in an outage refuses a few connections
 - [MI1](MI1-abandoned-history-wins.md). A kill during a repair let an abandoned history overwrite the true store
 - [MI2](MI2-a-stop-overwrites-the-true-store.md). A clean stop overwrote the true store
 - [MI3](MI3-records-destroyed-unread.md). Moving the mirror erased the only sound copy of damaged records
 - [MI4](MI4-a-lagging-copy-is-not-asked.md). The good records of a lagging copy were destroyed
 - [MI5](MI5-high-water-hides-a-repeat.md). With the high-water mark, a rolled-back store repeated due rows and did not mark them
 - [MI6](MI6-full-xfs-stops-every-start.md). On a full XFS disk no worker could start
+- [MI7](MI7-a-dead-xfs-ends-the-gateway.md). The gateway exited when its directory's XFS disk died
 - [MI8](MI8-a-damaged-records-file-stops-starts.md). One damaged block of records stopped every start
+- [MI9](MI9-roles-are-chosen-once.md). A gateway and its standby kept to the leases on a dead disk
+- [MI10](MI10-a-standby-watches-a-dead-disk.md). A standby on a dead disk never replaced a frozen gateway
+- [MI12](MI12-dead-xfs-mirror-raises-sigbus.md). A quiet server died of SIGBUS when a copy's XFS disk died
 - [MI13](MI13-a-stop-spares-the-mirror.md). After the directory's disk had died, a stop erased nothing
 - [MI14](MI14-accept-loss-never-lapses.md). `accept_loss` never lapsed while restarts went through a standby
 - [MI15](MI15-a-repair-needs-room-twice.md). A repair needed room for the backlog twice
 - [MI16](MI16-a-mended-disk-bars-a-standby.md). A standby was refused once the failed disk was mended
 - [MI17](MI17-idle-failure-spins.md). A copy that failed in a quiet store made its worker spin
 - [MI18](MI18-a-dry-run-fails-on-a-dead-disk.md). A dry run failed if one copy's disk was dead
+- [MI19](MI19-a-plain-store-loses-to-an-old-mirror.md). A plain store lost to a returning mirror
 - [NT1](NT1-hang-up-loses-kept-fields.md). A hang-up during a timer's step lost its kept fields
 - [NT2](NT2-failed-sync-drops-a-message.md). A `sync()` on a write to an ended connection made its message vanish
 - [NT3](NT3-kept-object-is-half-saved.md). A `Serializable` class was accepted and saved only in part
@@ -323,23 +367,49 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [NT5](NT5-upgrade-resets-changed-pipelines.md). An upgrade reset signed-on sessions where it should have stopped
 - [NT6](NT6-close-listener-is-lost.md). A `closeFuture()` listener that a message added never took effect
 - [NT7](NT7-timer-precedes-the-pipelines.md). At a takeover, a timer committed before any pipeline existed
+- [NT8](NT8-renamed-attribute-is-lost.md). A renamed kept attribute is lost in silence
 - [NT9](NT9-stale-attempt-is-blamed.md). A step that had lost its race was blamed for the exception that followed
 - [NT10](NT10-added-field-is-not-stored.md). A kept field that a release added was not stored for inherited sessions
 - [NT11](NT11-grown-map-resets-its-session.md). Undoing a step that grew a kept `HashMap` reset the session
 - [NT12](NT12-spoiled-session-blocks-writers.md). After a restart, a few faulty sessions stopped every terminal's answers
 - [NT13](NT13-upload-starves-the-upstream.md). One uploading terminal starved the upstream
+- [NT14](NT14-deaf-terminal-stops-netty.md). One terminal that stops reading stops a Netty gateway eleven times
+- [NT15](NT15-paused-channel-trips-the-step-limit.md). With `stepLimit`, a paused channel ends the process
+- [NT17](NT17-http-codec-resets.md). `HttpServerCodec` resets a session that is answered in a later step
+- [NT18](NT18-chunked-response-resets-the-upstream.md). A chunked HTTP response from an upstream's step resets the upstream
+- [NT19](NT19-slow-step-taken-for-silence.md). A read time-out takes a slow step for the peer's silence
+- [NT20](NT20-held-back-request-times-out.md). A read time-out closes terminals whose request is held back
 - [NT22](NT22-idle-flags-are-not-set-back.md). Netty's idle handlers were not set back
 - [NT23](NT23-standby-loses-its-timer.md). A standby lost its `loop.begin()` timer
+- [NT24](NT24-dropped-field-still-stops.md). `Declare.dropped()` does not drop a field that cannot be loaded
+- [NT25](NT25-new-field-bars-a-rollback.md). A Netty release that adds a kept field cannot be rolled back
+- [NT26](NT26-captured-object-is-empty.md). What `channelActive` has captured is empty after a restart
+- [NT27](NT27-copied-message-loses-fields.md). A copied message loses its transient fields
 - [NT28](NT28-added-handlers-timer-has-no-step.md). An `IdleStateHandler` that a sign-on added reset its session
 - [NT29](NT29-shutdown-message-repeats.md). A message that closed the server channel stopped later starts too
 - [OP1](OP1-a-drain-cuts-a-long-reply.md). A drain ends a long reply early, with an orderly FIN
 - [OP2](OP2-a-drain-leaves-the-port-unguarded.md). During a drain, any local user can take the port
+- [OP3](OP3-take-back-leaves-no-gateway.md). A switch that is taken back can leave no gateway running
+- [OP4](OP4-cancelled-drain-drops-requests.md). After a cancelled drain, requests behind its FIN are not handled
 - [OP5](OP5-a-drain-holds-redials.md). A drain accepts the first terminals that dial again, and nobody serves them
+- [OP6](OP6-slow-reader-fails-verify.md). One slow reader makes `verify` fail every release
+- [OP7](OP7-failing-records-look-well.md). A release whose `on_records` or `on_due` always throws is called well
 - [OP8](OP8-settle-writes-through-a-link.md). `holdfast store settle` wrote as root through the gateway user's link
 - [OP9](OP9-any-user-blocks-a-switch.md). Any local user can hold up every upgrade and rollback
+- [OP10](OP10-drain-ignores-unprotected-connections.md). `holdfast drain` succeeds while terminals are still connected
+- [OP11](OP11-exceptions-count-as-no-deaths.md). A program that keeps dying of an exception has no deaths
+- [OP12](OP12-listing-hides-damage.md). `holdfast store rows` did not mention damage
+- [OP13](OP13-drain-outlives-detach.md). After a drain and `holdfast detach`, the gateway never listens again
+- [OP14](OP14-standby-exits-without-the-daemon.md). A standby that starts while the daemon is away exits
 - [SR1](SR1-greeting-passes-for-acceptance.md). An upstream's greeting passed for its acceptance of our certificate
 - [SR2](SR2-host-lowers-the-policy.md). A low security level in openssl.cnf let weak certificates through every policy
+- [SR3](SR3-hidden-worker-stays-frozen.md). Under `hidepid`, a supervisor did not replace its frozen keyed worker
 - [SR4](SR4-partial-wildcard.md). A partial wildcard named an upstream
+- [SR5](SR5-held-alert-comes-late.md). `HoldfastSessionsHeld` can fire too late to save the sessions
+- [SR7](SR7-restart-alert-counts-recoveries.md). `HoldfastRestartingOften` counts recoveries, not restarts
+- [SR8](SR8-absent-terminal-raises-an-alert.md). One unreachable terminal makes a sound restart raise a critical alert
+- [SR9](SR9-daemon-restart-clears-the-frozen-alert.md). A restart of the daemon clears `HoldfastGatewayFrozen`
+- [SR10](SR10-hang-up-raises-sessions-lost.md). One terminal's hang-up raises `HoldfastSessionsLost`
 - [SR11](SR11-two-alerts-in-a-record.md). Two TLS 1.2 alerts in one record reset the session
 - [TL1](TL1-appended-list-is-ignored.md). An appended revocation list could be ignored in silence
 - [TL2](TL2-empty-records-fill-a-worker.md). One TLS client could fill a worker without bound
@@ -358,6 +428,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [TL16](TL16-upstream-without-rfc-5746.md). Every policy with TLS 1.2 took an upstream that lacks RFC 5746
 - [TL17](TL17-old-pkcs12-is-refused.md). A PKCS #12 file with no password was refused as needing one
 - [TL18](TL18-standby-has-old-files.md). A standby took over with the revocation lists and the certificate of its own start
+- [N54](N54-keep-alive-before-the-refill.md). A keep-alive that arrives before the refill is not answered
+- [Y105](Y105-requests-trickle-in-an-outage.md). An outage resets any number of streams if their requests come seconds apart
+- [AD7](AD7-stream-overtaken-while-its-worker-starts.md). A Stream's waiting request can be overtaken while its process starts
+- [AA3](AA3-one-terminal-delays-its-address.md). One terminal's waiting input keeps its whole address from connecting
+- [L10](L10-close-never-completes.md). Closing an unreachable terminal did not bring `channelInactive`
+- [U82](U82-outage-blames-the-handled-stream.md). A locked database or a bad release reset each waiting stream in turn
+- [Y86](Y86-bad-answers-on-several-links.md). A bad answer on each of several links stopped a gateway on streams for good
 - [K55](K55-pacer-on-slow-links.md). The pacer fails on slow links
 - [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
 - [Z82](Z82-longer-route-with-jitter.md). With jitter, a longer route still slows a recovery for up to 30 s
@@ -665,7 +742,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [U30](U30-notes-deleted-by-a-trial.md). A trial with `plain` deleted the channel's notes and committed writes
 - [U31](U31-own-wait-looks-like-silence.md). The wait for pipelines made read time-outs close healthy terminals
 - [U32](U32-new-connections-acquit.md). New connections made a release whose `channelActive` throws seem sound
-- [U33](U33-future-on-a-group-commits.md). A future's task that threw on a `StepExecutorGroup` was committed half done
 - [U34](U34-heartbeat-starves-message.md). A heartbeat that set the state kept a slower message from ever committing
 - [U35](U35-child-forked-in-a-step.md). A child that was forked inside a step hung when it exited
 - [U36](U36-switch-takes-one-id-twice.md). The example switch debited twice if two terminals used one ID

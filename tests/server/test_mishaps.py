@@ -124,6 +124,21 @@ def test_an_upstreams_long_backlog_comes_before_overdue_timers(relay):
     assert [waiter.hear(), waiter.hear()] == ["approved", "tick"]
 
 
+@pytest.mark.xfail(reason="CH2: a blocked writer that is slow to wake shows no backlog",
+                   raises=AssertionError, strict=False)
+def test_so_does_one_that_has_blocked_its_writer(relay):
+    waiter = relay.client()
+    waiter_id = waiter.ask("id")
+    relay.halted_clock.touch()
+    assert waiter.ask("timer 500", "echo set") == "set"
+    relay.process.kill()
+    relay.halted_clock.unlink()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(relay.far.say, *["work " + "x" * 1000] * 1000, f"tell {waiter_id} approved")
+        relay.start()
+        assert [waiter.hear(), waiter.hear()] == ["approved", "tick"]
+
+
 def test_an_upstream_that_writes_before_it_reads_on_does_not_deadlock(relay):
     count, padding = 3000, "x" * 1000
     client = relay.client()
