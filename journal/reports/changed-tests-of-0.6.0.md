@@ -41,3 +41,12 @@ A model that had not written them read the removed and altered lines of every ex
 | `recovery/admission_test.cpp` (earlier) | The high-water mark clears neither `stale` nor `may_repeat`, and a first plain start needs the marks. | Justified by MI5 and V20. One test's name still says "ButNotStale". |
 | `install/test_install.py`, `audit/test_limits.py`, `audit/test_findings.py` (earlier) | One store serves both programs, or a second store is accepted. | Justified by KB29. The assertions are the same. |
 | `journal/fixture.hpp` (earlier) | It passes a gate that admits the store. | As strict. |
+
+## Changes after that reading
+
+These had no second reader.
+
+- The old form of the case in `server/test_mishaps.py` is back beside the new one, as an expected failure.
+- K40's expected failure in `server/test_blame.py` passed once under the sanitizers, because its kill came between the log's line and the reset. It now waits for the verdict.
+- `test_a_row_waits_for_a_terminals_answer_too` failed all four starved runs with a kill, probably because a row waits only 5 s for a terminal. It now runs with the cases that race a clock.
+- The sanitizers also found an overflow when a ruined file of version records was read as a time. That time is now clamped.

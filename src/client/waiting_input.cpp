@@ -21,7 +21,11 @@ struct WaitingCall {
   protocol::Waiting waiting;
 };
 
-WaitingInput::Time time_of(protocol::Millis time) { return WaitingInput::Time(milliseconds(time)); }
+// A word of a ruined file of version records may hold anything.
+WaitingInput::Time time_of(protocol::Millis time) {
+  constexpr protocol::Millis kFarthest = protocol::Millis{1} << 42;
+  return WaitingInput::Time(milliseconds(std::clamp(time, -kFarthest, kFarthest)));
+}
 
 // The time near the present that has this low half.
 WaitingInput::Time recent_time(std::uint32_t low) {

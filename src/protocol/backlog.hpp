@@ -23,6 +23,8 @@ constexpr Millis kClockTickMs = 20;      // The filter's clock can be this far b
 // A prompt ACK only adds its wait to each round trip, and a send buffer drains in a few of those.
 constexpr Millis kMostRounds = 32;
 constexpr u32 kLongestWrite = 16'384;  // More than this between two PSH flags is bulk.
+// A long backlog may have filled the send buffer and blocked its writer. TCP shows nothing of that.
+constexpr Millis kWriterWakesMs = 400;
 // So many signs that are no proof by themselves end a backlog.
 constexpr u8 kSignsOfEnd = 2;
 
@@ -163,6 +165,9 @@ HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset star
 HOLDFAST_INLINE void weigh_silence(Session& s, bool acks_more, Millis now) {
   Backlog& b = s.backlog;
   if (s.in.received != s.in.last_ack_sent || s.in.offered <= s.in.received) return;
+  const bool may_be_blocked = b.lag == kNever && s.in.received - b.mark > kLongestWrite;
+  if (may_be_blocked && now - b.input_at < kWriterWakesMs) return;
+  merge_paths();
   const bool answers = !acks_more && (b.asks != 0 || (is_waking(s) && s.repeats != 0));
   if (b.was_told && (s.window == Window::open || (answers && s.out.acked >= s.updates.floor))) {
     b.signs = kSignsOfEnd;

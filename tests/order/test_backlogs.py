@@ -125,6 +125,7 @@ def test_a_row_waits_for_an_answer_behind_a_late_ack(rig: Rig, kind: str) -> Non
     tills.wait_for("timed-out")
 
 
+@pytest.mark.races_a_clock  # A row waits 5 s for a terminal.
 @both_kinds
 @pytest.mark.parametrize("fault", ["kill", "freeze"])
 def test_a_row_waits_for_a_terminals_answer_too(rig: Rig, kind: str, fault: str) -> None:

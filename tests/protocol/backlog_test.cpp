@@ -48,6 +48,18 @@ TEST_F(Backlogs, OneEndsWhenThePeerHasOurAckAndNothingInFlight) {
   EXPECT_EQ(hidden(), 0);
 }
 
+TEST_F(Backlogs, ALongOneOutlastsThePauseOfAWriterThatWasBlocked) {
+  t.commit(sent);
+  for (int i = 0; i < 20; ++i) send(1000, kAck);
+  t.commit(sent);
+  t.wait(50);
+  EXPECT_NE(t.call(Op::ask), "");
+  t.peer_sends({.seq = sent, .echo = t.last().tsval});
+  EXPECT_EQ(hidden(), began);
+  ask_and_hear(sent);
+  EXPECT_EQ(hidden(), 0);
+}
+
 TEST_F(Backlogs, ATerminalsPromptAckBeginsNone) {
   t.commit(sent);
   ask_and_hear(sent);

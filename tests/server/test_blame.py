@@ -161,6 +161,7 @@ def open_under_a_bad_release(rig):
                    strict=True)
 def test_a_session_that_opens_under_a_bad_release_is_there_after_the_rollback(rig):
     bed, (_first, _second, new) = open_under_a_bad_release(rig)
+    wait_until(lambda: rig.status()["resets"] or "aside" in bed.process.output(), "the verdict")
     bed.crash()
     assert new.ask("count") == "1"  # Only on_open can have given it a count.
 

@@ -117,14 +117,14 @@ def test_an_upstreams_long_backlog_comes_before_overdue_timers(relay):
     assert waiter.ask("timer 500", "echo set") == "set"
     relay.process.kill()
     relay.halted_clock.unlink()
-    # SO_SNDBUFFORCE. A writer that is blocked, and then gets no CPU, leaves its TCP with no backlog.
+    # SO_SNDBUFFORCE. A writer that is blocked, and gets no CPU, leaves its TCP with no backlog.
     relay.far.socket.setsockopt(socket.SOL_SOCKET, 32, 4 << 20)
     relay.far.say(*["work " + "x" * 1000] * 1000, f"tell {waiter_id} approved")
     relay.start()
     assert [waiter.hear(), waiter.hear()] == ["approved", "tick"]
 
 
-@pytest.mark.xfail(reason="CH2: a blocked writer that is slow to wake shows no backlog",
+@pytest.mark.xfail(reason="CH2: a blocked writer that is very slow to wake shows no backlog",
                    raises=AssertionError, strict=False)
 def test_so_does_one_that_has_blocked_its_writer(relay):
     waiter = relay.client()
