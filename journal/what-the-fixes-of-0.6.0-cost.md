@@ -15,3 +15,17 @@ The 2.40 s misses the target, and has not been traced. That run also waited long
 
 Three cases of `tests/drill/test_main_job.py` failed near that commit, on a machine of 32 cores whose load was 50 to 85. `test_the_shim_fails` had 2,229 resets without an excuse, and in another a worker exited with 1.
 They passed on the quiet machine. They have not been traced, nor compared with 0.5.0 under the same load.
+
+## After order, blame and the wire (bd6de983)
+
+`wan.toml` ran as well. Each run had 60,000 sessions, and none lost one or broke a promise.
+
+| | 0.5.0 | bd6de983 |
+|---|---|---|
+| `tollgate.toml`: resume p99.9 of the worst fault, in seconds | 0.53, 0.54, 0.57 | 0.60, 0.77, 0.58 |
+| `tollgate.toml`: CPU seconds per Gbit | 6.05, 5.69, 5.60 | 5.94, 6.00, 5.95 |
+| `wan.toml`: resume p99.9 after 4 s | 0.70, 0.72, 0.99 | 0.91, 0.98, 0.88 |
+| `wan.toml`: resume p99.9 after 20 s | 1.10, 1.02, 1.06 | **1.32, 1.50, 1.59** |
+| `wan.toml`: CPU seconds per Gbit | 25.2, 24.2, 25.1 | 26.3, 26.3, 26.9 |
+
+So every recovery of `wan.toml` from the long outage now misses its required 1.09 s. The likely cause is that the pacer answers every retry.

@@ -268,6 +268,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BN2](BN2-a-slow-callback-renews-every-wait.md). An occasional slow callback lets one terminal stop all time-outs again
 - [BN4](BN4-a-full-worker-frees-one-place-in-5-s.md). Waiting redials still fill a worker if other terminals have dialled between them
 - [BN5](BN5-input-after-a-close-cuts-the-last-reply.md). A terminal that sends 16 KiB after a handler's `close()` loses the rest of a reply that it is reading
+- [BO2](BO2-redials-of-streams-crawl.md). The redials of an outage crawl through Stream programs
 - [CE1](CE1-window-stays-shut-after-an-adoption.md). A window stays zero after a table loss under a frozen Stream program
 - [CH1](CH1-address-stalls-at-the-file-limit.md). At its limit on files, a Stream program stopped serving an address
 - [CH3](CH3-a-refill-shows-the-host-wire-numbers.md). During a refill, the host's firewall sees a held session's segment with the wire's numbers

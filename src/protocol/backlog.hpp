@@ -169,7 +169,9 @@ HOLDFAST_INLINE void weigh_silence(Session& s, bool acks_more, Millis now) {
   if (may_be_blocked && now - b.input_at < kWriterWakesMs) return;
   merge_paths();
   const bool answers = !acks_more && (b.asks != 0 || (is_waking(s) && s.repeats != 0));
-  if (b.was_told && (s.window == Window::open || (answers && s.out.acked >= s.updates.floor))) {
+  // The ACK of a reply will do, since Linux answers only one probe in half a second.
+  const bool confirms = answers || acks_more;
+  if (b.was_told && (s.window == Window::open || (confirms && s.out.acked >= s.updates.floor))) {
     b.signs = kSignsOfEnd;
   } else if (answers && (b.was_told || now >= b.old_answers_until)) {
     ++b.signs;
