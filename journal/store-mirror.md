@@ -58,7 +58,7 @@ the chosen one has been admitted.
 
 ## When a copy fails
 
-The store goes on with the other, until its next opening. The marks already refute the failed copy, but reach the daemon's disk only twice a second.
+The store goes on with the other, until [the copy has been made again](bugs/KB11-no-repair-while-serving.md). The marks already refute the failed copy, but reach the daemon's disk only twice a second.
 So the server waits for the daemon to save them, at the batch in which the copy failed and at the next change, since the first may have
 reached both copies. That is a stall of up to 1 s. At first it gave up after 3 s and served on, because `state_dir` may be on the very disk that has died. That left a power failure free to hide the loss. Now the worker
 exits after 20 s with nothing released, and its successor waits in the same way. So if `state_dir` dies together with a copy, the store stops until the daemon has another disk. A disk that is only full
@@ -71,7 +71,7 @@ down under load. The two places now change roles at such a start. That is safe b
 
 ## What is left
 
-- A copy whose disk stalls without an error stalls the store, as a single disk does. Giving it up would need a time-out that tells it from a slow one.
-- A failed copy is not erased, and is made again only by a restart.
+- A directory whose disk stalls without an error stalls the store, as a single disk does. [A mirror that does so](bugs/AA1-hung-mirror-stalls-the-store.md) is given up.
+- A failed copy is not erased until its disk takes writes again.
 - A new mirror is written before the sessions resume, so the first start after an upgrade takes as long as copying the store.
 - Nothing looks for damage between openings, so a piece or a records file that both copies lose in that time is lost, and reported.

@@ -158,7 +158,7 @@ groups:
           summary: A store of {{ $labels.service }} on {{ $labels.instance }} has only one copy left.
           action: |
             The gateway's log names the directory that has failed, and the error. Mend or replace its
-            disk, and restart the gateway, which makes the copy again and loses no session.
+            disk. The gateway then makes the copy again. A restart does so too, and loses no session.
 
       - alert: HoldfastSessionsUnprotected
         expr: >

@@ -8,11 +8,23 @@ Status: partly fixed
 
 **Cause.** Copies were scrubbed and repaired only when a store was opened.
 
-**Fix.** Each copy's records files are now read from the disk every hour, and mended from the twin. They are the only data that is not also in memory.
+**Fix for damage.** Each copy's records files are read from the disk every hour, and mended from the twin. They are the only data that is not also in memory.
 
-**What is left.** A copy that has failed is remade only by a start, and an alert asks for one. Remaking it unasked would write to the bare mount point of a disk
-that has gone. Damage to a quiet store's logs and pieces also waits for the next start, and the default mirror shares the store's disk.
+**Fix for a failed copy.** A thread tries it every 10 s. Once its disk works, the thread marks it as half-made and levels it with its twin twice, while the twin serves. A new writer levels it a third time
+ahead of one batch. That pass is exact, because the twin then changes nothing but dead bytes and that very batch. The same batch tells both erasers of all that is dead, and the store's own row gets the new files' birth times.
 
-**Tests.** `Return.RecordsThatAreDamagedWhileTheStoreServesAreMendedInTime`.
+- **Only the next batch removes the mark.** A writer that hangs in its last pass is given up, and may wake when its twin has moved on. It would otherwise call a mixture whole.
+- **It overwrites only what is known to be the store's own past:** an empty folder, or a copy whose last batch is of this opening or of the one that this continues.
+- **What only the failed copy can read is kept.** Its unreleased records files stay, and so does each piece that is damaged in the twin.
+- **A bare mount point is not written to.** The path must still cross into another file system where it did at the opening.
 
-**Cost.** Each hour both copies' backlogs are read, at 50 MB/s at most.
+**Options that lost.** Opening the store afresh would reuse the start's judgement, but needs the memory of [a repair](FR2-repair-exceeds-the-memory-rule.md) on top of a serving worker's, and stops the sessions for
+as long as the backlog takes to copy. Writing every piece anew from memory needs no copying, but doubles `pieces` on the one disk that is left.
+
+**What is left.** A copy that was away for more than one opening waits for a start, and the log says so. So does a file system that must be unmounted to be mended, since the server keeps it busy.
+Damage to a quiet store's logs and pieces waits for the next start. The default mirror shares the store's disk, because the library knows no other.
+
+**Tests.** `Return.RecordsThatAreDamagedWhileTheStoreServesAreMendedInTime`, all of `tests/store/remake_test.cpp`, and
+`test_a_failed_copy_is_made_again_once_its_disk_is_back_and_then_outlives_the_other` in `tests/server/test_mirror.py`.
+
+**Cost.** Each hour both copies' backlogs are read, at 50 MB/s at most. When a copy returns, one batch waits while both copies' logs and pieces are compared. A store has two more descriptors, and each writer wakes once a second.

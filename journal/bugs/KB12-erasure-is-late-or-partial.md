@@ -1,6 +1,6 @@
 # KB12. Erasure is slow for a large backlog, and skips failed copies
 
-Status: open
+Status: partly fixed
 
 **Found by** a reading of the journal, the manual and the code of 0.5.0, by a model that had not written them. That reading did not reproduce it.
 
@@ -8,8 +8,14 @@ Status: open
 
 **Cause.** Erasure overwrites each file, and runs only on working copies.
 
-**To try.** Destroying a key for each file would make it prompt.
+**Fix.** A failed copy is erased as it is [made again](KB11-no-repair-while-serving.md), which needs no restart. If its disk lacks the room for that, its released records files are erased all the same.
+Erasing the whole copy at its failure would be unsound, since it may have the only good records, as in MI4.
 
-**What is unsound.** Erasing a failed copy can destroy the only good records, as in MI4.
+**What is left, and why.**
+- A disk that takes no writes cannot be erased, and one that is too full keeps its last logs and pieces.
+- After a rollback to 0.4.0, no program that runs knows of the mirror. The next start of a later release erases it.
+- A backlog can be released faster than a disk writes zeros. Destroying a key for each file would be prompt, but needs a format that 0.5.0 could not read after a rollback, and does nothing for a store without a key.
 
-**Test.** There is none.
+**Tests.** `Remaking.ErasesWhatHasDiedInTheCopysAbsence` and `ErasesTheDeadBytesThatItHasCopied`.
+
+**Cost.** That of KB11.

@@ -118,6 +118,7 @@ bool Journal::finish_batch() {
   }
   if (!finished) return false;
   opening_.batch_is_durable();
+  if (const auto row = opening_.renew()) own_rows_.put({KeySpace::lineage}, store::bytes_of(*row));
   for (const std::uint64_t row : settled_) store::remove_settlement(lease_.directory(), row);
   return true;
 }

@@ -85,7 +85,15 @@ recovery::Opening Opening::begin(store::Store& store) {
       !has_bare_sequence) {
     set_marks(found_.copy.last.base, found_.copy.sequence);
   }
-  return next;
+  return row_ = next;
+}
+
+// Otherwise that copy would pass for a backup after a reboot.
+std::optional<recovery::Opening> Opening::renew() {
+  if (std::exchange(remakes_, store_->remakes()) == store_->remakes()) return std::nullopt;
+  row_.births = store_->births();
+  row_.folders = store_->folders();
+  return row_;
 }
 
 // They get new names, since the back end may know the lost ones' numbers from this copy. The cursor

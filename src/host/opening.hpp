@@ -34,6 +34,8 @@ class Opening {
   [[nodiscard]] store::Gate gate();
   // Gives the row that the first batch must have.
   recovery::Opening begin(store::Store& store);
+  // That row again, if a copy has been made anew since it was last given.
+  std::optional<recovery::Opening> renew();
   // Appends a damaged record for each that an old copy lacks. Nothing if it is no old copy.
   std::optional<std::uint64_t> report_lost_records();
   // No step may get a lower number.
@@ -60,6 +62,8 @@ class Opening {
   Registry& registry_;
   Registry::Admitted found_{{{}, false}, {}};
   store::Store* store_ = nullptr;
+  recovery::Opening row_;
+  unsigned remakes_ = 0;
   std::uint64_t base_ = 0;
   std::uint64_t folder_ = 0;  // The birth time of the store's directory.
   bool is_durable_ = false;

@@ -17,7 +17,11 @@ constexpr auto kPoll = 2ms;
 }  // namespace
 
 CopyWatch::CopyWatch(Owner& owner, store::Store& store, const Log& log)
-    : marks_(owner), store_(store), log_(log), is_marked_(marks_.get(Mark::copies) != 0) {
+    : marks_(owner),
+      store_(store),
+      log_(log),
+      is_marked_(marks_.get(Mark::copies) != 0),
+      failures_(store.failures()) {
   log_notices();
   if (!store.lacks_copy()) return;
   failed_at_ = store.last_change();
@@ -27,11 +31,14 @@ CopyWatch::CopyWatch(Owner& owner, store::Store& store, const Log& log)
 }
 
 void CopyWatch::batch_is_durable() {
+  log_notices();
+  if (std::exchange(failures_, store_.failures()) != store_.failures())
+    failed_at_ = saved_ = std::nullopt;
   if (!store_.lacks_copy()) {
     if (std::exchange(is_marked_, false)) marks_.set(Mark::copies, 0);
     return;
   }
-  log_notices();
+  is_marked_ = true;
   // The batch in which a copy failed may have reached its disk all the same.
   if (!failed_at_) failed_at_ = store_.last_change();
   if (saved_ > failed_at_ || saved_ == store_.last_change()) return;

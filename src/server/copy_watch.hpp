@@ -30,6 +30,7 @@ class CopyWatch {
   store::Store& store_;
   const Log& log_;
   bool is_marked_;
+  unsigned failures_;
   // The last change that a failed copy may have, and the last that the daemon's disk knows of.
   std::optional<std::uint64_t> failed_at_;
   std::optional<std::uint64_t> saved_;

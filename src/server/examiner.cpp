@@ -9,7 +9,6 @@
 #include "server/tenure.hpp"
 #include "store/copies.hpp"
 #include "store/directory.hpp"
-#include "store/disk_reader.hpp"
 
 namespace holdfast::server {
 namespace {
@@ -46,30 +45,6 @@ recovery::Witness witness_of(Owner& owner, const ServerOptions& options, std::ui
     witness.high_water = std::max(witness.high_water.value_or(0), each.position);
   }
   return witness;
-}
-
-std::optional<store::BatchHeader> header_at(const UniqueFd& log, std::uint64_t offset) {
-  std::string bytes;
-  if (log) store::try_to_read(log.get(), {offset, offset + sizeof(store::BatchHeader)}, bytes);
-  return store::parse_header(bytes);
-}
-
-// Of the batches that follow one another from the head of the newer log. Zeros if there are none.
-store::BatchHeader last_header(const std::filesystem::path& directory) {
-  store::BatchHeader last;
-  UniqueFd newer;
-  for (const unsigned log : {0, 1}) {
-    UniqueFd file = store::open_if_present(AT_FDCWD, directory / store::kFileNames[log]);
-    if (const auto first = header_at(file, 0); first && first->sequence > last.sequence) {
-      last = *first;
-      newer = std::move(file);
-    }
-  }
-  for (std::uint64_t offset = last.length();; offset += last.length()) {
-    const auto next = header_at(newer, offset);
-    if (!next || next->sequence != last.sequence + 1) return last;
-    last = *next;
-  }
 }
 
 // A running writer can make a sound store look damaged to a reader, but not time after time.
@@ -121,7 +96,7 @@ recovery::Copy Examiner::describe(const store::Recovered& found) const {
 bool Examiner::ends_at_marks(const std::filesystem::path& directory) const {
   const recovery::Witness& witness = admission_.witness();
   if (witness.high_water > witness.mark || witness.given_up) return false;
-  const store::BatchHeader last = last_header(directory);
+  const store::BatchHeader last = store::read_last_header(AT_FDCWD, directory);
   if (witness.records_file == 0) return (last.flags & store::kServedPlain) != 0;
   return last.sequence >= witness.sequence &&
          marks_.get(Mark::opening) == host::opening_mark(last.opening ^ witness.records_file ^

@@ -51,6 +51,18 @@ std::array<std::uint64_t, 3> numbers_in(std::string_view name) {
   return numbers;
 }
 
+std::optional<BatchHeader> header_at(const UniqueFd& log, std::uint64_t offset) {
+  std::string bytes;
+  if (log) try_to_read(log.get(), {offset, offset + sizeof(BatchHeader)}, bytes);
+  return parse_header(bytes);
+}
+
+dev_t device_of(int directory) {
+  struct stat status{};
+  check(fstat(directory, &status), "examine a store's directory");
+  return status.st_dev;
+}
+
 }  // namespace
 
 Identity identity_for(std::uint64_t store_id, std::uint32_t format) {
@@ -74,6 +86,23 @@ Heads read_heads(int directory) {
     heads.sequence = std::max(heads.sequence, header->sequence);
   }
   return heads;
+}
+
+BatchHeader read_last_header(int directory, const std::filesystem::path& folder) {
+  BatchHeader last;
+  UniqueFd newer;
+  for (const unsigned log : {0, 1}) {
+    UniqueFd file = open_if_present(directory, folder / kFileNames[log]);
+    if (const auto first = header_at(file, 0); first && first->sequence > last.sequence) {
+      last = *first;
+      newer = std::move(file);
+    }
+  }
+  for (std::uint64_t offset = last.length();; offset += last.length()) {
+    const auto next = header_at(newer, offset);
+    if (!next || next->sequence != last.sequence + 1) return last;
+    last = *next;
+  }
 }
 
 std::optional<std::uint64_t> read_store_id(int directory, const Keys& keys) {
@@ -128,6 +157,8 @@ bool is_one_file(int directory, int other, const std::string& name) {
          fstatat(other, name.c_str(), &two, 0) == 0 && one.st_dev == two.st_dev &&
          one.st_ino == two.st_ino;
 }
+
+bool share_a_disk(int directory, int other) { return device_of(directory) == device_of(other); }
 
 UniqueFd open_if_present(int directory, const std::string& name) {
   UniqueFd file(openat(directory, name.c_str(), O_RDONLY | O_CLOEXEC));

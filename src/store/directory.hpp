@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <system_error>
@@ -35,6 +36,9 @@ Heads read_heads(int directory);
 // Throws Unusable if the store needs a key that is not among `keys`, or has lost its id.
 void require_usable(int directory, const Heads& heads, const Keys& keys);
 
+// Of the batches that follow one another from the head of the newer log. Zeros if there are none.
+BatchHeader read_last_header(int directory, const std::filesystem::path& folder = {});
+
 // Gives nothing for a store that has not been created. Changes nothing. Throws Unusable, also for
 // a store that needs a key that is not among `keys`.
 std::optional<std::uint64_t> read_store_id(int directory, const Keys& keys);
@@ -52,6 +56,8 @@ std::uint64_t births_of(int directory);
 
 // Whether that name leads to one and the same file in both directories.
 bool is_one_file(int directory, int other, const std::string& name);
+
+bool share_a_disk(int directory, int other);
 
 // Opens it for reading. Gives no descriptor if there is no such file.
 UniqueFd open_if_present(int directory, const std::string& name);

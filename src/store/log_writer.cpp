@@ -10,6 +10,7 @@
 #include "base/check.hpp"
 #include "base/thread_signals.hpp"
 #include "store/directory.hpp"
+#include "store/repair.hpp"
 
 namespace holdfast::store {
 namespace {
@@ -40,12 +41,14 @@ LogWriter::File::File(const Lease& lease, const char* name)
       fd(open_file(lease.directory(), name, O_RDWR)),
       identity(identity_of(fd.get(), "")) {}
 
-LogWriter::LogWriter(const Lease& lease, int event, std::unique_ptr<Scrubber> scrubber)
+LogWriter::LogWriter(const Lease& lease, int event, std::unique_ptr<Scrubber> scrubber,
+                     Clock::duration tick)
     : lease_(lease),
       files_{File(lease, kFileNames[0]), File(lease, kFileNames[1]), File(lease, kFileNames[2])},
       event_(event),
       eraser_(lease, {fd(0), fd(1), fd(2)}),
       scrubber_(std::move(scrubber)),
+      tick_(tick),
       thread_([this] { run(); }) {}
 
 LogWriter::~LogWriter() {
@@ -57,10 +60,19 @@ LogWriter::~LogWriter() {
   thread_.join();
 }
 
-void LogWriter::start(const WriteJob& job) {
+void LogWriter::start(std::shared_ptr<const WriteJob> job, std::function<void()> level) {
   {
     const std::scoped_lock guard(mutex_);
-    job_ = &job;
+    job_ = std::move(job);
+    level_ = std::move(level);
+  }
+  wake_.notify_one();
+}
+
+void LogWriter::note_sync(const BatchHeader& header) {
+  {
+    const std::scoped_lock guard(mutex_);
+    to_note_ = header;
   }
   wake_.notify_one();
 }
@@ -85,16 +97,24 @@ void LogWriter::run() try {
   for (;;) {
     scrubber_->step(eraser_.durable_cursor());
     std::unique_lock lock(mutex_);
-    wake_.wait_until(lock, std::min(eraser_.due(), scrubber_->due()),
-                     [this] { return job_ != nullptr || !discards_.empty() || stopping_; });
-    const WriteJob* const job = std::exchange(job_, nullptr);
-    if (job == nullptr && stopping_) return;
+    wake_.wait_until(lock, std::min({eraser_.due(), scrubber_->due(), tick_at_}),
+                     [this] { return job_ || to_note_ || !discards_.empty() || stopping_; });
+    std::shared_ptr<const WriteJob> job = std::move(job_);
+    const std::function<void()> level = std::exchange(level_, {});
+    const std::optional<BatchHeader> synced = std::exchange(to_note_, {});
+    const bool ends = !job && stopping_;
     const bool has_discards = !discards_.empty();
     lock.unlock();
+    if (synced && !lease_.fenced()) lease_.note_sync(*synced);
+    if (ends) return;
+    tick();
+    if (level) level();
     if (has_discards) until_there_is_room([this] { take_discards(); });
-    const std::uint64_t written = job != nullptr ? size_of(*job) : 0;
-    if (job != nullptr) {
+    const std::uint64_t written = job ? size_of(*job) : 0;
+    if (job) {
+      if (std::exchange(is_half_made_, level != nullptr)) mark_whole(lease_);
       write(*job);
+      job.reset();
       lock.lock();
       done_ = true;
       lock.unlock();
@@ -108,6 +128,14 @@ void LogWriter::run() try {
   const std::scoped_lock guard(mutex_);
   failure_ = std::current_exception();
   eventfd_write(event_, 1);
+}
+
+void LogWriter::tick() {
+  const Clock::time_point now = Clock::now();
+  if (now < tick_at_) return;
+  tick_at_ = now + tick_;
+  ++ticks_;
+  if (rings_) eventfd_write(event_, 1);
 }
 
 void LogWriter::take_discards() {

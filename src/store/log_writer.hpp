@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <cstdint>
 #include <exception>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -54,7 +55,8 @@ class LogWriter {
  public:
   // It adds to the eventfd `event` once a job is done or has failed, and when the disk is found
   // full.
-  LogWriter(const Lease& lease, int event, std::unique_ptr<Scrubber> scrubber);
+  LogWriter(const Lease& lease, int event, std::unique_ptr<Scrubber> scrubber,
+            Clock::duration tick);
   // Finishes the job in hand, unless the disk is full.
   ~LogWriter();
 
@@ -65,8 +67,17 @@ class LogWriter {
   // A disk that has been full for longer than this has failed.
   void set_patience(Clock::duration patience) { patience_ = patience; }
 
-  // The caller leaves `job` alone until poll() gives true.
-  void start(const WriteJob& job);
+  // A clock that stands still while this thread does, so a pause of the process is one tick.
+  [[nodiscard]] std::uint64_t ticks() const { return ticks_; }
+  // Whether each tick adds to the event.
+  void ring_at_ticks(bool rings) { rings_ = rings; }
+
+  // The caller leaves `job` alone until poll() gives true. A half-made copy's first job comes with
+  // a way to `level` it beforehand. Only a second job shows that its twin stood still meanwhile,
+  // and so marks the copy as whole.
+  void start(std::shared_ptr<const WriteJob> job, std::function<void()> level = {});
+  // The thread leaves the note in the lease, so that the caller touches no page of this disk.
+  void note_sync(const BatchHeader& header);
   // True once for each job, when it is durable. Throws what went wrong.
   bool poll();
 
@@ -84,6 +95,7 @@ class LogWriter {
   };
 
   void run();
+  void tick();
   void write(const WriteJob& job);
   void write_spill(const Spill& spill);
   void write_pieces(const PieceWrites& pieces);
@@ -100,12 +112,19 @@ class LogWriter {
   std::atomic<bool> disk_full_ = false;
   std::atomic<std::uint64_t> unerased_bytes_ = UINT64_MAX;
   std::atomic<std::uint64_t> released_ = 0;
-  Eraser eraser_;  // The thread's own, as is the next.
+  std::atomic<std::uint64_t> ticks_ = 0;
+  std::atomic<bool> rings_ = false;
+  Eraser eraser_;  // The thread's own, as are the next four.
   std::unique_ptr<Scrubber> scrubber_;
+  Clock::duration tick_;
+  Clock::time_point tick_at_ = Clock::now() + tick_;
+  bool is_half_made_ = false;
 
   std::mutex mutex_;
   std::condition_variable wake_;
-  const WriteJob* job_ = nullptr;
+  std::shared_ptr<const WriteJob> job_;
+  std::function<void()> level_;
+  std::optional<BatchHeader> to_note_;
   std::vector<Discard> discards_;
   bool done_ = false;
   bool stopping_ = false;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
-#include <sys/stat.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
@@ -16,19 +15,24 @@ namespace {
 
 // A copy whose disk is full holds up a twin on another disk for this long. Erasure may bring room.
 constexpr std::chrono::seconds kFullCopyPatience{2};
+// In ticks. Peers outlast twice this wait for a mirror whose disk hangs.
+constexpr std::uint64_t kHungMirrorPatience = 10;
 
-dev_t device_of(int directory) {
-  struct stat status{};
-  check(fstat(directory, &status), "examine a store's directory");
-  return status.st_dev;
+// So often a failed copy is tried. A disk that keeps failing costs a stall each time, so it waits
+// longer.
+std::uint64_t remake_gap(unsigned failures) {
+  constexpr std::uint64_t kFirstGap = 10;
+  constexpr unsigned kMostDoublings = 5;
+  return kFirstGap << std::min(failures - 1, kMostDoublings);
 }
 
 }  // namespace
 
 MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& mirror,
                                const Keys& keys, const Gate& gate, Follower* follower,
-                               Recovered& found, Clock::duration scrub_gap)
+                               Recovered& found, Pace pace)
     : lease_(lease),
+      pace_(pace),
       event_(check(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create an eventfd")),
       sides_{Side{lease.path(), &lease}, Side{mirror}},
       working_{sides_.data()} {
@@ -50,8 +54,8 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
     result.patches.push_back({torn->log, torn->offset, std::string(sizeof(BatchHeader), '\0')});
   }
   // A new store has no sessions to save, and a mistake in the mirror's path should show at once.
-  if (!mirror.empty() && !mirror_lease_ && !result.found.last) {
-    mirror_lease_ = Lease::take_for(lease, mirror);
+  if (!mirror.empty() && !sides_[1].own_lease && !result.found.last) {
+    sides_[1].own_lease = Lease::take_for(lease, mirror);
   }
   if (working_.size() > 1) take_mirror();
   // The chosen copy goes first, since its patches may be all that is left of its twin afterwards.
@@ -65,7 +69,15 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
   }
   if (copies.all.size() > wanted) retire_inner_mirror(copies.all.back(), result.found.records);
   found = std::move(result.found);
-  start_writers(found.records, scrub_gap);
+  start_writers(found.records);
+}
+
+// Each writer reads its twin's files.
+MirroredWriter::~MirroredWriter() {
+  const Side* const first = remaker_ ? &remaker_->target() : sides_.data();
+  remaker_.reset();
+  sides_[first - sides_.data()].writer.reset();
+  for (Side& side : sides_) side.writer.reset();
 }
 
 template <typename Action>
@@ -77,15 +89,16 @@ void MirroredWriter::attempt(Side& side, const Action& action) try {
   if (working_.size() == 1 || displaced) throw;
   std::erase(working_, &side);
   lacks_copy_ = true;
+  ++failures_;
   notices_.push_back(
-      fmt::format("the copy in {} has failed, and only {} is written until the next start: {}",
+      fmt::format("the copy in {} has failed, and only {} is written until it is made again: {}",
                   side.path.string(), working_.front()->path.string(), error.what()));
 }
 
 void MirroredWriter::take_mirror() {
   Side& side = sides_[1];
-  if (!mirror_lease_) attempt(side, [&] { mirror_lease_ = Lease::take_for(lease_, side.path); });
-  side.lease = mirror_lease_.get();
+  if (!side.own_lease) attempt(side, [&] { side.own_lease = Lease::take_for(lease_, side.path); });
+  side.lease = side.own_lease.get();
 }
 
 void MirroredWriter::repair(Side& side, const Copies& copies, const Survey& survey) {
@@ -132,19 +145,37 @@ void MirroredWriter::retire_inner_mirror(const Copy& inner, FoundRecords records
       fmt::format("the former mirror in {} was not erased: {}", inner.path.string(), error.what()));
 }
 
-void MirroredWriter::start_writers(const FoundRecords& records, Clock::duration scrub_gap) {
-  for (const Side* side : working_) directories_.push_back(side->lease->directory());
-  share_a_disk_ = device_of(directories_.front()) == device_of(directories_.back());
+void MirroredWriter::start_writers(const FoundRecords& records) {
+  for (Side& side : sides_) {
+    if (side.path.empty()) continue;
+    const Side& read = std::ranges::count(working_, &side) > 0 ? side : twin_of(side);
+    side.reader.reset(
+        check(fcntl(read.lease->directory(), F_DUPFD_CLOEXEC, 0), "open a directory"));
+    side.disk_depth = disk_depth_of(side.path);
+    directories_.insert(&side == working_.front() ? directories_.begin() : directories_.end(),
+                        side.reader.get());
+  }
+  share_a_disk_ = share_a_disk(directories_.front(), directories_.back());
   for (Side* side : std::vector(working_)) {
     attempt(*side, [&] {
-      side->writer = std::make_unique<LogWriter>(
-          *side->lease, event_.get(),
-          std::make_unique<Scrubber>(*side->lease, store_id_, directories_, records, scrub_gap));
+      side->births = births_of(side->lease->directory());
+      side->writer = open_writer(*side, records);
     });
   }
+  for (const Side* side : working_) side->writer->ring_at_ticks(lacks_copy_ || !share_a_disk_);
 }
 
-int MirroredWriter::working_directory() const { return working_.front()->lease->directory(); }
+std::unique_ptr<LogWriter> MirroredWriter::open_writer(Side& side,
+                                                       const FoundRecords& records) const {
+  std::vector directories{side.lease->directory()};
+  if (const UniqueFd& twin = twin_of(side).reader) directories.push_back(twin.get());
+  return std::make_unique<LogWriter>(
+      *side.lease, event_.get(),
+      std::make_unique<Scrubber>(*side.lease, store_id_, directories, records, pace_.scrub_gap),
+      pace_.tick);
+}
+
+int MirroredWriter::working_directory() const { return working_.front()->reader.get(); }
 
 std::array<std::uint64_t, 2> MirroredWriter::births() const {
   std::array<std::uint64_t, 2> births{};
@@ -185,7 +216,10 @@ bool MirroredWriter::has_noted(const BatchHeader& header) const {
 }
 
 void MirroredWriter::note_sync(const BatchHeader& header) const {
-  for (const Side* side : working_) side->lease->note_sync(header);
+  for (const Side* side : working_) {
+    const bool may_hang_alone = !share_a_disk_ && side->lease != &lease_;
+    may_hang_alone ? side->writer->note_sync(header) : side->lease->note_sync(header);
+  }
 }
 
 void MirroredWriter::drop_cached_pages(unsigned file) const {
@@ -203,8 +237,9 @@ std::uint64_t MirroredWriter::unerased_bytes() const {
                   working_.back()->writer->unerased_bytes());
 }
 
-void MirroredWriter::start(const WriteJob& job) {
+void MirroredWriter::start(const std::shared_ptr<const WriteJob>& job) {
   has_job_ = true;
+  late_since_.reset();
   for (Side* side : working_) {
     side->busy = true;
     side->writer->start(job);
@@ -218,6 +253,9 @@ bool MirroredWriter::poll() {
     if (std::ranges::count(working_, &side) == 0) continue;
     attempt(side, [&] { side.busy &= !side.writer->poll(); });
   }
+  if (Side& mirror = sides_[1]; is_mirrored() && !share_a_disk_ && mirror.busy) {
+    attempt(mirror, [&] { check_for_hang(mirror); });
+  }
   const auto busy = std::ranges::count_if(working_, &Side::busy);
   const bool can_do_without = !share_a_disk_ && busy < std::ssize(working_);
   for (const Side* side : working_) {
@@ -225,14 +263,84 @@ bool MirroredWriter::poll() {
                                                             : Clock::duration::max());
   }
   if (busy > 0 || !has_job_) return false;
+  if (is_mirrored() && std::exchange(lacks_copy_, false)) {
+    notices_.push_back(fmt::format("{} was made again from {}", working_.back()->path.string(),
+                                   working_.front()->path.string()));
+    for (const Side* side : working_) side->writer->ring_at_ticks(!share_a_disk_);
+  }
+  if (!poll_joiner()) return false;
   // A successor fences the directory first, and may be unable to reach the mirror.
   if (working_.size() == 1 && working_.front()->lease != &lease_) lease_.check_fence();
   has_job_ = false;
   return true;
 }
 
+void MirroredWriter::check_for_hang(const Side& side) {
+  const Side& twin = twin_of(side);
+  if (twin.busy) return;
+  if (!late_since_) late_since_ = twin.writer->ticks();
+  if (twin.writer->ticks() - *late_since_ <= kHungMirrorPatience) return;
+  throw std::system_error(ETIMEDOUT, std::generic_category(), "wait for its disk");
+}
+
+void MirroredWriter::remake(const std::function<Inventory()>& take_inventory) {
+  if (is_mirrored() || !lacks_copy_) return;
+  if (!remaker_) {
+    const Side& source = *working_.front();
+    source.writer->ring_at_ticks(true);
+    remaker_.emplace(lease_, sides_[&source == sides_.data() ? 1 : 0], source,
+                     std::bind_front(&MirroredWriter::open_writer, this), event_.get());
+    remaker_->wait(remake_gap(failures_));
+  }
+  try {
+    if (remaker_->wants_inventory()) remaker_->copy(take_inventory());
+  } catch (const std::exception& error) {
+    postpone_remake(error);
+  }
+}
+
+void MirroredWriter::postpone_remake(const std::exception& error) {
+  remaker_->wait(remake_gap(failures_));
+  if (std::exchange(last_obstacle_, error.what()) == error.what()) return;
+  notices_.push_back(fmt::format("the copy in {} cannot be made again yet: {}",
+                                 remaker_->target().path.string(), error.what()));
+}
+
+void MirroredWriter::join(Inventory inventory, const std::shared_ptr<const WriteJob>& job) {
+  remaker_->join(std::move(inventory), job);
+}
+
+// False while the job waits for a copy that joins. It counts for nothing until it has done so.
+bool MirroredWriter::poll_joiner() {
+  if (!is_remaking(Remaker::Stage::joining)) return true;
+  Side& side = remaker_->target();
+  try {
+    if (!side.writer->poll()) {
+      check_for_hang(side);
+      return false;
+    }
+    share_a_disk_ = share_a_disk(directories_.front(), directories_.back());
+  } catch (const std::system_error& error) {
+    ++failures_;
+    postpone_remake(error);
+    return true;
+  }
+  side.busy = false;
+  working_.push_back(&side);
+  remaker_.reset();
+  last_obstacle_.clear();
+  ++remakes_;
+  return true;
+}
+
+std::vector<Side*> MirroredWriter::writers() const {
+  std::vector<Side*> sides = working_;
+  if (is_remaking(Remaker::Stage::joining)) sides.push_back(&remaker_->target());
+  return sides;
+}
+
 void MirroredWriter::discard(std::string file, std::uint64_t released) {
-  for (const Side* side : working_) side->writer->discard(file, released);
+  for (const Side* side : writers()) side->writer->discard(file, released);
 }
 
 void MirroredWriter::reader_has_reached(std::uint64_t released) {

@@ -32,6 +32,13 @@ void PieceSpace::free(const RangeSet& places) {
   }
 }
 
+std::vector<Range> PieceSpace::rooms() const {
+  std::vector<Range> rooms;
+  rooms.reserve(free_.size());
+  for (const auto& [begin, end] : free_) rooms.push_back({begin, end});
+  return rooms;
+}
+
 void PieceSpace::add_room(Range room) {
   if (room.size() == 0) return;
   free_.emplace(room.begin, room.end);

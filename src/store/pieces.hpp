@@ -32,6 +32,8 @@ class PieceSpace {
   // The next batch no longer refers to it.
   void drop(Range place) { dropped_.push_back(place); }
   RangeSet take_dropped();
+  // What add() may use below end().
+  [[nodiscard]] std::vector<Range> rooms() const;
   // Lets add() use them again.
   void free(const RangeSet& places);
 

@@ -170,6 +170,14 @@ std::uint64_t RecordQueue::settled() const {
   return syncing_effects_from_.value_or(next_effects_from_.value_or(released_));
 }
 
+FoundRecords RecordQueue::inventory() const {
+  FoundRecords records{.runs{released_files_.begin(), released_files_.end()},
+                       .released = settled()};
+  records.runs.insert(records.runs.end(), runs_.begin(), runs_.end());
+  for (RecordRun& run : records.runs) run.bytes.reset();
+  return records;
+}
+
 void RecordQueue::drop_released_runs() {
   while (!runs_.empty() && runs_.front().end <= released_) remove(runs_.begin());
   listener_.reader_has_reached(settled());

@@ -91,6 +91,8 @@ class RecordQueue {
   [[nodiscard]] Range waiting() const {
     return {settled(), runs_.empty() ? released_ : runs_.back().end};
   }
+  // The runs that the files and logs must still hold, without their bytes.
+  [[nodiscard]] FoundRecords inventory() const;
   [[nodiscard]] std::uint64_t backlog_bytes() const { return backlog_bytes_; }
 
   // For a store that has turned out to be stale. Its last batches may never have been acknowledged,
@@ -103,6 +105,8 @@ class RecordQueue {
   // The released bytes of the oldest file that take_released_bytes() has not given yet.
   [[nodiscard]] bool has_released_bytes() const { return released_bytes_.size() > 0; }
   std::pair<std::string, Range> take_released_bytes();
+  // It gives all of them again.
+  void rewind_released_bytes() { released_bytes_.begin = 0; }
 
   // Whether the reader is still among the files, and enough for another waits below `end`. Those
   // records will need one too, and a whole log's worth at once would stall the sessions.

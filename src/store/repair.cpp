@@ -27,6 +27,20 @@ std::uint64_t erase_spent_file(int directory, const std::string& name) {
   return size;
 }
 
+void sync_names(const Lease& lease) {
+  check(fsync(lease.directory()), "sync the store's directory");
+}
+
+void apply_patches(const std::deque<Patch>& patches, unsigned file, Range range,
+                   std::string& bytes) {
+  for (const Patch& patch : patches) {
+    const std::uint64_t begin = std::max(range.begin, patch.offset);
+    const std::uint64_t end = std::min(range.end, patch.offset + patch.bytes.size());
+    if (patch.file != file || begin >= end) continue;
+    patch.bytes.copy(&bytes[begin - range.begin], end - begin, begin - patch.offset);
+  }
+}
+
 class Repair {
  public:
   Repair(const Lease& lease, const Copy& target, const Copies& copies, const Survey& survey)
@@ -37,29 +51,17 @@ class Repair {
         survey_(survey) {}
 
   void run(const Identity& identity) {
-    const int directory = lease_.directory();
     const bool remakes = target_.half_made || (!target_.in_step && survey_.found.last);
-    if (remakes) {
-      lease_.check_fence();
-      open_file(directory, kHalfMadeName, O_WRONLY | O_CREAT);
-      sync_names();
-    }
+    if (remakes) mark_half_made(lease_);
     give_identity(lease_, identity.store_id, identity.format);
     level_records_files();
     patch_records_files();
     for (const unsigned file : {kPiecesFile, 0U, 1U}) level_file(file);
     if (&target_ != &source_) lease_.set_note(source_.note);
-    if (remakes) {
-      sync_directory(directory);
-      lease_.check_fence();
-      check(unlinkat(directory, kHalfMadeName, 0), "remove {}", kHalfMadeName);
-      sync_names();
-    }
+    if (remakes) mark_whole(lease_);
   }
 
  private:
-  void sync_names() const { check(fsync(lease_.directory()), "sync the store's directory"); }
-
   void level_records_files() {
     const int directory = lease_.directory();
     const auto& last = survey_.found.last;
@@ -81,7 +83,7 @@ class Repair {
         gave_up = true;
       }
     }
-    if (gave_up) sync_names();
+    if (gave_up) sync_names(lease_);
     // Spent files make room for the new ones. Any that are left are erased while the store serves.
     std::uint64_t needed = 0;
     std::uint64_t freed = 0;
@@ -129,7 +131,9 @@ class Repair {
       Range range = doubtful_range(file);
       const std::uint64_t length = source ? file_size(source.get()) : 0;
       range.end = std::min(range.end, std::max(length, file_size(target.get())));
-      copy_range(file, source, target.get(), range);
+      DiskReader disk(source_.directory.get());
+      wrote_ =
+          level_range({disk, source.get(), survey_.patches}, {lease_, file, target.get()}, range);
       // Bytes that were equal may be only in the page cache, if their writer was killed.
       wrote_ |= range.begin < range.end && survey_.found.last &&
                 target_.note.header_checksum != survey_.found.last->header.checksum;
@@ -152,35 +156,6 @@ class Repair {
     return {last.offset, last.offset + last.header.length() + kBlock};
   }
 
-  // The source counts as patched, and as having zeros past its end.
-  void copy_range(unsigned file, const UniqueFd& source, int target, Range range) {
-    DiskReader disk(source_.directory.get());
-    std::string wanted;
-    std::string held;
-    for (std::uint64_t at = range.begin; at < range.end; at += kStep) {
-      const Range step{at, std::min(range.end, at + kStep)};
-      wanted.clear();
-      if (source) disk.read(source.get(), step, wanted);
-      wanted.resize(step.size());
-      apply_patches(file, step, wanted);
-      held.clear();
-      if (!try_to_read(target, step, held).empty()) held.clear();
-      if (held == wanted) continue;
-      const std::size_t same = std::ranges::mismatch(wanted, held).in1 - wanted.begin();
-      const std::size_t from = same / kBlock * kBlock;
-      write(file, target, std::string_view(wanted).substr(from), at + from);
-    }
-  }
-
-  void apply_patches(unsigned file, Range range, std::string& bytes) const {
-    for (const Patch& patch : survey_.patches) {
-      const std::uint64_t begin = std::max(range.begin, patch.offset);
-      const std::uint64_t end = std::min(range.end, patch.offset + patch.bytes.size());
-      if (patch.file != file || begin >= end) continue;
-      patch.bytes.copy(&bytes[begin - range.begin], end - begin, begin - patch.offset);
-    }
-  }
-
   void write(unsigned file, int target, std::string_view bytes, std::uint64_t offset) {
     lease_.change(file, [&] { write_at(target, bytes, offset); });
     wrote_ = true;
@@ -195,6 +170,42 @@ class Repair {
 };
 
 }  // namespace
+
+void mark_half_made(const Lease& lease) {
+  lease.check_fence();
+  open_file(lease.directory(), kHalfMadeName, O_WRONLY | O_CREAT);
+  sync_names(lease);
+}
+
+void mark_whole(const Lease& lease) {
+  sync_directory(lease.directory());
+  lease.check_fence();
+  check(unlinkat(lease.directory(), kHalfMadeName, 0), "remove {}", kHalfMadeName);
+  sync_names(lease);
+}
+
+bool level_range(const LevelSource& source, const LevelTarget& target, Range range) {
+  bool wrote = false;
+  std::string wanted;
+  std::string held;
+  for (std::uint64_t at = range.begin; at < range.end; at += kStep) {
+    const Range step{at, std::min(range.end, at + kStep)};
+    wanted.clear();
+    if (source.fd >= 0) source.disk.read(source.fd, step, wanted);
+    wanted.resize(step.size());
+    apply_patches(source.patches, target.file, step, wanted);
+    held.clear();
+    if (!try_to_read(target.fd, step, held).empty()) held.clear();
+    if (held == wanted) continue;
+    const std::size_t same = std::ranges::mismatch(wanted, held).in1 - wanted.begin();
+    const std::size_t from = same / kBlock * kBlock;
+    target.lease.change(target.file, [&] {
+      write_at(target.fd, std::string_view(wanted).substr(from), at + from);
+    });
+    wrote = true;
+  }
+  return wrote;
+}
 
 void repair_copy(const Lease& lease, const Copy& target, const Copies& copies, const Survey& survey,
                  const Identity& identity) {
@@ -220,14 +231,17 @@ void separate_linked_files(const Lease& lease, const Copy& target, const Copies&
   }
 }
 
+void erase_file(const Lease& lease, const std::string& name) {
+  const std::string spent = spent_name(0);
+  lease.check_fence();
+  rename_as_spent(lease.directory(), name, spent);
+  erase_spent_file(lease.directory(), spent);
+}
+
 void erase_copy(const Lease& lease) {
   lease.set_note({});
   for (const std::string& name : list_directory(lease.directory())) {
-    if (!is_data_file(name)) continue;
-    const std::string spent = spent_name(0);
-    lease.check_fence();
-    rename_as_spent(lease.directory(), name, spent);
-    erase_spent_file(lease.directory(), spent);
+    if (is_data_file(name)) erase_file(lease, name);
   }
   lease.check_fence();
   unlinkat(lease.directory(), kHalfMadeName, 0);

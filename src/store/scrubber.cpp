@@ -28,7 +28,7 @@ Scrubber::Scrubber(const Lease& lease, std::uint64_t store_id, std::span<const i
   if (directories.size() < 2) return;
   disks_.prefer(lease.directory());
   for (const RecordRun& run : records.runs) {
-    if (!run.bytes && run.end > released_) runs_.push_back(run);
+    if (!run.file.empty() && run.end > released_) runs_.push_back(run);
   }
   plan_next_step();
   if (!runs_.empty()) due_ = {};

@@ -40,7 +40,7 @@ void unlist(std::vector<SavedSession*>& list, SavedSession& session,
 
 Store::Store(const Lease& lease, const Gate& gate, Recovered& found, const Keys& keys,
              Limits limits, Follower* follower, const std::filesystem::path& mirror)
-    : writer_(lease, mirror, keys, gate, follower, found, limits.scrub_gap),
+    : writer_(lease, mirror, keys, gate, follower, found, {limits.scrub_gap, limits.tick}),
       limits_(limits),
       header_{.store_id = writer_.store_id(), .log_first = 1, .replay_from = 1},
       cipher_(cipher_for(keys, id())),
@@ -58,18 +58,19 @@ Store::Store(const Lease& lease, const Gate& gate, Recovered& found, const Keys&
 void Store::continue_from(Recovered& found) {
   if (found.last) {
     header_ = found.last->header;
-    job_ = {
+    found_ = header_;
+    *job_ = {
         .log = found.last->log, .offset = found.last->offset, .head = std::move(found.last_bytes)};
-    log_end_ = job_.offset + header_.length();
+    log_end_ = job_->offset + header_.length();
   }
   // Nobody knows how old the logs' bytes are. They get the time that a busy store needs to
   // overwrite them.
   const Clock::time_point written = log_started_at_ - limits_.log_age;
   const std::array sizes{writer_.length(0), writer_.length(1)};
-  written_[job_.log] = {{{0, log_end_}, written}};
-  written_[1 - job_.log] = {{{0, sizes[1 - job_.log]}, written}};
-  erase_in(limits_.log_erasure - limits_.log_age, kFileNames[job_.log],
-           {log_end_, sizes[job_.log]});
+  written_[job_->log] = {{{0, log_end_}, written}};
+  written_[1 - job_->log] = {{{0, sizes[1 - job_->log]}, written}};
+  erase_in(limits_.log_erasure - limits_.log_age, kFileNames[job_->log],
+           {log_end_, sizes[job_->log]});
   has_garbage_ = sizes[0] + sizes[1] + space_.end() > 0;
   retiring_ = has_garbage_ && !header_.checkpointing();
   // A store shows that it has a key from its first batch on.
@@ -80,17 +81,17 @@ void Store::continue_from(Recovered& found) {
 
   // The page cache may show a batch that never reached the disk: its writer was killed ahead of
   // the sync, or the sync failed and left the pages clean. Only writing it again settles both.
-  if (!noted) writer_.drop_cached_pages(job_.log);
-  job_.needed_lengths.fill(UINT64_MAX);
+  if (!noted) writer_.drop_cached_pages(job_->log);
+  job_->needed_lengths.fill(UINT64_MAX);
   writer_.start(job_);
-  while (!writer_.poll()) {
+  while (!poll_job()) {
     if (writer_.disk_full()) {
       throw std::system_error(ENOSPC, std::generic_category(), "write to the store");
     }
     pollfd event{.fd = writer_.event_fd(), .events = POLLIN};
     ::poll(&event, 1, -1);
   }
-  job_.erasures.clear();
+  job_->erasures.clear();
   if (found.lost_batches == 0) writer_.note_sync(header_);
 }
 
@@ -177,76 +178,82 @@ void Store::commit(Clock::time_point now, bool last) {
   const std::uint64_t confirmed_end =
       std::exchange(earlier_ends_[0], std::exchange(earlier_ends_[1], header_.records_end));
   // A checkpoint that has just been completed leaves the other log's records no home but a file.
-  job_.spills = records_->plan_spills(
+  job_->spills = records_->plan_spills(
       std::max({retiring_ ? old_records_end_ : 0, records_->take_doubted_end(),
                 records_->adds_to_backlog(confirmed_end) ? confirmed_end : 0}));
   if (records_->has_file_to_encrypt() && now >= encrypt_at_) {
-    job_.spills.push_back(records_->plan_encryption());
+    job_->spills.push_back(records_->plan_encryption());
     encrypt_at_ = now + limits_.encryption_pause;
   }
+  if (writer_.awaits_job()) records_->rewind_released_bytes();
   if (records_->has_released_bytes()) {
     auto [file, range] = records_->take_released_bytes();
     erase_in(limits_.erase_delay, std::move(file), range);
   }
-  job_.hastens = hastens_;
-  job_.last = last;
+  job_->hastens = hastens_;
+  job_->last = last;
   start_job(now);
 }
 
 void Store::start_job(Clock::time_point now) {
-  job_.identity.reset();
+  job_->identity.reset();
   if (pages_ == Pages::undeclared) {
-    job_.identity = identity_for(id(), kFormatWithPages);
+    job_->identity = identity_for(id(), kFormatWithPages);
     pages_ = Pages::declared;
   }
-  job_.pieces = space_.take_writes();
+  job_->pieces = space_.take_writes();
   space_.free(std::exchange(freeing_, {}));  // Only now, so that this batch overwrites none.
-  job_.records = records_->seal();
-  unsealed_ = !encoder_->empty() || job_.records || retiring_ || !job_.spills.empty();
+  job_->records = records_->seal();
+  unsealed_ = !encoder_->empty() || job_->records || retiring_ || !job_->spills.empty();
   header_.flags = (header_.flags & kServedPlain) |
                   (records_->has_clear_runs() ? kClearRecords : 0) |
                   (writer_.is_mirrored() ? kMirrored : 0);
   header_.records_end = records_->end();
-  header_.records_released = job_.released = records_->released();
-  encoder_->encode(header_, job_.records ? std::string_view(*job_.records) : "", job_.head);
-  job_.offset = log_end_;
+  header_.records_released = job_->released = records_->released();
+  encoder_->encode(header_, job_->records ? std::string_view(*job_->records) : "", job_->head);
+  job_->offset = log_end_;
   log_end_ += header_.length();
 
-  std::vector<Stretch>& written = written_[job_.log];
+  std::vector<Stretch>& written = written_[job_->log];
   if (written.empty() || now > written.back().began + kStretchTime) {
-    written.push_back({{job_.offset}, now});
+    written.push_back({{job_->offset}, now});
   }
   written.back().range.end = log_end_;
   for (const unsigned log : {0, 1}) {
-    job_.needed_lengths[log] = written_[log].empty() ? 0 : written_[log].back().range.end;
+    job_->needed_lengths[log] = written_[log].empty() ? 0 : written_[log].back().range.end;
   }
-  job_.needed_lengths[kPiecesFile] = space_.end();
+  job_->needed_lengths[kPiecesFile] = space_.end();
   committed_at_ = now;
   syncing_ = true;
+  if (writer_.awaits_job()) erase_all_that_is_dead();
   writer_.start(job_);
+  if (writer_.awaits_job()) writer_.join(take_inventory(), job_);
+}
+
+// A copy that was given up in the middle of the job may still be reading it.
+bool Store::poll_job() {
+  if (!writer_.poll()) return false;
+  if (std::exchange(failures_, failures()) != failures()) job_ = std::make_shared<WriteJob>(*job_);
+  return true;
 }
 
 bool Store::finish(std::vector<Durable>& durable) {
-  if (!writer_.poll()) return false;
+  if (!poll_job()) return false;
   syncing_ = false;
   writer_.note_sync(header_);
   records_->prefer(writer_.working_directory());
   if (batch_changes_) last_change_ = header_.sequence;
-  for (const Spill& spill : job_.spills) records_->spilled(spill);
+  for (const Spill& spill : job_->spills) records_->spilled(spill);
   records_->synced();
-  job_.spills.clear();
-  job_.erasures.clear();
-  job_.pieces = {};
-  job_.records.reset();
-  if (job_.head.capacity() > kKeptBuffer) std::string().swap(job_.head);
+  job_->spills.clear();
+  job_->erasures.clear();
+  job_->pieces = {};
+  job_->records.reset();
+  if (job_->head.capacity() > kKeptBuffer) std::string().swap(job_->head);
   durable.swap(in_flight_);
   in_flight_.clear();
+  tend_copies();
   return true;
-}
-
-void Store::notice_failure() {
-  writer_.poll();
-  unsealed_ |= (header_.flags & kMirrored) != 0 && !writer_.is_mirrored();
 }
 
 std::size_t Store::encode_changes() {
@@ -291,7 +298,7 @@ bool Store::log_is_full() const {
 }
 
 void Store::start_checkpoint(Clock::time_point now) {
-  job_.log = 1 - job_.log;
+  job_->log = 1 - job_->log;
   log_end_ = 0;
   log_started_at_ = now;
   header_.log_first = header_.sequence;
@@ -320,7 +327,7 @@ void Store::advance_checkpoint(std::size_t budget, Clock::time_point now) {
 
 // With it go the pieces that only earlier batches refer to.
 void Store::retire_other_log(Clock::time_point now) {
-  const unsigned other = 1 - job_.log;
+  const unsigned other = 1 - job_->log;
   if (hastens_) ++hasty_retirements_;
   for (const Stretch& stretch : std::exchange(written_[other], {})) {
     erase_in(stretch.began + limits_.log_erasure - now, kFileNames[other], stretch.range);
@@ -334,7 +341,7 @@ void Store::retire_other_log(Clock::time_point now) {
 }
 
 void Store::erase_in(Clock::duration delay, std::string file, Range range) {
-  job_.erasures.push_back({std::move(file), range, Clock::now() + delay});
+  job_->erasures.push_back({std::move(file), range, Clock::now() + delay});
 }
 
 }  // namespace holdfast::store

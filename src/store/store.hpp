@@ -37,6 +37,8 @@ struct Limits {
   std::chrono::milliseconds encryption_pause{250};
   // The pause between two checks of all records files.
   std::chrono::milliseconds scrub_gap = std::chrono::hours(1);
+  // A mirror may hang for ten of these, and a failed copy is first tried again after as many.
+  std::chrono::milliseconds tick{1000};
 };
 
 // How far a batch took a session.
@@ -95,8 +97,8 @@ class Store {
   // False if the batch is still in flight; else `durable` lists the sessions that it changed.
   // Throws Fenced, or std::system_error for a failed write or sync, now and ever after.
   bool finish(std::vector<Durable>& durable);
-  // In place of finish(), while no batch is in flight. A copy has then failed while it was being
-  // erased or mended, and a batch becomes due, which says so. Throws as finish().
+  // In place of finish(), while no batch is in flight. A copy may have failed while it was being
+  // erased or mended, or be ready to return, and a batch then becomes due. Throws as finish().
   void notice_failure();
   // The last synced batch that had entries or records. Or else the last that was found on opening.
   [[nodiscard]] std::uint64_t last_change() const { return last_change_; }
@@ -106,6 +108,9 @@ class Store {
 
   // Whether one of its two copies has failed, so that batches are durable without it.
   [[nodiscard]] bool lacks_copy() const { return writer_.lacks_copy(); }
+  [[nodiscard]] unsigned failures() const { return writer_.failures(); }
+  // How often a failed copy has been made again, which may change births() and folders().
+  [[nodiscard]] unsigned remakes() const { return writer_.remakes(); }
   // Lines for the operator, about the copies that were repaired or have failed since the last call.
   std::vector<std::string> take_notices() { return writer_.take_notices(); }
   // As in Recovered, of the directory and the mirror. Zero for a copy that is not written.
@@ -133,11 +138,17 @@ class Store {
   std::size_t encode(SavedSession& session, bool image);
   [[nodiscard]] bool needs_image(const SavedSession& session) const;
   void start_job(Clock::time_point now);
+  bool poll_job();
+  void tend_copies();
+  [[nodiscard]] Inventory take_inventory() const;
+  void erase_all_that_is_dead();
 
-  WriteJob job_;
-  MirroredWriter writer_;  // After the job, so that its threads end before that does.
+  std::shared_ptr<WriteJob> job_ = std::make_shared<WriteJob>();
+  MirroredWriter writer_;
+  unsigned failures_ = 0;  // The writer's, when the last job ended.
   Limits limits_;
-  BatchHeader header_;  // Of the latest batch.
+  BatchHeader header_;                // Of the latest batch.
+  std::optional<BatchHeader> found_;  // Of the last one before this opening.
   Cipher cipher_;
   std::uint64_t log_end_ = 0;
   PieceSpace space_{0};

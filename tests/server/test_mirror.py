@@ -114,6 +114,32 @@ def test_a_failed_copy_raises_an_alert_until_a_restart_has_made_it_again(rig):
     shop.expect_everything()
 
 
+def test_a_failed_copy_is_made_again_once_its_disk_is_back_and_then_outlives_the_other(rig):
+    def on_twin(command):
+        rig.net.host.run("nsenter", "--mount", "--target", str(shop.process.pid), "sh", "-ec",
+                         command.format(rig.dir / "twin"))
+
+    shop = Shop(rig)
+    (rig.dir / "twin").mkdir()
+    shop.start("unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none "$MIRROR"; exec "$0" "$@"')
+    shop.pay()
+    on_twin("umount -l {}")
+    shop.pay(2)
+    rig.wait_status(failed_store_copies=1)
+    on_twin("mount -t tmpfs none {}")
+    wait_until(lambda: "was made again" in shop.process.output(), "the copy", 60)
+    rig.wait_status(failed_store_copies=0)
+    shop.pay()
+    shop.process.freeze()
+    on_twin("cp -a {0} {0}.kept")
+    shop.process.kill()
+    assert not any((rig.dir / "twin").iterdir())
+    (rig.dir / "twin.kept").rename(rig.dir / "twin")
+    shutil.rmtree(rig.dir / "store")
+    shop.start()
+    shop.expect_everything()
+
+
 def test_a_failed_copy_is_refused_although_the_power_fails_at_once(rig):
     library = Path(os.environ["HOLDFAST_BUILD_DIR"], "lib/libsynced-marks.so").resolve()
     rig.write_config()

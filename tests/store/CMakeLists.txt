@@ -1,6 +1,6 @@
 add_executable(store_test
   checkpoint_test.cpp damage_test.cpp disk.cpp disk_error_test.cpp
-  mirror_repair_test.cpp mirror_writing_test.cpp two_histories_test.cpp
+  mirror_repair_test.cpp mirror_writing_test.cpp remake_test.cpp two_histories_test.cpp
   mixture_test.cpp versions_test.cpp work_test.cpp erasure_test.cpp failure_test.cpp key_test.cpp
   follower_test.cpp kill_test.cpp lease_test.cpp records_test.cpp sample_test.cpp traffic_test.cpp)
 target_link_libraries(store_test PRIVATE holdfast_store GTest::gmock_main)

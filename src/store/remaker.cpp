@@ -1,0 +1,66 @@
+#include "store/remaker.hpp"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+
+#include "base/check.hpp"
+#include "base/thread_signals.hpp"
+
+namespace holdfast::store {
+
+void Remaker::wait(std::uint64_t ticks) {
+  stage_ = Stage::waiting;
+  is_claimed_ = false;
+  pause_ = ticks;
+  due_at_ = source_.writer->ticks() + ticks;
+}
+
+bool Remaker::wants_inventory() {
+  if (stage_ == Stage::copying && outcome_ != Outcome::none) {
+    thread_.join();
+    if (outcome_.exchange(Outcome::none) == Outcome::away) {
+      wait(pause_);
+    } else {
+      stage_ = std::exchange(is_claimed_, true) ? Stage::ready : Stage::waiting;
+    }
+    if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+  }
+  return stage_ == Stage::waiting && source_.writer->ticks() >= due_at_;
+}
+
+void Remaker::copy(Inventory inventory) {
+  thread_ = std::jthread([this, inventory = std::move(inventory)]() mutable {
+    block_signals();
+    try {
+      outcome_ = run(std::move(inventory));
+    } catch (const std::exception&) {
+      failure_ = std::current_exception();
+      outcome_ = Outcome::away;
+    }
+    eventfd_write(event_, 1);
+  });
+  stage_ = Stage::copying;
+}
+
+Remaker::Outcome Remaker::run(Inventory inventory) {
+  target_.writer.reset();  // If its disk hangs, this is where the remaking waits.
+  const FoundRecords records = inventory.records;
+  Remake remake(target_, source_, std::move(inventory), stop_.get_token());
+  if (!is_claimed_ && !remake.claim(principal_)) return Outcome::away;
+  remake.level();
+  if (is_claimed_) {
+    check(dup3(target_.lease->directory(), target_.reader.get(), O_CLOEXEC), "open a directory");
+    target_.writer = open_writer_(target_, records);
+  }
+  return Outcome::levelled;
+}
+
+void Remaker::join(Inventory inventory, std::shared_ptr<const WriteJob> job) {
+  stage_ = Stage::joining;
+  target_.writer->set_patience({});
+  target_.writer->start(std::move(job),
+                        [remake = Remake(target_, source_, std::move(inventory),
+                                         stop_.get_token())]() mutable { remake.level(); });
+}
+
+}  // namespace holdfast::store
