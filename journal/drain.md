@@ -10,11 +10,13 @@ closed 398 to 402, and none was reset (one run). Shares are equal, so the rate f
 ## Between messages
 
 An empty input is not enough. A switch has finished with a payment long before the issuer answers, and a FIN in between would lose the
-answer. No layer of ours knows which requests get answers, so the version record notes whether the last confirmed input had output after it, and the
-drain waits up to 30 s for that. A session that has never had output waits only once, or a one-way stream would never close.
+answer. No layer of ours knows which requests get answers, so the engine counts (`Requests`). A message that its own transaction does not answer adds one,
+and any other transaction that sends to the session takes one away. The drain waits for zero, or for 30 s from the last such message. A session that has never had output waits only once, or a one-way stream would never close.
 
-That guess has limits. With two requests outstanding, the first answer seems to settle both. A terminal that has had replies, and sends unanswered heartbeats more often than every 30 s, is never closed,
-and the command then fails and says how many are left.
+Two refinements keep busy terminals from staying for ever. If a session has never had a late answer, and none of its messages was passed on to another session or a due row, one prompt answer settles all. And copies of one short message
+that does nothing but set a timer start the wait only once.
+
+A program on Streams has no transactions to count. There the version record notes whether the last confirmed input had output after it.
 
 A request can still cross the FIN. Discarding it, as `close()` does, would acknowledge bytes that nobody handles, which loses a stream's data. So it is
 handled, and its answer is dropped, as if the terminal had hung up.

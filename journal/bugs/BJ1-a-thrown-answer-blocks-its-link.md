@@ -15,6 +15,10 @@ Meanwhile the link counts as set aside, so it holds no deadline back. A try afte
 
 **What has changed.** Since the cure of [KB1](KB1-deadly-answer-reverses-a-payment.md), an upstream's deadly message waits for a rollback however it ends the process, and the time-outs wait for it. In one run the ten payments were still waiting after 30 s, and none had been declined.
 
-**What is left.** `order_limit` does not free the link if the message throws and no other message succeeds.
+**Fix.** `order_limit` now frees the link without that evidence, unless the message before this one was given up too. The row of that one shows it, so the rule outlives the process.
 
-**What was rejected.** Giving it up without that evidence would turn an upstream's answers into rows, one after another, whenever the database is down.
+**What was rejected.** Giving every message up without evidence would turn an upstream's answers into rows, one after another, whenever the database is down. Now such an outage costs one, which has already waited for the limit.
+
+**What is left.** The second of two such messages in a row still stops its link until another message succeeds. The script sets no limit, so its payments wait for a rollback.
+
+**Test.** `Waits.TheLimitFreesALinkFromAnUncaughtExceptionButNotFromAFailureOfEveryAnswer` in `tests/engine/waits_test.cpp` failed before.

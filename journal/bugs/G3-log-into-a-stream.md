@@ -12,7 +12,11 @@ Every descriptor of the library is held by a `UniqueFd`, which now moves a close
 what the application or its runtime prints. The log, and the tracebacks of the Python package, are dropped if descriptor 2 is
 close-on-exec. That covers the moment before the move, and the application's own files.
 
-A duplicate of standard error, taken at the start, was the other choice. It would not follow a later redirection, and would not protect
-against other writers. Something else that prints during the few microseconds between `accept4()` and the move can still reach the socket.
+That left the microseconds between `accept4()` and the move. A thread that printed without pause reached a terminal within 100 connections. So a standard descriptor that is closed now gets a placeholder, which can be neither read nor
+written. That happens when a `Server` or an `Owner` is made, and before each round of accepts. A socket that we make ourselves is moved before it is connected.
 
-`tests/python/test_standard_error.py` shows both cases. The cost is one more system call for each log line.
+A duplicate of standard error, taken at the start, was the other choice. It would not follow a later redirection, and would not protect
+against other writers. A placeholder for the time of the accept alone would leave the gap open for another thread's accept.
+
+`tests/python/test_standard_error.py` shows all three cases, and each failed before its fix. The cost is one more system call for each log line, and three for each round of accepts. A program that closes a standard descriptor must
+redirect it with `dup2()`, since a later `open()` may no longer get that number.

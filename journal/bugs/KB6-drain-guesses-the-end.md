@@ -6,12 +6,17 @@ Status: partly fixed
 
 **How it shows.** A drain can send its FIN before a second pipelined answer, and a request that crosses the FIN is carried out unanswered.
 
-**Cause.** The drain guesses from the last output that a session is between messages.
+**Cause.** The drain took any output for the answer to all earlier input. It also overlooked a step that had already reserved the session for a send.
 
-**Fix.** Nothing that is sent after a drain's FIN is dropped any more. A handler's is shown to `on_close` and kept as rows, and a step's was already listed in its closed step. So the program can reverse what it could not answer.
+**Fix.** The engine counts each session's messages against its answers, as [the drain's design](../drain.md#between-messages) describes, and the drain waits for a step that has reserved the session.
+A successor does not know the count, so it waits 30 s if the store has due rows or the session gets a late answer. Whatever is still sent after the FIN is shown to the closing event, and a handler's is kept as rows.
 
 **What was tried or rejected.** Leaving a request that crosses the FIN unacknowledged would break the promise that it is handled, which [OP4](OP4-cancelled-drain-drops-requests.md) tests.
+Waiting for 30 s of silence needs no count, but would never close a busy terminal. Counting each `send()` would take a header and its body for two answers.
 
-**What is left.** The drain still guesses that a session is owed nothing, so that terminal gets no answer. Only a call by which the program says that a session is busy could cure that.
+**What is left.** A request can always cross the FIN, since the terminal may write it while the FIN is on its way. An answer is also too late if it takes over 30 s, or if other output, such as an interim reply, has been counted in its place.
+Only the program could tell those apart. A program on Streams still has the old guess.
 
-**Test.** `Closes.KeepAnAnswerThatFollowedADrainsFin` in `tests/engine/endings_test.cpp`.
+**Tests.** `test_a_drain_waits_for_the_second_of_two_late_answers` in `tests/python/test_drain.py` failed before. `tests/engine/requests_test.cpp` has the rules, and `Closes.KeepAnAnswerThatFollowedADrainsFin` the rows.
+
+**Cost.** A session takes 56 more bytes. A terminal that gets late answers, also sends differing messages that get none, and never pauses for 30 s is no longer closed. The command then fails, and says how many are left.

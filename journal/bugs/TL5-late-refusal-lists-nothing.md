@@ -15,9 +15,15 @@ ends it. A ticket does, since RFC 8446 lets such a server send none before it ha
 the acknowledgment of 16 MiB, which no socket holds for a program that has not begun to read. The last two are inferences. A server that sends no
 ticket gives no proof at all, and the copies must have some bound.
 
-**Rejected.** A record that follows the ACK of our first data is no proof, since Nagle's algorithm or a loss can delay a greeting for that long.
+Talk is no sign at all from a server that has sent data before our Finished left, since it evidently talks without having read that. Such a server is sent a KeyUpdate that asks for one in return. It can answer only after it has read our
+whole flight, so its answer is a proof.
 
-**Test.** `MayBeRefusedAfterAnySilenceButNotAfterALongTalk` in `tests/tls/channel_test.cpp` failed before.
+**Rejected.** A record that follows the ACK of our first data is no proof, since Nagle's algorithm or a loss can delay a greeting for that long. Asking every server for a KeyUpdate would end the guess, but Mbed TLS ends a session at that message
+(its issue 10881), and such a link would then fail at each dial. Keeping all copies until a refusal comes would hold up to 16 MiB of payments in the store for as long as the link lasts.
+
+**What is left.** A server that is silent at first, and then talks for 30 s or three rounds without having read our Finished, is still taken to have accepted us.
+
+**Tests.** `MayBeRefusedAfterAnySilenceButNotAfterALongTalk` and `EarlyTalkers.*` in `tests/tls/channel_test.cpp` failed before.
 
 **Cost.** With an upstream that asks for a certificate and sends no ticket, delivered messages stay in the store for longer than the usual 8 s, and a
 closed step lists them. If it also never sends data, that is so for its first 16 MiB, however long they take.

@@ -1,6 +1,6 @@
 # U83. An upstream that was closed for its silence is not dialled again
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the connectors, by a model that had not written them.
 
@@ -9,7 +9,12 @@ about 15 minutes by default. With `abort()` it is dialled again at once.
 
 **Cause.** The FIN is never acknowledged, so the session has not ended, and `Upstreams::can_serve` keeps its place taken.
 
-**Options that lost,** on paper. Dialling beside the closing connection breaks the promise that a handler gets `on_close` first. It also lets new requests overtake those that the old connection has yet to deliver.
-A reset after a time limit drops output that `close()` promises to deliver, even if the upstream was only restarting.
+**Fix.** An upstream that was closed 30 s ago is reset if its TCP has answered none of our retransmissions or probes for that long. One that is slow, or is restarting behind Holdfast, answers with a zero window and is left alone.
+What it had not acknowledged is listed by the closed step, or kept as rows for a handler.
 
-**Test.** `test_a_silent_upstream_that_was_closed_is_dialled_again` in `tests/known/test_handlers.py` is expected to fail.
+**Options that lost,** on paper. Dialling beside the closing connection breaks the promise that a handler gets `on_close` first. It also lets new requests overtake those that the old connection has yet to deliver.
+A bare time limit would drop the output of an upstream that is only slow. A few seconds would do for a firewall, but would turn every short outage of the path into a reset.
+
+**Test.** `test_a_silent_upstream_that_was_closed_is_dialled_again` in `tests/known/test_handlers.py` was an expected failure. It allowed 6 s from the close, and now allows those 30 s more.
+
+**Cost.** Output that a longer outage of the path would only have delayed is now listed as undelivered.

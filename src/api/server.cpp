@@ -112,6 +112,7 @@ void server::validate(const ServerOptions& options, const Handler& handler) {
 }
 
 Server::Server(ServerOptions options, Handler handler) : impl_(std::make_unique<Impl>()) {
+  plug_standard_descriptors();
   server::validate(options, handler);
   impl_->options = server::led_by_working_copy(std::move(options));
   impl_->handler = std::move(handler);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -20,6 +21,14 @@ rlimit limits() {
 }  // namespace
 
 std::size_t descriptor_limit() { return limits().rlim_cur; }
+
+void plug_standard_descriptors() {
+  for (int number = 0; number <= STDERR_FILENO; ++number) {
+    if (fcntl(number, F_GETFD) >= 0) continue;
+    const int plug = open("/", O_PATH | O_CLOEXEC);
+    if (plug > STDERR_FILENO) close(plug);  // Another thread was quicker.
+  }
+}
 
 void use_hard_descriptor_limit() {
   const rlim_t hard = limits().rlim_max;

@@ -7,6 +7,11 @@ namespace holdfast {
 
 std::size_t descriptor_limit();
 
+// The next file or socket would get the number of a standard descriptor that is closed, and with it
+// whatever another thread prints just then. This gives each such number a descriptor that can be
+// neither read nor written, and that is close-on-exec.
+void plug_standard_descriptors();
+
 // Raises the soft limit, which is often 1,024 for the sake of select(), to the hard one.
 void use_hard_descriptor_limit();
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/descriptors.hpp"
 #include "client/claim.hpp"
 #include "client/owner_impl.hpp"
 #include "client/runs.hpp"
@@ -66,6 +67,7 @@ bool is_connection_error(int cause) {
 
 std::vector<UniqueFd> accept_sockets(const Owner::Impl& owner, int listener, std::size_t limit) {
   std::vector<UniqueFd> sockets;
+  plug_standard_descriptors();
   while (sockets.size() < limit) {
     const int fd = accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
     if (fd >= 0) {

@@ -16,6 +16,7 @@ namespace holdfast {
 class Owner::Impl {
  public:
   explicit Impl(const OwnerOptions& options) {
+    plug_standard_descriptors();
     if (options.plain) {
       no_events.reset(check(eventfd(0, EFD_CLOEXEC), "open an owner"));
     } else if (options.store_id == 0 && !options.observer) {

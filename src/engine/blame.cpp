@@ -134,7 +134,7 @@ bool Blame::awaits_evidence(const EventId& event) const {
   return strikes(event) >= kGuilty && notes_[known_.at(event).note].threw;
 }
 
-Treatment Blame::treatment(const EventId& event, bool from_upstream) const {
+Treatment Blame::treatment(const EventId& event, bool from_upstream, bool blocks_alone) const {
   const unsigned count = strikes(event);
   if (count < kSuspect) return Treatment::run;
   const Known& known = known_.at(event);
@@ -145,6 +145,7 @@ Treatment Blame::treatment(const EventId& event, bool from_upstream) const {
                            event.subject.type == Subject::Type::session &&
                            event.kind != Kind::closed;
   if (past.was_cause && (blocks_link || is_hopeless)) return Treatment::give_up;
+  if (blocks_link && blocks_alone && awaits_evidence(event)) return Treatment::give_up;
   // To isolate each try of one that keeps coming back stops the others, so that takes two deaths.
   const Duration time_alone =
       kTimeAlone * (1U << std::min<unsigned>(past.deaths, kMostDoublings)) / 4;

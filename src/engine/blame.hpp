@@ -91,7 +91,9 @@ class Blame {
   Blame(std::span<BlameNote> notes, std::span<BlameHistory> histories, Death last, Time now,
         bool may_be_mended = false);
 
-  [[nodiscard]] Treatment treatment(const EventId& event, bool from_upstream) const;
+  // An upstream's message that `blocks_alone` is given up for exceptions even without evidence.
+  [[nodiscard]] Treatment treatment(const EventId& event, bool from_upstream,
+                                    bool blocks_alone = false) const;
   [[nodiscard]] unsigned strikes(const EventId& event) const;
   void put_off(const EventId& event) { known_.at(event).has_just_faulted = false; }
   // Returns until when. After that it is run alone.

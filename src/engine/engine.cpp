@@ -40,6 +40,7 @@ void Engine::receive(Time now) {
   sessions_.receive();
   if (!shared_.due_rows.has_started() && wire_.has_presented_all()) {
     shared_.due_rows.start_clock(had_sessions_ ? now : order::kLongAgo);
+    sessions_.start_timers_of_absent();
   }
   // The poll may be older than the turn, so a deadline goes by what the wire says now.
   const bool is_overdue = first_deadline() <= now;
@@ -193,7 +194,7 @@ void Engine::expire_deadlines(Time now) {
   while (const auto id = shared_.timers.take_passed(now, timer_waits)) {
     Slot& slot = *sessions_.find(*id);
     slot.progress().timer_may_overtake |=
-        has_late_input ||
+        has_late_input || slot.timer_lacks_socket() ||
         std::min(sessions_.oldest_input(), slot.unheard_since()) <= slot.progress().timer;
     slot.timer_has_expired();
     sessions_.touched(slot);

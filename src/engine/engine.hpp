@@ -149,6 +149,7 @@ class Engine {
   void apply_to(Slot& slot, const Transaction& transaction, const Transaction::Entry& entry,
                 Time now);
   void finish(const EventId& event, const Transaction& transaction, Slot* own, Time now);
+  void count_requests(const EventId& event, const Transaction& transaction, Slot* own, Time now);
   void finish_records(const Transaction& transaction, Time now);
   void forget(Slot& slot, bool input_was_taken);
 
@@ -157,6 +158,7 @@ class Engine {
   void acquit(const Claim& claim, bool is_done);
   void note_success(const EventId& event, Slot* own);
   [[nodiscard]] Time frees_link_at(const Slot* slot) const;
+  [[nodiscard]] bool blocks_alone(const EventId& event) const;
   void withhold_deadly(const EventId& event, Time now);
   void set_aside(const EventId& event);
   void end_setting_aside(const EventId& event);

@@ -70,6 +70,7 @@ bool Engine::commit(const Claim& claim, const Transaction& transaction, Time now
   Slot* const own = slot_of(event.subject);
   // Taking none of the input shows nothing, and changes nothing.
   const bool is_incomplete = event.kind == Kind::input && transaction.consumed_ == 0;
+  count_requests(event, transaction, own, now);
   if (event.kind != Kind::none) {
     acquit(claim, !is_incomplete);
     finish(event, transaction, own, now);
@@ -109,6 +110,35 @@ void Engine::finish(const EventId& event, const Transaction& transaction, Slot* 
   const bool is_stored =
       event.kind == Kind::input ? transaction.consumed_ > 0 : event.kind != Kind::resumed;
   if (is_stored) applied_to_.push_back(own);
+}
+
+void Engine::count_requests(const EventId& event, const Transaction& transaction, Slot* own,
+                            Time now) {
+  using Op = Transaction::Op;
+  const bool is_message = event.kind == Kind::message;
+  const bool is_prompt = is_message || event.kind == Kind::input || event.kind == Kind::drained;
+  bool is_answered = false;
+  bool has_effect = false;
+  Requests::Unanswered message;
+  for (const Transaction::Entry& entry : transaction.entries_) {
+    has_effect |= entry.op != Op::set_timer;
+    message.is_passed_on |= entry.op == Op::put && entry.delay;
+    if (entry.op != Op::send || entry.size == 0) continue;
+    if (is_prompt && entry.id == own->id()) {
+      is_answered = true;
+    } else if (Slot* const receiver = sessions_.find(entry.id)) {
+      receiver->requests().note_late_output(commits_, now);
+      message.is_passed_on = true;
+    }
+  }
+  if (is_answered) return own->requests().note_prompt_output();
+  if (!is_message && (event.kind != Kind::input || transaction.consumed_ == 0)) return;
+  const std::string_view bytes = is_message ? own->inbox().message(event.sequence).bytes
+                                            : own->input().substr(0, transaction.consumed_);
+  if (!has_effect && bytes.size() <= Requests::kLongestHeartbeat) {
+    message.as_heartbeat = std::hash<std::string_view>()(bytes);
+  }
+  own->requests().note(message, now);
 }
 
 void Engine::finish_records(const Transaction& transaction, Time now) {

@@ -185,7 +185,8 @@ bool Engine::is_withheld(const EventId& event, Time now) {
   }
   if (blame_.strikes(event) == 0) return false;
   Slot* const slot = slot_of(event.subject);
-  const Treatment treatment = blame_.treatment(event, now >= frees_link_at(slot));
+  const Treatment treatment =
+      blame_.treatment(event, now >= frees_link_at(slot), blocks_alone(event));
   if (treatment == Treatment::give_up && slot != nullptr) give_up(*slot, event);
   if (treatment == Treatment::set_aside) withhold_deadly(event, now);
   if (treatment == Treatment::put_off) {

@@ -149,10 +149,17 @@ Time Engine::frees_link_at(const Slot* slot) const {
   return slot != nullptr && slot->is_upstream() ? options().end_of_wait(slot->arrival()) : kNever;
 }
 
+// The messages that could give evidence may all be behind this one. But if the one before it was
+// given up too, every message may be failing, and none should follow it into the rows.
+bool Engine::blocks_alone(const EventId& event) const {
+  return event.kind == Kind::message &&
+         shared_.rows.find(ports::undelivered_key(event.subject.id, event.sequence - 1)) == nullptr;
+}
+
 void Engine::withhold_deadly(const EventId& event, Time now) {
   Time until = blame_.set_aside(event);
   const Slot* const slot = slot_of(event.subject);
-  if (blame_.treatment(event, true) == Treatment::give_up)
+  if (blame_.treatment(event, true, blocks_alone(event)) == Treatment::give_up)
     until = std::min(until, frees_link_at(slot));
   std::string name = event.kind == Kind::due ? "a due row" : "on_records";
   if (slot != nullptr) {

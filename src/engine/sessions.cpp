@@ -12,6 +12,9 @@ namespace holdfast::engine {
 
 using Phase = ports::Line::Phase;
 
+// A route or a link may come back later than the process.
+constexpr std::chrono::seconds kTimeToBeReached{10};
+
 Sessions::Sessions(Shared& shared, ports::Wire& wire, ports::Loaded& loaded)
     : shared_(shared), wire_(wire), is_stale_(loaded.stale) {
   slots_.reserve(loaded.sessions.size());
@@ -173,12 +176,28 @@ void Sessions::notice(Slot& slot) {
   // For the reason, and for what the peer acknowledged last.
   if (phase == Phase::ended && before != phase) save_later(slot);
   // A stored timer waits for a socket, since until then its peer cannot be heard.
-  const Subject subject = Subject::session(slot.id());
-  if (phase == Phase::open && before != phase && !slot.timer_is_due() &&
-      !shared_.timers.has(subject)) {
-    shared_.timers.load(subject, slot.progress().timer, shared_.now);
+  if (phase == Phase::open && before != phase) {
+    if (std::exchange(slot.timer_lacks_socket_, false)) {
+      shared_.timers.cancel(Subject::session(slot.id()));
+    }
+    load_timer(slot, shared_.now);
   }
   touched(slot);
+}
+
+bool Sessions::load_timer(const Slot& slot, Time back_at) {
+  const Subject subject = Subject::session(slot.id());
+  if (slot.timer_is_due() || shared_.timers.has(subject)) return false;
+  shared_.timers.load(subject, slot.progress().timer, back_at);
+  return true;
+}
+
+void Sessions::start_timers_of_absent() {
+  for (const auto& [id, slot] : slots_) {
+    if (slot->is_current() && slot->is(Phase::held) && slot->progress().timer != kNever) {
+      slot->timer_lacks_socket_ = load_timer(*slot, shared_.now + kTimeToBeReached);
+    }
+  }
 }
 
 // A session that has ended cannot show whether its state is current, so it is taken to be as good

@@ -40,6 +40,8 @@ class Sessions {
   // Takes in the wire's verdicts, news and new lines.
   void receive();
   void take_news();
+  // For when each session has had its first try at a splice.
+  void start_timers_of_absent();
   // The next that may owe a `resumed` event, or null.
   Slot* take_judged();
   // True if there were any.
@@ -76,6 +78,8 @@ class Sessions {
   void distrust_store();
   void doubt_records(bool is_stale);
   void notice(Slot& slot);
+  // False if it is running or due already.
+  bool load_timer(const Slot& slot, Time back_at);
   // False if the session is gone.
   bool take_verdict(Slot& slot);
   void drop_refuted(Slot& slot);

@@ -27,6 +27,9 @@ Slot::Slot(std::unique_ptr<ports::StoredSession> stored, std::unique_ptr<ports::
   source_.set(progress().carried > 0 ? inbox_.waiting_since() : progress().waiting_since);
   if (lists_output() || options().takes_input_at_close || !stored_->sent.empty())
     line_->set_keeper(outbox_);
+  if (inherited_ && stored_->streams.input.end() > 0) {
+    requests_.inherit(stored_->streams.output.end() > 0, !shared.due_rows.empty(), shared.now);
+  }
   // A handler's abort has left this input for the `closed` event to show.
   if (progress().discards_input && !options().has_steps() && !line_->input().empty()) halt(true);
 }
@@ -217,7 +220,7 @@ void Slot::note_record(std::size_t size) {
 
 void Slot::set_timer(Time deadline) {
   progress().timer = deadline;
-  timer_is_due_ = false;
+  timer_is_due_ = timer_lacks_socket_ = false;
 }
 
 void Slot::pause(bool paused) {
@@ -257,6 +260,7 @@ void Slot::close() {
     // A handler's message can be out only because it is set aside.
     inbox_.recall();
   }
+  if (inbox_.rest_is_new() && refuse_leftovers()) return inbox_.take_rest(0);
   if ((is_owed && inbox_.rest_is_new()) || declined) keep_input_as_row();
   inbox_.take_rest(inbox_.rest().size());
 }
@@ -295,6 +299,7 @@ std::optional<ResetCause> Slot::reset_cause() const {
 }
 
 bool Slot::has_stranded_input() const {
+  if (line_->refuses_input()) return false;
   const bool followed_close = progress().discards_input && halt_ != Halt::aborted;
   if ((followed_close && !options().has_steps()) || has_declined_input()) return true;
   return inbox_.was_waiting() && inbox_.waiting_since() != kNever;

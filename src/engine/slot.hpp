@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "engine/outbox.hpp"
+#include "engine/requests.hpp"
 #include "engine/shared.hpp"
 #include "holdfast/address.hpp"
 #include "order/late_input.hpp"
@@ -52,6 +53,9 @@ class Slot {
   [[nodiscard]] Wait wait() const;
   // How many of its events are out or wait for their turn.
   [[nodiscard]] std::size_t uncommitted() const;
+  [[nodiscard]] bool may_be_owed_answer(Time now) const {
+    return senders_ > 0 || requests_.any_is_open(now);
+  }
   // As in Step.
   [[nodiscard]] std::vector<std::string> unacknowledged() const { return outbox_.list(); }
   // As in Connection.
@@ -62,6 +66,7 @@ class Slot {
   [[nodiscard]] ports::StoredSession& stored() const { return *stored_; }
   [[nodiscard]] ports::Progress& progress() const { return stored_->progress; }
   [[nodiscard]] Inbox& inbox() { return inbox_; }
+  [[nodiscard]] Requests& requests() { return requests_; }
   [[nodiscard]] bool is(Phase phase) const { return line_->phase() == phase; }
   // Whether it may give events, and be changed.
   [[nodiscard]] bool is_current() const { return seen_ != Phase::loaded; }
@@ -71,6 +76,7 @@ class Slot {
   [[nodiscard]] bool is_inherited() const { return inherited_; }
   [[nodiscard]] Time added_at() const { return added_at_; }
   [[nodiscard]] bool timer_is_due() const { return timer_is_due_; }
+  [[nodiscard]] bool timer_lacks_socket() const { return timer_lacks_socket_; }
   [[nodiscard]] std::uint64_t state_changes() const { return state_changes_; }
 
   [[nodiscard]] Kind next_kind() const;
@@ -176,6 +182,8 @@ class Slot {
   void end_if_bloated();
   [[nodiscard]] bool is_left_unread() const;
   [[nodiscard]] bool shuts_window() const;
+  // For input behind a close. False if it is to be kept.
+  bool refuse_leftovers();
   [[nodiscard]] bool overruns_close() const;
   void end_if_overrunning();
   [[nodiscard]] bool may_read() const;
@@ -199,6 +207,7 @@ class Slot {
   order::InputHorizon::Source source_;
   order::InputHorizon::Source unhandled_;
   order::LateInput late_input_;
+  Requests requests_;
 
   std::error_code ending_;  // Why the engine has ended it.
   std::uint64_t state_changes_ = 0;
@@ -222,7 +231,8 @@ class Slot {
   bool close_has_failed_ = false;
   bool rest_is_out_ = false;
   bool timer_is_due_ = false;
-  bool knows_pause_ = false;  // This process has paused or unpaused it.
+  bool timer_lacks_socket_ = false;  // It is a stored one, and runs although no resume has worked.
+  bool knows_pause_ = false;         // This process has paused or unpaused it.
   bool paused_ = false;
   // It came while the backlog of records was full. What is acknowledged is owed, and terminals that
   // give up and dial again would add to that without end.

@@ -10,7 +10,7 @@ constexpr int kVisitsInAStep = 1024;
 bool is_between_messages(const engine::Slot& slot, const Line& line, Time now) {
   return !slot.is_upstream() && slot.can_send() && !slot.is_set_aside() &&
          slot.wait() == engine::Wait::none && !slot.progress().wants_room &&
-         slot.uncommitted() == 0 && line.is_quiet(now);
+         slot.uncommitted() == 0 && !slot.may_be_owed_answer(now) && line.is_quiet();
 }
 
 }  // namespace

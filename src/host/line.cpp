@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 
 // Every byte that the kernel holds is also held here and in the store.
 constexpr int kUnsentInKernel = 256 << 10;
+// Of an upstream that has been closed. It is longer than the outages that a session must survive.
+constexpr auto kLongestSilence = 30s;
 // Anyone who can connect can cause one.
 constexpr auto kBetweenTlsComplaints = 1s;
 // Once TLS has taken this long in a turn, hellos wait for the next one, and then all records do.
@@ -44,7 +46,8 @@ Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
              .version = saved.version,
              .tls = {.state = section_of(saved, store::kTlsSection),
                      .certificate = section_of(saved, kCertificateSection),
-                     .awaits_verdict = saved.extras.contains(kVerdictSection)}},
+                     .awaits_verdict = saved.extras.contains(kVerdictSection),
+                     .talks_early = section_of(saved, kVerdictSection) == "\2"}},
             this),
       loaded_output_end_(saved.output.end()),
       is_upstream_(ticket.outbound()),
@@ -193,7 +196,23 @@ void Line::review() {
   core_.reset_if_due();
   review_wait_for_fin();
   trim();
+  end_if_closed_in_vain();
   flush();
+}
+
+// Its upstream is not dialled again until it has ended. One that is slow or restarting still
+// answers our retransmissions and probes, if only with a zero window.
+void Line::end_if_closed_in_vain() {
+  if (!is_upstream_ || !standing_.set_aside || !core_.awaits_acknowledgment()) return;
+  closed_at_ = std::min(closed_at_, exchange_.now);
+  if (exchange_.now < closed_at_ + kLongestSilence) return;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return;
+  const bool is_unanswered = info.tcpi_retransmits > 0 || info.tcpi_probes > 1;
+  if (!is_unanswered || 1ms * info.tcpi_last_ack_recv < kLongestSilence) return;
+  exchange_.log("resetting {}: it has answered nothing since it was closed", peer().to_string());
+  abort(Errc::timed_out, {});
 }
 
 void Line::stop_putting_off() {
@@ -243,7 +262,7 @@ void Line::save_tls() {
     saved_.extras.try_emplace(kCertificateSection, certificate);
   }
   if (core_.awaits_verdict()) {
-    saved_.extras.try_emplace(kVerdictSection, "\1");
+    saved_.extras[kVerdictSection] = core_.talks_early() ? "\2" : "\1";
   } else {
     saved_.extras.erase(kVerdictSection);
   }

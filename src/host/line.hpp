@@ -82,11 +82,13 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   [[nodiscard]] bool is_bloated() const override { return core_.is_bloated(); }
   [[nodiscard]] std::uint64_t consumed() const override { return core_.now().consumed; }
   void consume(std::size_t size) override;
+  void refuse_input() override;
+  [[nodiscard]] bool refuses_input() const override { return core_.withholds_commits(); }
   void set_standing(const Standing& standing) override;
   void owe_records(Time arrived) override;
 
-  // It has a socket and no input, and its peer seems to wait for no answer.
-  [[nodiscard]] bool is_quiet(Time now) const;
+  // It has a socket and no input.
+  [[nodiscard]] bool is_quiet() const;
   // When its last input came, if the filter knows and that was before its resume. Otherwise kNever.
   Time silent_since_before_resume();
   [[nodiscard]] WaitingInput::Debt debt() const;
@@ -136,6 +138,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   bool enlist(Listed list);
   void tell_engine();
   void watch_socket();
+  void end_if_closed_in_vain();
   void on_closing(int fd) override;
   void on_closed() override;
   bool read_records(std::span<char> buffer);
@@ -177,6 +180,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   Time ask_if_late_at_ = kAtOnce;
   Time resumed_at_ = kAtOnce;
   Time awaits_fin_until_;
+  Time closed_at_ = kNever;                     // Of an upstream, by the application.
   Time records_since_ = kNever;                 // See Debts::add().
   std::optional<WaitingInput::Debt> declared_;  // By this process.
 

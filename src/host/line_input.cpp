@@ -36,6 +36,11 @@ void Line::consume(std::size_t size) {
   core_.drop_input_before(consumed());
 }
 
+// Without the filter, the kernel has acknowledged it already.
+void Line::refuse_input() {
+  if (is_protected_) core_.withhold_commits();
+}
+
 Time Line::unread_since() const {
   const bool has_unread = core_.readable() || (filter_has_input_ && phase() == Phase::held);
   return has_unread ? std::max(arrivals_.unread_since(), opened_at_) : kNever;
@@ -45,23 +50,23 @@ Line::Unread Line::ask_unread(bool waits) {
   if (!is_protected_) return {unread_since()};
   const WaitingInput filter(exchange_.owner);
   const auto status = waits ? filter.ask(name()) : filter.look(name());
-  if (!status) return {.since = order::kLongAgo};
-  Time since = std::min(unread_since(), status->hidden_since);
+  if (!status) return {.since = order::kLongAgo, .arrived_since = order::kLongAgo};
+  Time since = unread_since();
   if (status->arrived == WaitingInput::Status::kUnknown) {
     since = std::min(since, status->waits_since);
   } else if (status->arrived > core_.read_end()) {
     since = std::min(since, arrivals_.unread_since());
   }
-  return {since, status->backlog_since, Clock::now(), status->unheard_since};
+  return {std::min(since, status->hidden_since), status->backlog_since, Clock::now(),
+          status->unheard_since, status->arrived > saved_.input.end() ? since : kNever};
 }
 
 Time Line::backlog_until() const {
   return peer_waited_ && phase() == Phase::open ? resumed_at_ + order::kCatchUp : order::kLongAgo;
 }
 
-bool Line::is_quiet(Time now) const {
-  return phase() == Phase::open && input().empty() && !core_.readable() &&
-         !core_.record().may_await_answer(now);
+bool Line::is_quiet() const {
+  return phase() == Phase::open && input().empty() && !core_.readable();
 }
 
 Time Line::silent_since_before_resume() {
@@ -148,7 +153,8 @@ void Line::owe_records(Time arrived) {
 }
 
 WaitingInput::Debt Line::debt() const {
-  const bool is_unread = core_.reset_at() || (core_.readable() && !will_be_read());
+  const bool is_unread =
+      core_.reset_at() || refuses_input() || (core_.readable() && !will_be_read());
   const bool is_aside = standing_.set_aside || core_.reset_at();
   const Time since = standing_.owed_since;
   return {since, since == kNever && is_aside && is_unread, has_ended()};

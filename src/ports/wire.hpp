@@ -86,6 +86,7 @@ class Line {
     Time backlog_since = kNever;  // Nor was any of its last backlog, which may have been read.
     Time seen_at{};               // When that was so, if later than the turn began.
     Time unheard_since = kNever;  // The date of a backlog that is no longer waited for.
+    Time arrived_since = kNever;  // As `since`, for the input that has reached this host.
   };
   // Asks the filter. If the caller `waits` for a better answer, the peer may be asked too.
   virtual Unread ask_unread(bool /*waits*/) { return {unread_since()}; }
@@ -99,6 +100,9 @@ class Line {
   // The offset of input().
   [[nodiscard]] virtual std::uint64_t consumed() const = 0;
   virtual void consume(std::size_t size) = 0;
+  // Acknowledges no more input, if it can. That lapses if it loses its socket before it has ended.
+  virtual void refuse_input() {}
+  [[nodiscard]] virtual bool refuses_input() const { return false; }
   // Follows each use of the line, so it is usually the same as before.
   virtual void set_standing(const Standing& standing) = 0;
   // Input that arrived at that time has led to a record.

@@ -79,6 +79,8 @@ Channel::Channel(SavedChannel stored, StreamWindow& input, StreamWindow& output)
     return;
   }
   awaits_verdict_ = stored.awaits_verdict;
+  talks_early_ = stored.talks_early;
+  finished_may_have_left_ = true;
   loaded_offset_ = take<std::uint64_t>(saved);
   const auto load = [&](Direction& direction, Role sender, std::uint64_t wire) {
     const ExitGate gate;
@@ -146,13 +148,15 @@ bool Channel::may_be_refused(std::uint64_t acknowledged) const {
 }
 
 // A server may send data before it has read our certificate, but no ticket (RFC 8446, sections
-// 4.4.4 and 4.6.1). It refuses with an error alert, and not with close_notify.
+// 4.4.4 and 4.6.1). It refuses with an error alert, and not with close_notify. It answers a
+// KeyUpdate only after it has read all that came before.
 void Channel::look_for_verdict(const Decrypted& found, const State& after) {
   if (found.has_ticket || after.closed()) awaits_verdict_ = false;
+  if (found.has_key_update && talks_early_ && finished_may_have_left_) awaits_verdict_ = false;
 }
 
 void Channel::note_fin() {
-  if (received_.clear.end() > 0) awaits_verdict_ = false;
+  if (received_.clear.end() > 0 && !talks_early_) awaits_verdict_ = false;
 }
 
 void Channel::take_last_records(std::string_view bytes) {
@@ -201,6 +205,8 @@ void Channel::decrypt() {
   // RFC 8446, section 6.1: whatever follows close_notify is ignored.
   if (received_.closed()) received_.points.back().wire = input_.end();
   if (!awaits_verdict_ || received_.clear.end() == before) return;
+  talks_early_ |= !finished_may_have_left_;
+  if (talks_early_) return;
   // A server need never send a ticket. One that keeps answering us, or talks for longer than a
   // handshake may take, is done. Only what has been confirmed can have reached it.
   const std::uint64_t said = sent_.points.front().clear;
@@ -244,8 +250,11 @@ bool Channel::seal() {
   if (!established() || (unsealed() == 0 && ending_ == sent_.closed())) return failure_.empty();
   if (!failure_.empty()) return false;
   Point next = sent_.points.back();
+  // Only such a server is asked, since some others reset a session at a KeyUpdate.
+  const bool asks = awaits_verdict_ && talks_early_ && !std::exchange(next.has_asked, true);
   const Plaintext clear{.bytes = sent_.clear.from(next.clear),
                         .after_key_update = next.key_updates != key_updates_,
+                        .asks_for_key_update = asks,
                         .before_close_notify = ending_};
   try {
     const ExitGate gate;
@@ -275,6 +284,7 @@ void Channel::confirm(std::uint64_t output_end) {
   auto& [points, clear] = sent_;
   const auto after = std::ranges::upper_bound(points, output_end, {}, &Point::wire);
   if (after == points.begin()) return;
+  finished_may_have_left_ = true;
   points.erase(points.begin(), after - 1);
   clear.drop_before(points.front().clear);
 }

@@ -29,6 +29,7 @@ struct SavedChannel {
   std::string_view certificate;
   std::string_view unsent;
   bool awaits_verdict = false;
+  bool talks_early = false;
 };
 
 class Channel {
@@ -58,6 +59,8 @@ class Channel {
   [[nodiscard]] bool may_be_refused(std::uint64_t acknowledged = 0) const;
   // Nothing shows yet that the server has taken our certificate. Store it beside the saved state.
   [[nodiscard]] bool awaits_verdict() const { return awaits_verdict_; }
+  // It sent data before our Finished had left, so its data shows nothing. Store that too.
+  [[nodiscard]] bool talks_early() const { return talks_early_; }
   // The input has ended with no alert. A server that has talked and then does so has not refused.
   void note_fin();
   // These bytes follow the input, and came ahead of a reset. Only a verdict is taken from them.
@@ -115,6 +118,7 @@ class Channel {
     std::uint64_t wire = 0;  // Its TCP offset.
     std::uint64_t clear = 0;
     std::uint32_t key_updates = 0;  // How many that the peer requested, or were sent, before it.
+    bool has_asked = false;         // We have requested one, in this process.
     State state;
   };
   struct Direction {
@@ -146,6 +150,8 @@ class Channel {
   int answers_ = 0;
   Role role_ = Role::server;
   bool awaits_verdict_ = false;
+  bool talks_early_ = false;
+  bool finished_may_have_left_ = false;
   bool ending_ = false;
   std::string certificate_;
   std::string failure_;

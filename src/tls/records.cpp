@@ -64,6 +64,7 @@ void take_messages(const State& state, RecordCipher& cipher, std::string& messag
   const bool asks = rest == kKeyUpdateThatAsks;
   if (state.tls13 && (asks || rest == kKeyUpdate)) {
     cipher.update_key();
+    found.has_key_update |= !asks;
     rest = ""sv;
   }
   require(
@@ -127,6 +128,10 @@ void encrypt(State& state, const Plaintext& clear, StreamWindow& records) {
     const bool asked = at == 0 && clear.after_key_update;
     if (state.tls13 && (asked || state.sequence >= kRecordsForEachKey)) {
       cipher.seal({ContentType::handshake, kKeyUpdate}, records);
+      cipher.update_key();
+    }
+    if (state.tls13 && at == 0 && clear.asks_for_key_update) {
+      cipher.seal({ContentType::handshake, kKeyUpdateThatAsks}, records);
       cipher.update_key();
     }
     cipher.seal({ContentType::data, clear.bytes.substr(at, state.longest_plaintext)}, records);

@@ -22,11 +22,13 @@ struct Decrypted {
   std::size_t size = 0;
   std::uint32_t updates_requested = 0;  // The KeyUpdates that asked for one in return.
   bool has_ticket = false;
+  bool has_key_update = false;  // Of those that ask for none.
 };
 
 struct Plaintext {
   std::string_view bytes;
   bool after_key_update = false;
+  bool asks_for_key_update = false;
   bool before_close_notify = false;
 };
 

@@ -66,7 +66,7 @@ class Bench : public testing::Test {
     process_->wire.resume();
   } catch (const Crash&) {
     ++crashes;
-    die(engine::Death::fault);
+    die(crash_as);
   }
 
   void run_for(Duration time) {
@@ -93,6 +93,7 @@ class Bench : public testing::Test {
   std::function<void(const engine::Event&, engine::Transaction&)> program;
   bool takes_events = true;
   int crashes = 0;
+  engine::Death crash_as = engine::Death::fault;
 
  private:
   struct Process {

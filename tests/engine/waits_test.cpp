@@ -261,6 +261,53 @@ TEST_F(Waits, TheLimitLetsTheLinkOfADeadlyAnswerGoOn) {
   EXPECT_THAT(undelivered(), ElementsAre("answer\n"));
 }
 
+TEST_F(Waits, TheLimitFreesALinkFromAnUncaughtExceptionButNotFromAFailureOfEveryAnswer) {
+  options.style = engine::Options::Style::steps;
+  options.order_limit = 5s;
+  answers_crash = true;
+  crash_as = Death::orderly;
+  Connection& issuer = open(true);
+  issuer.send("answer\nnext\n");
+  run_for(4s);
+  ASSERT_THAT(book, IsEmpty());
+  run_for(4s);
+  EXPECT_THAT(book, ElementsAre("next"));
+  ASSERT_EQ(undelivered().size(), 1);
+
+  issuer.send("answer\nanswer\nanswer\n");
+  run_for(1h);
+  EXPECT_EQ(undelivered().size(), 2);
+}
+
+TEST_F(Waits, AStoredTimerRunsMarkedIfItsTerminalStaysAwayAndHasSentNothing) {
+  Connection& silent = open();
+  Connection& heard = open();
+  for (Connection* const each : {&silent, &heard}) each->send("timer\n");
+  run_for(100ms);
+  die(Death::killed);
+  silent.is_unreachable = heard.is_unreachable = true;
+  heard.send("request\n");
+  run_for(9s);
+  ASSERT_THAT(book, IsEmpty());
+  run_for(1min);
+  ASSERT_THAT(book, ElementsAre("timer ahead"));
+  heard.is_unreachable = false;
+  run_for(3s);
+  EXPECT_THAT(book, ElementsAre("timer ahead", "request late", "timer"));
+}
+
+TEST_F(Waits, AStoredTimerNeedsNoMarkIfItsTerminalIsOnlyLate) {
+  Connection& terminal = open();
+  terminal.send("timer\n");
+  run_for(100ms);
+  die(Death::killed);
+  terminal.is_unreachable = true;
+  run_for(4s);
+  terminal.is_unreachable = false;
+  run_for(2s);
+  EXPECT_THAT(book, ElementsAre("timer"));
+}
+
 TEST_F(Waits, ATimeOutIsMarkedIfAnUpstreamsAnswerHasThrown) {
   answers_throw = true;
   open(true).send("pay\nanswer\n");

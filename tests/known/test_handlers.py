@@ -1,6 +1,8 @@
 """What a silent upstream still costs."""
 from harness import TERMINAL, receive
-from known import PROMPTLY, known_issue, start_python
+from known import PROMPTLY, start_python
+
+LONGEST_SILENCE = 30
 
 WATCHDOG = """
 import holdfast, sys
@@ -17,7 +19,6 @@ sys.exit(holdfast.serve(options, Watchdog()))
 """
 
 
-@known_issue("U83", "a closed upstream keeps its place until TCP gives up", timing=True)
 def test_a_silent_upstream_that_was_closed_is_dialled_again(rig):
     listener = rig.net.terminal.open_socket()
     listener.bind((TERMINAL, 9000))
@@ -31,5 +32,5 @@ def test_a_silent_upstream_that_was_closed_is_dialled_again(rig):
     rig.net.router.run("nft", "add table ip wall;"
                        " add chain ip wall c { type filter hook forward priority 0; };"
                        f" add rule ip wall c tcp sport {port} drop")
-    listener.settimeout(2 + 2 * PROMPTLY)
+    listener.settimeout(2 + LONGEST_SILENCE + 2 * PROMPTLY)
     listener.accept()

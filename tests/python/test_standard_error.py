@@ -50,3 +50,32 @@ def test_no_log_line_reaches_a_peer_or_the_store(host, when):
         server.kill()
         server = start(host, when)
     ask(peers)
+
+
+PRINTER = """
+import contextlib, holdfast, os, sys, threading
+options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1],
+                                 framing=holdfast.Framing.delimiter(b"\\n"))
+def print_for_ever():
+    while True:
+        with contextlib.suppress(OSError):
+            os.write(2, b"noise")
+with holdfast.Steps(options) as steps:
+    for step in steps:
+        if step.kind != holdfast.StepKind.MESSAGE:
+            step.commit()
+            continue
+        if step.data == b"close\\n":
+            os.close(2)
+            threading.Thread(target=print_for_ever, daemon=True).start()
+        step.reply(b"ok\\n")
+"""
+
+
+def test_a_print_at_the_moment_of_an_accept_reaches_no_peer(host):
+    host.spawn(sys.executable, "-c", PRINTER, host.dir / "store")
+    wait_until(lambda: host.net.host.run("ss", "-Hltn", f"sport = {PORT}"), "the listener")
+    ask([host.connect()], b"close\n")
+    for _ in range(100):
+        with host.connect() as peer:
+            ask([peer])

@@ -61,13 +61,14 @@ class Channels : public testing::TestWithParam<std::tuple<Role, int>> {
             : Tls::client({.authorities = identity_.file, .server_name = "CN=gateway.example"});
     channel_.emplace(tls.config(), Address{}, input_, output_);
     for (int flight = 0; flight < 4; ++flight) {
-      SSL_do_handshake(peer());
+      advance_peer(flight);
       ASSERT_TRUE(channel_->established() || deliver(SIZE_MAX)) << channel_->failure();
       release();
     }
     ASSERT_TRUE(channel_->established());
   }
 
+  virtual void advance_peer(int /*flight*/) { SSL_do_handshake(peer()); }
   [[nodiscard]] SSL* peer() const { return peer_.get(); }
 
   bool deliver(std::size_t most) {
@@ -308,6 +309,38 @@ TEST_P(AskedChannels, AreAcceptedByAFinOnlyIfItFollowsData) {
   EXPECT_TRUE(may_be_refused_after_data());
   channel_->note_fin();
   EXPECT_FALSE(channel_->may_be_refused());
+}
+
+// It also sends data behind its Finished, and reads no further by itself.
+class EarlyTalkers : public AskedChannels {
+ protected:
+  void advance_peer(int flight) override {
+    if (flight != 1) return;
+    char byte = 0;
+    std::size_t count = 0;
+    ASSERT_EQ(SSL_read_early_data(peer(), &byte, 1, &count), SSL_READ_EARLY_DATA_FINISH);
+    talk();
+  }
+  void talk() {
+    std::size_t count = 0;
+    ASSERT_EQ(SSL_write_early_data(peer(), "x", 1, &count), 1);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Client, EarlyTalkers,
+                         testing::Values(std::tuple(Role::client, TLS1_3_VERSION)));
+
+TEST_P(EarlyTalkers, AreInDoubtHoweverLongTheyTalkUntilTheyAnswerAKeyUpdate) {
+  for (int round = 0; round < 4; ++round) {
+    channel_->send("pay");
+    release();
+    time_now += std::chrono::seconds(20);
+    talk();
+    ASSERT_TRUE(deliver(SIZE_MAX));
+    ASSERT_TRUE(channel_->may_be_refused());
+  }
+  EXPECT_EQ(heard_by_peer(), "paypaypaypay");
+  EXPECT_FALSE(may_be_refused_after_data());
 }
 
 TEST(Credentials, MayHaveAnyByteInABundlesName) {

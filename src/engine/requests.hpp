@@ -1,0 +1,92 @@
+// Whether a terminal may still be owed an answer. See journal/drain.md.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "engine/event.hpp"
+#include "order/time.hpp"
+
+namespace holdfast::engine {
+
+// Counts the messages that their own transactions have not answered, less the transactions that
+// have sent to the session since.
+class Requests {
+ public:
+  // A message that has had no answer for this long is taken to need none.
+  static constexpr std::chrono::seconds kLongestWait{30};
+  static constexpr std::size_t kLongestHeartbeat = 1024;
+
+  struct Unanswered {
+    bool is_passed_on = false;  // To another session, or to a due row.
+    // The hash of its bytes, if it is short and has done no more than set a timer.
+    std::optional<std::size_t> as_heartbeat;
+  };
+
+  // Nothing says how many a predecessor has left open.
+  void inherit(bool has_output, bool may_answer_late, Time now) {
+    has_output_ = has_output;
+    answers_late_ = may_answer_late;
+    inherited_until_ = now + kLongestWait;
+  }
+
+  void note(const Unanswered& message, Time now) {
+    if (now >= open_until_) open_ = 0;
+    if (now >= last_repeat_ + kLongestWait) repeats_ = 0;
+    answers_late_ |= message.is_passed_on;
+    if (message.as_heartbeat && (repeats_ == 0 || message.as_heartbeat == repeated_)) {
+      if (repeats_++ == 0) repeats_until_ = now + kLongestWait;
+      repeated_ = *message.as_heartbeat;
+      last_repeat_ = now;
+      return;
+    }
+    ++open_;
+    // A stream that is never answered would otherwise stay open for ever.
+    if (has_output_ || open_until_ == order::kLongAgo) open_until_ = now + kLongestWait;
+  }
+
+  // The session's own input has led to output. If that is how it is always answered, one answer may
+  // be for several messages.
+  void note_prompt_output() {
+    has_output_ = true;
+    if (answers_late_) return;
+    open_ = repeats_ = 0;
+    inherited_until_ = order::kLongAgo;
+  }
+
+  // Anything else has. A transaction may send one answer in several parts, so it counts once.
+  void note_late_output(std::uint64_t transaction, Time now) {
+    if (std::exchange(last_answer_, transaction) == transaction) return;
+    has_output_ = true;
+    answers_late_ |= any_is_open(now);
+    if (now >= open_until_) open_ = 0;
+    if (open_ > 0) {
+      --open_;
+    } else if (repeats_ > 0) {
+      --repeats_;
+    }
+  }
+
+  [[nodiscard]] bool any_is_open(Time now) const {
+    return (open_ > 0 && now < open_until_) || (repeats_ > 0 && now < repeats_until_) ||
+           now < inherited_until_;
+  }
+
+ private:
+  Time open_until_ = order::kLongAgo;
+  Time inherited_until_ = order::kLongAgo;
+  // Copies of one message are counted apart, and only the first starts a wait.
+  Time repeats_until_ = order::kLongAgo;
+  Time last_repeat_ = order::kLongAgo;
+  std::size_t repeated_ = 0;
+  std::uint64_t last_answer_ = 0;
+  std::uint32_t open_ = 0;
+  std::uint32_t repeats_ = 0;
+  bool has_output_ = false;
+  bool answers_late_ = false;
+};
+
+}  // namespace holdfast::engine

@@ -1,0 +1,90 @@
+// When a drain takes a terminal to be owed no answer.
+#include "bench.hpp"
+
+namespace holdfast::simulated {
+namespace {
+
+using engine::Event;
+using engine::Kind;
+using engine::Transaction;
+
+class Requests : public Bench {
+ protected:
+  Requests() {
+    program = [](const Event& event, Transaction& transaction) {
+      if (event.id.kind != Kind::message) return;
+      if (event.body == "echo") transaction.send(event.id.subject.id, "echo\n");
+      if (event.body == "pay") transaction.put(std::to_string(event.id.sequence), "", 1h);
+      if (event.body == "heartbeat") transaction.set_timer(event.id.subject.id, 1h);
+    };
+    say("echo\n");
+  }
+
+  void say(std::string_view lines, Duration then = 100ms) {
+    terminal.send(lines);
+    run_for(then);
+  }
+  void answer() {
+    Transaction transaction;
+    transaction.send(terminal.id, "appro");
+    transaction.send(terminal.id, "ved\n");
+    engine().commit(engine().begin(0, machine::now()), transaction, machine::now());
+    run_for(100ms);
+  }
+  bool is_owed() { return engine().find(terminal.id)->may_be_owed_answer(machine::now()); }
+
+  Connection& terminal = connect();
+};
+
+TEST_F(Requests, EachNeedsAnAnswerOfItsOwn) {
+  for (const char* const two : {"pay\npay\n", "post\npost\n", "post 1\npost 2\n"}) {
+    say(two);
+    answer();
+    EXPECT_TRUE(is_owed()) << two;
+    answer();
+    EXPECT_FALSE(is_owed()) << two;
+  }
+}
+
+TEST_F(Requests, APromptAnswerIsNotForOneThatWasPassedOn) {
+  say("pay\necho\n", 29s);
+  EXPECT_TRUE(is_owed());
+  run_for(2s);
+  EXPECT_FALSE(is_owed());
+}
+
+TEST_F(Requests, OneAnswerMayBeForManyIfNoneIsEverLate) {
+  say("reading 1\nreading 2\necho\n");
+  EXPECT_FALSE(is_owed());
+}
+
+TEST_F(Requests, HeartbeatsAreWaitedForOnceAndHideNoRequest) {
+  for (int count = 0; count < 4; ++count) say("heartbeat\n", 10s);
+  EXPECT_FALSE(is_owed());
+  say("pay\nheartbeat\n");
+  EXPECT_TRUE(is_owed());
+  answer();
+  say("heartbeat\n");
+  EXPECT_FALSE(is_owed());
+}
+
+TEST_F(Requests, ASuccessorDoesNotKnowHowManyAreOpen) {
+  say("pay\npay\n");
+  die(engine::Death::killed);
+  run_for(1s);
+  answer();
+  say("echo\n", 20s);
+  EXPECT_TRUE(is_owed());
+  run_for(10s);
+  EXPECT_FALSE(is_owed());
+}
+
+TEST_F(Requests, AStepThatIsGoingToSendIsWaitedFor) {
+  Transaction transaction;
+  ASSERT_TRUE(engine().reserve(transaction, terminal.id));
+  run_for(1min);
+  EXPECT_TRUE(is_owed());
+}
+
+}  // namespace
+}  // namespace holdfast::simulated
