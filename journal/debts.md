@@ -10,9 +10,21 @@ In 0.5.0 the word came late, belonged to a process, and expired with its session
 3. A debt belongs to the store. While the store has an owner, it lasts however long ago its session ended.
 4. A new owner repeats the debts that it finds, and the daemon then forgives the rest. An owner from before 0.5.0 repeats none.
 5. If the store has had no owner for the hold time, its ended sessions hold nobody back, since it may never return. Connections from their addresses [are marked](bugs/BK7-forgiven-debt-has-no-mark.md) instead. Their entries and version records stay, so that a late owner can still
-   give their messages and declare them again. A full table takes those entries back.
+   give their messages and declare them again.
 
 A Stream that is destroyed while its session lasts leaves its debt to the store. That debt ends a hold time after the session, since its own process will never withdraw it.
+
+## Debts that the table has lost
+
+A new table presumes a debt for every version record, which lasts like any other. A reboot leaves no records, though, and a table that is seven eighths full has to give lapsed entries up.
+So the daemon keeps a list of the stores that have had an owner or a debt within the hold time, and saves it with their marks. It notes there when the table stopped listing a store's debts:
+at a reboot, before it frees their entries, or when it finds that one has gone some other way. The filter frees no such entry by itself.
+
+While any store has that note, a word in the file of records has every new connection marked. The note ends when the store's owner says that it has handled what it found at its recovery.
+It also ends after a day without an owner, since a store may have gone for good. Its input is then over a day old, and says so.
+
+Those connections do not wait. After a reboot nothing tells which addresses are concerned, so one store that starts late would stop the whole service.
+A power failure within a few seconds of a store's very first start can leave it off the list, and so does a `state_dir` that is lost or copied.
 
 ## Options that lost
 
@@ -22,6 +34,7 @@ These were ruled out on paper.
 |---|---|
 | Let the filter count any input that a dead owner had read as owed. | It needs no early declaration. But every request that was reset in an outage would hold its address back until the store returned, although no store has it. |
 | Let the filter renew an entry whenever its debtor is alive at the deadline. | A crash just before a deadline would lose the debt. Only the daemon knows for how long a store has been away. |
+| Keep the list among the stores' marks. | It would take a fifth place for each store, and so push out the marks that detect a restore. |
 | Keep every debt for good, whatever library declared it. | Release 0.5.0 can fail to withdraw one, and only the deadline then frees its address. |
 
 ## What is left

@@ -62,6 +62,8 @@ class WaitingInput {
     Time backlog_since = Time::max();
     Time hidden_since = Time::max();   // The same, of what may still be there.
     Time unheard_since = Time::max();  // The same, of what is no longer waited for.
+    // A store of the service may have input that no survey finds. Only from look().
+    bool has_unlisted_debts = false;
   };
 
   explicit WaitingInput(Owner& owner) : owner_(owner) {}

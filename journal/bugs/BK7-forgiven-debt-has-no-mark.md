@@ -1,6 +1,6 @@
 # BK7. After the hold time, a reversal goes ahead of a stored payment, and neither is marked
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the waits for earlier input, by a model that had not written them.
 
@@ -15,8 +15,11 @@ Status: partly fixed
 **Fix.** It now describes such a debt as lapsed, for as long as the store stays away. A connection that passes it is marked as one that passes a silent peer is, and notes the time by which that input had come, which marks the input
 when its store returns. The same goes for an operator's reset. The daemon also keeps the date of the oldest such debt, so that a connection which opened long ago does not skip its survey. Streams now mark both kinds of doubt too.
 
-**What is left.** The debt lives in the table. A reboot loses it, and so does a table loss if the store then stays away for another two hold times, or a table that is full.
+That debt lived only in the table, so a [table loss](BN3-a-table-loss-unmarks-a-lapsed-debt.md), a full table or a reboot ended the marks. The daemon now also keeps [a list of each service's stores](../debts.md#debts-that-the-table-has-lost),
+which it saves with their marks. While the table may have lost a debt of one of them, every new connection of the service is marked.
 
-**Test.** `test_both_are_marked_once_a_store_has_been_away_for_the_hold_time` in `tests/order/test_debts.py` failed without the fix.
+**Wrong guess.** The first version took the entries of sessions from before a reboot, which name no store, for the debts of a store that never came back.
 
-**Cost.** If a store never returns, connections from the addresses that it owed stay marked until the table is lost or needs the room.
+**Test.** In `tests/order/test_debts.py`, `test_both_are_marked_once_a_store_has_been_away_for_the_hold_time`, `test_a_reversal_is_marked_once_a_full_table_has_dropped_the_debt` and `test_and_so_it_is_after_a_reboot` each failed without its fix.
+
+**Cost.** After a reboot, new connections are marked until every store that served before it is back, and for up to 5 s more. If one never returns, that lasts a day. While the daemon is down, a full table no longer takes back the entries that have a debt.

@@ -1,5 +1,8 @@
 #include "client/owed_input.hpp"
 
+#include <array>
+#include <chrono>
+
 namespace holdfast::client {
 
 using protocol::Call;
@@ -9,6 +12,7 @@ using protocol::Status;
 void OwedInput::declare(std::span<Call> debts) {
   const std::scoped_lock lock(mutex_);
   has_declared_ = true;
+  const bool had_inherited = !inherited_.empty();
   for (Call& debt : debts) {
     if (debt.input != 0) {
       debt.flags |= protocol::kWhileServed;
@@ -16,8 +20,20 @@ void OwedInput::declare(std::span<Call> debts) {
     } else {
       owed_.erase(debt.id);
     }
+    if (debt.input <= 0 || debt.input > recovered_at_) inherited_.erase(debt.id);
   }
   send(debts);
+  if (had_inherited && inherited_.empty()) send(std::array{end_of_list()});
+}
+
+void OwedInput::note_recovery() {
+  const std::scoped_lock lock(mutex_);
+  if (recovered_at_ != 0) return;
+  recovered_at_ =
+      std::chrono::steady_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  for (const auto& [id, debt] : owed_) {
+    if (debt.input > 0) inherited_.insert(id);
+  }
 }
 
 void OwedInput::leave_to_store(std::uint64_t id) {
@@ -60,7 +76,7 @@ bool OwedInput::repeat_all() {
   std::vector<Call> debts;
   debts.reserve(owed_.size() + 1);
   for (const auto& [id, debt] : owed_) debts.push_back(debt);
-  debts.emplace_back();
+  debts.push_back(end_of_list());
   return send(debts);
 }
 

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <span>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "control/call_socket.hpp"
@@ -31,6 +32,8 @@ class OwedInput {
   // For the answers to sessions' updates. One that has ended while the owner still has its socket
   // may have unread input, and is owed until the owner says otherwise.
   void keep_ended(std::span<const protocol::Call> updates);
+  // What is owed now, the owner has found in its store.
+  void note_recovery();
   // For all that are owed. The daemon then forgives whatever else it has of this store. False if
   // the filter did not take that.
   bool repeat_all();
@@ -38,15 +41,18 @@ class OwedInput {
   [[nodiscard]] bool is_told();
 
  private:
-  // REQUIRES: mutex_.
+  // Both require mutex_.
+  [[nodiscard]] protocol::Call end_of_list() const { return {.input = inherited_.empty() ? 0 : 1}; }
   bool send(std::span<const protocol::Call> debts);
 
   control::CallSocket& calls_;
   const std::function<void()> on_missed_;
   std::mutex mutex_;  // It is held while a word is sent, so that no repeat follows a newer one.
   std::unordered_map<std::uint64_t, protocol::Call> owed_;  // By session id.
+  std::unordered_set<std::uint64_t> inherited_;             // Of those.
   std::vector<protocol::Call> untaken_;                     // Oldest first.
   std::atomic<bool> has_untaken_ = false;
+  protocol::Millis recovered_at_ = 0;
   bool has_declared_ = false;
 };
 

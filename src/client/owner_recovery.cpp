@@ -66,6 +66,7 @@ void Owner::abandon(std::uint64_t id) {
 void Owner::finish_recovery() {
   impl_->require_active("finish recovery");
   if (!impl_->shim) return;
+  impl_->shim->owed_input().note_recovery();
   impl_->shim->owed_input().repeat_all();
   impl_->shim->link().declare_recovered();
   impl_->shim->recovery().settle();

@@ -151,8 +151,12 @@ std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name
   Status status = session_of(entry);
   const auto records = shim->link().records();
   status.all_handled_before = handled_before(*records);
-  if (const std::int64_t lapsed = records->word(control::HeaderWord::lapsed_since); lapsed != 0) {
-    status.all_handled_before = std::min(status.all_handled_before, time_of(lapsed));
+  const std::int64_t lapsed =
+      records->is_ruined() ? 0 : records->word(control::HeaderWord::lapsed_since).load();
+  if (lapsed > 0) status.all_handled_before = std::min(status.all_handled_before, time_of(lapsed));
+  status.has_unlisted_debts = lapsed < 0;
+  if (asks && lapsed < 0) {
+    note_overtaking(shim, WaitingInput::Time(-time_of(lapsed).time_since_epoch()));
   }
   prolong_runs_if_late(*records, status);
   return status;

@@ -76,6 +76,7 @@ add_library(holdfast_daemon STATIC
   sessions/recoveries.cpp
   sessions/sweeper.cpp
   sessions/ticker.cpp
+  sessions/unlisted_debts.cpp
   sys/bpf.cpp
   sys/clsact.cpp
   sys/files.cpp

@@ -3,6 +3,7 @@
 
 #include "filter/sockets.hpp"
 #include "filter/table.hpp"
+#include "protocol/debt.hpp"
 
 namespace holdfast::filter {
 
@@ -23,14 +24,13 @@ HOLDFAST_LOOP(hf_remove_leftover) {
   Entry* entry = find_entry(x);
   if (entry == nullptr) return 0;
   hf_find_socket(packet, 0);
-  const u64 debtor = entry->session.wait.debtor;
-  const bool debtor_lives = kernel::find<Caller>(&hf_callers, debtor) != nullptr;
   bool stays = false;
   x.spent = false;
   locked(*entry, x, [&](Session& s) __attribute__((always_inline)) {
     if (!gives_way(s)) return;
     stays = s.phase == Phase::ended ? x.world.now < s.deadline : x.world.socket_exists;
-    if (s.wait.owed_since > 0 && s.wait.term == protocol::Term::served && debtor_lives)
+    // Only the daemon can note the loss of a debt.
+    if (protocol::is_kept_for_store(s) && max(s.wait.owed_since, s.forerunner.wait.owed_since) > 0)
       stays = true;
     x.spent = !stays;
     if (x.spent) retire(*entry, x);

@@ -89,6 +89,7 @@ HOLDFAST_STEP int hf_answer_about_waiting(Packet* packet) {
     kernel::repeat(hf_read_line, packet, kLinesInACall);
   } else if (x.call_header.op == Op::owe && x.call.id == 0) {
     if (Caller* caller = kernel::find<Caller>(&hf_callers, x.world.cookie)) {
+      caller->has_inherited_debts = x.call.input != 0;
       caller->has_named_debts = true;
     }
     x.call.status = Status::ok;

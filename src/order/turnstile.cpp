@@ -96,6 +96,10 @@ void Turnstile::step(Host& host) {
   hurry_at_ = now + rest_after(host.now() - now);
 }
 
+void Turnstile::grant(Host& host, std::uint64_t id, bool may_overtake) const {
+  may_overtake || has_unlisted_debts_ ? host.grant_in_doubt(id) : host.grant(id);
+}
+
 // A survey costs as much as the address has sessions, so those that have long been silent do
 // without.
 void Turnstile::line_up(Host& host, const Address& address, Queue& queue) {
@@ -103,11 +107,12 @@ void Turnstile::line_up(Host& host, const Address& address, Queue& queue) {
   const Time handled_before = handled != handled_before_.end() ? handled->second : kLongAgo;
   for (const Name& session : std::exchange(queue.arrived, {})) {
     const auto own = queue.arrived.empty() ? host.look(session) : std::nullopt;
+    if (own) has_unlisted_debts_ = own->has_unlisted_debts;
     if (!own) {
       queue.arrived.push_back(session);
       queue.survey_at = host.now() + kGapWithoutFilter;
     } else if (own->opened_at < std::max(handled_before, own->all_handled_before)) {
-      host.grant(session.id);
+      grant(host, session.id, false);
     } else {
       queue.behind.emplace(opening_of(*own), session);
     }
@@ -184,7 +189,7 @@ void Turnstile::advance(Host& host, Queue& queue, Time now) {
     if (queue.has_lost_one) {
       queue.arrived.push_back(own.name);
     } else {
-      queue.order.may_overtake(own.opening) ? host.grant_in_doubt(id) : host.grant(id);
+      grant(host, id, queue.order.may_overtake(own.opening));
     }
     queue.waiting.erase(id);
   }

@@ -74,7 +74,8 @@ class Turnstile {
   void line_up(Host& host, const Address& address, Queue& queue);
   void reorder(Host& host, const Address& address, Queue& queue);
   std::optional<std::vector<Status>> survey(Host& host, const Address& address, Queue& queue);
-  static void advance(Host& host, Queue& queue, Time now);
+  void advance(Host& host, Queue& queue, Time now);
+  void grant(Host& host, std::uint64_t id, bool may_overtake) const;
 
   std::map<Address, Queue> queues_;
   // A survey of that address has shown that all input from before this time is handled.
@@ -82,6 +83,7 @@ class Turnstile {
   Time rested_at_ = kLongAgo;  // When the surveys so far have all had their rest.
   Time hurry_at_ = kLongAgo;
   Time due_ = kNever;
+  bool has_unlisted_debts_ = false;  // By the latest look at a newcomer.
 };
 
 }  // namespace holdfast::order

@@ -49,7 +49,8 @@ enum class Op : u8 {
   guard,    // For the daemon alone: names a live session's socket to filter/exit_guard.hpp.
   owe,      // For the owner: sets Wait::owed_since, even of a session that has ended. In: input,
             // a flag for its Term, and kInputEnded once it will read no more. An id of zero says
-            // that the owner has named all that its store owes.
+            // that the owner has named all that its store owes, and a nonzero input with it that
+            // some of what it named at its recovery is still unpaid.
   forgive,  // For the daemon alone: clears that, if `input` is still the Wait::debtor. With
             // kLeftToStore, it only changes the Term.
   ask,     // Has the peer show whether it has a backlog. Takes any session of the caller's service.

@@ -78,10 +78,11 @@ HOLDFAST_INLINE void presume_wait(Session& s, const Call& call, const Detail& de
   if (s.facts.agreed.outbound) return;
   s.wait.owed_since = s.wait.began_at;
   s.wait.debtor = s.store_id;
+  s.wait.term = Term::stored;
   if (call.reason == Reason::reset_by_peer) end(s, call.reason, world);
   if (past.forerunner_id == 0) return;
   const Millis since = past.forerunner_opened_at;
-  s.forerunner.wait = {since, since, since, past.forerunner_store_id, false};
+  s.forerunner.wait = {since, since, since, past.forerunner_store_id, false, Term::stored};
   s.forerunner.id = past.forerunner_id;
   s.forerunner_store_id = past.forerunner_store_id;
   s.forerunner.until = world.now + world.hold_ms;

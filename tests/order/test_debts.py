@@ -1,4 +1,5 @@
 """Stored input holds later connections back from before it is written until it is handled."""
+import contextlib
 import select
 import time
 
@@ -244,3 +245,85 @@ def test_both_are_marked_once_a_store_has_been_away_for_the_hold_time(rig: Rig, 
     assert silent.ask("refund")[0].startswith("refund+ahead")
     tills.start(0)
     tills.wait_for("payment+late")
+
+
+def leave_a_payment(rig: Rig, tills: Tills) -> None:
+    """Store 0 has it, its terminal has reset, and only worker 1 is running."""
+    first, _ = tills.start(0), tills.start(1)
+    payer, hold = tills.call(0), tills.make_hold()
+    payer.say(f"hold {hold}", "payment")
+    first.wait_for("holding")
+    payer.wait_acknowledged()
+    payer.reset()
+    wait_until(lambda: sum(rig.status()["resets"].values()) == 1, "the reset")
+    first.kill()
+
+
+def is_marked(tills: Tills) -> bool:
+    caller = tills.call(1)
+    verb = caller.ask("reversal")[0]
+    caller.reset()
+    return verb.startswith("reversal+ahead")
+
+
+@stores_input
+def test_and_so_they_are_after_a_table_loss(rig: Rig, kind: str) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "600000"
+    tills = Tills(rig, kind, hold_seconds=2)
+    leave_a_payment(rig, tills)
+    for _ in range(2):
+        rig.drop_state()
+        assert is_marked(tills)
+        time.sleep(3)  # Until a sweep has passed over the debt.
+        assert is_marked(tills)
+    (rig.dir / "hold").unlink()
+    tills.start(0)
+    tills.wait_for("payment+late")
+    wait_until(lambda: not is_marked(tills), "the end of the marks")
+
+
+def marks_last_until_the_payment_is_handled(rig: Rig, tills: Tills) -> None:
+    assert is_marked(tills)
+    tills.start(0).wait_for("holding")
+    time.sleep(1)  # A sweep finds the store's owner.
+    waiter = tills.call(1)
+    waiter.say("refund")
+    select.select([waiter.socket], [], [], QUIET_SECONDS)
+    assert "refund" not in tills.verbs()
+    (rig.dir / "hold").unlink()
+    wait_until(lambda: not is_marked(tills), "the end of the marks")
+    tills.wait_for("payment+late")
+
+
+def test_a_reversal_is_marked_once_a_full_table_has_dropped_the_debt(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "600000"
+    tills = Tills(rig, "steps", top="max_sessions = 8", hold_seconds=2)
+    leave_a_payment(rig, tills)
+    callers = []
+
+    def take_a_place() -> bool:
+        with contextlib.suppress(OSError, AssertionError):
+            caller = tills.call(1)
+            caller.ask("hello")
+            callers.append(caller)
+        return len(callers) == 8
+
+    wait_until(take_a_place, "all of the table's places")
+    for each in callers:
+        each.reset()
+    rig.config_path.write_text(rig.config_path.read_text().replace("max_sessions = ",
+                                                                   "max_sessions = 100"))
+    rig.cli("reload")
+    marks_last_until_the_payment_is_handled(rig, tills)
+
+
+def test_and_so_it_is_after_a_reboot(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "600000"
+    tills = Tills(rig, "steps", hold_seconds=600)
+    leave_a_payment(rig, tills)
+    (saved,) = wait_until(lambda: list(rig.dir.glob("*/*.marks")), "saved marks")
+    wait_until(lambda: saved.read_bytes().partition(b"\ndebtors ")[2].count(b"=") == 2,
+               "the saved list of stores")
+    tills.reboot()
+    tills.start(1)
+    marks_last_until_the_payment_is_handled(rig, tills)

@@ -79,6 +79,14 @@ class Tills:
         return Caller(self.rig.connect(port=PORT + number, source_port=source_port,
                                        options=[(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)]))
 
+    def reboot(self) -> None:
+        """Only the daemon is started again."""
+        self.rig.kill_all()
+        (self.rig.dir / "control.sock.gateway.records").unlink()
+        self.rig.net.replace_host()
+        self.daemon = self.rig.start_daemon()
+        self.rig.net.host_up()
+
     def make_hold(self) -> Path:
         (hold := self.rig.dir / "hold").touch()
         return hold

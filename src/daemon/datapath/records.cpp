@@ -116,9 +116,15 @@ RecordFile Records::open_or_create(const Config& config, const ServiceConfig& se
         path.native());
     files_.erase(service.name);  // The new one may need its room.
   }
+  if (file && debtors_.contains(service.name)) return std::move(*file);
+  const auto saved = SavedMarks::read(config, service.name);
+  Debtors& debtors =
+      debtors_.try_emplace(service.name, saved ? saved->debtors : Debtors()).first->second;
   if (file) return std::move(*file);
+  for (auto& [store, lost_at] : debtors) lost_at = now();
   return create(path, config.sizes.sessions, [&](const RecordFile& made) {
-    if (const auto saved = SavedMarks::read(config, service.name)) made.set_marks(saved->marks);
+    if (saved) made.set_marks(saved->marks);
+    set_header_word(made.fd(), control::HeaderWord::lapsed_since, -unlisted_before(debtors));
     write_stamp(made, table_stamp_);
   });
 }
@@ -140,6 +146,8 @@ void Records::replace_if_deleted(const Config& config, const ServiceConfig& serv
   known->second =
       std::make_shared<RecordFile>(create(path, config.sizes.sessions, [&](const RecordFile& made) {
         made.set_marks(old.marks());
+        set_header_word(made.fd(), control::HeaderWord::lapsed_since,
+                        header_word(old.fd(), control::HeaderWord::lapsed_since));
         write_stamp(made, table_stamp_);
         made.copy_from(old, [&](const control::Record& record) {
           return !served_stores.contains(record.origin.store_id);
@@ -196,6 +204,23 @@ std::shared_ptr<const RecordFile> Records::provide(const Config& config,
     problems_[service.name] = error.what();
     throw;
   }
+}
+
+Debtors Records::debtors(const std::string& service) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = debtors_.find(service);
+  return found == debtors_.end() ? Debtors() : found->second;
+}
+
+void Records::change_debtors(const std::string& service,
+                             const std::function<void(Debtors&)>& change) {
+  Debtors changed = debtors(service);
+  const Debtors before = changed;
+  change(changed);
+  const std::lock_guard lock(mutex_);
+  // A new file may have changed them meanwhile, and the next sweep starts from that.
+  const auto found = debtors_.find(service);
+  if (found != debtors_.end() && found->second == before) found->second = std::move(changed);
 }
 
 void Records::note_table_count(u16 count) {

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "control/record_file.hpp"
+#include "daemon/datapath/debtors.hpp"
 #include "daemon/datapath/setup.hpp"
 #include "protocol/calls.hpp"
 
@@ -59,6 +60,9 @@ class Records {
   void inherit_marks(const Config& config, const ServiceConfig& heir) const;
   // For a service that has been removed. Its saved marks stay.
   void remove(const Config& config, const ServiceConfig& service);
+  // They begin as they were saved. The file that a reboot replaces takes all their debts with it.
+  [[nodiscard]] Debtors debtors(const std::string& service) const;
+  void change_debtors(const std::string& service, const std::function<void(Debtors&)>& change);
 
   // Call it before these resets are made, so that no refill can bring their sessions back.
   void end(const Setup& setup, std::span<const protocol::Call> resets) const;
@@ -89,6 +93,7 @@ class Records {
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const RecordFile>> files_;  // By service.
   std::vector<Deleted> deleted_;
+  std::map<std::string, Debtors> debtors_;
   std::map<std::string, std::string> problems_;
   u32 table_stamp_ = 0;  // One more than the count of tables, once that is known.
 };

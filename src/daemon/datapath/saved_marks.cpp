@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kSize = control::RecordHeader::kBytes - control::RecordHeader::kMarksAt;
 constexpr const char* kExtension = ".marks";
+constexpr std::string_view kDebtors = "debtors";
 constexpr const char* kAnyAddress = "*";
 
 // It follows the marks. A file that comes from a backup has another's.
@@ -52,6 +53,13 @@ std::optional<SavedMarks> SavedMarks::read(const Config& config, const std::stri
   }
   words >> saved.address;
   saved.ports.assign(std::istream_iterator<u16>(words), std::istream_iterator<u16>());
+  // A write leaves the end of a longer text in place, so only this line counts.
+  if (std::getline(stream, line) && line.starts_with(kDebtors)) {
+    std::istringstream pairs(line.substr(kDebtors.size()));
+    u64 id = 0;
+    char equals = 0;
+    for (protocol::Millis time = 0; pairs >> id >> equals >> time;) saved.debtors[id] = time;
+  }
   return saved;
 }
 
@@ -76,9 +84,10 @@ void SavedMarks::remove_if_empty(const Config& config, const std::string& servic
 void SavedMarks::write(const Config& config, const std::string& service, bool sync) const {
   const fs::path file = path(config, service);
   const UniqueFd copy = open_file(AT_FDCWD, file, O_WRONLY | O_CREAT | O_NOFOLLOW);
-  const std::string line =
-      fmt::format("{} {} {}\n", stamp_of(file), address, fmt::join(ports, " "));
-  write_at(copy.get(), marks + line, 0);
+  std::string text =
+      fmt::format("{} {} {}\n{}", stamp_of(file), address, fmt::join(ports, " "), kDebtors);
+  for (const auto& [id, time] : debtors) text += fmt::format(" {}={}", id, time);
+  write_at(copy.get(), marks + text + '\n', 0);
   if (sync) sync_data(copy.get(), file.native());
 }
 

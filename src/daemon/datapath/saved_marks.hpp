@@ -7,6 +7,7 @@
 #include <string>
 
 #include "daemon/config/config.hpp"
+#include "daemon/datapath/debtors.hpp"
 
 namespace holdfast::daemon {
 
@@ -27,6 +28,7 @@ struct SavedMarks {
   std::string marks;
   std::string address;  // It is empty if release 0.5.0 saved them, which noted no ports either.
   std::vector<u16> ports;
+  Debtors debtors;
 };
 
 }  // namespace holdfast::daemon

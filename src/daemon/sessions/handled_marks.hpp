@@ -36,7 +36,9 @@ class HandledMarks {
       // The filter's clock is coarser than ours.
       const order::Time mark = marks_[index].finish(time_of(began_at)) - kClockTick;
       const auto file = records.of(service.name);
-      const Millis lapsed_since = std::exchange(lapsed_since_[index], 0);
+      const Millis unlisted = unlisted_before(records.debtors(service.name));
+      Millis lapsed_since = std::exchange(lapsed_since_[index], 0);
+      if (unlisted != 0) lapsed_since = -unlisted;
       if (file)
         control::set_header_word(file->fd(), control::HeaderWord::lapsed_since, lapsed_since);
       if (file && control::header_word(file->fd(), control::HeaderWord::stray_addresses) == 0) {

@@ -1,5 +1,7 @@
 #include "daemon/sessions/lapsed_debts.hpp"
 
+#include <algorithm>
+
 #include "protocol/debt.hpp"
 
 namespace holdfast::daemon {
@@ -14,6 +16,15 @@ void LapsedDebts::begin(std::shared_ptr<const Setup> setup, Millis time) {
   awaits_owners_ = false;
   forgiven_.clear();
   ended_.clear();
+  lapsed_.clear();
+  note_owners();
+}
+
+void LapsedDebts::note_owners() {
+  for (const auto& [store, cookie] : served_) {
+    const auto caller = (*setup_->tables)["hf_callers"].find<filter::Caller>(cookie);
+    unlisted_.add_owner(store, cookie != 0 && caller && !caller->has_inherited_debts);
+  }
 }
 
 LapsedDebts::Served LapsedDebts::list_served() const {
@@ -45,7 +56,10 @@ void LapsedDebts::add(const filter::Entry& entry) {
 void LapsedDebts::add(protocol::Call call, Store store, const protocol::Wait& wait, Millis until) {
   if (wait.owed_since == 0) return;
   call.input = static_cast<protocol::Offset>(wait.debtor);
-  const auto owner = served_.find(store);
+  // The entry of a session from before a reboot names no store.
+  const auto owner = store.second != 0
+                         ? served_.find(store)
+                         : std::ranges::find(served_, wait.debtor, &Served::value_type::second);
   const u64 named_by = owner != served_.end() ? owner->second : 0;
   if (named_by != 0) {
     const bool is_left = wait.term == Term::stored && time_ >= until;
@@ -53,6 +67,10 @@ void LapsedDebts::add(protocol::Call call, Store store, const protocol::Wait& wa
     return;
   }
   awaits_owners_ |= wait.term == Term::served || time_ < until;
+  if (wait.owed_since > 0) {
+    unlisted_.add_debt(store, call.id, until != protocol::kNever);
+    if (wait.term != Term::served && time_ >= until) lapsed_.emplace_back(store, call);
+  }
   const auto service = setup_->services.find(store.first);
   if (owner != served_.end() || wait.term != Term::served) return;
   const Millis since = was_away_since_.try_emplace(wait.debtor, time_).first->second;
@@ -78,8 +96,26 @@ void LapsedDebts::check_record(const filter::Entry& entry) {
                     .id = s.facts.id});
 }
 
-bool LapsedDebts::finish() {
+// Each waits for a later sweep than the one that has its service's new connections marked.
+void LapsedDebts::make_room() {
+  std::map<u8, Debtors> debtors;
+  for (const auto& [index, service] : setup_->services) {
+    debtors[index] = datapath_.records().debtors(service.name);
+  }
+  for (const auto& [store, call] : lapsed_) {
+    unlisted_.add_loss(store);
+    const bool is_marked = debtors[store.first][store.second] != 0 || store.second == 0 ||
+                           !setup_->services.contains(store.first);
+    if (is_marked) forgiven_.push_back(call);
+  }
+  awaits_owners_ |= !lapsed_.empty();
+}
+
+bool LapsedDebts::finish(u64 entries) {
   if (!ended_.empty()) datapath_.call(protocol::Op::reset, ended_);
+  const u64 places = setup_->config.sizes.sessions;
+  if (entries >= places - (places / 8)) make_room();
+  awaits_owners_ |= unlisted_.finish(*setup_, datapath_.records(), time_);
   // If an owner has changed during the sweep, a debtor may be a successor.
   if (!forgiven_.empty()) {
     awaits_owners_ |= list_served() != served_ ||

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "daemon/owners/owners.hpp"
+#include "daemon/sessions/unlisted_debts.hpp"
 
 namespace holdfast::daemon {
 
@@ -13,7 +14,8 @@ namespace holdfast::daemon {
 // An owner repeats its predecessor's word on unhandled input before it finishes its recovery. What
 // it has not repeated was lost with an older store, and must not hold new connections back. The
 // same goes for what a new table has presumed. A store that has had no owner for the hold time may
-// never come back, so its ended sessions hold nobody back until it does.
+// never come back, so its ended sessions hold nobody back until it does. They give up
+// their entries only to a table that is nearly full, and once UnlistedDebts has that on record.
 class LapsedDebts {
  public:
   LapsedDebts(Datapath& datapath, const Owners& owners) : datapath_(datapath), owners_(owners) {}
@@ -21,15 +23,17 @@ class LapsedDebts {
   // A sweep calls these three in turn.
   void begin(std::shared_ptr<const Setup> setup, Millis time);
   void add(const filter::Entry& entry);
-  // True if a later sweep may have more to forgive.
-  bool finish();
+  // True if a later sweep may have more to forgive. The table has so many entries.
+  bool finish(u64 entries);
 
  private:
-  using Store = std::pair<u8, u64>;  // With its service, since two services may choose the same id.
+  using Store = UnlistedDebts::Store;
   // The stores that have an owner, with its cookie once it has named all that it owes, or zero.
   using Served = std::map<Store, u64>;
 
   [[nodiscard]] Served list_served() const;
+  void note_owners();
+  void make_room();
   void add(protocol::Call call, Store store, const protocol::Wait& wait, Millis until);
   void check_record(const filter::Entry& entry);
 
@@ -37,6 +41,7 @@ class LapsedDebts {
   const Owners& owners_;
   // By debtor: the first sweep that found its store without an owner.
   std::unordered_map<u64, Millis> away_since_;
+  UnlistedDebts unlisted_;
 
   // Of the present sweep.
   std::shared_ptr<const Setup> setup_;
@@ -46,6 +51,7 @@ class LapsedDebts {
   bool awaits_owners_ = false;
   std::vector<protocol::Call> forgiven_;
   std::vector<protocol::Call> ended_;
+  std::vector<std::pair<Store, protocol::Call>> lapsed_;
 };
 
 }  // namespace holdfast::daemon

@@ -27,6 +27,7 @@ void MarkSaver::run(const std::stop_token& stop) {
       if (!file) continue;
       services_[service.name].file = std::move(file);
       services_[service.name].config = service;
+      services_[service.name].debtors = datapath_.records().debtors(service.name);
     }
     for (auto& [name, service] : services_) {
       try {
@@ -44,6 +45,7 @@ void MarkSaver::run(const std::stop_token& stop) {
 void MarkSaver::save(const Config& config, const std::string& name, Service& service, bool sync) {
   const RecordFile& file = *service.file;
   SavedMarks present = SavedMarks::of(service.config, file.marks());
+  present.debtors = service.debtors;
   const auto header = control::RecordHeader::of(file.fd());
   if (!header || header->id != file.id() || present == service.saved) return;
   present.write(config, name, sync);

@@ -19,6 +19,7 @@ class MarkSaver {
   struct Service {
     std::shared_ptr<const RecordFile> file;  // Until the round after the service's removal.
     ServiceConfig config;
+    Debtors debtors;
     SavedMarks saved;
   };
 

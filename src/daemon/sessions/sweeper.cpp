@@ -254,7 +254,7 @@ void Sweeper::sweep() {
   std::vector<Call> unwanted =
       ended_outages_.take_resets(census, listened, drained_services(*setup_));
   datapath_.call_widely(protocol::Op::reset, unwanted);
-  unsettled_ |= lapsed_.finish();
+  unsettled_ |= lapsed_.finish(census.entries);
   handled_.save(*setup_, datapath_.records(), time);
   // Workers that are away are likely to be back before the next sweep.
   if (!is_any_held) publish_listeners(*setup_, datapath_.records(), owners_);
