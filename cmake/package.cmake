@@ -50,5 +50,18 @@ file(WRITE ${PROJECT_BINARY_DIR}/shlibs
 list(APPEND CPACK_DEBIAN_LIBRARY_PACKAGE_CONTROL_EXTRA ${PROJECT_BINARY_DIR}/shlibs)
 list(APPEND CPACK_DEBIAN_DAEMON_PACKAGE_CONTROL_EXTRA
      ${packaging}/debian/postinst ${packaging}/debian/prerm ${packaging}/debian/postrm)
+
+# `mapped` matches the memory map of a process that uses the package.
+macro(holdfast_keep_while_in_use component pattern)
+  set(mapped ${pattern})
+  set(script ${PROJECT_BINARY_DIR}/scripts/${component}/prerm)
+  configure_file(${packaging}/keep-while-in-use.sh ${script} @ONLY)
+  list(APPEND CPACK_DEBIAN_${component}_PACKAGE_CONTROL_EXTRA ${script})
+  set(CPACK_RPM_${component}_PRE_UNINSTALL_SCRIPT_FILE ${script})
+endmacro()
+holdfast_keep_while_in_use(LIBRARY "/libholdfast[.]so")
+holdfast_keep_while_in_use(DRILL "/usr/bin/holdfast-gateway")
+holdfast_keep_while_in_use(JAVA "/libholdfast-jni[.]so")
+holdfast_keep_while_in_use(PYTHON "/bin/python3.*/libholdfast[.]so")
 include(${CMAKE_CURRENT_LIST_DIR}/rpm.cmake)
 include(CPack)

@@ -25,10 +25,13 @@ groups:
             If that will take longer than the hold time, run `holdfast hold --seconds 600` now.
 
       - alert: HoldfastSessionsLost
+        # increase() misses what a new daemon has counted before its first scrape.
         expr: >
-          increase(holdfast_resets_total{reason!~"reset_by_peer|timed_out|reset_by_operator",
+          (increase(holdfast_resets_total[5m]) > 0
+          or holdfast_resets_total > 0 and on (job, instance) holdfast_uptime_seconds < 300)
+          and holdfast_resets_total{reason!~"reset_by_peer|timed_out|reset_by_operator",
           reason!~"aborted|message_too_long|bad_message|handler_failed|over_limit|tls_failed",
-          reason!="abandoned"}[5m]) > 0
+          reason!="abandoned"}
         labels: {severity: critical}
         annotations:
           summary: Sessions of {{ $labels.service }} were reset as {{ $labels.reason }}.

@@ -1,6 +1,6 @@
 # BE2. The first revocation stops the gateway, or all handshakes, if the file also has a partner's issuing authority
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the fixes to TLS and Streams, by a model that had not written them.
 
@@ -14,8 +14,12 @@ Status: open
 
 **Control.** without the partner's authority, only the revoked till is refused (6 of 6).
 
-**Cause, by reading.** `Revocations::may_be_far_above` supposes that any root without a path length may be above the partner's missing root. The advised remedy, adding that root, makes the gateway trust all else that the root has signed. No way is left to trust only the issuing authority.
+**Cause, by reading.** `Revocations::may_be_far_above` supposes that any root without a path length may be above the partner's missing root. The advised remedy, adding that root, makes the gateway trust all else that the root has signed.
 
-**Possible cure.** warn and go on, or refuse only chains that end at the doubted authority. At least refuse while the list is still empty, so that it does not show first in an emergency, and give it a step in the changelog.
+**Fix.** There is a way after all. OpenSSL's "TRUSTED CERTIFICATE" can mark a root as rejected, and such a root settles the doubt without being trusted. The refusal and the manual now give the command.
+`test_a_root_that_is_marked_as_rejected_settles_the_doubt_and_is_not_trusted` in `tests/tls/test_trust.py` shows it. It passed at once, since no code had to change.
+
+**Left.** The refusal still comes with the first revocation, unless the operator has added that root. Going on would admit a peer below a revoked authority, and nothing in the file tells the two cases apart.
+Refusing while the list is still empty would stop gateways that work today, and refusing only the partner's chains would shut its terminals out with no failed start to show it.
 
 **Script.** `first_revocation_stops_all.py`, with `MODE=start` or `MODE=standby`. With a standby, 5c613f5 fails it for TL18 instead.

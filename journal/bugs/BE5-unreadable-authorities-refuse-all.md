@@ -16,6 +16,7 @@ Status: open
 
 **Cause, by reading.** `Files::renew` takes a new inode or time for a change, and `Renewal::of` treats a file that this user could never read as a damaged one.
 
-**Possible cure.** warn at the first start if the serving user cannot read `authorities`, and say in the manual that it must. Or keep the old ones, with a complaint, if that user never could.
+**Why it stays.** A process that cannot read the new file cannot tell the same bytes from a new revocation. Keeping the old authorities would let a standby admit a revoked terminal, which was TL18. The size is no evidence,
+since one list can replace another. So the refusal is the safe answer, and the manual says that the serving user must be able to read the file, which has no secret.
 
 **Script.** `unreadable_authorities_refuse_all.py`.

@@ -8,6 +8,7 @@
 
 #include "cli/checkup.hpp"
 #include "cli/show.hpp"
+#include "daemon/config/config.hpp"
 #include "daemon/daemon.hpp"
 #include "daemon/sys/common.hpp"
 #include "daemon/sys/log.hpp"
@@ -154,7 +155,16 @@ void hold(const Options& options) {
              ask(options.request)["held"].dump());
 }
 
-void reload(const Options& options) { ask(options.request); }
+void reload(const Options& options) {
+  if (options.socket_from.empty()) return void(ask(options.request));
+  try {
+    ask(options.request, [](std::string_view /*line*/) {},
+        daemon::load_config(options.socket_from).socket);
+  } catch (const std::system_error& error) {
+    if (error.code() != Errc::no_daemon) throw;
+    fail("{}. A new `socket` takes effect only when the daemon restarts", error.what());
+  }
+}
 
 void drop_state(const Options& options) {
   if (!options.yes)

@@ -15,6 +15,7 @@ struct UsageError : std::runtime_error {
 struct Options {
   Json request = Json::object();  // For the daemon: the command, and the options that were given.
   std::string config;
+  std::string socket_from;  // A configuration file, or empty for the usual socket.
   bool json = false;
   bool yes = false;
   bool all = false;

@@ -1,4 +1,6 @@
 // The `holdfast` program: the daemon, and the operator's commands. docs/cli.md describes them.
+#include <absl/strings/numbers.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.hpp"
@@ -25,6 +27,17 @@ std::function<std::string(const std::string&)> readable_by(Parse parse) {
       return error.what();
     }
   };
+}
+
+// CLI11 would read 0600 as octal, and -1 as the largest number.
+CLI::Validator decimal() {
+  return {[](std::string& text) -> std::string {
+            unsigned value = 0;
+            if (!absl::SimpleAtoi(text, &value)) return text + " is not a whole number in range";
+            text = std::to_string(value);
+            return "";
+          },
+          ""};
 }
 
 // One subcommand, and the options that several share.
@@ -103,6 +116,7 @@ void add_readers(CLI::App& app, Options& options) {
       .json()
       .selectors()
       .pass<unsigned>("last", "Only the newest N")
+      ->transform(decimal())
       ->type_name("N");
   Command asking(app, options, "why", "Say why a peer waited or was dropped", why);
   asking.json().service().since()->capture_default_str();
@@ -115,6 +129,7 @@ void add_readers(CLI::App& app, Options& options) {
   Command verifying(app, options, "verify", "Succeed only if this host has been well", verify);
   verifying.json().service().since()->required();
   verifying->add_option("--watch", options.watch, "Keep judging for this long")
+      ->transform(decimal())
       ->type_name("SECONDS")
       ->check(CLI::Range(0U, 86'400U));
   Command watching(app, options, "watch", "Follow the services, and any recovery, live", watch);
@@ -122,7 +137,7 @@ void add_readers(CLI::App& app, Options& options) {
       ->add_option("--interval", options.interval, "Seconds between looks")
       ->check(CLI::Range(0.01, 3600.0))
       ->capture_default_str();
-  watching->add_option("--count", options.count, "Stop after this many looks");
+  watching->add_option("--count", options.count, "Stop after this many looks")->transform(decimal());
   Command(app, options, "check", "Test the kernel, configuration, limits and interfaces", check)
       .json()
       .config();
@@ -137,6 +152,7 @@ void add_changers(CLI::App& app, Options& options) {
   Command(app, options, "hold", "Put off the deadline of sessions that are held", hold)
       .selectors()
       .pass<unsigned>("seconds", "Hold them for this long from now")
+      ->transform(decimal())
       ->check(CLI::Range(1U, daemon::kMaxHoldSeconds))
       ->required();
   Command draining(app, options, "drain", "Refuse new sessions, and close the rest in order",
@@ -145,14 +161,16 @@ void add_changers(CLI::App& app, Options& options) {
                                 .pass<double>("rate", "At most this many a second")
                                 ->check(CLI::Range(0.1, 1e9));
   draining->add_option("--patience", options.patience, "Fail if no session closes for this long")
+      ->transform(decimal())
       ->type_name("SECONDS")
       ->check(CLI::Range(1U, 86'400U))
       ->capture_default_str();
   draining->add_flag_callback(
               "--cancel", [&] { options.request["rate"] = 0; }, "End the drain")
       ->excludes(rate);
-  const Command reloading(app, options, "reload", "Make the daemon read its configuration again",
-                          reload);
+  Command(app, options, "reload", "Make the daemon read its configuration again", reload)
+      ->add_option("-c,--config", options.socket_from, "Find the daemon by this file's `socket`")
+      ->type_name("FILE");
   Command(app, options, "drop-state", "Lose the session table, as a rehearsal", drop_state)
       ->add_flag("--yes", options.yes, "Really do it");
   Command(app, options, "detach", "Take Holdfast off this host, and stop the daemon", detach)

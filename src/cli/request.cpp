@@ -2,7 +2,6 @@
 
 #include <poll.h>
 
-#include "control/channel.hpp"
 #include "daemon/sys/common.hpp"
 
 namespace holdfast::cli {
@@ -29,8 +28,9 @@ control::Message next_reply(int socket, bool patient) {
 
 }  // namespace
 
-void ask(const Json& request, const std::function<void(std::string_view)>& on_line) {
-  const UniqueFd socket = control::connect_to_daemon(control::default_socket_path());
+void ask(const Json& request, const std::function<void(std::string_view)>& on_line,
+         const std::string& path) {
+  const UniqueFd socket = control::connect_to_daemon(path);
   const std::string text = daemon::to_text(request);
   if (control::send(socket.get(), control::Kind::admin, 0, std::as_bytes(std::span(text))) ==
       std::errc::message_size) {

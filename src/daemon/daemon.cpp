@@ -107,7 +107,7 @@ class Daemon {
                    admin_.serve(client, text);
                  }) {
     const std::lock_guard lock(changing_);
-    serve_metrics(config.metrics);
+    try_to_serve_metrics(config.metrics);
   }
 
   // If it ended with a detach, returns the configuration that was in force.
@@ -221,11 +221,13 @@ class Daemon {
       if (config.socket != running.socket || config.state_dir != running.state_dir) {
         fail("{}: socket and state_dir change only when the daemon restarts", config_file_);
       }
+      if (config.metrics != running.metrics) serve_metrics(config.metrics);
       change(config, Datapath::State::keep);
-      if (config.metrics != running.metrics || !metrics_) serve_metrics(config.metrics);
     } catch (const std::exception& error) {
+      try_to_serve_metrics(running.metrics);
       fail("{} (the running configuration stays)", error.what());
     }
+    try_to_serve_metrics(datapath_.setup()->config.metrics);
     log("reloaded {}", config_file_);
     finish("the new configuration is in force");
   }
@@ -245,13 +247,18 @@ class Daemon {
     return count;
   }
 
-  // Sessions matter more than their metrics, so a port that is taken stops nothing.
   void serve_metrics(const std::optional<Address>& address) {
-    metrics_.reset();
+    if (address == (metrics_ ? std::optional(metrics_->address()) : std::nullopt)) return;
+    metrics_.reset();  // The new address may overlap it.
+    if (!address) return;
+    metrics_ =
+        std::make_unique<MetricsServer>(*address, [this] { return make_status(sources_, 0); });
+  }
+
+  // Sessions matter more than their metrics, so only a change of the address may fail for them.
+  void try_to_serve_metrics(const std::optional<Address>& address) {
     try {
-      if (!address) return;
-      metrics_ =
-          std::make_unique<MetricsServer>(*address, [this] { return make_status(sources_, 0); });
+      serve_metrics(address);
     } catch (const std::exception& error) {
       log("{}", error.what());
     }

@@ -64,7 +64,8 @@ std::string Revocations::doubt() const {
       }
       return fmt::format(
           "the revocation list of {} may name {}, which issued {}. Add the certificates of both, "
-          "even if they are revoked",
+          "even if they are revoked. Pass one that is not to be trusted through `openssl x509 "
+          "-addreject anyExtendedKeyUsage`",
           in_words(author), in_words(X509_get_issuer_name(each)),
           in_words(X509_get_subject_name(each)));
     }

@@ -95,3 +95,17 @@ tests:
           - {labels: '{instance="flapping",alertname="HoldfastRestartingOften"}', value: 1}
           - {labels: '{instance="frozen",alertname="HoldfastGatewayFrozen"}', value: 1}
           - {labels: '{instance="hung",alertname="HoldfastInputUnhandled"}', value: 1}
+  - name: a daemon that counted its resets before it was first scraped
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_resets_total{instance="rebooted",reason="rebooted"}', values: 0x2 stale _x8 10x9}
+      - {series: 'holdfast_resets_total{instance="rebooted",reason="reset_by_peer"}', values: 0x2 stale _x8 3x9}
+      - {series: 'holdfast_uptime_seconds{instance="rebooted"}', values: 900+60x2 stale _x8 20+60x9}
+      - {series: 'holdfast_resets_total{instance="newly_scraped",reason="rebooted"}', values: _x12 10x9}
+      - {series: 'holdfast_uptime_seconds{instance="newly_scraped"}', values: _x12 900+60x9}
+    promql_expr_test:
+      - expr: count by (instance, reason, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{instance="rebooted",reason="rebooted",alertname="HoldfastSessionsLost"}', value: 1}
+      - {expr: ALERTS, eval_time: 19m, exp_samples: []}

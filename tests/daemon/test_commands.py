@@ -105,6 +105,13 @@ def test_hold_extends_only_the_chosen_sessions(rig):
     wait_until(lambda: "1 sessions resumed, 1 reset (1 hold_expired)" in stage.daemon.output())
 
 
+def test_a_number_with_a_leading_zero_is_decimal(rig, stage):
+    assert "at least 600 s" in rig.cli("hold", "--seconds", "0600").stdout
+    assert "at least 90 s" in rig.cli("hold", "--seconds", "090").stdout
+    assert "--seconds" in refusal(rig, "hold", "--seconds", "0x10")
+    assert "--last" in refusal(rig, "resets", "--last", "-1")
+
+
 def test_watch_follows_a_recovery_that_the_log_sums_up_in_one_line(rig):
     daemon, gateway = rig.start_daemon(top=SMALL), rig.start_gateway(workers=4)
     terminals = [rig.terminal() for _ in range(200)]

@@ -1,10 +1,13 @@
 """Reloading the configuration."""
 import os
+import re
 import signal
+from pathlib import Path
 
 import pytest
 
 from harness import HOST, wait_until
+from harness.rig import program
 from operating import SMALL, ask, reasons, refusal, reload
 
 
@@ -100,3 +103,15 @@ def test_a_key_of_very_many_parts_is_refused(rig, form, parts, cause):
     rig.config_path.write_text(form.format(".".join("a" * parts)))
     assert cause in refusal(rig, "reload")
     assert rig.status()["hold_seconds"] == 60
+
+
+def test_the_units_reload_finds_a_socket_that_has_been_moved(rig):
+    rig.start_daemon()
+    unit = (Path(__file__).parents[2] / "packaging/holdfast.service").read_text()
+    command = re.search(r"(?m)^ExecReload=(.*)", unit)[1]
+    # In a /run of its own, where no other daemon can be.
+    script = "mount -t tmpfs none /run; unset HOLDFAST_SOCKET; " + command.replace(
+        "/etc/holdfast/holdfast.toml", str(rig.config_path))
+    reload = rig.spawn("unshare", "--mount", "sh", "-ec", script,
+                       env={"PATH": program(".") + ":/usr/bin:/bin"})
+    assert reload.wait() == 0

@@ -317,6 +317,8 @@ def test_only_the_listed_interfaces_are_covered(rig):
     talk = stage.open()
     rig.write_config(top=SMALL + "interfaces = []")
     assert "sessions are using eth0" in refusal(rig, "reload")
+    checked = rig.cli("check", "--config", rig.config_path, check=False)
+    assert checked.returncode == 1 and "sessions are using eth0" in checked.stdout
     talk.verify()
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import HOST, TERMINAL, expect_reset, wait_until
-from operating import SMALL, ask, peer_of, reload
+from operating import SMALL, ask, peer_of, refusal, reload
 
 HERE = Path(__file__).parent
 ALERTS = HERE.parents[1] / "packaging/alerts.yml"
@@ -77,6 +77,20 @@ def test_a_taken_metrics_port_does_not_stop_the_daemon(rig):
     taken.close()
     rig.cli("reload")
     assert scrape(rig)
+
+
+def test_a_reload_onto_a_taken_metrics_address_changes_nothing(rig, stage):
+    with rig.net.host.open_socket() as taken:
+        taken.bind(("127.0.0.1", 9800))
+        taken.listen()
+        rig.write_config(top=SMALL + 'metrics = "127.0.0.1:9800"', service="drain = true")
+        assert "cannot listen for metrics on 127.0.0.1:9800" in refusal(rig, "reload")
+    assert values(rig)['service_mode{service="gateway",mode="protect"}'] == 1
+    rig.write_config(top=SMALL + 'metrics = "127.0.0.1:9800"\nmark = 1')
+    assert "mark cannot change" in refusal(rig, "reload")
+    assert scrape(rig)
+    reload(rig, top=SMALL + 'metrics = "0.0.0.0:9747"')  # Our own listener is not in the way.
+    assert scrape(rig, HOST, namespace=rig.net.terminal)
 
 
 def test_no_client_of_the_metrics_port_holds_memory_descriptors_or_a_stop(rig):

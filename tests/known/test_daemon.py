@@ -1,6 +1,5 @@
 """What the daemon leaves behind, or makes others wait for."""
 import json
-import re
 import socket
 from pathlib import Path
 
@@ -8,7 +7,7 @@ from harness import wait_until
 from harness.hooks import EGRESS, Hook
 from harness.network import Namespace
 from harness.rig import MODEST_TABLES, program
-from known import PROMPTLY, ROOT, known_issue
+from known import PROMPTLY, known_issue
 
 
 @known_issue("D2", "an interface that leaves for a container keeps the host's tables in memory")
@@ -58,16 +57,3 @@ def test_a_takeover_after_an_upgrade_gets_a_connection_that_was_being_accepted(r
     heir = rig.start_puppet(if_taken="take_over")
     heir.finish_recovery()
     wait_until(heir.try_accept, "the offer", 2 * PROMPTLY)
-
-
-@known_issue("V86", "the unit's reload looks for the daemon only at the default path", timing=True)
-def test_the_units_reload_finds_a_socket_that_has_been_moved(rig):
-    rig.start_daemon()
-    unit = (ROOT / "packaging/holdfast.service").read_text()
-    command = re.search(r"(?m)^ExecReload=(.*)", unit)[1]
-    # In a /run of its own, where no other daemon can be.
-    script = "mount -t tmpfs none /run; unset HOLDFAST_SOCKET; " + command.replace(
-        "/etc/holdfast/holdfast.toml", str(rig.config_path))
-    reload = rig.spawn("unshare", "--mount", "sh", "-ec", script,
-                       env={"PATH": program(".") + ":/usr/bin:/bin"})
-    assert reload.wait() == 0

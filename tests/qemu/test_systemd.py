@@ -253,6 +253,10 @@ def test_a_port_below_1024_is_resumed_under_each_shipped_unit(terminal, outside)
 def test_removal_waits_for_the_sessions_and_leaves_nothing(terminal):
     refused = run("dpkg", "--force-depends", "--remove", "holdfast", check=False)
     assert refused.returncode != 0
+    for needed in ("holdfast-drill", "libholdfast0"):
+        assert "it stays" in run("dpkg", "--force-depends", "--remove", needed, check=False).stderr
+    run("dpkg", "--remove", "python3-holdfast")  # This gateway does not use it.
+    run("systemctl", "kill", "--signal=KILL", "gateway")
     terminal.exchange()
     terminal.finish()
     wait_until(lambda: counts() == (0, 0), "the session's end")

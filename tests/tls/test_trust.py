@@ -112,6 +112,23 @@ def test_a_list_that_may_name_a_missing_issuer_stops_the_start(rig, site):
     assert "may name /CN=regional, which issued /CN=issuing" in testbed.output()
 
 
+@pytest.mark.parametrize("version", ["1.2", "1.3"])
+def test_a_root_that_is_marked_as_rejected_settles_the_doubt_and_is_not_trusted(rig, site, version):
+    own, trusted, far = site.authority, rig.dir / "trusted.pem", Authority(rig.dir, "far")
+    partner, stranger = (Authority(rig.dir, name, far) for name in ("partner", "stranger"))
+    rejected = subprocess.run(["openssl", "x509", "-addreject", "anyExtendedKeyUsage",
+                               "-in", far.file], check=True, capture_output=True).stdout
+    stolen, chained = own.issue("till"), [each.issue("till") for each in (partner, stranger)]
+    for (certificate, _), issuer in zip(chained, (partner, stranger), strict=True):
+        with open(certificate, "ab") as chain:
+            chain.write(issuer.file.read_bytes() + far.file.read_bytes())
+    trusted.write_bytes(own.file.read_bytes() + own.revoke(stolen[0])
+                        + partner.file.read_bytes() + rejected)
+    site.start_testbed(server_authorities=trusted)
+    tills = [own.issue("till"), partner.issue("till"), *chained, stolen, far.issue("till")]
+    assert [is_served(site, each, version) for each in tills] == [True] * 3 + [False] * 3
+
+
 @pytest.mark.parametrize("kinship", ["siblings", "strangers that sign no authorities"])
 def test_authorities_with_lists_need_no_root(rig, site, kinship):
     roots = [site.authority, site.authority if kinship == "siblings" else Authority(rig.dir, "far")]

@@ -157,6 +157,7 @@ void add_services(Page& page, const Json& services) {
 void add_host(Page& page, const Json& status) {
   page.family("build_info", "The daemon's version.");
   page.sample({{"version", status["version"]}}, 1);
+  page.single("uptime_seconds", "Time since the daemon started.", status["uptime_seconds"]);
   page.single("self_test_passed", "Whether the splice at start-up worked.",
               status["self_test"] == "passed" ? 1 : 0);
   page.single("filter_current", "Whether the daemon could load its own filter and table sizes.",
@@ -192,7 +193,8 @@ std::string format_metrics(const Json& status) {
 }
 
 MetricsServer::MetricsServer(const Address& address, std::function<Json()> status) try
-    : status_(std::move(status)),
+    : address_(address),
+      status_(std::move(status)),
       server_(address,
               {"/metrics", "text/plain; version=0.0.4; charset=utf-8", [this] { return page(); }}) {
 } catch (const std::system_error& error) {

@@ -16,9 +16,12 @@ class MetricsServer {
   // Throws if the address cannot be had.
   MetricsServer(const Address& address, std::function<Json()> status);
 
+  [[nodiscard]] const Address& address() const { return address_; }
+
  private:
   std::string page();
 
+  Address address_;
   std::function<Json()> status_;
   std::string page_;
   Millis page_expires_at_ = 0;

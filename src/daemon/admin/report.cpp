@@ -221,6 +221,7 @@ Json make_status(const Sources& sources, uid_t uid) {
   const std::string& problem = sources.self_test_problem;
   Json status{{"version", HOLDFAST_VERSION},
               {"pid", getpid()},
+              {"uptime_seconds", seconds(now() - sources.started_at)},
               {"self_test", problem.empty() ? "passed" : problem},
               {"filter", setup->load_problem.empty() ? "current" : setup->load_problem},
               {"services", Json::array()}};

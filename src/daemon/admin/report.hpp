@@ -14,6 +14,7 @@ struct Sources {
   const Recoveries& recoveries;
   Monitor& monitor;
   const std::string& self_test_problem;
+  Millis started_at = now();
 };
 
 // Counts the table afresh. docs/cli.md describes the fields.

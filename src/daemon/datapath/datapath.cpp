@@ -30,36 +30,11 @@ filter::Settings settings_for(const Config& config, filter::Settings settings) {
   return settings;
 }
 
-std::vector<Link> links_to_cover(const Config& config) {
-  std::vector<Link> links = list_links();
-  std::erase_if(links, [&](const Link& link) { return why_not_covered(link, config) != nullptr; });
-  return links;
-}
-
-// The interfaces that sessions use, in either direction, and that only `interfaces` leaves out.
-std::set<std::string> find_uncovered(const Config& next, const Tables& tables) {
-  std::map<u32, std::string> leaving;
-  for (const Link& link : links_to_cover({})) {
-    if (why_not_covered(link, next) && is_guarded(link, Hook::ingress))
-      leaving[link.index] = link.name;
-  }
-  std::set<std::string> used;
-  if (leaving.empty()) return used;
-  tables.for_each_converted([&](const filter::Entry& entry) {
-    const protocol::Session& s = entry.session;
-    for (const u32 index : {s.splice.ifindex, s.path.arrives_by}) {
-      if (leaving.contains(index) && s.phase != Phase::ended) used.insert(leaving[index]);
-    }
-  });
-  return used;
-}
-
 // A reload can be refused, but no session resumes unless a daemon starts.
 void keep_covering(Config& next, const Tables& tables, bool is_reload) {
   if (!next.interfaces) return;
+  if (is_reload) return refuse_uncovering(next, tables);
   for (const std::string& name : find_uncovered(next, tables)) {
-    if (is_reload)
-      fail("sessions are using {}: keep it in `interfaces` until they have ended", name);
     log("sessions are using {}, so it stays covered although `interfaces` leaves it out", name);
     next.interfaces->push_back(name);
   }

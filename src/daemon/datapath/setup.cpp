@@ -151,6 +151,35 @@ void refuse_stranding(const Setup& setup, const Tables& tables) {
       count, text_of(tables.service(index).name));
 }
 
+std::vector<Link> links_to_cover(const Config& config) {
+  std::vector<Link> links = list_links();
+  std::erase_if(links, [&](const Link& link) { return why_not_covered(link, config) != nullptr; });
+  return links;
+}
+
+std::set<std::string> find_uncovered(const Config& next, const Tables& tables) {
+  std::map<u32, std::string> leaving;
+  for (const Link& link : links_to_cover({})) {
+    if (why_not_covered(link, next) && is_guarded(link, Hook::ingress))
+      leaving[link.index] = link.name;
+  }
+  std::set<std::string> used;
+  if (leaving.empty()) return used;
+  tables.for_each_converted([&](const filter::Entry& entry) {
+    const protocol::Session& s = entry.session;
+    for (const u32 index : {s.splice.ifindex, s.path.arrives_by}) {
+      if (leaving.contains(index) && s.phase != Phase::ended) used.insert(leaving[index]);
+    }
+  });
+  return used;
+}
+
+void refuse_uncovering(const Config& next, const Tables& tables) {
+  for (const std::string& name : find_uncovered(next, tables)) {
+    fail("sessions are using {}: keep it in `interfaces` until they have ended", name);
+  }
+}
+
 void refuse_new_mark(const Config& config, u32 running) {
   if (running == config.mark) return;
   fail("mark cannot change from {:#x} while the filter is attached: run `holdfast detach` first",
@@ -170,6 +199,7 @@ void refuse_old_filter() {
 void refuse_unfit(const Config& config, const Tables& tables) {
   refuse_new_mark(config, tables.settings().mark);
   refuse_stranding({.config = config, .services = number_services(config, &tables)}, tables);
+  if (config.interfaces) refuse_uncovering(config, tables);
   u64 entries = 0;
   tables.for_each_converted([&](const filter::Entry& /*entry*/) { ++entries; });
   if (entries > config.sizes.sessions)

@@ -7,6 +7,7 @@
 
 #include "daemon/config/config.hpp"
 #include "daemon/datapath/tables.hpp"
+#include "daemon/sys/links.hpp"
 
 namespace holdfast::daemon {
 
@@ -35,6 +36,11 @@ std::map<u8, ServiceConfig> number_services(const Config& config, const Tables* 
 
 // Throws if a session in `tables` would be left without its service, port or upstream.
 void refuse_stranding(const Setup& setup, const Tables& tables);
+
+std::vector<Link> links_to_cover(const Config& config);
+// The interfaces that sessions use, in either direction, and that only `interfaces` leaves out.
+std::set<std::string> find_uncovered(const Config& next, const Tables& tables);
+void refuse_uncovering(const Config& next, const Tables& tables);
 
 // Throws, saying what to do, if the running filter is from before release 0.3.0.
 void refuse_old_filter();
