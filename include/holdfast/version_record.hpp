@@ -52,7 +52,10 @@ class VersionRecord {
   // Whether input was confirmed in the last 30 s, and no output since. A drain waits for that.
   [[nodiscard]] bool may_await_answer(std::chrono::steady_clock::time_point now) const;
 
-  // For the library.
+  // For the library. With TLS, TCP's offsets do not tell a request from a handshake, so it also
+  // gives those of the clear text, at the last call and now.
+  [[nodiscard]] std::error_code confirm(const Position& position, const Position& clear_before,
+                                        const Position& clear_after) noexcept;
   [[nodiscard]] Impl& impl() const { return *impl_; }
 
  private:

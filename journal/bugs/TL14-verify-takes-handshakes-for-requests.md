@@ -1,6 +1,6 @@
 # TL14. `verify` takes TLS 1.3 handshakes for unanswered requests
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of TLS at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,8 @@ Thirty such terminals were reported as unanswered. With TLS 1.2 it passed.
 
 **Cause.** By reading, the version record compares TCP's offsets, so the client's Finished looks like a request. Handshake flights also count as replies.
 
-**To try.** Give it the offsets of the clear text.
+**Fix.** A TLS session tells its version record how far the clear text has been consumed and sent, and the counts follow those offsets. The drain's guess whether a terminal waits for an answer had the same mistake, and shares the fix.
 
-**Test.** [`tls/verify_takes_handshakes_for_requests.py`](../../tests/finds/tls/verify_takes_handshakes_for_requests.py) shows it, and is expected to fail.
+**Test.** `test_a_handshake_is_neither_a_request_nor_a_reply` in `tests/tls/test_gateway.py` counted nine requests before, where there was one.
+
+**Cost.** A TLS request counts when the application consumes it, and not when it is stored.

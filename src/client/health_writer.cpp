@@ -37,16 +37,19 @@ void set_upstreams(HealthPage& page, std::span<const Health::Upstream> upstreams
 void HealthWriter::move_to(int fd) {
   const std::scoped_lock lock(mutex_);
   page_ = fd < 0 ? nullptr : control::map_health_page(fd);
-  if (page_) set(page_->unanswered, unanswered_);
+  if (!page_) return;
+  set(page_->unanswered, unanswered_);
+  set(page_->counts_hang_ups, 1);
 }
 
-void HealthWriter::count(bool has_input, bool has_output, int more_unanswered) {
+void HealthWriter::count(const Exchange& exchange, int more_unanswered) {
   const std::scoped_lock lock(mutex_);
   unanswered_ += more_unanswered;
   if (!page_) return;
   set(page_->unanswered, unanswered_);
-  if (has_input) add(page_->requests, 1);
-  if (has_output) add(page_->replies, 1);
+  if (exchange.has_input) add(page_->requests, 1);
+  if (exchange.has_output) add(page_->replies, 1);
+  if (exchange.hangs_up) add(page_->hang_ups, 1);
 }
 
 double HealthWriter::drain_rate() {

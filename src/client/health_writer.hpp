@@ -8,6 +8,14 @@
 
 namespace holdfast::client {
 
+// What is new in a version, as the application sees it. A TLS handshake is neither of the first
+// two.
+struct Exchange {
+  bool has_input = false;
+  bool has_output = false;
+  bool hangs_up = false;  // It ends the output while the peer's is open.
+};
+
 // Safe from any thread. Without a page it does nothing.
 class HealthWriter {
  public:
@@ -16,7 +24,7 @@ class HealthWriter {
 
   void publish(const Health& health);
   // A session's version has been confirmed, or the session has gone.
-  void count(bool has_input, bool has_output, int more_unanswered);
+  void count(const Exchange& exchange, int more_unanswered);
   [[nodiscard]] double drain_rate();
 
  private:

@@ -209,12 +209,18 @@ void StreamCore::reset_if_due() {
 
 void StreamCore::confirm(const Saved& saved) {
   const Cut& cut = saved.cut;
-  const std::error_code refusal = record_.confirm({.input = cut.input,
-                                                   .output_begin = output_.begin(),
-                                                   .output_end = cut.output,
-                                                   .input_ended = cut.input_ended,
-                                                   .output_ended = cut.output_ended,
-                                                   .version = saved.version});
+  const Position position{.input = cut.input,
+                          .output_begin = output_.begin(),
+                          .output_end = cut.output,
+                          .input_ended = cut.input_ended,
+                          .output_ended = cut.output_ended,
+                          .version = saved.version};
+  const auto in_clear = [&](const Cut& of) -> Position {
+    return {of.consumed, 0, of.sent, of.input_ended || tls_->has_close_notify(), of.output_ended};
+  };
+  const std::error_code refusal =
+      tls_ ? record_.confirm(position, in_clear(durable_.cut), in_clear(cut))
+           : record_.confirm(position);
   if (refusal) fail(refusal);
   if (refusal && !is(Phase::ended)) return;
   durable_ = saved;

@@ -37,16 +37,20 @@ bool VersionRecord::may_await_answer(order::Time now) const {
 }
 
 VersionRecord::Impl::~Impl() {
-  if (health_ && is_unanswered_ && !fork_guard_.forked()) health_->count(false, false, -1);
+  if (health_ && is_unanswered_ && !fork_guard_.forked()) health_->count({}, -1);
 }
 
-void VersionRecord::Impl::note_confirmed(const Progress& before, const Progress& after) {
+void VersionRecord::Impl::note_confirmed(const Advance& advance) {
+  const auto& [before, after] = advance;
   const bool has_input = after.input > before.input;
   const bool has_output = after.output_end > before.output_end;
   const bool was_unanswered =
       std::exchange(is_unanswered_, !has_output && (has_input || is_unanswered_));
-  if (health_)
-    health_->count(has_input, has_output, (is_unanswered_ ? 1 : 0) - (was_unanswered ? 1 : 0));
+  if (health_) {
+    const bool hangs_up = after.output_ended && !before.output_ended && !after.input_ended;
+    health_->count({has_input, has_output, hangs_up},
+                   (is_unanswered_ ? 1 : 0) - (was_unanswered ? 1 : 0));
+  }
   if (has_output) {
     question_.note_output();
   } else if (has_input) {
@@ -205,37 +209,48 @@ std::uint64_t VersionRecord::next_version() {
 }
 
 std::error_code VersionRecord::confirm(const Position& position) noexcept {
-  Impl& self = *impl_;
-  if (self.fork_guard_.forked()) return Errc::forked;
+  return impl_->confirm(position, std::nullopt);
+}
+
+std::error_code VersionRecord::confirm(const Position& position, const Position& clear_before,
+                                       const Position& clear_after) noexcept {
+  return impl_->confirm(position,
+                        {{client::progress_of(clear_before), client::progress_of(clear_after)}});
+}
+
+std::error_code VersionRecord::Impl::confirm(const Position& position,
+                                             const std::optional<Advance>& clear_text) noexcept {
+  if (fork_guard_.forked()) return Errc::forked;
   const Progress progress = client::progress_of(position);
-  if (!self.held_) {
-    self.note_confirmed(std::exchange(self.plain_progress_, progress), progress);
+  if (!held_) {
+    const Progress before = std::exchange(plain_progress_, progress);
+    note_confirmed(clear_text.value_or(Advance{before, progress}));
     return {};
   }
-  const control::HeldRecord& held = *self.held_;
+  const control::HeldRecord& held = *held_;
   if (held.state().ended != Reason::none) return control::errc_of(held.state().ended);
   // The daemon frees a record a hold time after both FINs, even if some input is yet to be handled.
   // No save after those two can release anything more to the peer.
-  const auto is_spent = [&](std::error_code loss) {
-    return loss == Errc::no_record && held.progress().input_ended && held.progress().output_ended;
+  const auto is_spent = [&](std::error_code why) {
+    return why == Errc::no_record && held.progress().input_ended && held.progress().output_ended;
   };
   if (position.version != 0 && position.version <= held.state().version) {
-    const std::error_code loss = self.loss();
-    return held.is_orphaned() || is_spent(loss) ? self.check_fence() : loss;
+    const std::error_code why = loss();
+    return held.is_orphaned() || is_spent(why) ? check_fence() : why;
   }
   const auto next = control::after_confirm(held.state(), position.version);
-  if (!next || position.version > self.last_version_ ||
+  if (!next || position.version > last_version_ ||
       furthest(held.progress(), progress) != progress) {
     return Errc::bad_position;
   }
   const Progress before = held.progress();
-  if (self.swap(*next) && self.swap(progress)) {
-    self.note_confirmed(before, progress);
-    return held.is_orphaned() ? self.check_fence() : std::error_code();
+  if (swap(*next) && swap(progress)) {
+    note_confirmed(clear_text.value_or(Advance{before, progress}));
+    return held.is_orphaned() ? check_fence() : std::error_code();
   }
-  const std::error_code loss = self.loss();
-  if (is_spent(loss)) return self.check_fence();
-  return loss ? loss : Errc::no_record;
+  const std::error_code why = loss();
+  if (is_spent(why)) return check_fence();
+  return why ? why : Errc::no_record;
 }
 
 void VersionRecord::promise_versions() noexcept {

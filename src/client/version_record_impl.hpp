@@ -33,6 +33,13 @@ class VersionRecord::Impl {
   Impl& operator=(const Impl&) = delete;
   ~Impl();
 
+  struct Advance {
+    control::Progress before;
+    control::Progress after;
+  };
+  [[nodiscard]] std::error_code confirm(const Position& position,
+                                        const std::optional<Advance>& clear_text) noexcept;
+
   // Whether a commit or a write may reach that far. It must have been confirmed, unless the
   // session has no versions and may do without.
   [[nodiscard]] bool allows(const control::Progress& reach, bool without_versions) const;
@@ -78,7 +85,7 @@ class VersionRecord::Impl {
   bool change(const Change& change);
 
   // For the operator's sake: the counts of requests and replies, and a drain.
-  void note_confirmed(const control::Progress& before, const control::Progress& after);
+  void note_confirmed(const Advance& advance);
 
   // The record as it is now, since the daemon or a judge may have ended it.
   [[nodiscard]] std::optional<control::HeldRecord> find_again() const;

@@ -60,6 +60,9 @@ struct HealthPage {
 
   Word held_back_since;
   std::array<Word, 2> held_back_ip;
+
+  Word counts_hang_ups;
+  Word hang_ups;  // Sessions whose output has been ended before their input.
 };
 
 static_assert(sizeof(HealthPage) <= HealthPage::kBytes && HealthPage::Word::is_always_lock_free);

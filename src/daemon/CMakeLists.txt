@@ -48,6 +48,8 @@ add_library(holdfast_daemon STATIC
   health/figures.cpp
   admin/lookout.cpp
   health/monitor.cpp
+  health/notes.cpp
+  health/saved_traffic.cpp
   health/stalls.cpp
   admin/verdict.cpp
   owners/addresses.cpp

@@ -34,6 +34,7 @@ holdfast_add_pytest(JOBS 6 FILES
   test_deferred_output.py
   test_failing_kernel.py
   test_health.py
+  test_verdicts.py
   test_hooks.py
   test_includes.py
   test_input_copy.py

@@ -1,5 +1,5 @@
-// Releases of a gateway that echoes lines: a sound one, and two with a fault.
-// Usage: daemon-release sound|resetting|mute DIR [UPSTREAM]
+// Releases of a gateway that echoes lines: a sound one, and some with a fault.
+// Usage: daemon-release sound|resetting|mute|closing DIR [UPSTREAM]
 //
 // Each step waits while the file DIR.stuck exists. The line "later" is answered only when some
 // session sends "now", as a payment is when its issuer answers.
@@ -30,6 +30,7 @@ int main(int argc, char** argv) try {
     } else if (answers) {
       if (step.bytes() == "now\n") step.send(waiting, "later\n");
       step.send(step.connection(), step.bytes());
+      if (name == "closing") step.close(step.connection());
     }
     step.commit();
   }

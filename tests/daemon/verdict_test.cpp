@@ -54,6 +54,26 @@ TEST_F(Verify, AStrayBadMessageIsToleratedUnlessNoSessionIsLeft) {
   EXPECT_THAT(problems(), ElementsAre("sessions_lost"));
 }
 
+TEST_F(Verify, ClosesAreHeldAgainstTheUsualOnes) {
+  // These are by the second, before the moment and after it.
+  const auto judged = [&](Traffic::Counts earlier, Traffic::Counts later) {
+    evidence_.traffic = {};
+    Traffic::Counts totals;
+    for (Millis time = kSince - 60'000; time <= evidence_.time; time += 1000) {
+      totals = totals - (Traffic::Counts() - (time <= kSince ? earlier : later));
+      evidence_.traffic.note(time, totals);
+    }
+    return problems();
+  };
+  EXPECT_THAT(judged({10, 10, 0, 10}, {10, 10, 8, 10}), IsEmpty());
+  EXPECT_THAT(judged({10, 10, 0, 10}, {10, 10, 10, 10}), ElementsAre("sessions_closed, for now"));
+  EXPECT_THAT(judged({10, 10, 10, 10}, {900, 900, 900, 900}), IsEmpty());
+  EXPECT_THAT(judged({900, 900, 50, 900}, {10, 10, 50, 10}), IsEmpty());
+  EXPECT_THAT(judged({10, 10, 0, 0}, {10, 10, 10, 10}), IsEmpty());  // An older library's zero.
+  evidence_.is_draining = true;
+  EXPECT_THAT(judged({10, 10, 0, 10}, {10, 10, 10, 10}), IsEmpty());
+}
+
 TEST_F(Verify, TwiceTheUsualResetsAreTolerated) {
   for (Millis period = 1; period <= 5; ++period) reset(20, "aborted", kSince - (period * 30'000));
   reset(42, "aborted");

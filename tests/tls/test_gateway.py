@@ -105,6 +105,16 @@ def test_each_policy_takes_its_own_suites_and_no_others(site, names, taken):
         testbed.kill()
 
 
+def test_a_handshake_is_neither_a_request_nor_a_reply(rig, site, version):
+    site.start_gateway()
+    idle = [site.peer(version).shake_hands() for _ in range(3)]
+    wait_until(lambda: rig.cli("sessions", "--json").stdout.count('"uncommitted_bytes":0') == 3)
+    site.terminal(version)
+    status = rig.status()
+    assert (status["totals"]["requests"], status["totals"]["replies"]) == (1, 1)
+    assert status["unanswered"] == 0 and idle
+
+
 def test_a_table_loss_changes_nothing(rig, site):
     gateway = site.start_gateway()
     terminal = site.terminal()

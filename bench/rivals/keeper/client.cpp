@@ -55,6 +55,11 @@ class VersionRecord::Impl {
 
 std::uint64_t VersionRecord::next_version() { return ++impl_->last_version; }
 std::error_code VersionRecord::confirm(const Position& /*position*/) noexcept { return {}; }
+std::error_code VersionRecord::confirm(const Position& /*position*/,
+                                       const Position& /*clear_before*/,
+                                       const Position& /*clear_after*/) noexcept {
+  return {};
+}
 bool VersionRecord::may_await_answer(std::chrono::steady_clock::time_point /*now*/) const {
   return false;
 }

@@ -8,6 +8,7 @@
 #include "daemon/datapath/saved_marks.hpp"
 #include "daemon/datapath/table_ids.hpp"
 #include "daemon/health/drains.hpp"
+#include "daemon/health/saved_traffic.hpp"
 #include "daemon/sessions/ticker.hpp"
 #include "daemon/sys/sockets.hpp"
 #include "protocol/handshake.hpp"
@@ -120,6 +121,7 @@ void remove_files(const Config& config) {
   fs::remove(table_count_path(config));
   fs::remove(holds_path(config));
   fs::remove(drains_path(config));
+  fs::remove(traffic_path(config));
   fs::remove_all(config.beside_socket("owners"));
   if (fs::is_socket(config.socket)) fs::remove(config.socket);
   if (config.socket == control::kDefaultSocket)

@@ -55,6 +55,8 @@ std::map<std::string, Evidence> gather(const Sources& sources, const Setup& setu
       ++untried.at(s.service);
     }
   });
+  TrafficByService traffic = sources.monitor.traffic();
+  const Drains drains = read_drains(setup.config);
   std::map<std::string, Evidence> all;
   for (const ServiceConfig& service : setup.config.services) {
     if (!selection.has_service(service.name)) continue;
@@ -62,11 +64,12 @@ std::map<std::string, Evidence> gather(const Sources& sources, const Setup& setu
     const Tally& tally = census.services.at(index);
     all[service.name] = {.since = since,
                          .time = time,
-                         .traffic = sources.monitor.traffic_of(service.name),
+                         .traffic = std::move(traffic[service.name]),
                          .health = sources.monitor.health_of(service.name),
                          .sessions = tally.count(State::live) + tally.count(State::held),
                          .untried = untried.at(index),
-                         .commit_lag = tally.commit_lag};
+                         .commit_lag = tally.commit_lag,
+                         .is_draining = drains.contains(service.name)};
   }
   const auto with = [&](const std::string& service, const auto& use) {
     if (const auto found = all.find(service); found != all.end()) use(found->second);

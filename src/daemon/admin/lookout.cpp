@@ -1,5 +1,6 @@
 #include "daemon/admin/lookout.hpp"
 
+#include "daemon/health/saved_traffic.hpp"
 #include "daemon/sys/log.hpp"
 
 namespace holdfast::daemon {
@@ -18,6 +19,7 @@ Lookout::Lookout(Datapath& datapath, const Owners& owners, const Recoveries& rec
     monitor_.record({EventKind::daemon_started, each.name, wall_clock()});
   }
   monitor_.share_out(read_drains(setup->config));  // Before any owner rejoins.
+  monitor_.inherit(read_traffic(setup->config));
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -35,6 +37,16 @@ void Lookout::run(const std::stop_token& stop) {
       rest = 1s;
     }
     stopped.wait_for(lock, stop, rest, [] { return false; });
+    if (stop.stop_requested() || now() >= next_save_at_) save();
+  }
+}
+
+void Lookout::save() {
+  next_save_at_ = now() + kSaveMs;
+  try {
+    save_traffic(datapath_.setup()->config, monitor_.traffic());
+  } catch (const std::exception& error) {
+    log("saving the usual traffic: {}", error.what());
   }
 }
 

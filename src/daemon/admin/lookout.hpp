@@ -16,6 +16,8 @@ class Lookout {
           std::function<bool()> is_pacing);
 
  private:
+  static constexpr Millis kSaveMs = 30'000;  // What a daemon that is killed may take with it.
+
   // What was last seen of a service's recoveries. Times are zero for none.
   struct Seen {
     u64 completed = 0;
@@ -26,6 +28,7 @@ class Lookout {
 
   void run(const std::stop_token& stop);
   void look();
+  void save();
   void look_for_uncommitted(const Setup& setup);
   void follow_recovery(u8 index, const std::string& service, bool is_pacing);
 
@@ -36,6 +39,7 @@ class Lookout {
   std::function<bool()> is_pacing_;
   std::array<Seen, filter::kMaxServices> seen_;
   Millis next_count_at_ = 0;
+  Millis next_save_at_ = now() + kSaveMs;
   std::jthread thread_;
 };
 

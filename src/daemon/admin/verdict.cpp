@@ -102,6 +102,33 @@ void judge_replies(const Evidence& evidence, Verdict& verdict) {
   if (!is_judged) verdict.notes.emplace_back("too little traffic is known to judge its replies");
 }
 
+// Some services close after each reply, and others after a time, so either measure may excuse it.
+void judge_hang_ups(const Evidence& evidence, Verdict& verdict) {
+  const Traffic& traffic = evidence.traffic;
+  const Traffic::Counts before = traffic.before(evidence.since);
+  const Traffic::Counts after = traffic.after(evidence.since);
+  const u64 strays = std::max(kStraySessions, evidence.sessions / 4);
+  if (after.hang_ups <= strays || evidence.is_draining ||
+      std::ranges::count(evidence.events, EventKind::drain, &Event::kind) > 0) {
+    return;
+  }
+  if (static_cast<double>(before.watched_requests) < kFewestExpectedReplies) {
+    verdict.notes.push_back(
+        fmt::format("it has closed {} sessions, and too little is known of how many it did before",
+                    after.hang_ups));
+    return;
+  }
+  const u64 usual =
+      std::max(before.hang_ups * after.requests / before.watched_requests,
+               before.hang_ups * static_cast<u64>(evidence.time - evidence.since) /
+                   static_cast<u64>(std::max<Millis>(1, evidence.since - traffic.known_since())));
+  if (const u64 allowed = (3 * usual) + strays; after.hang_ups > allowed) {
+    verdict.problems.push_back(
+        {"sessions_closed", fmt::format("it has closed {} sessions, where {} would be tolerated",
+                                        after.hang_ups, allowed)});
+  }
+}
+
 void judge_events(const Evidence& evidence, Verdict& verdict) {
   std::map<u64, u64> deaths;
   std::map<u64, u64> starts;
@@ -176,6 +203,7 @@ Verdict judge(const Evidence& evidence) {
   judge_resets(evidence, verdict);
   judge_replies(evidence, verdict);
   judge_unanswered(evidence, verdict);
+  judge_hang_ups(evidence, verdict);
   judge_events(evidence, verdict);
   judge_present(evidence, verdict);
   return verdict;

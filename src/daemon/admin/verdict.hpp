@@ -23,6 +23,7 @@ struct Evidence {
   u64 sessions = 0;  // Live or held.
   u64 untried = 0;   // Held since `since`, with nobody trying to resume them.
   Millis commit_lag = 0;
+  bool is_draining = false;
 };
 
 struct Problem {

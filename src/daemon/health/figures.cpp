@@ -52,8 +52,9 @@ UniqueFd make_health_page() {
 }
 
 void Totals::add_growth(const Totals& from, const Totals& to) {
-  for (const auto each : {&Totals::requests, &Totals::replies, &Totals::busy_us, &Totals::sync_us,
-                          &Totals::syncs, &Totals::lost_races}) {
+  for (const auto each :
+       {&Totals::requests, &Totals::replies, &Totals::busy_us, &Totals::sync_us, &Totals::syncs,
+        &Totals::lost_races, &Totals::hang_ups, &Totals::watched_requests}) {
     this->*each += to.*each - std::min(from.*each, to.*each);
   }
 }
@@ -81,7 +82,8 @@ Figures read_figures(const HealthPage& page, Millis time) {
   return {.waits = {moment(page.at), moment(page.oldest_unhandled), moment(page.sync_began), 0,
                     moment(page.held_back_since)},
           .totals = {amount(page.requests), amount(page.replies), amount(page.busy_us),
-                     amount(page.sync_us), amount(page.syncs), amount(page.lost_races)},
+                     amount(page.sync_us), amount(page.syncs), amount(page.lost_races),
+                     amount(page.hang_ups), page.counts_hang_ups != 0 ? amount(page.requests) : 0},
           .levels = read_levels(page),
           .unanswered = amount(page.unanswered),
           .heeds_drain = page.heeds_drain != 0,

@@ -33,6 +33,8 @@ struct Totals {
   u64 sync_us = 0;
   u64 syncs = 0;
   u64 lost_races = 0;
+  u64 hang_ups = 0;
+  u64 watched_requests = 0;
 };
 
 // Of one owner, or of all of a service's.

@@ -90,8 +90,10 @@ void Monitor::sample(const std::vector<OwnerRecord>& owners, Millis listed_at) {
     each = watched.owner.standing == Standing::fenced ? watched_.erase(each) : std::next(each);
   }
   for (auto& [name, service] : services_) {
-    service.traffic.note(wall_clock(), {service.sums.totals.requests, service.sums.totals.replies},
-                         unanswered[name]);
+    const Totals& sums = service.sums.totals;
+    traffic_[name].note(wall_clock(),
+                        {sums.requests, sums.replies, sums.hang_ups, sums.watched_requests},
+                        unanswered[name]);
   }
   lock.unlock();  // A line can take 10 ms, for which no owner should wait.
   for (const Event& each : events) log("service {}: {}", each.service, explain(each));
@@ -177,9 +179,14 @@ ServiceHealth Monitor::health_of(const std::string& service) {
   return health;
 }
 
-Traffic Monitor::traffic_of(const std::string& service) {
+TrafficByService Monitor::traffic() {
   const std::lock_guard lock(mutex_);
-  return services_[service].traffic;
+  return traffic_;
+}
+
+void Monitor::inherit(TrafficByService traffic) {
+  const std::lock_guard lock(mutex_);
+  traffic_ = std::move(traffic);
 }
 
 std::vector<Event> Monitor::events_since(Millis wall_time) {

@@ -53,7 +53,9 @@ class Monitor {
   void record(const Event& event) { events_.record(event); }
 
   [[nodiscard]] ServiceHealth health_of(const std::string& service);
-  [[nodiscard]] Traffic traffic_of(const std::string& service);
+  [[nodiscard]] TrafficByService traffic();
+  // An earlier daemon's. REQUIRES: no sample() yet.
+  void inherit(TrafficByService traffic);
   // With the stalls that are going on.
   [[nodiscard]] std::vector<Event> events_since(Millis wall_time);
 
@@ -81,8 +83,7 @@ class Monitor {
   };
 
   struct Service {
-    ServiceHealth sums;  // Only those since the daemon started.
-    Traffic traffic;
+    ServiceHealth sums;     // Only those since the daemon started.
     std::set<u64> started;  // The stores of the last restart.
   };
 
@@ -95,6 +96,7 @@ class Monitor {
   std::mutex mutex_;
   std::map<u64, Watched> watched_;  // By cookie.
   std::map<std::string, Service> services_;
+  TrafficByService traffic_;
   Drains drains_;
 };
 
