@@ -6,7 +6,7 @@ Each case below is such a pair, in which one store is current and the other is o
 | Bug | The store is current | The store is old | The verdict for both |
 |---|---|---|---|
 | [K2](bugs/K2-restore-undetected.md) | The power fails at noon, and the host boots at one. | Every disk is snapshotted at noon. The host serves on, is rolled back, and boots at one. | It is admitted, since a power failure must need no operator. What may be a repeat is marked. |
-| [V20](bugs/V20-plain-start-hides-a-restore.md) | A stopped store is copied, and the original is deleted. | It is copied, the original serves with `plain` while no daemon runs, and is then deleted. | It is admitted, since it reaches exact marks. A plain server with no daemon has nowhere to write but its store. A mirror elsewhere survives the deletion, and then shows the difference. |
+| [V20](bugs/V20-plain-start-hides-a-restore.md) | A stopped store is copied, and the original is deleted. | It is copied, the original serves with `plain` in another container that reaches no daemon, and is then deleted. | It is admitted, since it reaches exact marks. Such a server shares nothing with the host but its store. A mirror elsewhere survives the deletion, and then shows the difference. |
 | [V8](bugs/V8-lost-records-unreported.md) | Under 0.4.0, a directory has one store, and a second directory of the service has another. | Under 0.4.0, one directory gains a second store, and a backup from before that is restored while the first store is quiet. | It is admitted. That release drew ids at random and recorded no directory's members, so a mark with no store may be another directory's. Once 0.5.0 has served a directory, every older backup of it is refused. |
 | [X21](bugs/X21-moved-store-called-a-copy.md) | A stopped store is copied, and the power fails. | It is copied, the original serves on for a moment that the daemon has not saved, the power fails, and the original is lost. | It is refused with nothing changed. If it is accepted, its waiting messages are kept as rows and not run. Nothing is lost or repeated. |
 

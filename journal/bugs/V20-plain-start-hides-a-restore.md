@@ -24,6 +24,13 @@ is a copy just like one that was moved while stopped. A mistaken service also st
 until then asks the daemon, is judged by the marks, and moves them once. Only a plain start with no daemon still leaves no trace, and a high-water mark shows that too.
 The tests are `test_a_backup_from_before_a_plain_start_is_an_old_copy` in `tests/server/test_unjudged.py` and `test_a_plain_start_without_the_daemon_does_not_hide_a_restore` in `test_lineage.py`.
 
-**That start is now refused** until the daemon runs or the operator accepts (`test_a_first_plain_start_needs_the_daemon_or_an_acceptance` in `test_doubtful_starts.py`). After an acceptance it still leaves no trace,
-so a backup from before it would pass for current. [No program on this host can cure that](../beyond-this-host.md).
-The finder's script counts that refusal as the promise kept. Only what follows an acceptance is left.
+**That start is now refused** until the daemon runs or the operator accepts (`test_a_first_plain_start_needs_the_daemon_or_an_acceptance` in `test_doubtful_starts.py`).
+
+**An accepted one now leaves a trace.** We had held that such a server has nowhere to write but its store. But the marks are exact for only one boot, after which a backup is refused for being a copy, so
+shared memory is enough. Before it releases anything, the server writes the position at which the store left protection into `/dev/shm/holdfast-plain-ID`. A protected copy at or below that position is an old one.
+The next start that sees the daemon moves the marks, and removes the file. It counts only if it is the server's own user's, or any local user could have a store refused.
+The test is `test_an_accepted_plain_start_without_the_daemon_outdates_earlier_backups`.
+
+A trace that named the opening instead would have had the real store refused after a trial of its backup, although it had served on.
+
+**What is left.** The trace is not seen from another container, or by a server that runs as another user.

@@ -51,8 +51,7 @@ std::string_view describe(Verdict verdict) {
              "may have rows and records which this one lacks";
     case Verdict::unwitnessed:
       return "it has been protected until now, and no daemon answers for its service. So nothing "
-             "shows that it is current, and a backup from before this plain start would pass for "
-             "it";
+             "shows that it is current";
   }
   return "it is current";
 }
@@ -135,6 +134,7 @@ bool Admission::is_ours(const Copy& copy) const {
 // damaged. That number falls when an old copy is accepted, so it says nothing of an opening after
 // the mark.
 bool Admission::is_behind_marks(const Copy& copy) const {
+  if (copy.was_protected() && copy.position() <= witness_.left_after) return true;
   const bool opened_since = witness_.mark != 0 && copy.last.start > witness_.mark;
   if (copy.sequence < witness_.sequence && !opened_since) return true;
   const bool by_sequence =

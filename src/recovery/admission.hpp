@@ -55,7 +55,8 @@ struct Copy {
   std::size_t foreign_sessions = 0;  // The other protected ones.
 };
 
-// What is known of a store outside it. Without a daemon, all but `high_water` is zero.
+// What is known of a store outside it. Without a daemon, all but `high_water` and `left_after` is
+// zero.
 struct Witness {
   std::uint64_t records_file = 0;
   std::uint64_t mark = 0;
@@ -64,6 +65,8 @@ struct Witness {
   std::vector<std::uint64_t> places;  // A checksum of each of the service's addresses and ports.
   std::optional<std::uint64_t> high_water;  // The highest position that the back end has seen.
   bool given_up = false;  // An operator has let another directory serve in the store's place.
+  // The position from which a protected store has gone on to serve with no daemon.
+  std::uint64_t left_after = 0;
 };
 
 enum class Verdict : std::uint8_t {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "host/opening.hpp"
+#include "server/plain_trace.hpp"
 #include "server/store_layout.hpp"
 #include "server/tenure.hpp"
 #include "store/copies.hpp"
@@ -36,7 +37,8 @@ recovery::Witness witness_of(Owner& owner, const ServerOptions& options, std::ui
                             .mark = marks.get(Mark::change),
                             .sequence = marks.get(Mark::application),
                             .forked = host::BacklogMark::of(marks.get(Mark::backlog)).forked,
-                            .given_up = is_given_up(marks) && any_store_has_acted(owner)};
+                            .given_up = is_given_up(marks) && any_store_has_acted(owner),
+                            .left_after = read_plain_trace(store_id)};
   for (const Address& place : marks.places()) {
     witness.places.push_back(std::uint64_t{store::checksum(place.to_string())} + 1);
   }
@@ -96,6 +98,7 @@ recovery::Copy Examiner::describe(const store::Recovered& found) const {
 bool Examiner::ends_at_marks(const std::filesystem::path& directory) const {
   const recovery::Witness& witness = admission_.witness();
   if (witness.high_water > witness.mark || witness.given_up) return false;
+  if (witness.left_after != 0 && witness.records_file != 0) return false;
   const store::BatchHeader last = store::read_last_header(AT_FDCWD, directory);
   if (witness.records_file == 0) return (last.flags & store::kServedPlain) != 0;
   return last.sequence >= witness.sequence &&

@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "host/stored_session.hpp"
+#include "server/plain_trace.hpp"
 
 namespace holdfast::server {
 
@@ -33,6 +34,7 @@ Lineage::Admitted Lineage::admit(const store::Recovered& found) {
   }
   owner_.keep_held(true);  // Ahead of the first write, which may stall or fail.
   found_at_ = copy.position();
+  admitted_ = copy;
   return {examiner_->admission(), copy, former_.has_value()};
 }
 
@@ -49,7 +51,21 @@ void Lineage::store_is_open(store::Store& store, const store::Recovered& found) 
 void Lineage::batch_is_durable(std::uint64_t position) {
   former_.reset();
   high_water_.position = position;
+  if (const auto found = std::exchange(admitted_, std::nullopt)) update_plain_trace(*found);
   copy_watch_->batch_is_durable();
+}
+
+// The marks have moved by now, if the daemon was there. An opening that sees it and is plain has
+// `frozen` equal to `start`.
+void Lineage::update_plain_trace(const recovery::Copy& found) const try {
+  const recovery::Witness& witness = examiner_->admission().witness();
+  if (witness.records_file != 0) {
+    if (witness.left_after != 0) remove_plain_trace(store_id_);
+  } else if (found.last.start != 0 && found.last.frozen != found.last.start) {
+    leave_plain_trace(store_id_, found.reach());
+  }
+} catch (const std::system_error& error) {
+  log_("warning: a backup from before this plain start may pass for current: {}", error.what());
 }
 
 bool Lineage::has_ticket(const store::SavedSession& session) const try {

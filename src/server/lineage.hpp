@@ -40,6 +40,8 @@ class Lineage final : public host::Registry {
  private:
   [[nodiscard]] StoreMarks marks() { return StoreMarks(former_ ? *former_ : owner_); }
 
+  void update_plain_trace(const recovery::Copy& found) const;
+
   const ServerOptions& options_;
   const Log& log_;
   Owner& owner_;
@@ -49,7 +51,8 @@ class Lineage final : public host::Registry {
   std::optional<Owner> former_;  // See former_owner(). It goes with the first batch.
   std::optional<Examiner> examiner_;
   std::optional<CopyWatch> copy_watch_;
-  std::uint64_t found_at_ = 0;  // The position of the copy that was admitted.
+  std::optional<recovery::Copy> admitted_;  // Until the first batch is durable.
+  std::uint64_t found_at_ = 0;              // The position of the copy that was admitted.
 };
 
 }  // namespace holdfast::server

@@ -113,6 +113,24 @@ def test_a_first_plain_start_needs_the_daemon_or_an_acceptance(rig):
         assert start_serving(rig, "--plain").terminate() == 0
 
 
+@pytest.mark.parametrize("restored", [False, True])
+def test_an_accepted_plain_start_without_the_daemon_outdates_earlier_backups(rig, restored):
+    daemon = rig.start_daemon()
+    assert start_serving(rig).terminate() == 0
+    assert daemon.terminate() == 0
+    shutil.copytree(rig.dir / "store", rig.dir / "backup")
+    accept_loss(rig.dir / "store")
+    assert start_serving(rig, "--plain").terminate() == 0
+    rig.start_daemon()
+    if restored:
+        shutil.rmtree(rig.dir / "store")
+        (rig.dir / "backup").rename(rig.dir / "store")
+        expect_gateway_refused(rig, cause="it is an old copy")
+        accept_loss(rig.dir / "store")
+    for _ in range(2):
+        assert start_serving(rig).terminate() == 0
+
+
 def test_a_standby_begins_and_ends_the_time_in_which_accept_loss_counts(rig):
     def counts_since():
         (records,) = rig.socket_path.parent.glob("*.records")
