@@ -17,7 +17,7 @@ The lock uses `MCL_ONFAULT`, so a JVM's reserved heap costs nothing until it is 
 change its user. A fork drops it, so each worker takes it again.
 
 It has three costs. `madvise(MADV_DONTNEED)` fails on locked memory, so an allocator returns less to the host. The pages of a mapped file stay until it is unmapped. A process that loses
-its right to lock after it has locked can allocate nothing more.
+its right to lock after it has locked can allocate nothing more, so the library [lifts the limit first](bugs/KB20-locked-memory-after-dropping-root.md) if it may.
 
 An ordinary user's process outside the shipped units is still not covered. `test_a_sessions_secrets_and_the_store_key_cannot_be_swapped` and
 `test_any_key_stops_dumps_and_a_limit_on_locked_memory_costs_no_allocation` in `tests/tls/test_python.py` both fail with 0.4.0. They read the mappings' flags, and use no swap device.

@@ -1,6 +1,6 @@
 # KB20. A process that opens a keyed store and then drops root cannot allocate
 
-Status: open
+Status: partly fixed
 
 **Found by** a reading of the journal, the manual and the code of 0.5.0, by a model that had not written them. That reading did not reproduce it.
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** Its future pages stay locked, and now count against `RLIMIT_MEMLOCK`.
 
-**To try.** Lock future pages only if that limit is infinite.
+**Fix.** A process that may lock any amount first raises its own limit to infinity, which outlasts the change of user. Locking only under a limit that is infinite already would have let root's keys be swapped by default.
 
-**Test.** There is none.
+**What is left.** A root that lacks `CAP_SYS_RESOURCE`, as in many containers, cannot raise the limit, and must still change its user first.
+
+**Test.** `test_locked_memory_outlasts_the_loss_of_root` in `tests/qemu/test_kernel.py` checks the limit.
+
+**Cost.** The process and its children keep that limit.

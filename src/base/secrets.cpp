@@ -35,6 +35,9 @@ void forbid_swapping() {
   static std::atomic<pid_t> done_for = 0;
   const pid_t self = getpid();
   if (done_for.exchange(self) == self || !may_lock_any_amount()) return;
+  // The limit would count again if the process gave up root, and it could then allocate nothing.
+  const rlimit none{RLIM_INFINITY, RLIM_INFINITY};
+  setrlimit(RLIMIT_MEMLOCK, &none);
   check(mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT), "lock the process in memory");
 }
 

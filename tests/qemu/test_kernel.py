@@ -1,4 +1,5 @@
 """Crashes on an older kernel, and on stacked interfaces, where a packet meets two filters."""
+import resource
 import socket
 from pathlib import Path
 
@@ -56,6 +57,19 @@ def test_the_gateway_survives_its_own_and_the_daemons_death(rig):
     rig.start_gateway()
     terminal.exchange(100_000, 100_000)
     terminal.finish()
+
+
+def test_locked_memory_outlasts_the_loss_of_root(rig):
+    """It is here because root in a guest may raise its own limits, as on a real host."""
+    key = rig.dir / "key"
+    key.write_bytes(bytes(range(32)))
+    key.chmod(0o600)
+    gateway = rig.spawn("prlimit", "--memlock=65536", program("holdfast-gateway"), "--plain",
+                        "--listen", "127.0.0.1:7000", "--dir", rig.dir / "store", "--workers", "1",
+                        "--store-key", key)
+    gateway.wait_for("serving with")
+    for process in gateway.pid, *gateway.children():
+        assert resource.prlimit(process, resource.RLIMIT_MEMLOCK)[0] == resource.RLIM_INFINITY
 
 
 def test_a_syn_cookie_loses_no_first_bytes(rig):
