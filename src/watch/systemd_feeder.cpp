@@ -2,12 +2,28 @@
 
 #include <systemd/sd-daemon.h>
 
+#include <condition_variable>
 #include <csignal>
+#include <mutex>
 #include <utility>
 
 #include "watch/watchdog.hpp"
 
 namespace holdfast::watch {
+namespace {
+
+// It has a thread to itself, which maps no memory. A loop that waits for a frozen disk in a page
+// fault may hold up every thread that does.
+void feed(const std::stop_token& stop, std::chrono::microseconds gap) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any pause;
+  for (; !stop.stop_requested(); pause.wait_for(lock, stop, gap, [] { return false; })) {
+    sd_notify(0, "WATCHDOG=1");
+  }
+}
+
+}  // namespace
 
 std::jthread feed_systemd(std::function<bool()> hangs) {
   constexpr unsigned kFeedsInLimit = 8;
@@ -18,15 +34,10 @@ std::jthread feed_systemd(std::function<bool()> hangs) {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    for (Time next; !stop.stop_requested(); std::this_thread::sleep_for(Watchdog::kPeriod)) {
-      if (hangs()) {
-        sd_notify(0, "WATCHDOG=trigger");
-        return;
-      }
-      if (Time::clock::now() < next) continue;
-      sd_notify(0, "WATCHDOG=1");
-      next = Time::clock::now() + gap;
-    }
+    std::jthread feeder(feed, gap);
+    while (!stop.stop_requested() && !hangs()) std::this_thread::sleep_for(Watchdog::kPeriod);
+    feeder = {};
+    if (!stop.stop_requested()) sd_notify(0, "WATCHDOG=trigger");
   });
 }
 
