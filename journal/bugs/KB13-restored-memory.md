@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** Every witness on the host goes back with the snapshot.
 
-**To try.** Reset all sessions when the VM generation ID changes. A short race would remain.
+**Why no cure exists.** A hypervisor can tell its guest of a restore by a generation ID, but the guest can only look and then act. A snapshot that is taken between the look and the sending of a
+segment sends that segment in both futures. One record under a used nonce, or one ACK, is the whole harm. Only the hypervisor can close that gap, by keeping the restored guest off the network.
+
+Resetting every session when the ID changes would shorten the harm on hypervisors that have one. It was not built or tried.
 
 **Test.** There is none.

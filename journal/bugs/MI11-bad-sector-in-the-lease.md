@@ -10,10 +10,11 @@ Status: partly fixed
 
 **Fix.** An unreadable `blame` is made again, since it only counts crashes. An unreadable lease counts as a failed disk, so the mirror leads. The error names the file.
 
-**What is unsound.** Replacing the lease would not fence its living holder.
+An inner mirror cannot lead, and replacing the lease would not fence its living holder. So an unreadable block of a lease is first overwritten in place with zeros, which is how a disk comes to remap a
+sector. That is done under a lock on the whole file, which is granted only if the lease has no holder. All that is lost is a note and the signs of life, which no recovery depends on.
 
-**What is left.** An inner mirror cannot lead. Its store starts once the operator has stopped all its servers and removed the file that the error names.
+**What is left.** If the disk also refuses to write that block, a store with an inner mirror starts only once the operator has removed the file that the error names.
 
-**Tests.** `test_one_unreadable_block_of_a_mapped_file_stops_no_start` in `tests/server/test_failed_directory.py`.
+**Tests.** `test_one_unreadable_block_of_a_mapped_file_stops_no_start` in `tests/server/test_failed_directory.py`, and `BadLease.IsOverwrittenOnceItHasNoHolder`. That a real drive remaps the sector was not tried.
 
-**Cost.** Each start maps the leases once more. The store serves with one copy, and raises that alert, until the bad lease is removed.
+**Cost.** Each start maps the leases once more. If the block cannot be written, the store serves with one copy, and raises that alert, until the bad lease is removed.

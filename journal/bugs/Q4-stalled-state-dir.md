@@ -8,4 +8,5 @@ blocked, a detached hook was not restored, so every session stalled, and systemd
 The daemon's main thread saved the stores' marks there twice a second. A thread of its own does so now, as
 for the history of resets. `test_a_stalled_disk_under_the_marks_delays_no_repair` in
 `tests/daemon/test_upkeep.py` shows it. The fix costs one thread. A start, a stop and a reload that adds or
-removes a service still wait for that disk.
+removes a service still wait for that disk. A start cannot do without the saved marks, by which old copies are refused. A stop
+cannot end a thread that is stuck in a disk, and the filter holds the sessions meanwhile.

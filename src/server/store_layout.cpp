@@ -106,8 +106,9 @@ bool must_change_roles(const ServerOptions& options, bool of_serve) {
   if (options.mirror.empty()) return false;
   const std::filesystem::path log =
       (of_serve ? store_path(options.directory, 0) : options.directory) / store::kFileNames[0];
-  const bool opens =
-      UniqueFd(open(log.c_str(), O_RDONLY | O_CLOEXEC)) && access(log.c_str(), W_OK) == 0;
+  // After an error, ext4 may refuse only this. The name is cached by then, so it waits for no thaw.
+  const bool opens = UniqueFd(open(log.c_str(), O_RDONLY | O_CLOEXEC)) &&
+                     UniqueFd(open(log.c_str(), O_WRONLY | O_CLOEXEC));
   return !opens && only_mirror_works(options);
 }
 

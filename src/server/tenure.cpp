@@ -174,7 +174,7 @@ class Acquisition {
       follower_.reset();
     }
     if (!follower_) {
-      const auto store_id = store::read_store_id(watch_->directory(), keys_of(options_));
+      const auto store_id = read_followed_id();
       if (!store_id) return;
       prepare_for(*store_id);
     }
@@ -185,6 +185,14 @@ class Acquisition {
     }
     follower_->catch_up(watch_->directory());
     spare_heap_.provide_for(follower_->sessions());
+  }
+
+  [[nodiscard]] std::optional<std::uint64_t> read_followed_id() const try {
+    return store::read_store_id(watch_->directory(), keys_of(options_));
+  } catch (const std::system_error&) {
+    const auto in_mirror = store::read_store_id(places_of(options_), keys_of(options_));
+    if (!in_mirror) throw;
+    return in_mirror;
   }
 
   void prepare_for(std::uint64_t store_id) {

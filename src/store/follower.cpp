@@ -31,7 +31,7 @@ void Follower::restart() {
 }
 
 // Only batches that are known to be synced are taken, since any other may yet be cut off as torn.
-void Follower::catch_up(int directory) {
+void Follower::catch_up(int directory) try {
   const SyncNote note = Lease::read_note(directory);
   if (note.store_id != store_id_) return;
   if (std::exchange(noted_, note.checksum) == note.checksum) return;
@@ -46,6 +46,8 @@ void Follower::catch_up(int directory) {
                         [](const FoundBatch& each) { return each.header.sequence; });
   bytes_.erase(bytes_.begin(), bytes_.begin() + (needed - batches_.begin()));
   batches_.erase(batches_.begin(), needed);
+} catch (const std::system_error&) {
+  restart();
 }
 
 bool Follower::read_from_start(const Logs& logs, std::uint64_t synced) {

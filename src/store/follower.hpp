@@ -24,7 +24,8 @@ class Follower {
     return batches_.empty() ? 0 : batches_.back().header.sequence;
   }
 
-  // Throws Unusable for a batch under a key that it lacks.
+  // Throws Unusable for a batch under a key that it lacks. After an error of the disk it begins
+  // again with the next batch, since the store may be serving on from its mirror.
   void catch_up(int directory);
   // As recover(), once the writer has ended. `evidence` needs no logs. Gives nothing if the files
   // do not continue what was read. Call it once.

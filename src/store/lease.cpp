@@ -49,7 +49,7 @@ Lease::Lease(const std::filesystem::path& path)
       directory_(make_and_open(path_)),
       notice_lock_(directory(), kLeaseName),
       file_(directory(), kLeaseName),
-      mapping_(with_page(file_.fd()), (path_ / kLeaseName).native()) {}
+      mapping_(map_page(file_, path_ / kLeaseName)) {}
 
 Lease::~Lease() {
   if (holder_ != 0 && !fenced()) death_notice().give();
@@ -70,9 +70,21 @@ void Lease::take_number() {
                   (path_ / kLeaseName).string()));
 }
 
-int Lease::with_page(int file) {
-  reserve_for_mapping(file, sizeof(Page), "a store's lease");
-  return file;
+// A disk mends a bad block when that is written. The file stays the same, so nobody escapes its
+// fence. But a holder's word would be lost, so that waits until no process has a lock.
+Mapping Lease::map_page(const LockFile& file, const std::string& name) try {
+  reserve_for_mapping(file.fd(), sizeof(Page), "a store's lease");
+  return {file.fd(), name};
+} catch (const std::system_error& error) {
+  const auto overwrite_bad_blocks = [&] {
+    std::string bytes;
+    for (const Range& block : try_to_read(file.fd(), {0, sizeof(Page)}, bytes)) {
+      write_at(file.fd(), std::string(kBlock, '\0'), block.begin);
+    }
+  };
+  if (error.code() != std::errc::io_error || !file.run_if_unlocked(overwrite_bad_blocks)) throw;
+  sync_data(file.fd(), name);
+  return {file.fd(), name};
 }
 
 bool Lease::holder_lives(std::uint64_t word) const {

@@ -150,7 +150,7 @@ class Lease {
   };
 
   explicit Lease(const std::filesystem::path& path);
-  static int with_page(int file);
+  static Mapping map_page(const LockFile& file, const std::string& name);
   [[nodiscard]] Page& page() const { return *reinterpret_cast<Page*>(mapping_.data()); }
   [[nodiscard]] DeathNotice& notice_of(std::uint64_t holder) const {
     return page().notices[holder % kNotices];

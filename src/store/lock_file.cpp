@@ -84,6 +84,22 @@ void LockFile::set_lasting_lock(std::uint64_t byte, bool held) const {
   fcntl(fd_, F_OFD_SETLK, &lock);
 }
 
+bool LockFile::run_if_unlocked(const std::function<void()>& action) const {
+  const std::scoped_lock guard(registry().mutex);
+  const auto set = [this](short type) {
+    struct flock all{.l_type = type, .l_whence = SEEK_SET};
+    return fcntl(fd_, F_OFD_SETLK, &all) == 0;
+  };
+  if (!shared_->locked.empty() || !set(F_WRLCK)) return false;
+  try {
+    action();
+  } catch (...) {
+    set(F_UNLCK);
+    throw;
+  }
+  return set(F_UNLCK);
+}
+
 std::optional<pid_t> LockFile::locker(std::uint64_t byte) const {
   const std::scoped_lock guard(registry().mutex);
   struct flock lock = lock_on(byte, F_WRLCK);

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -24,6 +25,8 @@ class LockFile {
   [[nodiscard]] bool try_lock(std::uint64_t byte);
   // A lock of the open file description, which no other descriptor's close drops. It may fail.
   void set_lasting_lock(std::uint64_t byte, bool held) const;
+  // False if any process has any lock. Otherwise none can take one while `action` runs.
+  bool run_if_unlocked(const std::function<void()>& action) const;
   // The process that has the lock, which may be this one. Zero if it is in another PID namespace,
   // or the lock is a lasting one.
   [[nodiscard]] std::optional<pid_t> locker(std::uint64_t byte) const;

@@ -15,9 +15,12 @@ FoundBatch as_found_in(const FoundLogs& logs, FoundBatch batch) {
 }
 
 // The batch's summary covers every part, so it is whole only if each is the right one.
-std::optional<FoundBatch> assemble(FoundBatch batch, const FoundLogs& own, const FoundLogs& twin,
+std::optional<FoundBatch> assemble(FoundBatch batch, const FoundLogs& own, const TwinLogs& twin,
                                    std::deque<Patch>& patches) {
-  const std::array sources{as_found_in(own, batch), as_found_in(twin, batch)};
+  const std::string twins =
+      twin.read(batch.log, {batch.offset, batch.offset + batch.header.length()});
+  const std::array sources{as_found_in(own, batch),
+                           FoundBatch{batch.header, batch.log, batch.offset, twins}};
   const std::size_t length = std::max(sources[0].bytes.size(), sources[1].bytes.size());
   if (length != batch.header.length()) return std::nullopt;
   std::string bytes(batch.bytes.substr(0, sizeof(BatchHeader)));
@@ -34,7 +37,7 @@ bool precedes(const FoundBatch& batch, const BatchHeader& next) {
   return batch.header.sequence + 1 == next.sequence && batch.header.checksum == next.predecessor;
 }
 
-const FoundBatch* predecessor_in(const FoundLogs& logs, const BatchHeader& next) {
+const FoundBatch* predecessor_in(const TwinLogs& logs, const BatchHeader& next) {
   const auto found =
       std::ranges::lower_bound(logs.batches, next.sequence - 1, {},
                                [](const FoundBatch& each) { return each.header.sequence; });
@@ -44,7 +47,7 @@ const FoundBatch* predecessor_in(const FoundLogs& logs, const BatchHeader& next)
 }  // namespace
 
 // From the last batch backwards, since each names the one before it.
-void mend_batches(FoundLogs& own, const FoundLogs& twin, std::deque<Patch>& patches) {
+void mend_batches(FoundLogs& own, const TwinLogs& twin, std::deque<Patch>& patches) {
   std::vector<FoundBatch> left = std::move(own.batches);
   std::vector<FoundBatch> mended;
   while (!left.empty()) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,7 +26,13 @@ struct FoundLogs {
   std::vector<FoundBatch> batches;  // As find_batches() gives them.
 };
 
+// The twin's logs are not in memory beside those of the copy that is mended.
+struct TwinLogs {
+  std::vector<FoundBatch> batches;  // Of each, `bytes` has only the header.
+  std::function<std::string(unsigned log, Range range)> read;
+};
+
 // Replaces damaged batches of `own`, and inserts lost ones. Their bytes are kept in `patches`.
-void mend_batches(FoundLogs& own, const FoundLogs& twin, std::deque<Patch>& patches);
+void mend_batches(FoundLogs& own, const TwinLogs& twin, std::deque<Patch>& patches);
 
 }  // namespace holdfast::store

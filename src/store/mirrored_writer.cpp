@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "store/directory.hpp"
+#include "store/mount.hpp"
 #include "store/repair.hpp"
 
 namespace holdfast::store {
@@ -39,9 +40,12 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
   const Places places{lease.path(), mirror};
   if (!mirror.empty()) working_.push_back(&sides_[1]);
   const std::size_t wanted = working_.size();
+  for (Side* side : working_) side->disk_depth = disk_depth_of(side->path);
   if (!mirror.empty() && Lease::has_had_holder(mirror)) {
     read_store_id(places, keys);  // Another store's mirror is left to its holder.
     take_mirror();                // Its last holder may still be writing.
+  } else if (!mirror.empty()) {
+    attempt(sides_[1], [this] { require_mounted_mirror(); });
   }
   Copies copies(places, keys);
   store_id_ = copies.store_id.value_or(random_id());
@@ -93,6 +97,17 @@ void MirroredWriter::attempt(Side& side, const Action& action) try {
   notices_.push_back(
       fmt::format("the copy in {} has failed, and only {} is written until it is made again: {}",
                   side.path.string(), working_.front()->path.string(), error.what()));
+}
+
+void MirroredWriter::require_mounted_mirror() {
+  Side& side = sides_[1];
+  const std::size_t noted = noted_disk_depth(lease_, side.path);
+  if (side.disk_depth >= noted) return;
+  side.disk_depth = noted;
+  throw std::system_error(
+      ENODEV, std::generic_category(),
+      fmt::format("its disk is not mounted. If it is to do without one, remove {} and restart",
+                  (lease_.path() / kMirrorDiskName).string()));
 }
 
 void MirroredWriter::take_mirror() {
@@ -151,11 +166,12 @@ void MirroredWriter::start_writers(const FoundRecords& records) {
     const Side& read = std::ranges::count(working_, &side) > 0 ? side : twin_of(side);
     side.reader.reset(
         check(fcntl(read.lease->directory(), F_DUPFD_CLOEXEC, 0), "open a directory"));
-    side.disk_depth = disk_depth_of(side.path);
     directories_.insert(&side == working_.front() ? directories_.begin() : directories_.end(),
                         side.reader.get());
   }
   share_a_disk_ = share_a_disk(directories_.front(), directories_.back());
+  if (is_mirrored())
+    note_disk_depth(lease_, sides_[1].path, share_a_disk_ ? 0 : sides_[1].disk_depth);
   for (Side* side : std::vector(working_)) {
     attempt(*side, [&] {
       side->births = births_of(side->lease->directory());

@@ -81,6 +81,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   std::vector<std::string> take_notices() { return std::exchange(notices_, {}); }
 
  private:
+  void require_mounted_mirror();
   void take_mirror();
   void repair(Side& side, const Copies& copies, const Survey& survey);
   void retire_inner_mirror(const Copy& inner, FoundRecords records);

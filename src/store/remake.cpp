@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "store/directory.hpp"
+#include "store/mount.hpp"
 #include "store/repair.hpp"
 
 namespace holdfast::store {
@@ -29,21 +30,6 @@ std::uint64_t size_of_data(int directory) {
 }
 
 }  // namespace
-
-std::size_t disk_depth_of(const std::filesystem::path& path) {
-  std::size_t depth = 0;
-  std::size_t names = 0;
-  dev_t device = 0;
-  std::filesystem::path start;
-  for (const std::filesystem::path& name : absolute(path)) {
-    ++names;
-    struct stat status{};
-    // A dead disk may not even let its root be examined.
-    if (stat((start /= name).c_str(), &status) < 0) return errno == EIO ? names : depth;
-    if (std::exchange(device, status.st_dev) != status.st_dev) depth = names;
-  }
-  return depth;
-}
 
 bool Remake::claim(const Lease& principal) {
   const bool is_mirror = target_.lease != &principal;

@@ -1,10 +1,8 @@
 // Makes a failed copy again from its twin, while that serves. See journal/store-mirror.md.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <filesystem>
 #include <optional>
 #include <stop_token>
 #include <vector>
@@ -23,10 +21,6 @@ struct Inventory {
   FoundRecords records;
   std::vector<Place> pieces;
 };
-
-// How many of the path's names lead to the root of the disk that it is on. It is less once that
-// disk has been unmounted.
-std::size_t disk_depth_of(const std::filesystem::path& path);
 
 // All of these throw std::system_error or Fenced. None is for the loop's thread, since the target's
 // disk may hang.

@@ -49,7 +49,9 @@ std::string_view RunReader::ahead(std::size_t length) {
     file_ = open_if_present(disk_->directory(), run_.file);
     opened_ = true;
   }
-  if (disk_ != nullptr && file_ && offset_ + length > window_offset_ + window_.size()) {
+  const bool is_at_hand =
+      offset_ >= window_offset_ && offset_ + length <= window_offset_ + window_.size();
+  if (disk_ != nullptr && file_ && !is_at_hand) {
     buffer_.clear();
     disk_->read(file_.get(), {offset_, offset_ + std::max(length, kWindow)}, buffer_);
     window_ = buffer_;
@@ -63,6 +65,17 @@ std::size_t RunReader::header_size() const {
 }
 
 std::optional<StoredRecord> RunReader::next() {
+  if (auto record = next_in_place()) return record;
+  // If damage has spared the header, the bytes that a peer chose need not be searched.
+  if (const auto damaged = plausible_header()) {
+    const std::uint64_t begin = std::exchange(offset_, offset_ + header_size() + damaged->length);
+    if (offset_ == run_.size && damaged->number + 1 == run_.end && damaged->number == least_number_)
+      return std::nullopt;
+    if (const auto after = plausible_header(); after && after->number == least_number_ + 1) {
+      if (auto record = next_in_place()) return record;
+    }
+    offset_ = begin + 1;
+  }
   for (std::string_view bytes; (bytes = ahead(header_size())).size() >= header_size(); ++offset_) {
     if (const std::size_t zeros = std::min(bytes.find_first_not_of('\0'), bytes.size());
         zeros >= header_size()) {
@@ -74,8 +87,7 @@ std::optional<StoredRecord> RunReader::next() {
   return std::nullopt;
 }
 
-// After damage this is tried on each byte that a peer chose, so the checksum comes last.
-std::optional<StoredRecord> RunReader::next_in_place() {
+std::optional<RecordHeader> RunReader::plausible_header() {
   RecordHeader header{.opening = store_id_};
   if (ahead(header_size()).copy(reinterpret_cast<char*>(&header), header_size()) < header_size()) {
     return std::nullopt;
@@ -84,7 +96,15 @@ std::optional<StoredRecord> RunReader::next_in_place() {
   const bool plausible = header.number >= least_number_ && header.number < run_.end &&
                          offset_ + length <= run_.size && header.opening != 0 &&
                          (run_.opening == 0 || header.opening == run_.opening);
-  if (!plausible) return std::nullopt;
+  return plausible ? std::optional(header) : std::nullopt;
+}
+
+// After damage this is tried on each byte that a peer chose, so the checksum comes last.
+std::optional<StoredRecord> RunReader::next_in_place() {
+  const auto found = plausible_header();
+  if (!found) return std::nullopt;
+  const RecordHeader& header = *found;
+  const std::size_t length = header_size() + header.length;
   const std::string_view bytes = ahead(length).substr(0, length);
   if (bytes.size() != length ||
       (run_.verify && header.checksum != record_checksum(bytes, store_id_))) {

@@ -57,6 +57,8 @@ class RunReader {
   // All that is at hand from `offset_` on: `length` bytes at least, unless the run ends first.
   std::string_view ahead(std::size_t length);
   [[nodiscard]] std::size_t header_size() const;
+  // The header at `offset_`, if a record of this run could have it.
+  std::optional<RecordHeader> plausible_header();
 
   RecordRun run_;
   std::uint64_t store_id_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "store/copy_choice.hpp"
 #include "store/directory.hpp"
@@ -90,7 +91,7 @@ std::optional<Survey> survey_quickly(Copies& copies, std::uint64_t store_id, Cip
   return result;
 }
 
-// A copy whose logs are in memory, whole.
+// A copy whose logs can be put in memory, whole. Only one has them there at a time.
 class LoadedCopy {
  public:
   LoadedCopy(Copy& copy, std::uint64_t store_id, Cipher& cipher)
@@ -98,22 +99,42 @@ class LoadedCopy {
         store_id_(store_id),
         cipher_(cipher),
         disk_(copy.directory.get()),
-        pieces_(open_if_present(disk_.directory(), kFileNames[kPiecesFile])) {
+        files_{open_if_present(disk_.directory(), kFileNames[0]),
+               open_if_present(disk_.directory(), kFileNames[1])},
+        pieces_(open_if_present(disk_.directory(), kFileNames[kPiecesFile])) {}
+
+  void load() {
+    if (is_loaded_) return;
     for (const unsigned log : {0, 1}) {
-      const UniqueFd file = open_if_present(disk_.directory(), kFileNames[log]);
-      if (file) disk_.read(file.get(), {0, UINT64_MAX}, bytes_[log]);
+      bytes_[log].clear();
+      if (files_[log]) disk_.read(files_[log].get(), {0, UINT64_MAX}, bytes_[log]);
       logs_.bytes[log] = bytes_[log];
     }
-    logs_.batches = find_batches(store_id, logs_.bytes, cipher);
+    as_twin_.batches = logs_.batches = find_batches(store_id_, logs_.bytes, cipher_);
+    headers_.clear();
+    for (FoundBatch& batch : as_twin_.batches) {
+      batch.bytes = headers_.emplace_back(batch.bytes.substr(0, sizeof(BatchHeader)));
+    }
+    is_loaded_ = true;
+  }
+
+  void unload() {
+    is_loaded_ = false;
+    logs_ = {};
+    for (std::string& bytes : bytes_) std::string().swap(bytes);
   }
 
   [[nodiscard]] Copy& copy() const { return copy_; }
 
   // Recovers it into `result`, with whatever `all` can supply of what damage has taken.
-  Candidate recover(const std::deque<LoadedCopy>& all, Survey& result) {
+  Candidate recover(std::deque<LoadedCopy>& all, Survey& result) {
+    for (LoadedCopy& twin : all) {
+      if (&twin != this) twin.unload();
+    }
+    load();
     FoundLogs logs = logs_;
     for (const LoadedCopy& twin : all) {
-      if (&twin != this) mend_batches(logs, twin.logs_, result.patches);
+      if (&twin != this) mend_batches(logs, twin.as_twin_, result.patches);
     }
     const auto read_pieces = [&](const Place& place, std::string& out) {
       read_piece(place, all, out, result.patches);
@@ -146,9 +167,17 @@ class LoadedCopy {
   std::uint64_t store_id_;
   Cipher& cipher_;
   DiskReader disk_;
+  std::array<UniqueFd, 2> files_;
   UniqueFd pieces_;
+  bool is_loaded_ = false;
   std::array<std::string, 2> bytes_;
   FoundLogs logs_;
+  std::deque<std::string> headers_;
+  TwinLogs as_twin_{.read = [this](unsigned log, Range range) {
+    std::string bytes;
+    if (files_[log]) try_to_read(files_[log].get(), range, bytes);
+    return bytes;
+  }};
 };
 
 Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher,
@@ -156,19 +185,23 @@ Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher,
   std::deque<LoadedCopy> loaded;
   for (Copy& copy : copies.all) {
     if (!copy.is_readable()) continue;
-    Copies::attempt(copy, [&] { loaded.emplace_back(copy, store_id, cipher); });
+    if (!loaded.empty()) loaded.back().unload();
+    Copies::attempt(copy, [&] { loaded.emplace_back(copy, store_id, cipher).load(); });
+    if (!copy.is_readable() && !loaded.empty() && &loaded.back().copy() == &copy) loaded.pop_back();
   }
   std::deque<Survey> results;
   std::vector<Candidate> candidates;
-  for (LoadedCopy& each : loaded) {
+  // The last is still in memory, and the first is the likeliest to be chosen.
+  for (LoadedCopy& each : std::views::reverse(loaded)) {
     Survey result{.chosen = static_cast<std::size_t>(&each.copy() - copies.all.data())};
     Copies::attempt(each.copy(), [&] { candidates.push_back(each.recover(loaded, result)); });
     if (!each.copy().is_readable()) continue;
     candidates.back().standing = assess(result.found);
     // Only one copy's sessions are in memory at a time.
-    if (&each != &loaded.back()) result.found = {};
-    results.push_back(std::move(result));
+    if (&each != &loaded.front()) result.found = {};
+    results.push_front(std::move(result));
   }
+  std::ranges::reverse(candidates);
   copies.require_cover();
 
   const auto best = choose_copy(candidates);
@@ -189,7 +222,7 @@ Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher,
   }
   const auto chosen = std::ranges::find(loaded, &copies.all[results[*best].chosen],
                                         [](const LoadedCopy& each) { return &each.copy(); });
-  if (&*chosen == &loaded.back()) return std::move(results[*best]);
+  if (&*chosen == &loaded.front()) return std::move(results[*best]);
   Survey result{.chosen = results[*best].chosen};
   results.clear();
   chosen->recover(loaded, result);

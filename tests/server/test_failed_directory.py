@@ -50,6 +50,33 @@ def test_a_standby_still_takes_over(rig, fault):
     exchange_all(terminals)
 
 
+def test_roles_change_when_ext4_loses_its_device_and_still_calls_itself_writable(rig):
+    site, image = Site(rig), rig.dir / "image"
+    site.run("sh", "-ec", f"mkdir {site.store}; truncate -s 100M {image}; mkfs.ext4 -q {image};"
+             f" mount -o loop {image} {site.store}")
+    active = site.gateway()
+    terminals = connect_all(rig, 4)
+    site.run("sh", "-ec", f"truncate -s 0 {image};"
+             f" losetup --set-capacity $(findmnt -no SOURCE {site.store});"
+             f" sync -f {site.store} || :")
+    exchange_all(terminals)
+    wait_until(lambda: active.output().count("serving with") == 2, "the change of roles")
+    site.gateway("--standby", until="standing by")
+    active.kill()
+    exchange_all(terminals)
+
+
+def test_a_standby_joins_although_only_the_mirror_can_be_read(rig):
+    site = Site(rig)
+    active = site.gateway()
+    terminals = connect_all(rig, 4)
+    (site.store / "store-0/identity").unlink()
+    (site.store / "store-0/identity").mkdir()  # Each read then fails.
+    site.gateway("--standby", until="standing by")
+    active.kill()
+    exchange_all(terminals)
+
+
 def test_a_dry_run_passes_and_a_standby_may_join_once_the_disk_is_mended(rig):
     site = Site(rig)
     active = site.gateway()

@@ -75,7 +75,7 @@ Disk disk;
 
 void Disk::reset() {
   write_error = sync_error = failing_reads = 0;
-  refuses_to_reserve = false;
+  refuses_to_reserve = bad_lease = false;
   if (unreadable) unreadable.reset();
   limit({}, 0);
   before_each_change({});
@@ -111,6 +111,7 @@ WRAP(ssize_t, pread, int fd, void* bytes, size_t length, off_t offset) {
       name_of(fd) == "log-0") {
     return fail_with(EIO);
   }
+  if (disk.bad_lease && offset == 0 && name_of(fd) == "lease") return fail_with(EIO);
   if (disk.failing_reads > 0) {
     --disk.failing_reads;
     return fail_with(EIO);
@@ -125,6 +126,7 @@ WRAP(ssize_t, pwrite, int fd, const void* bytes, size_t length, off_t offset) {
   if (length == 0) return fail_with(ENOSPC);
   if (step(fd) && real_pwrite(fd, bytes, length / 2, offset) >= 0) step(fd);
   disk.written += length;
+  if (disk.bad_lease && offset == 0 && name_of(fd) == "lease") disk.bad_lease = false;
   return real_pwrite(fd, bytes, length, offset);
 }
 
@@ -157,6 +159,11 @@ WRAP(int, fsync, int fd) {
 WRAP(int, posix_fadvise, int fd, off_t offset, off_t length, int advice) {
   if (advice == POSIX_FADV_DONTNEED) note("drop", name_of(fd));
   return real_posix_fadvise(fd, offset, length, advice);
+}
+
+// Only leases are mapped here.
+WRAP(int, madvise, void* place, size_t length, int advice) {
+  return disk.bad_lease ? fail_with(EFAULT) : real_madvise(place, length, advice);
 }
 
 // As on XFS, which reserves room before it looks at what the file has.

@@ -29,8 +29,9 @@ struct Disk {
   std::atomic<int> write_error = 0;  // For batches.
   std::atomic<int> sync_error = 0;
   std::atomic<bool> refuses_to_reserve = false;
-  std::optional<Range> unreadable;     // Of log-0. Set it while no store is open.
-  std::atomic<int> failing_reads = 0;  // So many fail from now on, whatever their file.
+  std::optional<Range> unreadable;      // Of log-0. Set it while no store is open.
+  std::atomic<bool> bad_lease = false;  // Its first block is unreadable until it is overwritten.
+  std::atomic<int> failing_reads = 0;   // So many fail from now on, whatever their file.
 
   std::atomic<std::latch*> stall = nullptr;  // Each change waits for it.
   std::atomic<int> stalled = 0;              // So many have.

@@ -1,4 +1,6 @@
 // What an opening makes of two copies that differ.
+#include <malloc.h>
+
 #include "mirror_fixture.hpp"
 #include "store/follower.hpp"
 
@@ -273,6 +275,43 @@ TEST_F(Opening, StillReportsWhatBothCopiesHaveLost) {
   EXPECT_TRUE(found.is_damaged());
   records[0] = "0 damaged";
   EXPECT_EQ(read_records(), records);
+}
+
+using BadLease = MirrorTest;
+
+TEST_F(BadLease, IsOverwrittenOnceItHasNoHolder) {
+  mirror = path / kInnerMirror;
+  fill();
+  disk.bad_lease = true;
+  EXPECT_THROW(Lease::try_acquire(path), std::system_error);
+  pay("its holder is not disturbed");
+  expect_everything();
+}
+
+using RepairsMemory = MirrorTest;
+
+TEST_F(RepairsMemory, HoldsTheLogsOfOneCopyAtATime) {
+  constexpr std::size_t kLog = 12 << 20;
+  const auto allocated = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  fill();
+  for (int i = 0; i < 12; ++i) {
+    change(6).input.append(std::string(kLog / 12, 'i'));
+    commit();
+    change(6).input.drop_before(sessions[6].input.end());
+  }
+  pay("last");
+  close();
+  spoil(path, "first-in-a-log");
+  const std::size_t before = allocated();
+  if (before == 0) GTEST_SKIP() << "another allocator is in use";
+  std::size_t most = before;
+  gate.assess = [&](const Recovered&) {
+    most = std::max(most, allocated());
+    return Standing();
+  };
+  expect_everything();
+  EXPECT_GT(most - before, kLog);
+  EXPECT_LT(most - before, kLog * 3 / 2);
 }
 
 }  // namespace

@@ -308,5 +308,37 @@ TEST_P(OnAnotherDisk, ABareMountPointIsNotWritten) {
   EXPECT_TRUE(is_made_again());
 }
 
+TEST_P(OnAnotherDisk, AnOpeningDoesNotWriteToABareMountPointEither) {
+  const std::filesystem::path place = root / "place";
+  create_directory_symlink(other, place);
+  mirror = place / "twin";
+  fill();
+  rename(place, root / "link");
+  create_directory(place);
+  for (const char* payment : {"without the disk", "still without it"}) {
+    open();
+    pay(payment);
+    EXPECT_TRUE(store->lacks_copy());
+    EXPECT_TRUE(is_empty(place));
+  }
+  mirror = root / "elsewhere";
+  expect_everything_in_each_copy();
+}
+
+TEST_P(OnAnotherDisk, AMirrorWhoseDiskIsMountedLateIsMadeAgain) {
+  const std::filesystem::path place = root / "place";
+  create_directory_symlink(other, place);
+  mirror = place / "twin";
+  fill();
+  rename(place, root / "link");
+  create_directory(place);
+  open();
+  pay("without the disk");
+  ASSERT_EQ(renameat2(AT_FDCWD, (root / "link").c_str(), AT_FDCWD, place.c_str(), RENAME_EXCHANGE),
+            0);
+  ASSERT_TRUE(is_made_again());
+  expect_everything_in(mirror);
+}
+
 }  // namespace
 }  // namespace holdfast::store

@@ -50,6 +50,26 @@ TEST_F(Work, ALargeRecordThatIsDamagedIsSteppedOverInOnePass) {
   EXPECT_LT(checksummed_for(400'000), 2 * 400'000);
 }
 
+TEST_F(Work, HeadersThatAPeerImitatesInADamagedRecordCostNothing) {
+  constexpr std::size_t kSize = 400'000;
+  Cipher cipher = cipher_for(keys, 7);
+  std::string imitations;
+  while (imitations.size() < kSize) {
+    imitations += bytes_of(RecordHeader{.length = kSize / 2, .number = 1, .opening = 5});
+  }
+  for (const std::uint64_t records : {1, 2}) {
+    std::string run;
+    append_record(run, {.number = 1, .session = 1, .opening = 5}, imitations, 7, cipher);
+    if (records == 2)
+      append_record(run, {.number = 2, .session = 1, .opening = 5}, "next", 7, cipher);
+    run[kSize / 2] ^= 1;
+    RunReader reader({.first = 1, .end = 1 + records, .verify = true}, 7, run);
+    disk.checksummed = 0;
+    EXPECT_EQ(reader.next().value_or(StoredRecord()).bytes, records == 2 ? "next" : "");
+    EXPECT_LT(disk.checksummed, 2 * kSize);
+  }
+}
+
 TEST_F(Work, ATornRecordIsNotSearchedAtAll) {
   open();
   store->records().append(1, items(400'000));
