@@ -16,12 +16,17 @@ groups:
             It adopts the running filter and loses nothing.
 
       - alert: HoldfastSessionsHeld
-        expr: holdfast_recovery_seconds > 10 and holdfast_unattended_sessions > 0
+        # A few resumes may fail for good, since their terminals cannot be reached.
+        expr: >
+          holdfast_recovery_seconds > 10 and (holdfast_unattended_sessions > 0
+          or sum without (state) (holdfast_sessions{state="held"})
+          > 2 + sum without (state) (holdfast_sessions{state=~"live|held"}) / 10)
         labels: {severity: critical}
         annotations:
-          summary: Sessions of {{ $labels.service }} have had no application for over 10 s.
+          summary: Sessions of {{ $labels.service }} have been held for over 10 s.
           action: |
             Start the gateway on its usual store, and follow it with `holdfast watch`.
+            If it runs, `holdfast check` shows a firewall rule that stops its resumes.
             If that will take longer than the hold time, run `holdfast hold --seconds 600` now.
 
       - alert: HoldfastSessionsLost

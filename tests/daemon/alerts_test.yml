@@ -109,3 +109,19 @@ tests:
         exp_samples:
           - {labels: '{instance="rebooted",reason="rebooted",alertname="HoldfastSessionsLost"}', value: 1}
       - {expr: ALERTS, eval_time: 19m, exp_samples: []}
+  - name: a gateway that keeps trying to resume its sessions
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_recovery_seconds{instance="firewalled"}', values: 25x3}
+      - {series: 'holdfast_unattended_sessions{instance="firewalled"}', values: 0x3}
+      - {series: 'holdfast_sessions{instance="firewalled",state="held"}', values: 49x3}
+      - {series: 'holdfast_sessions{instance="firewalled",state="live"}', values: 1x3}
+      - {series: 'holdfast_recovery_seconds{instance="a_few_are_off"}', values: 25x3}
+      - {series: 'holdfast_unattended_sessions{instance="a_few_are_off"}', values: 0x3}
+      - {series: 'holdfast_sessions{instance="a_few_are_off",state="held"}', values: 6x3}
+      - {series: 'holdfast_sessions{instance="a_few_are_off",state="live"}', values: 44x3}
+    promql_expr_test:
+      - expr: count by (instance, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="firewalled",alertname="HoldfastSessionsHeld"}', value: 1}

@@ -107,6 +107,21 @@ def test_a_terminal_that_cannot_be_reached_does_not_undo_a_switch(rig, host):
     present.exchange()
 
 
+def test_a_terminal_that_cannot_be_reached_does_not_undo_the_way_back(rig, host):
+    rig.start_daemon()
+    host.write("old", f"exec {rig.dir}/sound \"$@\"")
+    assert host.switch("old") == 0
+    present, absent = rig.terminal(), rig.terminal(HOST6)
+    for each in present, absent:
+        each.exchange()
+    rig.net.host.ip(f"route add throw {TERMINAL6}")
+    holdfast = program("holdfast")  # The release loses every session that it has resumed.
+    host.write("holdfast", f'[ "$1" != verify ] && exec {holdfast} "$@"\n'
+                           f"{holdfast} reset --state live; exit 1")
+    assert host.switch("sound", patience=10) == 1
+    assert host.programs() == {"old"}
+
+
 def test_a_bad_release_is_taken_back_if_the_daemon_does_not_say_what_is_being_resumed(rig, host):
     """As that of 0.3.0 does not."""
     host.write("holdfast", f'{program("holdfast")} "$@" | sed s/resuming/other/g')

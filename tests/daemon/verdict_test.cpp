@@ -54,6 +54,13 @@ TEST_F(Verify, AStrayBadMessageIsToleratedUnlessNoSessionIsLeft) {
   EXPECT_THAT(problems(), ElementsAre("sessions_lost"));
 }
 
+TEST_F(Verify, OnlyAFewResumesMayKeepFailing) {
+  evidence_.resuming = 102;
+  EXPECT_THAT(problems(), IsEmpty());
+  evidence_.resuming = 103;
+  EXPECT_THAT(problems(), ElementsAre("sessions_held, for now"));
+}
+
 TEST_F(Verify, ClosesAreHeldAgainstTheUsualOnes) {
   // These are by the second, before the moment and after it.
   const auto judged = [&](Traffic::Counts earlier, Traffic::Counts later) {

@@ -48,11 +48,12 @@ std::map<std::string, Evidence> gather(const Sources& sources, const Setup& setu
   const Millis time = wall_clock();
   const Millis held_from = now() - (time - since);
   std::array<u64, filter::kMaxServices> untried{};
+  std::array<u64, filter::kMaxServices> resuming{};
   const Census census = take_census(*setup.tables, {}, [&](const filter::Entry& entry, bool alive) {
     const protocol::Session& s = entry.session;
     const bool is_new = !protocol::is_held(s) || s.held_at >= held_from;
-    if (state_of(s, alive) == State::held && is_new && !is_resuming(s, setup)) {
-      ++untried.at(s.service);
+    if (state_of(s, alive) == State::held && is_new) {
+      ++(is_resuming(s, setup) ? resuming : untried).at(s.service);
     }
   });
   TrafficByService traffic = sources.monitor.traffic();
@@ -68,6 +69,7 @@ std::map<std::string, Evidence> gather(const Sources& sources, const Setup& setu
                          .health = sources.monitor.health_of(service.name),
                          .sessions = tally.count(State::live) + tally.count(State::held),
                          .untried = untried.at(index),
+                         .resuming = resuming.at(index),
                          .commit_lag = tally.commit_lag,
                          .is_draining = drains.contains(service.name)};
   }

@@ -171,6 +171,9 @@ void judge_present(const Evidence& evidence, Verdict& verdict) {
   add_if(evidence.active_owners == 0, "no_owner", "no application owns it");
   add_if(evidence.untried > 0, "sessions_held",
          fmt::format("{} sessions are held, and nobody is resuming them", evidence.untried));
+  // A few resumes may fail for good, since their terminals cannot be reached.
+  add_if(evidence.resuming > kStraySessions + (evidence.sessions / 10), "sessions_held",
+         fmt::format("{} sessions are held, although they are being resumed", evidence.resuming));
   add_if(levels.set_aside > std::min(kStraySessions, evidence.sessions / 2), "set_aside",
          fmt::format("{} events are set aside, because they failed", levels.set_aside));
   add_wait(health.silence, Stalls::kShortestMs, "frozen", "an owner has been frozen");

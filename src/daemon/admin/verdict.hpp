@@ -22,6 +22,7 @@ struct Evidence {
   u64 active_owners = 0;
   u64 sessions = 0;  // Live or held.
   u64 untried = 0;   // Held since `since`, with nobody trying to resume them.
+  u64 resuming = 0;  // The others that have been held since then.
   Millis commit_lag = 0;
   bool is_draining = false;
 };
