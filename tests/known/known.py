@@ -1,4 +1,7 @@
 """The mark for the test of an open bug, and what these tests share."""
+import ast
+import functools
+import inspect
 import sys
 from pathlib import Path
 
@@ -13,10 +16,30 @@ PYTHON = {"PYTHONPATH": str(ROOT / "python"), "LD_LIBRARY_PATH": program("../lib
 PROMPTLY = 3
 
 
-def known_issue(bug, summary, timing=False):
+class PromiseBroken(Exception):
+    """The test staged its case, and its own check failed."""
+
+
+def known_issue(bug, summary, timing=False, checks=1):
     """The test asserts the promised behaviour, and fails until journal/bugs/<bug>-*.md is closed.
-    A pass fails the run, so that the mark goes with the bug, unless `timing` can hide the bug."""
-    return pytest.mark.xfail(reason=f"{bug}: {summary}", strict=not timing)
+    A pass fails the run, so that the mark goes with the bug, unless `timing` can hide the bug.
+    Its last `checks` statements are the check. A failure before them fails the run too."""
+    def mark(test):
+        lines, first = inspect.getsourcelines(test)
+        checked_from = first - 1 + ast.parse("".join(lines)).body[0].body[-checks].lineno
+
+        @functools.wraps(test)
+        def judged(*arguments, **fixtures):
+            try:
+                test(*arguments, **fixtures)
+            except Exception as error:
+                if error.__traceback__.tb_next.tb_lineno < checked_from:
+                    raise
+                raise PromiseBroken(bug) from error
+
+        return pytest.mark.xfail(reason=f"{bug}: {summary}", strict=not timing,
+                                 raises=PromiseBroken)(judged)
+    return mark
 
 
 def start_python(rig, source, *arguments):

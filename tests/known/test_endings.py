@@ -5,7 +5,7 @@ from harness import Stage, expect_reset
 from known import PROMPTLY, known_issue
 
 
-@known_issue("K44", "with daemon and application away, nothing resets a silent peer")
+@known_issue("K44", "with daemon and application away, nothing resets a silent peer", checks=2)
 def test_a_silent_peer_is_reset_while_daemon_and_application_stay_away(rig):
     stage = Stage(rig, hold_seconds=2)
     talk = stage.open()

@@ -8,7 +8,7 @@ from known import known_issue
 
 
 @known_issue("K41", "a table loss resets a connection that the application has not yet taken",
-             timing=True)
+             timing=True, checks=3)
 @pytest.mark.parametrize("how", ["syn-cookie", "crash"])
 def test_a_connection_that_waits_to_be_accepted_outlasts_a_table_loss(rig, stage, how):
     rig.net.host.sysctl("ipv4.tcp_syncookies", 2 if how == "syn-cookie" else 1)
