@@ -9,6 +9,9 @@ session can resume under it. `test_a_syn_proxy_is_named` in `tests/hosts/test_ho
 that. The sessions still do not resume: the proxy answers the SYN that a splice replays, and shifts the
 sequence numbers between the filter and the socket.
 
+It is worse than that. The test turned out to fail at its first exchange, before any crash, and does so at 0.5.0 too, while plain TCP is served under the same rules. The cause was not traced; the socket's
+[shifted numbers](../shifted-numbers.md) are the suspect. Nobody saw it because the mark excused any failure ([KB44](KB44-expected-failures-excuse-anything.md)).
+
 What is left is shown by `test_sessions_resume_behind_a_syn_proxy` in `tests/known`, which is expected to fail.
 
 A cure would have to hide the replayed SYN from the host's rules, which Holdfast never does, or have the filter

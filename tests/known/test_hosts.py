@@ -16,7 +16,7 @@ def test_a_limit_on_syns_spares_resumes(rig):
     exchange_all(terminals)
 
 
-@known_issue("G9", "no session resumes under SYNPROXY")
+@known_issue("G9", "no session is served under SYNPROXY", checks=4)
 def test_sessions_resume_behind_a_syn_proxy(rig):
     rig.net.host.nft(f"""table inet site {{
         chain raw {{ type filter hook prerouting priority raw
@@ -26,6 +26,9 @@ def test_sessions_resume_behind_a_syn_proxy(rig):
                            synproxy mss 1460 wscale 7 timestamp sack-perm
                        ct state invalid drop; }}; }}""")
     rig.net.host.sysctl("netfilter.nf_conntrack_tcp_loose", 0)
+    plain = rig.start_gateway("--plain", store="plain", workers=1)
+    served(rig, 1)[0].finish()
+    plain.kill()
     rig.start_daemon()
     gateway = rig.start_gateway(workers=1)
     terminals = served(rig, 1, timeout=2 * PROMPTLY)

@@ -65,7 +65,8 @@ def test_an_answered_request_is_erased_after_a_crash(rig):
     wait_until(lambda: not on_disk(), "the request to be erased", 4)
 
 
-@known_issue("P4", "a write to the mapped lease raises SIGBUS on a full btrfs disk", timing=True)
+@known_issue("P4", "a write to the mapped lease raises SIGBUS on a full btrfs disk", timing=True,
+             checks=2)
 def test_no_worker_dies_on_a_full_btrfs_disk(rig):
     rig.start_daemon()
     store, image = rig.dir / "store", rig.dir / "image"
