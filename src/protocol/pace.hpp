@@ -29,6 +29,14 @@ class Pace {
     return max(rate_ * span() / (span() + queue + silence_), least());
   }
 
+  [[nodiscard]] double least() const { return first_ / kWidestFall; }
+
+  // One with no queue, zero at the queue that it aims for, and minus one at twice that.
+  [[nodiscard]] double room() const { return max(1 - queue() / target_, -1.0); }
+
+  // Probes are going unanswered.
+  [[nodiscard]] bool is_in_the_dark() const { return silence_ != 0 || is_missing(); }
+
   // The third shortest of the latest delays. A queue that all peers share delays every probe, which
   // jitter and the queues of some branches do not.
   [[nodiscard]] double delay() const {
@@ -134,7 +142,6 @@ class Pace {
   static constexpr double kLeastRoom = 0.25;
   static constexpr double kSteadyRounds = 6;
 
-  [[nodiscard]] double least() const { return first_ / kWidestFall; }
   // How long a change of the rate takes to show: a round trip, or half of the samples.
   [[nodiscard]] double round() const {
     return max(round_trip_, static_cast<double>(probe_gap() * kSamples) / 2);
@@ -142,7 +149,6 @@ class Pace {
   [[nodiscard]] double span() const { return max(round(), kShortestSpanMs); }
   [[nodiscard]] double longest_target() const { return max(round_trip_, kShortestSpanMs) / 2; }
   [[nodiscard]] double queue() const { return delay() - detour_; }
-  [[nodiscard]] double room() const { return max(1 - queue() / target_, -1.0); }
 
   // Of the last 12 probes. Only some losses are confirmed, so those count among the last 24.
   [[nodiscard]] int misses() const { return __builtin_popcount(missed_ & 0xfff); }

@@ -20,6 +20,7 @@ constexpr u32 kSessions = 2000;
 constexpr Millis kCrash = 1000;
 constexpr Millis kReturn = 5000;
 constexpr Millis kSocketTimeoutMs = 200;
+constexpr Millis kInboundQueueMs = 100;
 constexpr protocol::u16 kWeight = 5;
 
 struct Path {
@@ -34,6 +35,9 @@ struct Path {
   u32 slow_in_five = 0;
   // The way back has a queue too, which the peers' retries fill by so much in each millisecond.
   double inbound_growth = 0;
+  // Each reopening sets off a backlog that takes the way back for so long. Its queue holds 100 ms.
+  Millis backlog_ms = 0;
+  bool refuses_probes = false;  // From the return on, as when output is always in flight.
   // In between it delivers nothing, and loses nothing, as when the host is short of CPU.
   Millis stalls_at = 0;
   Millis stalls_until = 0;
@@ -51,6 +55,7 @@ struct Outcome {
   u32 early_reopenings = 0;  // Those that left ahead of some first reply.
   u32 reopenings = 0;
   u32 crowding = 0;  // Those that left while an eighth of the peers still lacked their reply.
+  u32 dropped_backlogs = 0;
 };
 
 class Recovery {
@@ -109,6 +114,9 @@ class Recovery {
     if (now_ >= kReturn && tries_.size() < path_.sessions) {
       at += static_cast<Millis>(path_.inbound_growth * (time - kReturn));
     }
+    const Millis inbound_wait = inbound_free_at_ - now_;
+    if (inbound_wait > kInboundQueueMs) return true;
+    at += std::max<Millis>(inbound_wait, 0);
     if (at >= path_.stalls_at) at = std::max(at, path_.stalls_until);
     if (!is_dead(id)) events_.emplace(at, std::move(on_answer));
     return true;
@@ -134,6 +142,10 @@ class Recovery {
   void serve(Op op, Call& call) {
     call.status = protocol::Status::ok;
     if (op == Op::release) return release(call);
+    if (op == Op::probe && path_.refuses_probes && now_ >= kReturn) {
+      call.status = protocol::Status::out_of_range;
+      return;
+    }
     if (op == Op::probe) {
       send(call.id, [this, id = call.id, at = now_] { pacer_.answered(id, now_ - at); });
       return;
@@ -143,12 +155,18 @@ class Recovery {
     if (tries_.size() < path_.sessions) ++outcome_.early_reopenings;
     if (answered_.size() < path_.sessions * 7 / 8) ++outcome_.crowding;
     charge(meter_, 1, now_);
+    if (inbound_free_at_ - now_ > kInboundQueueMs) {
+      ++outcome_.dropped_backlogs;
+    } else {
+      inbound_free_at_ = std::max(inbound_free_at_, now_) + path_.backlog_ms;
+    }
     for (int i = 0; i <= kWeight; ++i) send(call.id, [] {});
   }
 
   Path path_;
   Millis now_ = kCrash;
   double free_at_ = 0;
+  Millis inbound_free_at_ = 0;
   std::minstd_rand dice_{path_.sessions};
   protocol::Meter meter_{};
   Pacer pacer_{[this](Op op, std::span<Call> calls) {
@@ -222,6 +240,22 @@ TEST(Pacer, SlowBranchesDelayNoFirstReplyAndReopeningsOnlyUntilTheirOwnHaveCome)
 TEST(Pacer, AQueueOnTheWayBackDoesNotHoldUpFirstReplies) {
   const Path path{.inbound_growth = 0.2};
   EXPECT_LT(Recovery(path).run().resumed_after, goal(path));
+}
+
+// Peers that lose their backlog together retry together, and impatient ones then give up.
+TEST(Pacer, ReopeningsDoNotOverrunTheWayBackAtTheRateOfFirstReplies) {
+  for (const Millis backlog_ms : {4, 8, 13}) {
+    const Path path{
+        .sessions = 900, .packets_per_ms = 3, .round_trip = 60, .backlog_ms = backlog_ms};
+    const Outcome outcome = Recovery(path).run();
+    EXPECT_LT(outcome.dropped_backlogs, 20) << backlog_ms;
+    EXPECT_LT(outcome.reopened_after, 1500 + path.sessions * backlog_ms * 11 / 10) << backlog_ms;
+  }
+}
+
+TEST(Pacer, ReopeningsDoNotWaitForProbesThatCannotLeave) {
+  const Outcome outcome = Recovery({.packets_per_ms = 1000, .refuses_probes = true}).run();
+  EXPECT_LT(outcome.reopened_after, 4000);  // At the first rate they take 2,800 ms.
 }
 
 TEST(Pacer, ASlowLinkIsNeitherFilledWithProbesNorLeftIdle) {

@@ -1,6 +1,7 @@
 #include "daemon/sessions/pacer.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protocol/window.hpp"
@@ -89,6 +90,8 @@ void Pacer::recover(protocol::u8 service) {
     const auto panel = panels_.find(service);
     pace_ = {0, panel != panels_.end() ? panel->second.round_trip() : 0};
     ack_clock_ = {};
+    flight_.reset();
+    if (panel != panels_.end() && panel->second.round_trip() != 0) flight_.emplace();
     has_reopened_ = false;
     waiting_ = joined_ = 0;
   }
@@ -132,9 +135,18 @@ void Pacer::probe(Millis time) {
   pace_.set_silence(silence == protocol::kNever ? 0 : silence);
 }
 
+Millis Pacer::heard_up_to() const {
+  Millis time = 0;
+  for (const auto& [service, panel] : panels_) {
+    if (recovering_.contains(service)) time = std::max(time, panel.heard_up_to());
+  }
+  return time;
+}
+
 bool Pacer::may_reopen(Millis time) const {
   const bool have_joined = joined_ >= waiting_ - waiting_ / 8 || time - began_at_ >= kHeadStartMs;
-  return have_joined && !stragglers_.are_many() && !reopenings_.empty();
+  const bool has_room = !is_on_ || !flight_ || flight_->room() > 0;
+  return have_joined && has_room && !stragglers_.are_many() && !reopenings_.empty();
 }
 
 bool Pacer::is_wanted(Millis time) const {
@@ -163,6 +175,7 @@ void Pacer::run(Meter& meter, Millis time) {
   ack_clock_.read(meter.acknowledged, is_pressed(), time);
   pace_.set_proven_rate(has_reopened_ ? 0 : ack_clock_.rate(pace_.usual_round_trip()));
   pace_.pass_time(time - std::exchange(ran_at_, time), is_held_back_);
+  if (flight_) flight_->read(pace_, heard_up_to(), time);
   meter.packet_ns = static_cast<i64>(1e9 / pace_.rate());
   meter.until = is_on_ ? time + protocol::kMeterLifeMs : 0;
   give_turns(meter, time);
@@ -191,6 +204,8 @@ void Pacer::give_turns(Meter& meter, Millis time) {
 // charges the meter for the segments that it makes, and this for the output that a turn sets off.
 void Pacer::serve(Line& line, Op op, i64 packets_set_off, Meter& meter, Millis time) {
   i64 left = is_on_ ? credit(meter, time) : INT64_MAX;
+  const bool flies = is_on_ && flight_ && op == Op::reopen;
+  if (flies) left = std::min(left, static_cast<i64>(std::ceil(flight_->room())) * meter.packet_ns);
   const bool opens = op == Op::reopen || &line == &requests_;
   std::vector<protocol::Call> calls;
   for (; left > 0 && !line.empty() && calls.size() < kLargestBatch; line.pop_front()) {
@@ -203,6 +218,7 @@ void Pacer::serve(Line& line, Op op, i64 packets_set_off, Meter& meter, Millis t
   call_filter_(op, calls);
   const i64 sent = std::ranges::count(calls, protocol::Status::ok, &protocol::Call::status);
   if (is_on_) charge(meter, sent * packets_set_off, time);
+  if (flies) flight_->add(static_cast<double>(sent * (packets_set_off + 1)), time);
 }
 
 }  // namespace holdfast::daemon

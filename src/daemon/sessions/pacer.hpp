@@ -3,9 +3,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "daemon/sessions/ack_clock.hpp"
+#include "daemon/sessions/flight.hpp"
 #include "daemon/sessions/panel.hpp"
 #include "daemon/sessions/stragglers.hpp"
 #include "protocol/queue.hpp"
@@ -70,6 +72,7 @@ class Pacer {
     return is_pressed() || !unconfirmed_.empty() || !repeats_.empty() || !reopenings_.empty();
   }
   [[nodiscard]] bool is_recovering() const { return has_queue() || are_ticks_waiting_; }
+  [[nodiscard]] Millis heard_up_to() const;
   [[nodiscard]] bool may_reopen(Millis time) const;
   [[nodiscard]] bool is_wanted(Millis time) const;
   [[nodiscard]] protocol::i64 credit(const protocol::Meter& meter, Millis time) const;
@@ -92,6 +95,7 @@ class Pacer {
   bool has_reopened_ = false;  // From then on the ACKs of first replies are too few to measure by.
   protocol::Pace pace_{0, 0};
   AckClock ack_clock_;
+  std::optional<Flight> flight_;  // None if no peer answers probes.
   Stragglers stragglers_{{}, 0};
   // One line for each protocol::Rank.
   Line requests_;

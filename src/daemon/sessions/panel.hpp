@@ -37,6 +37,7 @@ class Panel {
   [[nodiscard]] bool is_learning() const { return turns_ < kLessons * members_.size(); }
   // The median of those, or zero.
   [[nodiscard]] Millis round_trip() const;
+  [[nodiscard]] Millis heard_up_to() const { return heard_up_to_; }
 
   // Whether a quarter of these sessions are its members. The sample grows as more peers are heard.
   [[nodiscard]] bool represents(const std::vector<SessionRef>& sessions) const;
