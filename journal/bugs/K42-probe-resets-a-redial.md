@@ -14,10 +14,12 @@ takes that for a simultaneous open, and the tombstone reset its SYN-ACK.
 connection. The SYN has moved to the end of the old output, since the RST behind it had exactly the new connection's RCV.NXT.
 
 **A failed attempt.** The SYN first had no options. Linux scales its window after a simultaneous open all the same, so a download crawled at 63 bytes
-a segment. The SYN now has the options of the old session.
+a segment. The SYN now has the options of the old session, and always offers scaling. Until 0.6.0 a peer was refused if only its new connection had scaling.
 
-**Test.** `test_a_peer_that_is_dialling_from_its_old_port_connects_after_a_reboot` in `tests/wire/test_resets.py`, which failed without the fix.
+It was also refused if its own SYN had arrived and the SYN-ACK had been lost, since the half-open socket was in the way. The tombstone now sends no SYN while a socket has the flow.
+
+**Test.** `test_a_peer_that_is_dialling_from_its_old_port_connects_after_a_reboot` in `tests/wire/test_resets.py`, and the two tests that follow it. Each failed without its fix.
 
 **Cost.** That connection's peer sends segments of the default size, since the SYN names no MSS.
 
-**Limit.** The peer is still refused if the service is in drain mode, if it offers scaling that the old session lacked, or if a lost SYN-ACK has left a half-open socket for the same dial.
+**Limit.** The peer is still refused if the service is in drain mode, where a new connection must be a plain one that only a listener can make, or if its own SYN crosses the tombstone's on the path.

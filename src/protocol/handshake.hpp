@@ -46,12 +46,10 @@ HOLDFAST_INLINE bool completes(const Opening& opening, const Segment& segment) {
 }
 
 // Whether this is the SYN-ACK of a peer that was dialling again from a tombstone's port, and has
-// taken that tombstone's SYN for a simultaneous open. Linux would then scale its window even if
-// that SYN had no such option.
+// taken that tombstone's SYN for a simultaneous open.
 HOLDFAST_INLINE bool answers_bare_syn(const Session& s, const Segment& segment) {
   return (segment.flags & (kSyn | kAck | kRst)) == (kSyn | kAck) && s.phase == Phase::ended &&
          s.in.last_ack_sent < 0 && !s.facts.agreed.outbound &&
-         (s.facts.agreed.scaling || !segment.has_scale) &&
          segment.ack == output_seq(s, s.out.sent + 1);
 }
 

@@ -80,9 +80,9 @@ HOLDFAST_INLINE void repeat_reset(Session& s, Made& made, const World& world) {
     // No number is safe to acknowledge, and only a SYN draws an answer without one. It is a poor
     // start for a new connection, so it never follows a RST closely. Unless the host has rebooted,
     // it also waits until a peer that was dialling again has got through. The RSTs lie before the
-    // window of a connection that it opens.
+    // window of a connection that it opens. A peer whose dial has made a socket needs no SYN.
     const bool is_late = 3 * (now - s.changed_at) >= world.hold_ms;
-    if (s.repeats != 0 && (s.reason == Reason::rebooted || is_late)) {
+    if (s.repeats != 0 && (s.reason == Reason::rebooted || is_late) && !world.socket_exists) {
       make_bare_syn(s, made.add(), now);
     }
     return make_reset(made.add(), reset_at);

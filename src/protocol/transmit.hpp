@@ -87,6 +87,7 @@ HOLDFAST_INLINE void make_idle_probe(Session& s, Segment& segment, Millis now) {
 
 // It acknowledges nothing, and a connected peer answers it with an ACK (RFC 5961 section 4). A peer
 // in SYN-SENT takes it for a simultaneous open, so it has the options that this peer last agreed.
+// It always offers scaling, since Linux would scale its window even if it did not.
 HOLDFAST_INLINE void make_bare_syn(const Session& s, Segment& segment, Millis now) {
   const Agreed& agreed = s.facts.agreed;
   segment = {};
@@ -95,7 +96,7 @@ HOLDFAST_INLINE void make_bare_syn(const Session& s, Segment& segment, Millis no
   segment.window = kSmallWindow;
   segment.has_timestamps = agreed.timestamps;
   segment.tsval = read_clock(s.clock, now);
-  segment.has_scale = agreed.scaling;
+  segment.has_scale = true;
   segment.scale = agreed.local_scale;
   segment.permits_sack = agreed.sack;
 }

@@ -6,6 +6,7 @@ namespace {
 
 TEST(Coincidence, TheTombstoneOfARefusedStoreAcknowledgesNothing) {
   Trace t;
+  t.kill_application();
   t.lose_table();
   t.refuse({.input = 100, .output_end = 30}, Reason::no_record);
   for (int tick = 0; tick < 5; ++tick) EXPECT_EQ(t.tick(), "peer: RST 30");

@@ -459,6 +459,7 @@ TEST(Refuse, AHeldSessionIsResetWithTheGivenReasonAndALiveOneIsNot) {
 
 TEST(Refuse, AfterARebootTheResetsStartWithinASecondAndGoOnUntilAnswered) {
   Trace t;
+  t.kill_application();
   t.lose_table();
   const Millis start = t.now();
   EXPECT_EQ(t.refuse(kStore, Reason::rebooted), "");

@@ -246,6 +246,46 @@ def test_a_silent_peer_is_reset_wherever_its_ack_stands(rig, tun, acknowledged):
 def test_a_peer_that_is_dialling_from_its_old_port_connects_after_a_reboot(rig, timestamps):
     """The SYN that looks for the old peer makes a simultaneous open with the new one."""
     rig.net.terminal.sysctl("ipv4.tcp_timestamps", timestamps)
+    stage, talk, peer = reboot_under_a_redial(rig)
+    with rig.net.dropping("iifname to-terminal tcp flags == syn"):
+        peer.connect_ex((HOST, PORT))
+        with pytest.raises(PuppetError, match="rebooted"):
+            talk.resume(stage.app)
+        assert select.select([], [peer], [], 10)[1]
+    assert_serves_through_a_crash(rig, stage, peer)
+
+
+def test_such_a_peer_may_offer_scaling_that_the_old_session_lacked(rig):
+    rig.net.terminal.sysctl("ipv4.tcp_window_scaling", 0)
+    stage, talk, peer = reboot_under_a_redial(rig)
+    rig.net.terminal.sysctl("ipv4.tcp_window_scaling", 1)
+    with rig.net.dropping("iifname to-terminal tcp flags == syn"):
+        peer.connect_ex((HOST, PORT))
+        with pytest.raises(PuppetError, match="rebooted"):
+            talk.resume(stage.app)
+        assert select.select([], [peer], [], 30)[1]
+    assert_serves_through_a_crash(rig, stage, peer)
+
+
+def test_such_a_peer_may_have_lost_the_listeners_syn_ack(rig):
+    stage, talk, peer = reboot_under_a_redial(rig)
+
+    def resets():
+        return sum("R" in each.flags for each in stage.capture.segments())
+
+    with rig.net.dropping("oifname to-terminal tcp flags == syn|ack"):
+        peer.connect_ex((HOST, PORT))
+        wait_until(lambda: rig.net.host.run("ss", "-Htn", "state", "syn-recv"), "a half-open one")
+        before = resets()
+        with pytest.raises(PuppetError, match="rebooted"):
+            talk.resume(stage.app)
+        wait_until(lambda: resets() >= before + 2, "the repeat that would have had a SYN")
+    assert select.select([], [peer], [], 60)[1]
+    assert_serves_through_a_crash(rig, stage, peer)
+
+
+def reboot_under_a_redial(rig):
+    """Returns the old conversation too, and a socket that has its port."""
     stage = Stage(rig)
     talk = stage.open(source_port=5000)
     talk.exchange()
@@ -259,11 +299,10 @@ def test_a_peer_that_is_dialling_from_its_old_port_connects_after_a_reboot(rig, 
     stage.app, peer = rig.start_puppet(), rig.net.terminal.open_socket()
     peer.bind((TERMINAL, 5000))
     peer.setblocking(False)
-    with rig.net.dropping("iifname to-terminal tcp flags == syn"):
-        peer.connect_ex((HOST, PORT))
-        with pytest.raises(PuppetError, match="rebooted"):
-            talk.resume(stage.app)
-        assert select.select([], [peer], [], 10)[1]
+    return stage, talk, peer
+
+
+def assert_serves_through_a_crash(rig, stage, peer):
     assert peer.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
     talk = Conversation(peer, stage.app.accept(), None)
     talk.exchange(100_000, 100_000, timeout=5)
