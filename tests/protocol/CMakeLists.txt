@@ -1,7 +1,7 @@
 add_executable(protocol_test backlog_test.cpp
                coincidence_test.cpp header_test.cpp live_test.cpp pace_test.cpp probe_test.cpp
   queue_test.cpp refill_test.cpp shift_test.cpp splice_test.cpp standards_test.cpp states_test.cpp
-  timer_test.cpp echo_test.cpp hole_test.cpp fragment_test.cpp rest_test.cpp)
+  timer_test.cpp echo_test.cpp hole_test.cpp fragment_test.cpp rest_test.cpp repair_test.cpp)
 target_compile_definitions(protocol_test PRIVATE
   ARCHITECTURE_PAGE="${PROJECT_SOURCE_DIR}/docs/architecture.md")
 target_include_directories(protocol_test PRIVATE ${PROJECT_SOURCE_DIR}/src)
