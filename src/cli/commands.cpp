@@ -158,7 +158,8 @@ void hold(const Options& options) {
 void reload(const Options& options) {
   if (options.socket_from.empty()) return void(ask(options.request));
   try {
-    ask(options.request, [](std::string_view /*line*/) {},
+    ask(
+        options.request, [](std::string_view /*line*/) {},
         daemon::load_config(options.socket_from).socket);
   } catch (const std::system_error& error) {
     if (error.code() != Errc::no_daemon) throw;

@@ -137,7 +137,8 @@ void add_readers(CLI::App& app, Options& options) {
       ->add_option("--interval", options.interval, "Seconds between looks")
       ->check(CLI::Range(0.01, 3600.0))
       ->capture_default_str();
-  watching->add_option("--count", options.count, "Stop after this many looks")->transform(decimal());
+  watching->add_option("--count", options.count, "Stop after this many looks")
+      ->transform(decimal());
   Command(app, options, "check", "Test the kernel, configuration, limits and interfaces", check)
       .json()
       .config();

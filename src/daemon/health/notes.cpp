@@ -12,7 +12,7 @@ namespace holdfast::daemon {
 
 std::istringstream read_note(const std::filesystem::path& path) {
   // The socket's folder may be open to others, so only a file that root made there is taken.
-  struct stat file {};
+  struct stat file{};
   if (lstat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode) || file.st_uid != 0) return {};
   std::istringstream words(read_file(AT_FDCWD, path));
   if (std::string boot; !(words >> boot) || boot != boot_id()) return {};
