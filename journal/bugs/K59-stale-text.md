@@ -23,5 +23,17 @@ entries of the changelog that claimed the whole of a fix that is partial.
 
 Two entries of the journal pointed to text that has gone, and now say what happened. Otherwise old entries describe the code of their day.
 
+A reading of 0.5.0's promises listed 21 more contradictions. Where the product broke a promise it was mended, as for the order of events, the roll-back of a release and the drain. These sentences were corrected:
+
+| Page | What it left out or got wrong |
+|---|---|
+| Server, steps | Input can be acknowledged before its event, as soon as it is stored. |
+| Server, configuration, commands | `abandoned = "drop"` can discard input that it has acknowledged. |
+| README, hosts | An older kernel with backports may do, and is untested. |
+| Integrating | Only C++ Streams and Sessions can follow a drain. |
+| Performance | A fourth scenario lost sessions. |
+| Library reference | Release 0.5.0 removed one C function. |
+| Operations | What bars a return to 0.4.0, the size of the tables, and what `drop-state` may reset. |
+
 **Left.** Where a page promises more than the product does, the page stands and the README lists the bug. Examples are the rehearsal's `drop-state` ([K41](K41-unclaimed-reset-at-table-loss.md)), a bad release
 ([K40](K40-bad-release-loses-sessions.md)), the host's set-ups ([K43](K43-host-set-ups.md)) and the required resume time on a shared link. No test can show a contradiction.
