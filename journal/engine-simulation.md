@@ -64,6 +64,18 @@ kind of event, and kill just after its commit.
 On the product's own journal it also found a gap in admission, in about one schedule of 600. A process loads a last batch that was never confirmed, acknowledges it by its splices, and dies before
 its own first batch. A backup from just before that batch was then admitted. The marks now rise when a store is opened.
 
+## Two disks
+With `--places`, the product's journal, store and admission run without sessions. Each batch rewrites one row that names all batches so far, and adds a record. A schedule has up to a dozen lives, with these faults:
+
+- The mirror goes away, returns later or is moved out, and the directory is lost or restored from a backup.
+- A start, with or without an acceptance, or the erasure after a stop is killed at some write. Half of the repairs of a returned mirror are killed again and again, a write later each time.
+- A block of a log or a file of records is damaged, if the other copy has it.
+- All disks and the marks are rolled back together, with or without a back end that keeps the high-water mark.
+- One disk fails every change from some point on, or both are full.
+
+No confirmed batch may be lost while a copy has it, no record may come as damaged, and a store that has gone back must have `may_repeat`. The planted bugs MI1 to MI5 each fail one of those. MI1 shows only without a high-water mark, and only if the abandoned
+log is longer than one write of a repair. It has no plain server, and no disk loses all that is unsynced. A kill falls between the writes of two threads, so a seed need not repeat exactly.
+
 ## What it cannot see
-A sync that the store leaves out, since only the last write is ever torn. Damage, a full disk, encryption, a standby, TLS, several stores and real races between threads
+A sync that the store leaves out, since only the last write is ever torn. Sessions under damage or on a full disk, encryption, a standby, TLS, several stores and real races between threads
 are missing too. The store's own tests and the kernel tests have those.

@@ -8,9 +8,10 @@ Status: fixed
 
 **Cause.** `on_due` had no crash guard.
 
-**Fix.** A row earns strikes as a session does. At the limit it is kept, and waits a minute after each start, as it does with
-steps.
+**Fix.** A row earns strikes as a session does. At the limit it is kept and set aside, as it is with steps.
 
 **Tests.** `tests/server/test_blame.py`: `test_a_due_row_that_always_fails_stops_no_session`.
 
-**Cost.** The worker still crashes once a minute until a release can handle the row.
+**What is left.** The worker still crashes until a release can handle the row. Since [EN7](EN7-blame-counts-deaths.md) the pauses double, which gives about twelve deaths in the first day and one in the second.
+A failure may pass, as when a database comes back, and only another try can show that. So an event that is never given up must be tried for ever. Giving it up would lose a reversal or a record that a mended release could still handle,
+and a try in a forked child is unsafe in a program with threads.

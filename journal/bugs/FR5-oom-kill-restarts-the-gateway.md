@@ -11,4 +11,4 @@ All four workers restarted 16 times in 17 s, and other terminals waited up to 5.
 
 **Fix.** The units set `OOMPolicy=continue`, and the cure of [EN7](EN7-blame-counts-deaths.md) gives the sender its 15 minutes.
 
-**Test.** Only the finder's script, `field/oom_kill_skips_setting_aside.py` in `tests/finds/`, which needs a guest.
+**Tests.** `tests/install/test_units.py` checks the setting in both units. The finder's script, `field/oom_kill_skips_setting_aside.py` in `tests/finds/`, shows its effect and needs a guest.

@@ -6,8 +6,11 @@ Status: open
 
 **How it shows.** Four unconfirmed leads remain: a queued RST may reach the next socket, a partial flush of the ruleset may leave retries unanswered, `Stream::input()` may lose a wake-up, and Netty's `bind(port)` may omit IPv6.
 
-**Cause.** None was traced.
+**What is known of each.**
 
-**To try.** Try to reproduce each.
+- Netty's `bind(port)` does omit IPv6. Java makes that address `0.0.0.0`, which its own sockets turn into `::` and we take as it is. Doing the same would open IPv6 for each program that binds to `0.0.0.0` as the manual does, so a program that wants both families binds to `::`.
+- A later test looked for [the queued RST](../reports/core-after-the-fixes.md) in 1,760 downloads behind a standing queue, and found none that did harm.
+- `Stream::input()` can end a suspect's time aside, but it then returns that input itself, and a Stream that stays hidden always sets a time to look again. This is by reading alone.
+- The partial flush was not tried again. `tests/daemon/test_hooks.py` shows that the rules come back after 300 flushes in a row, but not what happens to a retransmission meanwhile.
 
 **Test.** There is none.

@@ -27,7 +27,7 @@ now keeps where each of its last eight openings began. If a later one lacked the
 (`test_a_plain_store_that_overtakes_its_old_mirror_overwrites_only_its_own_past`). Once eight more openings have begun beyond the mirror's end, nothing shows
 that, and the abandoned history is overwritten. The history that has served last loses nothing either way.
 
-**What is not covered.** The engine's simulation has no separate mirror, so it does not reach these faults.
+**In the simulation.** `engine-simulation --places` finds MI1 to MI5 when their fixes are taken out, as [its account](../engine-simulation.md#two-disks) says.
 
 **Tests.** `tests/store/two_histories_test.cpp` stops a repair at every write, with either copy as the abandoned one. MI2 has
 `test_a_clean_stop_does_not_prefer_an_abandoned_mirror_that_has_returned` in `tests/server/test_returning_copies.py`. All failed without the fix.

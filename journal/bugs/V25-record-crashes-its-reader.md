@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `test_a_record_that_keeps_crashing_its_reader_stops_no_session` in `tests/server/test_blame.py`, which failed without the fix.
 
-**Cost.** The worker still dies once a minute until the program is mended, and once more at each restart.
+**What is left.** The worker still dies until the program is mended, after pauses that double. [F7](F7-due-row-crashes-for-ever.md) says why that cannot end sooner.

@@ -1,6 +1,6 @@
 # V26. A disk that records had filled stayed full if `on_records` wrote a row
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the operator's tools and the store, by a model that had not written them.
 
@@ -17,4 +17,4 @@ else, and a quota is not seen.
 
 **Cost.** Input waits up to 1 GiB sooner. A backlog of over 0.5 MiB costs one `fstatvfs` for each call of the reader.
 
-**What is left.** Many senders can still fill a very small disk: [X43](X43-many-senders-fill-the-disk.md).
+**Related.** [X43](X43-many-senders-fill-the-disk.md) is the same with many senders, and [RG2](RG2-records-in-the-log-free-no-room.md) is a disk that another file has filled.

@@ -1,6 +1,7 @@
 #include "engine/backlog.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace holdfast::engine {
 namespace {
@@ -10,20 +11,22 @@ constexpr std::uint64_t kSmallBacklog = std::uint64_t{1} << 20;
 // Room for two full logs, for the batches that are under way when the limit is reached, for their
 // records' move to files, and for the input that then waits.
 constexpr std::uint64_t kWorkingRoom = std::uint64_t{1} << 30;
+// Input that waits is stored, and becomes records all at once when the reader is back.
+constexpr std::uint64_t kLeastRoomForInput = kWorkingRoom / 4;
+constexpr std::uint64_t kBoundless = UINT64_MAX / 2;
 
 // Records must not fill the disk, since a reader that changes anything needs a batch to free them.
-std::uint64_t limit_for(const ports::Journal& journal, std::uint64_t bytes, std::uint64_t chosen) {
-  const auto unused = bytes < kSmallBacklog / 2 ? std::nullopt : journal.room();
-  if (!unused) return chosen;
-  const std::uint64_t room = bytes + *unused;
-  return std::min(chosen, std::max({kSmallBacklog, room / 3, room - std::min(room, kWorkingRoom)}));
+std::uint64_t limit_for(std::uint64_t room) {
+  return std::max({kSmallBacklog, room / 3, room - std::min(room, kWorkingRoom)});
 }
 
 }  // namespace
 
 bool Backlog::review(const ports::Journal& journal) {
   const std::uint64_t bytes = journal.backlog_bytes();
-  limit_ = limit_for(journal, bytes, options_.max_record_backlog);
+  const std::uint64_t unused =
+      bytes < kSmallBacklog / 2 ? kBoundless : journal.room().value_or(kBoundless);
+  limit_ = std::min(options_.max_record_backlog, limit_for(bytes + unused));
   const Level before = level_;
   if (bytes > limit_) {
     if (!is_full()) options_.log("input waits for the record reader");
@@ -35,7 +38,8 @@ bool Backlog::review(const ports::Journal& journal) {
     level_ = Level::low;
     options_.log("input goes on");
   }
-  return level_ != before;
+  const bool is_cramped = is_full() && unused < kLeastRoomForInput;
+  return std::exchange(is_cramped_, is_cramped) != is_cramped || level_ != before;
 }
 
 }  // namespace holdfast::engine

@@ -13,18 +13,20 @@ class Backlog {
   explicit Backlog(const Options& options)
       : options_(options), limit_(options.max_record_backlog) {}
 
-  // True if the level has changed.
+  // True if the level has changed, or is_cramped().
   bool review(const ports::Journal& journal);
 
   // A small disk lowers it.
   [[nodiscard]] std::uint64_t limit() const { return limit_; }
   [[nodiscard]] bool is_low() const { return level_ == Level::low; }
   [[nodiscard]] bool is_full() const { return level_ == Level::full; }
+  // It is full, and the disk has no room for input that would only wait.
+  [[nodiscard]] bool is_cramped() const { return is_cramped_; }
   // Whether a record that the session appends now counts as late.
   [[nodiscard]] bool counts(bool upstream) const { return upstream ? is_full() : !is_low(); }
   // An upstream may be what confirms the records, so it waits only for its own.
   [[nodiscard]] bool holds_back(bool upstream, std::uint64_t late_bytes) const {
-    if (upstream) return late_bytes > options_.max_record_backlog / kUpstreamShares;
+    if (upstream) return late_bytes > limit_ / kUpstreamShares;
     return is_full() || late_bytes > options_.max_record_backlog / kShares;
   }
 
@@ -39,6 +41,7 @@ class Backlog {
   const Options& options_;
   std::uint64_t limit_;
   Level level_ = Level::low;
+  bool is_cramped_ = false;
 };
 
 }  // namespace holdfast::engine

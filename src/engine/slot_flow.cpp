@@ -85,7 +85,9 @@ void Slot::end_if_bloated() {
 }
 
 bool Slot::is_left_unread() const {
-  return came_at_full_backlog_ && line_->is_established() && !progress().discards_input;
+  const bool lacks_room = shared_.backlog.is_cramped() && !is_upstream();
+  return (came_at_full_backlog_ || lacks_room) && line_->is_established() &&
+         !progress().discards_input;
 }
 
 bool Slot::shuts_window() const {
@@ -119,8 +121,7 @@ bool Slot::overruns_close() const {
 void Slot::end_if_overrunning() {
   if (!overruns_close()) return;
   if (is(Phase::open)) line_->trim();
-  if (line_->unacknowledged() > 0 && reviews_ * Waits::kBetweenReviews < order::kLongestCatchUp)
-    return;
+  if (line_->unacknowledged() > 0 && reviews_ < Waits::kReviewsToStandStill) return;
   end(std::make_error_code(std::errc::message_size));
 }
 

@@ -20,7 +20,8 @@ add_executable(engine_bench_test endings_test.cpp requests_test.cpp turns_test.c
 target_link_libraries(engine_bench_test PRIVATE engine_world GTest::gmock GTest::gtest_main)
 gtest_discover_tests(engine_bench_test TEST_PREFIX engine.)
 
-add_library(engine_models OBJECT application.cpp checker.cpp main.cpp peers.cpp schedule.cpp)
+add_library(engine_models OBJECT application.cpp checker.cpp main.cpp peers.cpp places.cpp
+            schedule.cpp)
 target_link_libraries(engine_models PUBLIC engine_world CLI11::CLI11)
 
 add_executable(engine-simulation)
@@ -28,7 +29,9 @@ target_link_libraries(engine-simulation PRIVATE engine_models engine_world)
 add_test(NAME engine.schedules COMMAND engine-simulation --schedules 1000)
 add_test(NAME engine.senders COMMAND engine-simulation --senders --schedules 1000)
 add_test(NAME engine.limit COMMAND engine-simulation --limit --schedules 400)
-set_tests_properties(engine.schedules engine.senders engine.limit PROPERTIES TIMEOUT 900)
+add_test(NAME engine.places COMMAND engine-simulation --places --schedules 200)
+set_tests_properties(engine.schedules engine.senders engine.limit engine.places
+                     PROPERTIES TIMEOUT 900)
 # About one schedule in a million reaches each of these.
 add_test(NAME engine.unreadable_records COMMAND engine-simulation --seed 5107134)
 add_test(NAME engine.unfit_release COMMAND engine-simulation --seed 37061018219)

@@ -253,6 +253,19 @@ TEST_F(Closes, KeepLittleOfAnUploadThatWasRefusedAndSendTheRefusalFirst) {
   EXPECT_GE(undelivered().front().size() + 7, peer.acknowledged);
 }
 
+TEST_F(Closes, LetASlowReaderHaveTheReplyAlthoughItHasSentTooMuch) {
+  options.takes_input_at_close = false;
+  Connection& peer = open();
+  peer.reads_up_to = 0;
+  send(peer, "123");
+  end(&Transaction::close, peer);
+  peer.send(std::string(20'000, 'x'));
+  for (; peer.reads_up_to <= 3; ++peer.reads_up_to) {
+    for (int second = 0; second < 25; ++second) run_for(1s);
+  }
+  EXPECT_EQ(peer.received, "123");
+}
+
 TEST_F(Closes, ShowAHandlerWhatItsTerminalNeverGot) {
   Connection& peer = open();
   peer.reads_up_to = 0;

@@ -17,10 +17,7 @@ Journal::Journal(const Start& start, Marks& marks, Network& network, ports::Load
       network_(network),
       accepts_loss_(start.accepts_loss),
       lease_(lease_for(start)),
-      real_({.lease = *lease_,
-             .mirror = start.mirrored ? start.directory / store::kInnerMirror : "",
-             .steps = start.steps},
-            *this, loaded) {
+      real_({.lease = *lease_, .mirror = start.mirror, .steps = start.steps}, *this, loaded) {
   machine::let_threads_finish();
   for (const auto& session : loaded.sessions) {
     Connection& peer = network_.connections.at(session->streams.id);
@@ -33,7 +30,8 @@ recovery::Admission Journal::admission() const {
   return {{.records_file = marks_.boot,
            .mark = marks_.values[Mark::change],
            .sequence = marks_.values[Mark::application],
-           .forked = host::BacklogMark::of(marks_.values[Mark::backlog]).forked},
+           .forked = host::BacklogMark::of(marks_.values[Mark::backlog]).forked,
+           .high_water = marks_.high_water},
           false};
 }
 
@@ -50,7 +48,7 @@ void Journal::store_is_open(store::Store& /*store*/, const store::Recovered& fou
 }
 
 void Journal::set_mark(Mark kind, std::uint64_t value) {
-  if (!lease_->fenced()) marks_.values[kind] = value;
+  if (!lease_->fenced() && !machine::was_killed()) marks_.values[kind] = value;
 }
 
 void Journal::release_records(std::size_t count, bool with_effects) {
@@ -68,7 +66,9 @@ void Journal::start_batch(Time now, bool last) {
 bool Journal::finish_batch() {
   if (machine::now() < synced_at_) return false;
   synced_at_ = kNever;
-  while (!real_.finish_batch()) machine::let_threads_finish();
+  for (; !real_.finish_batch(); machine::let_threads_finish()) {
+    if (real_.store().disk_full()) return false;
+  }
   machine::let_threads_finish();
   for (const store::Durable& each : real_.durable()) {
     const auto peer = network_.connections.find(each.id);

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "host/journal.hpp"
 #include "network.hpp"
@@ -18,13 +19,14 @@ class Refused : public std::exception {};
 struct Marks {
   std::uint64_t boot = 1;
   std::map<Mark, std::uint64_t> values;
+  std::optional<std::uint64_t> high_water;  // The back end keeps this one.
 };
 
 class Journal final : public ports::Journal, private host::Registry {
  public:
   struct Start {
     std::filesystem::path directory;
-    bool mirrored = false;
+    std::filesystem::path mirror;
     bool steps = true;
     bool takes_over = false;
     bool accepts_loss = false;
@@ -36,6 +38,7 @@ class Journal final : public ports::Journal, private host::Registry {
   // For the batches that start from now on.
   void set_sync_time(Duration time) { sync_time_ = time; }
   [[nodiscard]] Time synced_at() const { return synced_at_; }
+  [[nodiscard]] std::uint64_t position() const { return position_; }
   [[nodiscard]] std::uint64_t started() const { return started_; }
   [[nodiscard]] std::uint64_t finished() const { return finished_; }
 
@@ -78,7 +81,7 @@ class Journal final : public ports::Journal, private host::Registry {
   void store_is_open(store::Store& store, const store::Recovered& found) override;
   [[nodiscard]] std::uint64_t mark(Mark kind) override { return marks_.values[kind]; }
   void set_mark(Mark kind, std::uint64_t value) override;
-  void batch_is_durable(std::uint64_t /*position*/) override {}
+  void batch_is_durable(std::uint64_t position) override { position_ = position; }
   [[nodiscard]] bool has_ticket(const store::SavedSession& /*session*/) const override {
     return true;
   }
@@ -95,6 +98,7 @@ class Journal final : public ports::Journal, private host::Registry {
   host::Journal real_;
   Duration sync_time_{};
   Time synced_at_ = kNever;
+  std::uint64_t position_ = 0;
   std::uint64_t started_ = 0;
   std::uint64_t finished_ = 0;
 };

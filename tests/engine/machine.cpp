@@ -28,6 +28,8 @@ constexpr std::size_t kSector = 512;
 std::atomic<Time> clock_time = kEpoch;
 std::atomic<Time> reads_fail_until;
 std::atomic<bool> doomed = false;
+std::atomic<bool> counts_together = false;
+std::atomic<bool> is_full = false;
 std::atomic<bool> loses_power = false;
 std::array<std::atomic<int>, 2> changes_left;
 thread_local Dice chance(0);
@@ -37,7 +39,8 @@ enum class Fate : std::uint8_t { done, torn, lost };
 Fate fate_of_change(int fd) {
   if (!doomed) return Fate::done;
   const std::string path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd));
-  const int left = changes_left[path.find("/mirror") == std::string::npos ? 0 : 1]--;
+  const int left =
+      changes_left[counts_together || path.find("/mirror") == std::string::npos ? 0 : 1]--;
   errno = EIO;
   if (left == 0) return Fate::torn;
   return left > 0 ? Fate::done : Fate::lost;
@@ -79,7 +82,16 @@ void doom_disk(int first_copy, int mirror, bool power_fails) {
   doomed = true;
 }
 
-void revive_disk() { doomed = false; }
+void kill_after(int changes) {
+  counts_together = true;
+  doom_disk(changes, 0, false);
+}
+
+bool was_killed() { return counts_together && changes_left[0] < 0; }
+
+void fill_disks() { is_full = true; }
+
+void revive_disk() { doomed = counts_together = is_full = false; }
 
 void fail_reads_until(Time time) { reads_fail_until = time; }
 
@@ -103,6 +115,10 @@ WRAP(ssize_t, pread, int fd, void* bytes, size_t length, off_t offset) {
 }
 
 WRAP(ssize_t, pwrite, int fd, const char* bytes, size_t length, off_t offset) {
+  if (is_full) {
+    errno = ENOSPC;
+    return -1;
+  }
   const Fate fate = fate_of_change(fd);
   if (fate == Fate::done) return real_pwrite(fd, bytes, length, offset);
   Dice dice(now().time_since_epoch().count());

@@ -52,6 +52,12 @@ void advance_to(Time time);
 // After so many more changes to each copy of the store, one is torn and the rest fail. A kill
 // leaves the start of a write, and a power failure any of its sectors.
 void doom_disk(int first_copy, int mirror, bool power_fails);
+// The same, but the changes to all copies are counted together.
+void kill_after(int changes);
+// That has come about, so nothing that the process still does may count.
+bool was_killed();
+// Every write fails with ENOSPC.
+void fill_disks();
 void revive_disk();
 void fail_reads_until(Time time);
 

@@ -46,3 +46,18 @@ plant_in_engine(unlisted "unlisted" engine/outbox.cpp "list[first].end <= offset
 plant_in_engine(lost_update "conflict" engine/engine_commits.cpp
   "entry.op != Op::rely_on" "true")
 plant_in_engine(crash_loop "crash loop" engine/blame.cpp "death == Death::blameless" "true")
+
+# Copies are ranked by their marks and sequence numbers alone.
+plant_in_engine(MI1 "destroyed" store/survey.cpp "const auto best = choose_copy(candidates)"
+  "for (Copy& each : copies.all) each.half_made = false$<SEMICOLON> \
+const std::optional<std::size_t> best = std::ranges::max_element(candidates, {}, [](auto& it) { \
+return std::tuple(it.last.has_value(), !it.standing.refuted, it.sequence(), ~it.damage)$<SEMICOLON> \
+}) - candidates.begin()" --places)
+plant_in_engine(MI2 "destroyed" store/erase_dead_data.cpp "gate.keeps_births = true"
+  "gate = Gate(std::bind(std::identity(), Standing()), std::bind(std::identity(), 0))" --places)
+plant_in_engine(MI3 "unread" store/mirrored_writer.cpp "directories, records).finish()"
+  "directories, records)" --places)
+plant_in_engine(MI4 "unread" store/survey.cpp
+  "find_shared_end(twin, copies, result.found.records, store_id)" "0" --places)
+plant_in_engine(MI5 "unmarked" recovery/admission.cpp "return is_stale(copy) || ("
+  "return is_stale(copy) || (!witness_.high_water && " --places)

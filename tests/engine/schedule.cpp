@@ -9,6 +9,7 @@
 #include "holdfast/error.hpp"
 #include "journal.hpp"
 #include "peers.hpp"
+#include "places.hpp"
 
 namespace holdfast::simulated {
 namespace {
@@ -182,7 +183,7 @@ class Schedule : Host {
   // False if the store is refused. `history` is of the copy that is in place.
   bool start(Journal::Start how, const History* history = nullptr) try {
     how.directory = store();
-    how.mirrored = mirrored_;
+    if (mirrored_) how.mirror = store() / store::kInnerMirror;
     how.steps = has_steps;
     trace("starts: steps {}, framing {}, takeover {}, accepts {}", has_steps,
           options.framing.has_value(), how.takes_over, how.accepts_loss);
@@ -326,6 +327,7 @@ void run_schedule(std::uint64_t seed, Variant variant, const fs::path& folder, T
   fs::remove_all(folder);
   fs::create_directory(folder);
   machine::reset(seed);
+  if (variant.has_places) return run_places(seed, folder, tally);
   Schedule(seed, variant, folder, tally).run();
 }
 

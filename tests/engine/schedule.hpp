@@ -13,7 +13,8 @@ using Tally = std::map<std::string_view, std::uint64_t>;
 struct Variant {
   // The peers have addresses, send buffers and paths, and the application has no bug.
   bool has_senders = false;
-  bool has_limit = false;  // On the wait for earlier input.
+  bool has_limit = false;   // On the wait for earlier input.
+  bool has_places = false;  // The faults are those of two disks, and there are no sessions.
 };
 
 // Runs traffic and faults that follow from the seed, and then lets all work end. It keeps its

@@ -308,6 +308,37 @@ TEST_F(Waits, AStoredTimerNeedsNoMarkIfItsTerminalIsOnlyLate) {
   EXPECT_THAT(book, ElementsAre("timer"));
 }
 
+TEST_F(Waits, AStepOfAMinuteIsNeverBlamedForTheCrashesBesideIt) {
+  options.style = engine::Options::Style::steps;
+  Connection& slow = open();
+  Connection& deadly = open();
+  takes_events = false;
+  slow.send("report\n");
+  deadly.send("poison\n");
+  std::optional<Event> out;
+  int deadly_calls = 0;
+  for (const Time end = machine::now() + 20min; machine::now() < end; run_for(100ms)) {
+    while (const auto event = engine().take(machine::now())) {
+      if (event->id.subject.id == slow.id) {
+        out = event;
+      } else if (event->id.kind == Kind::message) {
+        out.reset();
+        die(Death::fault);
+        ++deadly_calls;
+      } else {
+        engine().commit(*event, {}, machine::now());
+      }
+    }
+    if (out && machine::now() >= out->given_at + 1min) {
+      engine().commit(*std::exchange(out, {}), {}, machine::now());
+      slow.send("report\n");
+    }
+    ASSERT_FALSE(engine().find(slow.id)->is_set_aside());
+  }
+  EXPECT_FALSE(slow.error);
+  EXPECT_GE(deadly_calls, 3);
+}
+
 TEST_F(Waits, ATimeOutIsMarkedIfAnUpstreamsAnswerHasThrown) {
   answers_throw = true;
   open(true).send("pay\nanswer\n");

@@ -1,6 +1,6 @@
-"""What a silent upstream still costs."""
-from harness import TERMINAL, receive
-from known import PROMPTLY, start_python
+"""What a silent upstream and a slow back end cost."""
+from harness import TERMINAL, receive, wait_until
+from known import PROMPTLY, known_issue, start_python, wait_for_line
 
 LONGEST_SILENCE = 30
 
@@ -34,3 +34,29 @@ def test_a_silent_upstream_that_was_closed_is_dialled_again(rig):
                        f" add rule ip wall c tcp sport {port} drop")
     listener.settimeout(2 + LONGEST_SILENCE + 2 * PROMPTLY)
     listener.accept()
+
+
+SLOW_READER = """
+import holdfast, sys, time
+class Reader(holdfast.Handler):
+    def on_input(self, connection, data):
+        connection.append_record(data)
+        return len(data)
+    def on_records(self, records):
+        print("began", flush=True)
+        time.sleep(3)
+        print("finished", flush=True)
+        return len(records)
+options = holdfast.ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1])
+sys.exit(holdfast.serve(options, Reader()))
+"""
+
+
+@known_issue("KB18", "a callback that blocks is taken for one that hangs", timing=True)
+def test_a_slow_back_end_gets_no_worker_killed(rig):
+    rig.start_daemon()
+    server = start_python(rig, SLOW_READER)
+    wait_for_line(server, "serving")
+    rig.connect().sendall(b"pay")
+    wait_until(lambda: "finished" in server.output() or server.output().count("began") > 1)
+    assert server.output().count("began") == 1

@@ -65,7 +65,6 @@ def test_records_can_wait_on_a_file_system_without_a_size(rig):
         assert peer.recv(1) == b"r"
 
 
-@known_issue("X43", "many senders of records still fill a very small disk for good", timing=True)
 def test_many_senders_leave_room_for_a_reader_that_keeps_rows(rig):
     rig.start_daemon()
     (rig.dir / "store.hold").touch()
@@ -86,3 +85,23 @@ def test_many_senders_leave_room_for_a_reader_that_keeps_rows(rig):
     newcomer.settimeout(8)
     newcomer.sendall(b"echo k\n")
     assert newcomer.recv(1) == b"k"
+
+
+@known_issue("RG2", "records that are only in a log free no room", timing=True)
+def test_the_back_ends_return_frees_room_on_a_disk_that_another_file_has_filled(rig):
+    rig.start_daemon()
+    (rig.dir / "store.hold").touch()
+    server = start_on_tmpfs(rig, "24m", program("holdfast-testbed"), endpoint(HOST), env={})
+    peer = rig.connect()
+    request = b"record " + b"x" * 500_000 + b"\necho k\n"
+    peer.sendall(request)
+    assert receive(peer, 2) == b"k\n"
+    with contextlib.suppress(OSError), open(f"/proc/{server.pid}/root{rig.dir}/store/other",
+                                            "wb", buffering=0) as other:
+        while other.write(bytes(1 << 20)):
+            pass
+    peer.sendall(request)
+    wait_for_line(server, "disk is full")
+    (rig.dir / "store.hold").unlink()
+    peer.settimeout(2 * PROMPTLY)
+    assert peer.recv(1) == b"k"
