@@ -74,7 +74,7 @@ With `--places`, the product's journal, store and admission run without sessions
 - One disk fails every change from some point on, or both are full.
 
 No confirmed batch may be lost while a copy has it, no record may come as damaged, and a store that has gone back must have `may_repeat`. The planted bugs MI1 to MI5 each fail one of those. MI1 shows only without a high-water mark, and only if the abandoned
-log is longer than one write of a repair. It has no plain server, and no disk loses all that is unsynced. A kill falls between the writes of two threads, so a seed need not repeat exactly.
+log is longer than one write of a repair. It has no plain server, and no disk loses all that is unsynced. A kill falls between the writes of two threads, so a seed need not repeat exactly. Seed 101602 is refused although the marks know the current copy, which loses nothing and has not been traced.
 
 ## What it cannot see
 A sync that the store leaves out, since only the last write is ever torn. Sessions under damage or on a full disk, encryption, a standby, TLS, several stores and real races between threads
