@@ -11,6 +11,7 @@ import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,10 +19,13 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The {@link Rules} for classes on which reflection and serialization differ. */
 final class Forms {
@@ -31,6 +35,7 @@ final class Forms {
     switch (rule) {
       case "sound-classes" -> soundClasses();
       case "captures" -> captures();
+      case "wrapped" -> wrapped();
       case "origins" -> origins();
       case "copies" -> copies();
       case "dropped" -> dropped();
@@ -94,6 +99,50 @@ final class Forms {
       captures.redirect(List.of((Object) holder), new IdentityHashMap<>(Map.of(made, stored)));
       assert ((Supplier<?>) holder[1]).get() == stored;
     }
+  }
+
+  /** The JDK's objects are closed to reflection, and some of them hash what they hold. */
+  static void wrapped() {
+    assertGiven(List::of, list -> list.get(0));
+    assertGiven(Optional::of, Optional::get);
+    assertGiven(made -> Map.of("open", made, "other", 1), map -> map.get("open"));
+    assertGiven(made -> Collections.nCopies(99, made).toArray(), array -> array[98]);
+    assertGiven(made -> Function.identity().andThen(unused -> made), chain -> chain.apply(0));
+    assertGiven(made -> new HashSet<>(Set.of(made, 1, 2)), Forms::foundByItsHash);
+    assertGiven(made -> new HashMap<>(Map.of(made, 1)), map -> foundByItsHash(map.keySet()));
+    assertGiven(made
+        -> Stream.iterate(made, Optional::of).skip(20).findFirst().get(),
+        deep
+        -> Stream.iterate(deep, each -> ((Optional<?>) each).get()).skip(20).findFirst().get());
+    Object key = new ArrayList<>(List.of(2));
+    Map<Object, Object> otherHash = new IdentityHashMap<>(Map.of(key, new ArrayList<>(List.of(4))));
+    Rules.assertRefuses(
+        () -> new Captures().redirect(List.of(Set.of(key, 0, 1)), otherHash), "SetN");
+
+    // The first session's search passes through a service to the second's task.
+    Captures captures = new Captures();
+    List<Object> service = new ArrayList<>();
+    List<Object> made = List.of(new Payment(), new Payment());
+    made.forEach(each -> service.add(Optional.of(each)));
+    for (int i = 0; i < made.size(); i++) {
+      Payment stored = new Payment();
+      Object holder = Map.entry(service, List.of(List.of(service.get(i))));
+      captures.redirect(List.of(holder), new IdentityHashMap<>(Map.of(made.get(i), stored)));
+      assert ((Optional<?>) service.get(i)).get() == stored;
+    }
+  }
+
+  private static Object foundByItsHash(Set<Object> set) {
+    return set.stream().filter(Payment.class ::isInstance).filter(set::contains).findAny().get();
+  }
+
+  private static <T> void assertGiven(Function<Object, T> wrap, Function<T, Object> unwrap) {
+    Payment made = new Payment();
+    Payment stored = new Payment();
+    T wrapper = wrap.apply(made);
+    Supplier<Object> listener = () -> unwrap.apply(wrapper);
+    new Captures().redirect(List.of(listener), new IdentityHashMap<>(Map.of(made, stored)));
+    assert listener.get() == stored : wrapper.getClass();
   }
 
   /** A replay adds to a collection that has been loaded, or under a key that it computes. */

@@ -4,11 +4,14 @@ import holdfast.netty.Declare;
 import holdfast.netty.Kept;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.MessageToMessageDecoder;
 import io.netty.util.AttributeKey;
 import java.io.Serializable;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Handlers that answer "sell" with a total, by variant of {@link Tills}. */
@@ -17,8 +20,13 @@ final class Totals {
 
   static void addTo(Map<String, Supplier<ChannelHandler>> byVariant) {
     byVariant.put("captures", () -> new Captures(new Batch()));
-    byVariant.put("lazy-key", () -> new InAttribute(() -> Lazy.KEY));
+    byVariant.put("one-set", InOneSet::new);
+    byVariant.put("lazy-key", () -> new InAttribute(Totals::lazyKey));
     byVariant.put("late-key", () -> new InAttribute(() -> Declare.keptAttribute("total")));
+  }
+
+  private static AttributeKey<Integer> lazyKey() {
+    return System.getProperty("moved") == null ? Lazy.KEY : Moved.KEY;
   }
 
   private static final class Batch implements Serializable {
@@ -33,6 +41,11 @@ final class Totals {
         Declare.keptAttribute(System.getProperty("key", "total"));
   }
 
+  private static final class Moved {
+    private static final AttributeKey<Integer> KEY =
+        Declare.keptAttribute(System.getProperty("moved", "unused"));
+  }
+
   private static final class InAttribute extends MessageToMessageDecoder<String> {
     private final Supplier<AttributeKey<Integer>> key;
 
@@ -43,6 +56,21 @@ final class Totals {
       var total = context.channel().attr(key.get());
       total.set(total.get() == null ? 1 : total.get() + 1);
       out.add("say total " + total.get());
+    }
+  }
+
+  /** Nothing but the listener tells its two batches apart. */
+  private static final class InOneSet extends ChannelInboundHandlerAdapter {
+    @Kept private final Set<Batch> batches = new HashSet<>();
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      Batch sales = new Batch();
+      batches.addAll(List.of(sales, new Batch()));
+      context.channel().closeFuture().addListener(closed -> System.out.println(batches.size()));
+      if (Boolean.getBoolean("captures"))
+        context.channel().closeFuture().addListener(closed -> System.out.println(sales.sum));
+      context.fireChannelActive();
     }
   }
 

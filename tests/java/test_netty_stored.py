@@ -1,14 +1,17 @@
 """What a restart or another release makes of stored state. See Totals.java and Forms.java."""
+import select
+
 import pytest
-from harness import HOST, PORT
+from harness import HOST, PORT, wait_until
 
 from jvm import java, wait_for
 from tills import Tills, expect, read_line, send
 
 
-@pytest.mark.parametrize("rule", ["sound-classes", "copies", "captures", "origins", "dropped"])
+@pytest.mark.parametrize("rule", ["sound-classes", "copies", "captures", "wrapped", "origins",
+                                  "dropped"])
 def test_the_rules_for_classes_with_a_serial_form_of_their_own(rig, rule):
-    wait_for(java(rig, "holdfast.netty.Rules", rule, native=False), "passed")
+    wait_for(java(rig, "holdfast.netty.Rules", rule), "passed")
 
 
 def sell(peer, total):
@@ -30,6 +33,14 @@ def test_listeners_and_timers_get_the_stored_objects_for_those_that_they_capture
     assert "settled 3 3 false" in site.server.output()
 
 
+def test_a_captured_object_that_a_restart_could_not_tell_from_another_is_refused(rig):
+    site = Tills(rig, "one-set")
+    site.connect()
+    site.crash("-Dcaptures=true")
+    rig.connect(timeout=60)
+    site.wait("Totals$InOneSet.batches has a Totals$Batch that is captured")
+
+
 @pytest.mark.parametrize("variant", ["lazy-key", "late-key"])
 def test_an_attribute_whose_key_is_declared_at_its_first_use_outlives_a_crash(rig, variant):
     site = Tills(rig, variant)
@@ -38,6 +49,17 @@ def test_an_attribute_whose_key_is_declared_at_its_first_use_outlives_a_crash(ri
         sell(peer, total)
         site.crash()
     sell(peer, 3)
+
+
+def test_a_release_may_move_the_key_of_an_attribute_to_another_class(rig):
+    site = Tills(rig, "lazy-key")
+    peer = site.connect()
+    sell(peer, 1)
+    site.crash("-Dkey=other", "-Dmoved=total")
+    send(peer, "sell")
+    wait_until(lambda: select.select([peer], [], [], 0)[0] or not site.server.running(), "it", 60)
+    assert "no handler keeps" not in site.server.output()
+    expect(peer, "total 2")
 
 
 def test_a_release_may_discard_a_stored_attribute_only_if_it_or_its_operator_says_so(rig):

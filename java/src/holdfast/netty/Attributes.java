@@ -69,6 +69,10 @@ final class Attributes implements AttributeMap {
     List<String> names = new ArrayList<>(values.keySet());
     names.removeIf(
         name -> Declare.claims(name, (String) remarks.get(DECLARER + name), this::loaders));
+    if (!names.stream().allMatch(Declare::isDropped)) {
+      KeyHolders.initializeFor(channel.contexts().stream().<Class<?>>map(Context::type).toList());
+      names.removeIf(name -> Boolean.TRUE.equals(Declare.isKept(AttributeKey.valueOf(name))));
+    }
     names.forEach(values::remove);
     return names;
   }

@@ -1,45 +1,65 @@
 package holdfast.netty;
 
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
- * Gives the stored objects to the handlers, timers and listeners that have captured new ones while
- * a pipeline was built again. It follows fields and arrays, and stays out of the JDK's classes.
+ * Finds the kept objects that handlers, timers and listeners have captured, in whatever they have
+ * wrapped them. After a restart those are new objects, which must give way to the stored ones. For
+ * the event loop.
  */
 final class Captures {
-  private static final int DEEPEST = 6;
-  private static final int LONGEST_ARRAY = 16;
-  private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
+  /** A search takes the nearest objects first, so only a large service reaches this limit. */
+  private static final int MOST_OBJECTS = 1 << 15;
+
+  /**
+   * An object, a hash of the fields that have led to it, and the set or map that it is a part of.
+   * What two sessions reach through the same fields is a service, which is searched only once.
+   */
+  private record Visit(Object object, int path, Object table) {
     @Override
-    protected List<Field> computeValue(Class<?> type) {
-      return Stream.<Class<?>>iterate(type, Captures::isOpen, Class::getSuperclass)
-          .flatMap(each -> Stream.of(each.getDeclaredFields()))
-          .filter(each -> !Modifier.isStatic(each.getModifiers()) && each.trySetAccessible())
-          .toList();
+    public boolean equals(Object other) {
+      return other instanceof Visit visit && visit.object == object && visit.path == path;
     }
-  };
 
-  private Map<Object, Object> replacements;
-  /** The least depth at which each object has been searched. */
-  private Map<Object, Integer> searched = new IdentityHashMap<>();
-  /** What the last session led to as well is a service, which is not searched for each of them. */
-  private Map<Object, Integer> searchedBefore;
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(object) ^ path;
+    }
+  }
 
-  /** For the event loop. */
+  private Set<Visit> recent = new HashSet<>();
+  private Set<Visit> older = Set.of();
+
+  /** @throws Refusal if a new object is a key of a table that cannot be changed */
   void redirect(List<Object> holders, Map<Object, Object> storedFor) {
     if (storedFor.isEmpty()) return;
-    replacements = new IdentityHashMap<>(storedFor);
-    storedFor.values().forEach(stored -> replacements.put(stored, stored));
-    searchedBefore = searched;
-    searched = new IdentityHashMap<>();
-    holders.forEach(holder -> redirect(holder, 0));
+    new Search(storedFor.values(), each -> storedFor.getOrDefault(each, each)).run(holders);
+  }
+
+  /**
+   * @param kept all the kept objects, each with the name of its field
+   * @param unplaced those that a restart could not match with the ones that it makes
+   * @throws Refusal if one of the latter has been captured
+   */
+  void requireNone(List<Object> holders, Map<Object, String> kept, Set<Object> unplaced) {
+    if (unplaced.isEmpty()) return;
+    new Search(kept.keySet(), each -> {
+      if (!unplaced.contains(each)) return each;
+      throw new Refusal(kept.get(each) + " has a " + each.getClass().getName() + " that is"
+          + (" captured, and that a restart could not tell from the others. Keep it in a field, in "
+             + "a")
+          + " list or under a name");
+    }).run(holders);
   }
 
   /** Whether its fields are worth a look. */
@@ -51,55 +71,77 @@ final class Captures {
     }
   }
 
-  private static boolean isOpen(Class<?> type) {
-    return type != null && type.getClassLoader() != null && !type.getName().startsWith("io.netty.");
+  static Set<Object> identitySet() { return Collections.newSetFromMap(new IdentityHashMap<>()); }
+
+  private boolean isFirst(Visit visit) {
+    if (recent.size() > MOST_OBJECTS) {
+      older = recent;
+      recent = new HashSet<>();
+    }
+    return recent.add(visit) && !older.contains(visit);
   }
 
-  /** Returns what is to take the object's place, which is itself if it could be changed. */
-  private Object redirect(Object object, int depth) {
-    if (replacements.containsKey(object)) return replacements.get(object);
-    if (!mayHoldAny(object) || depth >= searched.getOrDefault(object, DEEPEST)) return object;
-    searched.put(object, depth);
-    if (searchedBefore.containsKey(object)) return object;
-    if (object instanceof Object[] array && array.length <= LONGEST_ARRAY) {
-      for (int i = 0; i < array.length; i++) {
-        Object item = array[i];
-        Object next = redirect(item, depth + 1);
-        if (next != item) array[i] = next;
+  private final class Search {
+    private final UnaryOperator<Object> replacement;
+    private final Set<Object> seen = identitySet();
+    private final Queue<Visit> waiting = new ArrayDeque<>();
+    private final Set<Object> changedTables = identitySet();
+    private int left = MOST_OBJECTS;
+
+    /** It does not enter the {@code kept} objects. */
+    Search(Collection<Object> kept, UnaryOperator<Object> replacement) {
+      this.replacement = replacement;
+      seen.addAll(kept);
+    }
+
+    void run(List<Object> holders) {
+      holders.forEach(holder -> follow(holder, holder.getClass().hashCode(), null));
+      while (!waiting.isEmpty()) enter(waiting.poll());
+      changedTables.forEach(Captures::rehash);
+    }
+
+    private void enter(Visit visit) {
+      Object object = visit.object;
+      if (object instanceof Object[] array) {
+        for (int i = 0; i < Math.min(array.length, MOST_OBJECTS); i++) {
+          Object item = array[i];
+          Object next = follow(item, 31 * visit.path + 1, visit.table);
+          if (next != item) array[i] = next;
+        }
+      }
+      for (Field field : References.of(object)) {
+        Object value = References.read(object, field);
+        Object next = follow(value, 31 * visit.path + field.hashCode(), visit.table);
+        if (next != value) References.write(object, field, next);
       }
     }
-    return redirectFields(object, depth);
-  }
 
-  private Object redirectFields(Object object, int depth) {
-    Class<?> type = object.getClass();
-    boolean isFrozen = type.isHidden() || type.isRecord();
-    boolean isChanged = false;
-    List<Object> values = new ArrayList<>();
-    for (Field field : FIELDS.get(type)) {
-      Object value = Slot.read(object, field);
-      Object next = redirect(value, depth + 1);
-      values.add(next);
-      isChanged |= next != value;
-      if (next != value && !isFrozen) new Slot(field.getName(), object, field).set(next);
+    /** Returns what is to take the object's place. */
+    private Object follow(Object object, int path, Object table) {
+      if (object == null) return null;
+      Object next = replacement.apply(object);
+      if (next != object) {
+        if (table != null) changedTables.add(table);
+      } else if (left > 0 && mayHoldAny(object) && seen.add(object)) {
+        boolean isTable = object instanceof Set || object instanceof Map;
+        Visit visit = new Visit(object, path, isTable ? object : table);
+        left--;
+        if (isFirst(visit)) waiting.add(visit);
+      }
+      return next;
     }
-    if (!isChanged || !isFrozen) return object;
-    Object rebuilt = rebuild(type, values);
-    replacements.put(object, rebuilt);
-    return rebuilt;
   }
 
-  /** A lambda or a record has a constructor that takes its fields in their order. */
-  private static Object rebuild(Class<?> type, List<Object> values) {
+  /** A stored object has not the hash of the one that it has replaced. */
+  private static void rehash(Object table) {
+    Set<?> keys = table instanceof Map < ?, ? > map ? map.keySet() : (Set<?>) table;
+    if (keys.stream().allMatch(keys::contains)) return;
     try {
-      Constructor<?> constructor = type.getDeclaredConstructor(
-          FIELDS.get(type).stream().map(Field::getType).toArray(Class<?>[] ::new));
-      constructor.setAccessible(true);
-      return constructor.newInstance(values.toArray());
-    } catch (ReflectiveOperationException unfit) {
-      throw new Refusal(type.getName() + " has captured a kept object, and cannot be given the"
-              + " stored one. Have it read the kept field",
-          unfit);
+      Snapshot.refill(table, Snapshot.members(table));
+    } catch (UnsupportedOperationException fixed) {
+      throw new Refusal("a " + table.getClass().getName() + " has captured a kept object as a key,"
+              + " and cannot be given the stored one. Use a list",
+          fixed);
     }
   }
 }

@@ -3,7 +3,6 @@ package holdfast.netty;
 import java.io.Serializable;
 import java.lang.reflect.Field;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -27,7 +26,7 @@ final class Origins {
 
   /** Notes what the slots lead to. It passes over those objects, which are stored ones. */
   synchronized void note(String time, List<Slot> slots, Set<Object> stored) {
-    Set<Object> known = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Object> known = Captures.identitySet();
     known.addAll(byPlace.values());
     Walk walk = new Walk(object -> !known.contains(object) && !stored.contains(object), true);
     slots.forEach(slot -> walk.enter(time + slot.name(), slot.get()));
@@ -41,6 +40,15 @@ final class Origins {
     Map<String, Object> remarks = new HashMap<>(byPlace);
     remarks.values().removeIf(object -> !kept.contains(object));
     return remarks;
+  }
+
+  /** Those of the objects that can change and have no place. */
+  synchronized Set<Object> lacking(Set<Object> kept) {
+    Set<Object> rest = Captures.identitySet();
+    rest.addAll(kept);
+    byPlace.values().forEach(rest::remove);
+    rest.removeIf(Fields::isConstant);
+    return rest;
   }
 
   synchronized void retain(Set<Object> kept) {

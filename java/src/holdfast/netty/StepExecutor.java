@@ -48,7 +48,7 @@ abstract class StepExecutor extends SingleThreadEventLoop {
 
   @Override
   public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-    return schedule(callable(task), delay, unit);
+    return schedule(Executors.callable(task), delay, unit);
   }
 
   @Override
@@ -62,7 +62,7 @@ abstract class StepExecutor extends SingleThreadEventLoop {
   public ScheduledFuture<?> scheduleAtFixedRate(
       Runnable task, long delay, long period, TimeUnit unit) {
     if (!Timer.isNeeded()) return super.scheduleAtFixedRate(task, delay, period, unit);
-    return Timer.set(this, callable(task), unit.toNanos(period), true,
+    return Timer.set(this, Executors.callable(task), unit.toNanos(period), true,
         timer -> super.scheduleAtFixedRate(timer, delay, period, unit));
   }
 
@@ -70,7 +70,7 @@ abstract class StepExecutor extends SingleThreadEventLoop {
   public ScheduledFuture<?> scheduleWithFixedDelay(
       Runnable task, long delay, long pause, TimeUnit unit) {
     if (!Timer.isNeeded()) return super.scheduleWithFixedDelay(task, delay, pause, unit);
-    return Timer.set(this, callable(task), unit.toNanos(pause), true,
+    return Timer.set(this, Executors.callable(task), unit.toNanos(pause), true,
         timer -> super.scheduleWithFixedDelay(timer, delay, pause, unit));
   }
 
@@ -102,13 +102,4 @@ abstract class StepExecutor extends SingleThreadEventLoop {
   static StepExecutor current() { return CURRENT.get(); }
 
   void executeOutsideSteps(Runnable task) { super.execute(task); }
-
-  /** Unlike the JDK's, it does not hide the task from {@link Captures}. */
-  private static Callable<Object> callable(Runnable task) {
-    Objects.requireNonNull(task);
-    return () -> {
-      task.run();
-      return null;
-    };
-  }
 }
