@@ -371,7 +371,8 @@ ssize_t holdfast_stream_undelivered(const holdfast_stream* stream, const void** 
  * is none. The bytes last as the input's do. */
 int holdfast_stream_message(holdfast_stream* stream, const holdfast_framing* framing,
                             holdfast_frame* out);
-/* The same, for a caller that has run its own framing function on the input, with that result. */
+/* The same, for a caller that has run its own framing function on the input, with that result.
+ * HOLDFAST_FRAMING_RAISED gives no message, keeps the input's place, and brings an event in 1 s. */
 int holdfast_stream_message_of_size(holdfast_stream* stream, ssize_t size, size_t limit,
                                     holdfast_frame* out);
 int holdfast_stream_consume(holdfast_stream* stream, size_t size);

@@ -42,6 +42,9 @@ struct OwnerOptions {
   // Opens inactive whatever `if_taken` says, and stays so until take_if_free() or take_over(). For
   // an application whose own lock on the store decides who comes next.
   bool passive = false;
+  // If the environment has HOLDFAST_NOTIFY=1, the owner tells systemd that the process is ready,
+  // once it listens or its loop turns after a recovery or as a standby, and feeds the watchdog.
+  bool notifies_unit = true;
   // Where the owner will listen. Without `service`, it tells apart services that share `port`.
   std::optional<Address> address;
   // Lets bare Sessions commit, write and resume with no confirmed version. An old copy of the store

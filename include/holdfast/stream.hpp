@@ -216,7 +216,8 @@ class Stream {
   [[nodiscard]] bool peer_closed() const;
 
   // It has gone ahead of earlier input that may be yet to be handled, because of the order's limit,
-  // a peer that cannot be heard, or a store that has been away for the hold time.
+  // a peer that cannot be heard or has read nothing for 30 s, or a store that has been away for the
+  // hold time.
   [[nodiscard]] bool may_overtake() const;
   // A connection that opened after the first byte of input() came may have gone ahead of it.
   [[nodiscard]] bool overtaken() const;

@@ -32,6 +32,9 @@ class WaitingInput {
     Time since = Time::max();
     bool set_aside = false;  // Nothing is owed, and the rest will not be read for now.
     bool ended = false;      // The owner has seen the session's end. Say so after every reset.
+    // The input waits for output that its peer has long left unread. Others go ahead, and are
+    // marked.
+    bool peer_is_deaf = false;
 
     friend bool operator==(const Debt&, const Debt&) = default;
   };

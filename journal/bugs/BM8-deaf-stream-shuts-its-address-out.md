@@ -1,20 +1,18 @@
-# BM8. One terminal that stops reading shuts its address out of a Stream program
+# BM8. One terminal that stopped reading shut its address out of a Stream program
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes to the libraries, by a model that had not written them.
 
-**Kind.** Loss of service behind a NAT or a balancer. It is new in "Keep the place of a Stream's paused input": the same program on 0.5.0 answers all five. It follows from that commit's rule, but is not among its stated costs.
+**How it showed.** A program for 0.5.0 took a message only while the Stream had `room()`. One terminal asked for twenty downloads and stopped reading. None of five new connections from its address was answered in 40 s. No release had this.
 
-**Promise.** A program that worked on 0.5.0 goes on working, and one peer does not stall others for good.
+**Cause.** A Stream's input keeps its place while it waits for room, and by default a new connection waits without limit. So the peer alone decided how long that lasted.
 
-**How it shows.** The program takes a message only while the Stream has `room()`, and has no `set_order_limit()`, since 0.5.0 has none. One terminal asks for twenty downloads and stops reading. None of five new connections from its address was answered in 40 s (2 of 2 runs), while another address was answered at once.
+**Fix.** A Stream watches its socket while input waits behind its output (`Deafness`). If the peer answers the window probes and has taken nothing for 30 s, the Stream says so with its debt. New connections of any worker then go ahead,
+and both sides are marked. The input has its place again once the peer reads. A peer that has gone silent is still waited for, since that is the one whose terminal may be dialling again.
 
-**Control.** If the terminal reads, all five are answered.
+**Wrong turns.** Resetting the deaf terminal would need no mark, but would let a neighbour's call end a sound session. Giving it more room would let it fill the memory.
 
-**Cause.** A Stream's input now keeps its place while it waits for room, as in the server layer, and by default a new connection waits without limit. The peer alone decides how long that lasts.
-In 0.5.0 a reversal overtook such input with no mark, which is worse.
+**Test.** `tests/python/test_deaf_peers.py`, seen to fail without the fix. The finder's script now holds.
 
-**To try.** Let the wait end, with the marks, once the peer has taken no output for some time. Until then `set_order_limit()` ends it, and the manual and the steps of the upgrade say so.
-
-**Test.** `deaf_stream_shuts_its_address_out.py` shows it.
+**Cost.** The first new connection still waits up to 30 s. A terminal that leaves its old connection open and unread can have its reversal handled first, with the marks, where 0.5.0 gave none. Such a Stream takes a timer's descriptor while it waits.

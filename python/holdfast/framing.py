@@ -1,12 +1,17 @@
 """Where each message of a stream ends."""
 import ctypes
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Hashable
 from typing import Any, NamedTuple
 
 from . import _declarations as declared, _native as native
 from ._native import Handle, call, unsigned
 
 _FIRST_LOOK = 1024
+# How long a function that has never worked is doubted, as a callback is in the server layer.
+_DOUBT_SECONDS = 60
+_LONG_DOUBT_SECONDS = 3600
+_FEW_SESSIONS = 3
 
 
 class Frame(NamedTuple):
@@ -29,6 +34,7 @@ class Framing(Handle):
 
     def __init__(self, maker: str, *arguments: object) -> None:
         self._arguments = arguments  # A callback must outlive every server that has it.
+        self._doubted: dict[Hashable, float] = {}  # When it first raised for each stored session.
         super().__init__("framing", native.create(f"framing_{maker}", *arguments))
 
     @staticmethod
@@ -50,7 +56,8 @@ class Framing(Handle):
         """`measure` gives the size of the message that the bytes start with, which may be more than
         they hold, or zero if it cannot tell yet. If they are no message, it gives a negative number
         or raises. Until it has found a message, Stream.message() passes on a NameError or
-        ImportError, and blames no peer. It may be shown only the start of the input."""
+        ImportError. For any other exception a stored session then waits, so that a rollback can
+        save it: for a minute, or an hour if over three do. It may be shown only the start of the input."""
         def size_of(data: bytes) -> int:
             return max(-1, min(measure(data).__index__(), 2**62))
 
@@ -67,7 +74,7 @@ class Framing(Handle):
         made._function = size_of, limit
         return made
 
-    def find_in(self, stream: int | None) -> Frame | None:
+    def find_in(self, stream: int | None, stored_as: Hashable) -> Frame | None:
         """For Stream.message(). A function runs here and not as a callback, since this may be the
         main thread, and ctypes would swallow what a signal handler raises."""
         frame = native.struct_type("frame")()
@@ -81,10 +88,21 @@ class Framing(Handle):
             def measure() -> int:
                 return _by_prefixes(size_of, lambda most: ctypes.string_at(start, min(most, whole)))
 
-            size = _verdict(measure, self._has_worked) if whole else 0
+            is_news = stored_as not in self._doubted
+            size = _verdict(measure, self._has_worked, is_news) if whole else 0
             self._has_worked |= size > 0
+            if size == declared.FRAMING_RAISED and not self._is_in_doubt(stored_as):
+                size = -1
             found = call("stream_message_of_size", stream, size, limit, ctypes.byref(frame))
         return Frame.of(frame) if found else None
+
+    def _is_in_doubt(self, stored_as: Hashable) -> bool:
+        """Whether its exception may be a new release's fault. None stands for a new session."""
+        if self._has_worked or stored_as is None:
+            return False
+        waited = time.monotonic() - self._doubted.setdefault(stored_as, time.monotonic())
+        is_common = len(self._doubted) > _FEW_SESSIONS
+        return waited < (_LONG_DOUBT_SECONDS if is_common else _DOUBT_SECONDS)
 
 
 def _by_prefixes(size_of: Callable[[bytes], int], prefix: Callable[[int], bytes]) -> int:
@@ -92,14 +110,14 @@ def _by_prefixes(size_of: Callable[[bytes], int], prefix: Callable[[int], bytes]
     settles only a message that ends within it, so no verdict depends on where it was cut."""
     most = _FIRST_LOOK
     while len(data := prefix(most)) == most:
-        size = _verdict(lambda: size_of(data), has_worked=True, is_final=False)
+        size = _verdict(lambda: size_of(data), has_worked=True, logs=False)
         if 0 < size < most:
             return size
         most = max(4 * most, size + 1)
     return size_of(data)
 
 
-def _verdict(measure: Callable[[], int], has_worked: bool, is_final: bool = True) -> int:
+def _verdict(measure: Callable[[], int], has_worked: bool, logs: bool) -> int:
     """An exception blames the bytes only if it comes again. A signal handler's does not."""
     try:
         return measure()
@@ -110,7 +128,7 @@ def _verdict(measure: Callable[[], int], has_worked: bool, is_final: bool = True
             try:
                 measure()
             except type(first):
-                if is_final:
+                if logs:
                     native.print_exception()
-                return -1
+                return declared.FRAMING_RAISED
         raise

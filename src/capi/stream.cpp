@@ -6,6 +6,7 @@
 
 #include "capi/certificate.hpp"
 #include "capi/handles.hpp"
+#include "client/no_verdict.hpp"
 
 using namespace holdfast;
 using namespace holdfast::capi;
@@ -186,8 +187,12 @@ int holdfast_stream_message(holdfast_stream* stream, const holdfast_framing* fra
 int holdfast_stream_message_of_size(holdfast_stream* stream, ssize_t size, size_t limit,
                                     holdfast_frame* out) {
   return guarded([&] {
-    const holdfast_framing known{Framing::function([size](std::string_view) { return size; },
-                                                   limit != 0 ? limit : Framing::kDefaultLimit)};
+    const auto measure = [size](std::string_view) {
+      if (size == HOLDFAST_FRAMING_RAISED) throw client::NoVerdict();
+      return size;
+    };
+    const holdfast_framing known{
+        Framing::function(measure, limit != 0 ? limit : Framing::kDefaultLimit)};
     return holdfast_stream_message(stream, &known, out);
   });
 }

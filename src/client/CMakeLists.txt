@@ -2,6 +2,7 @@ target_sources(holdfast PRIVATE
   claim.cpp
   commit_page.cpp
   daemon_link.cpp
+  deafness.cpp
   framing.cpp
   health_writer.cpp
   judge.cpp
@@ -39,6 +40,7 @@ target_sources(holdfast PRIVATE
   ticket.cpp
   tls_vault.cpp
   transaction_order.cpp
+  unit_notifier.cpp
   version_record.cpp
   waiting_input.cpp
 )

@@ -74,6 +74,7 @@ Events Owner::process_events(std::size_t room) {
   const client::Notices notices = impl_->shim->link().take_notices();
   impl_->shim->catch_up();
   Events events{.activated = notices.activated, .fenced = notices.fenced};
+  if (impl_->notifies_unit && (impl_->has_recovered || !active())) client::notify_unit();
   if (active()) impl_->shim->tender().advance();
   impl_->shim->stream_alarms().advance();
   for (Session& session : impl_->retries->advance(room)) {

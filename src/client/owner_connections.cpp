@@ -110,6 +110,7 @@ UniqueFd Owner::listen(const Address& address) {
   // The connections that the filter has accepted there are this owner's all the same.
   if (cause == EADDRINUSE && impl_->shim) impl_->shim->link().declare_listener(-1, address);
   check_cause(cause, "listen on", address);
+  if (impl_->notifies_unit) client::notify_unit();
   if (!impl_->shim) return listener;
   impl_->shim->listeners().add(listener.get(), address);
   // The daemon then closes any listener that a predecessor's child has kept open.

@@ -9,13 +9,16 @@
 #include "client/fork_guard.hpp"
 #include "client/judge.hpp"
 #include "client/retry_queue.hpp"
+#include "client/unit_notifier.hpp"
 #include "holdfast/owner.hpp"
 
 namespace holdfast {
 
 class Owner::Impl {
  public:
-  explicit Impl(const OwnerOptions& options) {
+  explicit Impl(const OwnerOptions& options)
+      : notifies_unit(options.notifies_unit && !options.observer &&
+                      client::unit_asks_for_notices()) {
     plug_standard_descriptors();
     if (options.plain) {
       no_events.reset(check(eventfd(0, EFD_CLOEXEC), "open an owner"));
@@ -25,6 +28,7 @@ class Owner::Impl {
       client::watch_bus_errors();
       shim = std::make_shared<client::Shim>(options);
       retries = std::make_unique<client::RetryQueue>(shim);
+      if (notifies_unit) shim->link().wake_after({});
     }
     grow_descriptor_table();
   }
@@ -59,6 +63,8 @@ class Owner::Impl {
   }
 
   const client::ForkGuard fork_guard;
+  const bool notifies_unit;
+  std::atomic<bool> has_recovered = false;
   std::shared_ptr<client::Shim> shim;  // Null for a plain owner.
   std::unique_ptr<client::RetryQueue> retries;
   UniqueFd no_events;  // What a plain owner's user polls.

@@ -70,6 +70,8 @@ void Owner::finish_recovery() {
   impl_->shim->owed_input().repeat_all();
   impl_->shim->link().declare_recovered();
   impl_->shim->recovery().settle();
+  impl_->has_recovered = true;
+  if (impl_->notifies_unit) impl_->shim->link().wake_after({});
 }
 
 void Owner::keep_held(bool keep) {

@@ -163,10 +163,12 @@ Frame Stream::message(const Framing& framing) {
   const std::uint64_t begin = self.core.now().consumed;
   const bool goes_on =
       self.searched.begin == begin && self.searched.delimiter == framing.delimiter_;
-  const Frame frame = framing.find(bytes, goes_on ? self.searched.size : 0);
+  const auto found = self.find_message(framing, bytes, goes_on ? self.searched.size : 0);
+  const Frame frame = found.value_or(Frame{});
   if (frame.error && !self.core.is(Phase::held)) self.has_bad_frame = true;
   if (!bytes.empty()) self.unconsumed.note_look({begin, self.input_end()});
-  if (frame) self.unconsumed.note_message();
+  if (frame || !found) self.unconsumed.note_message();
+  if (!found) return {};
   if (!frame && !frame.error) {  // Only part of a message is left.
     self.overlooked = false;
     if (!bytes.empty()) self.unconsumed.note_no_message();
@@ -222,7 +224,7 @@ void Stream::watch(int epoll, std::uint64_t key) { impl_->events.use_set(epoll, 
 
 bool Stream::input_ended() const {
   // Messages that message() withholds would pass for a last fragment, and be consumed.
-  const bool withholds = !impl_->gives_messages() || impl_->has_bad_frame;
+  const bool withholds = !impl_->gives_messages() || impl_->has_bad_frame || impl_->frame_again_at;
   return impl_->shows_input() && impl_->core.input_ended() &&
          (!withholds || impl_->core.input().empty());
 }
@@ -237,6 +239,7 @@ void Stream::consume(std::size_t size) {
   impl_->core.consume(size);
   impl_->unconsumed.note_consumed(impl_->core.now().consumed);
   impl_->stuck_since.reset();
+  impl_->frame_again_at.reset();
   impl_->vouch_if_ended();
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/standard_error.hpp"
 #include "client/judge.hpp"
+#include "client/no_verdict.hpp"
 #include "client/session_impl.hpp"
 #include "client/socket_audit.hpp"
 #include "client/tcp_socket.hpp"
@@ -23,6 +24,7 @@ constexpr std::size_t kReadSize = std::size_t{64} * 1024;
 // Output waits here instead of in the socket, where it would escape StreamLimits::output.
 constexpr int kMostUnsentInSocket = 128 * 1024;
 constexpr std::chrono::years kForEver{10};
+constexpr std::chrono::seconds kBetweenFramings{1};
 
 // Ends that cast no doubt on the row or on its input.
 bool leaves_messages(std::error_code end) {
@@ -156,6 +158,7 @@ void Stream::Impl::take_socket() {
 
 void Stream::Impl::receive() {
   unseen = false;
+  if (frame_again_at) frame_again_at = Clock::now() + kBetweenFramings;
   suspect.reconsider(core.is(Phase::open));
   if (!events.clear()) core.fail(Errc::socket_closed);
   // With no filter, a paused socket is not read, and its reset lies behind the input that it has.
@@ -269,7 +272,8 @@ void Stream::Impl::declare_debt() {
   const bool owes = !aside && unconsumed.may_have_message({begin, ended ? input_end() : saved_end});
   turn.declare({.since = owes ? ages.arrival_of(begin) : order::kNever,
                 .set_aside = !ended && !owes && (aside || (is_full() && saved_end == input_end())),
-                .ended = ended});
+                .ended = ended,
+                .peer_is_deaf = owes && core.is(Phase::open) && deafness.is_deaf()});
 }
 
 void Stream::Impl::let_others_on() {
@@ -294,6 +298,9 @@ void Stream::Impl::advance() {
   }
   core.pause_input(wants_pause());
   end_if_stuck();
+  const bool waits_for_peer =
+      is_held_up() && core.has_due_output() && !core.input().empty() && !core.ticket().outbound();
+  deafness.watch(waits_for_peer ? core.session()->fd_for_polling() : -1);
   set_timer();
   declare_debt();
   settle_if_ended();
@@ -341,6 +348,17 @@ void Stream::Impl::restart_patience() {
   set_timer();
 }
 
+std::optional<Frame> Stream::Impl::find_message(const Framing& framing, std::string_view bytes,
+                                                std::size_t from) try {
+  const Frame frame = framing.find(bytes, from);
+  frame_again_at.reset();
+  return frame;
+} catch (const client::NoVerdict&) {
+  frame_again_at = Clock::now() + kBetweenFramings;
+  set_timer();
+  return std::nullopt;
+}
+
 void Stream::Impl::set_timer() {
   if (core.session() == nullptr) return;
   std::optional<Clock::time_point> first = core.reset_at();
@@ -350,6 +368,8 @@ void Stream::Impl::set_timer() {
   if (stuck_since)
     wake_by(*stuck_since + std::min<std::chrono::seconds>(limits.patience, kForEver));
   if (suspect.is_hidden()) wake_by(suspect.look_again());
+  wake_by(deafness.look_again());
+  wake_by(frame_again_at);
   // A socket that has room is reported anyway, when it joins a set.
   if (readable() && !client::has_room(core.session()->fd_for_polling())) {
     wake_by(client::StreamEvents::kAtOnce);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/deafness.hpp"
 #include "client/stream_ages.hpp"
 #include "client/stream_core.hpp"
 #include "client/stream_events.hpp"
@@ -78,6 +79,9 @@ class Stream::Impl final : client::StreamCore::Observer {
   }
   [[nodiscard]] bool wants_pause();
   void restart_patience();
+  // Framing::find() in the input. Nothing if that gives no verdict.
+  std::optional<Frame> find_message(const Framing& framing, std::string_view bytes,
+                                    std::size_t from);
 
   // The last state that was, or is being, saved.
   [[nodiscard]] const Saved& last_saved() const {
@@ -113,6 +117,7 @@ class Stream::Impl final : client::StreamCore::Observer {
   client::Suspect suspect;
   client::StreamAges ages;
   client::StreamOrder turn;
+  client::Deafness deafness;
   order::Unconsumed unconsumed;
   std::uint64_t saved_end = 0;   // Of the input in the last snapshot.
   std::uint64_t released;        // The input that is durably consumed.
@@ -126,7 +131,9 @@ class Stream::Impl final : client::StreamCore::Observer {
   std::uint64_t shown_end = 0;           // Of the input that the application has seen or saved.
   Searched searched;
   bool has_bad_frame = false;  // The session has ended with input that breaks its framing.
-  bool unseen = false;         // It was resumed with input, and has not been pumped since.
+  // Set while the framing has no verdict on the input.
+  std::optional<Clock::time_point> frame_again_at;
+  bool unseen = false;  // It was resumed with input, and has not been pumped since.
   bool paused = false;
   bool overlooked = false;   // It had ended when it was loaded, and its input was never asked for.
   bool given_up = false;     // The application has aborted it, perhaps after it had ended.

@@ -106,7 +106,8 @@ std::optional<TcpCounts> tcp_counts(int socket) {
                    .closed = state == kClose,
                    .fin_received = state == kCloseWait || state == kLastAck || state == kClosing,
                    .shut_down = state == kFinWait1 || state == kFinWait2 || state == kLastAck ||
-                                state == kClosing};
+                                state == kClosing,
+                   .is_heard = info.tcpi_probes == 0};
   std::memcpy(&counts.window, &bytes[kReceiveWindowAt], sizeof counts.window);
   return counts;
 }

@@ -40,6 +40,7 @@ struct TcpCounts {
   bool closed;                  // Reset, or both FINs have passed.
   bool fin_received;            // Not known once closed.
   bool shut_down;               // A FIN is queued or sent. Not known once closed.
+  bool is_heard;                // The peer has answered every probe.
 };
 
 // One system call. Nothing if the descriptor is no TCP socket. The kernel reads the state before

@@ -71,6 +71,11 @@ Status session_of(const WaitingCall& entry) {
     status.hidden_since = recent_time(waiting.hidden_since);
   }
   if (waiting.is_unheard) status.unheard_since = status.backlog_since;
+  if (waiting.wait.peer_is_deaf && waiting.wait.owed_since > 0) {
+    status.unheard_since = std::min(status.waits_since, status.backlog_since);
+    status.debt.since = status.hidden_since = WaitingInput::Time::max();
+    status.arrived = status.committed;
+  }
   status.had_outage = waiting.had_outage;
   status.drops_abandoned = waiting.abandoned == protocol::Abandoned::drop;
   status.is_ours = waiting.is_callers;
@@ -192,6 +197,7 @@ void client::declare_input(Shim* shim, std::span<const Declaration> debts) {
   for (const auto& [session, debt] : debts) {
     protocol::Call& call = calls.emplace_back(call_for(session));
     if (debt.ended) call.flags = protocol::kInputEnded;
+    if (debt.peer_is_deaf) call.flags |= protocol::kPeerIsDeaf;
     if (debt.set_aside) call.input = Wait::kSetAside;
     if (debt.since != WaitingInput::Time::max()) {
       call.input = std::max<protocol::Millis>(debt.since.time_since_epoch() / milliseconds(1), 1);

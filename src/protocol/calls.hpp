@@ -109,9 +109,10 @@ enum CallFlag : u16 {
   kIfLive = 1 << 13,       // The same, only if it is live.
   kTended = 1 << 15,       // The owner has taken the session's timer over from the daemon.
   kSeqAhead = 1 << 14,     // Keep Call::seq_bands in the session's record.
-  // These two are for Op::owe and Op::forgive alone, and so share their bits with others.
+  // These three are for Op::owe and Op::forgive alone, and so share their bits with others.
   kWhileServed = 1 << 1,
   kLeftToStore = 1 << 2,
+  kPeerIsDeaf = 1 << 3,
 };
 
 enum class Status : u8 {

@@ -107,6 +107,7 @@ HOLDFAST_INLINE void note_owed(Wait& wait, const Call& call, const World& world)
   wait.owed_since = call.input;
   wait.debtor = world.cookie;
   wait.watched = !has_flag(call, kInputEnded);
+  wait.peer_is_deaf = has_flag(call, kPeerIsDeaf);
   wait.term = has_flag(call, kLeftToStore) ? Term::stored : Term::hold;
   if (has_flag(call, kWhileServed)) wait.term = Term::served;
 }

@@ -275,6 +275,7 @@ OwnerOptions owner_options(const ServerOptions& options, std::uint64_t store_id,
           .if_taken = if_taken,
           .socket_path = options.socket_path,
           .plain = options.plain,
+          .notifies_unit = false,
           .address = options.listen};
 }
 

@@ -1,10 +1,15 @@
 """What a framing function in Python is shown, and what may happen while it runs."""
+import select
+import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import holdfast
-from harness import receive, wait_until
+from harness import expect_reset, receive, wait_until
+from holdfast import Framing, Owner, Status, Stream
 from holdfast.framing import _by_prefixes
+from test_blame import save
+from test_client import accept
 
 DROPS = """
 import sys, holdfast
@@ -68,3 +73,49 @@ def test_no_verdict_depends_on_where_the_input_was_cut():
     for measure, size in [(lambda seen: seen.index(b"\n") + 1, 5001), (len, len(data)),
                           (lambda seen: seen.find(b"\n"), 5000), (lambda _: 2000, 2000)]:
         assert _by_prefixes(measure, lambda most: data[:most]) == size
+
+
+def stored_with_input(host, text):
+    with Owner("gateway", 1) as owner:
+        peer, session = accept(host, owner)
+        with Stream(session) as stream:
+            blob = save(stream)
+    peer.sendall(text)
+    return peer, blob
+
+
+def resumed(owner, blob, text):
+    stream = Stream(blob)
+    Stream.resume(owner, [stream])
+    wait_until(lambda: stream.pump() or stream.input == text)
+    return stream
+
+
+def test_a_release_whose_function_always_raises_costs_no_stored_session(host):
+    peer, blob = stored_with_input(host, b"3ab")
+    peer.shutdown(socket.SHUT_WR)
+    with Owner("gateway", 1) as owner, resumed(owner, blob, b"3ab") as stream:
+        wait_until(lambda: stream.pump() or stream.input_ended)
+        assert stream.message(Framing.function(lambda data: data.no_such_method())) is None
+        assert stream.error is None and not stream.input_ended
+        blob = save(stream)
+    with Owner("gateway", 1) as owner, resumed(owner, blob, b"3ab") as stream:
+        assert stream.message(Framing.function(lambda data: int(data[:1]))).body == b"3ab"
+
+
+def test_garbage_on_a_stored_session_is_blamed_once_the_function_has_worked(host):
+    framing = Framing.function(lambda data: int(data[:1]))
+    peer, blob = stored_with_input(host, b"GET")
+    with Owner("gateway", 1) as owner, resumed(owner, blob, b"GET") as stream:
+        assert stream.message(framing) is None and stream.error is None
+        other, session = accept(host, owner)
+        other.sendall(b"3ab")
+        with Stream(session) as sound:
+            sound.set_order_limit(1)
+            wait_until(lambda: sound.pump() or sound.message(framing))
+        stream.event_fd()
+        stream.pump()
+        assert select.select([stream.event_fd()], [], [], 60)[0]
+        stream.pump()
+        assert stream.message(framing) is None and stream.error.status is Status.BAD_MESSAGE
+        expect_reset(peer)
