@@ -41,7 +41,7 @@ std::int64_t hour_now() {
 // connection to ask for it reverses it.
 struct Outcome {
   std::int64_t hour = hour_now();
-  std::uint64_t terminal = 0;  // Zero if a terminal has reversed it.
+  std::uint64_t terminal = 0;  // Zero if a terminal has reversed it, or it has timed out.
   unsigned approvals = 0;
 
   static std::optional<Outcome> of(const std::optional<std::string>& row) {
@@ -146,7 +146,10 @@ class Switch {
       std::cerr << "payment " + id + " is open in an old copy of the store: check it\n";
       return;
     }
-    if (what == "open") step.send_body(std::stoull(std::string(step.bytes())), "declined " + id);
+    if (what == "open") {
+      step.send_body(std::stoull(std::string(step.bytes())), "declined " + id);
+      step.put("done " + id, Outcome().row());  // Its late answer would pass for a repeat's.
+    }
     reverse(step, id);
   }
 

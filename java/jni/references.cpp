@@ -11,3 +11,7 @@ void Java_holdfast_netty_References_write(JNIEnv* env, jclass /*unused*/, jobjec
                                           jobject field, jobject value) {
   if (jfieldID id = env->FromReflectedField(field)) env->SetObjectField(owner, id, value);
 }
+
+jobject Java_holdfast_netty_References_allocate(JNIEnv* env, jclass /*unused*/, jclass type) {
+  return env->AllocObject(type);
+}

@@ -57,7 +57,8 @@ class Framing(Handle):
         they hold, or zero if it cannot tell yet. If they are no message, it gives a negative number
         or raises. Until it has found a message, Stream.message() passes on a NameError or
         ImportError. For any other exception a stored session then waits, so that a rollback can
-        save it: for a minute, or an hour if over three do. It may be shown only the start of the input."""
+        save it: for a minute, or an hour if over three do. It may be shown only the start of the
+        input."""
         def size_of(data: bytes) -> int:
             return max(-1, min(measure(data).__index__(), 2**62))
 

@@ -14,6 +14,7 @@ using namespace holdfast::capi;
 struct holdfast_stream {  // NOLINT(readability-identifier-naming): the C interface names it.
   Stream stream;
   std::string snapshot;
+  mutable bool showed_nothing = false;  // At the last call for its input.
 };
 
 namespace {
@@ -160,7 +161,11 @@ int holdfast_stream_pump(holdfast_stream* stream) {
 }
 
 ssize_t holdfast_stream_input(const holdfast_stream* stream, const void** bytes) {
-  return guarded([&] { return lend(need(stream).stream.input(), bytes); });
+  return guarded([&] {
+    const std::string_view input = need(stream).stream.input();
+    stream->showed_nothing = input.empty();
+    return lend(input, bytes);
+  });
 }
 
 ssize_t holdfast_stream_unsent(const holdfast_stream* stream, const void** bytes) {
@@ -187,6 +192,11 @@ int holdfast_stream_message(holdfast_stream* stream, const holdfast_framing* fra
 int holdfast_stream_message_of_size(holdfast_stream* stream, ssize_t size, size_t limit,
                                     holdfast_frame* out) {
   return guarded([&] {
+    // Input that was hidden may have come to light since, and the caller has not seen it.
+    if (size == 0 && need(stream).showed_nothing) {
+      need(out) = {};
+      return 0;
+    }
     const auto measure = [size](std::string_view) {
       if (size == HOLDFAST_FRAMING_RAISED) throw client::NoVerdict();
       return size;

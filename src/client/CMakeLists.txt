@@ -40,6 +40,7 @@ target_sources(holdfast PRIVATE
   ticket.cpp
   tls_vault.cpp
   transaction_order.cpp
+  trials.cpp
   unit_notifier.cpp
   version_record.cpp
   waiting_input.cpp

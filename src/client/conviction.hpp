@@ -38,10 +38,17 @@ class Conviction {
   // Its session is to be reset.
   [[nodiscard]] bool is_final() const { return deaths_ == kFinal; }
 
+  [[nodiscard]] std::uint32_t deaths() const { return deaths_; }
+
   // Other Streams' success shows that something was mended, unless it came before the last death.
   [[nodiscard]] Time next_try(Time loaded_at, bool others_succeed) const {
     if (others_succeed && !others_succeeded_) return loaded_at;
     return std::min(since_ + Seconds((1 << deaths_) - 1), loaded_at + kLongestPause);
+  }
+
+  // A death in a try that it shares with other convicted Streams is never its last.
+  [[nodiscard]] Conviction after_shared_death(bool others_succeed) const {
+    return after_death(since_, others_succeed, false);
   }
 
   // What it becomes if a try that begins now ends the process.

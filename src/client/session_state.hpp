@@ -35,6 +35,7 @@ struct SessionState {
       std::chrono::steady_clock::time_point(-std::chrono::years(1))};
   std::atomic<std::uint16_t> tables_lost = 0;  // At its last adoption.
   std::atomic<bool> commit_untold = false;     // The filter may not have heard of `committed`.
+  std::atomic<bool> has_missed_call = false;   // The same, because the table was busy or lost.
   bool fin_waits = false;  // For the filter to hear of kShutDown. Guarded by the Shim's lock.
 
   void note_waiting_peer() { peer_waited_at = std::chrono::steady_clock::now(); }

@@ -230,15 +230,26 @@ std::error_code Shim::end(Op op, SessionState& session, ResetCause cause) {
   if (op == Op::abort) call.reason = control::reason_of(cause);
   if (op == Op::let_go) call.input = static_cast<protocol::Offset>(session.splice.cookie);
   const Call asked = call;
-  if (calls_.call_one(op, call) == Status::ok) return {};
+  if (op == Op::close && !may_close(session)) {
+    call.status = Status::busy;
+  } else if (calls_.call_one(op, call) == Status::ok) {
+    return {};
+  }
   if (call.status == Status::untouched && !session.is_protected) return {};  // After a detach.
   const std::scoped_lock lock(mutex_);
   if (retry(session, call) && call.status == Status::ok) calls_.call_one(op, call = asked);
   if (const auto refused = refusal()) return refused;
   if (!was_missed(call)) return error_of(call);
-  endings_.push_back({op, asked, session.adoption()});
+  endings_.push_back({op, asked, session.update(), session.adoption()});
   doubt();
   return {};
+}
+
+bool Shim::may_close(SessionState& session) {
+  if (!session.has_missed_call) return true;
+  Call state = session.update();
+  send_updates(std::span(&state, 1));
+  return state.status != Status::busy;
 }
 
 // Follows up a call that failed. If the session's entry is sound again, its status becomes ok.
@@ -248,6 +259,7 @@ bool Shim::retry(SessionState& session, Call& call) {
   if (refusal()) return true;
   const bool answered =
       call.status != Status::busy && send_states(std::array{&session}, std::span(&call, 1));
+  if (!answered) session.has_missed_call = true;
   // Whatever happened to this session's entry has happened to the others too.
   if (!answered || !error_of(call)) doubt();
   return answered;
@@ -333,7 +345,9 @@ bool Shim::send_all_states() {
 
 bool Shim::send_endings() {
   for (; !endings_.empty(); endings_.pop_back()) {
-    auto [op, call, adoption] = endings_.back();
+    auto [op, call, state, adoption] = endings_.back();
+    if (op == Op::close && calls_.call(Op::update, std::span(&state, 1)) != Status::ok)
+      return false;
     if (adoption && calls_.call(Op::adopt, std::span(&*adoption, 1)) != Status::ok) return false;
     if (calls_.call(op, std::span(&call, 1)) != Status::ok) return false;
   }

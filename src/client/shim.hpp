@@ -102,10 +102,13 @@ class Shim : public std::enable_shared_from_this<Shim> {
   struct Ending {
     protocol::Op op;
     protocol::Call call;
+    protocol::Call state;
     std::optional<control::DetailedCall> adoption;
   };
 
   void doubt();
+  // A close must not overtake the last commit, or the input that it covers would draw a RST.
+  bool may_close(SessionState& session);
   // REQUIRES: mutex_. These return false if the filter missed a call.
   bool send_states(std::span<SessionState* const> sessions, std::span<protocol::Call> results);
   bool adopt(std::span<SessionState* const> sessions, std::span<protocol::Call> results);

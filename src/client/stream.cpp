@@ -142,7 +142,7 @@ void Stream::pump() {
 std::string_view Stream::input() const {
   const StreamCore& core = impl_->core;
   // Not in input_ended(), or messages that were hidden a moment ago would pass for a last fragment.
-  if (impl_->admit()) impl_->suspect.reconsider(core.is(Phase::open));
+  if (impl_->admit()) impl_->reconsider_outside_a_turn();
   if (!impl_->shows_input()) return {};
   if (!core.input().empty() && !core.is(Phase::ended)) impl_->suspect.begin_handling();
   impl_->note_shown();

@@ -188,6 +188,15 @@ void Stream::Impl::receive() {
   }
 }
 
+void Stream::Impl::reconsider_outside_a_turn() {
+  if (!suspect.is_hidden()) return;
+  suspect.reconsider(core.is(Phase::open));
+  if (suspect.is_hidden() || core.session() == nullptr) return;
+  unseen = true;
+  client::signal_output(core.session()->fd_for_polling());
+  client::StandIn::pass_on_events();
+}
+
 bool Stream::Impl::readable() {
   const Session* const session = core.session();
   return session != nullptr && !core.reset_at() && !turn.ask_again_at() &&

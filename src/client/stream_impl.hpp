@@ -68,6 +68,8 @@ class Stream::Impl final : client::StreamCore::Observer {
     unconsumed.end_turn(core.now().consumed);
   }
   void receive();
+  // Input that this brings to light gets an event, since the caller may only be having a look.
+  void reconsider_outside_a_turn();
   [[nodiscard]] std::uint64_t input_end() const {
     return core.now().consumed + core.input().size();
   }
@@ -133,7 +135,8 @@ class Stream::Impl final : client::StreamCore::Observer {
   bool has_bad_frame = false;  // The session has ended with input that breaks its framing.
   // Set while the framing has no verdict on the input.
   std::optional<Clock::time_point> frame_again_at;
-  bool unseen = false;  // It was resumed with input, and has not been pumped since.
+  bool unseen =
+      false;  // It was resumed with input, or that was hidden, and has not been pumped since.
   bool paused = false;
   bool overlooked = false;   // It had ended when it was loaded, and its input was never asked for.
   bool given_up = false;     // The application has aborted it, perhaps after it had ended.

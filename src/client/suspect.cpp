@@ -36,6 +36,12 @@ std::atomic<pid_t> progress_in = 0;
 // The Streams that were set aside or staggered when they were loaded, and still exist.
 std::atomic<std::size_t> suspects = 0;
 
+// It is never destroyed, since a Stream may be static too.
+Trials& trials() {
+  static Trials& all = *new Trials;  // NOLINT(cppcoreguidelines-owning-memory)
+  return all;
+}
+
 // Release 0.3.0 resets a session with a count of kStrikesToReset or more. So the record has those
 // marks as small counts, from one up, with its spare bit set.
 constexpr std::uint32_t kFirstStaggeredCount = 2;
@@ -99,6 +105,12 @@ struct Suspect::Charge {
     return turn == Try::last_staggered ? after : kStaggered;
   }
 
+  [[nodiscard]] bool is_busy() {
+    if (fork_guard.forked()) return false;
+    const std::scoped_lock lock(mutex);
+    return handler != std::thread::id() || save != Save::none;
+  }
+
   [[nodiscard]] std::atomic_ref<std::uint32_t> strikes() const {
     return record.impl().held()->crashes();
   }
@@ -122,6 +134,7 @@ Suspect::Suspect() : charge_(std::make_shared<Charge>()) {}
 Suspect::~Suspect() {
   if (counted_) --suspects;
   if (charge_->fork_guard.forked()) return;
+  if (rank_) trials().leave(*rank_, false);
   charge_->change([](Charge& it) {
     if (it.handler != std::this_thread::get_id()) it.handler = {};
   });
@@ -161,6 +174,9 @@ bool Suspect::admit(Conviction conviction) {
   if (conviction.is_final()) return false;
   charge_->store(charge_->before = charge_->after_try = conviction.word());
   conviction_ = conviction;
+  rank_ = {conviction.deaths(), random_id()};
+  const Clock::time_point due = conviction.next_try(loaded_at_, progress_in == getpid());
+  trials().enter(*rank_, due, loaded_at_, [charge = charge_] { return charge->is_busy(); });
   if (!std::exchange(counted_, true)) ++suspects;
   return true;
 }
@@ -168,9 +184,14 @@ bool Suspect::admit(Conviction conviction) {
 void Suspect::try_if_due(Conviction conviction) {
   const bool others_succeed = progress_in == getpid();
   const Clock::time_point now = Clock::now();
-  if (now < conviction.next_try(loaded_at_, others_succeed)) return;
+  const Trials::Answer answer = trials().ask(rank_.value_or(Trials::Rank()),
+                                             conviction.next_try(loaded_at_, others_succeed), now);
+  if (answer == Trials::Answer::wait) return;
   conviction_.reset();
-  const Conviction next = conviction.after_death(now, others_succeed, suspects <= kFewSuspects);
+  const Conviction next =
+      answer == Trials::Answer::alone
+          ? conviction.after_death(now, others_succeed, suspects <= kFewSuspects)
+          : conviction.after_shared_death(others_succeed);
   charge_->change([&](Charge& it) { it.after_try = next.word(); });
 }
 
@@ -238,6 +259,10 @@ void Suspect::end_saving() {
 
 void Suspect::note_confirmed(bool consumed) {
   if (consumed) progress_in = charge_->process;
+  if (consumed && rank_ && !conviction_) {
+    trials().leave(*rank_, true);
+    rank_.reset();
+  }
   charge_->change([&](Charge& it) {
     it.confirmed = true;
     if (!consumed) return;

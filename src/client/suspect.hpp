@@ -10,7 +10,7 @@
 // then, its tries do not count. A death in a handler does count if this process has saved the
 // Stream, because a successor clears the mark of a Stream whose row its predecessor saved.
 // It also counts after the time aside, since all others may wait for it. A Stream that has all its
-// strikes is not reset at once: see conviction.hpp.
+// strikes is not reset at once: see conviction.hpp and trials.hpp.
 //
 // A save of several Streams does not show which is at fault, and the same batch would form after
 // each restart. So those Streams are first staggered: each is shown its input at a random time, and
@@ -23,6 +23,7 @@
 #include <optional>
 
 #include "client/conviction.hpp"
+#include "client/trials.hpp"
 #include "holdfast/version_record.hpp"
 
 namespace holdfast::client {
@@ -69,6 +70,7 @@ class Suspect {
   std::optional<Clock::duration> stagger_;  // It follows any time aside.
   std::optional<Clock::time_point> shown_at_;
   std::optional<Conviction> conviction_;  // Until its try in this process.
+  std::optional<Trials::Rank> rank_;      // Until it has passed that try.
   Clock::time_point loaded_at_;
   bool counted_ = false;  // Among the process's suspects.
 };

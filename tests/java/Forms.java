@@ -84,7 +84,11 @@ final class Forms {
     Copy.of(payment, parts);
     payment.owner.terminal++;
     assert parts.haveChanged();
-    Rules.assertRefuses(() -> Copy.of(new Frame(), parts), "Override replace()");
+    Frame frame = new Frame("sale");
+    Frame second = (Frame) Copy.of(frame, parts);
+    frame.content().setByte(0, 2);
+    assert second.label.equals("sale") && second.content().getByte(0) == 1;
+    Rules.assertRefuses(() -> Copy.of(new Frame(new ArrayList<>()), parts), "Override replace()");
   }
 
   /** A lambda cannot be changed, and the service has a field whose class cannot be loaded. */
@@ -151,10 +155,21 @@ final class Forms {
     assertFound(new ArrayDeque<Object>(), Deque::push);
     assertFound(new ArrayList<Object>(), List::add);
     assertFound(new HashMap<Integer, Object>(), (map, item) -> map.put(map.size(), item));
+    assertFound(new HashMap<String, Object>(), (map, item) -> map.put("no. " + map.size(), item));
+    assert isSureOfBothUnder("sales", "refunds");
+    assert !isSureOfBothUnder(1, 2) && !isSureOfBothUnder("a".repeat(2), "b".repeat(2));
     Lacking loader = new Lacking();
     String description = Declarer.ofCaller();
     assert !Declarer.mayDeclareLater(description, List.of(loader));
     assert Declarer.mayDeclareLater(description, List.of(loader, Forms.class.getClassLoader()));
+  }
+
+  private static boolean isSureOfBothUnder(Object one, Object other) {
+    List<Slot> slots =
+        Rules.slotsOf(new HashMap<>(Map.of(one, new OnScale(2), other, new OnScale(2))));
+    Origins origins = new Origins();
+    origins.note(Origins.OPENED, slots, Set.of());
+    return origins.lacking(new Snapshot().add(slots).objects().keySet()).isEmpty();
   }
 
   private static <T> void assertFound(T container, BiConsumer<T, Object> add) {
@@ -261,6 +276,11 @@ final class Forms {
   }
 
   private static final class Frame extends DefaultByteBufHolder {
-    Frame() { super(Unpooled.EMPTY_BUFFER); }
+    private final Object label;
+
+    Frame(Object label) {
+      super(Unpooled.wrappedBuffer(new byte[] {1}));
+      this.label = label;
+    }
   }
 }

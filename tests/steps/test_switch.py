@@ -156,6 +156,19 @@ def test_a_kill_around_a_time_out_leaves_it_declined_once_and_reversed(rig, step
     assert debits_of(issuer) == {"lost": 1, "next": 1}
 
 
+def test_a_payment_that_has_timed_out_is_not_debited_again(rig):
+    issuer, switch, [terminal] = open_switch(rig, 1)
+    switch.kill()
+    start_switch(rig, timeout_ms=100)
+    assert pay(terminal, "lost") == ["declined lost"]
+    wait_until(lambda: issuer.seen["reverse"]["lost"], "the reversal")
+    names = (f"first-again{number}" for number in range(10**6))
+    wait_until(lambda: pay(terminal, next(names))[0].startswith("approved"), "a later answer")
+    assert pay(terminal, "lost") == ["declined lost"]
+    wait_until(lambda: pay(terminal, next(names))[0].startswith("approved"), "a later answer")
+    assert debits_of(issuer) == {"lost": 1}
+
+
 @pytest.mark.parametrize("leave", [Lines.reset, lambda terminal: terminal.socket.close()],
                          ids=["RST", "FIN"])
 @pytest.mark.parametrize("in_an_outage", [False, True])

@@ -55,10 +55,9 @@ final class Captures {
     if (unplaced.isEmpty()) return;
     new Search(kept.keySet(), each -> {
       if (!unplaced.contains(each)) return each;
-      throw new Refusal(kept.get(each) + " has a " + each.getClass().getName() + " that is"
-          + (" captured, and that a restart could not tell from the others. Keep it in a field, in "
-             + "a")
-          + " list or under a name");
+      String what = kept.get(each) + " has a " + each.getClass().getName();
+      throw new Refusal(what + " that is captured, and that a restart could not tell from others."
+          + " Keep it in a field, in a list or under a literal name");
     }).run(holders);
   }
 

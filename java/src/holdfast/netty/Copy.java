@@ -12,6 +12,7 @@ import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
 import java.io.Serializable;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,9 +72,26 @@ final class Copy {
     ByteBufHolder copy = holder.copy();
     Class<?> type = holder.getClass();
     if (copy.getClass() == type || type.getName().startsWith("io.netty.")) return copy;
+    Object whole = copy.getClass().isInstance(holder) ? withItsClass(holder, copy) : null;
+    if (whole != null) return whole;
     copy.release();
     throw new Refusal("a message for an encoder that has @Kept fields would change its class,"
         + " since copy() does not give a " + type.getName() + ". Override replace()");
+  }
+
+  /** Null if the subclass adds anything that can change. */
+  private static Object withItsClass(Object original, Object base) {
+    Object whole = References.allocate(original.getClass());
+    for (Class<?> type = original.getClass(); type != null; type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (Modifier.isStatic(field.getModifiers())) continue;
+        if (!field.trySetAccessible()) return null;
+        Object value = Slot.read(type.isInstance(base) ? base : original, field);
+        if (!type.isInstance(base) && !Fields.isConstant(value)) return null;
+        new Slot(field.getName(), whole, field).set(value);
+      }
+    }
+    return whole;
   }
 
   private Object make() throws IOException, ClassNotFoundException {

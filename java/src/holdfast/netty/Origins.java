@@ -1,5 +1,6 @@
 package holdfast.netty;
 
+import io.netty.util.AttributeKey;
 import java.io.Serializable;
 import java.lang.reflect.Field;
 import java.util.Collection;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -22,16 +24,34 @@ final class Origins {
   static final String MADE = "made ";
   static final String OPENED = "opened ";
 
+  /** Ends a second place, for a map's member whose key the replay may compute differently. */
+  private static final String BY_RANK = " by rank";
+
+  /** How a map's members are known: by any key, by none, or by those that are surely no others. */
+  private enum Keys { ANY, NONE, LITERAL }
+
   private final Map<String, Object> byPlace = new HashMap<>(0);
+  /** Those that a replay is sure to make in the same place, until the pipeline has been built. */
+  private Set<Object> sure = Captures.identitySet();
 
   /** Notes what the slots lead to. It passes over those objects, which are stored ones. */
   synchronized void note(String time, List<Slot> slots, Set<Object> stored) {
     Set<Object> known = Captures.identitySet();
     known.addAll(byPlace.values());
-    Walk walk = new Walk(object -> !known.contains(object) && !stored.contains(object), true);
-    slots.forEach(slot -> walk.enter(time + slot.name(), slot.get()));
-    walk.found.forEach((object, place) -> {
-      if (walk.isNew.test(object)) byPlace.put(place, object);
+    Predicate<Object> isNew = object -> !known.contains(object) && !stored.contains(object);
+    Function<Keys, Map<Object, String>> places = keys -> {
+      Walk walk = new Walk(isNew, true, keys);
+      slots.forEach(slot -> walk.enter(time + slot.name(), slot.get()));
+      walk.found.keySet().removeIf(isNew.negate());
+      return walk.found;
+    };
+    Map<Object, String> first = places.apply(Keys.ANY);
+    first.forEach((object, place) -> byPlace.put(place, object));
+    boolean hasKeys = first.values().stream().anyMatch(place -> place.contains("["));
+    if (sure != null) sure.addAll((hasKeys ? places.apply(Keys.LITERAL) : first).keySet());
+    if (!hasKeys) return;
+    places.apply(Keys.NONE).forEach((object, place) -> {
+      if (!place.equals(first.get(object))) byPlace.put(place + BY_RANK, object);
     });
   }
 
@@ -42,16 +62,17 @@ final class Origins {
     return remarks;
   }
 
-  /** Those of the objects that can change and have no place. */
+  /** Those of the objects that can change and have no sure place. */
   synchronized Set<Object> lacking(Set<Object> kept) {
     Set<Object> rest = Captures.identitySet();
     rest.addAll(kept);
-    byPlace.values().forEach(rest::remove);
+    sure.forEach(rest::remove);
     rest.removeIf(Fields::isConstant);
     return rest;
   }
 
   synchronized void retain(Set<Object> kept) {
+    sure = null;
     byPlace.values().removeIf(each -> !kept.contains(each));
   }
 
@@ -61,7 +82,8 @@ final class Origins {
     remarks.forEach((place, stored) -> {
       if (!place.startsWith(MADE) && !place.startsWith(OPENED)) return;
       Object made = byPlace.put(place, stored);
-      if (made != null && made.getClass() == stored.getClass()) storedFor.put(made, stored);
+      if (made == null || made.getClass() != stored.getClass()) return;
+      if (!place.endsWith(BY_RANK) || !storedFor.containsKey(made)) storedFor.put(made, stored);
     });
     return storedFor;
   }
@@ -70,7 +92,7 @@ final class Origins {
   synchronized Map<String, Object> presume(List<Slot> slots) {
     Map<String, Object> remarks = new HashMap<>();
     for (Slot slot : slots) {
-      Walk walk = new Walk(object -> true, false);
+      Walk walk = new Walk(object -> true, false, Keys.ANY);
       walk.enter(slot.name(), slot.get());
       walk.found.forEach((object, place) -> {
         remarks.put(OPENED + place, object);
@@ -90,10 +112,12 @@ final class Origins {
     private final Map<Object, String> found = new IdentityHashMap<>();
     private final Predicate<Object> isNew;
     private final boolean trustsOrder;
+    private final Keys keys;
 
-    Walk(Predicate<Object> isNew, boolean trustsOrder) {
+    Walk(Predicate<Object> isNew, boolean trustsOrder, Keys keys) {
       this.isNew = isNew;
       this.trustsOrder = trustsOrder;
+      this.keys = keys;
     }
 
     void enter(String place, Object object) {
@@ -114,11 +138,19 @@ final class Origins {
 
     /** A key that is no name may have been computed from what was loaded. */
     private void enterMap(String place, Map<?, ?> map) {
-      if (map.keySet().stream().noneMatch(key -> key instanceof String || key instanceof Enum))
+      if (keys != Keys.ANY
+          || map.keySet().stream().noneMatch(key -> key instanceof String || key instanceof Enum))
         enterNew(place, map.values().stream(), false);
       map.forEach((key, value) -> {
-        if (Layout.isValue(key)) enter(place + "[" + key + "]", value);
+        if (keys == Keys.ANY ? Layout.isValue(key) : keys == Keys.LITERAL && isLiteral(key))
+          enter(place + "[" + key + "]", value);
       });
+    }
+
+    /** A copy is interned, since a computed text would itself become the pool's. */
+    private static boolean isLiteral(Object key) {
+      if (!(key instanceof String text) || text.isEmpty()) return key instanceof Enum;
+      return new String(text).intern() == key || AttributeKey.exists(text);
     }
 
     private void enterNew(String place, Stream<?> members, boolean isOrdered) {

@@ -30,6 +30,9 @@ final class References {
 
   static List<Field> of(Object owner) { return FIELDS.get(owner.getClass()); }
 
+  /** An object whose fields are all unset, for which no constructor has run. */
+  static native Object allocate(Class<?> type);
+
   /** The field must be among those {@link #of} the owner. */
   static native Object read(Object owner, Field field);
 
