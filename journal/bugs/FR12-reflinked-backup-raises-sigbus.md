@@ -10,8 +10,10 @@ Status: partly fixed
 
 **Fix.** The signal is caught, as for [MI12](MI12-dead-xfs-mirror-raises-sigbus.md), so no request is blamed for it. In the finder's script, all 20 terminals waited and were served once there was room.
 
-**What is left.** The server ends with an error meanwhile, and relies on being restarted. Only pages off the store's disk would cure that, as for P4.
+The server at first still ended with an error, and relied on being restarted. It now waits for room, by the fix of [P4](P4-full-btrfs-kills-the-worker.md).
 
-**Tests.** Those of MI12.
+**What is left.** As there, no start or takeover succeeds until there is room.
 
-**Cost.** None.
+**Tests.** Those of MI12 and P4.
+
+**Cost.** That of P4.

@@ -1,6 +1,6 @@
 # P4. On a full btrfs disk the worker dies of SIGBUS over and over
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of power cuts and disk errors, in a guest, by a model that had not written the store.
 
@@ -17,6 +17,13 @@ does not help a write through a mapping there. The mark stays, since it costs no
 
 On Linux 7.3 the same filling killed no worker in three runs. A snapshot of the volume brings the deaths back there, since it makes even a marked file be copied once.
 
-Since the fix of [MI12](MI12-dead-xfs-mirror-raises-sigbus.md) the signal is caught. The gateway ends with an error that names the lease, and still cannot serve until there is room.
+**Fix.** The signal is caught, as for [MI12](MI12-dead-xfs-mirror-raises-sigbus.md), and the page becomes private zeros. The holder then asks the disk with a write call every 0.1 s whether it is only full. If so it
+reads the fence's word from the file, treats each change to the store as waiting for room, and maps the page again once that call succeeds. No change can slip past a takeover, because announcing it on the zeros fails.
+So the worker keeps its sessions and delivers its records, as on any other full disk.
 
-**Test.** `test_no_worker_dies_on_a_full_btrfs_disk` in `tests/known/test_stores.py` takes such a snapshot, and is expected to fail.
+**What is left, and why.** No start or takeover succeeds until there is room. A running 0.5.0 is fenced only by a write to that word, which is just what the disk refuses.
+
+**Tests.** `test_a_worker_outlasts_a_full_disk_that_refuses_its_mapped_pages` in `tests/server/test_small_disks.py`, and `RefusedPage` in `tests/store/failure_test.cpp`.
+`test_a_gateway_starts_on_a_full_btrfs_disk` in `tests/known/test_stores.py` shows the rest, and is expected to fail.
+
+**Cost.** `lease` may grow by a byte. Once `blame` has been refused, that worker's crash is blamed on no request.

@@ -104,7 +104,7 @@ void Eraser::cursor_is_durable(std::uint64_t released) {
   remove_finished_files();
 }
 
-void Eraser::erase(Clock::time_point horizon, std::uint64_t written) {
+void Eraser::erase(Clock::time_point horizon, std::uint64_t written) try {
   if (horizon < due()) return;
   slice_ = kChunk + written;
   const std::size_t in_hand = std::ranges::count_if(targets_, [](const auto& each) {
@@ -118,6 +118,9 @@ void Eraser::erase(Clock::time_point horizon, std::uint64_t written) {
   has_more_ = false;
   for (auto& [name, target] : targets_) erase(name, target, horizon);
   remove_finished_files();
+} catch (const std::system_error&) {
+  has_more_ = true;  // The disk may only be full.
+  throw;
 }
 
 std::uint64_t Eraser::unerased_bytes() const {

@@ -27,6 +27,8 @@ constexpr std::uint64_t kSettling = 0x80;
 // How long a takeover waits for a write to end, which saves a copy, and for another takeover.
 constexpr auto kWritePatience = 100ms;
 constexpr auto kSettlingPatience = 2s;
+// So often a holder asks a disk that has refused its page whether it is still only full.
+constexpr auto kProbeGap = 100ms;
 
 bool has_bit(std::uint64_t bits, unsigned file) { return (bits >> file & 1) != 0; }
 
@@ -145,8 +147,36 @@ void Lease::fail() const {
   throw Fenced();
 }
 
+// A full disk that copies on write refuses a mapped page just as a dead one does, and only a write
+// call tells which it is. The file can still be read, so no takeover goes unseen meanwhile.
+bool Lease::is_broken() const {
+  if (!mapping_.is_lost() || is_broken_) return is_broken_;
+  if (!is_settled_) return true;
+  const auto now = std::chrono::steady_clock::now();
+  if (auto due = probe_at_.load();
+      now < due || !probe_at_.compare_exchange_strong(due, now + kProbeGap)) {
+    return false;
+  }
+  std::array<char, sizeof(Page)> bytes{};
+  if (pread(file_.fd(), bytes.data(), bytes.size(), 0) != std::ssize(bytes))
+    return is_broken_ = true;
+  if (pwrite(file_.fd(), "", 1, sizeof(Page)) < 0) {
+    if (errno != ENOSPC && errno != EDQUOT) is_broken_ = true;
+  } else {
+    mapping_.restore(file_.fd());
+  }
+  return is_broken_;
+}
+
+bool Lease::is_held_without_page() const {
+  if (!is_settled_ || is_broken()) return false;
+  std::uint64_t word = 0;
+  if (pread(file_.fd(), &word, sizeof word, offsetof(Page, word)) != sizeof word) is_broken_ = true;
+  return word >> kHolderShift == holder_;
+}
+
 void Lease::check_page() const {
-  if (!mapping_.is_lost()) return;
+  if (!is_broken()) return;
   throw std::system_error(EIO, std::generic_category(),
                           fmt::format("write to {}", (path_ / kLeaseName).string()));
 }
@@ -203,6 +233,7 @@ bool Lease::replace_holder(std::uint64_t word, const std::function<void()>& once
   }
   if (may_write) replace_blame();
   if (!page().word.compare_exchange_strong(settling, holder_ << kHolderShift)) fail();
+  is_settled_ = true;
   return true;
 }
 
@@ -233,14 +264,20 @@ void Lease::require_room_to_copy(std::uint64_t files) const {
 
 bool Lease::is_in_place() const {
   std::error_code missing;
-  return !mapping_.is_lost() &&
+  return !is_broken() &&
          equivalent(path_ / kLeaseName, fmt::format("/proc/self/fd/{}", file_.fd()), missing);
 }
 
 Lease::Announcement::Announcement(const Lease& lease, unsigned file)
     : lease_(lease), word_(lease.holder_ << kHolderShift | 1U << file) {
-  std::uint64_t idle = lease.holder_ << kHolderShift;
-  if (!lease.page().word.compare_exchange_strong(idle, word_)) lease.fail();
+  // The last change's bit is still set if the page was refused before that had ended.
+  std::uint64_t word = lease.page().word;
+  if (word >> kHolderShift == lease.holder_ &&
+      lease.page().word.compare_exchange_strong(word, word_))
+    return;
+  lease.check_fence();
+  throw std::system_error(ENOSPC, std::generic_category(),
+                          fmt::format("write to {}", (lease.path_ / kLeaseName).string()));
 }
 
 Lease::Announcement::~Announcement() {

@@ -71,9 +71,9 @@ class Lease {
   [[nodiscard]] int directory() const { return directory_.get(); }
   // Ask before relying on a change.
   [[nodiscard]] bool fenced() const {
-    return page().word.load() >> kHolderShift != holder_ || mapping_.is_lost();
+    return page().word.load() >> kHolderShift != holder_ && !is_held_without_page();
   }
-  // Throws std::system_error if the disk has refused a page of the lease.
+  // Throws std::system_error if the disk has refused a page of the lease, unless it is only full.
   void check_page() const;
   // Throws that, or else Fenced.
   void check_fence() const {
@@ -87,7 +87,8 @@ class Lease {
   // Whether a successor is ready, and will take it over unless it is given up soon.
   [[nodiscard]] bool asked_to_leave() const { return page().asked_to_leave.load() == holder_; }
 
-  // Runs `change`, which writes to kFileNames[file]. One at a time. Throws Fenced.
+  // Runs `change`, which writes to kFileNames[file]. One at a time. Throws Fenced, or
+  // std::system_error if the disk has no room for the lease's own page.
   template <typename Change>
   void change(unsigned file, const Change& change) const {
     const Announcement announcement(*this, file);
@@ -156,6 +157,8 @@ class Lease {
     return page().notices[holder % kNotices];
   }
   [[noreturn]] void fail() const;
+  [[nodiscard]] bool is_held_without_page() const;
+  [[nodiscard]] bool is_broken() const;
   [[nodiscard]] DeathNotice& death_notice() const { return notice_of(holder_); }
   [[nodiscard]] bool is_in_place() const;
   [[nodiscard]] std::uint64_t file_id() const;
@@ -172,9 +175,12 @@ class Lease {
   UniqueFd directory_;
   LockFile notice_lock_;
   LockFile file_;
-  Mapping mapping_;
+  mutable Mapping mapping_;
   std::uint64_t holder_ = 0;
   std::uint64_t requests_seen_ = 0;
+  bool is_settled_ = false;  // It has been taken, and so waits out a full disk.
+  mutable std::atomic<bool> is_broken_ = false;
+  mutable std::atomic<std::chrono::steady_clock::time_point> probe_at_;
 };
 
 // For the thread that calls change(), if no other thread does so from then on. It arms the death

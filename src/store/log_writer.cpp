@@ -121,7 +121,7 @@ void LogWriter::run() try {
       eventfd_write(event_, 1);
     }
     // Ahead of the next job: on a disk that is too slow, the sessions wait.
-    eraser_.erase(Clock::now(), written);
+    until_there_is_room([&] { eraser_.erase(Clock::now(), written); });
     if (eraser_.hastens()) unerased_bytes_ = eraser_.unerased_bytes();
   }
 } catch (...) {

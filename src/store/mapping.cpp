@@ -45,6 +45,13 @@ Mapping::~Mapping() {
   munmap(data_, size_);
 }
 
+void Mapping::restore(int file) {
+  is_lost_ = false;
+  if (mmap(data_, size_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file, 0) == MAP_FAILED) {
+    is_lost_ = true;
+  }
+}
+
 bool Mapping::absorb_fault(const void* address) {
   const auto* const place = static_cast<const char*>(address);
   for (Mapping* const each : listed) {
@@ -53,8 +60,10 @@ bool Mapping::absorb_fault(const void* address) {
       continue;
     }
     each->is_lost_ = true;
-    return mmap(each->data_, each->size_, PROT_READ | PROT_WRITE,
-                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED;
+    const void* const zeros = mmap(each->data_, each->size_, PROT_READ | PROT_WRITE,
+                                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+    each->is_lost_ = true;  // Another thread may have restored it meanwhile.
+    return zeros != MAP_FAILED;
   }
   return false;
 }

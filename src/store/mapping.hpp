@@ -17,6 +17,8 @@ class Mapping {
   [[nodiscard]] char* data() const { return data_; }
   // Its file system has refused a page, so it has become zeros that no other process sees.
   [[nodiscard]] bool is_lost() const { return is_lost_; }
+  // Maps the file in the same place again. It may be lost again at once.
+  void restore(int file);
   // For a handler of SIGBUS. If the address is in a mapping, that is lost, and this gives true.
   static bool absorb_fault(const void* address);
 

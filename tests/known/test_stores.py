@@ -2,9 +2,8 @@
 import shutil
 import struct
 
-from harness import HOST, receive, wait_until
-from harness.network import endpoint
-from harness.rig import program
+from harness import receive, wait_until
+from harness.btrfs import Btrfs
 from known import known_issue, served, start_python, wait_for_line
 
 CARD = b"4111111111111111"
@@ -65,25 +64,14 @@ def test_an_answered_request_is_erased_after_a_crash(rig):
     wait_until(lambda: not on_disk(), "the request to be erased", 4)
 
 
-@known_issue("P4", "a write to the mapped lease raises SIGBUS on a full btrfs disk", timing=True,
-             checks=2)
-def test_no_worker_dies_on_a_full_btrfs_disk(rig):
-    rig.start_daemon()
-    store, image = rig.dir / "store", rig.dir / "image"
-    store.mkdir()
-    gateway = rig.spawn(
-        "unshare", "--mount", "sh", "-ec",
-        f'truncate -s 128M {image}; mkfs.btrfs -q {image}; mount -o loop {image} {store};'
-        ' exec "$@"', "sh", program("holdfast-gateway"), "--listen", endpoint(HOST), "--dir", store,
-        "--workers", "1")
+@known_issue("P4", "a lease cannot be taken on a full disk that copies on write", timing=True)
+def test_a_gateway_starts_on_a_full_btrfs_disk(rig):
+    disk = Btrfs(rig)
+    gateway = disk.start_gateway()
     wait_for_line(gateway, "serving with")
-    terminal, = served(rig, 1)
-    gateway.freeze()
-    # After a snapshot, even a file that is marked to be written in place is copied once.
-    rig.net.host.run("sh", "-c", f"cd /proc/{gateway.pid}/root{store} &&"
-                     " btrfs subvolume snapshot -r . snapshot &&"
-                     " for i in 1 2 3; do dd if=/dev/zero bs=4k >>other; sync -f .; done")
-    gateway.thaw()
-    terminal.send()
-    wait_until(lambda: "disk is full" in gateway.output() or "signal" in gateway.output(), "news")
-    assert "killed by signal" not in gateway.output()
+    served(rig, 1)
+    gateway.kill()
+    disk.fill_after_snapshot()
+    gateway = disk.start_gateway()
+    wait_until(lambda: "serving with" in gateway.output() or not gateway.running(), "news")
+    assert gateway.running()

@@ -3,6 +3,7 @@ import select
 import shutil
 
 from harness import HOST, wait_until
+from harness.btrfs import Btrfs
 from harness.network import endpoint
 from harness.rig import program
 from testbed import Client
@@ -41,3 +42,19 @@ def test_records_leave_room_for_the_batches_of_many_senders(rig):
     """A hundred senders have been seen to add over 100 MiB after the limit was reached."""
     server, _ = fill_backlog(rig, "300m", 200_000, "for the record reader")
     assert shutil.disk_usage(f"/proc/{server.pid}/root{rig.dir}/store").free > 110 << 20
+
+
+def test_a_worker_outlasts_a_full_disk_that_refuses_its_mapped_pages(rig):
+    disk = Btrfs(rig)
+    gateway = disk.start_gateway()
+    gateway.wait_for("serving with")
+    terminal, workers = rig.terminal(), gateway.children()
+    terminal.exchange()
+    gateway.freeze()
+    disk.fill_after_snapshot()
+    gateway.thaw()
+    terminal.send()
+    wait_until(lambda: "disk is full" in gateway.output() or not gateway.running(), "news")
+    disk.run("rm other; sync -f .")
+    terminal.exchange()
+    assert gateway.running() and gateway.children() == workers

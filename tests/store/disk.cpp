@@ -74,7 +74,7 @@ int fail_with(int error) {
 Disk disk;
 
 void Disk::reset() {
-  write_error = sync_error = failing_reads = 0;
+  write_error = sync_error = refuses_lease = failing_reads = 0;
   refuses_to_reserve = bad_lease = false;
   if (unreadable) unreadable.reset();
   limit({}, 0);
@@ -122,6 +122,8 @@ WRAP(ssize_t, pread, int fd, void* bytes, size_t length, off_t offset) {
 }
 
 WRAP(ssize_t, pwrite, int fd, const void* bytes, size_t length, off_t offset) {
+  if (const int error = disk.refuses_lease; error != 0 && name_of(fd) == "lease")
+    return fail_with(error);
   length = room_for(fd, length, offset);
   if (length == 0) return fail_with(ENOSPC);
   if (step(fd) && real_pwrite(fd, bytes, length / 2, offset) >= 0) step(fd);

@@ -28,6 +28,7 @@ struct Disk {
 
   std::atomic<int> write_error = 0;  // For batches.
   std::atomic<int> sync_error = 0;
+  std::atomic<int> refuses_lease = 0;  // The error for a write to that file.
   std::atomic<bool> refuses_to_reserve = false;
   std::optional<Range> unreadable;      // Of log-0. Set it while no store is open.
   std::atomic<bool> bad_lease = false;  // Its first block is unreadable until it is overwritten.

@@ -144,5 +144,44 @@ TEST_F(Failure, ADirectoryThatWasMovedIsFollowedThroughALink) {
   EXPECT_EQ(sessions.at(1).input.view(), "safe and more");
 }
 
+// As a file system that copies on write does when it is full.
+class RefusedPage : public StoreTest {
+ protected:
+  void SetUp() override {
+    limits.log_erasure = limits.erase_delay = {};
+    open();
+    change(1).input.append("before");
+    commit();
+    disk.refuses_lease = ENOSPC;
+    ASSERT_TRUE(Mapping::absorb_fault(lease->pulse().data()));
+  }
+};
+
+TEST_F(RefusedPage, IsWaitedOutAsAFullDiskIs) {
+  change(1).input.append("after");
+  const Contents expected = contents();
+  store->commit(now);
+  ASSERT_TRUE(eventually([&] { return store->disk_full() || lease->fenced(); }));
+  EXPECT_TRUE(lease->current());
+  EXPECT_FALSE(on_disk("after"));
+  disk.reset();
+  finish();
+  open();
+  EXPECT_EQ(contents(), expected);
+}
+
+TEST_F(RefusedPage, HidesNoTakeover) {
+  const auto successor = Lease::take_over(path, [] {});
+  EXPECT_TRUE(lease->fenced());
+  disk.reset();
+  EXPECT_THROW(commit(), Fenced);
+}
+
+TEST_F(RefusedPage, IsAFailureIfTheDiskIsDead) {
+  disk.refuses_lease = EIO;
+  EXPECT_THROW(lease->check_fence(), std::system_error);
+  EXPECT_THROW(commit(), std::system_error);
+}
+
 }  // namespace
 }  // namespace holdfast::store
