@@ -1,6 +1,6 @@
 # FR11. A pause of the virtual machine fires systemd's watchdog
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the packages and units under systemd at 0.5.0, by a model that had not written the product.
 
@@ -9,6 +9,11 @@ Five pauses of 3 s led to four or five kills. No session was lost.
 
 **Cause.** By reading, the clock runs on through the pause, and systemd's timer of 1.5 s then races with the feeder.
 
-**To try.** Lengthen `WatchdogSec`, since the library's own trigger and a standby act sooner anyway.
+**Fix.** The unit for a pair has a `WatchdogSec` of 10 s. Its standby replaces a frozen instance within 2 s anyway, and the library still fires the watchdog at once for a hang.
 
-**Test.** [`field/paused_machine_kills_the_gateways.py`](../../tests/finds/field/paused_machine_kills_the_gateways.py) shows it, and is expected to fail.
+**What is left, and why.** A longer pause still does it, and so does a pause of 1.5 s under the unit for a lone gateway. Only that timer replaces a lone gateway that is frozen, and systemd cannot tell a
+clock that ran on through a pause from a process that was silent. It costs a restart, and no session.
+
+**Test.** [`field/paused_machine_kills_the_gateways.py`](../../tests/finds/field/paused_machine_kills_the_gateways.py) now has no kill in five pauses. The gate has none, since its guests' clocks stop with them.
+
+**Cost.** After a freeze, the pair is without a standby for 10 s instead of 1.5 s.

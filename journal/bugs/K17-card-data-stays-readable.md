@@ -19,6 +19,7 @@ in `tests/tls/test_python.py` failed before. The cost is that a crash leaves no 
 - Syncs of over a second delay erasure, which must wait for the batch that makes the bytes obsolete.
 - Stores and snapshots are clear unless they are given a key, since the library has no place of its own to keep one.
 
-A default key from the daemon would cure the second and the last. It was not built, because the loss of the daemon's folder would then lose every store's acknowledged records.
+The shipped units start the gateway again 0.1 s after a crash, and that start erases. An `ExecStopPost` that erased would run at every crash too, and would hold the store while its peers wait.
+It would help only where no start follows, and in a refused start nothing may be changed. A default key from the daemon would cure the second and the last. It was not built, because the loss of the daemon's folder would then lose every store's acknowledged records.
 
 `test_an_answered_request_is_erased_after_a_crash` in `tests/known/test_stores.py` shows the second, and is expected to fail.

@@ -28,4 +28,8 @@ A backup from the last half second before a power failure also passes, unless ev
 the saved marks, which closes the last half second unless the restore is in place. For a rollback of all disks, a back end can give its high-water mark, and without
 one what may be a repeat is marked. The tests are in `tests/server/test_host_restores.py` and `test_high_water.py`.
 
-[No program on this host can cure the rest](../beyond-this-host.md).
+[No program can cure the rest from this host's disks](../beyond-this-host.md). Three witnesses outside them were considered, and the first is in use:
+
+- A mirror on a volume that is left out of the snapshot is ahead of the rolled-back directory, and is chosen.
+- A hypervisor's generation ID changes when memory is restored. It need not when only a volume is rolled back, which is this case.
+- A TPM's counter takes milliseconds to move and wears out, so it could count starts and not batches. It would miss a rollback to a moment of the same run, and a virtual TPM goes back with its machine. It was not built.

@@ -11,9 +11,7 @@ Status: partly fixed
 **The attempt that failed.** A new `lease` is now marked as not copied on write, as the file of version records already was. On Linux 6.12.100 the mark is set, and 243 workers still died: it
 does not help a write through a mapping there. The mark stays, since it costs nothing.
 
-**Options that I did not build.**
-- Faulting the page in with `MADV_POPULATE_WRITE` turns the signal into an error, but a worker that cannot take the lease still delivers nothing.
-- Moving the page to `/dev/shm` would cure it. But two containers that share a store and not that folder would then fail to fence each other, in silence.
+**Writing to no mapped page on the store's disk** was built next, and [lost](../experiments/pages-in-memory/README.md): a standby of 0.5.0, or in another container, no longer replaced a frozen gateway.
 
 On Linux 7.3 the same filling killed no worker in three runs. A snapshot of the volume brings the deaths back there, since it makes even a marked file be copied once.
 
