@@ -18,7 +18,7 @@ An ended record goes on vouching for a row, but only while no more has been cons
 - A confirmation sets the bit again with the new version, and `roll_back()` does so with the old one.
 - A row with no input takes the record too. Otherwise a save that was never confirmed would release its forwarded output and leave the row before
   it current.
-- Each taking counts as one death of the process. After twelve, the messages are no longer given, so one that crashes its handler cannot keep the
+- Each process that is shown the input counts as one death, until some of it is durably consumed. After twelve, the messages are no longer given, so one that crashes its handler cannot keep the
   gateway down until the other sessions' holds end.
 
 Nothing can vouch for the row after a reboot, once the daemon has freed the record, or if the process died between

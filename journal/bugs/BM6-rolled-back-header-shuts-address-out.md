@@ -17,4 +17,6 @@ Status: open
 **Why it is open.** Counting only input that had reached a snapshot would cure it. But a payment whose transaction failed before its snapshot would then be overtaken, and that wrong answer is worse than this wait.
 `set_order_limit()` ends the wait, and the manual now says to consume nothing of a message until it is whole.
 
+No rule can do better. A loop that consumes a payment with no reply, looks at the rest and rolls back when its transaction fails makes the same calls, on input of the same lengths, as this parser. Only `message()` tells the two apart.
+
 **Test.** `rolled_back_header_shuts_address_out.py` shows it.

@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** A member under a text was known only by that text, which the replay computed anew.
 
-**Fix.** A map's only new member has a second place, by its rank, which counts if its key finds nothing. Of several new members, only those under a literal text, an enum or an attribute's name are sure to be found again. The capture of any other is refused by name at the opening.
+**Fix.** A map's only new member has a second place, by its rank, which counts if its key finds nothing. Of several new members, only those under a literal text, an enum or an attribute's name are sure to be found again. The capture of any other is refused by name at the opening, unless a kept field has it too.
+The same goes for several that are added to an existing list, since a replay that adds fewer gave a listener the wrong one.
 
-**Test.** The rule `origins` in `tests/java/test_netty_stored.py`. The finder's script has all nine ways in one program, so the way that is now refused is left out of it.
+**Test.** The rule `origins` in `tests/java/test_netty_stored.py`. The finder's script has all nine ways in one program, so the two ways that are now refused are left out of it.
 
-**Cost.** A program that captures one of several members under fixed numbers is refused too, although it would have worked.
+**Cost.** A program that captures one of several members under fixed numbers, or always adds the same two to a list, is refused too, although it would have worked.

@@ -1,19 +1,14 @@
-# BQ6. A rollback to 0.3.0 again resets the Streams that a bad release has failed
+# BQ6. A rollback to 0.3.0 resets the Streams that a bad release has failed
 
 Status: open
 
 **Found by** an independent test of the clients and connectors, by a model that had not written them.
 
-**Kind.** Lost sessions. It is new in 0.6.0, comes from the fix of U82, and brings Y23 back. It matters only to a host that upgrades from 0.3.0.
+**How it shows.** A gateway on 0.3.0 is replaced by a release whose postings all fail. Five terminals wait through 135 deaths, and are reset when the old gateway returns. Release 0.4.0 makes them wait for a minute, and 0.5.0 answers at once.
 
-**Promise.** operations.md: a gateway rolls back as it upgrades, except to 0.2.0, and a rollback saves the sessions that a bad release has set aside.
+**Cause.** A conviction takes the place of the record's count of crashes, and 0.3.0 resets a session from a count of twelve on.
 
-**How it shows.** A gateway on 0.3.0 is replaced by a release whose postings name a wrong table. Five terminals wait through about 135 deaths in 35 s, and none is reset. The old gateway then returns, and all five are reset. That was so in 2 of 2 runs. With the bad release on 0.5.0's library, all five are answered. After a rollback to 0.4.0 no session was reset, but none was answered within 15 s in 2 of 2 runs, and in a third two were still waiting after 60 s. That release hides a suspect for a minute. Coming from 0.5.0, all five were answered within 15 s.
+**Why it is open.** A conviction needs 30 bits, and all 160 bytes of the slot are in use. A larger slot would make the file unreadable to every earlier release. Only the counts below twelve are safe, and they cannot hold a time,
+without which [an outage reset sound sessions](BQ2-convicted-streams-are-tried-together.md) in this release. The program's older code can be rolled back to on the library of 0.5.0 or later.
 
-**Control.** A rollback to 0.5.0 answers all five.
-
-**Cause.** From reading: `Suspect::Charge::store` writes a conviction into the record's count of crashes as a word with its top bit set. 0.3.0 resets a session from a count of 12 on, which is why Y23's fix kept the marks small. Its test covers only failed saves, which never convict.
-
-**To try.** Keep the time of a conviction elsewhere, or say in the changelog that such sessions bar a return to 0.3.0.
-
-**Test.** `rollback_to_0_3_0_resets_convicted_streams.py` shows it.
+**Test.** `rollback_to_0_3_0_resets_convicted_streams.py` shows it, and is expected to fail.

@@ -1,19 +1,18 @@
 # BQ7. A database outage of seconds turns an ended Stream's acknowledged payment into doubtful input
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the clients and connectors, by a model that had not written them.
 
-**Kind.** A payment that is left to a person, and lost data for a program that does not keep `undelivered()`. It is a remainder of U82, and 0.5.0 does the same. The journal's account of ended Streams has the rule, but the manual, the header and the README do not.
+**How it shows.** A payment is in its Stream's row and acknowledged, and its terminal resets. After twelve deaths of the program, `message()` no longer gives it, and it is in `undelivered()`. Another terminal's bad message had the same effect as an outage.
 
-**Promise.** The changelog: "A Stream's row gives its waiting messages however long its program was away, short of a reboot." integrating.md: a bad message "costs only its own session", and is given 15 minutes because an outage looks the same.
+**Cause.** Each load of an ended row counted as a death, whether or not its input was looked at.
 
-**How it shows.** A payment is in its Stream's row and acknowledged, and its terminal resets. Postings fail, and the program is restarted at each failure. After twelve deaths, which took under 8 s, `message()` no longer gave the payment, and it was in `undelivered()` as input that may have been handled. It never was. With `KIND=neighbour` the database is sound, and another terminal's bad message causes the deaths, with the same result. Each form failed in 2 of 2 runs.
+**Fix.** Only a process that is shown the input counts, and durable progress clears the count. The manual now states the limit.
 
-**Control.** After four or ten deaths, or one kill, the payment is posted.
+**What is left.** Twelve deaths after a look at that input still leave it to a person. A live Stream is hidden between its tries, but a program deletes an ended row that shows nothing. Giving the message for 15 minutes instead would keep the whole
+gateway down if it is the bad one, since ended rows are handled first. Making the row seem held would let its reversal pass it unmarked once the recovery is finished.
 
-**Cause.** `VersionRecord::Impl::take_ended` adds a strike at every load, whether or not that Stream's input is looked at, and gives up at twelve. The new rule of time covers only sessions that are alive.
+**Test.** `test_deaths_before_its_turn_do_not_count_against_it` in `tests/python/test_waiting_messages.py`, seen to fail without the fix. `outage_doubts_an_ended_streams_payment.py` shows what is left.
 
-**To try.** Give an ended row the same conviction as a live one, or state the limit in the manual.
-
-**Test.** `outage_doubts_an_ended_streams_payment.py` shows it, also with `KIND=neighbour`.
+**Cost.** None.

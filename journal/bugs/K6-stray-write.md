@@ -22,6 +22,8 @@ in that state, and broke epoll loops ([U11](U11-flags-replace-the-descriptor.md)
 readable or writable, so a loop that polls for both would spin while a terminal is slow. The filter could instead refuse bytes that the library
 has not announced, but that takes a call for each write, and another thread's write could still come between the two.
 
+Moving the socket to a new number when the Stream is made would disarm a remembered one. But a program that registered that number with its own loop, or asks it for the peer's address, works today and would break, and the old number would soon be another session's.
+
 **Test.** `test_a_stray_write_is_refused_after_the_end_of_the_input_too` in `tests/python/test_polling.py` failed before the last change.
 `ItsDescriptorsCanOnlyBePolled` in `tests/client/stream_rules_test.cpp` covers the other states.
 

@@ -1,16 +1,16 @@
 # KB30. Four leads have not been followed
 
-Status: open
+Status: partly fixed
 
 **Found by** a reading of the journal, the manual and the code of 0.5.0, by a model that had not written them. That reading did not reproduce it.
 
-**How it shows.** Four unconfirmed leads remain: a queued RST may reach the next socket, a partial flush of the ruleset may leave retries unanswered, `Stream::input()` may lose a wake-up, and Netty's `bind(port)` may omit IPv6.
+**How it shows.** There were four leads: a queued RST may reach the next socket, a partial flush of the ruleset may leave retries unanswered, `Stream::input()` may lose a wake-up, and Netty's `bind(port)` may omit IPv6.
 
 **What is known of each.**
 
 - Netty's `bind(port)` does omit IPv6. Java makes that address `0.0.0.0`, which its own sockets turn into `::` and we take as it is. Doing the same would open IPv6 for each program that binds to `0.0.0.0` as the manual does, so a program that wants both families binds to `::`.
 - A later test looked for [the queued RST](../reports/core-after-the-fixes.md) in 1,760 downloads behind a standing queue, and found none that did harm.
-- `Stream::input()` can end a suspect's time aside, but it then returns that input itself, and a Stream that stays hidden always sets a time to look again. This is by reading alone.
+- `Stream::input()` did lose a wake-up. A mere look could end a suspect's time aside, and the next confirmation then dropped its timer. Such input now gets an event, and makes the Stream `readable()`.
 - The partial flush was not tried again. `tests/daemon/test_hooks.py` shows that the rules come back after 300 flushes in a row, but not what happens to a retransmission meanwhile.
 
-**Test.** There is none.
+**Test.** `test_input_that_a_look_brings_to_light_has_an_event_even_after_a_save` in `tests/python/test_convicts.py`, seen to fail without the fix. The other leads have none.

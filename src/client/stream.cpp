@@ -145,6 +145,7 @@ std::string_view Stream::input() const {
   if (impl_->admit()) impl_->reconsider_outside_a_turn();
   if (!impl_->shows_input()) return {};
   if (!core.input().empty() && !core.is(Phase::ended)) impl_->suspect.begin_handling();
+  impl_->charge_if_ended();
   impl_->note_shown();
   // A look ahead of the first pump() may be meant only to judge the row.
   if (!core.is(Phase::held) && !impl_->unseen) {
@@ -191,6 +192,7 @@ std::string_view Stream::undelivered() const {
 std::string_view Stream::unsent() const {
   Impl& self = *impl_;
   if (!self.admit() || !self.core.is(Phase::ended) || self.core.unsent().empty()) return {};
+  self.charge_if_ended();
   self.gave_unsent = true;
   self.vouch_if_ended();
   return self.core.unsent();

@@ -76,6 +76,7 @@ void Stream::Impl::judged_as_ended(const Judged& verdict) {
     const VersionRecord record = verdict.ended_record.impl().take_ended(core.durable().version);
     const bool has_text = !core.stored_input().empty() || !core.unsent().empty();
     if (record && has_text) core.judged({.record = record});
+    is_uncharged = core.admitted();
   }
   core.judged({.error = verdict.error});
 }
@@ -248,6 +249,9 @@ void Stream::Impl::forget_confirmed() {
     suspect.end_saving();
   }
   suspect.note_confirmed(durable.cut.consumed > released);
+  if (durable.cut.consumed > released && core.is(Phase::ended) && core.admitted()) {
+    core.record().impl().charge_ended(true);
+  }
   core.drop_input_before(released = durable.cut.consumed);
   ages.forget_through(released);
 }

@@ -13,6 +13,7 @@
 #include "client/suspect.hpp"
 #include "client/tls_vault.hpp"
 #include "client/transaction_order.hpp"
+#include "client/version_record_impl.hpp"
 #include "holdfast/stream.hpp"
 #include "order/unconsumed.hpp"
 
@@ -66,6 +67,10 @@ class Stream::Impl final : client::StreamCore::Observer {
     suspect.end_handling();
     if (is_held_up()) unconsumed.forget_looks();
     unconsumed.end_turn(core.now().consumed);
+  }
+  // The application is about to see text of a row whose session had ended when it was loaded.
+  void charge_if_ended() {
+    if (std::exchange(is_uncharged, false)) core.record().impl().charge_ended(false);
   }
   void receive();
   // Input that this brings to light gets an event, since the caller may only be having a look.
@@ -138,9 +143,10 @@ class Stream::Impl final : client::StreamCore::Observer {
   bool unseen =
       false;  // It was resumed with input, or that was hidden, and has not been pumped since.
   bool paused = false;
-  bool overlooked = false;   // It had ended when it was loaded, and its input was never asked for.
-  bool given_up = false;     // The application has aborted it, perhaps after it had ended.
-  bool gave_unsent = false;  // It may have been sent again, so no row that holds it is current.
+  bool is_uncharged = false;  // It had ended when it was loaded, and has shown nothing yet.
+  bool overlooked = false;    // It had ended when it was loaded, and its input was never asked for.
+  bool given_up = false;      // The application has aborted it, perhaps after it had ended.
+  bool gave_unsent = false;   // It may have been sent again, so no row that holds it is current.
   std::optional<Clock::time_point> stuck_since;  // At the limit on input, with nothing consumed.
 
  private:

@@ -164,11 +164,16 @@ VersionRecord VersionRecord::Impl::take_ended(std::uint64_t loaded) const {
     if (!next) break;
     if (!held->swap(*next)) continue;
     if (held->crashes() >= client::kStrikesToReset) break;
-    // It is never taken back, since the daemon may give the slot to another session at any time.
-    held->crashes() += client::kStrikesForADeath;
     return VersionRecord(std::make_shared<Impl>(shim_, maps_.back(), *held));
   }
   return {};
+}
+
+// A strike stands while the process lives too, since its death may come long after its look.
+void VersionRecord::Impl::charge_ended(bool has_progress) const {
+  const auto held = find_again();
+  if (!held) return;
+  held->crashes() = (has_progress ? 0 : held->crashes().load()) + client::kStrikesForADeath;
 }
 
 void VersionRecord::Impl::vouch_for(std::optional<std::uint64_t> row) const {

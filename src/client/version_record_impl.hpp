@@ -57,9 +57,11 @@ class VersionRecord::Impl {
   // Does nothing to a record that has ended already, or that a successor has taken.
   void end(protocol::Reason reason);
   // These two apply ended_rule.hpp to a record that has ended. The first gives a new hold, unless
-  // the record does not vouch for that row, or too many processes have taken it and died.
+  // the record does not vouch for that row, or too many processes have looked at it and died.
   [[nodiscard]] VersionRecord take_ended(std::uint64_t loaded) const;
   void vouch_for(std::optional<std::uint64_t> row) const;
+  // This process is about to be shown that record's row, or has durably consumed some of it.
+  void charge_ended(bool has_progress) const;
   // Why this hold is no longer good. No error while it is. Safe from any thread.
   [[nodiscard]] std::error_code loss() const;
 

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.DefaultByteBufHolder;
 import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,11 +86,25 @@ final class Forms {
     Copy.of(payment, parts);
     payment.owner.terminal++;
     assert parts.haveChanged();
+    var stream = new ByteArrayOutputStream();
+    CharBuffer text = CharBuffer.allocate(1);
+    assertWatched(stream, () -> stream.write(1));
+    assertWatched(text, () -> text.put(0, 'B'));
+    assertWatched(Optional.of(payment), () -> payment.terminal++);
     Frame frame = new Frame("sale");
     Frame second = (Frame) Copy.of(frame, parts);
     frame.content().setByte(0, 2);
     assert second.label.equals("sale") && second.content().getByte(0) == 1;
     Rules.assertRefuses(() -> Copy.of(new Frame(new ArrayList<>()), parts), "Override replace()");
+  }
+
+  private static void assertWatched(Object part, Runnable change) {
+    SharedParts parts = new SharedParts();
+    parts.add(part);
+    assert !parts.haveChanged();
+    parts.add(part);
+    change.run();
+    assert parts.haveChanged() : part.getClass();
   }
 
   /** A lambda cannot be changed, and the service has a field whose class cannot be loaded. */
@@ -158,6 +174,13 @@ final class Forms {
     assertFound(new HashMap<String, Object>(), (map, item) -> map.put("no. " + map.size(), item));
     assert isSureOfBothUnder("sales", "refunds");
     assert !isSureOfBothUnder(1, 2) && !isSureOfBothUnder("a".repeat(2), "b".repeat(2));
+    List<Object> kept = new ArrayList<>();
+    List<Slot> slots = Rules.slotsOf(kept);
+    Origins origins = new Origins();
+    origins.note(Origins.MADE, slots, Set.of());
+    Collections.addAll(kept, new OnScale(2), new OnScale(2));
+    origins.note(Origins.OPENED, slots, Set.of());
+    assert origins.lacking(new Snapshot().add(slots).objects().keySet()).size() == 2;
     Lacking loader = new Lacking();
     String description = Declarer.ofCaller();
     assert !Declarer.mayDeclareLater(description, List.of(loader));

@@ -163,6 +163,15 @@ def test_one_that_keeps_ending_the_process_is_left_for_a_person(host):
     assert_in_doubt(row)
 
 
+def test_deaths_before_its_turn_do_not_count_against_it(host):
+    row = end_in_an_outage(host)
+    for _ in range(13):
+        with successor(row) as stream:
+            assert stream.error.session_ended
+    with successor(row) as stream:
+        assert list(handle_all(stream)) == [b"pay 1", b"pay 2"]
+
+
 def test_without_a_record_they_are_undelivered(host):
     with Owner("gateway", 1, plain=True) as owner:
         _peer, stream, row = leave_waiting(host, owner)

@@ -1,7 +1,7 @@
 """A listener from channelActive has captured a kept object directly, and has an empty one after a kill.
 
 Each terminal keeps its batch in another way. CONTROL=1 leaves the kills out. WAYS chooses some.
-The way "twonumbers" is refused by name, and so is not among the default ones.
+The ways "twonumbers" and "listed" are refused by name, and so are not among the default ones.
 """
 import os
 import socket
@@ -9,7 +9,7 @@ import sys
 sys.dont_write_bytecode = True
 from nrig import CONTROL, Java, Upstream, ask_all, need, run, until
 
-WAYS = os.environ.get("WAYS", "field number counted random listed fixedname lazy lazymap").split()
+WAYS = os.environ.get("WAYS", "field number counted random second fixedname lazy lazymap").split()
 APP = """
   static final List<String> WAYS = List.of("%s".split(" "));
   static class Batch implements Serializable { static final long serialVersionUID = 1; long sum; }

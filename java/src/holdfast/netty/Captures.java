@@ -57,7 +57,7 @@ final class Captures {
       if (!unplaced.contains(each)) return each;
       String what = kept.get(each) + " has a " + each.getClass().getName();
       throw new Refusal(what + " that is captured, and that a restart could not tell from others."
-          + " Keep it in a field, in a list or under a literal name");
+          + " Keep it in a field too, or under a literal name");
     }).run(holders);
   }
 

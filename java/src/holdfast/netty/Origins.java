@@ -27,6 +27,9 @@ final class Origins {
   /** Ends a second place, for a map's member whose key the replay may compute differently. */
   private static final String BY_RANK = " by rank";
 
+  /** Begins the place of a member that cannot be told from the others, and of all that it has. */
+  private static final String NOWHERE = "?";
+
   /** How a map's members are known: by any key, by none, or by those that are surely no others. */
   private enum Keys { ANY, NONE, LITERAL }
 
@@ -41,15 +44,17 @@ final class Origins {
     Predicate<Object> isNew = object -> !known.contains(object) && !stored.contains(object);
     Function<Keys, Map<Object, String>> places = keys -> {
       Walk walk = new Walk(isNew, true, keys);
+      slots.forEach(slot -> walk.inFields.putIfAbsent(slot.get(), time + slot.name()));
       slots.forEach(slot -> walk.enter(time + slot.name(), slot.get()));
       walk.found.keySet().removeIf(isNew.negate());
+      walk.found.values().removeIf(place -> place.startsWith(NOWHERE));
       return walk.found;
     };
     Map<Object, String> first = places.apply(Keys.ANY);
     first.forEach((object, place) -> byPlace.put(place, object));
-    boolean hasKeys = first.values().stream().anyMatch(place -> place.contains("["));
-    if (sure != null) sure.addAll((hasKeys ? places.apply(Keys.LITERAL) : first).keySet());
-    if (!hasKeys) return;
+    boolean isPlain = first.values().stream().noneMatch(it -> it.contains("[") || it.contains("/"));
+    if (sure != null) sure.addAll((isPlain ? first : places.apply(Keys.LITERAL)).keySet());
+    if (isPlain) return;
     places.apply(Keys.NONE).forEach((object, place) -> {
       if (!place.equals(first.get(object))) byPlace.put(place + BY_RANK, object);
     });
@@ -110,6 +115,8 @@ final class Origins {
    */
   private static final class Walk {
     private final Map<Object, String> found = new IdentityHashMap<>();
+    /** A kept field is its object's place, whatever else leads to that first. */
+    private final Map<Object, String> inFields = new IdentityHashMap<>();
     private final Predicate<Object> isNew;
     private final boolean trustsOrder;
     private final Keys keys;
@@ -120,21 +127,32 @@ final class Origins {
       this.keys = keys;
     }
 
-    void enter(String place, Object object) {
+    void enter(String path, Object object) {
+      String place = inFields.getOrDefault(object, path);
       if (Fields.isConstant(object) || found.putIfAbsent(object, place) != null) return;
       if (object instanceof Map<?, ?> map) {
         enterMap(place, map);
       } else if (object instanceof Collection<?> items) {
-        enterNew(place, items.stream(), items instanceof List || items instanceof Deque);
+        boolean isOrdered = items instanceof List || items instanceof Deque;
+        enterNew(place, items.stream(), isOrdered && mayRank(items));
       } else if (object instanceof Object[] array) {
-        enterNew(place, Stream.of(array), true);
+        enterNew(place, Stream.of(array), mayRank(array));
       } else if (object instanceof AtomicReference<?> cell) {
         enter(place + ".get", cell.get());
       }
+      enterTheRest(object);
       if (!(object instanceof Serializable)) return;
       for (Field field : Layout.of(object).readable)
         enter(place + "." + field.getName(), Slot.read(object, field));
     }
+
+    private void enterTheRest(Object object) {
+      if (trustsOrder && (object instanceof Map || object instanceof Collection))
+        Stream.of(Snapshot.members(object)).filter(isNew).forEach(each -> enter(NOWHERE, each));
+    }
+
+    /** A replay may add fewer members to a container that has been loaded than it first got. */
+    private boolean mayRank(Object container) { return keys == Keys.ANY || isNew.test(container); }
 
     /** A key that is no name may have been computed from what was loaded. */
     private void enterMap(String place, Map<?, ?> map) {
@@ -156,7 +174,8 @@ final class Origins {
     private void enterNew(String place, Stream<?> members, boolean isOrdered) {
       List<?> added = members.filter(each -> !Fields.isConstant(each)).filter(isNew).toList();
       if (added.size() > 1 && !(isOrdered && trustsOrder)) return;
-      for (int i = 0; i < added.size(); i++) enter(place + "#" + i, added.get(i));
+      String among = added.size() > 1 ? "/" + added.size() : "";
+      for (int i = 0; i < added.size(); i++) enter(place + "#" + i + among, added.get(i));
     }
   }
 }

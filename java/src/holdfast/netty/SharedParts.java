@@ -1,11 +1,15 @@
 package holdfast.netty;
 
 import io.netty.buffer.ByteBuf;
+import java.io.ByteArrayOutputStream;
 import java.io.Serializable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.Buffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -31,6 +35,15 @@ final class SharedParts {
     if (part instanceof ByteBuf bytes) {
       int hash = bytes.hashCode();
       unchanged.add(() -> bytes.refCnt() > 0 && bytes.hashCode() == hash);
+    } else if (part instanceof Buffer buffer) {
+      Buffer all = buffer.duplicate().clear();
+      int hash = all.hashCode();
+      unchanged.add(() -> all.hashCode() == hash);
+    } else if (part instanceof ByteArrayOutputStream stream) {
+      byte[] bytes = stream.toByteArray();
+      unchanged.add(() -> Arrays.equals(stream.toByteArray(), bytes));
+    } else if (part instanceof Optional<?> cell) {
+      cell.ifPresent(value -> add(value, depth));
     } else if (depth < DEEPEST && Captures.mayHoldAny(part)) {
       for (Field field : Layout.of(part).readable) {
         Object value = Slot.read(part, field);
