@@ -67,6 +67,8 @@ class WaitingInput {
     Time unheard_since = Time::max();  // The same, of what is no longer waited for.
     // A store of the service may have input that no survey finds. Only from look().
     bool has_unlisted_debts = false;
+    // Changes when the table is moved or lost. Only from look(), and zero before release 0.6.0.
+    std::uint32_t table = 0;
   };
 
   explicit WaitingInput(Owner& owner) : owner_(owner) {}

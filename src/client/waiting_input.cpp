@@ -145,7 +145,8 @@ std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name
   const CallStatus result = shim->calls().call(Op::look, std::span(&entry, 1));
   if (result == CallStatus::busy) return std::nullopt;
   if (is_to_be_repeated(*shim, result)) return presumed(*shim, session);
-  if (entry.call.status != CallStatus::ok) return Status{};
+  const auto table = static_cast<std::uint32_t>(std::exchange(entry.call.input, 0));
+  if (entry.call.status != CallStatus::ok) return Status{.table = table};
   if (asks) note_if_lapsed(*shim, entry.waiting);
   if (entry.waiting.id != session.id) {
     return entry.waiting.forerunner.id == session.id ? forerunner_of(entry) : Status{};
@@ -154,6 +155,7 @@ std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name
     shim->calls().call(Op::ask, std::span(&entry.call, 1));
   }
   Status status = session_of(entry);
+  status.table = table;
   const auto records = shim->link().records();
   status.all_handled_before = handled_before(*records);
   const std::int64_t lapsed =

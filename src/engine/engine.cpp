@@ -199,6 +199,10 @@ void Engine::expire_deadlines(Time now) {
     slot.timer_has_expired();
     sessions_.touched(slot);
   }
+  if (shared_.due_rows.first() <= now) {
+    const Time last_look = std::exchange(looked_at_table_, now);
+    if (wire_.may_have_dropped_input()) roll_call_.note_absence(last_look);
+  }
   roll_call_.step(now);
   const auto row_waits = [&](std::uint64_t id) {
     const Time due = shared_.rows.find(id)->due;

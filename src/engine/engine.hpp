@@ -179,6 +179,7 @@ class Engine {
   const bool had_sessions_;
   Sessions sessions_;
   RollCall roll_call_{sessions_};
+  Time looked_at_table_ = order::kLongAgo;
 
   const Time started_;
   const Time outage_began_;

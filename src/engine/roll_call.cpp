@@ -29,7 +29,9 @@ bool RollCall::holds_back(Time due, Time now) {
     since_ = std::exchange(next_since_, kNever);
     began_at_ = ask_at_ = now;
     const std::set<std::uint64_t> reopened = std::exchange(reopened_, {});
+    std::erase_if(outwaited_, [&](std::uint64_t id) { return !reopened.contains(id); });
     if (std::exchange(calls_all_, false)) {
+      outwaited_.clear();
       for (const auto& [id, slot] : sessions_.all()) unsettled_.push_back({id});
     } else {
       for (const std::uint64_t id : reopened) unsettled_.push_back({id});
@@ -40,22 +42,55 @@ bool RollCall::holds_back(Time due, Time now) {
 }
 
 bool RollCall::is_unsettled(Time due) const {
-  return since() <= due || (unheard_.first <= due && due <= unheard_.second);
+  return since() <= due || (unheard_.first <= due && due <= unheard_.second) ||
+         std::ranges::any_of(passed_, [&](const auto& each) { return each.second.since <= due; });
 }
 
+Time RollCall::due() const {
+  return std::min(unsettled_.empty() ? kNever : ask_at_, passed_.empty() ? kNever : follow_at_);
+}
+
+void RollCall::follow_passed(Time now) {
+  follow_at_ = now + order::kAway;
+  auto each = passed_.upper_bound(last_followed_);
+  for (std::size_t left = std::min(passed_.size(), kAskedInAStep); left > 0; --left) {
+    if (each == passed_.end()) each = passed_.begin();
+    const auto [id, passed] = *each;
+    Slot* const slot = sessions_.find(last_followed_ = id);
+    const bool is_behind = slot != nullptr && slot->hides_input_from(passed.until);
+    if (!is_behind && slot != nullptr && slot->unheard_since() != kNever) {
+      note_unheard(passed.since, now);
+    }
+    each = is_behind ? std::next(each) : passed_.erase(each);
+  }
+}
+
+void RollCall::note_unheard(Time since, Time now) {
+  unheard_ = {unheard_.second < since ? since : std::min(unheard_.first, since), now};
+}
+
+// A terminal that is always behind keeps reopening its window. It is waited for once, and from then
+// on it only has the rows marked.
 void RollCall::step(Time now) {
-  if (now < due()) return;
+  if (now >= follow_at_) follow_passed(now);
+  if (unsettled_.empty() || now < ask_at_) return;
   ask_at_ = now + Deadlines::kAskAgain;
   for (std::size_t left = std::min(unsettled_.size(), kAskedInAStep); left > 0; --left) {
     const Terminal terminal = unsettled_.front();
     unsettled_.pop_front();
     Slot* const slot = sessions_.find(terminal.id);
-    if (slot == nullptr || slot->is_outwaited()) continue;
-    const bool has_input = slot->awaits_input_from(began_at_);
-    if (has_input && now - began_at_ < kPatience) {
+    if (slot == nullptr || !slot->hides_input_from(began_at_)) {
+      if (slot != nullptr && terminal.was_awaited && slot->unheard_since() != kNever) {
+        note_unheard(since_, now);
+      }
+      outwaited_.erase(terminal.id);
+      passed_.erase(terminal.id);
+    } else if (now - began_at_ < kPatience && slot->is_worth_awaiting() &&
+               !outwaited_.contains(terminal.id)) {
       unsettled_.push_back({terminal.id, true});
-    } else if (has_input || (terminal.was_awaited && slot->unheard_since() != kNever)) {
-      unheard_ = {unheard_.second < since_ ? since_ : unheard_.first, now};
+    } else {
+      if (now - began_at_ >= kPatience) outwaited_.insert(terminal.id);
+      passed_.try_emplace(terminal.id, since_, began_at_).first->second.until = began_at_;
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -21,10 +22,10 @@ class RollCall {
   void note_reopening(std::uint64_t id, Time shut_at);
   // For a row that could otherwise go ahead.
   bool holds_back(Time due, Time now);
-  // The same without asking, or a terminal that it would wait for could not be heard.
+  // The same without a new call, or it goes ahead of a terminal that is no longer waited for.
   [[nodiscard]] bool is_unsettled(Time due) const;
 
-  [[nodiscard]] Time due() const { return unsettled_.empty() ? kNever : ask_at_; }
+  [[nodiscard]] Time due() const;
   void step(Time now);
 
  private:
@@ -33,12 +34,24 @@ class RollCall {
     bool was_awaited = false;
   };
 
+  // One that still had input from `since` to `until` when the wait for it ended.
+  struct Passed {
+    Time since;
+    Time until;
+  };
+
+  void follow_passed(Time now);
+  void note_unheard(Time since, Time now);
   [[nodiscard]] Time since() const { return unsettled_.empty() ? next_since_ : since_; }
 
   Sessions& sessions_;
   Time next_since_ = order::kLongAgo;  // The first absence that no call has begun for.
   bool calls_all_ = true;
   std::set<std::uint64_t> reopened_;  // Otherwise the next call is of these.
+  std::map<std::uint64_t, Passed> passed_;
+  std::uint64_t last_followed_ = 0;
+  Time follow_at_ = order::kLongAgo;
+  std::set<std::uint64_t> outwaited_;  // They have used up a call's time, and are still behind.
   // These four are of the latest call.
   Time since_ = kNever;
   Time began_at_;

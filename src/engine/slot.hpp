@@ -134,8 +134,12 @@ class Slot {
   [[nodiscard]] bool has_late_input() const { return late_input_.since() != kNever; }
   // Asks the wire whether input that was written by then has yet to be handled.
   bool awaits_input_from(Time time);
-  // Other sessions' deadlines have waited long enough for its input.
-  [[nodiscard]] bool is_outwaited() const { return is_out_of_patience(source_.oldest()); }
+  // The same for another's deadline, which also counts input that is paused or stands still.
+  bool hides_input_from(Time time);
+  // Other sessions' deadlines have yet to wait long enough for its input.
+  [[nodiscard]] bool is_worth_awaiting() const {
+    return !is_out_of_patience(source_.oldest()) && !holds_nothing_back();
+  }
   void backlog_has_changed();
   // Does what follows from any change. True if that changes what is stored.
   bool settle();

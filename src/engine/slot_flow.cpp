@@ -135,6 +135,7 @@ bool Slot::may_read() const {
 bool Slot::can_read() const { return line_->readable() && is_current() && may_read(); }
 
 bool Slot::read(std::size_t most) {
+  if (!is_upstream() && has_late_input()) ask_wire(false);
   const std::size_t before = line_->input().size();
   const std::uint64_t records_end = stored_->streams.input.end();
   const Time since = line_->read(most);
@@ -211,6 +212,14 @@ bool Slot::awaits_input_from(Time time) {
     ask_wire(true);
     if (late_input_.since() <= time) return true;
   }
+  late_input_ = {};
+  return false;
+}
+
+bool Slot::hides_input_from(Time time) {
+  if (is_upstream() || !is_current() || is_ending() || progress().discards_input) return false;
+  ask_wire(true);
+  if (late_input_.since() <= time) return true;
   late_input_ = {};
   return false;
 }

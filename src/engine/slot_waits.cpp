@@ -82,7 +82,7 @@ bool Slot::holds_nothing_back() const {
 bool Slot::is_overtaken(Time arrived) const {
   // A reboot has taken the other workers' word with it.
   if (may_repeat() && !is_upstream() && options().order_limit != Duration::zero()) return true;
-  if (is_upstream()) arrived = std::min(arrived, late_input_.since());
+  arrived = std::min(arrived, late_input_.since());
   return arrived <= std::max(shared_.overtaken_before, line_->overtaken_before());
 }
 

@@ -95,6 +95,7 @@ HOLDFAST_STEP int hf_answer_about_waiting(Packet* packet) {
     x.call.status = Status::ok;
   } else {
     const bool found = hf_look(packet) != 0;
+    if (x.call_header.op == Op::look) x.call.input = settings().generation;
     x.call.status = found || x.call_header.op == Op::owe ? Status::ok : Status::not_found;
   }
   if (x.call.status == Status::ok) __builtin_memcpy(&x.detail, &x.waiting, sizeof x.detail);

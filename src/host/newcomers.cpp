@@ -42,6 +42,7 @@ class Lines final : public order::Turnstile::Host {
   void grant_in_doubt(std::uint64_t id) override {
     Line* const line = exchange_.find(id);
     if (line == nullptr) return;
+    line->tell_of_overtaking();
     line->go_ahead();
     in_doubt_.push_back({line->name(), exchange_.now, exchange_.now + kBetweenDoubts});
   }

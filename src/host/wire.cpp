@@ -205,6 +205,11 @@ std::optional<Clock::duration> Wire::stalled_for(Time now) const {
   return stalled_for_;
 }
 
+bool Wire::may_have_dropped_input() {
+  const auto status = WaitingInput(exchange_.owner).look({});
+  return !status || std::exchange(table_, status->table) != status->table;
+}
+
 void Wire::note_absence(Time began) {
   stalled_for_ += exchange_.now - std::max(began, exchange_.returned_at);
   exchange_.left_at = began;

@@ -73,6 +73,7 @@ class Wire final : public ports::Wire {
   [[nodiscard]] bool has_presented_all() const override {
     return resumer_.stage() == Resumer::Stage::retrying;
   }
+  bool may_have_dropped_input() override;
   void batch_starts() override;
   void batch_is_durable() override;
   void release(std::size_t most_room) override;
@@ -96,6 +97,7 @@ class Wire final : public ports::Wire {
   Acceptor acceptor_{exchange_};
   Upstreams upstreams_{exchange_};
   Stage stage_ = Stage::recovering;
+  std::uint32_t table_ = 0;
   ReadyFlag owner_ready_;
   std::function<bool(const Address&)> admits_;
   Clock::duration stalled_for_{};

@@ -153,6 +153,8 @@ class Wire {
   [[nodiscard]] virtual bool found_stale_store() const = 0;
   // Every line that was loaded has had its first try at a splice.
   [[nodiscard]] virtual bool has_presented_all() const = 0;
+  // Since the last call, a table that was moved or lost may have dropped any session's input.
+  virtual bool may_have_dropped_input() { return false; }
 
   // These three come in this order for each batch. The next may start before the release, so that
   // the disk works while the replies go out.

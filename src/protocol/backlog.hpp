@@ -5,6 +5,7 @@
 
 #include "protocol/clock.hpp"
 #include "protocol/copy.hpp"
+#include "protocol/queue.hpp"
 #include "protocol/window.hpp"
 
 namespace holdfast::protocol {
@@ -17,14 +18,12 @@ constexpr Millis kSilentBacklogMs = 3000;
 constexpr Millis kLongestBacklogMs = 30'000;
 // A peer that is always ahead of us is still no further ahead than its send buffer.
 constexpr Offset kUpstreamsBuffer = Offset{8} << 20;
-constexpr Offset kTerminalsBuffer = Offset{1} << 20;
+constexpr Offset kTerminalsBuffer = Offset{4} << 20;
 constexpr Millis kLongestTripMs = 1000;  // From a probe to its answer.
 constexpr Millis kClockTickMs = 20;      // The filter's clock can be this far behind another.
 // A prompt ACK only adds its wait to each round trip, and a send buffer drains in a few of those.
 constexpr Millis kMostRounds = 32;
 constexpr u32 kLongestWrite = 16'384;  // More than this between two PSH flags is bulk.
-// A long backlog may have filled the send buffer and blocked its writer. TCP shows nothing of that.
-constexpr Millis kWriterWakesMs = 400;
 // So many signs that are no proof by themselves end a backlog.
 constexpr u8 kSignsOfEnd = 2;
 
@@ -79,6 +78,11 @@ HOLDFAST_INLINE Millis unheard_since(const Session& s, Millis now) {
   return is_given_up(s, now) ? b.since : 0;
 }
 
+// A sender leaves unused any room for less than a segment, and here no more is coming.
+HOLDFAST_INLINE Offset least_room(const Session& s) {
+  return keeps_edge(s) ? s.facts.agreed.peer_mss : 1;
+}
+
 namespace backlog {
 
 HOLDFAST_INLINE void end(Session& s, Offset stop, Millis now) {
@@ -88,13 +92,21 @@ HOLDFAST_INLINE void end(Session& s, Offset stop, Millis now) {
   s.backlog.usual_bytes = s.backlog.mean_bytes;
 }
 
+HOLDFAST_INLINE void forget_flights(Backlog& b) {
+  b.flight_from = b.longest_flight = 0;
+  b.has_slack = b.had_slack = false;
+}
+
+HOLDFAST_INLINE void give_up(Session& s) {
+  Backlog& b = s.backlog;
+  if (s.in.committed >= b.unheard_end) b.unheard_since = b.since;
+  b.unheard_end = kNever;
+}
+
 HOLDFAST_INLINE void expire(Session& s, Millis now) {
   Backlog& b = s.backlog;
   if (b.since == 0 || has_backlog(s, now)) return;
-  if (is_given_up(s, now)) {
-    b.unheard_since = unheard_since(s, now);
-    b.unheard_end = kNever;
-  }
+  if (is_given_up(s, now)) give_up(s);
   end(s, s.in.received, now);
   merge_paths();
 }
@@ -120,6 +132,7 @@ HOLDFAST_INLINE void begin(Session& s, Millis since, Millis now, Millis lag = kN
   b.asked_at = kNever;
   b.next_ask_at = 0;
   b.signs = b.asks = 0;
+  forget_flights(b);
   b.was_told = true;
 }
 
@@ -133,10 +146,26 @@ HOLDFAST_INLINE void count_input(Session& s, Millis now) {
   b.marked_at = now;
 }
 
+// A sender that has more keeps its congestion window full, and only a loss makes that shrink. Its
+// flight is all that it sent before it had a later segment of ours than the ACK at `flight_from`.
+HOLDFAST_INLINE void weigh_flight(Session& s, const Segment& segment, Offset start, Millis now) {
+  Backlog& b = s.backlog;
+  if (b.flight_from == 0 || segment.tsecr - b.flight_tsval <= 0) return;
+  const u32 flight = static_cast<u32>(min<Offset>(start - b.flight_from, kUpstreamsBuffer));
+  const u32 write = b.mean_bytes + (b.mean_bytes >> 1);
+  const u32 margin = flight >> (3 + ((static_cast<u64>(now - b.freed_at) >> 12) & 7));
+  const bool has_slack = flight <= write || flight + margin + write < b.longest_flight;
+  b.has_slack = has_slack && b.had_slack;
+  b.had_slack = has_slack;
+  b.longest_flight = max(b.longest_flight, flight);
+  b.flight_from = 0;
+}
+
 // Whether that input left its sender's buffer empty. One that has more sends no short segment while
 // it has room (RFC 9293 section 3.8.6.2.1). But Linux sends the end of each packet buffer as it is,
 // so all since the last PSH must not look like several writes. That test eases with time, since the
-// peer may only have become busier.
+// peer may only have become busier. And a backlog can consist of short segments, as with MSG_EOR,
+// so after a stall they count only while the flights have slack, if timestamps can show that.
 HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset start, Millis now) {
   constexpr u32 kSmallestMss = 1200;  // Of a path that can carry IPv6.
   constexpr u32 kOptionBytes = 40;
@@ -146,13 +175,16 @@ HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset star
   const u32 usual = b.usual_bytes != 0 ? b.usual_bytes : limit >> 2;
   const u64 doublings = 1 + ((static_cast<u64>(now - b.freed_at) >> 12) & 7);
   const u32 length = b.write_bytes;
+  const bool needs_slack = b.lag == kNever && segment.has_timestamps;
+  if (needs_slack) weigh_flight(s, segment, start, now);
+  merge_paths();
   if (length > usual << doublings || length == kLongestWrite ||
       start + segment.length + limit > s.in.offered) {
     b.signs = 0;
     return;
   }
   merge_paths();
-  if (!segment.has(kPsh)) return;
+  if (!segment.has(kPsh) || (needs_slack && !b.has_slack)) return;
   const u32 full = b.full_bytes;
   const bool is_short = length < limit || (length <= usual + (usual >> 3) &&
                                            length + kOptionBytes < s.facts.agreed.peer_mss);
@@ -162,18 +194,24 @@ HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset star
 // A sender that has room and nothing in flight keeps nothing back. An answer to a probe does not
 // prove that the ACK and the window ahead of that probe have arrived. Without an echo, it may even
 // answer a probe from before that ACK.
-HOLDFAST_INLINE void weigh_silence(Session& s, bool acks_more, Millis now) {
+//
+// A long backlog may have filled the send buffer and blocked its writer. Linux then ends it with a
+// full segment, and that peer counts as silent. Any other upstream is unheard until it goes on.
+HOLDFAST_INLINE void weigh_silence(Session& s, bool acks_more, bool is_stale, Millis now) {
   Backlog& b = s.backlog;
-  if (s.in.received != s.in.last_ack_sent || s.in.offered <= s.in.received) return;
+  if (s.in.received != s.in.last_ack_sent || s.in.offered - s.in.received < least_room(s)) return;
   const bool may_be_blocked = b.lag == kNever && s.in.received - b.mark > kLongestWrite;
-  if (may_be_blocked && now - b.input_at < kWriterWakesMs) return;
+  const bool is_first = s.facts.agreed.outbound && b.unheard_end != kNever;
+  if (may_be_blocked && (b.ends_full || is_first)) b.awaits_writer = true;
+  merge_paths();
+  if (may_be_blocked && b.ends_full) return;
   merge_paths();
   const bool answers = !acks_more && (b.asks != 0 || (is_waking(s) && s.repeats != 0));
   // The ACK of a reply will do, since Linux answers only one probe in half a second.
   const bool confirms = answers || acks_more;
   if (b.was_told && (s.window == Window::open || (confirms && s.out.acked >= s.updates.floor))) {
     b.signs = kSignsOfEnd;
-  } else if (answers && (b.was_told || now >= b.old_answers_until)) {
+  } else if (answers && (b.was_told || (!is_stale && now >= b.old_answers_until))) {
     ++b.signs;
   }
 }
@@ -203,6 +241,11 @@ HOLDFAST_INLINE void leave_unasked(Session& s, Millis now) {
   s.backlog.next_ask_at = kNever;
 }
 
+// While the table is frozen, the daemon has to hear of such a peer's input.
+HOLDFAST_INLINE bool may_be_left_unasked(const Session& s, Millis now) {
+  return s.backlog.next_ask_at == kNever || now - s.in.waiting_since >= kLongestBacklogMs / 2;
+}
+
 // The table has stood frozen since then.
 HOLDFAST_INLINE void note_move(Session& s, Millis frozen_at, Millis now) {
   const bool has_rested = s.backlog.next_ask_at == kNever && s.in.waiting_since <= s.born_at;
@@ -216,17 +259,22 @@ HOLDFAST_INLINE void note_move(Session& s, Millis frozen_at, Millis now) {
 // For a segment to the peer that offers room up to `edge`, before Input::last_ack_sent moves.
 HOLDFAST_INLINE void note_room(Session& s, Offset seq, Offset ack, Offset edge, Millis now) {
   Backlog& b = s.backlog;
+  const Seq last_tsval = b.last_tsval;
+  b.last_tsval = s.clock.last;
   backlog::expire(s, now);
-  // A sender leaves unused any room for less than a segment.
-  const Offset least = s.paused ? s.facts.agreed.peer_mss : 1;
   if (is_zero(s.window) ||
-      ((s.facts.agreed.outbound || s.paused) && edge - s.in.received < least)) {
+      ((s.facts.agreed.outbound || keeps_edge(s)) && edge - s.in.received < least_room(s))) {
     backlog::begin(s, s.in.received > s.in.last_ack_sent ? s.in.waiting_since : now, now);
     b.freed_at = b.asked_at = b.told_from = kNever;
   } else if (b.since != 0 && (b.freed_at == kNever || ack > s.in.last_ack_sent)) {
     b.freed_at = min(b.freed_at, now);
     if (seq > b.told_from || b.told_from == kNever) b.told_from = s.out.sent_bound;
-    b.told_tsval = s.clock.last;
+    // An echo of this very segment will do, unless an earlier one had the same TSval.
+    b.told_tsval = s.clock.last == last_tsval ? s.clock.last : s.clock.last - 1;
+    if (b.flight_from == 0 || b.flight_tsval == s.clock.last) {
+      b.flight_from = ack;
+      b.flight_tsval = s.clock.last;
+    }
     b.old_answers_until = b.probed_at + kLongestTripMs;
     b.was_told = false;
     b.asked_at = kNever;
@@ -257,10 +305,16 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
   merge_paths();
   backlog::expire(s, world.now);
   merge_paths();
-  if (segment.length != 0) b.input_at = world.now;
+  if (segment.length != 0) {
+    b.input_at = world.now;
+    b.awaits_writer = false;
+    b.ends_full = b.full_bytes != 0 && segment.length % b.full_bytes == 0;
+  }
+  merge_paths();
   // A peer that was unheard has yet to run dry. One whose FIN lies beyond a hole may dial again
   // before it has filled that.
-  if (b.unheard_end == kNever || (segment.has(kFin) && start > gapless_end(s))) {
+  if ((b.unheard_end == kNever && !b.awaits_writer) ||
+      (segment.has(kFin) && start > gapless_end(s))) {
     backlog::begin(s, world.now, world.now);
   }
   merge_paths();
@@ -279,17 +333,23 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
     if (b.next_ask_at == kNever) b.next_ask_at = 0;
   }
   merge_paths();
-  if (start != s.in.received || start < b.sent || start > gapless_end(s)) return;
+  if (start != s.in.received || start < b.sent || start > gapless_end(s)) {
+    if (!empty) backlog::forget_flights(b);
+    return;
+  }
   merge_paths();
   if (segment.span() == 0) {
-    backlog::weigh_silence(s, acks_more, world.now);
+    const bool is_stale = segment.has_timestamps && segment.tsecr - b.told_tsval < 0;
+    backlog::weigh_silence(s, acks_more, is_stale, world.now);
   } else {
     backlog::weigh_input(s, segment, start, world.now);
   }
   merge_paths();
   if (b.signs < kSignsOfEnd) return;
+  if (b.awaits_writer) backlog::give_up(s);
+  merge_paths();
   backlog::end(s, start + segment.length, world.now);
-  b.unheard_end = min(b.unheard_end, b.sent);
+  if (!b.awaits_writer) b.unheard_end = min(b.unheard_end, b.sent);
 }
 
 // Our zero window has answered an idle peer's keep-alive, and no owner is there to reopen it. The

@@ -10,6 +10,13 @@ HOLDFAST_INLINE bool was_probe(const Session& s, const Missed& missed) {
   return missed.seq == input_seq(s, s.in.last_ack_sent - 1);
 }
 
+// The peer was taken to be idle, and has turned out to have sent input.
+HOLDFAST_INLINE void note_missed_input(Session& s, const Call& call, Millis now) {
+  if (has_flag(call, kIfHeld) && s.backlog.next_ask_at == kNever && !was_probe(s, call.missed)) {
+    note_dropped_input(s, now, now);
+  }
+}
+
 // Until the peer speaks to the new entry, only the missed segment shows its RCV.NXT and its window.
 // The stored output may end far beyond those, and a NAT answers a segment from there with a RST.
 HOLDFAST_INLINE Status answer_late(Session& s, const Call& call, Made& made, Millis now) {

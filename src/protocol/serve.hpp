@@ -207,7 +207,10 @@ HOLDFAST_INLINE Status ask(Session& s, const World& world, Made& made) {
   if (yields || !is_worth_asking(s, world.now) || !note_asked(s, world.now)) return Status::ok;
   merge_paths();
   const bool has_flight = s.backlog.sent != kNever && s.backlog.sent > s.in.last_ack_sent;
-  if (s.phase == Phase::live && s.in.received <= s.in.last_ack_sent && !has_flight) {
+  // The peer may have a new flight out by the time that it gets this, so a third could be taken for
+  // a sign of loss. That flight would have arrived within a second.
+  const bool may_repeat = s.backlog.asks <= 2 || world.now - s.backlog.asked_at >= kLongestTripMs;
+  if (s.phase == Phase::live && s.in.received <= s.in.last_ack_sent && !has_flight && may_repeat) {
     make_ack(s, made.add(), s.in.last_ack_sent, world.now);
   }
   merge_paths();
@@ -305,6 +308,8 @@ HOLDFAST_INLINE Status dispatch(Session& s, Op op, const Claimant& who, Call& ca
   if (!is_daemons(op) && who.service != s.service) return Status::not_yours;
   notice_lost_owner(s, world);
   if (s.phase == Phase::unprotected && op != Op::claim) return call::unprotected(s, op, world);
+  if (op == Op::answer) note_missed_input(s, call, world.now);
+  merge_paths();
   if (has_flag(call, s.phase == Phase::live ? kIfHeld : kIfLive)) return Status::out_of_range;
   if (is_daemons(op) || op == Op::tend) {
     const Op duty = op == Op::tend ? call::duty_of_owner(s, call, world) : op;

@@ -98,8 +98,12 @@ void Checker::check_time_out(const Commit& commit) const {
             "hasty time-out: the issuer did not get its time for {}", commit.text);
   }
   if (commit.may_overtake) {
+    const auto may_have_blocked = [](const Connection& peer) {
+      return peer.upstream && peer.sender && peer.sender->may_have_blocked();
+    };
     require(options_.order_limit > 0s || !first_crashes_.empty() || !throwers_.empty() ||
-                has_outwaited_a_terminal(),
+                has_outwaited_a_terminal() ||
+                std::ranges::any_of(network_.connections | std::views::values, may_have_blocked),
             "needless mark: {} could have waited for all input", commit.text);
     // Nothing else ends the wait for an upstream.
     const auto has_failed = [&](const Connection& peer) {

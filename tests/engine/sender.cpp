@@ -90,6 +90,7 @@ void Sender::receive_at_host(const Flying& flying) {
   const Offset start = segment.seq - input_seq(entry_, 0);
   if (segment.length != 0) begin_wait(entry_, millis(arrives));
   hear_of_backlog(entry_, segment, start, 0, false, {.now = millis(arrives)});
+  may_have_blocked_ |= entry_.backlog.awaits_writer;
   if (segment.length == 0) return;
   entry_.in.received = entry_.in.socket_rcv_nxt = start + segment.length;
   entry_.in.edge = entry_.in.received + kWindow;

@@ -33,6 +33,8 @@ class Sender {
   void write(std::string_view bytes);
   [[nodiscard]] const std::string& written() const { return written_; }
   [[nodiscard]] bool is_drained() const;
+  // It has run dry after a backlog that could have blocked its writer, which TCP does not show.
+  [[nodiscard]] bool may_have_blocked() const { return may_have_blocked_; }
   // When a host that acknowledged at once would have had the input below that offset.
   [[nodiscard]] Time plain_arrival(std::uint64_t end) const;
   // Delivers what is due, both ways.
@@ -68,6 +70,7 @@ class Sender {
 
   std::string written_;
   std::map<std::uint64_t, Time> plain_arrivals_;  // By where each write ends.
+  bool may_have_blocked_ = false;
   std::uint64_t snd_una_ = 0;
   std::uint64_t snd_nxt_ = 0;
   protocol::Seq ts_recent_{};

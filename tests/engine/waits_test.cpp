@@ -171,6 +171,52 @@ TEST_F(Waits, ARowWaitsForAPausedAnswer) {
   EXPECT_THAT(book, ElementsAre("answer"));
 }
 
+// Its path takes 18 s for what it has written in an outage.
+class SlowIssuers : public Waits {
+ protected:
+  SlowIssuers() {
+    issuer.sender = std::make_unique<Sender>(issuer, 1, Sender::Path{.per_byte = 150us});
+  }
+  void send_backlog() {
+    issuer.send(std::string(60'000, 'x') + "\n" + std::string(60'000, 'x') + "\nanswer\n");
+  }
+  void run_with_issuer(Duration time) {
+    for (const Time end = machine::now() + time; machine::now() < end;) {
+      issuer.sender->step();
+      run_for(100ms);
+    }
+    std::erase_if(book, [](const std::string& each) { return each.starts_with('x'); });
+  }
+  void crash_with_a_row() {
+    issuer.send("pay\n");
+    run_with_issuer(100ms);
+    die(Death::blameless);
+    issuer.send("x\n");
+    machine::advance_to(machine::now() + 500ms);
+    send_backlog();
+    machine::advance_to(machine::now() + 3s);
+  }
+
+  Connection& issuer = connect();
+};
+
+TEST_F(SlowIssuers, ARowThatGivesOneUpAfterACrashIsMarkedAndSoIsTheAnswer) {
+  crash_with_a_row();
+  run_with_issuer(25s);
+  EXPECT_THAT(book, ElementsAre("time-out ahead", "answer late"));
+}
+
+TEST_F(SlowIssuers, SoIsALaterRowUntilItsBacklogHasCome) {
+  crash_with_a_row();
+  run_with_issuer(7s);
+  Connection& terminal = open();
+  terminal.send("pay\n");
+  run_with_issuer(25s);
+  terminal.send("pay\n");
+  run_with_issuer(3s);
+  EXPECT_THAT(book, ElementsAre("time-out ahead", "time-out ahead", "answer late", "time-out"));
+}
+
 TEST_F(Waits, TimersEndThePausesOfTheirOwnSessionsOnTime) {
   open().send("timer\npause\nfirst\n");
   open().send("timer\npause\nsecond\n");

@@ -24,6 +24,18 @@ def mend(rig: Rig) -> None:
     rig.net.router.run("nft", "delete table inet loss")
 
 
+def resize(rig: Rig) -> None:
+    rig.config_path.write_text(rig.config_path.read_text().replace("max_sessions = ",
+                                                                   "max_sessions = 1"))
+    rig.cli("reload")
+
+
+def assert_in_order_or_marked(entries: list[str]) -> None:
+    """A row waits 5 s for a terminal, which a slow machine can take to mend the path."""
+    assert "timed-out" not in entries
+    assert "timed-out+ahead" not in entries or "answer+late" in entries
+
+
 def wait_for_retransmission(caller: Caller) -> None:
     # This is tcpi_total_retrans.
     wait_until(lambda: any(caller.socket.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 104)[100:]),
@@ -81,9 +93,7 @@ def test_a_reversal_waits_for_a_payment_that_a_move_may_have_dropped(rig: Rig) -
     payer.ask("hello")
     cut_off_data(rig, payer)
     payer.say("payment")
-    rig.config_path.write_text(rig.config_path.read_text().replace("max_sessions = ",
-                                                                   "max_sessions = 1"))
-    rig.cli("reload")
+    resize(rig)
     reverser = send_reversal(tills, 0)
     mend(rig)
     reverser.socket.settimeout(60)
@@ -167,3 +177,44 @@ def test_a_timer_waits_for_its_terminals_answer_behind_a_late_ack(rig: Rig) -> N
     mend(rig)
     tills.wait_for("tick")
     assert tills.verbs() == ["hello", "timer", "answer", "tick"]
+
+
+@pytest.mark.parametrize("flags", [0, socket.MSG_EOR], ids=["merged", "apart"])
+def test_a_row_is_marked_if_it_passes_a_writer_that_we_have_blocked(rig: Rig, flags: int) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "0"
+    tills = Tills(rig, "handler")
+    till, issuer = tills.start_with_issuer()
+    issuer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 32_768)
+    till.freeze()
+    issuer.say("row 1")
+    wait_for_retransmission(issuer)
+    issuer.socket.setblocking(False)
+    with pytest.raises(BlockingIOError):
+        while True:
+            issuer.socket.send(b"other " + b"x" * 1000 + b"\n", flags)
+    issuer.socket.settimeout(20)
+    time.sleep(0.25)  # The first retransmission can come before the ACK counts as late.
+    till.thaw()
+    wait_until(lambda: any(each.startswith("timed-out") for each in tills.verbs()), "the row")
+    assert "timed-out+ahead" in tills.verbs()
+    issuer.say("", "answer")
+    tills.wait_for("answer+late")
+
+
+def test_a_row_waits_for_a_terminals_answer_that_a_move_may_have_dropped(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "0"
+    tills = Tills(rig, "handler")
+    tills.start()
+    caller = tills.call()
+    caller.ask("row 10")  # Every terminal is asked once after the start.
+    tills.wait_for("timed-out")
+    setter = tills.call()
+    setter.ask("hello")
+    cut_off_data(rig, caller)
+    caller.say("answer")
+    resize(rig)
+    setter.ask("row 10")
+    time.sleep(OVERDUE_SECONDS)
+    mend(rig)
+    wait_until(lambda: any(each.startswith("answer") for each in tills.verbs()), "the answer", 60)
+    assert_in_order_or_marked(tills.verbs()[2:])

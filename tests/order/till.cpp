@@ -9,8 +9,10 @@
 //   poison      has its step rolled back every time
 //   row MS      puts a row that books "timed-out" after that time, unless `answer` takes it first
 //   timer MS    sets a handler's timer, which books "tick"
+//   work        takes 2 ms
 //   retry FILE  has a Stream's transaction rolled back for as long as that file exists
 //
+// If PLAIN is set, the server layer's sessions are unprotected.
 // While the file DIR.stalled exists, a save is written and does not return, and prints "stalled".
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -67,6 +69,7 @@ std::string marks_of(const auto& event) {
 }
 
 std::string handle(const Line& line, milliseconds age, bool peer_closed) {
+  if (line.verb == "work") usleep(2000);
   if (line.verb == "hold") {
     std::cerr << "holding\n";
     while (std::filesystem::exists(line.argument)) usleep(1000);
@@ -239,6 +242,7 @@ int main(int argc, char** argv) {
     options.order_limit = milliseconds(std::stoi(limit));
     shows_marks = true;
   }
+  options.plain = getenv("PLAIN") != nullptr;  // NOLINT(concurrency-mt-unsafe): as above.
   if (argc > 5) options.upstreams = {holdfast::Address::parse(argv[5])};
   if (std::string_view(argv[1]) == "streams") {
     std::cerr << "ready\n";

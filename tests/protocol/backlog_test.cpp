@@ -9,7 +9,7 @@ constexpr u8 kPushed = kAck | kPsh;
 // A request has been answered, and a second one of ten bytes has waited a second for its ACK.
 class Backlogs : public testing::Test {
  protected:
-  Backlogs() {
+  explicit Backlogs(const Stack& stack = {.sack = true}) : t(stack) {
     send(10);
     t.commit(sent);
     t.wait(500);
@@ -18,8 +18,8 @@ class Backlogs : public testing::Test {
     t.wait(1000);
   }
 
-  void send(u32 length, u8 flags = kPushed) {
-    t.peer_sends({.seq = sent, .length = length, .flags = flags});
+  void send(u32 length, u8 flags = kPushed, Seq echo = {}) {
+    t.peer_sends({.seq = sent, .length = length, .flags = flags, .echo = echo});
     sent += length;
     t.socket_sends({.ack = sent, .window = 60'000});
   }
@@ -37,6 +37,12 @@ class Backlogs : public testing::Test {
   Millis began = 0;
 };
 
+// Nothing shows this peer's flights, or which of our segments it has had.
+class UntimedBacklogs : public Backlogs {
+ protected:
+  UntimedBacklogs() : Backlogs({.sack = true, .timestamps = false}) {}
+};
+
 TEST_F(Backlogs, OneEndsWhenThePeerHasOurAckAndNothingInFlight) {
   EXPECT_EQ(hidden(), began);
   EXPECT_EQ(t.call(Op::ask), "");
@@ -48,15 +54,48 @@ TEST_F(Backlogs, OneEndsWhenThePeerHasOurAckAndNothingInFlight) {
   EXPECT_EQ(hidden(), 0);
 }
 
-TEST_F(Backlogs, ALongOneOutlastsThePauseOfAWriterThatWasBlocked) {
+TEST_F(Backlogs, ALongOneThatStopsAtAShortSegmentEndsAtOnce) {
   t.commit(sent);
   for (int i = 0; i < 20; ++i) send(1000, kAck);
+  send(300);
   t.commit(sent);
   t.wait(50);
   EXPECT_NE(t.call(Op::ask), "");
   t.peer_sends({.seq = sent, .echo = t.last().tsval});
+  EXPECT_EQ(hidden(), 0);
+  EXPECT_EQ(unheard_since(t.session(), t.now()), 0);
+}
+
+TEST_F(Backlogs, OneThatStopsAtAFullSegmentIsUnheardUntilItsWriterGoesOn) {
+  t.commit(sent);
+  for (int i = 0; i < 20; ++i) send(1000, kAck);
+  send(1000);
+  t.commit(sent);
+  for (int i = 0; i < 8; ++i) ask_and_hear(sent);
   EXPECT_EQ(hidden(), began);
+  t.wait(400);
+  for (int i = 0; i < 4; ++i) t.peer_sends({.seq = sent, .echo = t.last().tsval});
+  EXPECT_EQ(hidden(), 0);
+  EXPECT_EQ(unheard_since(t.session(), t.now()), began);
+  send(300);
+  t.commit(sent);
   ask_and_hear(sent);
+  EXPECT_EQ(unheard_since(t.session(), t.now()), 0);
+}
+
+// Each round trip's writes leave as the ACK for the last one's arrives.
+TEST_F(Backlogs, WritesThatAreKeptApartEndOneOnlyOnceTheirFlightsShrink) {
+  const auto round = [&](int writes) {
+    t.wait(10);
+    t.commit(sent);
+    const Seq echo = t.last().tsval;
+    for (int i = 0; i < writes; ++i) send(10, kPushed, echo);
+  };
+  for (const int writes : {2, 4, 8, 16, 17, 18, 18, 17, 19, 20}) {
+    round(writes);
+    EXPECT_EQ(hidden(), began);
+  }
+  for (const int writes : {3, 4, 3, 4, 3, 4}) round(writes);
   EXPECT_EQ(hidden(), 0);
 }
 
@@ -92,7 +131,7 @@ TEST_F(Backlogs, SilenceCountsOnlyFromAProbe) {
   EXPECT_EQ(hidden(), 0);
 }
 
-TEST_F(Backlogs, OneThatIsGivenUpKeepsItsDateUntilThePeerRunsDry) {
+TEST_F(UntimedBacklogs, OneThatIsGivenUpKeepsItsDateUntilThePeerRunsDry) {
   const auto unheard = [&] { return unheard_since(t.session(), t.now()); };
   t.commit(sent);
   EXPECT_NE(t.call(Op::ask), "");
@@ -123,6 +162,15 @@ TEST_F(Backlogs, TheAnswerToAProbeInTheSameTickAsTheAckIsProof) {
   EXPECT_EQ(hidden(), 0);
 }
 
+TEST_F(Backlogs, SoIsAnEchoOfThatAckIfNoEarlierSegmentHadItsTsval) {
+  t.commit(sent);
+  const Seq echo = t.last().tsval;
+  t.wait(5);
+  EXPECT_NE(t.call(Op::ask), "");
+  t.peer_sends({.seq = sent, .echo = echo});
+  EXPECT_EQ(hidden(), 0);
+}
+
 TEST_F(Backlogs, AnswersToProbesFromBeforeTheLatestAckShowNothing) {
   t.commit(sent);
   EXPECT_NE(t.call(Op::ask), "");
@@ -139,7 +187,54 @@ TEST_F(Backlogs, AnswersToProbesFromBeforeTheLatestAckShowNothing) {
   EXPECT_EQ(hidden(), 0);
 }
 
-TEST_F(Backlogs, ShortSegmentsEndOneUnlessFullOnesLieBetween) {
+TEST_F(Backlogs, AnAnswerWithAnOlderEchoShowsNothingHoweverLateItComes) {
+  t.commit(sent);
+  EXPECT_NE(t.call(Op::ask), "");
+  const Seq echo = t.last().tsval;
+  t.wait(100);
+  send(1448, kAck);
+  t.commit(sent);
+  EXPECT_NE(t.call(Op::ask), "");
+  t.wait(2 * kLongestTripMs);
+  for (int i = 0; i < 2; ++i) t.peer_sends({.seq = sent, .echo = echo - 1});
+  EXPECT_EQ(hidden(), began);
+}
+
+TEST_F(Backlogs, ProbesBringTooFewCopiesOfOurAckToSignalALoss) {
+  t.commit(sent);
+  int copies = 0;
+  for (int i = 0; i < 9; ++i) {
+    copies += t.call(Op::ask).find(';') != std::string::npos ? 1 : 0;
+    t.wait(100);
+  }
+  EXPECT_EQ(copies, 2);
+}
+
+TEST_F(Backlogs, ALimitedWindowThatIsUsedUpShowsNothing) {
+  t.commit(sent);
+  Session s = t.session();
+  s.queue = Queue::limited;
+  s.in.offered = sent + 100;
+  s.backlog.was_told = true;
+  hear_of_backlog(s, {.flags = kAck}, sent, 0, true, {.now = t.now()});
+  EXPECT_EQ(hidden_since(s, t.now()), began);
+  backlog::end(s, sent, t.now());
+  note_room(s, 0, sent, sent + 100, t.now());
+  EXPECT_EQ(hidden_since(s, t.now() + 60'000), t.now());
+}
+
+TEST_F(Backlogs, AnIdlePeerIsAskedIfAMoveHasDroppedItsInput) {
+  t.commit(sent);
+  Session s = t.session();
+  const Millis now = t.now() + 300'000;
+  EXPECT_TRUE(may_be_left_unasked(s, now));
+  note_move(s, now, now);
+  note_missed_input(s, {.flags = kIfHeld, .missed = {.seq = input_seq(s, sent)}}, now);
+  EXPECT_TRUE(is_worth_asking(s, now));
+  EXPECT_EQ(hidden_since(s, now + kSilentBacklogMs), now);
+}
+
+TEST_F(UntimedBacklogs, ShortSegmentsEndOneUnlessFullOnesLieBetween) {
   t.commit(sent);
   for (int i = 0; i < 3; ++i) {
     send(1448, kAck);
@@ -151,14 +246,14 @@ TEST_F(Backlogs, ShortSegmentsEndOneUnlessFullOnesLieBetween) {
   EXPECT_EQ(hidden(), 0);
 }
 
-TEST_F(Backlogs, WritesOfSeveralSegmentsEndOneIfTheyAreAsLongAsUsual) {
+TEST_F(UntimedBacklogs, WritesOfSeveralSegmentsEndOneIfTheyAreAsLongAsUsual) {
   const auto write = [&] {
     send(1448, kAck);
     send(552);
     t.commit(sent);
   };
   for (int i = 0; i < 20; ++i) write();
-  ask_and_hear(sent);
+  while (hidden() != 0) ask_and_hear(sent);
   send(10);
   t.wait(300);
   t.commit(sent);
