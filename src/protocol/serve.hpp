@@ -221,8 +221,10 @@ HOLDFAST_INLINE Status ask(Session& s, const World& world, Made& made) {
 // Most ticks of a recovery repeat a reopening that has arrived, so they wait for credit. Those do
 // not on which a first request, a retransmission or the peer's patience depends.
 HOLDFAST_INLINE bool may_put_off_tick(const Session& s, const World& world) {
-  return world.credit == Credit::spent && was_resumed(s) && s.queue == Queue::none &&
-         is_open_and_heard(s.window) && s.reset_checks == 0 && !has_probed_lately(s, world.now) &&
+  const bool has_replied = s.queue == Queue::limited && s.splice.sent > s.splice.output_start;
+  return world.credit == Credit::spent && was_resumed(s) &&
+         (s.queue == Queue::none || has_replied) && is_open_and_heard(s.window) &&
+         s.reset_checks == 0 && !has_probed_lately(s, world.now) &&
          !needs_acks_unasked(s, world.now) && !(s.asked_at != 0 && has_output_on_its_way(s));
 }
 

@@ -316,6 +316,17 @@ TEST(Queue, TheRepeatOfTheRoomForAFirstRequestDoesNot) {
   EXPECT_NE(t.tick(), "");
 }
 
+TEST(Queue, ItDoesOnceThatRequestHasHadItsReply) {
+  Trace t = resumed(Credit::spent);
+  t.commit(7);
+  t.call(Op::release);
+  t.peer_sends({.seq = 7, .length = 100, .ack = 20, .window = 60'000});
+  t.commit(107, kReplyFollows);
+  t.socket_sends({.seq = 20, .length = 5, .ack = 107, .window = 60'000});
+  EXPECT_EQ(t.tick(), "");
+  EXPECT_EQ(t.status(), Status::unfinished);
+}
+
 TEST(Queue, AnyPeerMayHaveLostEveryAnswerAndGetsThemAll) {
   for (const Kin kin : {Kin::unknown, Kin::linux_like, Kin::other}) {
     Trace t(Stack{.kin = kin});
