@@ -11,6 +11,10 @@ All 20 sessions were reset after a rest of 310 s. Replies of 100 bytes avoid it.
 
 **Fix.** `acknowledge`, which writes every ACK, starts that timer whenever a live session's SEQ lies past its output.
 
-**Left.** If the SEQ is already ahead when the table is lost, and the session is then adopted at rest, the timer is lost with the table. The version record says that a table once went past the output, but not whether output has passed it since. The simulation shows it if the scenario below gets a second table loss 300 s after the first.
+That timer went with a second table loss, after which the session was adopted at rest. So the owner now notes where its streams stood at each adoption. If it has committed input since, and its output has yet to pass that table's band of SEQs,
+the session does not count as calm. The next table then wakes the peer, moves to its own band and starts the timer again.
 
-**Tests.** `simulation.nat_sees_a_seq_past_the_output`, which failed 558 of 2,000 seeds before. [`core/nat_forgets_after_table_loss.py`](../../tests/finds/core/nat_forgets_after_table_loss.py) is the finder's script.
+**Left.** The owner does not hear of a SEQ that went ahead with no commit, as for a lone keep-alive, nor of one that only a crash moved ahead in a session that sends nothing. A table loss still ends the timer of such a session.
+
+**Tests.** `simulation.nat_sees_a_seq_past_the_output` failed 558 of 2,000 seeds before, and its twin with two table losses 380. `test_a_second_table_loss_leaves_alone_only_a_peer_that_is_not_behind_our_seq` in `tests/wire/test_idle_peers.py` shows the library's part.
+[`core/nat_forgets_after_table_loss.py`](../../tests/finds/core/nat_forgets_after_table_loss.py) is the finder's script.

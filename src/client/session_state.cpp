@@ -4,6 +4,7 @@
 
 #include "base/standard_error.hpp"
 #include "control/convert.hpp"
+#include "protocol/window.hpp"
 
 namespace holdfast::client {
 
@@ -71,7 +72,7 @@ std::optional<SessionState::Output> SessionState::output() const {
 }
 
 protocol::Calm SessionState::calm(const TcpCounts& counts) const {
-  if (commit_untold) return {.tables = tables_lost};
+  if (commit_untold || is_seq_ahead(acked(counts))) return {.tables = tables_lost};
   auto time = std::chrono::steady_clock::now() - peer_waited_at.load();
   // A rebuilt entry may shut the window at an ACK for output, with no commit to say so.
   if (tables_lost != 0) {
@@ -104,6 +105,13 @@ std::optional<control::DetailedCall> SessionState::adoption() const {
                                 .calm = calm(counts),
                                 .ts_now = {tcp_timestamp(fd) + splice.ts_shift},
                                 .splice = splice}};
+}
+
+void SessionState::note_adoption(const control::DetailedCall& done) {
+  tables_lost = done.detail.calm.tables;
+  if (has_flag(done.call, protocol::kPeerWaits)) note_waiting_peer();
+  if (!is_seq_ahead(done.detail.acked)) adopted_input = done.call.input;
+  seq_band_end = done.detail.sent + protocol::kSeqsPerTable * tables_lost;
 }
 
 }  // namespace holdfast::client

@@ -36,6 +36,9 @@ struct SessionState {
   std::atomic<std::uint16_t> tables_lost = 0;  // At its last adoption.
   std::atomic<bool> commit_untold = false;     // The filter may not have heard of `committed`.
   std::atomic<bool> has_missed_call = false;   // The same, because the table was busy or lost.
+  // Input past the first of these takes our SEQ ahead of the output, as far as the second.
+  std::atomic<std::uint64_t> adopted_input = 0;
+  std::atomic<std::uint64_t> seq_band_end = 0;
   bool fin_waits = false;  // For the filter to hear of kShutDown. Guarded by the Shim's lock.
 
   void note_waiting_peer() { peer_waited_at = std::chrono::steady_clock::now(); }
@@ -67,9 +70,14 @@ struct SessionState {
   // These agree with each other, although they take separate system calls.
   [[nodiscard]] std::optional<Output> output() const;
 
+  // The table repeats our ACK for the sake of a NAT, and the next one has to go on with that.
+  [[nodiscard]] bool is_seq_ahead(std::uint64_t acked) const {
+    return committed > adopted_input && acked < seq_band_end;
+  }
   [[nodiscard]] protocol::Calm calm(const TcpCounts& counts) const;
   // The `adopt` call that would restore the entry. Nothing if the socket is gone or was reset.
   [[nodiscard]] std::optional<control::DetailedCall> adoption() const;
+  void note_adoption(const control::DetailedCall& done);
 };
 
 }  // namespace holdfast::client

@@ -306,8 +306,7 @@ bool Shim::adopt(std::span<SessionState* const> sessions, std::span<Call> result
   const bool answered = calls_.call(Op::adopt, std::span(adoptions)) == Status::ok;
   for (std::size_t i = 0; i < asked.size(); ++i) {
     results[asked[i]] = adoptions[i].call;
-    sessions[asked[i]]->tables_lost = adoptions[i].detail.calm.tables;
-    if (has_flag(adoptions[i].call, protocol::kPeerWaits)) sessions[asked[i]]->note_waiting_peer();
+    sessions[asked[i]]->note_adoption(adoptions[i]);
     if (has_lost_shift(adoptions[i])) results[asked[i]].status = Status::held;  // As it will be.
   }
   for (const control::DetailedCall& adoption : adoptions) tender_.add(adoption.call);

@@ -64,6 +64,9 @@ class Application {
     Time produces_at = 0;
     Time peer_waited_at = -kHold;
     std::uint16_t tables_lost = 0;  // At its last adoption.
+    // Input past the first of these takes our SEQ ahead of the output, as far as the second.
+    protocol::Offset adopted_input = 0;
+    protocol::Offset seq_band_end = 0;
   };
   using Step = void (Application::*)();
 

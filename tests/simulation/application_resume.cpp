@@ -116,9 +116,14 @@ void Application::adopt() {
   detail.ts_now = {tcp->clock() + link.ts_shift};
   Time calm = process_.commit_is_due ? 0 : scheduler_.now() - process_.peer_waited_at;
   if (process_.tables_lost != 0) calm = std::min(calm, scheduler_.now() - tcp->sent_at());
+  const bool is_seq_ahead =
+      adoption.call.input > process_.adopted_input && detail.acked < process_.seq_band_end;
+  if (is_seq_ahead) calm = 0;
   detail.calm = {static_cast<std::uint16_t>(calm / kSecond), process_.tables_lost};
   if (call(Op::adopt, adoption) == Status::ok) ++takings_;
   process_.tables_lost = detail.calm.tables;
+  if (!is_seq_ahead) process_.adopted_input = adoption.call.input;
+  process_.seq_band_end = detail.sent + 64 * process_.tables_lost;
 }
 
 // Takes a new connection, or one that the daemon offers because its first owner never saved it.
