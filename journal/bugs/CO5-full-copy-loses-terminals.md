@@ -14,7 +14,8 @@ Status: partly fixed
 **Fix.** The copy has a reserve as large as `input_copy_mib`, up to 2 KiB for each of `max_sessions`. Only the bytes of a session's oldest uncommitted segment may take it. One shared count, which a move sets afresh, keeps all other input within the setting.
 
 **Left.** The reserve has room for 512 full segments for each MiB, which is 65,536 sessions by default. Beyond that, and beyond those that found ordinary room, a peer still waits for its own timer. A reserve for every possible session would take 700 MiB by default.
+Nothing else wakes such a peer. After a time-out Linux has a congestion window of one segment, and counts its last retransmission as in flight, so neither a window nor duplicate ACKs draw another.
 
-**Tests.** `test_a_full_copy_still_takes_each_sessions_first_segment` in `tests/daemon/test_input_copy.py`. [`core/full_copy_loses_timed_terminals.py`](../../tests/finds/core/full_copy_loses_timed_terminals.py) is the finder's script.
+**Tests.** `test_a_full_copy_still_takes_each_sessions_first_segment` in `tests/daemon/test_input_copy.py`. [`core/full_copy_loses_timed_terminals.py`](../../tests/finds/core/full_copy_loses_timed_terminals.py) is the finder's script. With `COUNT=1200` it outgrows the reserve of a copy of 1 MiB, and is expected to fail: 474 terminals timed out.
 
 **Cost.** The tables take about 140 MiB more by default. A chunk that finds no slot costs two more atomic operations.

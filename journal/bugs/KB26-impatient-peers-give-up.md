@@ -9,7 +9,7 @@ CO13 is the form that follows a jump in delay.
 
 **Cause.** Such a peer limits the time for which data may stay unacknowledged, and promise 1 forbids that ACK.
 
-**Test.** There is none.
+**Test.** `test_a_peer_with_a_short_user_time_out_outlasts_an_outage` in `tests/known/test_peers.py`, which is expected to fail.
 
 **Fixed.** The form that follows a jump in delay, as [CO13](CO13-quiet-terminal-gives-up.md).
 

@@ -3,7 +3,7 @@ import select
 
 import pytest
 
-from harness import receive, wait_until
+from harness import HOST, PORT, receive, wait_until
 from known import known_issue
 
 
@@ -20,3 +20,21 @@ def test_a_connection_that_waits_to_be_accepted_outlasts_a_table_loss(rig, stage
     assert session != [peer], "the peer was reset"
     session.write(session.read(5))
     assert receive(peer, 5) == b"hello"
+
+
+@known_issue("BO1", "a new table cannot know whether a half-open socket is shifted")
+def test_a_handshake_that_outlasts_a_table_loss_draws_no_shifted_ack(rig, stage):
+    peer = rig.net.terminal.open_socket()
+    peer.setblocking(False)
+
+    def trace():
+        return stage.capture.trace(peer)
+
+    # Of the peer's SYNs only the first gets through, since a repeat would reach the new table.
+    with rig.net.dropping("oifname to-terminal drop; quota over 100 bytes"):
+        peer.connect_ex((HOST, PORT))
+        wait_until(lambda: rig.net.host.run("ss", "-Htn", "state", "syn-recv"), "a half-open one")
+        rig.drop_state()
+        bare = wait_until(lambda: [each for each in trace().to_peer if "S" not in each.flags],
+                          "the probe that the next SYN-ACK becomes", 60)
+    assert [each.ack for each in bare] == [0] * len(bare)

@@ -1,10 +1,11 @@
 """Peers that give up or abort, although a stopped plain server would have kept them."""
+import select
 import socket
 import time
 
 from harness import LEGACY, wait_until
 from harness.model import ModelPeer
-from known import known_issue
+from known import PROMPTLY, known_issue
 
 
 @known_issue("K45", "a strict peer whose own window is shut ignores our zero window", timing=True)
@@ -37,3 +38,24 @@ def test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outage(rig, stage):
         time.sleep(5)
     assert talk.peer.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
     talk.verify()
+
+
+@known_issue("KB26", "only an ACK for uncommitted input would stop a peer's user time-out")
+def test_a_peer_with_a_short_user_time_out_outlasts_an_outage(stage):
+    talk = stage.open()
+    talk.exchange()
+    talk.peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000)
+    with stage.outage("crash"):
+        talk.peer_sends(100)
+        assert not select.select([talk.peer], [], [], 10)[0], "the peer gave up"
+
+
+@known_issue("KB33", "under Nagle's rule, the rest of a message waits for its start's commit")
+def test_a_message_in_two_writes_arrives_before_any_commit(stage):
+    talk = stage.open()
+    talk.peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 0)
+    talk.peer_sends(4)
+    talk.app_reads(4)
+    talk.peer_sends(100)
+    time.sleep(PROMPTLY)
+    assert any(each.seq + each.length == 104 for each in talk.trace().from_peer)

@@ -2,7 +2,8 @@
 each send a request of 5 kB as the gateway is killed. The input copy has room for only some of
 them. The gateway is back after 18 s. No terminal may give up.
 
-CONTROL=1 makes the copy large enough. PLAIN=1 freezes a plain gateway instead.
+CONTROL=1 makes the copy large enough. PLAIN=1 freezes a plain gateway instead. COUNT=1200
+has more terminals than the copy's reserve has room for.
 """
 import signal
 import socket
@@ -10,7 +11,7 @@ import time
 from lab import CONTROL, Link, dial_all, now, rig, run, setting
 from rig import Terminal, Unstaged, exchange, tally
 
-PLAIN = setting("PLAIN", 0)
+PLAIN, COUNT = setting("PLAIN", 0), setting("COUNT", 600)
 
 
 def case(host):
@@ -20,9 +21,9 @@ def case(host):
     host.start_daemon()
     host.start_gateway(1, *["--plain", "--hang-limit", "0"] * PLAIN)
     host.listening()
-    socks = dial_all(600)
+    socks = dial_all(COUNT)
     rig.connect = lambda _: socks.pop()
-    terminals = [Terminal() for _ in range(600)]
+    terminals = [Terminal() for _ in range(COUNT)]
     for _ in range(12):
         if set(exchange(terminals, 20)) != {"exact"}:
             raise Unstaged("a request went unanswered before any fault")
