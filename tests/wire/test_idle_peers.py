@@ -41,4 +41,6 @@ def test_a_second_table_loss_leaves_alone_only_a_peer_that_is_not_behind_our_seq
         return
     session.write(b"push")
     peer.expect(length=4)
-    assert {each.seq for each in peer.trace().to_peer[seen:]} <= {reply, reply + 4}
+    # Only the lost table's last ACKs may come before it.
+    assert next(each for each in peer.trace().to_peer[seen:]
+                if each.length or each.seq != reply).length == 4
