@@ -20,3 +20,5 @@ At 2% loss, 1 to 11 of 150 terminals with `tcp_retries2=5` gave up after an outa
 **Tests.** `Queue.TheReplyToSuchARequestLeavesTheWindowOpen`, and `Queue.AnyPeerMayHaveLostEveryAnswerAndGetsThemAll`. `simulation.paced_uploader_goes_by_the_clock` requires that such a peer gives up only if the path hindered its last try, but it passed before the fix too. [`core/paced_recovery_loses_uploaders.py`](../../tests/finds/core/paced_recovery_loses_uploaders.py) is the finder's script.
 
 **Cost.** A session that has had room for its first request can send up to 14,600 bytes of backlog before its turn. First replies come later on a full link. In `wan.toml` at 4% of its size, on four busy cores, resume p99.9 after outages of 4 and 20 s was 1.1 to 1.3 s and 2.1 to 2.4 s in two runs, against 0.7 and 1.0 s in one run of 0.5.0. No session was lost. Those runs had all the other changes since 0.5.0 too.
+A capture at a quarter of its size shows why. While first replies waited, about 620 left in 0.1 s, against 830 with 0.5.0. The rest of the link went to the 500 sessions with split requests, for their backlogs and the repeats of their windows, and not to the answers to retries.
+Those repeats now wait for credit, and the ACKs of those sessions' replies are counted again ([BP15](BP15-redials-slow-the-recovery.md)).

@@ -49,7 +49,7 @@ HOLDFAST_INLINE void on(Session& s, QueueEvent event) { s.queue = next(s.queue, 
 HOLDFAST_INLINE constexpr bool is_queued(const Session& s) { return s.queue > Queue::limited; }
 
 HOLDFAST_INLINE constexpr bool awaits_first_ack(const Session& s) {
-  return is_queued(s) && s.out.acked <= s.splice.output_start;
+  return s.queue != Queue::none && s.out.acked <= s.splice.output_start;
 }
 
 // The right edge of its window stays where the peer was last told.

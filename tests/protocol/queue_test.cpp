@@ -327,6 +327,19 @@ TEST(Queue, ItDoesOnceThatRequestHasHadItsReply) {
   EXPECT_EQ(t.status(), Status::unfinished);
 }
 
+// The pacer would otherwise take that reply for overdue, and keep all other windows shut for it.
+TEST(Queue, TheAckOfThatReplyIsCounted) {
+  Trace t = resumed(Credit::spent);
+  t.commit(7);
+  t.call(Op::release);
+  t.peer_sends({.seq = 7, .length = 100, .ack = 20, .window = 60'000});
+  t.commit(107, kReplyFollows);
+  t.socket_sends({.seq = 20, .length = 5, .ack = 107, .window = 60'000});
+  EXPECT_TRUE(awaits_first_ack(t.session()));
+  t.peer_sends({.seq = 107, .ack = 25, .window = 60'000});
+  EXPECT_FALSE(awaits_first_ack(t.session()));
+}
+
 TEST(Queue, AnyPeerMayHaveLostEveryAnswerAndGetsThemAll) {
   for (const Kin kin : {Kin::unknown, Kin::linux_like, Kin::other}) {
     Trace t(Stack{.kin = kin});
