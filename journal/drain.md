@@ -11,7 +11,7 @@ closed 398 to 402, and none was reset (one run). Shares are equal, so the rate f
 
 An empty input is not enough. A switch has finished with a payment long before the issuer answers, and a FIN in between would lose the
 answer. No layer of ours knows which requests get answers, so the engine counts (`Requests`). A message that its own transaction does not answer adds one,
-and any other transaction that sends to the session takes one away. The drain waits for zero, or for 30 s from the last such message. A session that has never had output waits only once, or a one-way stream would never close.
+and any other transaction that sends to the session takes one away. The drain waits for zero, or for 30 s from the last such message. In a session that has never had output only the first 16 start a wait, or a one-way stream would never close.
 
 Two refinements keep busy terminals from staying for ever. If a session has never had a late answer, and none of its messages was passed on to another session or a due row, one prompt answer settles all. And copies of one short message
 that does nothing but set a timer start the wait only once.

@@ -70,7 +70,6 @@ class Connection {
   // end_output(), and no more input is offered. Input that waits becomes an undelivered row. What
   // comes later is in input() during on_close, and max_input of it resets the session. With
   // no on_close it joins that row, and 16 KiB reset the session once its output stands still.
-  // While undelivered rows take over 8 MiB, such input is left unacknowledged and resets it too.
   virtual void close() = 0;
   // Resets the connection when the callback returns. Queued output is dropped.
   virtual void abort() = 0;

@@ -1,6 +1,6 @@
 # BN6. A handler's ordinary closes end with their address being refused
 
-Status: fixed
+Status: open
 
 **Found by** an independent test of the bounds on waits, by a model that had not written them.
 
@@ -12,14 +12,10 @@ Status: fixed
 
 **Cause.** What a close discarded under 0.5.0 is now kept as undelivered rows, which a program written for 0.5.0 has no reason to take. `Callbacks::attach()` now installs `Leftovers`, which refuses an address once such rows take 16 MiB.
 
-**Fix.** Input has to be kept only because it is acknowledged. Once undelivered rows take 8 MiB, a terminal whose input follows a handler's `close()` is acknowledged for nothing more. It gets its reply and the FIN, and then a RST, as from a plain socket that is
-closed with input unread. No row is made, so the limit of 16 MiB is not reached. The input stays in the store until the session ends, because a splice acknowledges all that is stored. After a crash it therefore becomes a row as before.
+**A failed attempt.** Input has to be kept only because it is acknowledged. So once undelivered rows took 8 MiB, we acknowledged nothing behind a close, and reset the terminal after its reply. The script then held.
+But the input was still saved, and the rebuilding of a lost table acknowledges all that is saved, which lost it (BT1). The reset also came too soon for a terminal behind a short outage (BT2). Both are worse than a refusal, so
+[that change](../experiments/refused-input/README.md) is undone. Another attempt would have to take such input out of the session before it is saved.
 
-**What was rejected.** Leaving such rows out of the count would let a stranger fill the store with them, as in Y85. Refusing such input at all times would end with a RST what 0.5.0 ended in order, and some stacks discard an unread reply at a RST.
-Keeping only whole messages would have cured the script alone.
+**What was rejected.** Leaving such rows out of the count would let a stranger fill the store with them, as in Y85. Keeping only whole messages would cure the script alone.
 
-**What it does not cover.** Input that was acknowledged while it waited, as that of steps usually is, must still be kept and counted. So must that of an unprotected session.
-
-**Test.** `test_input_behind_a_close_is_not_acknowledged_once_such_rows_take_much_room` in `tests/python/test_leftovers.py` failed before. The script is `NAT=1 close_cuts_a_long_reply.py`.
-
-**Cost.** Until the rows are taken, such sessions count as resets for a message that was too long.
+**Script.** `NAT=1 close_cuts_a_long_reply.py`.

@@ -16,7 +16,7 @@ terminals are not read at all, and their input stays unacknowledged. An upstream
 **A wrong guess.** Each session's share of the backlog is still taken from `max_record_backlog`. That decides only who waits first, since every terminal waits once the lowered limit is reached.
 We also expected to have to size the logs and each batch by the free room. A disk of 100 MiB with both copies did not need that.
 
-**Tests.** `test_records_leave_room_for_the_batches_of_many_senders` in `tests/server/test_small_disks.py` failed without the first part. `test_many_senders_leave_room_for_a_reader_that_keeps_rows` in
-`tests/known/test_server_fixes.py` has the disk of 100 MiB, and failed without the second in 2 of 2 runs.
+**Tests.** `test_records_leave_room_for_the_batches_of_many_senders` in `tests/server/test_small_disks.py` failed without the first part. `test_input_that_only_waits_for_the_reader_does_not_fill_the_disk` is for the second.
+`test_many_senders_leave_room_for_a_reader_that_keeps_rows` in `tests/known/test_server_fixes.py` failed without that in 2 of 2 runs, and passed with it in 3 of 3. It may still fail on a busy machine, where its newcomer waits over 8 s behind the input of its address.
 
 **Cost.** With the default limit, input waits sooner on a disk that has under 2 GiB of room. On a nearly full one, a terminal with a short time-out for acknowledgments may give up while the back end is away.

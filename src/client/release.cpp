@@ -40,7 +40,7 @@ void Release::commit_with_reply(StreamCore& core) {
   const std::uint64_t input = std::min(core.read_, cut.input);
   if (core.observer_ == nullptr || !core.observer_->writes_replies() || !core.wants_write() ||
       core.writable() > kSmallReply || cut.input_ended || cut.output_ended || core.reset_at() ||
-      core.withholds_commits_ || input <= core.committed_.first) {
+      input <= core.committed_.first) {
     return;
   }
   if (core.session_->commit_with_reply(input, [&] { core.observer_->on_reply_due(); })) {

@@ -165,7 +165,6 @@ void StreamCore::stop(Phase phase, std::error_code why, ResetCause cause) {
   error_ = why;
   reading_ = Reading::drained;
   writing_ = Writing::ready;
-  withholds_commits_ &= is(Phase::ended);
   if (session_) {
     const int fd = session_->fd_for_polling();
     if (observer_ != nullptr && fd >= 0) observer_->on_closing(fd);
@@ -291,8 +290,7 @@ void StreamCore::pause_input(bool paused) {
 std::optional<Commit> StreamCore::take_due_commit() {
   const Cut& cut = durable_.cut;
   const Reach reach{std::min(read_, cut.input), cut.input_ended && reading_ == Reading::at_end};
-  if (!session_ || reset_at() || withholds_commits_) return std::nullopt;
-  if (std::exchange(committed_, reach) == reach) return std::nullopt;
+  if (!session_ || reset_at() || std::exchange(committed_, reach) == reach) return std::nullopt;
   const bool reply_follows = writable() > 0 && writing_ == Writing::ready;
   return Commit{&*session_, reach.first, {reach.second, reply_follows}};
 }

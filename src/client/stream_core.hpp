@@ -220,9 +220,6 @@ class StreamCore {
   void pause_input(bool paused);
   // Lets the peer be acknowledged for the durable input.
   void commit();
-  // No more is acknowledged by way of this socket. A splice would acknowledge all that is durable.
-  void withhold_commits() { withholds_commits_ = session_.has_value(); }
-  [[nodiscard]] bool withholds_commits() const { return withholds_commits_; }
 
   // Output from that offset on is not written, although it is durable, and neither is the FIN.
   void withhold_from(std::uint64_t offset) { withheld_from_ = offset; }
@@ -295,7 +292,6 @@ class StreamCore {
   Reading reading_ = Reading::drained;
   Writing writing_ = Writing::ready;
   bool input_paused_ = false;
-  bool withholds_commits_ = false;
   std::uint64_t read_ = 0;
   std::uint64_t written_;
   Reach committed_;

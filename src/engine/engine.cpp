@@ -194,7 +194,7 @@ void Engine::expire_deadlines(Time now) {
   while (const auto id = shared_.timers.take_passed(now, timer_waits)) {
     Slot& slot = *sessions_.find(*id);
     slot.progress().timer_may_overtake |=
-        has_late_input || slot.timer_lacks_socket() ||
+        has_late_input ||
         std::min(sessions_.oldest_input(), slot.unheard_since()) <= slot.progress().timer;
     slot.timer_has_expired();
     sessions_.touched(slot);

@@ -140,7 +140,6 @@ void Inbox::carry_all() {
 void Inbox::save() {
   ports::Progress& progress = stored_.progress;
   stop_awaiting();
-  saved_end_ = line_.consumed() + line_.input().size();
   progress.carried = stragglers_ ? stragglers_->carried.size() : 0;
   // Nothing more is acknowledged once the session has ended.
   if (line_.phase() != ports::Line::Phase::ended && line_.phase() != ports::Line::Phase::loaded) {

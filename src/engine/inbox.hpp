@@ -75,8 +75,6 @@ class Inbox {
   [[nodiscard]] bool lacks_a_message() const { return lacks_a_message_; }
   // Input that a batch has saved as waiting is still there.
   [[nodiscard]] bool was_waiting() const { return line_.consumed() < saved_waiting_end_; }
-  // No batch has saved any of the input, so none of it can have been acknowledged.
-  [[nodiscard]] bool is_unsaved() const { return line_.consumed() >= saved_end_; }
   // The arrival of the oldest message that is not done, or else of the rest if that is new.
   [[nodiscard]] Time waiting_since() const {
     return count_ > 0 || rest_is_new_ ? first_arrival() : kNever;
@@ -129,7 +127,6 @@ class Inbox {
   std::uint64_t last_given_ = 0;
   std::uint64_t last_unawaited_ = 0;
   std::uint64_t saved_waiting_end_ = 0;
-  std::uint64_t saved_end_ = line_.consumed() + line_.input().size();
   std::uint64_t bytes_ = 0;
   std::uint32_t count_ = 0;
   std::uint32_t awaited_ = 0;

@@ -44,8 +44,9 @@ class Requests {
       return;
     }
     ++open_;
-    // A stream that is never answered would otherwise stay open for ever.
-    if (has_output_ || open_until_ == order::kLongAgo) open_until_ = now + kLongestWait;
+    if (!has_output_ && before_output_ == kMostBeforeOutput) return;
+    before_output_ += has_output_ ? 0 : 1;
+    open_until_ = now + kLongestWait;
   }
 
   // The session's own input has led to output. If that is how it is always answered, one answer may
@@ -76,6 +77,9 @@ class Requests {
   }
 
  private:
+  // A session that sends more with no output at all is a one-way stream, which must end some time.
+  static constexpr std::uint8_t kMostBeforeOutput = 16;
+
   Time open_until_ = order::kLongAgo;
   Time inherited_until_ = order::kLongAgo;
   // Copies of one message are counted apart, and only the first starts a wait.
@@ -85,6 +89,7 @@ class Requests {
   std::uint64_t last_answer_ = 0;
   std::uint32_t open_ = 0;
   std::uint32_t repeats_ = 0;
+  std::uint8_t before_output_ = 0;
   bool has_output_ = false;
   bool answers_late_ = false;
 };

@@ -177,6 +177,7 @@ void Sessions::notice(Slot& slot) {
   if (phase == Phase::ended && before != phase) save_later(slot);
   // A stored timer waits for a socket, since until then its peer cannot be heard.
   if (phase == Phase::open && before != phase) {
+    slot.absent_from_ = kNever;
     if (std::exchange(slot.timer_lacks_socket_, false)) {
       shared_.timers.cancel(Subject::session(slot.id()));
     }
@@ -194,9 +195,10 @@ bool Sessions::load_timer(const Slot& slot, Time back_at) {
 
 void Sessions::start_timers_of_absent() {
   for (const auto& [id, slot] : slots_) {
-    if (slot->is_current() && slot->is(Phase::held) && slot->progress().timer != kNever) {
-      slot->timer_lacks_socket_ = load_timer(*slot, shared_.now + kTimeToBeReached);
-    }
+    if (!slot->is_current() || !slot->is(Phase::held)) continue;
+    slot->absent_from_ = shared_.now + kTimeToBeReached;
+    slot->timer_lacks_socket_ =
+        slot->progress().timer != kNever && load_timer(*slot, slot->absent_from_);
   }
 }
 

@@ -223,6 +223,13 @@ void Slot::set_timer(Time deadline) {
   timer_is_due_ = timer_lacks_socket_ = false;
 }
 
+void Slot::timer_has_expired() {
+  timer_is_due_ = true;
+  if (!is_absent()) return;
+  progress().timer_may_overtake = true;
+  passed_until_ = kNever;
+}
+
 void Slot::pause(bool paused) {
   // A restart unpauses, but the program may be ending a pause that an earlier process began.
   const bool was_paused = paused_ || (inherited_ && !knows_pause_);
@@ -260,7 +267,6 @@ void Slot::close() {
     // A handler's message can be out only because it is set aside.
     inbox_.recall();
   }
-  if (inbox_.rest_is_new() && refuse_leftovers()) return inbox_.take_rest(0);
   if ((is_owed && inbox_.rest_is_new()) || declined) keep_input_as_row();
   inbox_.take_rest(inbox_.rest().size());
 }
@@ -299,7 +305,6 @@ std::optional<ResetCause> Slot::reset_cause() const {
 }
 
 bool Slot::has_stranded_input() const {
-  if (line_->refuses_input()) return false;
   const bool followed_close = progress().discards_input && halt_ != Halt::aborted;
   if ((followed_close && !options().has_steps()) || has_declined_input()) return true;
   return inbox_.was_waiting() && inbox_.waiting_since() != kNever;

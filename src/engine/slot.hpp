@@ -76,7 +76,8 @@ class Slot {
   [[nodiscard]] bool is_inherited() const { return inherited_; }
   [[nodiscard]] Time added_at() const { return added_at_; }
   [[nodiscard]] bool timer_is_due() const { return timer_is_due_; }
-  [[nodiscard]] bool timer_lacks_socket() const { return timer_lacks_socket_; }
+  // It was stored, and no resume has worked for so long that its timer goes on without it.
+  [[nodiscard]] bool is_absent() const { return absent_from_ <= shared_.now; }
   [[nodiscard]] std::uint64_t state_changes() const { return state_changes_; }
 
   [[nodiscard]] Kind next_kind() const;
@@ -94,7 +95,7 @@ class Slot {
   void set_state(std::string_view state);
   void note_record(std::size_t size);
   void set_timer(Time deadline);
-  void timer_has_expired() { timer_is_due_ = true; }
+  void timer_has_expired();
   void pause(bool paused);
   void end_output();
   void close();
@@ -186,8 +187,6 @@ class Slot {
   void end_if_bloated();
   [[nodiscard]] bool is_left_unread() const;
   [[nodiscard]] bool shuts_window() const;
-  // For input behind a close. False if it is to be kept.
-  bool refuse_leftovers();
   [[nodiscard]] bool overruns_close() const;
   void end_if_overrunning();
   [[nodiscard]] bool may_read() const;
@@ -218,6 +217,9 @@ class Slot {
   std::uint64_t late_record_bytes_ = 0;  // Appended since the backlog was last low.
   Time unheard_since_ = kNever;
   Time shut_at_ = kNever;  // Of its window, while that stays shut.
+  Time absent_from_ = kNever;
+  // Its input up to then may be older than a timer that ran while it was absent.
+  Time passed_until_ = Time::min();
   const Time added_at_ = shared_.now;
   std::uint64_t taken_ = 0;  // The output that its peer had at the last review.
   std::uint32_t out_ = 0;

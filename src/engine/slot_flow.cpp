@@ -11,8 +11,6 @@ namespace {
 // A session's window closes once so many messages wait behind those that may be out.
 constexpr std::size_t kWaitingMessages = 256;
 constexpr std::size_t kMostAfterClose = std::size_t{16} << 10;
-// Half of what makes a store refuse the addresses that have left such rows.
-constexpr std::uint64_t kPlentyUndelivered = std::uint64_t{8} << 20;
 
 }  // namespace
 
@@ -98,19 +96,8 @@ bool Slot::shuts_window() const {
          (!may_offer() || set_aside_ > 0);
 }
 
-// As when a plain socket is closed with input unread, the peer gets a RST and no acknowledgment
-// (RFC 9293, section 3.6.1). The input stays in the store, since a successor would acknowledge it.
-bool Slot::refuse_leftovers() {
-  if (!options().has_steps() && !is_upstream() && !is_ending() && inbox_.is_unsaved() &&
-      shared_.rows.undelivered_bytes() > kPlentyUndelivered) {
-    line_->refuse_input();
-  }
-  return line_->refuses_input();
-}
-
 // Unlike a session's input, rows count against no limit on memory.
 bool Slot::overruns_close() const {
-  if (line_->refuses_input()) return !is_ending();
   const bool is_shown = options().has_steps() || options().takes_input_at_close;
   const std::size_t most =
       is_shown ? options().max_input : std::min(options().max_input, kMostAfterClose);
@@ -142,10 +129,10 @@ bool Slot::read(std::size_t most) {
   if (since == kNever) return false;
   const std::size_t count = line_->input().size() - before;
   if (count > 0) inbox_.has_read(since);
+  if (count > 0) passed_until_ = std::min(passed_until_, shared_.now + order::kLongestCatchUp);
   shared_.batches.add(line_->encrypts() ? stored_->streams.input.end() - records_end : count);
   if (line_->offer() == ports::Line::Offer::never) inbox_.take_rest(inbox_.rest().size());
   if (progress().discards_input) inbox_.take_rest(0);
-  if (progress().discards_input && count > 0 && !options().takes_input_at_close) refuse_leftovers();
   return true;
 }
 
@@ -207,7 +194,7 @@ void Slot::review_late_input(bool waiting) {
 bool Slot::awaits_input_from(Time time) {
   if (is_upstream() || !is_current()) return false;  // The horizon has waited for an upstream's.
   // A peer that cannot be reached cannot show that its buffer is empty.
-  if (timer_lacks_socket_) return line_->ask_unread(false).arrived_since <= time;
+  if (is_absent()) return line_->ask_unread(false).arrived_since <= time;
   if (!holds_nothing_back() && timer_rank() == Waits::Rank::moving && !is_ending()) {
     ask_wire(true);
     if (late_input_.since() <= time) return true;

@@ -80,6 +80,7 @@ bool Slot::holds_nothing_back() const {
 }
 
 bool Slot::is_overtaken(Time arrived) const {
+  if (arrived <= passed_until_) return true;
   // A reboot has taken the other workers' word with it.
   if (may_repeat() && !is_upstream() && options().order_limit != Duration::zero()) return true;
   arrived = std::min(arrived, late_input_.since());

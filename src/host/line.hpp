@@ -82,8 +82,6 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   [[nodiscard]] bool is_bloated() const override { return core_.is_bloated(); }
   [[nodiscard]] std::uint64_t consumed() const override { return core_.now().consumed; }
   void consume(std::size_t size) override;
-  void refuse_input() override;
-  [[nodiscard]] bool refuses_input() const override { return core_.withholds_commits(); }
   void set_standing(const Standing& standing) override;
   void owe_records(Time arrived) override;
 

@@ -36,11 +36,6 @@ void Line::consume(std::size_t size) {
   core_.drop_input_before(consumed());
 }
 
-// Without the filter, the kernel has acknowledged it already.
-void Line::refuse_input() {
-  if (is_protected_) core_.withhold_commits();
-}
-
 Time Line::unread_since() const {
   const bool has_unread = core_.readable() || (filter_has_input_ && phase() == Phase::held);
   return has_unread ? std::max(arrivals_.unread_since(), opened_at_) : kNever;
@@ -57,8 +52,10 @@ Line::Unread Line::ask_unread(bool waits) {
   } else if (status->arrived > core_.read_end()) {
     since = std::min(since, arrivals_.unread_since());
   }
+  const bool has_arrived =
+      status->arrived != WaitingInput::Status::kUnknown && status->arrived > saved_.input.end();
   return {std::min(since, status->hidden_since), status->backlog_since, Clock::now(),
-          status->unheard_since, status->arrived > saved_.input.end() ? since : kNever};
+          status->unheard_since, has_arrived ? since : kNever};
 }
 
 Time Line::backlog_until() const {
@@ -153,8 +150,7 @@ void Line::owe_records(Time arrived) {
 }
 
 WaitingInput::Debt Line::debt() const {
-  const bool is_unread =
-      core_.reset_at() || refuses_input() || (core_.readable() && !will_be_read());
+  const bool is_unread = core_.reset_at() || (core_.readable() && !will_be_read());
   const bool is_aside = standing_.set_aside || core_.reset_at();
   const Time since = standing_.owed_since;
   return {since, since == kNever && is_aside && is_unread, has_ended()};

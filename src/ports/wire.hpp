@@ -100,9 +100,6 @@ class Line {
   // The offset of input().
   [[nodiscard]] virtual std::uint64_t consumed() const = 0;
   virtual void consume(std::size_t size) = 0;
-  // Acknowledges no more input, if it can. That lapses if it loses its socket before it has ended.
-  virtual void refuse_input() {}
-  [[nodiscard]] virtual bool refuses_input() const { return false; }
   // Follows each use of the line, so it is usually the same as before.
   virtual void set_standing(const Standing& standing) = 0;
   // Input that arrived at that time has led to a record.

@@ -68,6 +68,20 @@ TEST_F(Requests, HeartbeatsAreWaitedForOnceAndHideNoRequest) {
   EXPECT_FALSE(is_owed());
 }
 
+TEST_F(Requests, AFirstAnswerIsWaitedForButNotThatOfAnEndlessStream) {
+  Connection& other = connect();
+  const auto is_waited_for = [&] {
+    return engine().find(other.id)->may_be_owed_answer(machine::now());
+  };
+  other.send("pay\n");
+  run_for(31s);
+  other.send("pay\n");
+  run_for(29s);
+  EXPECT_TRUE(is_waited_for());
+  for (int count = 0; count < 60; ++count, run_for(1s)) other.send("pay\n");
+  EXPECT_FALSE(is_waited_for());
+}
+
 TEST_F(Requests, ASuccessorDoesNotKnowHowManyAreOpen) {
   say("pay\npay\n");
   die(engine::Death::killed);

@@ -342,6 +342,25 @@ TEST_F(Waits, AStoredTimerRunsMarkedIfItsTerminalStaysAwayAndHasSentNothing) {
   EXPECT_THAT(book, ElementsAre("timer ahead", "request late", "timer"));
 }
 
+TEST_F(Waits, EachTimerOfAnAbsentTerminalIsMarkedAndSoIsItsFirstInput) {
+  Connection& terminal = open();
+  terminal.send("timer\n");
+  run_for(100ms);
+  die(Death::killed);
+  terminal.is_unreachable = true;
+  run_for(15s);
+  Transaction again;
+  again.set_timer(terminal.id, 1s);
+  engine().commit(engine().begin(0, machine::now()), again, machine::now());
+  run_for(5s);
+  terminal.is_unreachable = false;
+  for (const char* const line : {"first\n", "second\n"}) {
+    terminal.send(line);
+    run_for(10s);
+  }
+  EXPECT_THAT(book, ElementsAre("timer ahead", "timer ahead", "first late", "second"));
+}
+
 TEST_F(Waits, AStoredTimerNeedsNoMarkIfItsTerminalIsOnlyLate) {
   Connection& terminal = open();
   terminal.send("timer\n");
