@@ -1,6 +1,6 @@
 # BR6. A mirror that was made on a bare mount point was never erased
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of failed disks, by a model that had not written the store.
 
@@ -8,11 +8,10 @@ Status: partly fixed
 
 **Cause.** An empty place passed for a new mirror.
 
-**Fix.** A directory whose mirror is on another disk keeps the file `mirror-disk`, which says where that path crosses into the other file system. If the place is empty and the path no longer crosses there, the
-copy has failed. The alert fires, and [the copy is made again](KB11-no-repair-while-serving.md) once the disk is mounted. The log says how to do without that disk.
+**Fix.** A copy whose twin is on another disk keeps the file `twin-disk`, which says where that path crosses into the other file system. If the place is empty and the path no longer crosses there, the
+copy has failed. The alert fires, and [the copy is made again](KB11-no-repair-while-serving.md) once the disk is mounted. The log says how to do without that disk. If it is the directory's disk, the mirror leads, as it does for a dead one.
 
-**What is left.** If it is the directory's own disk that is not mounted, a start makes the directory on the mount point from the mirror. It has taken the lease there before it can know.
+**Tests.** `OnAnotherDisk.AnOpeningDoesNotWriteToABareMountPointEither` and `AMirrorWhoseDiskIsMountedLateIsMadeAgain`, and
+`test_the_mirror_leads_until_the_directorys_disk_is_mounted_and_then_remakes_it` in `tests/server/test_failed_directory.py`.
 
-**Tests.** `OnAnotherDisk.AnOpeningDoesNotWriteToABareMountPointEither` and `AMirrorWhoseDiskIsMountedLateIsMadeAgain`.
-
-**Cost.** One small file, which is synced when the mirror's place changes.
+**Cost.** One small file in each copy, which is synced when its twin's place changes.

@@ -14,14 +14,14 @@ Status: partly fixed
 ahead of one batch. That pass is exact, because the twin then changes nothing but dead bytes and that very batch. The same batch tells both erasers of all that is dead, and the store's own row gets the new files' birth times.
 
 - **Only the next batch removes the mark.** A writer that hangs in its last pass is given up, and may wake when its twin has moved on. It would otherwise call a mixture whole.
-- **It overwrites only what is known to be the store's own past:** an empty folder, or a copy whose last batch is of this opening or of the one that this continues.
+- **It overwrites only what is known to be the store's own past:** an empty folder, or a copy whose last batch is of this opening, of the one that this continues, or of the last that both shared, which the file `parted` names.
 - **What only the failed copy can read is kept.** Its unreleased records files stay, and so does each piece that is damaged in the twin.
 - **A bare mount point is not written to.** The path must still cross into another file system where it did at the opening.
 
 **Options that lost.** Opening the store afresh would reuse the start's judgement, but needs the memory of [a repair](FR2-repair-exceeds-the-memory-rule.md) on top of a serving worker's, and stops the sessions for
 as long as the backlog takes to copy. Writing every piece anew from memory needs no copying, but doubles `pieces` on the one disk that is left.
 
-**What is left.** A copy that was away for more than one opening waits for a start, and the log says so. So does a file system that must be unmounted to be mended, since the server keeps it busy.
+**What is left.** A copy that cannot be shown to be the store's own past waits for a start, and the log says so. So does a file system that must be unmounted to be mended, since the server keeps it busy.
 Damage to a quiet store's logs and pieces waits for the next start. The default mirror shares the store's disk, because the library knows no other.
 
 **Tests.** `Return.RecordsThatAreDamagedWhileTheStoreServesAreMendedInTime`, all of `tests/store/remake_test.cpp`, and

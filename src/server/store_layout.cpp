@@ -9,6 +9,7 @@
 #include <set>
 
 #include "store/lease.hpp"
+#include "store/mount.hpp"
 
 namespace holdfast::server {
 namespace {
@@ -55,7 +56,10 @@ bool cannot_lead(const std::filesystem::path& copy) {
 }
 
 bool only_mirror_works(const ServerOptions& options) {
-  return cannot_lead(options.directory) && !cannot_lead(options.mirror) &&
+  const bool is_unmounted =
+      store::twin_is_unmounted(options.mirror, options.directory) ||
+      store::twin_is_unmounted(store_path(options.mirror, 0), store_path(options.directory, 0));
+  return (is_unmounted || cannot_lead(options.directory)) && !cannot_lead(options.mirror) &&
          (is_store(options.mirror) || !mirrored_stores(options).empty());
 }
 

@@ -18,10 +18,10 @@ Keys keys_of(const ServerOptions& options);
 store::Places places_of(const ServerOptions& options);
 // serve()'s options, with the directory and the mirror of one of its stores.
 ServerOptions options_of_store(ServerOptions options, unsigned number);
-// If the directory's disk is dead or read-only, or a lease on it is unreadable, its mirror takes
-// its place and it takes the mirror's. So it does beside a server that has made that change. A
-// server holds the leases of both, so either one keeps a rival out. The paths become absolute,
-// since the program may call chdir().
+// If the directory's disk is dead, read-only or not mounted, or a lease on it is unreadable, its
+// mirror takes its place and it takes the mirror's. So it does beside a server that has made that
+// change. A server holds the leases of both, so either one keeps a rival out. The paths become
+// absolute, since the program may call chdir().
 ServerOptions led_by_working_copy(ServerOptions options);
 // Whether the directory has come to need that change. On a sound disk it writes nothing.
 bool must_change_roles(const ServerOptions& options, bool of_serve = true);

@@ -85,12 +85,14 @@ void LockFile::set_lasting_lock(std::uint64_t byte, bool held) const {
 }
 
 bool LockFile::run_if_unlocked(const std::function<void()>& action) const {
-  const std::scoped_lock guard(registry().mutex);
+  static std::mutex one_at_a_time;  // This process's threads would share the lock.
+  const std::scoped_lock turn(one_at_a_time);
+  if (const std::scoped_lock guard(registry().mutex); !shared_->locked.empty()) return false;
   const auto set = [this](short type) {
     struct flock all{.l_type = type, .l_whence = SEEK_SET};
     return fcntl(fd_, F_OFD_SETLK, &all) == 0;
   };
-  if (!shared_->locked.empty() || !set(F_WRLCK)) return false;
+  if (!set(F_WRLCK)) return false;
   try {
     action();
   } catch (...) {

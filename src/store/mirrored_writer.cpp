@@ -41,11 +41,10 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
   if (!mirror.empty()) working_.push_back(&sides_[1]);
   const std::size_t wanted = working_.size();
   for (Side* side : working_) side->disk_depth = disk_depth_of(side->path);
-  if (!mirror.empty() && Lease::has_had_holder(mirror)) {
+  if (!mirror.empty()) attempt(sides_[1], [this] { require_mounted_mirror(); });
+  if (working_.size() > 1 && Lease::has_had_holder(mirror)) {
     read_store_id(places, keys);  // Another store's mirror is left to its holder.
     take_mirror();                // Its last holder may still be writing.
-  } else if (!mirror.empty()) {
-    attempt(sides_[1], [this] { require_mounted_mirror(); });
   }
   Copies copies(places, keys);
   store_id_ = copies.store_id.value_or(random_id());
@@ -73,6 +72,7 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
   }
   if (copies.all.size() > wanted) retire_inner_mirror(copies.all.back(), result.found.records);
   found = std::move(result.found);
+  if (found.last) gather_ancestors(found.last->header);
   start_writers(found.records);
 }
 
@@ -101,13 +101,12 @@ void MirroredWriter::attempt(Side& side, const Action& action) try {
 
 void MirroredWriter::require_mounted_mirror() {
   Side& side = sides_[1];
-  const std::size_t noted = noted_disk_depth(lease_, side.path);
-  if (side.disk_depth >= noted) return;
-  side.disk_depth = noted;
+  if (!twin_is_unmounted(lease_.path(), side.path)) return;
+  side.disk_depth = noted_disk_depth(lease_.path(), side.path);
   throw std::system_error(
       ENODEV, std::generic_category(),
       fmt::format("its disk is not mounted. If it is to do without one, remove {} and restart",
-                  (lease_.path() / kMirrorDiskName).string()));
+                  (lease_.path() / kTwinDiskName).string()));
 }
 
 void MirroredWriter::take_mirror() {
@@ -160,6 +159,17 @@ void MirroredWriter::retire_inner_mirror(const Copy& inner, FoundRecords records
       fmt::format("the former mirror in {} was not erased: {}", inner.path.string(), error.what()));
 }
 
+void MirroredWriter::gather_ancestors(const BatchHeader& found) {
+  for (const Side* side : working_) {
+    if (lacks_copy_) {
+      ancestors_ = note_parting(*side->lease, found);
+    } else {
+      forget_parting(*side->lease);
+    }
+  }
+  ancestors_.push_back({found.opening, found.sequence});
+}
+
 void MirroredWriter::start_writers(const FoundRecords& records) {
   for (Side& side : sides_) {
     if (side.path.empty()) continue;
@@ -170,8 +180,11 @@ void MirroredWriter::start_writers(const FoundRecords& records) {
                         side.reader.get());
   }
   share_a_disk_ = share_a_disk(directories_.front(), directories_.back());
-  if (is_mirrored())
-    note_disk_depth(lease_, sides_[1].path, share_a_disk_ ? 0 : sides_[1].disk_depth);
+  for (const Side* side : working_) {
+    const Side& twin = twin_of(*side);
+    if (is_mirrored())
+      note_disk_depth(*side->lease, twin.path, share_a_disk_ ? 0 : twin.disk_depth);
+  }
   for (Side* side : std::vector(working_)) {
     attempt(*side, [&] {
       side->births = births_of(side->lease->directory());
@@ -282,7 +295,10 @@ bool MirroredWriter::poll() {
   if (is_mirrored() && std::exchange(lacks_copy_, false)) {
     notices_.push_back(fmt::format("{} was made again from {}", working_.back()->path.string(),
                                    working_.front()->path.string()));
-    for (const Side* side : working_) side->writer->ring_at_ticks(!share_a_disk_);
+    for (const Side* side : working_) {
+      side->writer->ring_at_ticks(!share_a_disk_);
+      forget_parting(*side->lease);
+    }
   }
   if (!poll_joiner()) return false;
   // A successor fences the directory first, and may be unable to reach the mirror.

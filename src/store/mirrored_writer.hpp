@@ -66,6 +66,8 @@ class MirroredWriter final : public RecordQueue::Listener {
 
   // Call it after poll(). It goes on with the making of a failed copy.
   void remake(const std::function<Inventory()>& take_inventory);
+  // Batches of earlier openings that this one continues.
+  [[nodiscard]] const std::vector<Ancestor>& ancestors() const { return ancestors_; }
   // Whether that copy waits for a job, which must erase all that is dead.
   [[nodiscard]] bool awaits_job() const { return is_remaking(Remaker::Stage::ready); }
   // Just after that job's start().
@@ -85,6 +87,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   void take_mirror();
   void repair(Side& side, const Copies& copies, const Survey& survey);
   void retire_inner_mirror(const Copy& inner, FoundRecords records);
+  void gather_ancestors(const BatchHeader& found);
   void start_writers(const FoundRecords& records);
   std::unique_ptr<LogWriter> open_writer(Side& side, const FoundRecords& records) const;
   [[nodiscard]] const Side& twin_of(const Side& side) const {
@@ -116,6 +119,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   unsigned remakes_ = 0;
   unsigned failures_ = 0;
   std::string last_obstacle_;
+  std::vector<Ancestor> ancestors_;
   std::optional<Remaker> remaker_;  // While a copy is left out. Its thread ends first.
 };
 

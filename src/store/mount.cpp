@@ -1,5 +1,6 @@
 #include "store/mount.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -10,8 +11,8 @@
 namespace holdfast::store {
 namespace {
 
-std::string note_for(const std::filesystem::path& mirror, std::size_t depth) {
-  return fmt::format("{} {}\n", depth, absolute(mirror).string());
+std::string note_for(const std::filesystem::path& twin, std::size_t depth) {
+  return fmt::format("{} {}\n", depth, absolute(twin).string());
 }
 
 }  // namespace
@@ -31,22 +32,28 @@ std::size_t disk_depth_of(const std::filesystem::path& path) {
   return depth;
 }
 
-std::size_t noted_disk_depth(const Lease& directory, const std::filesystem::path& mirror) try {
-  const std::string note = read_file(directory.directory(), kMirrorDiskName);
+std::size_t noted_disk_depth(const std::filesystem::path& copy,
+                             const std::filesystem::path& twin) try {
+  const std::string note = read_file(AT_FDCWD, copy / kTwinDiskName);
   std::size_t depth = 0;
   std::from_chars(note.data(), note.data() + note.size(), depth);
-  return note == note_for(mirror, depth) ? depth : 0;
+  return note == note_for(twin, depth) ? depth : 0;
 } catch (const std::system_error&) {
   return 0;
 }
 
-void note_disk_depth(const Lease& directory, const std::filesystem::path& mirror,
-                     std::size_t depth) try {
-  if (noted_disk_depth(directory, mirror) == depth) return;
-  const std::string note = note_for(mirror, depth);
-  directory.publish(kMirrorDiskName, std::array{std::string_view(note)});
+void note_disk_depth(const Lease& copy, const std::filesystem::path& twin, std::size_t depth) try {
+  if (noted_disk_depth(copy.path(), twin) == depth) return;
+  const std::string note = note_for(twin, depth);
+  copy.publish(kTwinDiskName, std::array{std::string_view(note)});
 } catch (const std::system_error&) {
-  unlinkat(directory.directory(), directory.draft().c_str(), 0);  // The next opening tries again.
+  unlinkat(copy.directory(), copy.draft().c_str(), 0);  // The next opening tries again.
+}
+
+bool twin_is_unmounted(const std::filesystem::path& copy, const std::filesystem::path& twin) {
+  std::error_code unreachable;
+  return !exists(twin / kFileNames[0], unreachable) &&
+         disk_depth_of(twin) < noted_disk_depth(copy, twin);
 }
 
 }  // namespace holdfast::store

@@ -9,16 +9,17 @@
 
 namespace holdfast::store {
 
-// In a directory whose mirror is on another disk: that mirror's disk depth, and its path.
-constexpr const char* kMirrorDiskName = "mirror-disk";
+// In a copy whose twin is on another disk: that twin's disk depth, and its path.
+constexpr const char* kTwinDiskName = "twin-disk";
 
 // How many of the path's names lead to the root of the disk that it is on. It is less once that
 // disk has been unmounted.
 std::size_t disk_depth_of(const std::filesystem::path& path);
 
-// The depth that the directory has noted for that mirror, or zero. Neither throws for a bad disk.
-std::size_t noted_disk_depth(const Lease& directory, const std::filesystem::path& mirror);
-void note_disk_depth(const Lease& directory, const std::filesystem::path& mirror,
-                     std::size_t depth);
+// The depth that `copy` has noted for that twin, or zero. None of these throws for a bad disk.
+std::size_t noted_disk_depth(const std::filesystem::path& copy, const std::filesystem::path& twin);
+void note_disk_depth(const Lease& copy, const std::filesystem::path& twin, std::size_t depth);
+// Whether the twin's place has no store, and is not on the disk that `copy` has noted.
+bool twin_is_unmounted(const std::filesystem::path& copy, const std::filesystem::path& twin);
 
 }  // namespace holdfast::store

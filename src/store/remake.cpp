@@ -58,9 +58,10 @@ bool Remake::claim(const Lease& principal) {
 
 // A copy can be one batch ahead of the one that went on, and that batch was never acknowledged.
 bool Remake::is_ancestor(std::uint64_t opening, std::uint64_t sequence) const {
-  const std::optional<BatchHeader>& found = inventory_.found;
   return opening == inventory_.opening ||
-         (found && opening == found->opening && sequence <= found->sequence + 1);
+         std::ranges::any_of(inventory_.ancestors, [&](const Ancestor& each) {
+           return opening == each.opening && sequence <= each.sequence + 1;
+         });
 }
 
 bool Remake::has_nothing_of_its_own(int directory) const {

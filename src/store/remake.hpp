@@ -3,11 +3,11 @@
 
 #include <cstdint>
 #include <deque>
-#include <optional>
 #include <stop_token>
 #include <vector>
 
 #include "store/mend.hpp"
+#include "store/parting.hpp"
 #include "store/side.hpp"
 
 namespace holdfast::store {
@@ -17,7 +17,7 @@ struct Inventory {
   std::uint64_t store_id = 0;
   std::uint32_t format = kFormat;  // As in its identity.
   std::uint64_t opening = 0;
-  std::optional<BatchHeader> found;  // The last batch that this opening found.
+  std::vector<Ancestor> ancestors;
   FoundRecords records;
   std::vector<Place> pieces;
 };

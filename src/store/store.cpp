@@ -58,7 +58,6 @@ Store::Store(const Lease& lease, const Gate& gate, Recovered& found, const Keys&
 void Store::continue_from(Recovered& found) {
   if (found.last) {
     header_ = found.last->header;
-    found_ = header_;
     *job_ = {
         .log = found.last->log, .offset = found.last->offset, .head = std::move(found.last_bytes)};
     log_end_ = job_->offset + header_.length();

@@ -147,8 +147,7 @@ class Store {
   MirroredWriter writer_;
   unsigned failures_ = 0;  // The writer's, when the last job ended.
   Limits limits_;
-  BatchHeader header_;                // Of the latest batch.
-  std::optional<BatchHeader> found_;  // Of the last one before this opening.
+  BatchHeader header_;  // Of the latest batch.
   Cipher cipher_;
   std::uint64_t log_end_ = 0;
   PieceSpace space_{0};

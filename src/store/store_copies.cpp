@@ -18,7 +18,7 @@ Inventory Store::take_inventory() const {
   Inventory inventory{.store_id = id(),
                       .format = pages_ == Pages::declared ? kFormatWithPages : kFormat,
                       .opening = opening(),
-                      .found = found_,
+                      .ancestors = writer_.ancestors(),
                       .records = records_->inventory()};
   for (const SavedSession* const session : sessions_) {
     for (const Piece& piece : session->image.pieces) inventory.pieces.push_back(piece.place);

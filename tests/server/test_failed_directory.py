@@ -1,5 +1,6 @@
 """The directory's disk stops taking writes, and the leases on it with it. The mirror must lead."""
 import os
+import shutil
 import sys
 
 import pytest
@@ -74,6 +75,26 @@ def test_a_standby_joins_although_only_the_mirror_can_be_read(rig):
     (site.store / "store-0/identity").mkdir()  # Each read then fails.
     site.gateway("--standby", until="standing by")
     active.kill()
+    exchange_all(terminals)
+
+
+def test_the_mirror_leads_until_the_directorys_disk_is_mounted_and_then_remakes_it(rig):
+    site, disk = Site(rig), rig.dir / "disk"
+    mount = f"mount --bind {disk} {site.store}"
+    site.run("sh", "-ec", f"mkdir {disk} {site.store}; mount -t tmpfs none {disk}; {mount}")
+    active = site.gateway()
+    terminals = connect_all(rig, 4)
+    assert active.terminate() == 0
+    site.run("umount", site.store)
+    active = site.gateway()
+    exchange_all(terminals)
+    assert not any(site.store.iterdir())
+    site.run("sh", "-ec", mount)
+    wait_until(lambda: active.output().count("was made again") == 2, "the copies", 60)
+    exchange_all(terminals)
+    active.kill()
+    shutil.rmtree(rig.dir / "twin")
+    site.gateway()
     exchange_all(terminals)
 
 

@@ -191,14 +191,16 @@ TEST_P(RemakingTheMirror, FillsAnEmptyPlace) {
   expect_everything_in(mirror);
 }
 
-TEST_P(RemakingTheMirror, TakesOneThatWasOutOfReachAtTheOpening) {
+TEST_P(RemakingTheMirror, TakesOneThatHasMissedSeveralOpenings) {
   fill();
   close();
   rename(mirror, root / "away");
   set_file(mirror, "");
-  open();
-  pay("in its absence");
-  ASSERT_TRUE(store->lacks_copy());
+  for (int openings = 0; openings < 3; ++openings) {
+    open();
+    pay("in its absence");
+    ASSERT_TRUE(store->lacks_copy());
+  }
   ASSERT_EQ(renameat2(AT_FDCWD, (root / "away").c_str(), AT_FDCWD, mirror.c_str(), RENAME_EXCHANGE),
             0);
   ASSERT_TRUE(is_made_again());
@@ -222,6 +224,28 @@ TEST_P(RemakingTheMirror, LeavesAloneOneThatHasServedByItself) {
   disk.reset();
   EXPECT_TRUE(says("only a start can judge"));
   EXPECT_TRUE(all_files(mirror) == fork);
+}
+
+TEST_P(RemakingTheMirror, LeavesAloneOneThatIsAheadOfABackupWhichWasRestoredInPlace) {
+  fill();
+  Files backup = all_files(path);
+  for (const char* payment : {"only", "in the", "mirror"}) pay(payment);
+  close();
+  const Files ahead = all_files(mirror);
+  rename(mirror, root / "away");
+  set_file(mirror, "");
+  open();
+  close();
+  backup.merge(all_files(path));
+  restore(backup);
+  for (int openings = 0; openings < 2; ++openings) {
+    open();
+    for (int batches = 0; batches < 5; ++batches) pay("in the fork");
+  }
+  ASSERT_EQ(renameat2(AT_FDCWD, (root / "away").c_str(), AT_FDCWD, mirror.c_str(), RENAME_EXCHANGE),
+            0);
+  EXPECT_TRUE(says("only a start can judge"));
+  EXPECT_TRUE(all_files(mirror) == ahead);
 }
 
 TEST_P(RemakingTheMirror, LeavesAloneOneThatIsLinkedToItsTwin) {
