@@ -97,9 +97,11 @@ bool DiskReader::disk_answers() const {
   return false;
 }
 
-void CopyReaders::prefer(int directory) {
+bool CopyReaders::prefer(int directory) {
+  if (disks_.front().directory() == directory) return false;
   disks_.splice(disks_.begin(), disks_,
                 std::ranges::find(disks_, directory, &DiskReader::directory));
+  return true;
 }
 
 std::vector<DiskReader*> CopyReaders::in_order() {

@@ -40,8 +40,8 @@ class CopyReaders {
   explicit CopyReaders(std::span<const int> directories)
       : disks_(directories.begin(), directories.end()) {}
 
-  // Puts that copy first.
-  void prefer(int directory);
+  // Puts that copy first. False if it was.
+  bool prefer(int directory);
   // They stay valid whatever is preferred later.
   std::vector<DiskReader*> in_order();
 

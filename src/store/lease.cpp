@@ -118,6 +118,7 @@ std::unique_ptr<Lease> Lease::take_for(const Lease& principal, const std::filesy
   std::unique_ptr<Lease> lease(new Lease(path));
   lease->take_number();
   const std::uint64_t ours = principal.file_id();
+  lease->is_apart_ = !share_a_disk(principal.directory(), lease->directory());
   const auto patience = std::chrono::steady_clock::now() + kSettlingPatience;
   const auto may_fence = [&](std::uint64_t word) {
     principal.check_fence();  // After `word` was read, so that it cannot be a successor's.
@@ -268,8 +269,15 @@ bool Lease::is_in_place() const {
          equivalent(path_ / kLeaseName, fmt::format("/proc/self/fd/{}", file_.fd()), missing);
 }
 
+// A page fault would wait for a frozen file system too, but before Linux 6.6 it keeps every other
+// thread from mapping memory meanwhile. A write of no bytes holds up only its caller.
+void Lease::await_thaw() const {
+  if (is_apart_) std::ignore = write(file_.fd(), "", 0);
+}
+
 Lease::Announcement::Announcement(const Lease& lease, unsigned file)
     : lease_(lease), word_(lease.holder_ << kHolderShift | 1U << file) {
+  lease.await_thaw();
   // The last change's bit is still set if the page was refused before that had ended.
   std::uint64_t word = lease.page().word;
   if (word >> kHolderShift == lease.holder_ &&
@@ -286,9 +294,12 @@ Lease::Announcement::~Announcement() {
 
 void Lease::sync(unsigned file, int fd) const {
   std::uint64_t ours = holder_;
+  if (file == kPiecesFile) await_thaw();
   if (file == kPiecesFile && !fenced()) page().syncing_pieces = ours;
   sync_data(fd, "the store");
-  if (file == kPiecesFile) page().syncing_pieces.compare_exchange_strong(ours, 0);
+  if (file != kPiecesFile) return;
+  await_thaw();
+  page().syncing_pieces.compare_exchange_strong(ours, 0);
 }
 
 void Lease::drop_doubtful_pages(int pieces) const {
@@ -314,6 +325,7 @@ void Lease::note_sync(const BatchHeader& header) const {
   SyncNote note{header.store_id,    header.sequence,         header.opening,
                 header.records_end, header.records_released, header.checksum};
   note.checksum = checksum_of(note);
+  await_thaw();
   page().note = note;
 }
 

@@ -159,6 +159,7 @@ class Lease {
   [[noreturn]] void fail() const;
   [[nodiscard]] bool is_held_without_page() const;
   [[nodiscard]] bool is_broken() const;
+  void await_thaw() const;
   [[nodiscard]] DeathNotice& death_notice() const { return notice_of(holder_); }
   [[nodiscard]] bool is_in_place() const;
   [[nodiscard]] std::uint64_t file_id() const;
@@ -178,6 +179,7 @@ class Lease {
   mutable Mapping mapping_;
   std::uint64_t holder_ = 0;
   std::uint64_t requests_seen_ = 0;
+  bool is_apart_ = false;    // It is a mirror's, on another disk than its store.
   bool is_settled_ = false;  // It has been taken, and so waits out a full disk.
   mutable std::atomic<bool> is_broken_ = false;
   mutable std::atomic<std::chrono::steady_clock::time_point> probe_at_;

@@ -49,15 +49,23 @@ LogWriter::LogWriter(const Lease& lease, int event, std::unique_ptr<Scrubber> sc
       eraser_(lease, {fd(0), fd(1), fd(2)}),
       scrubber_(std::move(scrubber)),
       tick_(tick),
-      thread_([this] { run(); }) {}
+      thread_([this] {
+        run();
+        ending_.set_value();
+      }) {}
 
 LogWriter::~LogWriter() {
+  stop({});
+  thread_.join();
+}
+
+bool LogWriter::stop(Clock::duration patience) {
   {
     const std::scoped_lock guard(mutex_);
     stopping_ = true;
   }
   wake_.notify_one();
-  thread_.join();
+  return end_.wait_for(patience) == std::future_status::ready;
 }
 
 void LogWriter::start(std::shared_ptr<const WriteJob> job, std::function<void()> level) {

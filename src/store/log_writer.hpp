@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <exception>
 #include <functional>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -59,6 +60,9 @@ class LogWriter {
             Clock::duration tick);
   // Finishes the job in hand, unless the disk is full.
   ~LogWriter();
+
+  // Asks the same of it. False if its thread is still running after that time.
+  bool stop(Clock::duration patience);
 
   [[nodiscard]] int fd(unsigned file) const { return files_[file].fd.get(); }
   [[nodiscard]] bool disk_full() const { return disk_full_; }
@@ -128,6 +132,8 @@ class LogWriter {
   std::vector<Discard> discards_;
   bool done_ = false;
   bool stopping_ = false;
+  std::promise<void> ending_;
+  std::future<void> end_ = ending_.get_future();
   std::exception_ptr failure_;
   std::thread thread_;
 };

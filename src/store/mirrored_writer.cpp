@@ -80,6 +80,7 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
 MirroredWriter::~MirroredWriter() {
   const Side* const first = remaker_ ? &remaker_->target() : sides_.data();
   remaker_.reset();
+  sides_[1].stuck.clear();
   sides_[first - sides_.data()].writer.reset();
   for (Side& side : sides_) side.writer.reset();
 }
@@ -176,8 +177,7 @@ void MirroredWriter::start_writers(const FoundRecords& records) {
     const Side& read = std::ranges::count(working_, &side) > 0 ? side : twin_of(side);
     side.reader.reset(
         check(fcntl(read.lease->directory(), F_DUPFD_CLOEXEC, 0), "open a directory"));
-    directories_.insert(&side == working_.front() ? directories_.begin() : directories_.end(),
-                        side.reader.get());
+    directories_.push_back(side.reader.get());
   }
   share_a_disk_ = share_a_disk(directories_.front(), directories_.back());
   for (const Side* side : working_) {
@@ -204,7 +204,9 @@ std::unique_ptr<LogWriter> MirroredWriter::open_writer(Side& side,
       pace_.tick);
 }
 
-int MirroredWriter::working_directory() const { return working_.front()->reader.get(); }
+int MirroredWriter::working_directory() const {
+  return (*std::ranges::min_element(working_))->reader.get();
+}
 
 std::array<std::uint64_t, 2> MirroredWriter::births() const {
   std::array<std::uint64_t, 2> births{};

@@ -39,7 +39,8 @@ class MirroredWriter final : public RecordQueue::Listener {
   [[nodiscard]] std::uint64_t store_id() const { return store_id_; }
   // From which records can be read. They stay open if a copy fails, and follow one that is remade.
   [[nodiscard]] const std::vector<int>& directories() const { return directories_; }
-  // One of those whose copy is still written.
+  // One of those whose copy is still written. It is the directory's if it can be, since a reader
+  // that waited for the mirror's disk could not give that up.
   [[nodiscard]] int working_directory() const;
   [[nodiscard]] std::array<std::uint64_t, 2> births() const;
   [[nodiscard]] std::array<std::uint64_t, 2> folders() const;

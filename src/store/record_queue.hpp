@@ -59,7 +59,9 @@ class RecordQueue {
               FoundRecords found, Listener& listener);
 
   // Its files are read from that copy first.
-  void prefer(int directory) { disks_.prefer(directory); }
+  void prefer(int directory) {
+    if (disks_.prefer(directory)) stop_reading();
+  }
 
   void append(std::uint64_t session, std::string_view bytes);
   // roll_back() takes back what was appended since mark(). REQUIRES: no commit in between.

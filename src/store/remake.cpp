@@ -41,7 +41,8 @@ bool Remake::claim(const Lease& principal) {
     target_.own_lease = Lease::take_for(principal, target_.path);
     target_.lease = target_.own_lease.get();
   }
-  const Lease& lease = *target_.lease;
+  lease_ = target_.lease;
+  const Lease& lease = *lease_;
   judge(lease.directory());
   erase_spent_records();
   if (!has_room()) return false;
@@ -91,7 +92,7 @@ void Remake::judge(int directory) const {
 // A twin on the same disk must be left room to grow.
 bool Remake::has_room() const {
   const int source = source_.lease->directory();
-  const int target = target_.lease->directory();
+  const int target = lease_->directory();
   const std::uint64_t needed = size_of_data(source);
   const std::uint64_t missing = needed - std::min(needed, size_of_data(target));
   struct statvfs disk{};
@@ -113,7 +114,7 @@ bool Remake::is_spent(const RecordRun& file) const {
 }
 
 void Remake::erase_spent_records() const {
-  const Lease& lease = *target_.lease;
+  const Lease& lease = *lease_;
   for (const std::string& name : list_directory(lease.directory())) {
     const auto run = parse_records_name(name);
     if (run ? !is_spent(*run) : !parse_spent_name(name) && !is_draft_name(name)) continue;
@@ -127,13 +128,13 @@ void Remake::erase_spent_records() const {
 void Remake::copy_records_files() const {
   const int source = source_.lease->directory();
   for (const RecordRun& run : inventory_.records.runs) {
-    if (run.file.empty() || open_if_present(target_.lease->directory(), run.file)) continue;
+    if (run.file.empty() || open_if_present(lease_->directory(), run.file)) continue;
     check_stop();
     const UniqueFd file = open_if_present(source, run.file);
     if (!file) continue;  // The reader has had it since.
     std::string bytes;
     DiskReader(source).read(file.get(), {0, UINT64_MAX}, bytes);
-    target_.lease->publish(run.file, std::array{std::string_view(bytes)});
+    lease_->publish(run.file, std::array{std::string_view(bytes)});
   }
 }
 
@@ -156,7 +157,7 @@ std::deque<Patch> Remake::pieces_to_keep(int source, int target) const {
 }
 
 void Remake::level() {
-  const Lease& lease = *target_.lease;
+  const Lease& lease = *lease_;
   DiskReader disk(source_.lease->directory());
   erase_spent_records();
   copy_records_files();

@@ -29,6 +29,7 @@ class Remake {
   // Nothing else may write to the target. A stop ends the work with an exception.
   Remake(Side& target, const Side& source, Inventory inventory, std::stop_token stop)
       : target_(target),
+        lease_(target.lease),
         source_(source),
         inventory_(std::move(inventory)),
         stop_(std::move(stop)) {}
@@ -53,6 +54,7 @@ class Remake {
   [[nodiscard]] std::deque<Patch> pieces_to_keep(int source, int target) const;
 
   Side& target_;
+  const Lease* lease_;  // The target may have another by the time that a stuck level() wakes.
   const Side& source_;
   Inventory inventory_;
   std::stop_token stop_;

@@ -42,8 +42,21 @@ void Remaker::copy(Inventory inventory) {
   stage_ = Stage::copying;
 }
 
+// False while it is stuck in the disk to which the path still leads.
+bool Remaker::end_old_writer() {
+  constexpr std::chrono::milliseconds kTimeToEnd{100};
+  std::erase_if(target_.stuck, [](const Side::Stuck& each) { return each.writer->stop({}); });
+  if (target_.writer && !target_.writer->stop(kTimeToEnd)) {
+    if (!target_.own_lease || target_.own_lease->current()) return false;
+    target_.stuck.push_back({std::move(target_.own_lease), std::move(target_.writer)});
+    target_.lease = nullptr;
+  }
+  target_.writer.reset();
+  return true;
+}
+
 Remaker::Outcome Remaker::run(Inventory inventory) {
-  target_.writer.reset();  // If its disk hangs, this is where the remaking waits.
+  if (!end_old_writer()) return Outcome::away;
   const FoundRecords records = inventory.records;
   Remake remake(target_, source_, std::move(inventory), stop_.get_token());
   if (!is_claimed_ && !remake.claim(principal_)) return Outcome::away;

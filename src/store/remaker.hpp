@@ -44,6 +44,7 @@ class Remaker {
  private:
   enum class Outcome : std::uint8_t { none, away, levelled };
 
+  bool end_old_writer();
   Outcome run(Inventory inventory);
 
   const Lease& principal_;

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <list>
 #include <memory>
 #include <optional>
 
@@ -14,6 +15,12 @@ namespace holdfast::store {
 
 // One of the two copies of an open store.
 struct Side {
+  // A writer that is stuck in a disk which has since been replaced.
+  struct Stuck {
+    std::unique_ptr<Lease> lease;
+    std::unique_ptr<LogWriter> writer;
+  };
+
   std::filesystem::path path;
   const Lease* lease = nullptr;
   std::unique_ptr<Lease> own_lease;  // A mirror's. The directory's is the caller's.
@@ -21,6 +28,7 @@ struct Side {
   // directory until this copy is known to have the same history.
   UniqueFd reader;
   std::unique_ptr<LogWriter> writer;
+  std::list<Stuck> stuck;
   bool busy = false;
 
   std::size_t disk_depth = 0;           // As disk_depth_of(path), at the opening.

@@ -50,6 +50,7 @@ Store::Store(const Lease& lease, const Gate& gate, Recovered& found, const Keys&
   last_change_ = header_.sequence;
   encoder_.emplace(cipher_, space_, std::move(found.last_ids));
   records_.emplace(writer_.directories(), id(), cipher_, std::move(found.records), writer_);
+  records_->prefer(writer_.working_directory());
   old_records_end_ = records_->end();
   forgotten_ = found.vanished;
   for (const SavedSession& session : found.doubted) forgotten_.push_back(session.id);

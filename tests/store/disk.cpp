@@ -116,6 +116,7 @@ WRAP(ssize_t, pread, int fd, void* bytes, size_t length, off_t offset) {
     --disk.failing_reads;
     return fail_with(EIO);
   }
+  if (gettid() == getpid() && !is_spared(fd)) ++disk.loops_reads;
   const ssize_t got = real_pread(fd, bytes, length, offset);
   disk.read += std::max<ssize_t>(got, 0);
   return got;

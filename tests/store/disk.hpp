@@ -40,6 +40,7 @@ struct Disk {
   // Each sync and each dropping of cached pages so far, as "sync log-0".
   static std::vector<std::string> calls();
 
+  std::atomic<int> loops_reads = 0;  // By the first thread, where the faults are confined.
   std::atomic<int> batch_writes = 0;
   std::atomic<int> syncs = 0;
   std::atomic<std::uint64_t> written = 0;

@@ -81,6 +81,20 @@ TEST_P(Remaking, LetsTheCopyGoOnAloneAfterASecondFault) {
   expect_everything_in(harmed());
 }
 
+TEST_P(Remaking, LeavesTheLoopReadingNothingFromTheMirrorWhoseDiskMayHang) {
+  fill();
+  fail_copy();
+  store->records().peek();
+  disk.reset();
+  ASSERT_TRUE(is_made_again());
+  disk.confine_faults_to(mirror);
+  disk.loops_reads = 0;
+  append("in-a-later-file");
+  checkpoint();
+  EXPECT_EQ(read_records(), records);
+  EXPECT_EQ(disk.loops_reads, 0);
+}
+
 TEST_P(Remaking, ErasesWhatHasDiedInTheCopysAbsence) {
   limits.log_erasure = limits.erase_delay = 0ms;
   fill();
@@ -289,6 +303,23 @@ TEST_P(OnAnotherDisk, AMirrorThatHangsIsLeftOutUntilItAnswers) {
   disk.stall = nullptr;
   stall.count_down();
   EXPECT_TRUE(is_made_again());
+  expect_everything_in(mirror);
+}
+
+TEST_P(OnAnotherDisk, AMirrorThatHangsForGoodIsMadeAgainOnItsReplacement) {
+  limits.tick = 20ms;
+  fill();
+  std::latch stall(1);
+  disk.confine_faults_to(mirror);
+  disk.stalled = 0;
+  disk.stall = &stall;
+  pay("at the hang");
+  ASSERT_TRUE(eventually([] { return disk.stalled > 0; }));
+  disk.stall = nullptr;
+  rename(mirror, other / "hung");
+  EXPECT_TRUE(is_made_again());
+  pay("on the replacement");
+  stall.count_down();
   expect_everything_in(mirror);
 }
 
