@@ -91,10 +91,11 @@ Recovered read_best(const Places& places, std::uint64_t store_id, const Keys& ke
 }
 
 void sync_copies(const Places& places, const Keys& keys) {
-  const Copies copies(places, keys);
-  for (const Copy& copy : copies.all) {
-    if (copy.is_readable()) sync_directory(copy.directory.get());
+  Copies copies(places, keys);
+  for (Copy& copy : copies.all) {
+    if (copy.is_readable()) Copies::attempt(copy, [&] { sync_directory(copy.directory.get()); });
   }
+  copies.require_cover();
 }
 
 }  // namespace holdfast::store

@@ -64,7 +64,8 @@ std::optional<std::uint64_t> read_store_id(const Places& places, const Keys& key
 Recovered read_best(const Places& places, std::uint64_t store_id, const Keys& keys,
                     const Assessor& assess);
 
-// Makes durable whatever a reader has seen of either copy, erasures included.
+// Makes durable whatever a reader has seen of either copy, erasures included. A copy whose disk
+// refuses is left out, if the other has got as far.
 void sync_copies(const Places& places, const Keys& keys);
 
 }  // namespace holdfast::store

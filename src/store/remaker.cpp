@@ -2,11 +2,33 @@
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include "base/check.hpp"
 #include "base/thread_signals.hpp"
 
 namespace holdfast::store {
+namespace {
+
+// Ext4 notices a dead device only when it commits its journal. Until then it takes leases that no
+// successor could use, and the copies do not change roles.
+void make_disk_commit(int directory) {
+  block_signals();
+  const UniqueFd file(openat(directory, ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0));
+  if (file) fsync(file.get());
+}
+
+}  // namespace
+
+Remaker::Remaker(const Lease& principal, Side& target, const Side& source, Opener open_writer,
+                 int event)
+    : principal_(principal),
+      target_(target),
+      source_(source),
+      open_writer_(std::move(open_writer)),
+      event_(event) {
+  if (target.lease == &principal) prober_ = std::jthread(make_disk_commit, principal.directory());
+}
 
 void Remaker::wait(std::uint64_t ticks) {
   stage_ = Stage::waiting;

@@ -21,12 +21,7 @@ class Remaker {
   using Opener = std::function<std::unique_ptr<LogWriter>(Side&, const FoundRecords&)>;
 
   // `open_writer` is called on another thread, which then adds to the eventfd `event`.
-  Remaker(const Lease& principal, Side& target, const Side& source, Opener open_writer, int event)
-      : principal_(principal),
-        target_(target),
-        source_(source),
-        open_writer_(std::move(open_writer)),
-        event_(event) {}
+  Remaker(const Lease& principal, Side& target, const Side& source, Opener open_writer, int event);
   // The target's writer may outlive it, and gives up any levelling.
   ~Remaker() { stop_.request_stop(); }
 
@@ -61,6 +56,7 @@ class Remaker {
   std::exception_ptr failure_;  // Set ahead of the outcome.
   std::atomic<Outcome> outcome_ = Outcome::none;
   std::jthread thread_;
+  std::jthread prober_;
 };
 
 }  // namespace holdfast::store

@@ -51,15 +51,21 @@ def test_a_standby_still_takes_over(rig, fault):
     exchange_all(terminals)
 
 
-def test_roles_change_when_ext4_loses_its_device_and_still_calls_itself_writable(rig):
+@pytest.mark.parametrize("has_noticed", [True, False])
+def test_roles_change_when_ext4_loses_its_device_and_still_calls_itself_writable(rig, has_noticed):
     site, image = Site(rig), rig.dir / "image"
     site.run("sh", "-ec", f"mkdir {site.store}; truncate -s 100M {image}; mkfs.ext4 -q {image};"
-             f" mount -o loop {image} {site.store}")
+             f" mount -o loop,commit=300 {image} {site.store}")
+    assert site.gateway().terminate() == 0
+    # Batches that extend no log commit no journal, so ext4 need not notice that they fail.
+    site.run("sh", "-ec", f"for log in {site.store}/store-*/log-*; do head -c 1M /dev/zero >>$log;"
+             " done")
     active = site.gateway()
     terminals = connect_all(rig, 4)
-    site.run("sh", "-ec", f"truncate -s 0 {image};"
-             f" losetup --set-capacity $(findmnt -no SOURCE {site.store});"
-             f" sync -f {site.store} || :")
+    site.run("sh", "-ec", f"sync -f {site.store}; truncate -s 0 {image};"
+             f" losetup --set-capacity $(findmnt -no SOURCE {site.store})")
+    if has_noticed:
+        site.run("sh", "-c", f"touch {site.store}/new; sync -f {site.store} || :")
     exchange_all(terminals)
     wait_until(lambda: active.output().count("serving with") == 2, "the change of roles")
     site.gateway("--standby", until="standing by")

@@ -65,6 +65,15 @@ TEST_P(Writing, EndsForGoodWhenTheSecondCopyFailsToo) {
   EXPECT_THROW(finish(), std::system_error);
 }
 
+TEST_P(Writing, ARehearsalNeedsOnlyOneCopyThatCanBeSynced) {
+  fill();
+  disk.confine_faults_to(harmed());
+  disk.sync_error = EROFS;
+  EXPECT_NO_THROW(sync_copies({path, mirror}, keys));
+  disk.confine_faults_to({});
+  EXPECT_THROW(sync_copies({path, mirror}, keys), std::system_error);
+}
+
 TEST_P(Writing, IsFencedWhicheverCopyIsLeft) {
   fill();
   disk.confine_faults_to(harmed());
