@@ -18,4 +18,7 @@ The uploaders' resume p99.9 was 13 to 14 s, and 16 s at 0.4.0, against a require
 **Cause.** It is inferred from four victims' sockets. Each had been reopened and had sent a request from its backlog, of which no transmission arrived. The reopenings seem to overflow the inbound queue. The drill's terminals share one
 timer wheel, so their retries then come in bursts that overflow it again. Without SACK they also have no tail loss probe.
 
+**An attempt, which is in the product.** Captures of [BL5](BL5-end-of-pacing-loses-terminals.md) showed that reopenings did overflow the inbound queue, and they now have a slow start. That did not cure this scenario.
+In two pairs of runs side by side, on a badly overloaded machine, it lost 0 and 55 sessions, and 0.5.0 lost 11 and 17. The slow start cannot restrain an uploader once its window is open.
+
 **Test.** None. Run [`short-queue.toml`](../experiments/operators-day/short-queue.toml) in the drill.

@@ -12,4 +12,7 @@ In the third, the path lost two keep-alives' exchanges, and the peer gave up bef
 
 **To try.** Count a try when it arrives, or lengthen the model's probe time. Either eases the check, so it needs a review by someone else, and neither was done.
 
+**Since then** 1.5 million fresh schedules of 0.6.0 showed neither this nor [AM5](AM5-peer-of-a-lost-session-times-out.md), which is too few to show that they are gone. Two of them failed the check of our socket's echoes.
+In the one that was read, the model's socket had retransmitted past the end of all that the filter had let it send, which Linux cannot do. So that too seems to lie in the model.
+
 **Test.** None.

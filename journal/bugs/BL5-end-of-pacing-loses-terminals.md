@@ -13,7 +13,7 @@ It was first taken for a regression, since release 0.5.0 had lost at most 26. Ru
 |---|---|
 | 0.5.0 | 2, 31, 32, 33, 55, 100 |
 | Before the fix | 0, 6, 9, 10, 38, 46, 69, 89 |
-| With it | 0 in each of five |
+| With it | 0 in each of nine |
 
 The result depends on the phase of the terminals' timers. With half a second more before the kill, both builds lost 0 to 2.
 
@@ -29,7 +29,7 @@ The loss stayed. So it did with reopenings kept behind repeats, and with retries
 
 **A failed attempt** gave reopenings an eighth of the rate, and let that share move quickly. It lost 1 terminal in four runs, but still overran the link for 0.7 s and then swung, since a rate goes on while no answer comes.
 
-**Tests.** `Pacer.ReopeningsDoNotOverrunTheWayBackAtTheRateOfFirstReplies`, whose model dropped up to 99 backlogs before and drops 10 now, and `Queue.LinuxGetsItsAckInTimeWhileItsWindowStillWaits`.
+**Tests.** `Pacer.ReopeningsDoNotOverrunTheWayBackAtTheRateOfFirstReplies`, whose model dropped up to 99 backlogs before and drops 16 now, and `Queue.LinuxGetsItsAckInTimeWhileItsWindowStillWaits`.
 [`core/end_of_pacing_loses_terminals.py`](../../tests/finds/core/end_of_pacing_loses_terminals.py) is the finder's script.
 
-**Cost.** Backlogs start a few round trips later. On this link the last one ended after 14.2 to 15.2 s, against about 14 s.
+**Cost.** Backlogs start a few round trips later. On this link the last one ended after 14.0 to 17.5 s, against about 14 s. The first form of the fix caused [BT8](BT8-one-download-stalls-reopenings.md).

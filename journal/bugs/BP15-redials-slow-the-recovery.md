@@ -1,6 +1,6 @@
 # BP15. A few split requests keep every window shut for 2 s after a crash
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the order of events, by a model that had not written it.
 
@@ -12,5 +12,7 @@ That came with the fix of [CW1](CW1-paced-recovery-loses-uploaders.md), before w
 **A wrong guess** was that the probes for backlogs had used up the meter's credit.
 
 **Fix.** `awaits_first_ack` covers every state of the queue.
+
+**Left.** Three runs on a busy machine then had 2, 0 and 1 such waits, of up to 2.4 s. They were not traced.
 
 **Tests.** `Queue.TheAckOfThatReplyIsCounted`. [`ledger/redials_slow_the_recovery.py`](../../tests/finds/ledger/redials_slow_the_recovery.py) is the finder's script.

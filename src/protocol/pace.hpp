@@ -31,6 +31,9 @@ class Pace {
 
   [[nodiscard]] double least() const { return first_ / kWidestFall; }
 
+  // For the queue, in milliseconds.
+  [[nodiscard]] double longest_target() const { return max(round_trip_, kShortestSpanMs) / 2; }
+
   // One with no queue, zero at the queue that it aims for, and minus one at twice that.
   [[nodiscard]] double room() const { return max(1 - queue() / target_, -1.0); }
 
@@ -147,7 +150,6 @@ class Pace {
     return max(round_trip_, static_cast<double>(probe_gap() * kSamples) / 2);
   }
   [[nodiscard]] double span() const { return max(round(), kShortestSpanMs); }
-  [[nodiscard]] double longest_target() const { return max(round_trip_, kShortestSpanMs) / 2; }
   [[nodiscard]] double queue() const { return delay() - detour_; }
 
   // Of the last 12 probes. Only some losses are confirmed, so those count among the last 24.

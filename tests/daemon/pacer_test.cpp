@@ -38,6 +38,8 @@ struct Path {
   // Each reopening sets off a backlog that takes the way back for so long. Its queue holds 100 ms.
   Millis backlog_ms = 0;
   bool refuses_probes = false;  // From the return on, as when output is always in flight.
+  // Other traffic keeps a queue of up to so long, in a sawtooth, from a second before the return.
+  Millis others_queue = 0;
   // In between it delivers nothing, and loses nothing, as when the host is short of CPU.
   Millis stalls_at = 0;
   Millis stalls_until = 0;
@@ -109,6 +111,7 @@ class Recovery {
     free_at_ = std::max(free_at_, time) + 1 / path_.packets_per_ms;
     Millis at = static_cast<Millis>(free_at_) + path_.round_trip;
     if (now_ > kReturn - 100) at += path_.detour;
+    if (now_ > kReturn - 1000) at += path_.others_queue * (1400 + now_ % 600) / 2000;
     at += static_cast<Millis>(dice_()) % (path_.jitter + 1);
     if (now_ >= kReturn && id % 5 < path_.slow_in_five) at += 500;
     if (now_ >= kReturn && tries_.size() < path_.sessions) {
@@ -250,6 +253,14 @@ TEST(Pacer, ReopeningsDoNotOverrunTheWayBackAtTheRateOfFirstReplies) {
     const Outcome outcome = Recovery(path).run();
     EXPECT_LT(outcome.dropped_backlogs, 20) << backlog_ms;
     EXPECT_LT(outcome.reopened_after, 1500 + path.sessions * backlog_ms * 11 / 10) << backlog_ms;
+  }
+}
+
+TEST(Pacer, NorAreTheyHeldBackByAQueueThatWasThereBeforeThem) {
+  for (const Millis queue : {100, 200, 300}) {
+    const Path path{
+        .sessions = 900, .packets_per_ms = 100, .round_trip = 60, .others_queue = queue};
+    EXPECT_LT(Recovery(path).run().reopened_after, 1500 + 10 * queue) << queue;
   }
 }
 

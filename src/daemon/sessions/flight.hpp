@@ -41,7 +41,17 @@ class Flight {
       }
     }
     const double round = static_cast<double>(pace.round_trip() + pace.probe_gap()) / 1000;
-    if (full_at_ == 0) limit_ = kFirstShare * pace.rate() * round;
+    if (full_at_ == 0) {
+      limit_ = kFirstShare * pace.rate() * round;
+      began_at_ = time;
+      has_drained_ = false;
+    }
+    has_drained_ = has_drained_ || pace.delay() <= pace.longest_target();
+    // A queue that has outlasted the first reopenings, and was there before them, is other
+    // traffic's. It would never let the limit grow, so the rate alone steers.
+    if (!has_drained_ && time - began_at_ >= pace.round_trip() + pace.usual_round_trip()) {
+      limit_ = std::max(limit_, pace.rate() * round);
+    }
     limit_ = std::max(limit_, pace.least() * round);  // Other traffic may keep the queue full.
   }
 
@@ -57,7 +67,9 @@ class Flight {
   std::deque<Batch> batches_;
   double packets_ = 0;
   double limit_ = 0;
-  Millis full_at_ = 0;  // When the limit last held a reopening back.
+  Millis full_at_ = 0;   // When the limit last held a reopening back.
+  Millis began_at_ = 0;  // When it first did.
+  bool has_drained_ = false;
 };
 
 }  // namespace holdfast::daemon

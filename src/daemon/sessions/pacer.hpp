@@ -95,7 +95,7 @@ class Pacer {
   bool has_reopened_ = false;  // From then on the ACKs of first replies are too few to measure by.
   protocol::Pace pace_{0, 0};
   AckClock ack_clock_;
-  std::optional<Flight> flight_;  // None if no peer answers probes.
+  std::optional<Flight> flight_;  // None if the probes can tell it nothing.
   Stragglers stragglers_{{}, 0};
   // One line for each protocol::Rank.
   Line requests_;
