@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A session that has missed a call sends its state before its close, and a close that has to wait keeps that state with it.
 
-**Test.** `tests/python/test_closes_in_a_resize.py`.
+**Test.** `tests/python/test_closes_in_a_resize.py`, seen to fail without the fix. It stops the daemon at each step of the move, since a first version that only raced the move passed anyway.
 
 **Cost.** None.
