@@ -11,16 +11,16 @@ Only the peer ends any other:
 | What it sends | How sure that is |
 |---|---|
 | A FIN in sequence | It is exact. |
-| An empty segment at our ACK, once it has shown that it has that ACK and an open window | It is exact, unless the peer corks or paces. |
+| An empty segment at our ACK, once it has shown that it has that ACK and an open window | It is exact, unless the peer corks or paces, or [its writer was blocked](bugs/CH2-long-turn-ends-a-backlog.md). |
 | Two answers to probes, where it cannot show that | It is wrong only if the path has lost every copy of our ACK. |
-| Two writes, as PSH shows them, that end in a short segment, leave room in the window and are of its usual length | It is a strong hint. A busy link gives nothing better. |
+| Two writes, as PSH shows them, that end in a short segment, leave room in the window and are of its usual length. After a stall, its [flights must also have shrunk](bugs/BJ6-writes-kept-apart-end-a-backlog.md). | It is a strong hint. A busy link gives nothing better. |
 
 None of these counts while the peer's SND.NXT is known to lie beyond what has arrived. After a move or a loss of the table, a retransmission looks like new input, so the peer must first show its SND.NXT.
 
 A probe leaves only when a deadline or a new connection waits for the answer. The waiting worker asks for it, so it needs no daemon. An idle peer is not probed after a move or a table loss, since a NAT may have forgotten it.
 
 In the engine, `LateInput` keeps the filter's date until all that arrived under it is handled. A deadline asks the filter after the clock is read, and does not rely on the last poll.
-After a start or a stall, the first row that is due begins a `RollCall` of all terminals, 256 at a time. Nothing says which of them has a row's answer.
+After a start, a stall or a change of the table, the first row that is due begins a `RollCall` of all terminals, 256 at a time. Nothing says which of them has a row's answer.
 
 ## How it is tested
 `engine-simulation --senders` gives each peer a send buffer, a path and an entry that the real `backlog.hpp` keeps, and orders connections with the real `Turnstile`.
@@ -37,15 +37,14 @@ Its paths lose nothing and its windows stay open, so those cases are left to `te
 - One short segment is not enough. Linux sends the end of each packet buffer as it is, so a backlog can have them too.
 
 ## What is left
-- A wait ends, with a mark, once a peer has left probes unanswered for 3 s, or has had room for 30 s. A send buffer is taken to hold at most 8 MiB for an upstream, and 1 MiB for a terminal.
+- A wait ends, with a mark, once a peer has left probes unanswered for 3 s, or has had room for 30 s. A send buffer is taken to hold at most 8 MiB for an upstream, and 4 MiB for a terminal.
 - A peer shows what it has kept back only after its first ACK, so a queue of unread connections moves by one in a round trip. With more than 32 at one address, or once one has proved silent, their peers are not waited for, and what goes ahead is marked.
 - Nothing is known of the buffer of a peer that is unprotected, or whose filter is older than 0.6.0. The estimate that they had in 0.5.0 is gone.
 - A timer asks only upstreams and its own session, since one slow upload would otherwise stop every heartbeat. Other terminals, and connections that have yet to be accepted, get `kCatchUp`.
-- A row asks the terminals only after a start or a stall. The loop does not notice a move of the table.
 - The age of input still rests on `Line::backlog_until`.
-- A writer that our window had blocked may refill its buffer only after its TCP has shown that buffer empty.
+- A terminal's blocked writer is noticed only if its backlog stops at a full segment.
 - Input that the path has lost is not waited for, unless a FIN has come from beyond it.
 
 ## Cost
-An entry grows by 136 bytes. A timer that fires costs one call, and so does each turn in which an upstream has or may have input. A deadline can come a round trip or two later.
+An entry grows by 160 bytes. A timer that fires costs one call, and so does each turn in which an upstream has or may have input. A deadline can come a round trip or two later.
 An upstream that sends only full segments delays deadlines by up to 30 s, and a terminal that was uploading in a stall does so to its address's new connections. The effect on the main job's speed was not measured.

@@ -11,6 +11,7 @@ struct Opening {
   Segment theirs;
   Millis ours_at;  // Zero until seen.
   Millis theirs_at;
+  Millis moved_at;  // When a frozen table may have dropped its first input, or zero.
   Path path;
   u32 ifindex;
   u32 arrives_by;  // The interface of their SYN.
@@ -96,6 +97,7 @@ HOLDFAST_INLINE void establish(Session& s, const Opening& opening, u64 id, u64 t
   s.shifted = opening.shifted;
   note_use_of_shift(s);
   s.ack_requested = opening.outbound;  // The ACK that ends the handshake.
+  if (opening.moved_at != 0) note_dropped_input(s, opening.ours_at, now);
 }
 
 }  // namespace holdfast::protocol

@@ -10,6 +10,7 @@ from tills_and_book import Caller, Tills
 
 # Longer than a deadline of half a second, and than the second that an absence adds to it.
 OVERDUE_SECONDS = 2
+SO_SNDBUFFORCE = 32
 
 
 def cut_off_data(rig: Rig, caller: Caller) -> None:
@@ -217,4 +218,45 @@ def test_a_row_waits_for_a_terminals_answer_that_a_move_may_have_dropped(rig: Ri
     time.sleep(OVERDUE_SECONDS)
     mend(rig)
     wait_until(lambda: any(each.startswith("answer") for each in tills.verbs()), "the answer", 60)
+    assert_in_order_or_marked(tills.verbs()[2:])
+
+
+def test_both_are_marked_if_a_crowd_is_not_asked(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "0"
+    tills = Tills(rig, "handler")
+    till = tills.start()
+    tills.call().ask("hello")
+    till.kill()
+    payer, *others = (tills.call() for _ in range(40))
+    for each in payer, *others:
+        each.say("heartbeat")
+    wait_for_retransmission(payer)
+    time.sleep(0.25)  # The first retransmission can come before the ACK counts as late.
+    cut_off_data(rig, payer)
+    payer.say("payment")
+    (reverser := tills.call()).say("reversal")
+    tills.start()
+    assert reverser.hear()[0].startswith("reversal+ahead")
+    mend(rig)
+    wait_until(lambda: "payment+late" in tills.verbs(), "the marked payment", 60)
+
+
+def test_a_row_waits_for_an_answer_behind_a_second_pause(rig: Rig) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "0"
+    tills = Tills(rig, "handler")
+    tills.start()
+    issuer, other = tills.call(), tills.call()
+    other.ask("row 10")  # Every terminal is asked once after the start.
+    tills.wait_for("timed-out")
+    issuer.socket.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 8 << 20)
+    issuer.ask("pause")
+    advices = ["other " + "x" * 1000] * 500
+    issuer.say(*advices, "pause", *advices * 2, "answer")
+    other.ask("row 10")
+    time.sleep(0.5)
+    other.ask("unpause")
+    wait_until(lambda: sum(each.startswith("pause") for each in tills.verbs()) == 2, "the pause")
+    time.sleep(OVERDUE_SECONDS)
+    other.ask("unpause")
+    wait_until(lambda: any(each.startswith("answer") for each in tills.verbs()), "the answer")
     assert_in_order_or_marked(tills.verbs()[2:])

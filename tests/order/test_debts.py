@@ -317,13 +317,19 @@ def test_a_reversal_is_marked_once_a_full_table_has_dropped_the_debt(rig: Rig) -
     marks_last_until_the_payment_is_handled(rig, tills)
 
 
-def test_and_so_it_is_after_a_reboot(rig: Rig) -> None:
+@pytest.mark.parametrize("daemon", ["stays", "dies_before_it_saves"])
+def test_and_so_it_is_after_a_reboot(rig: Rig, daemon: str) -> None:
     rig.env["ORDER_LIMIT_MS"] = "600000"
     tills = Tills(rig, "steps", hold_seconds=600)
     leave_a_payment(rig, tills)
     (saved,) = wait_until(lambda: list(rig.dir.glob("*/*.marks")), "saved marks")
     wait_until(lambda: saved.read_bytes().partition(b"\ndebtors ")[2].count(b"=") == 2,
                "the saved list of stores")
+    before = saved.read_bytes()
     tills.reboot()
+    if daemon != "stays":
+        tills.daemon.kill()
+        saved.write_bytes(before)
+        rig.start_daemon()
     tills.start(1)
     marks_last_until_the_payment_is_handled(rig, tills)

@@ -303,6 +303,13 @@ TEST_F(Backlogs, AfterAMoveShortSegmentsMayBeRetransmissions) {
   EXPECT_EQ(hidden_since(s, world.now), 0);
 }
 
+TEST(BacklogOfAHandshake, OneThatWasHalfOpenAtAMoveDatesItsInputFromOurSynAck) {
+  Session s{};
+  establish(s, {.ours_at = 1000, .theirs_at = 1000, .moved_at = 1020, .protect = true}, 1, 1, 1300);
+  begin_wait(s, 1300);
+  EXPECT_EQ(s.backlog.began_at, 1000);
+}
+
 TEST_F(Backlogs, AfterAMoveAnIdlePeerIsNotProbed) {
   t.commit(sent);
   Session s = t.session();

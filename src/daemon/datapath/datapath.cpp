@@ -227,7 +227,16 @@ void Datapath::hand_over(const Change& change, const Survey& found) {
     return;
   }
   const Millis began_at = now();
-  move_sessions(*change.replaced, tables);
+  std::map<u8, u64> strays;  // See sessions/strays.hpp.
+  move_sessions(*change.replaced, tables, [&](u8 service, const Flow& flow) {
+    const u64 bit = control::stray_bit(flow.peer);
+    if ((strays[service] & bit) != 0) return;
+    strays[service] |= bit;
+    if (const auto file = records_.of(change.setup->name_at(service))) {
+      const auto known = header_word(file->fd(), control::HeaderWord::stray_addresses);
+      control::announce_strays(file->fd(), static_cast<u64>(known) | bit, now());
+    }
+  });
   log("moved the sessions to new tables, pausing them for {} ms", now() - began_at);
 }
 

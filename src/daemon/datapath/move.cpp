@@ -160,6 +160,22 @@ void copy_sessions(const Tables& from, const Tables& to, Lease& lease, Millis fr
   for (const auto& [service, count] : inbound) to["hf_inbound"].put(service, count);
 }
 
+// Returns how many may have had the end of their handshake dropped, and their first input with it.
+u32 copy_openings(const Tables& from, const Tables& to, Lease& lease, Millis frozen_at) {
+  u32 half_open = 0;
+  copy_map(from, to, "hf_openings", lease, [&](std::byte* values, u32 count) {
+    for (auto& opening : std::span(reinterpret_cast<protocol::Opening*>(values), count)) {
+      if (opening.outbound || !opening.protect || opening.ours_at == 0 ||
+          frozen_at - opening.ours_at > protocol::kSilentBacklogMs) {
+        continue;
+      }
+      opening.moved_at = now();
+      ++half_open;
+    }
+  });
+  return half_open;
+}
+
 // The queue need not be exact, so no session has to wait for this.
 void queue_leftovers(const Tables& from, const Tables& to) {
   from.for_each_converted([&](const filter::Entry& entry) {
@@ -199,18 +215,19 @@ void copy_counters(const Tables& from, const Tables& to) {
 
 }  // namespace
 
-void move_sessions(const Tables& from, const Tables& to) {
+void move_sessions(const Tables& from, const Tables& to,
+                   const std::function<void(u8 service, const Flow&)>& on_half_open) {
   queue_leftovers(from, to);
   Lease lease(from);
   const Millis frozen_at = now() - kClockTickMs;
   try {
     lease.renew();
     wait_for_running_programs();
+    u32 half_open = 0;
     auto others = std::async(std::launch::async, [&] {
       const u32 chunks = copy_map(from, to, "hf_chunks", lease);
-      for (const char* name : {"hf_blocks", "hf_openings", "hf_callers"}) {
-        copy_map(from, to, name, lease);
-      }
+      for (const char* name : {"hf_blocks", "hf_callers"}) copy_map(from, to, name, lease);
+      half_open = copy_openings(from, to, lease, frozen_at);
       if (from.layout().contains("hf_copies")) copy_map(from, to, "hf_copies", lease);
       for (const char* name : {"hf_roll", "hf_roll_pages"}) {
         if (from.has(name)) copy_map(from, to, name, lease);
@@ -222,6 +239,13 @@ void move_sessions(const Tables& from, const Tables& to) {
     others.get();
     // Or a hold that is overdue would seem to have nobody waiting for it.
     if (from.has("hf_called_at")) copy_map(from, to, "hf_called_at", lease);
+    if (half_open != 0) {
+      to["hf_openings"].for_each<Flow, protocol::Opening>(
+          [&](const Flow& flow, const protocol::Opening& opening) {
+            lease.renew();
+            if (opening.moved_at >= frozen_at) on_half_open(opening.service, flow);
+          });
+    }
     lease.pass_to(to);
   } catch (...) {
     lease.give_up();

@@ -120,7 +120,14 @@ RecordFile Records::open_or_create(const Config& config, const ServiceConfig& se
   const auto saved = SavedMarks::read(config, service.name);
   Debtors& debtors =
       debtors_.try_emplace(service.name, saved ? saved->debtors : Debtors()).first->second;
-  if (file) return std::move(*file);
+  if (file) {
+    // The last daemon may have died before it saved what it had noted here.
+    const Millis word = header_word(file->fd(), control::HeaderWord::lapsed_since);
+    if (word < -unlisted_before(debtors) && word >= -now()) {
+      for (auto& [store, lost_at] : debtors) lost_at = -word;
+    }
+    return std::move(*file);
+  }
   for (auto& [store, lost_at] : debtors) lost_at = now();
   return create(path, config.sizes.sessions, [&](const RecordFile& made) {
     if (saved) made.set_marks(saved->marks);
