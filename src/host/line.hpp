@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -11,6 +12,7 @@
 #include "client/stream_core.hpp"
 #include "host/exchange.hpp"
 #include "order/arrivals.hpp"
+#include "order/peer_backlog.hpp"
 #include "ports/wire.hpp"
 
 namespace holdfast::host {
@@ -157,6 +159,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void ask_for_turn();
   void line_up();
   void date_late_input();
+  // Null unless it is an unprotected upstream.
+  order::PeerBacklog* estimate();
   // When the latest connection opened that has gone ahead, unless it is this one.
   [[nodiscard]] Time overtaking() const;
 
@@ -173,6 +177,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   Standing standing_;
 
   order::Arrivals arrivals_;
+  std::unique_ptr<order::PeerBacklog> estimate_;
+  Time estimated_at_ = Clock::now();
   Time opened_at_ = kAtOnce;       // If this process has accepted it, or has asked for its turn.
   Time late_until_ = Time::min();  // What had come by then, its peer had kept for too long.
   Time ask_if_late_at_ = kAtOnce;

@@ -24,6 +24,8 @@ Time Line::read(std::size_t most) {
     is_established_ |= !core_.handshaking() && !has_ended();
     since = core_.read_end() > from ? date_read(from) : exchange_.now;
     if (core_.read_end() > from) date_late_input();
+    if (auto* const backlog = estimate())
+      backlog->note_read(core_.read_end() - from, exchange_.now);
   }
   // The socket may have repeated input that became durable since its predecessor broke.
   core_.commit();
@@ -41,7 +43,17 @@ Time Line::unread_since() const {
   return has_unread ? std::max(arrivals_.unread_since(), opened_at_) : kNever;
 }
 
+order::PeerBacklog* Line::estimate() {
+  if (is_protected_ || !is_upstream_) return nullptr;
+  if (!estimate_) estimate_ = std::make_unique<order::PeerBacklog>();
+  if (exchange_.returned_at > estimated_at_) {
+    estimate_->note_absence(exchange_.left_at, estimated_at_ = exchange_.returned_at);
+  }
+  return estimate_.get();
+}
+
 Line::Unread Line::ask_unread(bool waits) {
+  if (auto* const backlog = estimate()) return {backlog->oldest(unread_since(), exchange_.now)};
   if (!is_protected_) return {unread_since()};
   const WaitingInput filter(exchange_.owner);
   const auto status = waits ? filter.ask(name()) : filter.look(name());
@@ -137,6 +149,7 @@ void Line::review_wait_for_fin() {
 void Line::set_standing(const Standing& standing) {
   standing_ = standing;
   core_.pause_input(standing.shuts_window);
+  if (auto* const backlog = estimate()) backlog->note_window(standing.shuts_window, exchange_.now);
   const WaitingInput::Debt owed = debt();
   // What a predecessor declared can stand until the session is served again.
   const bool has_had_socket = declared_ || phase() == Phase::open || has_ended();

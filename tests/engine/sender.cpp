@@ -33,14 +33,17 @@ Sender::Sender(Connection& peer, std::uint8_t address, const Path& path)
 
 void Sender::write(std::string_view bytes) {
   const Time now = machine::now();
-  written_ += bytes;
-  // At worst, only half of the window is in use.
-  const Duration per_byte =
-      path_.per_byte +
-      4 * path_.delay / static_cast<Offset>(std::min<std::size_t>(path_.window, INT32_MAX));
-  plain_link_is_free_at_ = std::max(plain_link_is_free_at_, now) + per_byte * std::ssize(bytes);
-  // The segment that takes its last byte may take later ones too.
-  plain_arrivals_[written_.size()] = plain_link_is_free_at_ + path_.per_byte * kMss + path_.delay;
+  for (std::size_t at = 0; at < bytes.size(); at += kMss) {
+    const std::string_view piece = bytes.substr(at, kMss);
+    written_ += piece;
+    // The segment that takes its last byte may take later ones too, and needs room for them.
+    const std::uint64_t end = written_.size() + kMss;
+    const Time has_room =
+        end > path_.window ? plain_arrival(end - path_.window) + path_.delay : now;
+    plain_link_is_free_at_ =
+        std::max({plain_link_is_free_at_, now, has_room}) + path_.per_byte * std::ssize(piece);
+    plain_arrivals_[written_.size()] = plain_link_is_free_at_ + path_.per_byte * kMss + path_.delay;
+  }
   send_input(now);
 }
 

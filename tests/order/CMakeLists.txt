@@ -1,6 +1,6 @@
 add_executable(order_test arrivals_test.cpp input_horizon_test.cpp opening_order_test.cpp
                handled_mark_test.cpp turnstile_test.cpp unconsumed_test.cpp
-               presumed_wait_test.cpp late_input_test.cpp)
+               presumed_wait_test.cpp late_input_test.cpp peer_backlog_test.cpp)
 target_link_libraries(order_test PRIVATE holdfast_order GTest::gtest_main)
 gtest_discover_tests(order_test TEST_PREFIX order.)
 

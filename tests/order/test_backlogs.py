@@ -31,10 +31,14 @@ def resize(rig: Rig) -> None:
     rig.cli("reload")
 
 
-def assert_in_order_or_marked(entries: list[str]) -> None:
-    """A row waits 5 s for a terminal, which a slow machine can take to mend the path."""
-    assert "timed-out" not in entries
-    assert "timed-out+ahead" not in entries or "answer+late" in entries
+def assert_row_waits_for_answer(tills: Tills, since: float, skipped: int) -> None:
+    """It waits 5 s for a terminal, which a slow machine can outlast. Both are then marked."""
+    def entries() -> list[str]:
+        found = [each for each in tills.verbs()[skipped:] if each.startswith(("answer", "timed"))]
+        assert not found or found[0].startswith("answer") or time.monotonic() - since >= 5
+        return found if any(each.startswith("answer") for each in found) else []
+
+    assert wait_until(entries, "the answer", 60) in (["answer"], ["timed-out+ahead", "answer+late"])
 
 
 def wait_for_retransmission(caller: Caller) -> None:
@@ -136,10 +140,10 @@ def test_a_row_waits_for_an_answer_behind_a_late_ack(rig: Rig, kind: str) -> Non
     tills.wait_for("timed-out")
 
 
-@pytest.mark.races_a_clock  # A row waits 5 s for a terminal.
 @both_kinds
 @pytest.mark.parametrize("fault", ["kill", "freeze"])
 def test_a_row_waits_for_a_terminals_answer_too(rig: Rig, kind: str, fault: str) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "0"
     tills = Tills(rig, kind)
     till, caller = tills.start(), tills.call()
     caller.ask("hello")
@@ -149,6 +153,7 @@ def test_a_row_waits_for_a_terminals_answer_too(rig: Rig, kind: str, fault: str)
     cut_off_data(rig, caller)
     caller.say("answer")
     time.sleep(0.5)  # A shorter freeze is no stall.
+    back_at = time.monotonic()
     if fault == "kill":
         tills.start()
     else:
@@ -156,10 +161,11 @@ def test_a_row_waits_for_a_terminals_answer_too(rig: Rig, kind: str, fault: str)
     caller.hear()
     time.sleep(OVERDUE_SECONDS)
     mend(rig)
-    tills.wait_for("answer")
-    assert "timed-out" not in tills.verbs()
+    assert_row_waits_for_answer(tills, back_at, 0)
+    before = len(tills.verbs())
     caller.say("row 10")
-    tills.wait_for("timed-out")
+    wait_until(lambda: any(each.startswith("timed-out") for each in tills.verbs()[before:]),
+               "the next row")
 
 
 def test_a_timer_waits_for_its_terminals_answer_behind_a_late_ack(rig: Rig) -> None:
@@ -214,11 +220,11 @@ def test_a_row_waits_for_a_terminals_answer_that_a_move_may_have_dropped(rig: Ri
     cut_off_data(rig, caller)
     caller.say("answer")
     resize(rig)
+    put_at = time.monotonic()
     setter.ask("row 10")
     time.sleep(OVERDUE_SECONDS)
     mend(rig)
-    wait_until(lambda: any(each.startswith("answer") for each in tills.verbs()), "the answer", 60)
-    assert_in_order_or_marked(tills.verbs()[2:])
+    assert_row_waits_for_answer(tills, put_at, 2)
 
 
 def test_both_are_marked_if_a_crowd_is_not_asked(rig: Rig) -> None:
@@ -252,11 +258,11 @@ def test_a_row_waits_for_an_answer_behind_a_second_pause(rig: Rig) -> None:
     issuer.ask("pause")
     advices = ["other " + "x" * 1000] * 500
     issuer.say(*advices, "pause", *advices * 2, "answer")
+    put_at = time.monotonic()
     other.ask("row 10")
     time.sleep(0.5)
     other.ask("unpause")
     wait_until(lambda: sum(each.startswith("pause") for each in tills.verbs()) == 2, "the pause")
     time.sleep(OVERDUE_SECONDS)
     other.ask("unpause")
-    wait_until(lambda: any(each.startswith("answer") for each in tills.verbs()), "the answer")
-    assert_in_order_or_marked(tills.verbs()[2:])
+    assert_row_waits_for_answer(tills, put_at, 2)

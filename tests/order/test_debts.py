@@ -4,11 +4,11 @@ import select
 import time
 
 import pytest
-from harness import wait_until
+from harness import PORT, wait_until
 from harness.hooks import INGRESS, Hook
 from harness.rig import Rig
 from test_connections import send_reversal
-from tills_and_book import QUIET_SECONDS, Tills
+from tills_and_book import QUIET_SECONDS, Caller, Tills
 
 stores_input = pytest.mark.parametrize("kind", ["steps", "streams"])
 
@@ -46,6 +46,25 @@ def test_a_payment_keeps_its_age_if_its_resume_draws_a_reset(rig: Rig, abandoned
     first.wait_for("stalled")
     first.kill()
     stall.unlink()
+    check_a_payment_behind_stored_output(tills, payer, abandoned)
+
+
+@pytest.mark.parametrize("abandoned", ["serve", "drop"])
+def test_and_so_it_does_with_a_handler(rig: Rig, abandoned: str) -> None:
+    tills = Tills(rig, "handler", f'abandoned = "{abandoned}"')
+    first, _ = tills.start(0), tills.start(1)
+    (payer := tills.call(0)).ask("hello")
+    rig.net.router.run("nft", "add table inet loss; add chain inet loss data "
+                       "{ type filter hook forward priority 0; }; "
+                       f"add rule inet loss data tcp sport {PORT} tcp flags & psh != 0 drop")
+    payer.say("unanswered")
+    payer.wait_acknowledged()
+    first.kill()
+    rig.net.router.run("nft", "delete table inet loss")
+    check_a_payment_behind_stored_output(tills, payer, abandoned)
+
+
+def check_a_payment_behind_stored_output(tills: Tills, payer: Caller, abandoned: str) -> None:
     payer.say("payment")
     time.sleep(0.7)  # After a retransmission, only an ACK lets the FIN out.
     payer.socket.close()

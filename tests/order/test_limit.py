@@ -1,13 +1,17 @@
 """A wait for earlier input ends unfinished only at the service's limit, and never in silence."""
 import json
+import socket
+import time
 
 import pytest
-from harness import HOST, TERMINAL, wait_until
+from harness import HOST, PORT, TERMINAL, wait_until
 from harness.network import endpoint
 from harness.rig import Rig, program
 from test_backlogs import mend, wait_for_retransmission
 from test_connections import send_reversal
 from tills_and_book import Caller, Tills
+
+NEIGHBOUR = "198.18.0.9"
 
 
 def test_a_reversal_waits_for_a_payment_behind_a_long_reply(rig: Rig) -> None:
@@ -111,7 +115,8 @@ def test_the_operator_sees_an_address_that_is_held_back(rig: Rig) -> None:
     wait_until(lambda: rig.status()["health"]["held_back_address"] is None, "the end of the wait")
 
 
-def test_connections_that_wait_do_not_fill_their_worker(rig: Rig) -> None:
+def start_with_96_places(rig: Rig) -> Tills:
+    """A paused payment waits there."""
     rig.env["ORDER_LIMIT_MS"] = "0"
     tills = Tills(rig, "handler")
     till = rig.spawn("prlimit", "--nofile=160", program("order-till"), "handler", endpoint(HOST),
@@ -120,6 +125,45 @@ def test_connections_that_wait_do_not_fill_their_worker(rig: Rig) -> None:
     wait_until(lambda: rig.net.host.run("ss", "-Hltn"), "the listener")
     tills.call().say("pause", "payment")
     tills.wait_for("pause")
+    rig.net.terminal.ip(f"addr add {NEIGHBOUR}/24 dev eth0")
+    return tills
+
+
+def greet_as_neighbour(rig: Rig) -> Caller:
+    connection = rig.cleanup.enter_context(rig.net.terminal.open_socket(socket.AF_INET))
+    connection.settimeout(20)
+    connection.bind((NEIGHBOUR, 0))
+    connection.connect((HOST, PORT))
+    (caller := Caller(connection)).ask("hello")
+    return caller
+
+
+def reversals(tills: Tills) -> int:
+    return sum(each.startswith("reversal") for each in tills.verbs())
+
+
+def test_those_that_have_been_served_do_not_count_as_waiting(rig: Rig) -> None:
+    tills = start_with_96_places(rig)
+    for _ in range(86):
+        greet_as_neighbour(rig)
+    tills.call().say("reversal")
+    for _ in range(20):
+        greet_as_neighbour(rig).socket.close()
+    time.sleep(6)  # Those that fill a worker go ahead after 5 s.
+    greet_as_neighbour(rig)
+    assert reversals(tills) == 0
+
+
+def test_nor_do_their_turns_count_as_progress(rig: Rig) -> None:
+    tills = start_with_96_places(rig)
+    for _ in range(44):
+        tills.call().say("reversal")
+        greet_as_neighbour(rig)
+    wait_until(lambda: reversals(tills) >= 20, "most of them, and not one in each 5 s", 60)
+
+
+def test_connections_that_wait_do_not_fill_their_worker(rig: Rig) -> None:
+    tills = start_with_96_places(rig)
     for _ in range(90):
         caller = tills.call()
         caller.say("reversal")

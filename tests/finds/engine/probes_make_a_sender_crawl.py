@@ -53,7 +53,7 @@ def case(host):
         time.sleep(0.3)
         host.signal("app", signal.SIGCONT)
         if not kit.CONTROL:
-            (other := rig.connect()).sendall(b"hello\n")
+            (other := rig.connect()).sendall(b"hello\n")  # noqa: F841
     fate, took = kit.line_from(link, 30), time.monotonic() - began
     again = sum(int(each.split("/")[1]) for each in rig.sh("ss -Hti").split() if each.startswith("retrans:"))
     return fate == "done" and took < 5, f"{fate} after {took:.1f} s, with {rig.unacknowledged(link)} bytes left and {again} retransmissions"
