@@ -39,7 +39,7 @@ Its paths lose nothing and its windows stay open, so those cases are left to `te
 ## What is left
 - A wait ends, with a mark, once a peer has left probes unanswered for 3 s, or has had room for 30 s. A send buffer is taken to hold at most 8 MiB for an upstream, and 4 MiB for a terminal.
 - A peer shows what it has kept back only after its first ACK, so a queue of unread connections moves by one in a round trip. With more than 32 at one address, or once one has proved silent, their peers are not waited for, and what goes ahead is marked.
-- Nothing is known of the buffer of a peer that is unprotected, or whose filter is older than 0.6.0. The estimate that they had in 0.5.0 is gone.
+- An unprotected upstream has only the estimate of release 0.5.0, `PeerBacklog`. Without it, a row passed an answer behind 3 MB on a link of 8 Mbit/s. Nothing is known under a filter older than 0.6.0.
 - A timer asks only upstreams and its own session, since one slow upload would otherwise stop every heartbeat. Other terminals, and connections that have yet to be accepted, get `kCatchUp`.
 - The age of input still rests on `Line::backlog_until`.
 - A terminal's blocked writer is noticed only if its backlog stops at a full segment.

@@ -18,7 +18,7 @@ when its store returns. The same goes for an operator's reset. The daemon also k
 That debt lived only in the table, so a [table loss](BN3-a-table-loss-unmarks-a-lapsed-debt.md), a full table or a reboot ended the marks. The daemon now also keeps [a list of each service's stores](../debts.md#debts-that-the-table-has-lost),
 which it saves with their marks. While the table may have lost a debt of one of them, every new connection of the service is marked.
 
-**Wrong guess.** The first version took the entries of sessions from before a reboot, which name no store, for the debts of a store that never came back.
+**Wrong guesses.** A store was at first listed only if a sweep saw its owner, which a short life escaped. And the first version took the entries of sessions from before a reboot, which name no store, for the debts of a store that never came back.
 
 **Test.** In `tests/order/test_debts.py`, `test_both_are_marked_once_a_store_has_been_away_for_the_hold_time`, `test_a_reversal_is_marked_once_a_full_table_has_dropped_the_debt` and `test_and_so_it_is_after_a_reboot` each failed without its fix.
 

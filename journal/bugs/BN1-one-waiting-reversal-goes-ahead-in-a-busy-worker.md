@@ -16,4 +16,4 @@ Status: fixed
 
 **Fix.** Before the queue's length ends a wait, the entries of connections that no longer wait are dropped.
 
-**Test.** Only the script, which then held. No test in the gate shows it.
+**Test.** `test_those_that_have_been_served_do_not_count_as_waiting` in `tests/order/test_limit.py`, which was written after the fix.

@@ -16,4 +16,4 @@ Status: fixed
 
 **Fix.** Only a turn of the oldest waiter counts as progress.
 
-**Test.** Only the script, which then held. No test in the gate shows it.
+**Test.** `test_nor_do_their_turns_count_as_progress` in `tests/order/test_limit.py`, which was written after the fix.

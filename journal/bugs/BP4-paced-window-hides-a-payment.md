@@ -14,6 +14,6 @@ Status: partly fixed
 
 **Fix.** Both now treat that window as a pause.
 
-**What is left.** RESULT4
+**What is left.** In one of three runs with the fix, one reversal of 100 still went first with no mark. That run had no capture, and it has not been traced.
 
 **Test.** `Backlogs.ALimitedWindowThatIsUsedUpShowsNothing`. The finder's script is `paced_window_hides_a_payment.py`.

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "protocol/backlog.hpp"
+#include "protocol/handshake.hpp"
 #include "protocol/restore.hpp"
 
 namespace holdfast::daemon {

@@ -41,6 +41,10 @@ void UnlistedDebts::review(u8 index, const ServiceConfig& service, Debtors& debt
     Millis& lost_at = debtors[store.second];
     if (has_caught_up) lost_at = 0;
   }
+  // Its owner may have come and gone between two sweeps.
+  for (const Store& store : owing_) {
+    if (store.first == index && store.second != 0) debtors.try_emplace(store.second);
+  }
   for (const Store& store : losses_) {
     // An entry without a store dates from a reboot, after which its store is on record anyway.
     if (store.first != index || store.second == 0) continue;
