@@ -1,6 +1,6 @@
 # BR6. A mirror that was made on a bare mount point was never erased
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of failed disks, by a model that had not written the store.
 
@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** A copy whose twin is on another disk keeps the file `twin-disk`, which says where that path crosses into the other file system. If the place is empty and the path no longer crosses there, the
 copy has failed. The alert fires, and [the copy is made again](KB11-no-repair-while-serving.md) once the disk is mounted. The log says how to do without that disk. If it is the directory's disk, the mirror leads, as it does for a dead one.
+
+**What is left.** By reading, a store that is first made while the mirror's disk is not mounted has no such file, and so still uses the mount point.
 
 **Tests.** `OnAnotherDisk.AnOpeningDoesNotWriteToABareMountPointEither` and `AMirrorWhoseDiskIsMountedLateIsMadeAgain`, and
 `test_the_mirror_leads_until_the_directorys_disk_is_mounted_and_then_remakes_it` in `tests/server/test_failed_directory.py`.

@@ -21,7 +21,7 @@ ahead of one batch. That pass is exact, because the twin then changes nothing bu
 **Options that lost.** Opening the store afresh would reuse the start's judgement, but needs the memory of [a repair](FR2-repair-exceeds-the-memory-rule.md) on top of a serving worker's, and stops the sessions for
 as long as the backlog takes to copy. Writing every piece anew from memory needs no copying, but doubles `pieces` on the one disk that is left.
 
-**What is left.** A copy that cannot be shown to be the store's own past waits for a start, and the log says so. So does a file system that must be unmounted to be mended, since the server keeps it busy.
+**What is left.** A copy that cannot be shown to be the store's own past waits for a start, and the log says so. One that an earlier process left half-made is such a copy. So does a file system that must be unmounted to be mended, since the server keeps it busy.
 Damage to a quiet store's logs and pieces waits for the next start. The default mirror shares the store's disk, because the library knows no other.
 
 **Tests.** `Return.RecordsThatAreDamagedWhileTheStoreServesAreMendedInTime`, all of `tests/store/remake_test.cpp`, and

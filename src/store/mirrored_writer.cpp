@@ -16,8 +16,6 @@ namespace {
 
 // A copy whose disk is full holds up a twin on another disk for this long. Erasure may bring room.
 constexpr std::chrono::seconds kFullCopyPatience{2};
-// In ticks. Peers outlast twice this wait for a mirror whose disk hangs.
-constexpr std::uint64_t kHungMirrorPatience = 10;
 
 // So often a failed copy is tried. A disk that keeps failing costs a stall each time, so it waits
 // longer.
@@ -313,7 +311,7 @@ void MirroredWriter::check_for_hang(const Side& side) {
   const Side& twin = twin_of(side);
   if (twin.busy) return;
   if (!late_since_) late_since_ = twin.writer->ticks();
-  if (twin.writer->ticks() - *late_since_ <= kHungMirrorPatience) return;
+  if (twin.writer->ticks() - *late_since_ <= pace_.hang_ticks) return;
   throw std::system_error(ETIMEDOUT, std::generic_category(), "wait for its disk");
 }
 

@@ -26,6 +26,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   struct Pace {
     Clock::duration scrub_gap;
     Clock::duration tick;  // The unit of the waits for a copy that hangs or has failed.
+    std::uint64_t hang_ticks;
   };
 
   // Recovers the better copy into `found`, has `gate` admit it, and only then makes both equal to

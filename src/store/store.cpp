@@ -40,7 +40,8 @@ void unlist(std::vector<SavedSession*>& list, SavedSession& session,
 
 Store::Store(const Lease& lease, const Gate& gate, Recovered& found, const Keys& keys,
              Limits limits, Follower* follower, const std::filesystem::path& mirror)
-    : writer_(lease, mirror, keys, gate, follower, found, {limits.scrub_gap, limits.tick}),
+    : writer_(lease, mirror, keys, gate, follower, found,
+              {limits.scrub_gap, limits.tick, limits.hang_ticks}),
       limits_(limits),
       header_{.store_id = writer_.store_id(), .log_first = 1, .replay_from = 1},
       cipher_(cipher_for(keys, id())),

@@ -37,8 +37,10 @@ struct Limits {
   std::chrono::milliseconds encryption_pause{250};
   // The pause between two checks of all records files.
   std::chrono::milliseconds scrub_gap = std::chrono::hours(1);
-  // A mirror may hang for ten of these, and a failed copy is first tried again after as many.
+  // A failed copy is first tried again after ten of these.
   std::chrono::milliseconds tick{1000};
+  // A mirror may hang for so many. Peers outlast twice that.
+  std::uint64_t hang_ticks = 10;
 };
 
 // How far a batch took a session.

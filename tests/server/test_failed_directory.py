@@ -62,8 +62,10 @@ def test_roles_change_when_ext4_loses_its_device_and_still_calls_itself_writable
              " done")
     active = site.gateway()
     terminals = connect_all(rig, 4)
-    site.run("sh", "-ec", f"sync -f {site.store}; truncate -s 0 {image};"
-             f" losetup --set-capacity $(findmnt -no SOURCE {site.store})")
+    # A write between the two steps makes the image grow again.
+    site.run("sh", "-ec", f"sync -f {site.store}; loop=$(findmnt -no SOURCE {site.store});"
+             " until [ $(blockdev --getsize64 $loop) = 0 ];"
+             f" do truncate -s 0 {image}; losetup --set-capacity $loop; done")
     if has_noticed:
         site.run("sh", "-c", f"touch {site.store}/new; sync -f {site.store} || :")
     exchange_all(terminals)

@@ -14,7 +14,10 @@ using testing::HasSubstr;
 
 class Remaking : public EitherCopy {
  protected:
-  Remaking() { limits.tick = 1ms; }
+  Remaking() {
+    limits.tick = 1ms;
+    limits.hang_ticks = 60'000;
+  }
 
   void fail_copy() {
     disk.confine_faults_to(harmed());
@@ -291,7 +294,7 @@ class OnAnotherDisk : public RemakingTheMirror {
 INSTANTIATE_TEST_SUITE_P(Alone, OnAnotherDisk, testing::Values(true));
 
 TEST_P(OnAnotherDisk, AMirrorThatHangsIsLeftOutUntilItAnswers) {
-  limits.tick = 20ms;
+  limits.hang_ticks = 2000;
   fill();
   std::latch stall(1);
   disk.confine_faults_to(mirror);
@@ -307,7 +310,7 @@ TEST_P(OnAnotherDisk, AMirrorThatHangsIsLeftOutUntilItAnswers) {
 }
 
 TEST_P(OnAnotherDisk, AMirrorThatHangsForGoodIsMadeAgainOnItsReplacement) {
-  limits.tick = 20ms;
+  limits.hang_ticks = 2000;
   fill();
   std::latch stall(1);
   disk.confine_faults_to(mirror);
@@ -324,7 +327,7 @@ TEST_P(OnAnotherDisk, AMirrorThatHangsForGoodIsMadeAgainOnItsReplacement) {
 }
 
 TEST_P(OnAnotherDisk, AMirrorThatHangsAsItJoinsStaysHalfMade) {
-  limits.tick = 20ms;
+  limits.hang_ticks = 2000;
   fill();
   fail_copy();
   settle();

@@ -14,7 +14,8 @@ class Disk:
 
     def break_down(self):
         """From now on the device fails every read and write."""
-        self.lab.sh(f"truncate -s 0 {self.image}; losetup --set-capacity {self.device}")
+        while int(self.lab.sh(f"blockdev --getsize64 {self.device}")):
+            self.lab.sh(f"truncate -s 0 {self.image}; losetup --set-capacity {self.device}")
 
     def shut_down(self):
         assert os.path.ismount(self.path)
