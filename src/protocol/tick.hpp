@@ -22,11 +22,13 @@ HOLDFAST_INLINE bool is_unattended(const Session& s, bool owner_alive, Millis no
   return unowned && now - s.changed_at >= kUnclaimedMs;
 }
 
+HOLDFAST_INLINE bool has_done_resets(const Session& tombstone, const World& world) {
+  return world.now >= tombstone.deadline && !owes_resets(tombstone, world);
+}
+
 // Whether the session's entry is no longer needed.
 HOLDFAST_INLINE bool is_spent(const Session& s, const World& world) {
-  if (s.phase == Phase::ended) {
-    return world.now >= s.deadline && !owes_resets(s, world) && !is_kept_for_store(s);
-  }
+  if (s.phase == Phase::ended) return has_done_resets(s, world) && !is_kept_for_store(s);
   return s.phase == Phase::unprotected && !world.socket_exists;
 }
 
@@ -133,6 +135,10 @@ HOLDFAST_INLINE void vary_repeat(const Session& s, Made& made) {
 }
 
 HOLDFAST_INLINE void run_timer(Session& s, Made& made, const World& world) {
+  // A tombstone that stays only for its store's debt has no more RSTs to send than any other.
+  if (s.timer == Timer::reset && has_done_resets(s, world) && is_kept_for_store(s)) {
+    return on(s, TimerEvent::stop);
+  }
   const bool first = s.first_tick_at == 0;
   if (first) s.first_tick_at = world.now;
   if (is_searching(s)) return search_for_peer(s, made);
