@@ -28,4 +28,4 @@ They passed on the quiet machine. They have not been traced, nor compared with 0
 | `wan.toml`: resume p99.9 after 20 s | 1.10, 1.02, 1.06 | **1.32, 1.50, 1.59** |
 | `wan.toml`: CPU seconds per Gbit | 25.2, 24.2, 25.1 | 26.3, 26.3, 26.9 |
 
-So every recovery of `wan.toml` from the long outage now misses its required 1.09 s. The likely cause is that the pacer answers every retry.
+So every recovery of `wan.toml` from the long outage now misses its required 1.09 s. A capture shows that the cause is the backlog of sessions with split requests, whose windows [now stay open](bugs/CW1-paced-recovery-loses-uploaders.md).

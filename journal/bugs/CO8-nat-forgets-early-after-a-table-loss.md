@@ -17,4 +17,5 @@ the session does not count as calm. The next table then wakes the peer, moves to
 **Left.** The owner does not hear of a SEQ that went ahead with no commit, as for a lone keep-alive, nor of one that only a crash moved ahead in a session that sends nothing. A table loss still ends the timer of such a session.
 
 **Tests.** `simulation.nat_sees_a_seq_past_the_output` failed 558 of 2,000 seeds before, and its twin with two table losses 380. `test_a_second_table_loss_leaves_alone_only_a_peer_that_is_not_behind_our_seq` in `tests/wire/test_idle_peers.py` shows the library's part.
+`test_a_nat_is_kept_fresh_through_a_second_table_loss_after_a_keep_alive` in `tests/known/test_peers.py` shows what is left, and is expected to fail.
 [`core/nat_forgets_after_table_loss.py`](../../tests/finds/core/nat_forgets_after_table_loss.py) is the finder's script.

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** The peer's next segment waits for an ACK, which waits for the commit. In a capture, Linux repeats the first four bytes at each time-out, and never sends the other hundred. Without SACK it also repairs losses more slowly.
 
-**Why no filter can cure the hang.** By reading, Linux sets Nagle's rule aside in three places. A tail loss probe needs SACK. The new data of F-RTO needs an ACK that moves, which would cover an uncommitted byte.
+**Why no filter can cure the hang.** This is an argument, and was not tried. We know of three ways in which a receiver can make Linux set Nagle's rule aside. A tail loss probe needs SACK. The new data of F-RTO needs an ACK that moves, which would cover an uncommitted byte.
 A window probe needs an empty flight. Shutting and reopening the window reaches none of them.
 
 **What is unsound.** With SACK on, every hole waits for a time-out, since the filter sends no blocks.

@@ -3,7 +3,7 @@ import select
 import socket
 import time
 
-from harness import LEGACY, wait_until
+from harness import LEGACY, Stage, wait_until
 from harness.model import ModelPeer
 from known import PROMPTLY, known_issue
 
@@ -59,3 +59,19 @@ def test_a_message_in_two_writes_arrives_before_any_commit(stage):
     talk.peer_sends(100)
     time.sleep(PROMPTLY)
     assert any(each.seq + each.length == 104 for each in talk.trace().from_peer)
+
+
+@known_issue("CO8", "the owner does not hear that a keep-alive has taken our SEQ ahead",
+             timing=True)
+def test_a_nat_is_kept_fresh_through_a_second_table_loss_after_a_keep_alive(rig, link):
+    stage = Stage(rig, hold_seconds=5)
+    peer, _ = stage.script(link)
+    rig.drop_state()
+    rig.wait_status(live=1)
+    peer.inject(peer.segment(seq=-1))
+    wait_until(lambda: any(each.seq > 0 for each in peer.trace().to_peer), "a SEQ that is ahead")
+    time.sleep(7)  # Only a session that has been calm for a hold time is left alone.
+    rig.drop_state()
+    rig.wait_status(live=1)
+    wait_until(lambda: any(each.seq >= 128 for each in peer.trace().to_peer),
+               "an ACK from the third table's band", PROMPTLY)
