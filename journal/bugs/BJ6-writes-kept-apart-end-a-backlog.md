@@ -8,9 +8,9 @@ Status: partly fixed
 
 **Cause.** Each answer stays a short segment with PSH, even in a backlog, and two of those ended it.
 
-**Fix.** A sender that has more keeps its congestion window full, so its flights shrink only after a loss. The filter measures them by the echo of its ACKs. After a stall, short writes count only once two flights in a row were a single write, or an eighth below the longest. Keeping an ACK back on purpose was not tried, since it would delay every recovery.
+**Fix.** A sender that has more keeps its congestion window full, so its flights shrink only after a loss. The filter measures them by the echo of its ACKs. After a stall, short writes count only once two flights in a row were a single write, or an eighth below the longest, or if [three have shown no growth](BT9-steady-feed-stops-deadlines-after-a-resize.md). Keeping an ACK back on purpose was not tried, since it would delay every recovery.
 
-**What is left.** A peer without timestamps shows no flights, and one that waits for its own interface has [flights that shrink by chance](BP6-two-links-end-a-backlog.md).
+**What is left.** A peer without timestamps shows no flights, and one that had no time-out may show no growth. One that waits for its own interface has [flights that shrink by chance](BP6-two-links-end-a-backlog.md).
 
 **Test.** `Backlogs.WritesThatAreKeptApartEndOneOnlyOnceTheirFlightsShrink` failed without the fix. The finder's script is `records_end_a_backlog.py`.
 

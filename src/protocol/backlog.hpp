@@ -74,6 +74,10 @@ HOLDFAST_INLINE bool is_given_up(const Session& s, Millis now) {
 HOLDFAST_INLINE Millis unheard_since(const Session& s, Millis now) {
   const Backlog& b = s.backlog;
   if (s.phase == Phase::ended || s.in.committed >= s.in.fin) return 0;
+  // Its address would otherwise be marked for as long as it stays idle.
+  if (b.awaits_writer && !s.facts.agreed.outbound && now - b.input_at >= kLongestBacklogMs)
+    return 0;
+  merge_paths();
   if (s.in.committed < b.unheard_end) return b.unheard_since;
   return is_given_up(s, now) ? b.since : 0;
 }
@@ -132,6 +136,7 @@ HOLDFAST_INLINE void begin(Session& s, Millis since, Millis now, Millis lag = kN
   b.asked_at = kNever;
   b.next_ask_at = 0;
   b.signs = b.asks = 0;
+  b.has_grown = false;
   forget_flights(b);
   b.was_told = true;
 }
@@ -146,15 +151,20 @@ HOLDFAST_INLINE void count_input(Session& s, Millis now) {
   b.marked_at = now;
 }
 
-// A sender that has more keeps its congestion window full, and only a loss makes that shrink. Its
-// flight is all that it sent before it had a later segment of ours than the ACK at `flight_from`.
+// A sender that has more keeps its congestion window full. That grows after a stall, and shrinks
+// only at a loss. Its flight is all that it sent before it had a later segment of ours than the ACK
+// at `flight_from`.
 HOLDFAST_INLINE void weigh_flight(Session& s, const Segment& segment, Offset start, Millis now) {
   Backlog& b = s.backlog;
   if (b.flight_from == 0 || segment.tsecr - b.flight_tsval <= 0) return;
   const u32 flight = static_cast<u32>(min<Offset>(start - b.flight_from, kUpstreamsBuffer));
   const u32 write = b.mean_bytes + (b.mean_bytes >> 1);
   const u32 margin = flight >> (3 + ((static_cast<u64>(now - b.freed_at) >> 12) & 7));
-  const bool has_slack = flight <= write || flight + margin + write < b.longest_flight;
+  const bool is_first = b.longest_flight == 0;
+  if (!is_first && flight > b.longest_flight + margin + write) b.has_grown = true;
+  merge_paths();
+  const bool has_slack =
+      flight <= write || flight + margin + write < b.longest_flight || (!is_first && !b.has_grown);
   b.has_slack = has_slack && b.had_slack;
   b.had_slack = has_slack;
   b.longest_flight = max(b.longest_flight, flight);

@@ -122,7 +122,7 @@ def start_with_96_places(rig: Rig) -> Tills:
     till = rig.spawn("prlimit", "--nofile=160", program("order-till"), "handler", endpoint(HOST),
                      rig.dir / "store", tills.book)
     till.wait_for("ready")
-    wait_until(lambda: rig.net.host.run("ss", "-Hltn"), "the listener")
+    wait_until(lambda: f"pid={till.pid}," in rig.net.host.run("ss", "-Hltnp"), "the listener")
     tills.call().say("pause", "payment")
     tills.wait_for("pause")
     rig.net.terminal.ip(f"addr add {NEIGHBOUR}/24 dev eth0")

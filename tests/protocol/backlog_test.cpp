@@ -99,6 +99,26 @@ TEST_F(Backlogs, WritesThatAreKeptApartEndOneOnlyOnceTheirFlightsShrink) {
   EXPECT_EQ(hidden(), 0);
 }
 
+TEST_F(Backlogs, SteadyWritesWhoseFlightsNeverGrewEndOne) {
+  for (int round = 0; round < 8; ++round) {
+    t.wait(10);
+    t.commit(sent);
+    const Seq echo = t.last().tsval;
+    for (int i = 0; i < 5; ++i) send(10, kPushed, echo);
+  }
+  EXPECT_EQ(hidden(), 0);
+}
+
+TEST_F(Backlogs, ATerminalsWriterIsNotTakenToBeBlockedForGood) {
+  t.commit(sent);
+  for (int i = 0; i < 20; ++i) send(1000, kAck);
+  t.commit(sent);
+  for (int i = 0; i < 8; ++i) ask_and_hear(sent);
+  t.wait(400);
+  EXPECT_EQ(unheard_since(t.session(), t.now()), began);
+  EXPECT_EQ(unheard_since(t.session(), t.now() + kLongestBacklogMs), 0);
+}
+
 TEST_F(Backlogs, ATerminalsPromptAckBeginsNone) {
   t.commit(sent);
   ask_and_hear(sent);
