@@ -54,3 +54,9 @@ There were also 108 resets of connections that had not been taken when the table
 - By reading, restarts or stalls of the disk renew a wait as the slow callback of BN2 does.
 - An issuer that answers in an outage and then cannot be reached should stop every time-out, as BK1 did for terminals.
 - EN13 was not run again with its store's worker alive.
+
+## The load's failures, looked at again
+
+The record of seed 920003 was not kept, and a new run of that seed had no early row. So those 36 rows were not traced one by one. Two causes of such rows were found, and both are fixed.
+A row asked no terminal after a resize, which `test_a_row_waits_for_a_terminals_answer_that_a_move_may_have_dropped` showed. And a row that gave a terminal up had no mark ([BP1](../bugs/BP1-crash-loses-a-rows-mark.md), [BP2](../bugs/BP2-later-row-passes-unmarked.md)).
+With those fixes the seed had no breach, and 333 of its 927 deadlines were marked, against 117 of 871 before. Ages that are a second too low across a table loss remain (KB9), and so do uploads that wait for 4 s.
