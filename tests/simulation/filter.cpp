@@ -56,6 +56,9 @@ void check_against_call(Session by_call, Session by_page, const Segment& reply,
   if (made.size() == 1 && made[0].ack == paged.ack) {
     by_call.clock = by_page.clock;
     by_call.backlog.told_tsval = by_page.backlog.told_tsval;
+    by_call.backlog.last_tsval = by_page.backlog.last_tsval;
+    by_call.backlog.flight_tsval = by_page.backlog.flight_tsval;
+    by_call.backlog.flight_from = by_page.backlog.flight_from;  // It goes with that TSval.
     by_call.updates.open_seq = by_page.updates.open_seq;
     by_call.in.promised = by_page.in.promised;  // Its window was as the socket had last left it.
     by_call.in.offered = by_page.in.offered;
