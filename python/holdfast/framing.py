@@ -1,7 +1,8 @@
 """Where each message of a stream ends."""
 import ctypes
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from . import _declarations as declared, _native as native
@@ -25,16 +26,24 @@ class Frame(NamedTuple):
         return Frame(message, message[start:start + frame.body_size])
 
 
+@dataclass
+class Doubt:
+    """One Stream's wait for a function that raises. A program may make a Framing for each call."""
+
+    may_begin: bool  # It was stored, and no message has been found in it since.
+    since: float | None = None
+
+
 class Framing(Handle):
     """Make one by length(), delimiter() or function(). `limit` is the longest message, by default
     1 MiB. A session that sends a longer one is reset."""
 
     _function: tuple[Callable[[bytes], int], int] | None = None  # With its limit.
     _has_worked = False  # That function has found a message for a Stream.
+    _doubted = 0  # How many Streams have waited for it.
 
     def __init__(self, maker: str, *arguments: object) -> None:
         self._arguments = arguments  # A callback must outlive every server that has it.
-        self._doubted: dict[Hashable, float] = {}  # When it first raised for each stored session.
         super().__init__("framing", native.create(f"framing_{maker}", *arguments))
 
     @staticmethod
@@ -75,7 +84,7 @@ class Framing(Handle):
         made._function = size_of, limit
         return made
 
-    def find_in(self, stream: int | None, stored_as: Hashable) -> Frame | None:
+    def find_in(self, stream: int | None, doubt: Doubt) -> Frame | None:
         """For Stream.message(). A function runs here and not as a callback, since this may be the
         main thread, and ctypes would swallow what a signal handler raises."""
         frame = native.struct_type("frame")()
@@ -89,21 +98,23 @@ class Framing(Handle):
             def measure() -> int:
                 return _by_prefixes(size_of, lambda most: ctypes.string_at(start, min(most, whole)))
 
-            is_news = stored_as not in self._doubted
-            size = _verdict(measure, self._has_worked, is_news) if whole else 0
+            size = _verdict(measure, self._has_worked, doubt.since is None) if whole else 0
             self._has_worked |= size > 0
-            if size == declared.FRAMING_RAISED and not self._is_in_doubt(stored_as):
+            doubt.may_begin &= size <= 0
+            if size == declared.FRAMING_RAISED and not self._is_in_doubt(doubt):
                 size = -1
             found = call("stream_message_of_size", stream, size, limit, ctypes.byref(frame))
         return Frame.of(frame) if found else None
 
-    def _is_in_doubt(self, stored_as: Hashable) -> bool:
-        """Whether its exception may be a new release's fault. None stands for a new session."""
-        if self._has_worked or stored_as is None:
+    def _is_in_doubt(self, doubt: Doubt) -> bool:
+        """Whether its exception may be a new release's fault."""
+        if self._has_worked or not doubt.may_begin:
             return False
-        waited = time.monotonic() - self._doubted.setdefault(stored_as, time.monotonic())
-        is_common = len(self._doubted) > _FEW_SESSIONS
-        return waited < (_LONG_DOUBT_SECONDS if is_common else _DOUBT_SECONDS)
+        if doubt.since is None:
+            doubt.since = time.monotonic()
+            self._doubted += 1
+        limit = _LONG_DOUBT_SECONDS if self._doubted > _FEW_SESSIONS else _DOUBT_SECONDS
+        return time.monotonic() - doubt.since < limit
 
 
 def _by_prefixes(size_of: Callable[[bytes], int], prefix: Callable[[int], bytes]) -> int:

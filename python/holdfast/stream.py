@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from . import _declarations as declared, _native as native
 from ._native import Error, Handle, array, call, unsigned
-from .framing import Frame, Framing
+from .framing import Doubt, Frame, Framing
 from .owner import Owner, Session, order_in
 from .ticket import SIZE as TICKET_SIZE, Ticket, ticket_from
 from .tls import ClientCertificate, Tls, certificate_from
@@ -103,7 +103,7 @@ class Stream(Handle):
     def __init__(self, source: Session | bytes, input_limit: int = 0,
                  output_limit: int = 0, *, tls: Tls | None = None,
                  tls_keys: Sequence[bytes] = ()) -> None:
-        self._was_stored = not isinstance(source, Session)
+        self._doubt = Doubt(may_begin=not isinstance(source, Session))
         limits = unsigned(input_limit), unsigned(output_limit)
         if (tls is None and tls_keys and isinstance(source, Session)) or (tls and not tls_keys):
             raise ValueError("a new Stream inside TLS needs both tls and tls_keys")
@@ -265,7 +265,7 @@ class Stream(Handle):
 
     def message(self, framing: Framing) -> Frame | None:
         """The whole message that the input starts with. Consume it once it is handled."""
-        return framing.find_in(self.handle, self.ticket if self._was_stored else None)
+        return framing.find_in(self.handle, self._doubt)
 
     def consume(self, size: int) -> None:
         call("stream_consume", self.handle, unsigned(size))

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.DefaultByteBufHolder;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectInputStream;
@@ -139,6 +140,18 @@ final class Forms {
     Rules.assertRefuses(
         () -> new Captures().redirect(List.of(Set.of(key, 0, 1)), otherHash), "SetN");
 
+    Payment terms = new Payment();
+    Map<Object, Object> settings = new HashMap<>(Map.of("terms", terms));
+    for (int i = 0; i < 50_000; i++) settings.put(i, "issuer");
+    Map<Object, Object> table = new HashMap<>(Map.of("terms", terms));
+    Object till =
+        new ChannelInboundHandlerAdapter() { private final transient Object service = table; };
+    Object[] deep = {terms};
+    Payment storedTerms = new Payment();
+    Object listener = List.of(till, settings, Optional.of(Optional.of(List.of(Optional.of(deep)))));
+    new Captures().redirect(List.of(listener), new IdentityHashMap<>(Map.of(terms, storedTerms)));
+    assert deep[0] == storedTerms && table.get("terms") == terms;
+
     // The first session's search passes through a service to the second's task.
     Captures captures = new Captures();
     List<Object> service = new ArrayList<>();
@@ -181,6 +194,8 @@ final class Forms {
     Collections.addAll(kept, new OnScale(2), new OnScale(2));
     origins.note(Origins.OPENED, slots, Set.of());
     assert origins.lacking(new Snapshot().add(slots).objects().keySet()).size() == 2;
+    origins.note(Origins.OPENED, Rules.slotsOf(kept.get(0)), Set.of());
+    assert origins.lacking(new Snapshot().add(slots).objects().keySet()).size() == 1;
     Lacking loader = new Lacking();
     String description = Declarer.ofCaller();
     assert !Declarer.mayDeclareLater(description, List.of(loader));

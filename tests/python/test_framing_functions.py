@@ -119,3 +119,14 @@ def test_garbage_on_a_stored_session_is_blamed_once_the_function_has_worked(host
         stream.pump()
         assert stream.message(framing) is None and stream.error.status is Status.BAD_MESSAGE
         expect_reset(peer)
+
+
+def test_a_function_that_is_wrapped_for_each_call_has_worked_all_the_same(host):
+    def message():
+        return stream.message(Framing.function(lambda data: int(data[:1])))
+
+    peer, blob = stored_with_input(host, b"3abGET")
+    with Owner("gateway", 1) as owner, resumed(owner, blob, b"3abGET") as stream:
+        stream.consume(len(message().message))
+        assert message() is None and stream.error.status is Status.BAD_MESSAGE
+        expect_reset(peer)

@@ -1,5 +1,6 @@
 package holdfast.netty;
 
+import io.netty.channel.ChannelHandler;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -20,12 +21,15 @@ import java.util.function.UnaryOperator;
 final class Captures {
   /** A search takes the nearest objects first, so only a large service reaches this limit. */
   private static final int MOST_OBJECTS = 1 << 15;
+  /** A longer array is a cache's. The second limit is for what a handler leads to. */
+  private static final int LONGEST_ARRAY = 1024;
+  private static final int LONGEST_OF_A_HANDLER = 16;
 
   /**
    * An object, a hash of the fields that have led to it, and the set or map that it is a part of.
    * What two sessions reach through the same fields is a service, which is searched only once.
    */
-  private record Visit(Object object, int path, Object table) {
+  private record Visit(Object object, int path, Object table, boolean isOfHandler) {
     @Override
     public boolean equals(Object other) {
       return other instanceof Visit visit && visit.object == object && visit.path == path;
@@ -72,6 +76,10 @@ final class Captures {
 
   static Set<Object> identitySet() { return Collections.newSetFromMap(new IdentityHashMap<>()); }
 
+  private static boolean isOwn(Class<?> type) {
+    return type.getClassLoader() != null && !type.getName().startsWith("io.netty.");
+  }
+
   private boolean isFirst(Visit visit) {
     if (recent.size() > MOST_OBJECTS) {
       older = recent;
@@ -84,50 +92,62 @@ final class Captures {
     private final UnaryOperator<Object> replacement;
     private final Set<Object> seen = identitySet();
     private final Queue<Visit> waiting = new ArrayDeque<>();
+    /** A handler's fields have its services, so they come last, and no table there is entered. */
+    private final Set<Object> seenOfHandlers = identitySet();
+    private final Queue<Visit> waitingOfHandlers = new ArrayDeque<>();
     private final Set<Object> changedTables = identitySet();
-    private int left = MOST_OBJECTS;
 
     /** It does not enter the {@code kept} objects. */
     Search(Collection<Object> kept, UnaryOperator<Object> replacement) {
       this.replacement = replacement;
       seen.addAll(kept);
+      seenOfHandlers.addAll(kept);
     }
 
     void run(List<Object> holders) {
-      holders.forEach(holder -> follow(holder, holder.getClass().hashCode(), null));
-      while (!waiting.isEmpty()) enter(waiting.poll());
+      Visit root = new Visit(null, 0, null, false);
+      holders.forEach(holder -> follow(holder, holder.getClass().hashCode(), root));
+      for (Queue<Visit> queue : List.of(waiting, waitingOfHandlers)) {
+        for (int left = MOST_OBJECTS; left > 0 && !queue.isEmpty(); left--) enter(queue.poll());
+      }
       changedTables.forEach(Captures::rehash);
     }
 
     private void enter(Visit visit) {
       Object object = visit.object;
-      if (object instanceof Object[] array) {
-        for (int i = 0; i < Math.min(array.length, MOST_OBJECTS); i++) {
+      int longest = visit.isOfHandler ? LONGEST_OF_A_HANDLER : LONGEST_ARRAY;
+      if (object instanceof Object[] array && array.length <= longest) {
+        for (int i = 0; i < array.length; i++) {
           Object item = array[i];
-          Object next = follow(item, 31 * visit.path + 1, visit.table);
+          Object next = follow(item, 1, visit);
           if (next != item) array[i] = next;
         }
       }
       for (Field field : References.of(object)) {
+        if (visit.isOfHandler && !isOwn(field.getDeclaringClass())) continue;
         Object value = References.read(object, field);
-        Object next = follow(value, 31 * visit.path + field.hashCode(), visit.table);
+        Object next = follow(value, field.hashCode(), visit);
         if (next != value) References.write(object, field, next);
       }
     }
 
     /** Returns what is to take the object's place. */
-    private Object follow(Object object, int path, Object table) {
+    private Object follow(Object object, int step, Visit from) {
       if (object == null) return null;
       Object next = replacement.apply(object);
       if (next != object) {
-        if (table != null) changedTables.add(table);
-      } else if (left > 0 && mayHoldAny(object) && seen.add(object)) {
-        boolean isTable = object instanceof Set || object instanceof Map;
-        Visit visit = new Visit(object, path, isTable ? object : table);
-        left--;
-        if (isFirst(visit)) waiting.add(visit);
+        if (from.table != null && !from.isOfHandler) changedTables.add(from.table);
+      } else if (mayHoldAny(object)) {
+        Object table = object instanceof Set || object instanceof Map ? object : from.table;
+        boolean isOfHandler = from.isOfHandler || object instanceof ChannelHandler;
+        add(new Visit(object, 31 * from.path + step, table, isOfHandler));
       }
       return next;
+    }
+
+    private void add(Visit visit) {
+      if ((visit.isOfHandler ? seenOfHandlers : seen).add(visit.object) && isFirst(visit))
+        (visit.isOfHandler ? waitingOfHandlers : waiting).add(visit);
     }
   }
 

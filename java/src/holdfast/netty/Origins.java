@@ -54,6 +54,7 @@ final class Origins {
     first.forEach((object, place) -> byPlace.put(place, object));
     boolean isPlain = first.values().stream().noneMatch(it -> it.contains("[") || it.contains("/"));
     if (sure != null) sure.addAll((isPlain ? first : places.apply(Keys.LITERAL)).keySet());
+    if (sure != null) slots.forEach(slot -> sure.add(slot.get()));
     if (isPlain) return;
     places.apply(Keys.NONE).forEach((object, place) -> {
       if (!place.equals(first.get(object))) byPlace.put(place + BY_RANK, object);

@@ -1,0 +1,15 @@
+# BU1. Netty refused a handler that had only kept fields, as if it had a capture
+
+Status: fixed
+
+**Found by** an independent test of the fixes to the clients, by a model that had not written them.
+
+**How it showed.** A constructor put two objects into a kept map under numbers, and `channelActive` pointed a kept field at one. Every connection was reset. No release had this.
+
+**Cause.** Only an object that was new at that time became sure by being in a field.
+
+**Fix.** Whatever a kept field holds is sure.
+
+**Test.** The rule `origins` in `tests/java/test_netty_stored.py`. It was written with the fix, so only the finder's script was seen to fail.
+
+**Cost.** None.

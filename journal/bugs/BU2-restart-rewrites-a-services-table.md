@@ -1,0 +1,15 @@
+# BU2. In Netty, a restart wrote a session's stored object into the program's table of settings
+
+Status: fixed
+
+**Found by** an independent test of the fixes to the clients, by a model that had not written them.
+
+**How it showed.** A handler kept its terms, which came from a map in a transient field. After a restart, a new connection got the old limit. No release had this.
+
+**Cause.** The search for captures entered the JDK's maps from handlers too.
+
+**Fix.** From a handler it again follows only the program's own classes and short arrays. A listener that has itself captured such a table, with a kept object in it, still has that object replaced.
+
+**Test.** The rule `wrapped` in `tests/java/test_netty_stored.py`. It was written with the fix, so only the finder's script was seen to fail.
+
+**Cost.** None.

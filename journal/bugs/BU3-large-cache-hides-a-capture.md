@@ -1,0 +1,15 @@
+# BU3. In Netty, a handler's large cache used up the search for captures
+
+Status: fixed
+
+**Found by** an independent test of the fixes to the clients, by a model that had not written them.
+
+**How it showed.** With 50,000 entries in a transient map, the first session that was resumed settled an empty batch. No release had this.
+
+**Cause.** Handlers and listeners shared one allowance.
+
+**Fix.** Timers and listeners are searched first, with an allowance of their own, and no array of over 1,024 is entered.
+
+**Test.** The rule `wrapped` in `tests/java/test_netty_stored.py`. It was written with the fix, so only the finder's script was seen to fail.
+
+**Cost.** None.
