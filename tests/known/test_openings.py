@@ -22,7 +22,7 @@ def test_a_connection_that_waits_to_be_accepted_outlasts_a_table_loss(rig, stage
     assert receive(peer, 5) == b"hello"
 
 
-@known_issue("BO1", "a new table cannot know whether a half-open socket is shifted")
+@known_issue("BO1", "a new table cannot know whether a half-open socket is shifted", timing=True)
 def test_a_handshake_that_outlasts_a_table_loss_draws_no_shifted_ack(rig, stage):
     peer = rig.net.terminal.open_socket()
     peer.setblocking(False)

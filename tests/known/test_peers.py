@@ -26,7 +26,7 @@ def test_a_strict_peer_with_a_full_buffer_outlasts_an_outage(rig, link, stage):
 
 
 @known_issue("K32", "a peer whose first keep-alives are all lost is sent nothing in their place",
-             timing=True, checks=2)
+             timing=True, checks=3)
 def test_a_peer_outlasts_the_loss_of_its_keep_alives_in_an_outage(rig, stage):
     """On a shared link with a short queue, it is the others' retransmissions that push them out."""
     talk = stage.open(options=[(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),

@@ -159,13 +159,15 @@ def test_a_kill_around_a_time_out_leaves_it_declined_once_and_reversed(rig, step
 def test_a_payment_that_has_timed_out_is_not_debited_again(rig):
     issuer, switch, [terminal] = open_switch(rig, 1)
     switch.kill()
-    start_switch(rig, timeout_ms=100)
+    hasty = start_switch(rig, timeout_ms=100)
     assert pay(terminal, "lost") == ["declined lost"]
     wait_until(lambda: issuer.seen["reverse"]["lost"], "the reversal")
-    names = (f"first-again{number}" for number in range(10**6))
-    wait_until(lambda: pay(terminal, next(names))[0].startswith("approved"), "a later answer")
+    hasty.kill()
+    start_switch(rig)
+    # Each of these answers follows all that the issuer has sent before.
+    assert pay(terminal, "first-again1") == ["approved first-again1"]
     assert pay(terminal, "lost") == ["declined lost"]
-    wait_until(lambda: pay(terminal, next(names))[0].startswith("approved"), "a later answer")
+    assert pay(terminal, "first-again2") == ["approved first-again2"]
     assert debits_of(issuer) == {"lost": 1}
 
 
