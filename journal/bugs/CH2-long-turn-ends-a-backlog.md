@@ -1,6 +1,6 @@
 # CH2. A time-out overtakes an upstream's backlog while the server is busy with it
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of why tests fail by chance, by a model that had not written the code.
 

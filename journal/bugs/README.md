@@ -29,6 +29,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | BG, BH, BI | Sixth tests of [the core](../reports/core-sixth-test.md), [the clients](../reports/netty-fixes-of-0.6.0.md) and [the operator's tools](../reports/operators-tools-sixth-test.md) |
 | BJ to BN | Tests of the later fixes of 0.6.0, to [backlogs and blame](../reports/backlog-and-blame-of-0.6.0.md), [waits and marks](../reports/waits-and-marks-of-0.6.0.md), [the wire and admission](../reports/wire-and-admission-of-0.6.0.md), [debts and Netty](../reports/debts-and-netty-of-0.6.0.md), and [the bounds on waits](../reports/bounds-on-waits-of-0.6.0.md) |
 | BO | Loads that were run while those fixes were made |
+| BP, BQ, BR | Seventh tests of [the core](../reports/order-under-load-before-0.6.0.md), [the clients](../reports/clients-and-sessions-before-0.6.0.md) and [the operator's tools](../reports/tools-disks-and-units-before-0.6.0.md) |
+| BS, BT, BU, BW | Tests of the fixes that followed, to [the mirror](../reports/mirror-fixes-before-0.6.0.md), [the engine and the pacer](../reports/engine-and-pacer-fixes-before-0.6.0.md) and [the clients](../reports/client-fixes-before-0.6.0.md), and of [the last of them](../reports/last-fixes-before-0.6.0.md) |
+| BV | Trials of the gate |
 | DB | A reading of the debts between stores |
 | N | The simulation, the test suite, and readings by those who made the fixes |
 
@@ -42,44 +45,29 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [AM7](AM7-models-probes-outrun-a-slow-path.md). The simulation fails a peer that spends its probes within one round trip
 - [AN1](AN1-a-million-sessions-saturate-the-host.md). A million sessions saturate the host with no fault
 - [AQ1](AQ1-three-downloads-reset-under-overload.md). Three downloads were reset after an upgrade and a table loss on an overloaded host
-- [BE2](BE2-first-revocation-stops-all.md). The first revocation stops the gateway, or all handshakes, if the file also has a partner's issuing authority
 - [BE5](BE5-unreadable-authorities-refuse-all.md). A program that gave up root refuses every handshake once its unchanged authorities are installed again and a worker crashes
-- [BJ6](BJ6-writes-kept-apart-end-a-backlog.md). A sender that keeps its writes apart has its backlog ended at once
-- [BL5](BL5-end-of-pacing-loses-terminals.md). The end of pacing loses terminals that release 0.5.0 kept
 - [BM6](BM6-rolled-back-header-shuts-address-out.md). Half a message shuts an address out if a Stream's parser rolls its header back
-- [BM8](BM8-deaf-stream-shuts-its-address-out.md). One terminal that stops reading shuts its address out of a Stream program
-- [BN3](BN3-a-table-loss-unmarks-a-lapsed-debt.md). After a table loss, a reversal goes ahead unmarked when one hold time is over
 - [BN6](BN6-ordinary-closes-shut-an-address-out.md). A handler's ordinary closes end with their address being refused
 - [BO1](BO1-shifted-ack-to-a-half-open-connection.md). A half-open connection gets a shifted ACK after a table loss
-- [CO10](CO10-download-crawls-without-sack.md). A download crawls after its slow start has overrun a queue
+- [BP6](BP6-two-links-end-a-backlog.md). A Linux upstream that also writes to another socket has its backlog ended early
+- [BQ6](BQ6-rollback-to-0.3.0-resets-convicted-streams.md). A rollback to 0.3.0 resets the Streams that a bad release has failed
 - [CO11](CO11-upload-crawls-after-an-outage.md). An upload crawls after an outage on a clean link
-- [FR8](FR8-refused-purge-removes-the-gateway.md). A refused purge has already removed the gateway's program
-- [FR9](FR9-frozen-disk-fires-the-watchdog.md). On Linux 6.1, a frozen file system fires systemd's watchdog
-- [FR11](FR11-paused-machine-fires-the-watchdog.md). A pause of the virtual machine fires systemd's watchdog
-- [FR13](FR13-unit-does-not-fit-stream-programs.md). The shipped unit does not work for a Stream program
 - [KB9](KB9-age-errs-both-ways.md). An input's age can be too low or too high
-- [KB12](KB12-erasure-is-late-or-partial.md). Erasure is slow for a large backlog, and skips failed copies
 - [KB13](KB13-restored-memory.md). Restoring a virtual machine's memory goes unnoticed
 - [KB16](KB16-unreviewed-cryptography.md). Two uses of cryptography are unchecked
 - [KB18](KB18-slow-callback-is-killed.md). A sound callback that blocks for 1.5 s kills its worker
 - [KB19](KB19-failed-copy-needs-the-daemon.md). A copy that fails while the daemon is down stops its worker
-- [KB20](KB20-locked-memory-after-dropping-root.md). A process that opens a keyed store and then drops root cannot allocate
 - [KB25](KB25-crash-resets-tls-handshakes.md). A crash resets the TLS handshakes that are under way
 - [KB27](KB27-old-tls-terminals-are-refused.md). Old TLS terminals are refused after the upgrade from 0.4.0
 - [KB28](KB28-untraced-early-failures.md). Some connections in fault runs failed for no known reason
-- [KB30](KB30-unfollowed-leads.md). Four leads have not been followed
 - [KB31](KB31-large-netty-recovery-is-slow.md). The Netty switch and the PostgreSQL example resume too slowly
 - [KB32](KB32-resume-is-slower-than-before.md). The main job resumes more slowly than at 0.4.0
 - [KB33](KB33-costs-of-striking-sack.md). Without SACK, Nagle's rule and lossy uploads wait longer
 - [KB34](KB34-second-replies-wait.md). Second replies are late after a long outage on a narrow link
 - [KB35](KB35-peers-wait-on-their-own-timers.md). gVisor and BBR uploaders can wait on their own timers
-- [KB36](KB36-switch-keeps-bad-releases.md). `gateway-switch` keeps some bad releases
-- [KB37](KB37-drain-never-closes-a-chatty-terminal.md). A drain never closes a terminal with frequent unanswered heartbeats
 - [KB38](KB38-no-way-back-to-0.4.0.md). Some stores cannot go back to 0.4.0
-- [KB39](KB39-small-faults-of-the-commands.md). Four small faults of the commands and alerts
 - [RG1](RG1-paced-reply-crawls.md). A reply of 20 kB crawls in a paced recovery
-- [TL14](TL14-verify-takes-handshakes-for-requests.md). `verify` takes TLS 1.3 handshakes for unanswered requests
-- [AA1](AA1-hung-mirror-stalls-the-store.md). A mirror whose disk hangs stalls its store
+- [RG2](RG2-records-in-the-log-free-no-room.md). On a disk that another file has filled, the back end's return frees no room
 - [A7](A7-download-slows-after-crash.md). A download on a long path slows down after a crash
 - [AB1](AB1-rollback-refused-after-a-stop.md). The daemon's rollback can be refused although the gateway has stopped
 - [AB2](AB2-hangs-across-a-change-of-numbering.md). Two rare combinations of faults hang a session across a change of numbering
@@ -103,44 +91,54 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [L7](L7-one-store-stalls-another.md). One store's stalled database holds up another store's replies in the same process
 - [N13](N13-late-commits-inflate-the-timer.md). Late commits lengthen a peer's timer, and input that is lost with the table then waits for it
 - [N110](N110-new-connections-reset-after-the-hold.md). New connections are reset just after a hold ends, or a store is put back
-- [P4](P4-full-btrfs-kills-the-worker.md). On a full btrfs disk the worker dies of SIGBUS over and over
 - [Q81](Q81-redials-push-out-tombstones.md). With the daemon away, very many redials make the filter forget older tombstones
 - [Q87](Q87-absent-peers-fill-the-neighbour-table.md). Terminals that are switched off keep the neighbour table full, and others wait
-- [U83](U83-closed-upstream-is-not-redialled.md). An upstream that was closed for its silence is not dialled again
-- [V22](V22-timer-waits-for-absent-terminal.md). A stored timer did not run while its terminal could not be reached
 - [V85](V85-takeover-after-an-upgrade.md). A takeover after the daemon's upgrade from 0.3.0 resets the connections that were being accepted
-- [V86](V86-reload-misses-a-moved-socket.md). `systemctl reload holdfast` fails if `socket` is not the default
 - [Y25](Y25-later-sigbus-handler.md). A truncated file of version records still kills a program that blocks SIGBUS or handles it later
 - [AC3](AC3-short-queue-loses-sessions-after-the-return.md). Impatient terminals behind a short queue are lost after the gateway's return
 
 ## Partly fixed
 
 - [AP2](AP2-reused-port-wins-a-tie.md). A connection from a reused port overtakes one that opened in the same tick
+- [BE2](BE2-first-revocation-stops-all.md). The first revocation stops the gateway, or all handshakes, if the file also has a partner's issuing authority
 - [BJ1](BJ1-a-thrown-answer-blocks-its-link.md). An upstream's message that throws in C++ blocks its link, and approved payments are declined
+- [BJ6](BJ6-writes-kept-apart-end-a-backlog.md). A sender that keeps its writes apart has its backlog ended at once
 - [BJ9](BJ9-resize-after-a-loss-shuts-addresses-out.md). A resize within 3 s of a table loss shuts addresses out for 30 s
-- [BK7](BK7-forgiven-debt-has-no-mark.md). After the hold time, a reversal goes ahead of a stored payment, and neither is marked
-- [BM1](BM1-static-key-is-refused.md). A kept attribute whose key is in a static field stopped a restart
-- [BM4](BM4-captured-object-is-still-empty.md). A listener still got an empty object after a restart, if a collection was involved
+- [BP4](BP4-paced-window-hides-a-payment.md). In a paced recovery, a reversal overtakes with no mark a payment behind the pacer's limited window
+- [BP12](BP12-upload-makes-rows-late.md). One terminal's steady upload makes all due rows of a program on steps up to 15 s late
+- [BP15](BP15-redials-slow-the-recovery.md). A few split requests keep every window shut for 2 s after a crash
+- [BQ7](BQ7-short-outage-doubts-an-ended-stream.md). A database outage of seconds turns an ended Stream's acknowledged payment into doubtful input
+- [BQ8](BQ8-copied-message-still-shares-a-part.md). In Netty, a copied message shared some transient parts with its writer, unwatched
+- [BR6](BR6-copy-under-a-mount-point.md). A mirror that was made on a bare mount point was never erased
+- [BS3](BS3-frozen-mirror-holds-the-address-space.md). On Linux 6.1, a frozen mirror stopped the store again after it had been given up
+- [BT10](BT10-full-last-segment-marks-an-address-for-good.md). A backlog that ends with a full segment has its address marked for good
 - [CH2](CH2-long-turn-ends-a-backlog.md). A time-out overtakes an upstream's backlog while the server is busy with it
 - [CL9](CL9-paused-stream-shuts-its-address-out.md). A paused Stream shuts its address out once its peer resets
 - [CL10](CL10-streams-behind-one-address-fall-behind.md). A Stream program serves one new connection of an address in each transaction
 - [CO1](CO1-own-socket-gives-up.md). The gateway's own socket gives up after one second of loss
 - [CO5](CO5-full-copy-loses-terminals.md). A full input copy loses terminals that have a user time-out
 - [CO8](CO8-nat-forgets-early-after-a-table-loss.md). After a table loss, a NAT forgets an idle terminal in 300 s
+- [CO10](CO10-download-crawls-without-sack.md). A download crawls after its slow start has overrun a queue
 - [CW1](CW1-paced-recovery-loses-uploaders.md). A paced recovery loses uploaders on a lossy link
 - [EN16](EN16-heartbeat-hides-a-payment.md). A reversal overtakes a payment that waits behind a heartbeat
-- [FR2](FR2-repair-exceeds-the-memory-rule.md). A repair needed more memory than the manual asks for
+- [FR11](FR11-paused-machine-fires-the-watchdog.md). A pause of the virtual machine fires systemd's watchdog
 - [FR12](FR12-reflinked-backup-raises-sigbus.md). After a reflinked backup, a full XFS disk raised SIGBUS
 - [KB6](KB6-drain-guesses-the-end.md). A drain can end a session that is owed an answer
 - [KB7](KB7-ended-record-goes-early.md). An ended session's record went early, which left its messages in doubt
 - [KB10](KB10-a-schedule-ends-with-a-read-error.md). A schedule of the engine's simulation ends with the store's read error
 - [KB11](KB11-no-repair-while-serving.md). A damaged or failed copy is not remade until a restart
+- [KB12](KB12-erasure-is-late-or-partial.md). Erasure is slow for a large backlog, and skips failed copies
+- [KB20](KB20-locked-memory-after-dropping-root.md). A process that opens a keyed store and then drops root cannot allocate
 - [KB26](KB26-impatient-peers-give-up.md). Some peers give up in an outage of under 20 s
+- [KB30](KB30-unfollowed-leads.md). Four leads have not been followed
+- [KB37](KB37-drain-never-closes-a-chatty-terminal.md). A drain never closes a terminal with frequent unanswered heartbeats
 - [MI11](MI11-bad-sector-in-the-lease.md). One unreadable block in `lease` or `blame` stopped the store
 - [NT16](NT16-pause-outlives-its-step.md). A pause was no part of its step
 - [NT21](NT21-timers-are-not-undone.md). Setting or cancelling a timer was not undone
 - [SR6](SR6-common-name-refused.md). `CN=` did not work for an address, or beside a DNS name
+- [AA1](AA1-hung-mirror-stalls-the-store.md). A mirror whose disk hangs stalls its store
 - [N55](N55-impatient-prober-on-a-lossy-path.md). A peer with three retries gives up probing a zero window on a lossy path
+- [P4](P4-full-btrfs-kills-the-worker.md). On a full btrfs disk the worker dies of SIGBUS over and over
 - [U90](U90-disk-stall-in-netty.md). In Netty, a disk stall makes a read time-out close the terminals that wait for their replies
 - [Y85](Y85-strangers-fill-the-store.md). Any peer whose lines made a handler throw could fill the store for good
 - [R4](R4-long-reply-waits.md). In a paced recovery, the end of a long reply waits for every other session
@@ -160,12 +158,11 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K66](K66-tests-loosened-after-failing.md). Other tests were loosened after they failed
 - [U84](U84-framing-mistake-resets-streams.md). In Python, a mistake in a framing function reset every stream that had input
 - [V20](V20-plain-start-hides-a-restore.md). A start with `plain`, or for another service, hid a restore
-- [V26](V26-records-fill-the-disk.md). A disk that records had filled stayed full if `on_records` wrote a row
 - [X21](X21-moved-store-called-a-copy.md). A store that had been moved counted as an old copy
-- [X43](X43-many-senders-fill-the-disk.md). Many senders of records still fill the disk for good
 - [Y100](Y100-idle-check-waits-for-ever.md). An idle time-out never came while a step was stuck with input behind it
 - [AD6](AD6-a-stop-and-a-backlog-still-stall.md). An orderly restart and the back end's return stall terminals for longer than intended
 - [AC2](AC2-frozen-disk-is-called-a-frozen-worker.md). A frozen file system is explained as a frozen worker
+- [S5](S5-torn-record-scan.md). A kill during the write of a large binary record stalls the restart
 - [U33](U33-future-on-a-group-commits.md). A future's task that threw on a `StepExecutorGroup` was committed half done
 
 ## Fixed
@@ -252,6 +249,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BK4](BK4-pause-hides-a-payment.md). A reversal overtakes, with no mark, a payment that a pause has kept in its terminal's buffer
 - [BK5](BK5-one-download-stops-all-time-outs.md). One terminal's heartbeat during a slow download stops the time-outs of all others
 - [BK6](BK6-overtaken-mark-is-lost.md). The marks of an overtaking are lost in a reboot, and a payment can lack its mark in two other ways
+- [BK7](BK7-forgiven-debt-has-no-mark.md). After the hold time, a reversal goes ahead of a stored payment, and neither is marked
 - [BK8](BK8-half-a-message-shuts-an-address-out.md). Half a message from a paused terminal shuts its address out, and stops all time-outs for 30 s
 - [BK9](BK9-full-backlog-stops-all-time-outs.md). A full backlog of records stops every time-out until the back end returns
 - [BK10](BK10-input-after-close-fills-memory.md). A peer that goes on sending after a handler's `close()` fills the memory and the store, past `max_memory`
@@ -260,15 +258,61 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BL2](BL2-neighbour-inherits-marks.md). A service inherited the marks of a retired one that had its port on another address
 - [BL3](BL3-download-crawls-after-a-quick-restart.md). A download crawls after a quick restart on a long, clean path
 - [BL4](BL4-upgrade-keeps-the-lost-tables-doubt.md). CO7 remains for sessions whose table was lost before the upgrade
+- [BL5](BL5-end-of-pacing-loses-terminals.md). Reopenings overrun a narrow link, and terminals give up
+- [BM1](BM1-static-key-is-refused.md). A kept attribute whose key is in a static field stopped a restart
 - [BM2](BM2-copied-message-shares-a-part.md). A copied message shared a transient part with its writer
 - [BM3](BM3-copied-holder-loses-its-class.md). A copied `ByteBufHolder` lost its class
+- [BM4](BM4-captured-object-is-still-empty.md). A listener still got an empty object after a restart, if a collection was involved
 - [BM5](BM5-frozen-file-is-not-flushed.md). A Python worker did not flush a file that was open at `gc.freeze()`
 - [BM7](BM7-slow-sync-restarts-idle-clocks.md). A slow sync now and then kept Netty's idle handlers from ever firing
+- [BM8](BM8-deaf-stream-shuts-its-address-out.md). One terminal that stopped reading shut its address out of a Stream program
 - [BN1](BN1-one-waiting-reversal-goes-ahead-in-a-busy-worker.md). In a worker that is seven eighths full, one waiting reversal goes ahead after 5 s although no limit is set
 - [BN2](BN2-a-slow-callback-renews-every-wait.md). An occasional slow callback lets one terminal stop all time-outs again
+- [BN3](BN3-a-table-loss-unmarks-a-lapsed-debt.md). After a table loss, a reversal goes ahead unmarked when one hold time is over
 - [BN4](BN4-a-full-worker-frees-one-place-in-5-s.md). Waiting redials still fill a worker if other terminals have dialled between them
 - [BN5](BN5-input-after-a-close-cuts-the-last-reply.md). A terminal that sends 16 KiB after a handler's `close()` loses the rest of a reply that it is reading
 - [BO2](BO2-redials-of-streams-crawl.md). The redials of an outage crawl through Stream programs
+- [BP1](BP1-crash-loses-a-rows-mark.md). After a crash, a row that gives up on a terminal's backlog has no mark
+- [BP2](BP2-later-row-passes-unmarked.md). A row that falls due after a terminal's 5 s have run out neither waits nor is marked
+- [BP3](BP3-late-answer-lacks-overtaken.md). An answer that a marked row has passed in a terminal's buffer lacks `overtaken()`
+- [BP5](BP5-second-pause-hides-an-answer.md). A due row overtakes a paused issuer's answer with no mark if the handler pauses it a second time
+- [BP7](BP7-crowds-payments-lack-overtaken.md). Payments that are passed over in a crowd of more than 32 lack `overtaken()`
+- [BP8](BP8-large-buffer-hides-a-payment.md). A payment behind more than 2 MiB in its terminal's buffer is overtaken with no mark
+- [BP9](BP9-stale-answers-still-end-a-backlog.md). Answers to old probes still end a backlog behind a queue of over a second
+- [BP10](BP10-feed-makes-every-timer-late.md). After one stall, an upstream with large periodic writes makes every timer 30 s late from then on
+- [BP11](BP11-probes-make-a-sender-crawl.md). The probes for a backlog make a sender on a clean, long path crawl
+- [BP13](BP13-close-cuts-a-slow-readers-reply.md). A terminal that reads slowly but steadily still loses its reply after a handler's `close()`
+- [BP14](BP14-unasked-peer-is-overtaken.md). After a resize, an idle terminal's dropped payment is overtaken with no mark if its time-out is 3 s
+- [BQ1](BQ1-python-framing-drops-messages.md). With a Python framing function, the manual's loop dropped a suspect's messages
+- [BQ2](BQ2-convicted-streams-are-tried-together.md). After a database outage, a sound Stream was tried beside a bad message until it was reset
+- [BQ3](BQ3-bad-message-convicts-another-thread.md). One bad message got a sound Stream of another thread convicted with it
+- [BQ4](BQ4-own-http-response-resets-the-upstream.md). In Netty, an HTTP response of the program's own subclass reset the upstream
+- [BQ5](BQ5-captured-object-under-a-name-is-empty.md). In Netty, a captured object that was kept under a computed name was empty after a restart
+- [BQ9](BQ9-switch-approves-by-a-late-answer.md). The example switch debited a declined payment again, and approved it by a late answer
+- [BQ10](BQ10-resize-resets-a-closing-terminal.md). A session that finished during a resize answered its terminal's last message with a RST
+- [BR1](BR1-dead-ext4-directory-keeps-the-lead.md). A directory on an ext4 that had lost its device kept the lead
+- [BR2](BR2-standby-fails-on-unreadable-directory.md). No standby could start while the directory's copy was unreadable
+- [BR3](BR3-switch-reinstates-a-bad-release.md). `gateway-switch` puts a bad release back if one terminal is switched off
+- [BR4](BR4-failing-resumes-raise-no-alert.md). No alert fires while every resume fails
+- [BR5](BR5-changelog-step-makes-the-store-read-only.md). The changelog's edit of the unit keeps the gateway from starting
+- [BS1](BS1-loop-reads-from-a-hung-mirror.md). A mirror that hung was not given up while the loop read records from it
+- [BS2](BS2-hung-mirror-is-not-replaced.md). A mirror that had hung was not made again on a new disk
+- [BS4](BS4-ext4-does-not-notice-its-dead-device.md). A directory on a dead ext4 kept the lead if ext4 had not noticed
+- [BS5](BS5-read-only-btrfs-stops-a-standby.md). No successor could start while a failed copy's btrfs was read-only
+- [BT1](BT1-table-loss-acknowledges-refused-input.md). A table loss acknowledges input that a close has refused, and no row keeps it
+- [BT2](BT2-one-byte-behind-a-close-costs-the-reply.md). One byte behind a close lets a short outage destroy the reply
+- [BT3](BT3-absent-terminals-timer-runs-once.md). The timer of a terminal that stays away runs only once, or never after a table loss
+- [BT4](BT4-absent-terminals-payment-lacks-overtaken.md). A payment that an absent terminal's timer has passed lacks its mark
+- [BT5](BT5-drain-closes-before-a-first-answer.md). A drain closes a terminal just before its first answer
+- [BT6](BT6-move-hides-a-first-payment.md). A resize or an upgrade lets a reversal pass a new connection's payment, with no mark
+- [BT7](BT7-daemons-early-death-forgets-a-reboot.md). A daemon that dies just after a reboot forgets that debts were lost
+- [BT8](BT8-one-download-stalls-reopenings.md). One unrelated download makes a paced recovery four times as long
+- [BT9](BT9-steady-feed-stops-deadlines-after-a-resize.md). After a resize, a steady upstream stops every deadline for up to 30 s
+- [BU1](BU1-kept-field-is-refused-as-a-capture.md). Netty refused a handler that had only kept fields, as if it had a capture
+- [BU2](BU2-restart-rewrites-a-services-table.md). In Netty, a restart wrote a session's stored object into the program's table of settings
+- [BU3](BU3-large-cache-hides-a-capture.md). In Netty, a handler's large cache used up the search for captures
+- [BU4](BU4-framing-for-each-call-is-doubted-for-ever.md). In Python, a framing function that was wrapped for each call was doubted for ever
+- [BV1](BV1-resets-repeat-for-a-day.md). A session that was kept for its store's debt went on sending RSTs
 - [CE1](CE1-window-stays-shut-after-an-adoption.md). A window stays zero after a table loss under a frozen Stream program
 - [CH1](CH1-address-stalls-at-the-file-limit.md). At its limit on files, a Stream program stopped serving an address
 - [CH3](CH3-a-refill-shows-the-host-wire-numbers.md). During a refill, the host's firewall sees a held session's segment with the wire's numbers
@@ -313,12 +357,16 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [EN15](EN15-narrow-link-reverses-approvals.md). After a crash, approvals that came over a narrow link are reversed
 - [EN17](EN17-two-standbys-reset-sessions.md). With two standbys, a bad release resets its sessions within seconds
 - [FR1](FR1-unplugged-mirror-stops-the-unit.md). systemd stops the gateway when its mirror's disk disappears
+- [FR2](FR2-repair-exceeds-the-memory-rule.md). A repair needed more memory than the manual asks for
 - [FR3](FR3-hard-link-backup-is-admitted.md). A backup of hard links was admitted as current
 - [FR4](FR4-linked-mirror-is-no-copy.md). A mirror that was hard-linked to its store passed for a second copy
 - [FR5](FR5-oom-kill-restarts-the-gateway.md). An OOM kill of one worker restarts the whole gateway
 - [FR6](FR6-keyed-gateway-stays-frozen.md). A standby did not replace a keyed worker whose control group was frozen
 - [FR7](FR7-memory-high-is-ignored.md). The default `max_memory` ignores `MemoryHigh=`
+- [FR8](FR8-refused-purge-removes-the-gateway.md). A refused purge has already removed the gateway's program
+- [FR9](FR9-frozen-disk-fires-the-watchdog.md). On Linux 6.1, a frozen file system fires systemd's watchdog
 - [FR10](FR10-quota-kills-a-python-worker.md). Under a CPU quota, a sound Python worker was killed as hung
+- [FR13](FR13-unit-does-not-fit-stream-programs.md). The shipped unit did not work for a Stream program
 - [KB1](KB1-deadly-answer-reverses-a-payment.md). An answer that crashes a release lets its payment time out
 - [KB2](KB2-a-handlers-output-is-lost-untold.md). A handler's committed output is lost without a word
 - [KB3](KB3-a-close-that-throws-is-lost.md). An `on_close` that throws is never called again
@@ -332,6 +380,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [KB23](KB23-uncaught-exception-counts-as-a-crash.md). An uncaught exception in C++ steps counts as a crash
 - [KB24](KB24-unanswered-at-the-file-limit.md). The Redis example left a client unanswered at its limit on files
 - [KB29](KB29-empty-directory-is-served.md). A mistyped or unmounted directory was served as a new store
+- [KB36](KB36-switch-keeps-bad-releases.md). `gateway-switch` keeps some bad releases
+- [KB39](KB39-small-faults-of-the-commands.md). Four small faults of the commands and alerts
+- [KB44](KB44-expected-failures-excuse-anything.md). The tests of open bugs were excused whatever made them fail
 - [LG1](LG1-kill-in-a-sync-breaks-the-order.md). A kill during a sync lets a reversal overtake its payment
 - [LG2](LG2-reset-at-the-resume-hides-the-age.md). A RST just after the resume costs a payment its age and its place
 - [LG3](LG3-resize-lets-reversals-overtake.md). A resize or an upgrade lets a reversal overtake its payment
@@ -425,16 +476,22 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [TL11](TL11-greeting-stops-a-handshake.md). A long greeting stopped an unprotected Stream's handshake for ever
 - [TL12](TL12-legacy-takes-md5.md). The policy `legacy` took certificates that were signed with MD5
 - [TL13](TL13-refusal-told-as-a-reset.md). An upstream's refusal of our certificate was often reported as a plain reset
+- [TL14](TL14-verify-takes-handshakes-for-requests.md). `verify` takes TLS 1.3 handshakes for unanswered requests
 - [TL15](TL15-send-in-a-handshake-is-lost.md). A confirmed send to a Stream that was shaking hands was lost in a crash
 - [TL16](TL16-upstream-without-rfc-5746.md). Every policy with TLS 1.2 took an upstream that lacks RFC 5746
 - [TL17](TL17-old-pkcs12-is-refused.md). A PKCS #12 file with no password was refused as needing one
 - [TL18](TL18-standby-has-old-files.md). A standby took over with the revocation lists and the certificate of its own start
 - [N54](N54-keep-alive-before-the-refill.md). A keep-alive that arrives before the refill is not answered
+- [U83](U83-closed-upstream-is-not-redialled.md). An upstream that was closed for its silence is not dialled again
+- [V22](V22-timer-waits-for-absent-terminal.md). A stored timer did not run while its terminal could not be reached
+- [V86](V86-reload-misses-a-moved-socket.md). `systemctl reload holdfast` fails if `socket` is not the default
 - [Y105](Y105-requests-trickle-in-an-outage.md). An outage resets any number of streams if their requests come seconds apart
 - [AD7](AD7-stream-overtaken-while-its-worker-starts.md). A Stream's waiting request can be overtaken while its process starts
 - [AA3](AA3-one-terminal-delays-its-address.md). One terminal's waiting input keeps its whole address from connecting
 - [L10](L10-close-never-completes.md). Closing an unreachable terminal did not bring `channelInactive`
 - [U82](U82-outage-blames-the-handled-stream.md). A locked database or a bad release reset each waiting stream in turn
+- [V26](V26-records-fill-the-disk.md). A disk that records had filled stayed full if `on_records` wrote a row
+- [X43](X43-many-senders-fill-the-disk.md). Many senders of records still fill the disk for good
 - [Y86](Y86-bad-answers-on-several-links.md). A bad answer on each of several links stopped a gateway on streams for good
 - [K55](K55-pacer-on-slow-links.md). The pacer fails on slow links
 - [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
@@ -696,7 +753,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [S2](S2-ended-session-input.md). Acknowledged input was hidden if its session ended in an outage
 - [S3](S3-twin-upstreams-swap.md). Upstreams with one address change places in a restart
 - [S4](S4-poison-with-greeting.md). One poison message crashed the worker for ever if `on_resume` sent anything
-- [S5](S5-torn-record-scan.md). A kill during the write of a large binary record stalls the restart
 - [S6](S6-large-table-restart.md). Opening a store is quadratic in its rows of 512 bytes or more
 - [S7](S7-backlog-blocks-upstream.md). A full backlog deadlocked a store whose back end confirms records over the upstream
 - [S8](S8-timers-in-a-disk-stall.md). The gateway's own disk stall looked like silent terminals
