@@ -112,6 +112,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BR6](BR6-copy-under-a-mount-point.md). A mirror that was made on a bare mount point was never erased
 - [BS3](BS3-frozen-mirror-holds-the-address-space.md). On Linux 6.1, a frozen mirror stopped the store again after it had been given up
 - [BT10](BT10-full-last-segment-marks-an-address-for-good.md). A backlog that ends with a full segment has its address marked for good
+- [BW2](BW2-flat-flights-end-a-backlog.md). Flights that grow slowly end a backlog, so a time-out passes its answer with no mark
 - [CH2](CH2-long-turn-ends-a-backlog.md). A time-out overtakes an upstream's backlog while the server is busy with it
 - [CL9](CL9-paused-stream-shuts-its-address-out.md). A paused Stream shuts its address out once its peer resets
 - [CL10](CL10-streams-behind-one-address-fall-behind.md). A Stream program serves one new connection of an address in each transaction
@@ -132,6 +133,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [KB26](KB26-impatient-peers-give-up.md). Some peers give up in an outage of under 20 s
 - [KB30](KB30-unfollowed-leads.md). Four leads have not been followed
 - [KB37](KB37-drain-never-closes-a-chatty-terminal.md). A drain never closes a terminal with frequent unanswered heartbeats
+- [KB43](KB43-eased-tests-of-0.5.0.md). Tests were eased, replaced or deleted for 0.5.0
 - [MI11](MI11-bad-sector-in-the-lease.md). One unreadable block in `lease` or `blame` stopped the store
 - [NT16](NT16-pause-outlives-its-step.md). A pause was no part of its step
 - [NT21](NT21-timers-are-not-undone.md). Setting or cancelling a timer was not undone
@@ -313,6 +315,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BU3](BU3-large-cache-hides-a-capture.md). In Netty, a handler's large cache used up the search for captures
 - [BU4](BU4-framing-for-each-call-is-doubted-for-ever.md). In Python, a framing function that was wrapped for each call was doubted for ever
 - [BV1](BV1-resets-repeat-for-a-day.md). A session that was kept for its store's debt went on sending RSTs
+- [BW1](BW1-repeated-syn-ack-hides-a-payment.md). After a resize, a repeated SYN-ACK lets a reversal pass a new connection's payment, with no mark
 - [CE1](CE1-window-stays-shut-after-an-adoption.md). A window stays zero after a table loss under a frozen Stream program
 - [CH1](CH1-address-stalls-at-the-file-limit.md). At its limit on files, a Stream program stopped serving an address
 - [CH3](CH3-a-refill-shows-the-host-wire-numbers.md). During a refill, the host's firewall sees a held session's segment with the wire's numbers

@@ -26,6 +26,8 @@ constexpr Millis kMostRounds = 32;
 constexpr u32 kLongestWrite = 16'384;  // More than this between two PSH flags is bulk.
 // So many signs that are no proof by themselves end a backlog.
 constexpr u8 kSignsOfEnd = 2;
+// A shorter stall may keep back too little of a steady flow for its flights to shrink afterwards.
+constexpr Millis kShortStallMs = 1500;
 
 // The end of the input that can be read without a retransmission.
 HOLDFAST_INLINE Offset gapless_end(const Session& s) {
@@ -163,8 +165,11 @@ HOLDFAST_INLINE void weigh_flight(Session& s, const Segment& segment, Offset sta
   const bool is_first = b.longest_flight == 0;
   if (!is_first && flight > b.longest_flight + margin + write) b.has_grown = true;
   merge_paths();
-  const bool has_slack =
-      flight <= write || flight + margin + write < b.longest_flight || (!is_first && !b.has_grown);
+  // A steady sender's flights are all alike, but so are those of a backlog that fills its window.
+  const bool is_steady =
+      !is_first && !b.has_grown && b.freed_at - max(b.since, s.born_at) < kShortStallMs;
+  merge_paths();
+  const bool has_slack = flight <= write || flight + margin + write < b.longest_flight || is_steady;
   b.has_slack = has_slack && b.had_slack;
   b.had_slack = has_slack;
   b.longest_flight = max(b.longest_flight, flight);

@@ -97,7 +97,7 @@ HOLDFAST_INLINE void establish(Session& s, const Opening& opening, u64 id, u64 t
   s.shifted = opening.shifted;
   note_use_of_shift(s);
   s.ack_requested = opening.outbound;  // The ACK that ends the handshake.
-  if (opening.moved_at != 0) note_dropped_input(s, opening.ours_at, now);
+  if (opening.moved_at != 0) note_dropped_input(s, s.wait.opened_at, now);
 }
 
 }  // namespace holdfast::protocol

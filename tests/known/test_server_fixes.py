@@ -65,7 +65,8 @@ def test_records_can_wait_on_a_file_system_without_a_size(rig):
         assert peer.recv(1) == b"r"
 
 
-@known_issue("AA3", "a newcomer waits for all the input that its address has kept back", timing=True)
+@known_issue("AA3", "a newcomer waits for all the input that its address has kept back",
+             timing=True)
 def test_many_senders_leave_room_for_a_reader_that_keeps_rows(rig):
     rig.start_daemon()
     (rig.dir / "store.hold").touch()

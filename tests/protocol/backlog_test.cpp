@@ -109,6 +109,17 @@ TEST_F(Backlogs, SteadyWritesWhoseFlightsNeverGrewEndOne) {
   EXPECT_EQ(hidden(), 0);
 }
 
+TEST_F(Backlogs, SuchFlightsEndNoneAfterALongStall) {
+  t.wait(3000);
+  for (int round = 0; round < 8; ++round) {
+    t.wait(10);
+    t.commit(sent);
+    const Seq echo = t.last().tsval;
+    for (int i = 0; i < 5; ++i) send(10, kPushed, echo);
+  }
+  EXPECT_EQ(hidden(), began);
+}
+
 TEST_F(Backlogs, ATerminalsWriterIsNotTakenToBeBlockedForGood) {
   t.commit(sent);
   for (int i = 0; i < 20; ++i) send(1000, kAck);

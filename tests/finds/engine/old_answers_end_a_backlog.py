@@ -5,3 +5,4 @@ switch is back after 6 s. The issuer's link carries 600 kbit/s. With CONTROL=1 t
 """
 import os
 os.environ.update(CC="bbr", MSS="536")
+import survey_backlog  # noqa: E402, F401

@@ -6,3 +6,4 @@ switch is back after 6 s. The issuer's link carries 600 kbit/s. With CONTROL=1 i
 import os
 if "PROMISES_TMP" not in os.environ:  # The rig runs this script again, in its namespaces.
     os.environ.update(CC="cubic", EOR="" if os.environ.get("CONTROL") else "1", CONTROL="")
+import survey_backlog  # noqa: E402, F401

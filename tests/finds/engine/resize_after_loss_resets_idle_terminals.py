@@ -7,3 +7,4 @@ With CONTROL=1 there is no resize.
 import os
 if "PROMISES_TMP" not in os.environ:  # The rig runs this script again, in its namespaces.
     os.environ.update(FAULTS="drop" if os.environ.get("CONTROL") else "drop,resize", CONTROL="")
+import survey_nat  # noqa: E402, F401

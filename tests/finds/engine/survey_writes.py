@@ -62,7 +62,7 @@ def case(host):
         time.sleep(0.5)
 
     def write(size):
-        link.sendall(E("WORD", "a").encode() + b" " + b"x" * (size - 3) + b"\n")
+        link.sendall(E("WORD", "a").encode() + b" " + b"x" * (size - 3) + b"\n", socket.MSG_EOR * bool(E("EOR")))
         if E("OTHER"):
             other.sendall(bytes(size))  # The issuer serves another link too.
 
@@ -93,7 +93,7 @@ def case(host):
     rig.until(lambda: len(kit.lines(host, "got")) == 2, "both", 40)
     got = kit.lines(host, "got")
     time.sleep(1.2 * bool(E("DUMP")))
-    return got[0][0] == "answer" or got[0][1] == "True", f"(event, mark, messages so far, time): {got}"
+    return got[0][0] == "answer" or got[0][1] == "True", f"(event, mark, messages so far, time): {got}; RTOs: " + rig.sh("nstat -asz TcpExtTCPTimeouts").split()[-2]
 
 
 kit.run(case)
