@@ -29,3 +29,18 @@ They passed on the quiet machine. They have not been traced, nor compared with 0
 | `wan.toml`: CPU seconds per Gbit | 25.2, 24.2, 25.1 | 26.3, 26.3, 26.9 |
 
 So every recovery of `wan.toml` from the long outage now misses its required 1.09 s. A capture shows that the cause is the backlog of sessions with split requests, whose windows [now stay open](bugs/CW1-paced-recovery-loses-uploaders.md).
+
+## After the slow start of reopenings and the remaking of copies (5cb3efe2)
+
+No run lost a session or broke a promise.
+
+| | 0.5.0 | 5cb3efe2 |
+|---|---|---|
+| `tollgate.toml`: resume p99.9 of the worst fault, in seconds | 0.64, 0.60, 0.60 | **1.01**, 0.84, 0.62 |
+| `tollgate.toml`: CPU seconds per Gbit | 5.77, 5.45, 4.74 | 6.03, 5.87, 5.83 |
+| `wan.toml`: resume p99.9 after 4 s | 0.95, 0.93, 0.83 | **1.20**, 1.03, 0.98 |
+| `wan.toml`: resume p99.9 after 20 s | 1.02, 0.99, **1.22** | **4.62, 1.34, 1.25** |
+| `wan.toml`: CPU seconds per Gbit | 25.8, 24.8, 25.3 | 28.7, 25.4, 26.2 |
+
+Every recovery of `wan.toml` from the long outage still misses its required 1.09 s. The 4.62 s also misses the 3 s that is required of the slowest session, and has not been traced.
+That run, the first in each row, waited 331 s in all for its virtual processors, and the others from 106 to 238 s.

@@ -17,6 +17,6 @@ The payments came after 1.4 to 2.1 s, which is within the 3 s that BT6's account
 
 **Fix.** The dropped input is dated from the peer's first SYN, and not from our latest SYN-ACK.
 
-**Test.** The finder's script is in `tests/finds`, and held once after the fix. There is no test in the gate.
+**Test.** The finder's script is in `tests/finds`, and held in five runs of five after the fix. There is no test in the gate.
 
 **Cost.** None.

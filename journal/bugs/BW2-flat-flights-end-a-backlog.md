@@ -22,7 +22,7 @@ Two of those were freezes in which the sender had a retransmission time-out, whi
 **What failed.** Asking for six such flights, so that a slow start could show itself, still let the time-out run at the 73rd answer of 1,500: a sender behind a zero window has no time-out, and its flights really are alike.
 Measuring the stall from the backlog's date alone brought [BT9](BT9-steady-feed-stops-deadlines-after-a-resize.md) back for a table loss, after which that date is a presumption.
 
-**Left.** After such a short stall, a backlog of short segments can still be overtaken with no mark. After a long one, a steady sender whose flights never shrink holds deadlines back for up to 30 s, and they are marked.
+**Left.** After such a short stall, a backlog of short segments can still be overtaken with no mark, as it was in 3 of 3 runs after 0.6 s (`SHORT=1`). After a long one, a steady sender can hold deadlines back for up to 30 s, which is [BW3](BW3-crash-stops-rows-behind-a-steady-feed.md).
 
 **Test.** `Backlogs.SuchFlightsEndNoneAfterALongStall`. The finder's script failed in four forms of four before, and held in all four afterwards. The three scripts that always passed had lost their last lines to a tool that removes unused imports, and have them back.
 

@@ -51,6 +51,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BO1](BO1-shifted-ack-to-a-half-open-connection.md). A half-open connection gets a shifted ACK after a table loss
 - [BP6](BP6-two-links-end-a-backlog.md). A Linux upstream that also writes to another socket has its backlog ended early
 - [BQ6](BQ6-rollback-to-0.3.0-resets-convicted-streams.md). A rollback to 0.3.0 resets the Streams that a bad release has failed
+- [BW3](BW3-crash-stops-rows-behind-a-steady-feed.md). After a crash of a few seconds, a steady upstream can stop every row for 30 s
 - [CO11](CO11-upload-crawls-after-an-outage.md). An upload crawls after an outage on a clean link
 - [KB9](KB9-age-errs-both-ways.md). An input's age can be too low or too high
 - [KB13](KB13-restored-memory.md). Restoring a virtual machine's memory goes unnoticed

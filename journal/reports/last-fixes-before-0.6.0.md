@@ -1,7 +1,7 @@
 # An independent test of the last changes to order and the mirror
 
 This was a test of the changes after 7d42e7f7 to the order of events, the wait for a peer's backlog, the pacer, a handler's close, absent terminals' timers and the mirror, by a model that had not written them.
-It lasted about twenty minutes and followed the code from ef30f5e6 to LAST. It used the product's own programs and stock Linux peers. Up to 14 cases shared seven cores of a busy machine.
+It lasted about 25 minutes and followed the code from ef30f5e6 to 5cb3efe2. It used the product's own programs and stock Linux peers. Up to 14 cases shared seven cores of a busy machine.
 
 ## Finds
 
@@ -9,10 +9,11 @@ It lasted about twenty minutes and followed the code from ef30f5e6 to LAST. It u
 |---|---|---|---|
 | BW1 | After a resize, a repeated SYN-ACK lets a reversal pass a new connection's payment, unmarked. | No, it is a remainder of BT6. | 5 of 5 with several resizes on a long path |
 | BW2 | A time-out passes an upstream's backlog of short segments, unmarked. | 0cb3c34f, for BT9 | 7 of 7 with `MSG_EOR`, and 4 of 4 without |
+| BW3 | After a crash of 2 or 3 s, a steady upstream stops every row for up to 30 s. | 5cb3efe2, for BW2, brought it back. | 3 of 4 |
 
 Three scripts in `tests/finds/engine` test nothing, because they set their variables and end. They are those of BJ5, BJ6 and BJ8. That of BJ6 was run three times, and printed nothing.
 
-FINAL
+At 5cb3efe2, BW1 held in three runs. BW2 held after an outage of 2.6 s (three runs), and still broke after one of 0.6 s (3 of 3), where ef30f5e6 held (two runs). The rest of this report is of earlier builds.
 
 ## What held
 
@@ -20,7 +21,7 @@ FINAL
 - In 11 stories on two loop devices, the directory or the mirror was unmounted, filled, hung, replaced or broken, with restarts, standbys and takeovers in between. Each confirmed 1,400 to 5,900 payments. All were booked and no session was lost.
 - A mirror that had missed payments was refused when it alone was mounted after a reboot, and nothing was lost once the directory returned (two runs).
 - A terminal with no route had its timer run every 2 s from the eleventh second, marked, with or without a table loss. Its payment then had `overtaken()`. A timer's reply and close reached it when it returned, and its payment was in `on_close` (two runs).
-- After the fix of BT9, a steady upstream made rows at most 1.2 s late after a resize, a table loss, a kill or a freeze (five runs). An unprotected one made them at most 0.7 s late after a freeze (three runs).
+- At d775f9ee, a steady upstream made rows at most 1.2 s late after a resize, a table loss, a kill or a freeze (five runs). An unprotected one made them at most 0.7 s late after a freeze (three runs).
 - The scripts of BT8, BL5, BP2, BP5, BP8 and BP9 held once each, and that of BP4 twice. That of BP6 still broke.
 
 ## The random load

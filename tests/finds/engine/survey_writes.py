@@ -83,12 +83,12 @@ def case(host):
         write(size := random.choice(choices))
         total += size
     link.sendall(b"answer\n")
-    time.sleep(1)
+    time.sleep(0.3 if E("SHORT") else 1)
     if "drop" in fault:
         host.drop_state()
     if E("LOSS"):
         rig.lose(f"ip saddr 198.18.0.1 meta l4proto tcp numgen random mod 100 < {E('LOSS')}")
-    time.sleep(1.5)
+    time.sleep(0.2 if E("SHORT") else 1.5)
     kit.CONTROL or (host.start_python(APP, *ARGS) if "kill" in fault else host.signal("app", signal.SIGCONT))
     rig.until(lambda: len(kit.lines(host, "got")) == 2, "both", 40)
     got = kit.lines(host, "got")
