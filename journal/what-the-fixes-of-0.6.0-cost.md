@@ -44,3 +44,5 @@ No run lost a session or broke a promise.
 
 Every recovery of `wan.toml` from the long outage still misses its required 1.09 s. The 4.62 s also misses the 3 s that is required of the slowest session, and has not been traced.
 That run, the first in each row, waited 331 s in all for its virtual processors, and the others from 106 to 238 s.
+
+Five runs of `estate.toml` at that commit, on another quiet machine, lost no session. Their resume p99.9 was 0.53 to 0.68 s.

@@ -31,7 +31,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | BO | Loads that were run while those fixes were made |
 | BP, BQ, BR | Seventh tests of [the core](../reports/order-under-load-before-0.6.0.md), [the clients](../reports/clients-and-sessions-before-0.6.0.md) and [the operator's tools](../reports/tools-disks-and-units-before-0.6.0.md) |
 | BS, BT, BU, BW | Tests of the fixes that followed, to [the mirror](../reports/mirror-fixes-before-0.6.0.md), [the engine and the pacer](../reports/engine-and-pacer-fixes-before-0.6.0.md) and [the clients](../reports/client-fixes-before-0.6.0.md), and of [the last of them](../reports/last-fixes-before-0.6.0.md) |
-| BV | Trials of the gate |
+| BV | Trials of the gate, and loads after those fixes |
 | DB | A reading of the debts between stores |
 | N | The simulation, the test suite, and readings by those who made the fixes |
 
@@ -51,6 +51,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BO1](BO1-shifted-ack-to-a-half-open-connection.md). A half-open connection gets a shifted ACK after a table loss
 - [BP6](BP6-two-links-end-a-backlog.md). A Linux upstream that also writes to another socket has its backlog ended early
 - [BQ6](BQ6-rollback-to-0.3.0-resets-convicted-streams.md). A rollback to 0.3.0 resets the Streams that a bad release has failed
+- [BV2](BV2-table-loss-in-a-stall-hides-a-payment.md). A table loss during a disk stall lets reversals pass payments that are still in their terminals, with no mark
 - [BW3](BW3-crash-stops-rows-behind-a-steady-feed.md). After a crash of a few seconds, a steady upstream can stop every row for 30 s
 - [CO11](CO11-upload-crawls-after-an-outage.md). An upload crawls after an outage on a clean link
 - [KB9](KB9-age-errs-both-ways.md). An input's age can be too low or too high
