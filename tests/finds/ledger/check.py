@@ -2,7 +2,8 @@
 terminal's story.
 
 Each BREACH names the promise that it breaks. What a stated exception or a known bug explains is
-only a note.
+only a note. So is an overtaking by an event that has `may_overtake`, and the last line counts those
+apart from the unmarked ones.
 """
 import bisect
 import collections
@@ -20,7 +21,7 @@ ECHO, PAY, REVERSE, TICK, STREAM, CLOSE, HALF, NOTE, SIGN_ON, DEBIT, UNDO, OFFER
 MAGIC, NEVER = struct.pack("Q", 0x2152454744454CF7), 1 << 62
 Entry = collections.namedtuple(
     "Entry",
-    "what name serial delivered damaged rid code sent peer_closed number size age store session uid nonce link step at account balance",
+    "what name serial delivered damaged rid code sent peer_closed number size age store session uid nonce link step at account balance may_overtake overtaken",
 )
 Flow = collections.namedtuple(
     "Flow", "id addr port gport born opened sent acked peer_acked rst fin peer_fin peer_rst synack2"
@@ -84,6 +85,18 @@ def examine(d):
     about = (
         lambda r: f"{name(r.s)}: request {r.number} (#{r.rid}) asked {T(r.asked)} came {T(r.came)} acked {T(r.acked)} handled {T(r.entry.at if r.entry else 0)}"
     )
+
+    def overtaking(kind, first, late, text, excuse=""):
+        """Entry `first` went ahead of the input that has entry `late`, if it was ever handled."""
+        marked = bool(first.may_overtake)
+        judged["marked overtakings" if marked else "unmarked overtakings"] += marked or not excuse
+        if marked:
+            how = "marked" if not late or late.overtaken else "marked, but not the late input"
+        else:
+            how = "UNMARKED" + ", but for the late input" * bool(late and late.overtaken) + excuse
+        (notes if marked or excuse else found)[f"{kind}: {how}"].append(text)
+
+    judged.update({"marked overtakings": 0, "unmarked overtakings": 0})
 
     # The faults. A dead daemon, an absent back end or a dead standby alone must stall nobody.
     faults = [
@@ -206,6 +219,10 @@ def examine(d):
             entries.append(e)
     entries.sort(key=lambda e: e.at)
     judged["entries"] = len(entries)
+    judged["deadlines with may_overtake"] = sum(e.may_overtake for e in entries if e.what in "TRKZ")
+    judged["inputs with may_overtake"] = sum(e.may_overtake for e in entries if e.what in "QALU")
+    judged["inputs with overtaken"] = sum(e.overtaken for e in entries if e.what in "QALU")
+    late_answers = {e.rid: e for e in entries if e.what == "L"}
     del names
     story, heard, listed, sends, balances, numbers = (
         collections.defaultdict(list),
@@ -246,14 +263,19 @@ def examine(d):
             r.outcome = e
             if e.sent:
                 sends[e.session].append(e)
+    for e in entries:
+        r = R.get(e.rid)
         if e.what == "Z" and r.number + 1 < len(r.s.requests) and not lossy(r.asked, e.at, 4e6):
             yes, deadline = r.s.requests[r.number + 1], r.entry.at + limit
             judged["time-outs"] += 1
             text = f"{about(r)} reply {T(r.reply[2])} confirmed {T(yes.asked)} came {T(yes.came)} due {T(deadline)} fired {T(e.at)}"
             if yes.asked < deadline - 100000 - o["delay_us"]:
-                found[
-                    f"P-order-4 a session's time-out overtook its terminal's answer that {'had reached the host' if yes.came < deadline - 30000 else 'was sent in time'}"
-                ].append((yes.asked - deadline, text))
+                overtaking(
+                    f"P-order-4 a session's time-out overtook its terminal's answer that {'had reached the host' if yes.came < deadline - 30000 else 'was sent in time'}",
+                    e,
+                    yes.entry,
+                    (yes.asked - deadline, text),
+                )
             else:
                 notes["P-order-3 a reply left too late for even a prompt confirmation"].append(text)
         if e.what in "TRK" and e.peer_closed:
@@ -449,13 +471,12 @@ def examine(d):
                     )
                 ):
                     pass
-                elif came < deadline - 30000:
-                    found[
-                        "P-order-4 a time-out overtook an answer that had reached the host"
-                    ].append(text)
-                elif written < deadline - 100000:
-                    found["P-order-4 a time-out overtook an answer that was sent in time"].append(
-                        text
+                elif came < deadline - 30000 or written < deadline - 100000:
+                    overtaking(
+                        f"P-order-4 a time-out overtook an answer that {'had reached the host' if came < deadline - 30000 else 'was sent in time'}",
+                        out,
+                        late_answers.get(r.rid),
+                        text,
                     )
                 elif link and written - debits[r.rid][0] < 100000:
                     notes["P-order-3 a debit left too late for even a prompt answer"].append(text)
@@ -495,16 +516,20 @@ def examine(d):
                     if handled < r.entry.at:
                         text = f"{about(r)}; port {q.s.port} opened {T(born)}, its {'reversal' if own else 'request'} handled {T(handled)}, {'same' if q.entry.store == r.entry.store else 'other'} store"
                         if r.came > born:
-                            notes[
-                                "P-order-1 a reversal overtook a payment that was still in its terminal (AD7)"
-                            ].append(text)
-                        elif s.habit in BULK or during("flush", r.came, r.came):
-                            notes["P-order-1 paused or dropped input was overtaken"].append(text)
+                            kind = "a reversal overtook a payment that was still in its terminal"
+                            lost = lossy(r.asked, r.came)
                         else:
-                            found[
-                                "P-order-1 a later connection overtook waiting input"
-                                + ", across a table loss" * during("drop", r.came, r.entry.at, 5e5)
-                            ].append(text)
+                            kind = "a later connection overtook waiting input"
+                            lost = during("flush", r.came, r.came)
+                        overtaking(
+                            f"P-order-1 {kind}"
+                            + ", across a table loss"
+                            * during("drop", min(r.asked, r.came), r.entry.at, 5e5),
+                            q.entry,
+                            r.entry,
+                            text,
+                            ", but the path may have lost it" * bool(lost),
+                        )
 
     # Each session.
     reasons = collections.defaultdict(set)

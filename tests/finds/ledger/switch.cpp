@@ -20,12 +20,14 @@ struct Entry {
   uint64_t store, session, uid, nonce, link, step;
   int64_t at;
   uint32_t account, balance;
+  bool may_overtake, overtaken;
 };
 #ifdef RELEASE_0_4_0  // It has no ages, order or mirror. Its entries say so by an age of all ones.
 #define SINCE_0_5_0(now, before) before
 #else
 #define SINCE_0_5_0(now, before) now
 #endif
+#define MARK(mark) SINCE_0_5_0(mark, false)
 struct State {
   uint32_t count, chain;
   uint64_t uid;
@@ -53,14 +55,15 @@ void log_line(sv l) {
 }
 std::string line(uint64_t name, uint64_t number, bool damaged, sv bytes) {
   Entry e = as<Entry>(bytes);
-  char b[400];
+  char b[420];
   if (bytes.size() < sizeof e || (bytes.size() > sizeof e && !sound(bytes.substr(sizeof e))))
     e.what = 'X';
-  return {b, (size_t)sprintf(
-                 b, "%c %lu %lu %ld %d %u %d %d %d %u %u %u %lu %lu %lu %lu %lu %lu %ld %u %u\n",
-                 e.what, name, number, now(), damaged, e.mark.rid, e.code, e.sent, e.peer_closed,
-                 e.number, e.size, e.age, e.store, e.session, e.uid, e.nonce, e.link, e.step, e.at,
-                 e.account, e.balance)};
+  return {b,
+          (size_t)sprintf(
+              b, "%c %lu %lu %ld %d %u %d %d %d %u %u %u %lu %lu %lu %lu %lu %lu %ld %u %u %d %d\n",
+              e.what, name, number, now(), damaged, e.mark.rid, e.code, e.sent, e.peer_closed,
+              e.number, e.size, e.age, e.store, e.session, e.uid, e.nonce, e.link, e.step, e.at,
+              e.account, e.balance, e.may_overtake, e.overtaken)};
 }
 void to_back_end(sv lines) {
   static int books = open((getenv("LEDGER_BOOKS") + std::to_string(getpid())).c_str(),
@@ -166,10 +169,10 @@ void from_issuer(Tx& tx, uint64_t link, sv m, Entry e) {
   tx.book(e);
 }
 template <class Tx>
-void due(Tx& tx, sv name, sv value, bool doubtful) {
+void due(Tx& tx, sv name, sv value, bool doubtful, bool may_overtake) {
   uint32_t rid = atoll(std::string(name.substr(1)).c_str());
   Open o = as<Open>(value);
-  Entry e{.mark = mark(rid, OF_OTHER), .peer_closed = doubtful};
+  Entry e{.mark = mark(rid, OF_OTHER), .peer_closed = doubtful, .may_overtake = may_overtake};
   if (name[0] == 'p')
     e.what = 'T', answer(tx, o.session, o.head, TIMED_OUT, e), owe(tx, o.session, -1),
     undo(tx, rid, e);
@@ -270,7 +273,9 @@ int with_handlers(const ServerOptions& o, unsigned workers, bool whole) {
   auto take = [](Connection& c, sv m) {
     Callback tx{c.server(), &c};
     Entry e{.peer_closed = SINCE_0_5_0(c.peer_closed(), false),
-            .age = SINCE_0_5_0((uint32_t)c.input_age().count(), ~0u)};
+            .age = SINCE_0_5_0((uint32_t)c.input_age().count(), ~0u),
+            .may_overtake = MARK(c.may_overtake()),
+            .overtaken = MARK(c.overtaken())};
     c.outbound() ? from_issuer(tx, c.id(), m, e)
                  : from_terminal(tx, c.id(), as<State>(c.state()), m, e);
   };
@@ -308,14 +313,17 @@ int with_handlers(const ServerOptions& o, unsigned workers, bool whole) {
   h.on_timer = [](Connection& c) {
     Callback tx{c.server(), &c};
     Head h = as<State>(c.state()).later;
-    Entry e{.mark = mark(h.mark.rid, OF_OTHER), .what = h.type == OFFER ? 'Z' : 'K'};
+    Entry e{.mark = mark(h.mark.rid, OF_OTHER),
+            .what = h.type == OFFER ? 'Z' : 'K',
+            .may_overtake = MARK(c.may_overtake())};
     if (h.type != OFFER) answer(tx, c.id(), h, DONE, e);
     tx.book(e);
   };
   h.on_due = [](Server& s, const DueRow& r) {
     Callback tx{s, nullptr};
     r.key[0] == 'r' ? deliver(s.table(), r.key, r.value)
-                    : due(tx, r.key, r.value, r.stale || SINCE_0_5_0(r.may_repeat, false));
+                    : due(tx, r.key, r.value, r.stale || SINCE_0_5_0(r.may_repeat, false),
+                          MARK(r.may_overtake));
   };
   h.on_records = [](std::span<const Record> all) -> size_t {
     if (ctl()->back_end_down) return 0;
@@ -352,7 +360,9 @@ int with_steps(const ServerOptions& o, int threads) try {
           for (auto& r : step.rows("holdfast/")) log_line("UNDELIVERED " + r.key);
         });
         Entry e{.peer_closed = SINCE_0_5_0(id && step.peer_closed(), false),
-                .age = SINCE_0_5_0((uint32_t)step.age().count(), ~0u)};
+                .age = SINCE_0_5_0((uint32_t)step.age().count(), ~0u),
+                .may_overtake = MARK(step.may_overtake()),
+                .overtaken = MARK(step.overtaken())};
         switch (step.kind()) {
           case Step::Kind::opened:
             tx.book({.what = 'O',
@@ -386,9 +396,10 @@ int with_steps(const ServerOptions& o, int threads) try {
                      .uid = as<State>(step.state()).uid});
             break;
           case Step::Kind::due:
-            step.key()[0] == 'r' ? deliver(step, std::string(step.key()), std::string(step.bytes()))
-                                 : due(tx, std::string(step.key()), std::string(step.bytes()),
-                                       step.stale() || SINCE_0_5_0(step.may_repeat(), false));
+            step.key()[0] == 'r'
+                ? deliver(step, std::string(step.key()), std::string(step.bytes()))
+                : due(tx, std::string(step.key()), std::string(step.bytes()),
+                      step.stale() || SINCE_0_5_0(step.may_repeat(), false), e.may_overtake);
             break;
           default:
             break;
