@@ -19,7 +19,10 @@ Status: partly fixed
 **Fix.** There is a way after all. OpenSSL's "TRUSTED CERTIFICATE" can mark a root as rejected, and such a root settles the doubt without being trusted. The refusal and the manual now give the command.
 `test_a_root_that_is_marked_as_rejected_settles_the_doubt_and_is_not_trusted` in `tests/tls/test_trust.py` shows it. It passed at once, since no code had to change.
 
-**Left.** The refusal still comes with the first revocation, unless the operator has added that root. Going on would admit a peer below a revoked authority, and nothing in the file tells the two cases apart.
-Refusing while the list is still empty would stop gateways that work today, and refusing only the partner's chains would shut its terminals out with no failed start to show it.
+A standby or a new worker that finds such a doubt now treats the doubted authority, and those below it, as revoked, and logs why. It serves all other peers, where it used to refuse every handshake.
+`test_a_standby_refuses_only_the_chains_that_a_new_list_puts_in_doubt` failed before.
 
-**Script.** `first_revocation_stops_all.py`, with `MODE=start` or `MODE=standby`. With a standby, 5c613f5 fails it for TL18 instead.
+**Left.** A start is still refused at the first revocation, and a takeover shuts the partner's terminals out, unless the operator has added that root. Going on would admit a peer below a revoked authority, and nothing in the file tells the two cases apart.
+Refusing while the list is still empty would stop gateways that work today, and a start that refused only the partner's chains would shut its terminals out with no failed start to show it.
+
+**Script.** `first_revocation_stops_all.py`, with `MODE=start` or `MODE=standby`. With a standby it now holds, and 5c613f5 fails it for TL18.

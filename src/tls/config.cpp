@@ -158,6 +158,7 @@ void Config::trust(const std::filesystem::path& authorities) {
   } else {
     trusted = pointers_to(files_.at(authorities).certificates);
     require_in(files_.at(authorities), authorities, !trusted.empty(), "certificate");
+    files_.keep_open(authorities);
   }
   for (X509* const each : trusted) {
     require_usable(X509_STORE_add_cert(SSL_CTX_get_cert_store(context()), each) == 1,
@@ -168,8 +169,6 @@ void Config::trust(const std::filesystem::path& authorities) {
     if (!path.empty()) std::ranges::copy(pointers_to(files_.at(path).lists), back_inserter(lists));
   }
   revocations_ = Revocations(std::move(lists), std::move(trusted));
-  const std::string doubt = revocations_.doubt();
-  require_option(doubt.empty(), fmt::format("cannot use {}: {}", authorities.string(), doubt));
   // An authority need not be a root.
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context()), X509_V_FLAG_PARTIAL_CHAIN);
   require_usable(SSL_CTX_set_app_data(context(), this) == 1, "OpenSSL");

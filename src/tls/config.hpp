@@ -31,6 +31,8 @@ class Config {
   [[nodiscard]] const TlsOptions& options() const { return options_; }
   [[nodiscard]] const Files& files() const { return files_; }
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
+  // Why it refuses the peers of an authority that no list names, if it does.
+  [[nodiscard]] const std::string& doubt() const { return revocations_.doubt(); }
   [[nodiscard]] bool takes_common_name() const {
     return options_.server_name.starts_with(kCommonName);
   }

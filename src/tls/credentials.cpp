@@ -179,7 +179,10 @@ Credentials Credentials::read(const std::filesystem::path& path) {
     throw std::invalid_argument(
         fmt::format("TLS: cannot read {}: {}", path.string(), cause.message()));
   }
-  const std::string bytes{std::istreambuf_iterator<char>(file), {}};
+  return parse({std::istreambuf_iterator<char>(file), {}}, path);
+}
+
+Credentials Credentials::parse(const std::string& bytes, const std::filesystem::path& path) {
   Credentials found;
   try {
     for (const std::string& block : pem_blocks_in(take_der(found, bytes))) {

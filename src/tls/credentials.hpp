@@ -15,6 +15,8 @@ struct Credentials {
   // The file is PEM, DER, PKCS #7 or PKCS #12. Throws std::invalid_argument if it cannot be read or
   // any part is damaged, so that nothing is passed over in silence.
   static Credentials read(const std::filesystem::path& path);
+  // The same for the contents of that file.
+  static Credentials parse(const std::string& bytes, const std::filesystem::path& path);
 
   std::vector<Certificate> certificates;
   std::vector<RevocationList> lists;

@@ -1,8 +1,35 @@
 #include "tls/files.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <string>
+
+#include "base/descriptors.hpp"
 
 namespace holdfast::tls {
+namespace {
+
+// Nothing unless the path still leads to that open file, and it can be read.
+std::optional<std::string> bytes_through(int kept, const std::filesystem::path& path) {
+  struct stat held{};
+  struct stat named{};
+  if (fstat(kept, &held) != 0 || stat(path.c_str(), &named) != 0 || held.st_dev != named.st_dev ||
+      held.st_ino != named.st_ino) {
+    return std::nullopt;
+  }
+  std::string bytes;
+  for (std::array<char, 4096> part{};;) {
+    const ssize_t count = pread(kept, part.data(), part.size(), static_cast<off_t>(bytes.size()));
+    if (count < 0) return std::nullopt;
+    if (count == 0) return bytes;
+    bytes.append(part.data(), static_cast<std::size_t>(count));
+  }
+}
+
+}  // namespace
 
 const Credentials& Files::at(const std::filesystem::path& path) {
   if (!files_.contains(path)) files_.emplace(path, read(path));
@@ -15,8 +42,26 @@ bool Files::renew(const std::filesystem::path& path) {
   File& file = found->second;
   const std::optional<Stamp> stamp = stamp_of(file.absolute);
   if (!stamp || stamp == file.stamp) return false;
-  file = read(file.absolute);
+  if (const auto bytes =
+          file.kept ? bytes_through(file.kept->get(), file.absolute) : std::nullopt) {
+    file.contents = std::make_shared<const Credentials>(Credentials::parse(*bytes, file.absolute));
+    file.stamp = stamp;
+  } else {
+    file = read(file.absolute);
+  }
   return true;
+}
+
+void Files::keep_open(const std::filesystem::path& path) {
+  File& file = files_.at(path);
+  struct stat status{};
+  if (file.kept || !file.stamp || geteuid() != 0 || stat(file.absolute.c_str(), &status) != 0 ||
+      (status.st_mode & S_IROTH) != 0) {
+    return;
+  }
+  plug_standard_descriptors();
+  file.kept = std::make_shared<const UniqueFd>(
+      open(file.absolute.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
 
 // A pipe can be read only once, and a descriptor's number may pass to another file.

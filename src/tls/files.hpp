@@ -7,6 +7,7 @@
 #include <optional>
 #include <tuple>
 
+#include "holdfast/unique_fd.hpp"
 #include "tls/credentials.hpp"
 
 namespace holdfast::tls {
@@ -19,6 +20,9 @@ class Files {
   const Credentials& at(const std::filesystem::path& path);
   // Reads it again, and returns true, if it is seen to have changed.
   bool renew(const std::filesystem::path& path);
+  // So that this process can still read a file of root's once it has given up root, unless another
+  // file takes its name. REQUIRES: at() has read it.
+  void keep_open(const std::filesystem::path& path);
 
  private:
   // The inode, the size, and the time of the last write in seconds and nanoseconds.
@@ -27,6 +31,7 @@ class Files {
     std::filesystem::path absolute;
     std::optional<Stamp> stamp;
     std::shared_ptr<const Credentials> contents;
+    std::shared_ptr<const UniqueFd> kept;
   };
 
   static std::optional<Stamp> stamp_of(const std::filesystem::path& path);

@@ -30,6 +30,10 @@ Tls Renewal::of(const Tls& old, const std::function<void(std::string_view)>& com
     complain(fmt::format("{}. Every handshake is refused until a restart", error.what()));
     config = std::make_shared<const Config>(role, options, config->files(), error.what());
   }
+  if (!config->doubt().empty()) {
+    complain(fmt::format("TLS: in {}, {}. The peers of any such authority are refused until then",
+                         options.authorities.string(), config->doubt()));
+  }
   return Tls(config);
 }
 

@@ -32,6 +32,19 @@ std::string in_words(const X509_NAME* name) {
 
 Revocations::Revocations(std::vector<X509_CRL*> lists, std::vector<X509*> trusted)
     : lists_(std::move(lists)), trusted_(std::move(trusted)) {
+  withdraw_revoked();
+  std::vector<X509*> doubted;
+  for (X509* const each : trusted_) {
+    std::string doubt = doubt_about(each);
+    if (doubt.empty()) continue;
+    doubted.push_back(each);
+    if (doubt_.empty()) doubt_ = std::move(doubt);
+  }
+  revoked_.insert(revoked_.end(), doubted.begin(), doubted.end());
+  withdraw_revoked();
+}
+
+void Revocations::withdraw_revoked() {
   // An issuer may have a second certificate that is not revoked, and then its subjects stand.
   const auto is_revoked = [&](X509* subject) {
     const auto issued_it = [&](X509* each) { return is_named_by(each, subject); };
@@ -53,22 +66,20 @@ bool Revocations::cover(X509* certificate) const {
   return std::ranges::any_of(lists_, names_it) || std::ranges::any_of(revoked_, is_it);
 }
 
-std::string Revocations::doubt() const {
+std::string Revocations::doubt_about(X509* authority) const {
   for (X509_CRL* const list : lists_) {
     if (sk_X509_REVOKED_num(X509_CRL_get_REVOKED(list)) <= 0) continue;
     const X509_NAME* const author = X509_CRL_get_issuer(list);
-    for (X509* const each : trusted_) {
-      if (X509_check_ca(each) == 0 || X509_self_signed(each, 0) == 1 ||
-          signer_in(trusted_, each) != nullptr || !may_be_far_above(author, each)) {
-        continue;
-      }
-      return fmt::format(
-          "the revocation list of {} may name {}, which issued {}. Add the certificates of both, "
-          "even if they are revoked. Pass one that is not to be trusted through `openssl x509 "
-          "-addreject anyExtendedKeyUsage`",
-          in_words(author), in_words(X509_get_issuer_name(each)),
-          in_words(X509_get_subject_name(each)));
+    if (X509_check_ca(authority) == 0 || X509_self_signed(authority, 0) == 1 ||
+        signer_in(trusted_, authority) != nullptr || !may_be_far_above(author, authority)) {
+      continue;
     }
+    return fmt::format(
+        "the revocation list of {} may name {}, which issued {}. Add the certificates of both, "
+        "even if they are revoked. Pass one that is not to be trusted through `openssl x509 "
+        "-addreject anyExtendedKeyUsage`",
+        in_words(author), in_words(X509_get_issuer_name(authority)),
+        in_words(X509_get_subject_name(authority)));
   }
   return {};
 }

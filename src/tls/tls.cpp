@@ -1,5 +1,9 @@
 #include "holdfast/tls.hpp"
 
+#include <fmt/format.h>
+
+#include <stdexcept>
+
 #include "base/secrets.hpp"
 #include "tls/config.hpp"
 
@@ -9,7 +13,10 @@ namespace {
 std::shared_ptr<const tls::Config> configure(tls::Role role, const TlsOptions& options) {
   forbid_core_dumps();
   const tls::ExitGate gate;
-  return std::make_shared<const tls::Config>(role, options);
+  auto config = std::make_shared<const tls::Config>(role, options);
+  if (config->doubt().empty()) return config;
+  throw std::invalid_argument(
+      fmt::format("TLS: cannot use {}: {}", options.authorities.string(), config->doubt()));
 }
 
 }  // namespace

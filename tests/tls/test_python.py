@@ -3,6 +3,7 @@ import ctypes
 import os
 import re
 import select
+import signal
 import socket
 import struct
 import subprocess
@@ -478,3 +479,55 @@ def test_a_stale_row_gives_back_nothing_to_send_again(site, record):
         assert (stream.error.status.name, stream.unsent) == (
             "STALE_STORE" if record == "kept" else "GONE", b"")
         assert stream.unsent_in_doubt == b"pay 100\n"
+
+
+AFTER_ROOT = """
+import ctypes, os, sys
+ctypes.CDLL(sys.argv[1])
+import holdfast
+options = holdfast.ServerOptions(
+    listen=sys.argv[2], directory=sys.argv[3], framing=holdfast.Framing.delimiter(b"\\n"),
+    store_key=sys.argv[4], tls=holdfast.Tls.server(*sys.argv[5:7], authorities=sys.argv[7]))
+os.setgid(65534), os.setuid(65534)
+
+class App(holdfast.Handler):
+    def on_message(self, connection, frame):
+        connection.send(b"%d\\n" % os.getpid())
+
+sys.exit(holdfast.serve(options, App(), 1))
+"""
+
+
+@pytest.mark.parametrize("in_place", [True, False])
+def test_a_program_that_gave_up_root_admits_no_newly_revoked_client(rig, site, in_place):
+    """It can still read the file that it read as root, but not another of that name."""
+    stolen, kept = (site.authority.issue("till") for _ in range(2))
+    trusted, home = rig.dir / "trusted.pem", rig.dir / "home"
+    trusted.touch(0o600)
+    trusted.write_bytes(site.authority.file.read_bytes())
+    home.mkdir()
+    for path in home, site.store_key:
+        os.chown(path, 65534, 65534)
+    rig.write_config(service='user = "nobody"')
+    rig.cli("reload")
+    server = rig.spawn(sys.executable, "-B", "-c", AFTER_ROOT,
+                       Path(program("../lib"), "libholdfast.so.0"), endpoint(HOST), home / "store",
+                       site.store_key, *site.identity, trusted,
+                       cwd=Path(holdfast.__file__).parents[1])
+    server.wait_for("serving with")
+    old = site.peer(identity=stolen).shake_hands()
+    worker = old.ask("who")
+    if not in_place:
+        trusted.unlink()
+        trusted.touch(0o600)
+    trusted.write_bytes(site.authority.file.read_bytes() + site.authority.revoke(stolen[0]))
+    os.kill(int(worker), signal.SIGKILL)
+    assert old.ask("who") != worker
+
+    def is_served(identity):
+        try:
+            return site.peer(identity=identity).shake_hands().ask("who").isdigit()
+        except ConnectionResetError:
+            return False
+
+    assert [is_served(stolen), is_served(kept)] == [False, in_place]

@@ -193,3 +193,20 @@ def test_a_lax_host_lets_in_no_more_than_the_policy_lists(rig, site, policy, exp
     site.start_testbed(server_authorities=rig.dir / "root.pem", server_policy=policy,
                        openssl_conf=site.lax_host())
     assert list(filter(takes, tills)) == expected
+
+
+def test_a_standby_refuses_only_the_chains_that_a_new_list_puts_in_doubt(rig, site):
+    own, trusted = site.authority, rig.dir / "trusted.pem"
+    regional = Authority(rig.dir, "regional", own)  # The file lacks it.
+    issuing = Authority(rig.dir, "issuing", regional)
+    lowest = Authority(rig.dir, "lowest", issuing)
+    trusted.write_bytes(b"".join(each.file.read_bytes() for each in (own, lowest, issuing)))
+    active = site.start_testbed(server_authorities=trusted)
+    standby = site.start_testbed(until="standing by", standby=1, server_authorities=trusted)
+    with trusted.open("ab") as more:
+        more.write(own.revoke(regional.file))
+    active.kill()
+    standby.wait_for("serving")
+    served = [is_served(site, each.issue("till")) for each in (own, issuing, lowest)]
+    assert served == [True, False, False]
+    assert "may name /CN=regional, which issued /CN=issuing" in standby.output()
