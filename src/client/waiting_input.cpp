@@ -120,7 +120,8 @@ void note_if_lapsed(client::Shim& shim, const protocol::Waiting& waiting) {
   }
 }
 
-// What the next table is going to presume. See protocol::presume_wait().
+// What the next table is going to presume: that input is owed, and that the peer has kept more
+// back. See protocol::refill().
 std::optional<Status> presumed(client::Shim& shim, const WaitingInput::Name& session) {
   const auto records = shim.link().records();
   const auto record = records->find(session.id);
@@ -133,7 +134,9 @@ std::optional<Status> presumed(client::Shim& shim, const WaitingInput::Name& ses
                 .waits_since = since,
                 .uncommitted_since = since,
                 .arrived = Status::kUnknown,
-                .debt = {since}};
+                .debt = {since},
+                .backlog_since = since,
+                .hidden_since = since};
 }
 
 }  // namespace

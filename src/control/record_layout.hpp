@@ -128,7 +128,7 @@ struct RecordHeader {
 
 // Words at the end of the header, by their offsets. Each is zero in a new file.
 enum class HeaderWord : std::uint8_t {
-  // The daemon's: the oldest stored input that is unhandled and no longer waited for, or zero.
+  // The daemon's: the oldest input that is unhandled and no longer waited for, or zero.
   // If it is negative, the table does not list all such input, which came before minus that time.
   lapsed_since = 72,
   overtaken_before = 80,  // The owners'. See WaitingInput::note_overtaking().

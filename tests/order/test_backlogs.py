@@ -1,4 +1,5 @@
 """Nothing overtakes input that Holdfast has kept in its sender's own buffer."""
+import select
 import socket
 import time
 
@@ -6,19 +7,23 @@ import pytest
 from harness import wait_until
 from harness.rig import Rig
 from test_connections import both_kinds, every_kind, send_reversal
-from tills_and_book import Caller, Tills
+from tills_and_book import QUIET_SECONDS, Caller, Tills
 
 # Longer than a deadline of half a second, and than the second that an absence adds to it.
 OVERDUE_SECONDS = 2
 SO_SNDBUFFORCE = 32
 
 
-def cut_off_data(rig: Rig, caller: Caller) -> None:
-    """The path loses that caller's data, and still carries its empty segments."""
+def cut_off(rig: Rig, caller: Caller, match: str = "") -> None:
     port = caller.socket.getsockname()[1]
     rig.net.router.run("nft", "add table inet loss; add chain inet loss data "
                        "{ type filter hook forward priority 0; }; "
-                       f"add rule inet loss data tcp sport {port} tcp flags & psh != 0 drop")
+                       f"add rule inet loss data tcp sport {port} {match} drop")
+
+
+def cut_off_data(rig: Rig, caller: Caller) -> None:
+    """The path loses that caller's data, and still carries its empty segments."""
+    cut_off(rig, caller, "tcp flags & psh != 0")
 
 
 def mend(rig: Rig) -> None:
@@ -100,6 +105,28 @@ def test_a_reversal_waits_for_a_payment_that_a_move_may_have_dropped(rig: Rig) -
     payer.say("payment")
     resize(rig)
     reverser = send_reversal(tills, 0)
+    mend(rig)
+    reverser.socket.settimeout(60)
+    reverser.hear()
+    assert tills.verbs() == ["hello", "payment", "reversal"]
+
+
+@every_kind
+def test_it_goes_on_waiting_while_its_worker_has_yet_to_join_a_new_table(rig: Rig,
+                                                                         kind: str) -> None:
+    tills = Tills(rig, kind)
+    till, payer = tills.start(), tills.call()
+    payer.ask("hello")
+    cut_off_data(rig, payer)
+    payer.say("payment")
+    resize(rig)
+    reverser = send_reversal(tills, 0)
+    till.freeze()
+    rig.drop_state()
+    tills.daemon.freeze()
+    till.thaw()
+    select.select([reverser.socket], [], [], QUIET_SECONDS)
+    tills.daemon.thaw()
     mend(rig)
     reverser.socket.settimeout(60)
     reverser.hear()
@@ -245,6 +272,26 @@ def test_both_are_marked_if_a_crowd_is_not_asked(rig: Rig) -> None:
     assert reverser.hear()[0].startswith("reversal+ahead")
     mend(rig)
     wait_until(lambda: "payment+late" in tills.verbs(), "the marked payment", 60)
+
+
+def test_a_redial_that_is_slow_to_speak_is_marked_for_a_silent_terminal(rig: Rig) -> None:
+    def handled_before() -> float:
+        """The daemon's word in the file of version records."""
+        with open(rig.dir / "control.sock.gateway.records", "rb") as records:
+            return int.from_bytes(records.read(128)[120:], "little") / 1000
+
+    rig.env["ORDER_LIMIT_MS"] = "0"
+    tills = Tills(rig, "handler")
+    tills.start()
+    payer = tills.call()
+    payer.ask("hello")
+    cut_off(rig, payer)
+    payer.say("payment")
+    resize(rig)
+    assert tills.call().ask("reversal")[0] == "reversal+ahead"
+    slow, opened = tills.call(), time.monotonic()
+    wait_until(lambda: handled_before() > opened, "a sweep")
+    assert slow.ask("reversal")[0] == "reversal+ahead"
 
 
 def test_a_row_waits_for_an_answer_behind_a_second_pause(rig: Rig) -> None:

@@ -15,11 +15,12 @@ class HandledMarks {
   void add(const protocol::Session& s, Millis began_at) {
     order::HandledMark& mark = marks_[s.service];
     if (protocol::has_lapsed(s.forerunner, began_at)) {
-      add_lapsed(s.service, s.forerunner.wait);
+      add_lapsed(s.service, s.forerunner.wait.owed_since);
     } else if (s.forerunner.wait.owed_since > 0) {
       mark.add_owed(time_of(s.forerunner.wait.owed_since));
     }
-    if (protocol::has_lapsed(s, began_at)) return add_lapsed(s.service, s.wait);
+    if (protocol::has_lapsed(s, began_at)) return add_lapsed(s.service, s.wait.owed_since);
+    if (!s.facts.agreed.outbound) add_lapsed(s.service, protocol::unheard_since(s, began_at));
     if (s.wait.owed_since > 0) mark.add_owed(time_of(s.wait.owed_since));
     if (protocol::hides_input(s, began_at)) mark.add_owed(time_of(s.wait.began_at));
     if (const Millis since = protocol::hidden_since(s, began_at)) mark.add_owed(time_of(since));
@@ -62,10 +63,11 @@ class HandledMarks {
     return !filter::is_leftover(s.phase) && s.in.committed < (is_open ? s.in.fin : b.sent);
   }
 
+  // Input that is no longer waited for. Later connections still need their surveys, to be marked.
   // It is kept apart, since after a table loss the mark dates all input.
-  void add_lapsed(u8 service, const protocol::Wait& wait) {
+  void add_lapsed(u8 service, Millis since) {
     Millis& oldest = lapsed_since_[service];
-    if (wait.owed_since > 0 && (oldest == 0 || wait.owed_since < oldest)) oldest = wait.owed_since;
+    if (since > 0 && (oldest == 0 || since < oldest)) oldest = since;
   }
 
   static order::Time time_of(Millis time) { return order::Time(std::chrono::milliseconds(time)); }

@@ -1,0 +1,17 @@
+# BV3. A redial that is slow to speak passes a silent terminal with no mark
+
+Status: partly fixed
+
+**Found by** reading, in the search for other forms of [BV2](BV2-table-loss-in-a-stall-hides-a-payment.md), and then by a test.
+
+**How it shows.** A terminal may have a payment that we have kept back, and answers no probe, so new connections from its address go ahead with `may_overtake`. One that waited 4 s between dialling and reversing had no mark. One that had the mark had lost it 12 s later, although the payment had still not come.
+
+**Cause.** A connection that opened before the daemon's mark of handled input needs no survey. That mark moves past a backlog which is no longer waited for.
+
+**Fix.** Such a backlog now counts in the word that already keeps the surveys going for a store that has been away too long.
+
+**What is left.** A table loss forgets which terminals were silent. A connection that had opened before it can then lose its mark.
+
+**Test.** `test_a_redial_that_is_slow_to_speak_is_marked_for_a_silent_terminal` failed without the fix.
+
+**Cost.** While any terminal of the service is silent in this way, a connection that is slow to speak has a survey too, as one that speaks at once always has.
