@@ -117,9 +117,14 @@ def test_it_goes_on_waiting_while_its_worker_has_yet_to_join_a_new_table(rig: Ri
     tills = Tills(rig, kind)
     till, payer = tills.start(), tills.call()
     payer.ask("hello")
+    till.kill()
+    payer.say("heartbeat")
+    wait_for_retransmission(payer)
+    time.sleep(0.25)  # The first retransmission can come before the ACK counts as late.
     cut_off_data(rig, payer)
     payer.say("payment")
-    resize(rig)
+    till = tills.start()
+    assert payer.hear()[0] == "heartbeat"
     reverser = send_reversal(tills, 0)
     till.freeze()
     rig.drop_state()
@@ -130,7 +135,7 @@ def test_it_goes_on_waiting_while_its_worker_has_yet_to_join_a_new_table(rig: Ri
     mend(rig)
     reverser.socket.settimeout(60)
     reverser.hear()
-    assert tills.verbs() == ["hello", "payment", "reversal"]
+    assert tills.verbs() == ["hello", "heartbeat", "payment", "reversal"]
 
 
 def test_a_reversal_waits_for_a_payment_on_a_connection_without_an_entry(rig: Rig) -> None:
