@@ -33,4 +33,10 @@ The test is `test_an_accepted_plain_start_without_the_daemon_outdates_earlier_ba
 
 A trace that named the opening instead would have had the real store refused after a trial of its backup, although it had served on.
 
-**What is left.** The trace is not seen from another container, or by a server that runs as another user.
+**Other users and containers.** The trace is now an empty file whose name has the position, and a hash of that with the id of the service's version records. Only root, the service and a reader of the store
+know that id, so a trace with the right hash counts whoever owns it, and nobody can take its name beforehand. It is also left beside the daemon's socket, which a container shares with its host.
+`test_a_plain_start_of_another_user_or_container_outdates_earlier_backups` failed in both forms before, and `test_a_trace_that_another_user_has_made_up_refuses_nothing` guards the hash.
+Each start now lists those two folders.
+
+**What is left.** A container may have its own `/dev/shm` and no right to write beside the socket. Its server can then change nothing on the host but the store, so after a restore of both copies the host
+is byte for byte as it was before that start, and no program can tell. A mirror that is left out of the restore shows it, and so does a high-water mark.

@@ -84,6 +84,13 @@ Trailer trailer_of(std::string_view encrypted) {
 
 }  // namespace
 
+std::uint64_t digest_of(std::string_view bytes) {
+  std::array<std::uint64_t, 4> digest{};
+  require(EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()),
+                     nullptr, EVP_sha256(), nullptr) == 1);
+  return digest[0];
+}
+
 KeyId id_of(const Key& key) {
   KeyId id = kNoKey;
   std::memcpy(&id, derive(key, "holdfast key id").data(), sizeof id);

@@ -21,6 +21,8 @@ namespace holdfast {
 using KeyId = std::uint32_t;
 constexpr KeyId kNoKey = 0;
 KeyId id_of(const Key& key);
+// The first eight bytes of their SHA-256.
+std::uint64_t digest_of(std::string_view bytes);
 
 // The key for what is written, if any, and keys that older data may still need.
 class Keys {

@@ -96,8 +96,8 @@ bool Admission::keeps_numbers(const Copy& copy) const {
 
 Opening Admission::next_opening(const Copy& copy, std::uint64_t now_us,
                                 const Births& births) const {
-  const std::uint64_t highest =
-      std::max({copy.position(), copy.reach(), witness_.mark, witness_.high_water.value_or(0)});
+  const std::uint64_t highest = std::max({copy.position(), copy.reach(), witness_.mark,
+                                          witness_.high_water.value_or(0), witness_.left_after});
   const std::uint64_t start = now_us > highest ? now_us : highest + kLeap;
   Opening next = copy.last;
   next.base = start - copy.sequence;

@@ -38,7 +38,7 @@ recovery::Witness witness_of(Owner& owner, const ServerOptions& options, std::ui
                             .sequence = marks.get(Mark::application),
                             .forked = host::BacklogMark::of(marks.get(Mark::backlog)).forked,
                             .given_up = is_given_up(marks) && any_store_has_acted(owner),
-                            .left_after = read_plain_trace(store_id)};
+                            .left_after = PlainTraces(options, store_id).read(marks.file_id())};
   for (const Address& place : marks.places()) {
     witness.places.push_back(std::uint64_t{store::checksum(place.to_string())} + 1);
   }

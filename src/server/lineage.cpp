@@ -60,9 +60,9 @@ void Lineage::batch_is_durable(std::uint64_t position) {
 void Lineage::update_plain_trace(const recovery::Copy& found) const try {
   const recovery::Witness& witness = examiner_->admission().witness();
   if (witness.records_file != 0) {
-    if (witness.left_after != 0) remove_plain_trace(store_id_);
+    if (witness.left_after != 0) PlainTraces(options_, store_id_).remove();
   } else if (found.last.start != 0 && found.last.frozen != found.last.start) {
-    leave_plain_trace(store_id_, found.reach());
+    PlainTraces(options_, store_id_).leave(found.reach(), found.last.records_file);
   }
 } catch (const std::system_error& error) {
   log_("warning: a backup from before this plain start may pass for current: {}", error.what());

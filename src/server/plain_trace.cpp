@@ -4,42 +4,71 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <charconv>
+
 #include "base/check.hpp"
-#include "base/file.hpp"
-#include "store/format.hpp"
+#include "base/cipher.hpp"
+#include "server/tenure.hpp"
 
 namespace holdfast::server {
 namespace {
 
-std::string path_of(std::uint64_t store_id) {
-  return fmt::format("/dev/shm/holdfast-plain-{:016x}", store_id);
-}
-
-// Anybody can make a file there, so only this user's own counts.
-UniqueFd open_trace(std::uint64_t store_id, int flags) {
-  UniqueFd file(open(path_of(store_id).c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
+bool is_own(const std::filesystem::path& file) {
   struct stat status{};
-  if (!file || fstat(file.get(), &status) < 0) return {};
-  if (status.st_uid == geteuid() && S_ISREG(status.st_mode) && status.st_nlink == 1) return file;
-  file.reset();
-  errno = EPERM;
-  return file;
+  return lstat(file.c_str(), &status) == 0 && status.st_uid == geteuid() &&
+         S_ISREG(status.st_mode) && status.st_nlink == 1;
 }
 
 }  // namespace
 
-void leave_plain_trace(std::uint64_t store_id, std::uint64_t position) {
-  if (read_plain_trace(store_id) >= position) return;
-  const UniqueFd file = open_trace(store_id, O_WRONLY | O_CREAT);
-  write_at(check(file.get(), "create {}", path_of(store_id)), store::bytes_of(position), 0);
+// A container has shared memory of its own, and may have the socket's folder from the host.
+PlainTraces::PlainTraces(const ServerOptions& options, std::uint64_t store_id)
+    : folders_{"/dev/shm", std::filesystem::path(socket_of(options)).parent_path() / "."},
+      prefix_(fmt::format("holdfast-plain-{:016x}-", store_id)) {}
+
+std::string PlainTraces::name_for(std::uint64_t position, std::uint64_t records_file) const {
+  const std::string claim = fmt::format("{}{:016x}", prefix_, position);
+  return fmt::format("{}-{:016x}", claim, digest_of(fmt::format("{} {}", claim, records_file)));
 }
 
-std::uint64_t read_plain_trace(std::uint64_t store_id) {
-  const UniqueFd file = open_trace(store_id, O_RDONLY);
-  std::uint64_t position = 0;
-  return file && read(file.get(), &position, sizeof position) == sizeof position ? position : 0;
+std::vector<std::filesystem::path> PlainTraces::list() const {
+  std::vector<std::filesystem::path> files;
+  for (const std::filesystem::path& folder : folders_) {
+    std::error_code unlisted;
+    for (std::filesystem::directory_iterator entry(folder, unlisted), end; entry != end;
+         entry.increment(unlisted)) {
+      if (entry->path().filename().native().starts_with(prefix_)) files.push_back(entry->path());
+    }
+  }
+  return files;
 }
 
-void remove_plain_trace(std::uint64_t store_id) { unlink(path_of(store_id).c_str()); }
+void PlainTraces::leave(std::uint64_t position, std::uint64_t records_file) const {
+  const std::string name = name_for(position, records_file);
+  bool is_left = false;
+  for (const std::filesystem::path& folder : folders_) {
+    const UniqueFd file(open((folder / name).c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    is_left |= file || errno == EEXIST;
+  }
+  if (!is_left) check(-1, "create {} in /dev/shm or beside the daemon's socket", name);
+}
+
+std::uint64_t PlainTraces::read(std::uint64_t records_file) const {
+  std::uint64_t highest = 0;
+  for (const std::filesystem::path& file : list()) {
+    const std::string name = file.filename();
+    std::uint64_t position = 0;
+    std::from_chars(name.data() + prefix_.size(), name.data() + name.size(), position, 16);
+    const bool is_proved = records_file != 0 && name == name_for(position, records_file);
+    if (is_proved || is_own(file)) highest = std::max(highest, position);
+  }
+  return highest;
+}
+
+// Another user's may stay, and says nothing that the marks do not.
+void PlainTraces::remove() const {
+  for (const std::filesystem::path& file : list()) unlink(file.c_str());
+}
 
 }  // namespace holdfast::server

@@ -56,9 +56,10 @@ bool cannot_lead(const std::filesystem::path& copy) {
 }
 
 bool only_mirror_works(const ServerOptions& options) {
-  const bool is_unmounted =
-      store::twin_is_unmounted(options.mirror, options.directory) ||
-      store::twin_is_unmounted(store_path(options.mirror, 0), store_path(options.directory, 0));
+  const bool is_unmounted = mirrored_stores(options).empty()
+                                ? store::twin_is_unmounted(options.mirror, options.directory)
+                                : store::twin_is_unmounted(store_path(options.mirror, 0),
+                                                           store_path(options.directory, 0));
   return (is_unmounted || cannot_lead(options.directory)) && !cannot_lead(options.mirror) &&
          (is_store(options.mirror) || !mirrored_stores(options).empty());
 }
@@ -67,13 +68,6 @@ bool leads(const std::filesystem::path& copy) try {
   return store::Lease::has_had_holder(copy) && store::Lease::Watch(copy).leads();
 } catch (const std::system_error&) {
   return false;
-}
-
-// Links are followed as far as the disk allows.
-std::string resolved(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::filesystem::path real = weakly_canonical(absolute(path), error);
-  return (error ? absolute(path).lexically_normal() : real) / "";
 }
 
 }  // namespace
@@ -131,9 +125,9 @@ bool has_history(const std::filesystem::path& store) {
 }
 
 bool mirror_is_apart(const ServerOptions& options) {
-  const std::string directory = resolved(options.directory);
-  const std::string mirror = resolved(options.mirror);
-  return !mirror.starts_with(directory) && !directory.starts_with(mirror);
+  const std::filesystem::path directory = store::resolved(options.directory);
+  const std::filesystem::path mirror = store::resolved(options.mirror);
+  return !store::lies_in(mirror, directory) && !store::lies_in(directory, mirror);
 }
 
 void check_store(const ServerOptions& options) {

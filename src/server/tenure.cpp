@@ -291,10 +291,13 @@ void rehearse_start(const ServerOptions& options) {
   std::ranges::for_each(options.also_listen, try_address);
 }
 
+std::string socket_of(const ServerOptions& options) {
+  return options.socket_path.empty() ? control::default_socket_path()
+                                     : std::string(options.socket_path);
+}
+
 bool has_had_daemon(const ServerOptions& options) {
-  const std::string socket = options.socket_path.empty() ? control::default_socket_path()
-                                                         : std::string(options.socket_path);
-  return access((socket + ".owners").c_str(), F_OK) == 0;
+  return access((socket_of(options) + ".owners").c_str(), F_OK) == 0;
 }
 
 bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,

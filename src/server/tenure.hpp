@@ -36,6 +36,7 @@ void rehearse_start(const ServerOptions& options);
 // resume its sessions.
 void rehearse_store(ServerOptions options, bool takes_steps);
 
+std::string socket_of(const ServerOptions& options);
 // Whether a daemon has left its files beside the socket, as it has not beside a mistyped one.
 bool has_had_daemon(const ServerOptions& options);
 

@@ -110,8 +110,9 @@ void BatchEncoder::add_whole_part(const Part& part, const SavedSession::Image& b
     const auto overlaps = [&](Range changed) {
       return std::max(changed.begin, piece.range.begin) < std::min(changed.end, piece.range.end);
     };
-    if (before.key != cipher_.keys().current() || piece.range.begin < part.range.begin ||
-        piece.range.end > part.range.end || std::ranges::any_of(part.changed, overlaps)) {
+    if (piece.is_damaged || before.key != cipher_.keys().current() ||
+        piece.range.begin < part.range.begin || piece.range.end > part.range.end ||
+        std::ranges::any_of(part.changed, overlaps)) {
       space_.drop(piece.in_file());
       continue;
     }
@@ -129,7 +130,9 @@ void BatchEncoder::add_between_pieces(const Part& part, Range range) {
       const Range moved{begin, std::min(end, begin + kLongestPiece)};
       const PieceContext context{entries_.back().entry.session, part.tag, begin};
       add_bytes(part, {done, begin});
-      add_piece({part.tag, moved, space_.add(part.at(moved), context, cipher_)});
+      add_piece({.part = part.tag,
+                 .range = moved,
+                 .place = space_.add(part.at(moved), context, cipher_)});
       cost_.moved += moved.size();
       done = moved.end;
     }

@@ -42,10 +42,11 @@ LogWriter::File::File(const Lease& lease, const char* name)
       identity(identity_of(fd.get(), "")) {}
 
 LogWriter::LogWriter(const Lease& lease, int event, std::unique_ptr<Scrubber> scrubber,
-                     Clock::duration tick)
+                     Clock::duration scrub_gap, Clock::duration tick)
     : lease_(lease),
       files_{File(lease, kFileNames[0]), File(lease, kFileNames[1]), File(lease, kFileNames[2])},
       event_(event),
+      proofreader_(fd(kPiecesFile), scrub_gap),
       eraser_(lease, {fd(0), fd(1), fd(2)}),
       scrubber_(std::move(scrubber)),
       tick_(tick),
@@ -104,8 +105,10 @@ void LogWriter::run() try {
   const Lease::Presence presence(lease_);
   for (;;) {
     scrubber_->step(eraser_.durable_cursor());
+    if (proofreader_.step()) eventfd_write(event_, 1);
     std::unique_lock lock(mutex_);
-    wake_.wait_until(lock, std::min({eraser_.due(), scrubber_->due(), tick_at_}),
+    wake_.wait_until(lock,
+                     std::min({eraser_.due(), scrubber_->due(), proofreader_.due(), tick_at_}),
                      [this] { return job_ || to_note_ || !discards_.empty() || stopping_; });
     std::shared_ptr<const WriteJob> job = std::move(job_);
     const std::function<void()> level = std::exchange(level_, {});

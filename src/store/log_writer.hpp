@@ -18,6 +18,7 @@
 #include "store/eraser.hpp"
 #include "store/lease.hpp"
 #include "store/pieces.hpp"
+#include "store/proofreader.hpp"
 #include "store/record_queue.hpp"
 #include "store/scrubber.hpp"
 
@@ -57,7 +58,7 @@ class LogWriter {
   // It adds to the eventfd `event` once a job is done or has failed, and when the disk is found
   // full.
   LogWriter(const Lease& lease, int event, std::unique_ptr<Scrubber> scrubber,
-            Clock::duration tick);
+            Clock::duration scrub_gap, Clock::duration tick);
   // Finishes the job in hand, unless the disk is full.
   ~LogWriter();
 
@@ -70,6 +71,9 @@ class LogWriter {
   [[nodiscard]] std::uint64_t unerased_bytes() const { return unerased_bytes_; }
   // A disk that has been full for longer than this has failed.
   void set_patience(Clock::duration patience) { patience_ = patience; }
+
+  // Its news adds to the event.
+  Proofreader& proofreader() { return proofreader_; }
 
   // A clock that stands still while this thread does, so a pause of the process is one tick.
   [[nodiscard]] std::uint64_t ticks() const { return ticks_; }
@@ -118,6 +122,7 @@ class LogWriter {
   std::atomic<std::uint64_t> released_ = 0;
   std::atomic<std::uint64_t> ticks_ = 0;
   std::atomic<bool> rings_ = false;
+  Proofreader proofreader_;
   Eraser eraser_;  // The thread's own, as are the next four.
   std::unique_ptr<Scrubber> scrubber_;
   Clock::duration tick_;

@@ -40,6 +40,7 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
   const std::size_t wanted = working_.size();
   for (Side* side : working_) side->disk_depth = disk_depth_of(side->path);
   if (!mirror.empty()) attempt(sides_[1], [this] { require_mounted_mirror(); });
+  const bool has_mounted_mirror = working_.size() > 1;
   if (working_.size() > 1 && Lease::has_had_holder(mirror)) {
     read_store_id(places, keys);  // Another store's mirror is left to its holder.
     take_mirror();                // Its last holder may still be writing.
@@ -55,7 +56,7 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
     result.patches.push_back({torn->log, torn->offset, std::string(sizeof(BatchHeader), '\0')});
   }
   // A new store has no sessions to save, and a mistake in the mirror's path should show at once.
-  if (!mirror.empty() && !sides_[1].own_lease && !result.found.last) {
+  if (has_mounted_mirror && !sides_[1].own_lease && !result.found.last) {
     sides_[1].own_lease = Lease::take_for(lease, mirror);
   }
   if (working_.size() > 1) take_mirror();
@@ -102,10 +103,10 @@ void MirroredWriter::require_mounted_mirror() {
   Side& side = sides_[1];
   if (!twin_is_unmounted(lease_.path(), side.path)) return;
   side.disk_depth = noted_disk_depth(lease_.path(), side.path);
-  throw std::system_error(
-      ENODEV, std::generic_category(),
-      fmt::format("its disk is not mounted. If it is to do without one, remove {} and restart",
-                  (lease_.path() / kTwinDiskName).string()));
+  throw std::system_error(ENODEV, std::generic_category(),
+                          fmt::format("its disk is not mounted. If it is to do without one, remove "
+                                      "{} and that disk's line in /etc/fstab, and restart",
+                                      (lease_.path() / kTwinDiskName).string()));
 }
 
 void MirroredWriter::take_mirror() {
@@ -199,7 +200,7 @@ std::unique_ptr<LogWriter> MirroredWriter::open_writer(Side& side,
   return std::make_unique<LogWriter>(
       *side.lease, event_.get(),
       std::make_unique<Scrubber>(*side.lease, store_id_, directories, records, pace_.scrub_gap),
-      pace_.tick);
+      pace_.scrub_gap, pace_.tick);
 }
 
 int MirroredWriter::working_directory() const {

@@ -66,6 +66,10 @@ class MirroredWriter final : public RecordQueue::Listener {
   void discard(std::string file, std::uint64_t released) override;
   void reader_has_reached(std::uint64_t released) override;
 
+  // The copies that are written.
+  [[nodiscard]] const std::vector<Side*>& working() const { return working_; }
+  void add_notice(std::string line) { notices_.push_back(std::move(line)); }
+
   // Call it after poll(). It goes on with the making of a failed copy.
   void remake(const std::function<Inventory()>& take_inventory);
   // Batches of earlier openings that this one continues.

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <charconv>
+#include <climits>
+#include <memory>
 #include <utility>
 
 namespace holdfast::store {
@@ -15,7 +18,34 @@ std::string note_for(const std::filesystem::path& twin, std::size_t depth) {
   return fmt::format("{} {}\n", depth, absolute(twin).string());
 }
 
+// A first start has no note, but the operator may have said which disk belongs there. A bind mount
+// is passed over, since it need not lead to another disk.
+bool lacks_listed_disk(const std::filesystem::path& copy, const std::filesystem::path& twin) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
+  const std::filesystem::path place = resolved(twin);
+  std::array<char, PATH_MAX> line{};
+  for (mntent entry{}; table && getmntent_r(table.get(), &entry, line.data(), line.size());) {
+    const std::filesystem::path point = (std::filesystem::path(entry.mnt_dir) / "").parent_path();
+    if (!point.is_absolute() || hasmntopt(&entry, "bind") || hasmntopt(&entry, "rbind")) continue;
+    if (lies_in(place, point) && !lies_in(resolved(copy), point) &&
+        std::cmp_less(disk_depth_of(point), std::distance(point.begin(), point.end()))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+std::filesystem::path resolved(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path real = weakly_canonical(absolute(path), error);
+  return error ? absolute(path).lexically_normal() : real;
+}
+
+bool lies_in(const std::filesystem::path& path, const std::filesystem::path& folder) {
+  return (path / "").native().starts_with((folder / "").native());
+}
 
 std::size_t disk_depth_of(const std::filesystem::path& path) {
   std::size_t depth = 0;
@@ -53,7 +83,7 @@ void note_disk_depth(const Lease& copy, const std::filesystem::path& twin, std::
 bool twin_is_unmounted(const std::filesystem::path& copy, const std::filesystem::path& twin) {
   std::error_code unreachable;
   return !exists(twin / kFileNames[0], unreachable) &&
-         disk_depth_of(twin) < noted_disk_depth(copy, twin);
+         (disk_depth_of(twin) < noted_disk_depth(copy, twin) || lacks_listed_disk(copy, twin));
 }
 
 }  // namespace holdfast::store

@@ -35,6 +35,7 @@ bool Remake::claim(const Lease& principal) {
   const bool is_mirror = target_.lease != &principal;
   // A bare mount point must not get the data, and a folder that was moved away is not made again.
   if (disk_depth_of(target_.path) < target_.disk_depth) return false;
+  if (twin_is_unmounted(source_.path, target_.path)) return false;
   if (is_mirror ? !is_directory(target_.path.parent_path()) : !principal.current()) return false;
   if (is_mirror && (target_.lease == nullptr || !target_.lease->current())) {
     if (exists(target_.path)) judge(open_directory(target_.path).get());

@@ -15,8 +15,9 @@ namespace holdfast::store {
 struct Piece {
   [[nodiscard]] Range in_file() const { return {place.offset, place.offset + place.length}; }
 
-  std::uint32_t part = 0;  // kState, kInput or kOutput.
-  Range range;             // In that part.
+  std::uint32_t part = 0;   // kState, kInput or kOutput.
+  bool is_damaged = false;  // In one of the copies, so that the next image writes it anew.
+  Range range;              // In that part.
   Place place;
 };
 

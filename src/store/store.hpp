@@ -35,7 +35,7 @@ struct Limits {
   std::chrono::milliseconds seal_delay{100};
   // The pause between records files, as they are moved to a new key.
   std::chrono::milliseconds encryption_pause{250};
-  // The pause between two checks of all records files.
+  // The pause between two checks of all records files and pieces.
   std::chrono::milliseconds scrub_gap = std::chrono::hours(1);
   // A failed copy is first tried again after ten of these.
   std::chrono::milliseconds tick{1000};
@@ -100,7 +100,8 @@ class Store {
   // Throws Fenced, or std::system_error for a failed write or sync, now and ever after.
   bool finish(std::vector<Durable>& durable);
   // In place of finish(), while no batch is in flight. A copy may have failed while it was being
-  // erased or mended, or be ready to return, and a batch then becomes due. Throws as finish().
+  // erased or mended, be ready to return or need writing anew, and a batch then becomes due. Throws
+  // as finish().
   void notice_failure();
   // The last synced batch that had entries or records. Or else the last that was found on opening.
   [[nodiscard]] std::uint64_t last_change() const { return last_change_; }
@@ -142,6 +143,9 @@ class Store {
   void start_job(Clock::time_point now);
   bool poll_job();
   void tend_copies();
+  bool tend_proofreaders();
+  std::size_t mark_damaged(std::vector<Place> places);
+  [[nodiscard]] std::vector<Place> places_of_pieces() const;
   [[nodiscard]] Inventory take_inventory() const;
   void erase_all_that_is_dead();
 

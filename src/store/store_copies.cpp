@@ -1,11 +1,58 @@
-// What a Store does about a copy that has failed, or is being made again.
+// What a Store does about a copy that is damaged, has failed, or is being made again.
+#include <fmt/format.h>
+
+#include <algorithm>
+
 #include "store/store.hpp"
 
 namespace holdfast::store {
 
 void Store::notice_failure() {
   writer_.poll();
+  // A busy store keeps writing its logs afresh. This has a quiet one do so, and find a lost disk.
+  has_garbage_ |= tend_proofreaders() && header_.sequence > 0;
   tend_copies();
+}
+
+// True if one has begun a round.
+bool Store::tend_proofreaders() {
+  bool has_begun = false;
+  for (const Side* side : writer_.working()) {
+    Proofreader& proofreader = side->writer->proofreader();
+    if (const std::size_t count = mark_damaged(proofreader.take_failures()); count > 0) {
+      has_garbage_ = true;
+      writer_.add_notice(fmt::format("{} is damaged, and {} of its pieces will be written anew",
+                                     (side->path / kFileNames[kPiecesFile]).string(), count));
+    }
+    if (!proofreader.wants_places()) continue;
+    proofreader.give(places_of_pieces());
+    has_begun = true;
+  }
+  return has_begun;
+}
+
+// Gives how many of them are still in use.
+std::size_t Store::mark_damaged(std::vector<Place> places) {
+  if (places.empty()) return 0;
+  const auto name = [](const Place& place) { return std::pair(place.offset, place.checksum); };
+  std::ranges::sort(places, {}, name);
+  std::size_t count = 0;
+  for (SavedSession* const session : sessions_) {
+    for (Piece& piece : session->image.pieces) {
+      if (!std::ranges::binary_search(places, name(piece.place), {}, name)) continue;
+      piece.is_damaged = true;
+      ++count;
+    }
+  }
+  return count;
+}
+
+std::vector<Place> Store::places_of_pieces() const {
+  std::vector<Place> places;
+  for (const SavedSession* const session : sessions_) {
+    for (const Piece& piece : session->image.pieces) places.push_back(piece.place);
+  }
+  return places;
 }
 
 // The last batch must say to how many copies the next one goes.
@@ -15,15 +62,12 @@ void Store::tend_copies() {
 }
 
 Inventory Store::take_inventory() const {
-  Inventory inventory{.store_id = id(),
-                      .format = pages_ == Pages::declared ? kFormatWithPages : kFormat,
-                      .opening = opening(),
-                      .ancestors = writer_.ancestors(),
-                      .records = records_->inventory()};
-  for (const SavedSession* const session : sessions_) {
-    for (const Piece& piece : session->image.pieces) inventory.pieces.push_back(piece.place);
-  }
-  return inventory;
+  return {.store_id = id(),
+          .format = pages_ == Pages::declared ? kFormatWithPages : kFormat,
+          .opening = opening(),
+          .ancestors = writer_.ancestors(),
+          .records = records_->inventory(),
+          .pieces = places_of_pieces()};
 }
 
 // A copy that joins has its twin's dead bytes, but not that one's plans for erasing them. The next

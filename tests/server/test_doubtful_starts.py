@@ -3,13 +3,17 @@ import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import HOST, wait_until
+from harness.rig import endpoint, program
 from refusals import accept_loss, expect_refusal
 from terminals import connect_all, exchange_all
 from test_mirror import Shop
 from test_missing_stores import expect_gateway_refused, start_serving
+
+NOBODY = 65534
 
 
 def test_an_empty_directory_is_refused_while_nobody_serves_the_real_one(rig):
@@ -129,6 +133,45 @@ def test_an_accepted_plain_start_without_the_daemon_outdates_earlier_backups(rig
         accept_loss(rig.dir / "store")
     for _ in range(2):
         assert start_serving(rig).terminate() == 0
+
+
+def serve_plain_after_a_backup(rig, *wrapper):
+    """Gives the traces that an accepted plain start has left."""
+    daemon = rig.start_daemon()
+    assert start_serving(rig, workers=1).terminate() == 0
+    assert daemon.terminate() == 0
+    shutil.copytree(rig.dir / "store", rig.dir / "backup")
+    accept_loss(rig.dir / "store")
+    plain = rig.spawn(*wrapper, program("holdfast-gateway"), "--listen", endpoint(HOST), "--dir",
+                      rig.dir / "store", "--workers", "1", "--plain")
+    plain.wait_for("serving with")
+    assert plain.terminate() == 0
+    rig.start_daemon()
+    store_id = int.from_bytes((rig.dir / "store/store-0/identity").read_bytes()[16:], "little")
+    return [trace for folder in (Path("/dev/shm"), rig.socket_path.parent)
+            for trace in folder.glob(f"holdfast-plain-{store_id:016x}*")]
+
+
+@pytest.mark.parametrize("apart", ["user", "container"])
+def test_a_plain_start_of_another_user_or_container_outdates_earlier_backups(rig, apart):
+    contained = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /dev/shm; exec "$0" "$@"']
+    for trace in serve_plain_after_a_backup(rig, *contained if apart == "container" else []):
+        if apart == "user":
+            os.chown(trace, NOBODY, NOBODY)
+    expect_gateway_refused(rig, cause="it is an old copy", workers=1, store="backup")
+    assert start_serving(rig, workers=1).terminate() == 0
+
+
+def test_a_trace_that_another_user_has_made_up_refuses_nothing(rig):
+    traces = serve_plain_after_a_backup(rig)
+    assert start_serving(rig, workers=1).terminate() == 0
+    assert traces and not any(trace.exists() for trace in traces)
+    parts = traces[-1].name.split("-")
+    parts[3] = "7" * 16  # The position.
+    forged = traces[-1].with_name("-".join(parts))
+    forged.touch()
+    os.chown(forged, NOBODY, NOBODY)
+    assert start_serving(rig, workers=1).terminate() == 0
 
 
 def test_a_standby_begins_and_ends_the_time_in_which_accept_loss_counts(rig):

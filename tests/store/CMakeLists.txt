@@ -2,11 +2,12 @@ add_executable(store_test
   checkpoint_test.cpp damage_test.cpp disk.cpp disk_error_test.cpp
   mirror_repair_test.cpp mirror_writing_test.cpp remake_test.cpp two_histories_test.cpp
   mixture_test.cpp versions_test.cpp work_test.cpp erasure_test.cpp failure_test.cpp key_test.cpp
-  follower_test.cpp kill_test.cpp lease_test.cpp records_test.cpp sample_test.cpp traffic_test.cpp)
+  follower_test.cpp kill_test.cpp lease_test.cpp quiet_damage_test.cpp
+  records_test.cpp sample_test.cpp traffic_test.cpp)
 target_link_libraries(store_test PRIVATE holdfast_store GTest::gmock_main)
 target_compile_definitions(store_test PRIVATE SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/samples")
 foreach(call pread pwrite pwritev fsync fdatasync ftruncate posix_fadvise renameat unlinkat
-             crc32_iscsi posix_fallocate madvise)
+             crc32_iscsi posix_fallocate madvise setmntent)
   target_link_options(store_test PRIVATE LINKER:--wrap=${call})
 endforeach()
 gtest_discover_tests(store_test)

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <mutex>
 #include <string>
 
@@ -21,6 +22,7 @@ std::recursive_mutex mutex;
 std::function<void()> change_hook;
 std::filesystem::path limited;
 std::filesystem::path faulty;
+std::filesystem::path mount_table;
 std::uint64_t capacity = 0;
 
 std::vector<std::string> noted_calls;
@@ -79,6 +81,7 @@ void Disk::reset() {
   if (unreadable) unreadable.reset();
   limit({}, 0);
   before_each_change({});
+  list_mounts_in({});
   confine_faults_to({});
   const std::scoped_lock guard(mutex);
   noted_calls.clear();
@@ -98,6 +101,11 @@ void Disk::limit(const std::filesystem::path& directory, std::uint64_t bytes) {
 void Disk::confine_faults_to(const std::filesystem::path& directory) {
   const std::scoped_lock guard(mutex);
   faulty = weakly_canonical(directory);
+}
+
+void Disk::list_mounts_in(const std::filesystem::path& file) {
+  const std::scoped_lock guard(mutex);
+  mount_table = file;
 }
 
 void Disk::before_each_change(std::function<void()> hook) {
@@ -177,6 +185,11 @@ WRAP(int, posix_fallocate, int fd, off_t offset, off_t length) {
 WRAP(unsigned, crc32_iscsi, unsigned char* bytes, int length, unsigned so_far) {
   disk.checksummed += length;
   return real_crc32_iscsi(bytes, length, so_far);
+}
+
+WRAP(FILE*, setmntent, const char* /*file*/, const char* mode) {
+  const std::scoped_lock guard(mutex);
+  return real_setmntent(mount_table.c_str(), mode);
 }
 
 WRAP(int, ftruncate, int fd, off_t length) {

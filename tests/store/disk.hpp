@@ -23,6 +23,8 @@ struct Disk {
   void limit(const std::filesystem::path& directory, std::uint64_t bytes);
   // The errors, the stall and the hook then concern only the files of that directory.
   void confine_faults_to(const std::filesystem::path& directory);
+  // That file is read in place of /etc/fstab.
+  static void list_mounts_in(const std::filesystem::path& file);
   // Called ahead of each write, sync, rename, removal and truncation, and halfway through a write.
   void before_each_change(std::function<void()> hook);
 

@@ -58,6 +58,30 @@ class MirrorTest : public StoreTest {
     }
   }
 
+  // With no opening in between, which would repair it.
+  void expect_everything_in(const std::filesystem::path& copy) {
+    close();
+    restore(all_files(copy));
+    remove_all(mirror);
+    expect_everything();
+  }
+
+  // As the loop of an idle server does.
+  bool idle_until(const std::function<bool()>& condition) {
+    return eventually([&] {
+      store->notice_failure();
+      settle();
+      return condition();
+    });
+  }
+  bool says(const std::string& words) {
+    std::string said;
+    return idle_until([&] {
+      for (const std::string& notice : store->take_notices()) said += notice;
+      return said.find(words) != std::string::npos;
+    });
+  }
+
   // As release 0.4.0 would.
   void open_without_mirror() {
     const std::filesystem::path kept = std::exchange(mirror, {});

@@ -26,31 +26,8 @@ class Remaking : public EitherCopy {
     ASSERT_TRUE(store->lacks_copy());
   }
 
-  // As the loop of an idle server does.
-  bool idle_until(const std::function<bool()>& condition) {
-    return eventually([&] {
-      store->notice_failure();
-      settle();
-      return condition();
-    });
-  }
   bool is_made_again() {
     return idle_until([&] { return !store->lacks_copy(); });
-  }
-  bool says(const std::string& words) {
-    std::string said;
-    return idle_until([&] {
-      for (const std::string& notice : store->take_notices()) said += notice;
-      return said.find(words) != std::string::npos;
-    });
-  }
-
-  // With no opening in between, which would repair it.
-  void expect_everything_in(const std::filesystem::path& copy) {
-    close();
-    restore(all_files(copy));
-    remove_all(mirror);
-    expect_everything();
   }
 };
 INSTANTIATE_TEST_SUITE_P(OfTheMirror, Remaking, testing::Bool());
@@ -381,6 +358,37 @@ TEST_P(OnAnotherDisk, AnOpeningDoesNotWriteToABareMountPointEither) {
   }
   mirror = root / "elsewhere";
   expect_everything_in_each_copy();
+}
+
+TEST_P(OnAnotherDisk, AFirstOpeningWaitsForTheDiskThatTheHostLists) {
+  const std::filesystem::path place = canonical(root) / "place";
+  create_directory(place);
+  mirror = place / "twin";
+  set_file(root / "fstab", "LABEL=mirror " + place.string() + "/ ext4 nofail 0 2\n");
+  Disk::list_mounts_in(root / "fstab");
+  fill();
+  int turns = 0;
+  idle_until([&] { return ++turns > 50; });
+  EXPECT_TRUE(store->lacks_copy());
+  ASSERT_TRUE(is_empty(place));
+  create_directory_symlink(other, root / "link");
+  ASSERT_EQ(renameat2(AT_FDCWD, (root / "link").c_str(), AT_FDCWD, place.c_str(), RENAME_EXCHANGE),
+            0);
+  ASSERT_TRUE(is_made_again());
+  expect_everything_in(mirror);
+}
+
+TEST_P(OnAnotherDisk, NoOtherLineOfThatListKeepsAMirrorFromBeingMade) {
+  const std::string here = canonical(root);
+  set_file(root / "fstab", "a / ext4 rw\nb none swap sw\nc " + here + " xfs rw\nd " + here +
+                               "/twi xfs rw\n/e " + here + "/twin none bind\n" +
+                               "tmpfs /dev/shm tmpfs rw\n");
+  Disk::list_mounts_in(root / "fstab");
+  for (const std::filesystem::path& place : {root / "twin", other / "twin"}) {
+    mirror = place;
+    open();
+    EXPECT_FALSE(store->lacks_copy()) << place;
+  }
 }
 
 TEST_P(OnAnotherDisk, AMirrorWhoseDiskIsMountedLateIsMadeAgain) {
