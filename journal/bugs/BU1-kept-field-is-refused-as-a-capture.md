@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Whatever a kept field holds is sure.
 
-**Test.** The rule `origins` in `tests/java/test_netty_stored.py`. It was written with the fix, so only the finder's script was seen to fail.
+**Test.** The rule `origins` in `tests/java/test_netty_stored.py`. It was written with the fix, and later seen to fail with that one line taken out.
 
 **Cost.** None.

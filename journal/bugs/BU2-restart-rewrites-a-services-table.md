@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** From a handler it again follows only the program's own classes and short arrays. A listener that has itself captured such a table, with a kept object in it, still has that object replaced.
 
-**Test.** The rule `wrapped` in `tests/java/test_netty_stored.py`. It was written with the fix, so only the finder's script was seen to fail.
+**Test.** The rule `wrapped` in `tests/java/test_netty_stored.py`. It was written with the fix, and later seen to fail with the check for the program's own classes taken out.
 
 **Cost.** None.

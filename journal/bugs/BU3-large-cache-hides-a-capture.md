@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Timers and listeners are searched first, with an allowance of their own, and no array of over 1,024 is entered.
 
-**Test.** The rule `wrapped` in `tests/java/test_netty_stored.py`. It was written with the fix, so only the finder's script was seen to fail.
+**Test.** The rule `wrapped` in `tests/java/test_netty_stored.py`. It was written with the fix, and later seen to fail without the limit on arrays. It still passed with one allowance for handlers and listeners, so it has gained a case that does not.
 
 **Cost.** None.

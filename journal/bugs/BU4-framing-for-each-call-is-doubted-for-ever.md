@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It belongs to the Stream, and ends with the first message that is found there.
 
-**Test.** The last test of `tests/python/test_framing_functions.py`. It was written with the fix, so only the finder's script was seen to fail.
+**Test.** The last test of `tests/python/test_framing_functions.py`. It was written with the fix, and later seen to fail with the fix taken out.
 
 **Cost.** None.

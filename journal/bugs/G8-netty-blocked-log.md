@@ -15,8 +15,10 @@ is logged. Closing `Steps` waits up to a second for the queue.
 
 **Wrong turns.** A pool with one idle thread outlived `Steps.close()`, which the binding's test of leaked threads found.
 
-**What remains.** Netty's own logging, and the application's, are still theirs to make asynchronous.
+**A second way.** Netty itself logged the exception of a task, or of a listener outside any step, on the event loop. The channel's executors and promises now catch those, and give them to the same queue.
 
-**Tests.** `tests/java/test_netty_life.py`: `test_a_log_that_nobody_reads_stops_no_session`.
+**What remains.** The application's logging, a `LoggingHandler`, and Netty's warning for a `ChannelInitializer` that throws still go through the program's own logger, as they do on any transport. Replacing that logger would change the whole process's log.
+
+**Tests.** `tests/java/test_netty_life.py`: `test_a_log_that_nobody_reads_stops_no_session`. Its last two requests show the second way, and were seen to fail without that fix.
 
 **Cost.** A kill can lose the last warnings.

@@ -29,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 
 /** The {@link Rules} for classes on which reflection and serialization differ. */
 final class Forms {
@@ -92,6 +93,10 @@ final class Forms {
     assertWatched(stream, () -> stream.write(1));
     assertWatched(text, () -> text.put(0, 'B'));
     assertWatched(Optional.of(payment), () -> payment.terminal++);
+    assertImprinted(payment, () -> payment.card = "5500");
+    assertImprinted(Map.entry(1, payment), () -> payment.track.put(0, (byte) 2));
+    CRC32 sum = new CRC32();
+    assertImprinted(sum, () -> sum.update(1));
     Frame frame = new Frame("sale");
     Frame second = (Frame) Copy.of(frame, parts);
     frame.content().setByte(0, 2);
@@ -106,6 +111,14 @@ final class Forms {
     parts.add(part);
     change.run();
     assert parts.haveChanged() : part.getClass();
+  }
+
+  private static void assertImprinted(Object part, Runnable change) {
+    SharedParts parts = new SharedParts();
+    parts.add(part);
+    assert !parts.mayHaveChanged();
+    change.run();
+    assert parts.mayHaveChanged() : part.getClass();
   }
 
   /** A lambda cannot be changed, and the service has a field whose class cannot be loaded. */
@@ -151,6 +164,11 @@ final class Forms {
     Object listener = List.of(till, settings, Optional.of(Optional.of(List.of(Optional.of(deep)))));
     new Captures().redirect(List.of(listener), new IdentityHashMap<>(Map.of(terms, storedTerms)));
     assert deep[0] == storedTerms && table.get("terms") == terms;
+    Object cache = new ChannelInboundHandlerAdapter() { private final Object tree = treeOf(4); };
+    assertGiven(made
+        -> List.of(cache, Stream.iterate(made, Optional::of).skip(20).findFirst().get()),
+        both
+        -> Stream.iterate(both.get(1), it -> ((Optional<?>) it).get()).skip(20).findFirst().get());
 
     // The first session's search passes through a service to the second's task.
     Captures captures = new Captures();
@@ -163,6 +181,10 @@ final class Forms {
       captures.redirect(List.of(holder), new IdentityHashMap<>(Map.of(made.get(i), stored)));
       assert ((Optional<?>) service.get(i)).get() == stored;
     }
+  }
+
+  private static Object[] treeOf(int depth) {
+    return Stream.generate(() -> treeOf(depth - 1)).limit(depth == 0 ? 0 : 16).toArray();
   }
 
   private static Object foundByItsHash(Set<Object> set) {

@@ -11,6 +11,8 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -35,7 +37,15 @@ final class Tasks {
       case "stray-close" -> CompletableFuture.runAsync(context::close).join();
       case "remind" -> CurrentStep.get().put("reminder", new byte[0], Duration.ZERO);
       case "settle" -> CurrentStep.get().rows("").forEach(row -> CurrentStep.get().take(row.key()));
+      default -> misbehave(context, verb);
+    }
+  }
+
+  private static void misbehave(ChannelHandlerContext context, String verb) {
+    switch (verb) {
+      case "stray-faults" -> CompletableFuture.runAsync(() -> throwOn(context.executor())).join();
       case "reuse" -> writeAndReuse(context);
+      case "append" -> writeAndAppend(context);
       case "latin" ->
         context.pipeline().replace(StringDecoder.class, null, new StringDecoder(ISO_8859_1));
       case "meddle" -> new Thread(Tasks::meddle).start();
@@ -62,6 +72,12 @@ final class Tasks {
     }
   }
 
+  private static void throwOn(EventExecutor executor) {
+    executor.execute(() -> { throw new IllegalStateException("a bad task"); });
+    executor.newSucceededFuture(0).addListener(
+        done -> { throw new IOException("a bad listener"); });
+  }
+
   private static void meddle() {
     Tills.waitAt("meddle");
     Keepers.SHARED.clear();
@@ -72,6 +88,14 @@ final class Tasks {
     StringBuilder text = new StringBuilder("first\n");
     Tills.everyone.writeAndFlush(text, channel -> channel != context.channel());
     text.replace(0, text.length(), "later\n");
+  }
+
+  private static void writeAndAppend(ChannelHandlerContext context) {
+    Words words = new Words();
+    for (String word : List.of("first", "second")) {
+      words.joiner.add(word);
+      Tills.everyone.writeAndFlush(words, channel -> channel != context.channel());
+    }
   }
 
   private static void useFullPool(ChannelHandlerContext context) {
@@ -120,5 +144,30 @@ final class Tasks {
             .thenApplyAsync(booksAndThrows, GROUP);
       default -> open;
     };
+  }
+
+  /** Its text is in an object that can be neither copied nor read by reflection. */
+  private static final class Words implements CharSequence {
+    private final transient StringJoiner joiner = new StringJoiner(" ", "", "\n");
+
+    @Override
+    public int length() {
+      return joiner.length();
+    }
+
+    @Override
+    public char charAt(int index) {
+      return toString().charAt(index);
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return toString().subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return joiner.toString();
+    }
   }
 }

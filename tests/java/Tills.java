@@ -25,6 +25,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutorGroup;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +76,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
     loop = new HoldfastEventLoop(options);
     everyone = new DefaultChannelGroup(loop);
     EventExecutorGroup group = variants.contains("group") ? new StepExecutorGroup(8) : null;
+    String host = variants.contains("wildcard") ? "0.0.0.0" : arguments[0];
+    int port = Integer.parseInt(arguments[1]);
     new ServerBootstrap()
         .group(loop)
         .channelFactory(() -> SERVER)
@@ -94,8 +97,8 @@ public final class Tills extends SimpleChannelInboundHandler<String> {
             pipeline.addLast(group, channel.upstream() >= 0 ? new SignOn() : new Tills());
           }
         })
-        .bind(variants.contains("wildcard") ? "0.0.0.0" : arguments[0],
-            Integer.parseInt(arguments[1]))
+        .bind(variants.contains("port-only") ? new InetSocketAddress(port)
+                                             : new InetSocketAddress(host, port))
         .sync();
     if (variants.contains("announce")) loop.begin(() -> everyone.writeAndFlush("back\n"));
     if (variants.contains("notices")) Attempts.broadcast(loop);

@@ -6,7 +6,7 @@ import select
 import time
 
 import pytest
-from harness import HOST, PORT, expect_reset, wait_until
+from harness import HOST, HOST6, PORT, expect_reset, wait_until
 
 from jvm import java, wait_for
 from tills import Tills, expect, read_line, reset, seems_silent_during, send, unacknowledged
@@ -141,6 +141,20 @@ def test_a_channel_has_the_address_that_its_terminal_dialled(rig):
     site.crash()
     send(peer, "address")
     expect(peer, f"/{HOST}:{PORT}")
+
+
+def test_a_bare_port_serves_both_families_and_an_ipv4_wildcard_only_its_own(rig):
+    site = Tills(rig, "wildcard")
+    old = site.connect()
+    with pytest.raises(ConnectionRefusedError):
+        rig.connect(HOST6, timeout=60)
+    site.crash("port-only")
+    new = rig.connect(HOST6, timeout=60)
+    expect(new, "hello")
+    site.crash("port-only", "-Djava.net.preferIPv6Addresses=true")
+    for peer in old, new, site.connect():
+        send(peer, "say served")
+        expect(peer, "served")
 
 
 def test_a_timer_that_sets_the_state_does_not_starve_a_slower_message(rig):
@@ -446,3 +460,7 @@ def test_a_log_that_nobody_reads_stops_no_session(rig):
         expect_reset(culprit)
         send(other, "say served")
         expect(other, "served")
+        send(other, "stray-faults,say thrown")
+        expect(other, "thrown")
+        send(other, "say still served")
+        expect(other, "still served")

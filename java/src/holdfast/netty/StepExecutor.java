@@ -1,5 +1,6 @@
 package holdfast.netty;
 
+import holdfast.internal.Log;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -22,7 +23,7 @@ abstract class StepExecutor extends SingleThreadEventLoop {
 
   @Override
   public void execute(Runnable task) {
-    Scope.submit(super::execute, Objects.requireNonNull(task));
+    Scope.submit(this::executeOutsideSteps, Objects.requireNonNull(task));
   }
 
   /** A task that holds a step must not wait for something else to wake the loop. */
@@ -101,5 +102,14 @@ abstract class StepExecutor extends SingleThreadEventLoop {
   /** Null if this is another kind of thread. */
   static StepExecutor current() { return CURRENT.get(); }
 
-  void executeOutsideSteps(Runnable task) { super.execute(task); }
+  /** Netty would log its exception on this thread, which a log that nobody reads then stops. */
+  void executeOutsideSteps(Runnable task) {
+    super.execute(() -> {
+      try {
+        task.run();
+      } catch (Exception | Error failure) {
+        Log.warn("A task has failed", failure);
+      }
+    });
+  }
 }

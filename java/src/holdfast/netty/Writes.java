@@ -29,6 +29,8 @@ final class Writes {
   private final List<Waiting> waiting = new ArrayList<>(0);
   private final ByteArrayOutputStream unflushed = new ByteArrayOutputStream(0);
   private final SharedParts parts = new SharedParts();
+  /** Whether a message has come from another thread than that of the encoder which it waits for. */
+  private boolean crossesThreads;
   private volatile boolean closeWaits;
   private volatile boolean closes;
 
@@ -53,6 +55,7 @@ final class Writes {
         Waiting next = new Waiting(at, event, unchanging(message));
         if (waiting.isEmpty()) scope.atEnd(this::encode);
         waiting.add(next);
+        crossesThreads |= event == Event.WRITE && !at.executor().inEventLoop();
         closeWaits |= event == Event.CLOSE;
       }
     }
@@ -113,7 +116,10 @@ final class Writes {
 
   /** The writer may use its object again before the encoder has seen it. */
   private Object unchanging(Object message) {
-    if (Copy.isNeedless(message)) return message;
+    if (Copy.isNeedless(message)) {
+      parts.addImprint(message);
+      return message;
+    }
     try {
       return Copy.of(message, parts);
     } catch (Refusal refusal) {
@@ -124,13 +130,24 @@ final class Writes {
   }
 
   private void encode() {
-    if (partsHaveChanged()) {
+    if (shouldNotHaveWaited()) {
+      scope.thrown().want(channel.state());
+      scope.refuse();
+    } else if (partsHaveChanged()) {
       scope.blame(new Refusal("a transient part of a message for an encoder that has @Kept fields"
           + " was changed after the write. Make that part Serializable, or make a new one"));
     }
     if (scope.mayCommit() && channel.state().inTurn(() -> takeWaiting().forEach(this::resume)))
       return;
     takeWaiting().forEach(each -> ReferenceCountUtil.release(each.message));
+  }
+
+  /**
+   * Only the encoder knows whether a change matters. An attempt that has the turn from its start
+   * lets it see each message within the write, as Netty does on the encoder's own thread.
+   */
+  private synchronized boolean shouldNotHaveWaited() {
+    return !crossesThreads && scope.mayCommit() && parts.mayHaveChanged();
   }
 
   private synchronized boolean partsHaveChanged() { return parts.haveChanged(); }
