@@ -149,6 +149,7 @@ def test_a_bare_port_serves_both_families_and_an_ipv4_wildcard_only_its_own(rig)
     with pytest.raises(ConnectionRefusedError):
         rig.connect(HOST6, timeout=60)
     site.crash("port-only")
+    site.sync()
     new = rig.connect(HOST6, timeout=60)
     expect(new, "hello")
     site.crash("port-only", "-Djava.net.preferIPv6Addresses=true")
