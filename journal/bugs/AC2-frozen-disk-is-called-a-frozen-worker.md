@@ -10,4 +10,4 @@ Status: partly fixed
 
 **Fix.** The event's text now names a write among the causes. It still cannot say which it was.
 
-**Test.** None, since a test that is killed while its file system is frozen cannot clean up. `day.sh` in [the experiment](../experiments/operators-day/README.md) shows it.
+**Test.** [`field/frozen_disk_is_called_a_frozen_worker.py`](../../tests/finds/field/frozen_disk_is_called_a_frozen_worker.py) shows it, and is expected to fail. The gate has none, since a test that is killed while its file system is frozen cannot clean up.

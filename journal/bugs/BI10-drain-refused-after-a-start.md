@@ -14,4 +14,4 @@ Found by an independent test of the operator's tools and procedures, by a model 
 
 **Fix.** An owner that asks for the rate counts, whatever its standing was at the last sample.
 
-**Test.** Only the script, which then held. The window is a tenth of a second, and no test in the gate opens it at will.
+**Test.** `MonitorTest.AnOwnerThatHasBegunToServeSinceTheLastSampleCanBeDrained`, which fails without the fix. The script then held too.

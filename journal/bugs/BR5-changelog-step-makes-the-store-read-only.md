@@ -12,6 +12,7 @@ If the new unit is copied instead, all 20 are answered.
 
 **Fix.** The changelog's step and the manual name both lines.
 
-**Test.** There is none for the text. The finder's script makes the old edit, so it would still fail. `tests/qemu/test_systemd.py` runs the shipped units, which have those lines.
+**Test.** `test_advice_to_drop_the_state_directory_names_what_replaces_it` in `tests/install/test_units.py` reads both texts.
+[`field/edited_unit_cannot_write.py`](../../tests/finds/field/edited_unit_cannot_write.py) edits the unit of 0.5.0 under systemd. With the changelog's edit all 20 terminals were answered after a crash, and with the former one all were reset (one run each).
 
 **Cost.** None.

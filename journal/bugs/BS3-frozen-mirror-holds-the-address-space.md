@@ -12,6 +12,6 @@ Status: partly fixed
 
 **What is left.** A freeze that both begins and ends its first stage between that call and the store still does it.
 
-**Test.** Only [the finder's script](../../tests/finds/field/frozen_mirror_holds_the_loop.py), which needs a guest and a minute.
+**Test.** `OnAnotherDisk.AFrozenMirrorIsWaitedForBeforeItsMappedLeaseIsTouched`, which fails without that call. Only [the finder's script](../../tests/finds/field/frozen_mirror_holds_the_loop.py) has a real freeze, and needs a guest and a minute.
 
 **Cost.** Two to five system calls for each batch, if the mirror is on another disk.

@@ -14,6 +14,6 @@ Five pauses of 3 s led to four or five kills. No session was lost.
 **What is left, and why.** A longer pause still does it, and so does a pause of 1.5 s under the unit for a lone gateway. Only that timer replaces a lone gateway that is frozen, and systemd cannot tell a
 clock that ran on through a pause from a process that was silent. It costs a restart, and no session.
 
-**Test.** [`field/paused_machine_kills_the_gateways.py`](../../tests/finds/field/paused_machine_kills_the_gateways.py) now has no kill in five pauses. The gate has none, since its guests' clocks stop with them.
+**Test.** [`field/paused_machine_kills_the_gateways.py`](../../tests/finds/field/paused_machine_kills_the_gateways.py) now has no kill in five pauses. The gate's guests' clocks stop with them, so `test_a_short_pause_of_the_machine_fires_no_watchdog_of_a_pair` in `tests/install/test_units.py` checks only the setting.
 
 **Cost.** After a freeze, the pair is without a standby for 10 s instead of 1.5 s.

@@ -14,6 +14,6 @@ The server at first still ended with an error, and relied on being restarted. It
 
 **What is left.** As there, no start or takeover succeeds until there is room.
 
-**Tests.** Those of MI12 and P4.
+**Tests.** Those of MI12 and P4. The finder's script was run again once after both fixes: there was no SIGBUS, and all 20 terminals were answered, on the full disk too.
 
 **Cost.** That of P4.

@@ -29,4 +29,7 @@ Damage can go unseen for an hour. The default mirror shares the store's disk, be
 **Tests.** `Return.RecordsThatAreDamagedWhileTheStoreServesAreMendedInTime`, all of `tests/store/quiet_damage_test.cpp` and `tests/store/remake_test.cpp`, and
 `test_a_failed_copy_is_made_again_once_its_disk_is_back_and_then_outlives_the_other` in `tests/server/test_mirror.py`.
 
+Each case of `remake_test.cpp` was seen to fail, or to hang, with the part of the fix that it guards taken out; the one that only guards against false alarms from `/etc/fstab` has no such part.
+Three such changes went unnoticed at first: no erasure of released records files, no mark of a half-made copy in the case of a kill, and its removal after the first batch. The cases were made stricter, and now catch them.
+
 **Cost.** Each hour both copies' backlogs and pieces are read from the disk, each at 50 MB/s at most, and a quiet store makes one or two checkpoints. When a copy returns, one batch waits while both copies' logs and pieces are compared. A store has two more descriptors, and each writer wakes once a second.

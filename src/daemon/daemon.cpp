@@ -19,6 +19,7 @@
 #include "daemon/admin/detach.hpp"
 #include "daemon/admin/lookout.hpp"
 #include "daemon/admin/metrics.hpp"
+#include "daemon/datapath/census.hpp"
 #include "daemon/datapath/self_test.hpp"
 #include "daemon/sessions/collector.hpp"
 #include "daemon/sessions/handshakes.hpp"
@@ -132,10 +133,25 @@ class Daemon {
     }
     sd_notify(0, "STOPPING=1");
     const std::lock_guard lock(changing_);
-    return detached_ ? std::optional(datapath_.setup()->config) : std::nullopt;
+    if (detached_) return datapath_.setup()->config;
+    hold_ownerless_sessions();
+    return std::nullopt;
   }
 
  private:
+  // If the filter has missed its socket's end, a session waits for a sweep to be held. Until then
+  // it would keep an older daemon out.
+  void hold_ownerless_sessions() try {
+    std::vector<protocol::Call> calls;
+    visit_sessions(*datapath_.setup()->tables, [&](const filter::Entry& entry, bool alive) {
+      if (!protocol::has_lost_owner(entry.session, alive)) return;
+      calls.push_back({.flow = entry.flow, .id = entry.session.facts.id});
+    });
+    datapath_.call_widely(protocol::Op::tick, calls);
+  } catch (const std::exception& error) {
+    log("{}", error.what());
+  }
+
   bool step() {
     std::array sources{pollfd{signals_.get(), POLLIN, 0}, pollfd{link_changes_.fd(), POLLIN, 0},
                        pollfd{rule_changes_.fd(), POLLIN, 0}};

@@ -153,6 +153,14 @@ TEST_F(MonitorTest, ADrainsRateIsDividedAmongThoseThatHeedIt) {
   EXPECT_EQ(writers_[0].drain_rate(), 0);
 }
 
+TEST_F(MonitorTest, AnOwnerThatHasBegunToServeSinceTheLastSampleCanBeDrained) {
+  Monitor monitor(folder_);
+  writers_[0].move_to(monitor.provide(owner(1, Standing::standby)).get());
+  EXPECT_EQ(monitor.health_of("gateway").heeding_drain, 0U);
+  EXPECT_EQ(writers_[0].drain_rate(), 0);
+  EXPECT_EQ(monitor.health_of("gateway").heeding_drain, 1U);
+}
+
 TEST_F(MonitorTest, TheNextDaemonReadsTheLastWordOnEachEvent) {
   {
     EventLog log(folder_);

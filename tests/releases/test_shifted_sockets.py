@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import TERMINAL, wait_until
 from harness.hooks import EGRESS, INGRESS, Hook
 
 BUILD = Path(os.environ["HOLDFAST_BUILD_DIR"]).resolve()
@@ -85,6 +85,21 @@ def test_going_back_is_refused_until_the_gateway_stops(rig, old, table):
     terminals[0].send()
     with old():
         rig.start_daemon()
+    rig.start_gateway(workers=1)
+    exchange_all(rig, terminals)
+
+
+def test_going_back_works_at_once_although_the_filter_saw_no_socket_end(rig, old):
+    """With no route, the sockets' last segments never reach it, and only a sweep holds them."""
+    daemon, gateway, terminals = rig.start_daemon(), rig.start_gateway(workers=1), []
+    exchange_all(rig, terminals)
+    rig.net.host.ip(f"route add blackhole {TERMINAL}")
+    gateway.kill()
+    rig.wait_status(live=0)
+    assert daemon.terminate() == 0
+    with old():
+        rig.start_daemon()
+    rig.net.host.ip(f"route del blackhole {TERMINAL}")
     rig.start_gateway(workers=1)
     exchange_all(rig, terminals)
 

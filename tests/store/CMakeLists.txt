@@ -7,7 +7,7 @@ add_executable(store_test
 target_link_libraries(store_test PRIVATE holdfast_store GTest::gmock_main)
 target_compile_definitions(store_test PRIVATE SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/samples")
 foreach(call pread pwrite pwritev fsync fdatasync ftruncate posix_fadvise renameat unlinkat
-             crc32_iscsi posix_fallocate madvise setmntent)
+             crc32_iscsi posix_fallocate madvise setmntent write)
   target_link_options(store_test PRIVATE LINKER:--wrap=${call})
 endforeach()
 gtest_discover_tests(store_test)

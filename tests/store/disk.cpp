@@ -187,6 +187,12 @@ WRAP(unsigned, crc32_iscsi, unsigned char* bytes, int length, unsigned so_far) {
   return real_crc32_iscsi(bytes, length, so_far);
 }
 
+// One of no bytes changes nothing, but waits for a frozen file system.
+WRAP(ssize_t, write, int fd, const void* bytes, size_t length) {
+  if (length == 0 && disk.stall) step(fd);
+  return real_write(fd, bytes, length);
+}
+
 WRAP(FILE*, setmntent, const char* /*file*/, const char* mode) {
   const std::scoped_lock guard(mutex);
   return real_setmntent(mount_table.c_str(), mode);

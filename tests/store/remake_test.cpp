@@ -92,6 +92,17 @@ TEST_P(Remaking, ErasesWhatHasDiedInTheCopysAbsence) {
   EXPECT_TRUE(on_disk("second-in-a-file", harmed()));
 }
 
+TEST_P(Remaking, ErasesARecordsFileThatWasReleasedInTheCopysAbsence) {
+  fill();
+  fail_copy();
+  read_records();
+  settle();
+  ASSERT_TRUE(on_disk("second-in-a-file", harmed()));
+  disk.reset();
+  ASSERT_TRUE(is_made_again());
+  EXPECT_FALSE(on_disk("second-in-a-file", harmed()));
+}
+
 TEST_P(Remaking, ErasesTheDeadBytesThatItHasCopied) {
   limits.log_erasure = 1h;
   limits.erase_delay = 0ms;
@@ -137,10 +148,19 @@ TEST_P(Remaking, SurvivesAKillAtAnyOfItsSteps) {
   close();
   disk.reset();
   ASSERT_GT(steps.size(), 5);
+  const auto has_changed = [&](const Files& step) {
+    return std::ranges::any_of(
+        kFileNames, [&](const char* name) { return step.at(name) != steps.front().at(name); });
+  };
   for (const Files& step : steps) {
     restore(twin, spared());
     restore(step, harmed());
     expect_everything_in_each_copy();
+    // One that has begun to change must not serve without its twin, unless it is whole.
+    if (!step.contains(kHalfMadeName) && has_changed(step)) {
+      restore(step, harmed());
+      expect_everything_in(harmed());
+    }
     ASSERT_FALSE(HasFailure()) << "step " << &step - steps.data();
   }
 }
@@ -286,6 +306,27 @@ TEST_P(OnAnotherDisk, AMirrorThatHangsIsLeftOutUntilItAnswers) {
   expect_everything_in(mirror);
 }
 
+// On Linux 6.1, a page fault that waits for a thaw holds up the whole process.
+TEST_P(OnAnotherDisk, AFrozenMirrorIsWaitedForBeforeItsMappedLeaseIsTouched) {
+  fill();
+  const auto noted = [](const auto& copy) {
+    return Lease::read_note(open_directory(copy).get()).sequence;
+  };
+  ASSERT_TRUE(eventually([&] { return noted(mirror) == noted(path); }));
+  const std::string before = file(mirror / "lease");
+  std::latch thaw(1);
+  disk.confine_faults_to(mirror);
+  disk.stalled = 0;
+  disk.stall = &thaw;
+  change(5).input.append("during the freeze");
+  store->commit(now);
+  EXPECT_TRUE(eventually([] { return disk.stalled > 0; }));
+  EXPECT_TRUE(file(mirror / "lease") == before);
+  disk.stall = nullptr;
+  thaw.count_down();
+  finish();
+}
+
 TEST_P(OnAnotherDisk, AMirrorThatHangsForGoodIsMadeAgainOnItsReplacement) {
   limits.hang_ticks = 2000;
   fill();
@@ -318,8 +359,10 @@ TEST_P(OnAnotherDisk, AMirrorThatHangsAsItJoinsStaysHalfMade) {
   pay("at the hang");
   pay("during it");
   checkpoint();
+  const int written = disk.batch_writes;
   disk.stall = nullptr;
   stall.count_down();
+  EXPECT_TRUE(eventually([&] { return disk.batch_writes > written; }));
   close();
   EXPECT_TRUE(exists(mirror / kHalfMadeName));
   expect_everything_in_each_copy();
