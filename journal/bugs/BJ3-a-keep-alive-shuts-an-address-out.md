@@ -1,6 +1,6 @@
 # BJ3. An idle terminal's keep-alive shuts its address out while its worker is down
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the order of input and of blame, by a model that had not written them.
 
@@ -15,5 +15,7 @@ Yet a keep-alive shows that its sender had nothing to send.
 **Fix.** Such a peer can show nothing, so the wait for it ends as for a silent one. The script's dial was answered after 3.0 s. A pulse would get a real answer, but was not tried.
 
 **Test.** `Backlogs.AHeldPeerThatOnlyKeepsAliveIsGivenUpAsSilent`.
+
+**Left.** A further keep-alive during the wait starts the 3 s again. The script, whose limit is 4 s, took 6.0 s in three of four runs on a busy machine, and 4.2 s when its dial was moved 2 s nearer to the next keep-alive.
 
 **Cost.** The address's new connections wait up to 3 s after such a keep-alive, and are then marked `may_overtake`.

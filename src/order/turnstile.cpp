@@ -19,6 +19,8 @@ constexpr Time::duration kShortestGap = 50us;
 constexpr Time::duration kLongestGap = 50ms;
 constexpr int kGapsInAWait = 4;
 constexpr Time::duration kGapWithoutFilter = 10ms;
+// Linux answers only one probe in this time.
+constexpr Time::duration kBetweenProbes = 500ms;
 constexpr std::size_t kMostRememberedSurveys = 16'384;
 
 static_assert(Standing::kUnknown == Turnstile::Status::kUnknown);
@@ -79,11 +81,11 @@ void Turnstile::step(Host& host) {
   if (now < due_) return;
   due_ = kNever;
   for (auto& [address, queue] : queues_) {
-    advance(host, queue, now);
+    advance(host, address, queue, now);
     if (queue.survey_at <= now) line_up(host, address, queue);
     if (queue.survey_at <= now && queue.needs_survey()) {
       reorder(host, address, queue);
-      advance(host, queue, now);
+      advance(host, address, queue, now);
     }
     if (!queue.arrived.empty() || queue.needs_survey()) due_ = std::min(due_, queue.survey_at);
     if (!queue.waiting.empty()) due_ = std::min(due_, queue.look_at);
@@ -151,7 +153,7 @@ std::optional<std::vector<Turnstile::Status>> Turnstile::survey(Host& host, cons
                                                                 Queue& queue) {
   const Time began = host.now();
   auto found = host.survey(address);
-  const Time ended = host.now();
+  const Time ended = queue.surveyed_at = host.now();
   rested_at_ = std::max(rested_at_, ended) + rest_after(ended - began);
   if (rested_at_ > ended + kRestOwed) {
     rested_at_ = ended + kRestOwed;
@@ -168,10 +170,11 @@ std::optional<std::vector<Turnstile::Status>> Turnstile::survey(Host& host, cons
 
 // A queue moves only as fast as it notices that it may, so it looks often while anything ahead
 // moves.
-void Turnstile::advance(Host& host, Queue& queue, Time now) {
+void Turnstile::advance(Host& host, const Address& address, Queue& queue, Time now) {
   if (queue.waiting.empty() || now < queue.look_at) return;
   const std::size_t ahead = queue.order.ahead();
   bool is_renumbered = false;
+  bool awaits_peer = false;
   const auto released = queue.order.advance([&](std::uint64_t id) {
     const Seen& seen = queue.earlier.at(id);
     const auto status = host.look(seen.name);
@@ -182,6 +185,7 @@ void Turnstile::advance(Host& host, Queue& queue, Time now) {
     // Its worker can outlive its entry, if its steps take long enough.
     if (status->session.id != id) return host.standing_of({{id}});
     is_renumbered = is_renumbered || opening_of(*status) != seen.opening;
+    awaits_peer = awaits_peer || status->hidden_since != kNever;
     return host.standing_of(*status);
   });
   for (const std::uint64_t id : released) {
@@ -199,6 +203,12 @@ void Turnstile::advance(Host& host, Queue& queue, Time now) {
       queue.arrived.push_back(own.name);
   }
   if (queue.order.ahead() != ahead) queue.moved_at = now;
+  // A look probes only the first peer, and a survey all of them. Silent ones would otherwise be
+  // waited for in turn.
+  if (awaits_peer && queue.order.ahead() > 1 && queue.survey_at <= now &&
+      now - std::max(queue.moved_at, queue.surveyed_at) >= kBetweenProbes) {
+    survey(host, address, queue);
+  }
   const Time::duration gap = (now - queue.moved_at) / kGapsInAWait;
   queue.look_at = now + std::clamp(gap, kShortestGap, kLongestGap);
 }

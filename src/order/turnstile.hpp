@@ -57,6 +57,7 @@ class Turnstile {
     // none for as long as an earlier one waits.
     std::multimap<Opening, Name> behind;
     Time survey_at = kLongAgo;
+    Time surveyed_at = kLongAgo;
     // These three are from the last survey.
     OpeningOrder order{{}, {}};
     std::unordered_map<std::uint64_t, Seen> earlier;
@@ -74,7 +75,7 @@ class Turnstile {
   void line_up(Host& host, const Address& address, Queue& queue);
   void reorder(Host& host, const Address& address, Queue& queue);
   std::optional<std::vector<Status>> survey(Host& host, const Address& address, Queue& queue);
-  void advance(Host& host, Queue& queue, Time now);
+  void advance(Host& host, const Address& address, Queue& queue, Time now);
   void grant(Host& host, std::uint64_t id, bool may_overtake) const;
 
   std::map<Address, Queue> queues_;

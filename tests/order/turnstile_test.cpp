@@ -65,6 +65,19 @@ TEST_F(Turns, ACrowdOfFreshRequestsGoesStrictlyInOrderAndWithoutPauses) {
   EXPECT_EQ(surveys, 2);
 }
 
+TEST_F(Turns, ThePeersBehindASilentOneAreAskedWhileItIsWaitedFor) {
+  open(1).hidden_since = at(1);
+  open(2).hidden_since = at(2);
+  arrive(3);
+  ASSERT_EQ(run_for(std::chrono::milliseconds(100)), Ids{});
+  ASSERT_EQ(surveys, 1);
+  ASSERT_EQ(run(), Ids{});
+  EXPECT_EQ(surveys, 3);
+  all[1].hidden_since = all[2].hidden_since = kNever;
+  ASSERT_EQ(run(), Ids{});
+  EXPECT_EQ(surveys, 3);
+}
+
 TEST_F(Turns, NobodyPassesWhileTheFilterDoesNotAnswer) {
   open(1);
   arrive(2);

@@ -9,7 +9,7 @@ from lab import CONTROL, run, setting, until
 
 
 def case(host):
-    new, host.bin = host.bin, setting("RELEASE", "build/release-0.5.0/bin")
+    new, host.bin = host.bin, setting("RELEASE", "build/release-0.5.0/build/bin")
 
     def restart():
         host.signal("daemon", signal.SIGTERM)

@@ -10,7 +10,7 @@ from rig import exchange, tally, warm
 
 
 def case(host):
-    new, host.bin = host.bin, setting("RELEASE", "build/release-0.5.0/bin")
+    new, host.bin = host.bin, setting("RELEASE", "build/release-0.5.0/build/bin")
     move_behind_nat()
     sh("ip netns exec router sysctl -qw net.netfilter.nf_conntrack_tcp_timeout_established=15")
     host.store = f"{host.tmp}/memory/store"

@@ -6,7 +6,7 @@ import time
 import kit
 import rig
 E = os.environ.get
-COUNT, OLD = int(E("COUNT", 2000)), "build/release-0.5.0/bin"
+COUNT, OLD = int(E("COUNT", 2000)), "build/release-0.5.0/build/bin"
 
 
 def case(host):

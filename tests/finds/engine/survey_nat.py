@@ -9,7 +9,7 @@ FAULTS = os.environ.get("FAULTS", "drop,resize").split(",")
 
 def case(host):
     host.configure(service="hold_seconds = 25")
-    host.start_daemon(**({"bin_dir": "build/release-0.5.0/bin"} if "upgrade" in FAULTS else {}))
+    host.start_daemon(**({"bin_dir": "build/release-0.5.0/build/bin"} if "upgrade" in FAULTS else {}))
     host.start_gateway()
     host.listening()
     idle = rig.warm(10)

@@ -1,11 +1,18 @@
 """A single Server with a separate mirror becomes serve(), and its files are moved into store-0,
-as the refusal says.
+as each refusal says.
 
 `holdfast store` must list the present rows, and the cards of booked payments must be erased.
 CONTROL=1 moves the mirror's files too.
 """
 from kit import CONTROL, Peer, run, wait_until
 import json
+
+
+def move_down(top):
+    files = list(top.iterdir())
+    (top / "store-0").mkdir()
+    for each in files:
+        each.rename(top / "store-0" / each.name)
 
 
 def case(host):
@@ -21,12 +28,15 @@ def case(host):
     gateway.terminate()
     host.start().wait_for(f"move its files into {store}/store-0")
     for top in [store, mirror] if CONTROL else [store]:
-        files = list(top.iterdir())
-        (top / "store-0").mkdir()
-        for each in files:
-            each.rename(top / "store-0" / each.name)
+        move_down(top)
     host.back_end(True)
     gateway = host.start()
+    refusal = f"move its files into {mirror}/store-0"
+    wait_until(lambda: refusal in gateway.output() or host.booked(), "a refusal or a start")
+    if refusal in gateway.output():
+        gateway.wait()
+        move_down(mirror)
+        gateway = host.start()
     assert peer.ask("take spent") == "x"
     peer.ask("put present 0 x")
     wait_until(lambda: len(host.booked()) == 50, "the records")

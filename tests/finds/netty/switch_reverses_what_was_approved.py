@@ -1,9 +1,10 @@
 """examples/steps/switch.cpp may reverse a payment only if its terminal has not got the approval.
 
 KIND=repeat: a terminal repeats its payment in a stall, gets the approval of the first copy, and loses its link before the second answer.
-KIND=rollback: five payments are approved, and the switch of release 0.5.0 (in OLD) then serves the store a day later, by a time namespace.
+KIND=rollback: five payments are approved, and the switch of release 0.5.0 then serves the store a day later, by a time namespace.
 With CONTROL=1 there is no repeat, or the same release goes on.
 """
+import os
 import sys
 sys.dont_write_bytecode = True
 from nrig import CONTROL, KIND, UPSTREAM, Upstream, ask, connect, line, need, rig, run, say, signal, socket, struct, time, until
@@ -13,6 +14,11 @@ def case(host):
     issuer = Upstream(lambda text: text.replace("debit", "debited").replace("reverse", "reversed"))
     host.configure(service='upstreams = ["%s:%d"]' % UPSTREAM)
     host.start_daemon()
+    old = "" if CONTROL or KIND != "rollback" else host.tmp
+    if old:
+        release = os.path.abspath("build/release-0.5.0")
+        rig.sh(f"g++ -std=c++20 -I{release}/include {release}/examples/steps/switch.cpp -L{release}/build/lib "
+               f"-Wl,-rpath,{release}/build/lib -lholdfast -o {old}/example-steps-switch")
     command = ["example-steps-switch", rig.LISTEN, host.store, "%s:%d" % UPSTREAM, "10000"]
     host.start("app", *command)
     issuer.ready()
@@ -23,7 +29,6 @@ def case(host):
         time.sleep(1)
         host.signal("app", signal.SIGTERM)
         host.procs.pop("app").wait(10)
-        old = "" if CONTROL else "build/release-0.5.0/bin"
         host.start("app", "unshare", "--time", "--monotonic", "86500", "--boottime", "86500", "--fork", *command, bin_dir=old)
         host.listening()
         time.sleep(8)
