@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Handlers and listeners shared one allowance.
 
-**Fix.** Timers and listeners are searched first, with an allowance of their own, and no array of over 1,024 is entered.
+**Fix.** Timers and listeners are searched first, with an allowance of their own, and no array of over 1,024 is entered. [BY7](BY7-search-for-captures-gives-up-in-silence.md) has since made that a limit on its members.
 
 **Test.** The rule `wrapped` in `tests/java/test_netty_stored.py`. It was written with the fix, and later seen to fail without the limit on arrays. It still passed with one allowance for handlers and listeners, so it has gained a case that does not.
 

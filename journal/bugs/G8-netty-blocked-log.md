@@ -1,6 +1,6 @@
 # G8. A blocked log reader stopped a Netty gateway
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of permissions and limits, by a model that had not written the code.
 
@@ -17,7 +17,7 @@ is logged. Closing `Steps` waits up to a second for the queue.
 
 **A second way.** Netty itself logged the exception of a task, or of a listener outside any step, on the event loop. The channel's executors and promises now catch those, and give them to the same queue.
 
-**What remains.** The application's logging, a `LoggingHandler`, and Netty's warning for a `ChannelInitializer` that throws still go through the program's own logger, as they do on any transport. Replacing that logger would change the whole process's log.
+**What remains.** The application's logging, a `LoggingHandler`, and Netty's warning for a `ChannelInitializer` that throws still go through the program's own logger, as they do on any transport. Replacing that logger would change the whole process's log. `initializers_warning_waits_for_the_log.py` is the expected failure.
 
 **Tests.** `tests/java/test_netty_life.py`: `test_a_log_that_nobody_reads_stops_no_session`. Its last two requests show the second way, and were seen to fail without that fix.
 

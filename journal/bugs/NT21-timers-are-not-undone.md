@@ -15,7 +15,8 @@ back. Cancelling such a timer, or the one that is running, holds it until the st
 **Wrong turns.** Letting both calls take effect with the commit left the undone timer in its transient field. Programs that set a deadline only if
 that field is null then lost it.
 
-**What remains.** A timer that is held elsewhere, as in a transient map, is not undone, because the map cannot be.
+**What remains.** A timer that is held elsewhere, as in a transient map, is not undone, because the map cannot be. `undone_timer_in_a_map_lives_on.py` is the expected failure.
+Two cures were reasoned through and not built. Stopping the old timer when the next attempt sets a like one would leak a permit that each attempt takes and each timer returns. Taking it out of the map would change a map that other threads may be using.
 
 **Test.** The case `set-timer` of `test_an_attempt_that_loses_a_race_leaves_nothing_behind`, with `cancel` and `last-run`, in
 `tests/java/test_netty_attempts.py`, seen to fail without the fix.

@@ -14,8 +14,8 @@ Status: partly fixed
 
 **Wrong turns.** The first fix wrapped the functions of asynchronous stages through a private field of the JDK, and could not reach this case. [Refusing every stage that uses the step](../experiments/dropped-futures/README.md) does reach it, but resets sound sessions too.
 
-No check can reach the rest. A stage that puts the debit and throws makes the same calls on the channel as one that puts it and returns. The difference is only in a future that the program has dropped, and even a hook on the JDK's
-own code could not tell that from one whose `exceptionally()` has dealt with the failure.
+[A hook in the JDK's own futures](../experiments/dropped-futures/README.md#watching-every-stage) was then built. It cures the test, and can tell a dropped future from one whose `exceptionally()` has dealt with the failure.
+But it resets a sound program that looks at its future in a later message, and up to the commit that one does just what the faulty one does.
 
 **Test.** `test_an_exception_that_nobody_takes_undoes_its_step` in `tests/java/test_netty_exceptions.py`. What remains is an expected failure in `tests/java/test_netty_known.py`.
 

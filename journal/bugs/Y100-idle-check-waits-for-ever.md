@@ -17,3 +17,4 @@ U89's fix stays, since its bug dropped acknowledged messages.
 
 **Since [the contract](../netty-contract.md)** a timer waits for its channel's steps with no limit, and that test is gone. A step that awaits a lost answer now ends at the limit of `await()`.
 One whose thread blocks for ever still holds its channel's timers, so give blocking calls a time-out, or set `stepLimit`, which a pause no longer trips ([NT15](NT15-paused-channel-trips-the-step-limit.md)).
+`blocked_handler_holds_its_time_out.py` is the expected failure for that.

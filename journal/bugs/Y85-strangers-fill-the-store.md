@@ -13,6 +13,7 @@ Status: partly fixed
 **Wrong turns.** An earlier fix dropped a first message that threw. But it had been acknowledged, and nothing tells a stranger's junk from a payment that met a bug. Leaving a first message unacknowledged would not help, since one valid message gets past that.
 
 **What remains.** Each further address can still add what its open connections hold, and a restart forgets who left the rows. A limit for all addresses would let a stranger shut every terminal out.
+A limit for each IPv6 network was considered and not built, since one bad release would then shut out a whole fleet in one prefix. `junk_fills_the_store.py` with `KIND=many` is the expected failure.
 
 **Test.** `test_an_address_whose_junk_fills_the_rows_is_refused_until_they_are_taken` in `tests/java/test_netty_strains.py`.
 

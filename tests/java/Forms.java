@@ -23,7 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -40,6 +42,7 @@ final class Forms {
       case "sound-classes" -> soundClasses();
       case "captures" -> captures();
       case "wrapped" -> wrapped();
+      case "aliases" -> aliases();
       case "origins" -> origins();
       case "copies" -> copies();
       case "dropped" -> dropped();
@@ -148,6 +151,7 @@ final class Forms {
         -> Stream.iterate(made, Optional::of).skip(20).findFirst().get(),
         deep
         -> Stream.iterate(deep, each -> ((Optional<?>) each).get()).skip(20).findFirst().get());
+    assertGiven(made -> new ArrayBlockingQueue<>(2000, false, List.of(made)), Queue::peek);
     Object key = new ArrayList<>(List.of(2));
     Map<Object, Object> otherHash = new IdentityHashMap<>(Map.of(key, new ArrayList<>(List.of(4))));
     Rules.assertRefuses(
@@ -182,6 +186,25 @@ final class Forms {
       assert ((Optional<?>) service.get(i)).get() == stored;
     }
   }
+
+  /** A handler's service may be the program's settings, so only the handler's own field changes. */
+  static void aliases() {
+    Payment made = new Payment();
+    Payment stored = new Payment();
+    Payment account = new Payment();
+    account.refund = made;
+    Terms terms = new Terms(5000, made);
+    var till = new ChannelInboundHandlerAdapter() {
+      private final transient Object inClass = account;
+      private final transient Terms inRecord = terms;
+      private final transient Supplier<Object> inLambda = supplierOf(made);
+    };
+    new Captures().redirect(List.of(till), new IdentityHashMap<>(Map.of(made, stored)));
+    assert account.refund == made && till.inClass == account && terms.payment == made;
+    assert till.inRecord.equals(new Terms(5000, stored)) && till.inLambda.get() == stored;
+  }
+
+  private static Supplier<Object> supplierOf(Object object) { return () -> object; }
 
   private static Object[] treeOf(int depth) {
     return Stream.generate(() -> treeOf(depth - 1)).limit(depth == 0 ? 0 : 16).toArray();
@@ -274,6 +297,8 @@ final class Forms {
   public static final class Service {
     private Mode optional;
   }
+
+  private record Terms(long limit, Payment payment) {}
 
   private enum Mode { STRIPE }
 

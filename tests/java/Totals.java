@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.MessageToMessageDecoder;
 import io.netty.util.AttributeKey;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,8 @@ final class Totals {
   static void addTo(Map<String, Supplier<ChannelHandler>> byVariant) {
     byVariant.put("captures", () -> new Captures(new Batch()));
     byVariant.put("one-set", InOneSet::new);
+    byVariant.put("adds-set", AddsOneSet::new);
+    byVariant.put("variables", Variables::new);
     byVariant.put("lazy-key", () -> new InAttribute(Totals::lazyKey));
     byVariant.put("late-key", () -> new InAttribute(() -> Declare.keptAttribute("total")));
   }
@@ -60,17 +63,66 @@ final class Totals {
   }
 
   /** Nothing but the listener tells its two batches apart. */
-  private static final class InOneSet extends ChannelInboundHandlerAdapter {
+  private static class InOneSet extends ChannelInboundHandlerAdapter {
     @Kept private final Set<Batch> batches = new HashSet<>();
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      open(context);
+      context.fireChannelActive();
+    }
+
+    void open(ChannelHandlerContext context) {
       Batch sales = new Batch();
       batches.addAll(List.of(sales, new Batch()));
       context.channel().closeFuture().addListener(closed -> System.out.println(batches.size()));
       if (Boolean.getBoolean("captures"))
         context.channel().closeFuture().addListener(closed -> System.out.println(sales.sum));
+    }
+  }
+
+  private static final class AddsOneSet extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object line) {
+      context.pipeline().addLast(new Added());
+    }
+
+    private static final class Added extends InOneSet {
+      @Override
+      public void handlerAdded(ChannelHandlerContext context) {
+        open(context);
+      }
+    }
+  }
+
+  /** A replay gives each of its listener's variables another object than the opening did. */
+  private static final class Variables extends MessageToMessageDecoder<String> {
+    @Kept private final List<Batch> batches = new ArrayList<>(List.of(new Batch(), new Batch()));
+    @Kept private int used;
+    @Kept private Batch batch;
+    @Kept private Batch pending;
+    @Kept private Shift shift;
+
+    private record Shift(int number) implements Serializable {}
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      Batch next = batches.get(used++);
+      Batch first = new Batch();
+      Shift counted = new Shift(Tills.count());
+      batch = next;
+      pending = first;
+      shift = counted;
+      context.channel().closeFuture().addListener(closed
+          -> System.out.println("settled " + next.sum + " " + first.sum + " " + counted.number));
       context.fireChannelActive();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      if (pending != null) pending.sum = 7;
+      pending = null;
+      out.add("say total " + ++batch.sum);
     }
   }
 

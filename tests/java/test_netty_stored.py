@@ -9,7 +9,7 @@ from tills import Tills, expect, read_line, send
 
 
 @pytest.mark.parametrize("rule", ["sound-classes", "copies", "captures", "wrapped", "origins",
-                                  "dropped"])
+                                  "aliases", "dropped"])
 def test_the_rules_for_classes_with_a_serial_form_of_their_own(rig, rule):
     wait_for(java(rig, "holdfast.netty.Rules", rule), "passed")
 
@@ -31,6 +31,24 @@ def test_listeners_and_timers_get_the_stored_objects_for_those_that_they_capture
     peer.close()
     site.wait("settled ")
     assert "settled 3 3 false" in site.server.output()
+
+
+def test_a_listeners_variables_are_those_of_the_opening_whatever_a_replay_computes(rig):
+    site = Tills(rig, "variables")
+    peer = site.connect()
+    for total in 1, 2:
+        sell(peer, total)
+        site.crash()
+    sell(peer, 3)
+    peer.close()
+    site.wait("settled ")
+    assert "settled 3 7 1" in site.server.output()
+
+
+def test_the_captures_of_a_handler_that_a_message_adds_are_checked_too(rig):
+    site = Tills(rig, "adds-set", "-Dcaptures=true")
+    send(site.connect(), "add")
+    site.wait("batches has a Totals$Batch that is captured")
 
 
 def test_a_captured_object_that_a_restart_could_not_tell_from_another_is_refused(rig):

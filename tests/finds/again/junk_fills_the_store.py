@@ -3,6 +3,7 @@ handler cannot parse.
 
 What the gateway keeps for strangers must have a bound: the second thousand must leave under a
 tenth of their bytes in rows. With CONTROL=1 the handler closes the channel in exceptionCaught.
+With KIND=many the second thousand come from addresses that have not been seen before.
 """
 import contextlib
 import os
@@ -32,9 +33,11 @@ JUNK = (b"x" * 3999 + b"\n") * 8
 def case(host):
     jrig.Java(host, APP).start(*["closes"] * CONTROL)
     host.listening()
-    terminal, sources, kept = rig.connect(), addresses(50), []
-    for _ in range(2):
-        for _ in range(20):
+    terminal, pool, kept = rig.connect(), addresses(200), []
+    for thousand in range(2):
+        for turn in range(20):
+            is_fresh = thousand == 1 and os.environ.get("KIND") == "many"
+            sources = pool[50 + 50 * (turn // 7):][:50] if is_fresh else pool[:50]
             for _ in range(60):
                 if jrig.ask(terminal, "1250") != "approved 1250":
                     raise rig.Unstaged("a sound terminal was not served")

@@ -9,27 +9,28 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
- * Finds the kept objects that handlers, timers and listeners have captured, in whatever they have
+ * Finds the kept objects that timers and listeners have captured, in whatever they have
  * wrapped them. After a restart those are new objects, which must give way to the stored ones. For
  * the event loop.
  */
 final class Captures {
   /** A search takes the nearest objects first, so only a large service reaches this limit. */
   private static final int MOST_OBJECTS = 1 << 15;
-  /** A longer array is a cache's. The second limit is for what a handler leads to. */
-  private static final int LONGEST_ARRAY = 1024;
-  private static final int LONGEST_OF_A_HANDLER = 16;
+  /** An array with more members is a cache's. */
+  private static final int MOST_MEMBERS = 1024;
 
   /**
    * An object, a hash of the fields that have led to it, and the set or map that it is a part of.
    * What two sessions reach through the same fields is a service, which is searched only once.
    */
-  private record Visit(Object object, int path, Object table, boolean isOfHandler) {
+  private record Visit(Object object, int path, Object table) {
     @Override
     public boolean equals(Object other) {
       return other instanceof Visit visit && visit.object == object && visit.path == path;
@@ -47,22 +48,36 @@ final class Captures {
   /** @throws Refusal if a new object is a key of a table that cannot be changed */
   void redirect(List<Object> holders, Map<Object, Object> storedFor) {
     if (storedFor.isEmpty()) return;
-    new Search(storedFor.values(), each -> storedFor.getOrDefault(each, each)).run(holders);
+    Search search = new Search(storedFor.values(), each -> storedFor.getOrDefault(each, each));
+    search.run(holders);
+    search.handlers.forEach(handler -> Aliases.redirect(handler, storedFor));
   }
 
   /**
+   * Returns the kept objects that timers and listeners have captured.
+   *
    * @param kept all the kept objects, each with the name of its field
-   * @param unplaced those that a restart could not match with the ones that it makes
-   * @throws Refusal if one of the latter has been captured
+   * @param made those of them that a restart makes again, and that can change
+   * @param unplaced those of these that it could not match with the stored ones
+   * @throws Refusal if one has been captured that a restart could not replace
    */
-  void requireNone(List<Object> holders, Map<Object, String> kept, Set<Object> unplaced) {
-    if (unplaced.isEmpty()) return;
-    new Search(kept.keySet(), each -> {
+  Set<Object> check(
+      List<Object> holders, Map<Object, String> kept, Set<Object> made, Set<Object> unplaced) {
+    Set<Object> captured = identitySet();
+    if (made.isEmpty()) return captured;
+    UnaryOperator<Object> requirePlace = each -> {
       if (!unplaced.contains(each)) return each;
       String what = kept.get(each) + " has a " + each.getClass().getName();
       throw new Refusal(what + " that is captured, and that a restart could not tell from others."
           + " Keep it in a field too, or under a literal name");
-    }).run(holders);
+    };
+    Search search = new Search(kept.keySet(), each -> {
+      if (made.contains(each)) captured.add(each);
+      return requirePlace.apply(each);
+    });
+    search.run(holders);
+    search.handlers.forEach(handler -> Aliases.visit(handler, requirePlace));
+    return captured;
   }
 
   /** Whether its fields are worth a look. */
@@ -76,10 +91,6 @@ final class Captures {
 
   static Set<Object> identitySet() { return Collections.newSetFromMap(new IdentityHashMap<>()); }
 
-  private static boolean isOwn(Class<?> type) {
-    return type.getClassLoader() != null && !type.getName().startsWith("io.netty.");
-  }
-
   private boolean isFirst(Visit visit) {
     if (recent.size() > MOST_OBJECTS) {
       older = recent;
@@ -92,31 +103,26 @@ final class Captures {
     private final UnaryOperator<Object> replacement;
     private final Set<Object> seen = identitySet();
     private final Queue<Visit> waiting = new ArrayDeque<>();
-    /** A handler's fields have its services, so they come last, and no table there is entered. */
-    private final Set<Object> seenOfHandlers = identitySet();
-    private final Queue<Visit> waitingOfHandlers = new ArrayDeque<>();
+    /** Those that it has met, which are left to {@link Aliases}. */
+    private final Set<Object> handlers = identitySet();
     private final Set<Object> changedTables = identitySet();
 
     /** It does not enter the {@code kept} objects. */
     Search(Collection<Object> kept, UnaryOperator<Object> replacement) {
       this.replacement = replacement;
       seen.addAll(kept);
-      seenOfHandlers.addAll(kept);
     }
 
     void run(List<Object> holders) {
-      Visit root = new Visit(null, 0, null, false);
+      Visit root = new Visit(null, 0, null);
       holders.forEach(holder -> follow(holder, holder.getClass().hashCode(), root));
-      for (Queue<Visit> queue : List.of(waiting, waitingOfHandlers)) {
-        for (int left = MOST_OBJECTS; left > 0 && !queue.isEmpty(); left--) enter(queue.poll());
-      }
+      for (int left = MOST_OBJECTS; left > 0 && !waiting.isEmpty(); left--) enter(waiting.poll());
       changedTables.forEach(Captures::rehash);
     }
 
     private void enter(Visit visit) {
       Object object = visit.object;
-      int longest = visit.isOfHandler ? LONGEST_OF_A_HANDLER : LONGEST_ARRAY;
-      if (object instanceof Object[] array && array.length <= longest) {
+      if (object instanceof Object[] array && !isCache(array)) {
         for (int i = 0; i < array.length; i++) {
           Object item = array[i];
           Object next = follow(item, 1, visit);
@@ -124,7 +130,6 @@ final class Captures {
         }
       }
       for (Field field : References.of(object)) {
-        if (visit.isOfHandler && !isOwn(field.getDeclaringClass())) continue;
         Object value = References.read(object, field);
         Object next = follow(value, field.hashCode(), visit);
         if (next != value) References.write(object, field, next);
@@ -136,19 +141,20 @@ final class Captures {
       if (object == null) return null;
       Object next = replacement.apply(object);
       if (next != object) {
-        if (from.table != null && !from.isOfHandler) changedTables.add(from.table);
-      } else if (mayHoldAny(object)) {
+        if (from.table != null) changedTables.add(from.table);
+      } else if (object instanceof ChannelHandler) {
+        if (mayHoldAny(object)) handlers.add(object);
+      } else if (mayHoldAny(object) && seen.add(object)) {
         Object table = object instanceof Set || object instanceof Map ? object : from.table;
-        boolean isOfHandler = from.isOfHandler || object instanceof ChannelHandler;
-        add(new Visit(object, 31 * from.path + step, table, isOfHandler));
+        Visit visit = new Visit(object, 31 * from.path + step, table);
+        if (isFirst(visit)) waiting.add(visit);
       }
       return next;
     }
+  }
 
-    private void add(Visit visit) {
-      if ((visit.isOfHandler ? seenOfHandlers : seen).add(visit.object) && isFirst(visit))
-        (visit.isOfHandler ? waitingOfHandlers : waiting).add(visit);
-    }
+  private static boolean isCache(Object[] array) {
+    return Stream.of(array).filter(Objects::nonNull).skip(MOST_MEMBERS).findAny().isPresent();
   }
 
   /** A stored object has not the hash of the one that it has replaced. */

@@ -3,6 +3,7 @@ package holdfast.netty;
 import io.netty.util.AttributeKey;
 import java.io.Serializable;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -24,6 +25,10 @@ final class Origins {
   static final String MADE = "made ";
   static final String OPENED = "opened ";
 
+  /** These name the remarks for {@link #held} and {@link #captured}. */
+  private static final String HELD = "held ";
+  private static final String CAPTURED = "captured";
+
   /** Ends a second place, for a map's member whose key the replay may compute differently. */
   private static final String BY_RANK = " by rank";
 
@@ -34,8 +39,12 @@ final class Origins {
   private enum Keys { ANY, NONE, LITERAL }
 
   private final Map<String, Object> byPlace = new HashMap<>(0);
-  /** Those that a replay is sure to make in the same place, until the pipeline has been built. */
-  private Set<Object> sure = Captures.identitySet();
+  /** Those that a replay is sure to make in the same place, until their step has committed. */
+  private Set<Object> sure;
+  /** A replay sets their timers and listeners again, so they are stored even if no longer kept. */
+  private final List<Object> captured = new ArrayList<>(0);
+  /** What each field was first given, if a timer or listener has that in a variable. */
+  private final Map<String, Object> held = new HashMap<>(0);
 
   /** Notes what the slots lead to. It passes over those objects, which are stored ones. */
   synchronized void note(String time, List<Slot> slots, Set<Object> stored) {
@@ -53,18 +62,32 @@ final class Origins {
     Map<Object, String> first = places.apply(Keys.ANY);
     first.forEach((object, place) -> byPlace.put(place, object));
     boolean isPlain = first.values().stream().noneMatch(it -> it.contains("[") || it.contains("/"));
-    if (sure != null) sure.addAll((isPlain ? first : places.apply(Keys.LITERAL)).keySet());
-    if (sure != null) slots.forEach(slot -> sure.add(slot.get()));
+    if (sure == null) sure = Captures.identitySet();
+    sure.addAll((isPlain ? first : places.apply(Keys.LITERAL)).keySet());
+    slots.forEach(slot -> sure.add(slot.get()));
     if (isPlain) return;
     places.apply(Keys.NONE).forEach((object, place) -> {
       if (!place.equals(first.get(object))) byPlace.put(place + BY_RANK, object);
     });
   }
 
-  /** The places of those objects, as remarks to be stored with them. */
+  synchronized void noteCaptured(Set<Object> objects) { captured.addAll(objects); }
+
+  /** Forgets what was noted for fields that the channel no longer has. */
+  synchronized void noteHeld(Map<String, Object> values, Set<String> fields) {
+    held.keySet().retainAll(fields);
+    held.putAll(values);
+  }
+
+  /** What was noted for that field, or null. */
+  synchronized Object held(String field) { return held.get(field); }
+
+  /** The places of those objects and the captured ones, as remarks to be stored with them. */
   synchronized Map<String, Object> among(Set<Object> kept) {
     Map<String, Object> remarks = new HashMap<>(byPlace);
-    remarks.values().removeIf(object -> !kept.contains(object));
+    remarks.values().removeIf(object -> !kept.contains(object) && !isCaptured(object));
+    if (!captured.isEmpty()) remarks.put(CAPTURED, captured);
+    held.forEach((field, object) -> remarks.put(HELD + field, object));
     return remarks;
   }
 
@@ -72,20 +95,23 @@ final class Origins {
   synchronized Set<Object> lacking(Set<Object> kept) {
     Set<Object> rest = Captures.identitySet();
     rest.addAll(kept);
-    sure.forEach(rest::remove);
+    if (sure != null) sure.forEach(rest::remove);
     rest.removeIf(Fields::isConstant);
     return rest;
   }
 
   synchronized void retain(Set<Object> kept) {
     sure = null;
-    byPlace.values().removeIf(each -> !kept.contains(each));
+    byPlace.values().removeIf(each -> !kept.contains(each) && !isCaptured(each));
   }
 
   /** Takes over the stored places. Returns the stored object for each new one that has one. */
   synchronized Map<Object, Object> load(Map<String, Object> remarks) {
     Map<Object, Object> storedFor = new IdentityHashMap<>();
+    if (remarks.get(CAPTURED) instanceof List<?> objects) captured.addAll(objects);
     remarks.forEach((place, stored) -> {
+      if (place.startsWith(HELD) && !(stored instanceof Stored.Unreadable))
+        held.put(place.substring(HELD.length()), stored);
       if (!place.startsWith(MADE) && !place.startsWith(OPENED)) return;
       Object made = byPlace.put(place, stored);
       if (made == null || made.getClass() != stored.getClass()) return;
@@ -108,6 +134,16 @@ final class Origins {
     }
     remarks.keySet().retainAll(byPlace.keySet());
     return remarks;
+  }
+
+  /** A copy is interned, since a computed text would itself become the pool's. */
+  static boolean isLiteral(Object key) {
+    if (!(key instanceof String text) || text.isEmpty()) return key instanceof Enum;
+    return new String(text).intern() == key || AttributeKey.exists(text);
+  }
+
+  private boolean isCaptured(Object object) {
+    return captured.stream().anyMatch(it -> it == object);
   }
 
   /**
@@ -164,12 +200,6 @@ final class Origins {
         if (keys == Keys.ANY ? Layout.isValue(key) : keys == Keys.LITERAL && isLiteral(key))
           enter(place + "[" + key + "]", value);
       });
-    }
-
-    /** A copy is interned, since a computed text would itself become the pool's. */
-    private static boolean isLiteral(Object key) {
-      if (!(key instanceof String text) || text.isEmpty()) return key instanceof Enum;
-      return new String(text).intern() == key || AttributeKey.exists(text);
     }
 
     private void enterNew(String place, Stream<?> members, boolean isOrdered) {

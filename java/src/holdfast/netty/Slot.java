@@ -2,7 +2,9 @@ package holdfast.netty;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 
@@ -13,6 +15,19 @@ import java.util.Queue;
 record Slot(String name, Object owner, Field field) {
   static Object read(Object owner, Field field) {
     return new Slot(field.getName(), owner, field).get();
+  }
+
+  /** By name. Each attribute counts as a field. */
+  static Map<String, Object> valuesOf(List<Slot> slots) {
+    Map<String, Object> values = new HashMap<>();
+    for (Slot slot : slots) {
+      if (slot.owner instanceof Attributes) {
+        ((Map<?, ?>) slot.get()).forEach((name, value) -> values.put("[" + name + "]", value));
+      } else {
+        values.put(slot.name, slot.get());
+      }
+    }
+    return values;
   }
 
   /** What changes in them until the result is run is undone with that step, if there is one. */

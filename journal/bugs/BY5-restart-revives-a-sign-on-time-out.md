@@ -1,0 +1,23 @@
+# BY5. In Netty, a restart closes signed-on terminals whose time-out has captured an object that is no longer kept
+
+Status: fixed
+
+**Found by** an independent test of the clients and connectors, by a model that had not written them.
+
+**Kind and promise.** Peers get a FIN because of one crash (P-brief-4). The manual says that a timer or listener from `channelActive` may capture a kept object, "and is given the stored object after a restart". [NT26's account](NT26-captured-object-is-empty.md) says that a replaced object is left alone, but neither the manual nor the known issues do.
+
+**How it shows.** `channelActive` keeps a pending sign-on, and sets a time-out that captures it. The sign-on marks it as done and clears the field. After a kill, all five terminals were served for 4 s and then closed, with nothing in the log (2 of 2 runs). Likewise, a listener settled 0 for a batch of 300 that a message had replaced by a new one (one run).
+
+**Control.** Nobody is closed without the kill, or if the field is not cleared (one run each).
+
+**Release 0.5.0.** It does the same (one run).
+
+**Cause.** `Origins.retain()` and `among()` forget an object once no kept field leads to it. The replay's timer then keeps the new object, which has none of the changes.
+
+**Fix.** The opening notes which kept objects its timers and listeners have captured. Those go on being stored, with their places, after they have left their fields.
+
+**Limits.** Such an object is no longer watched, so a later change to it is stored only with the channel's next save. For a handler that a message adds, only what a timer or listener has in its own variables stays stored.
+
+**Test.** `test_a_listeners_variables_are_those_of_the_opening_whatever_a_replay_computes` in `tests/java/test_netty_stored.py`, seen to fail without the fix, and `restart_revives_a_sign_on_time_out.py`.
+
+**Cost.** A captured object stays in the store until its session ends. Each opening that makes kept objects searches its timers and listeners.
