@@ -46,7 +46,7 @@ All of these were ruled out on paper.
 - **A late COMMIT ([K9](bugs/K9-late-commit.md)).** It was proposed that `confirm()` take the version of the row that it replaced, so that older programs
   fail to build. A program can pass that number without making its statement depend on it, and the library knows the number anyway. The change would
   break every correct program and protect none, so it was not made.
-- **`without_versions` and a bare Session's `fd()`** stay. The first is off by default. The second is what that level is for, and a Stream is the level
+- **`without_versions` and a bare Session's `fd()`** stay. The first is off by default, and a Stream ignores it. The second is what that level is for, and a Stream is the level
   without it.
 
 ## Cost

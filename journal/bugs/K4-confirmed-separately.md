@@ -1,6 +1,6 @@
 # K4. Streams that were confirmed in separate calls could forward a message twice
 
-Status: fixed
+Status: partly fixed
 
 The documents of 0.3.0 admitted it, and an independent test of streams reproduced it.
 One transaction held a consumed message and its copy for another peer. The receiver was confirmed first, its output left, and the process
@@ -14,3 +14,9 @@ unless that snapshot adds only output. `AnyForwarding` and `Forwarding` in `test
 
 The cost is latency in a program with several threads: a reply may wait for the transactions that other threads have under way, and one
 that stalls holds up the others' output. Streams in different processes that share a transaction remain beyond the library.
+
+**An attempt.** [Making output wait for the snapshots of all processes](../experiments/stream-limits/README.md) cured that too. But the wait has to outlast the process that took the snapshot, since its death is what opens the gap.
+One worker that died in a save then stopped every reply of the others until its store was back, although they shared no transaction. The library is given the same calls whether or not two snapshots share one, so any rule that waits in one case waits in the other.
+A cure needs a new call by which the program names its transaction.
+
+`test_a_restore_repeats_nothing_that_another_process_has_forwarded` in `tests/python/test_open_bugs.py` is expected to fail.

@@ -1,6 +1,6 @@
 # K6. A stray write to a stream's descriptor gave the peer wrong bytes
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the documents of 0.3.0, which admitted it. An independent test of streams reproduced it.
 
@@ -22,7 +22,10 @@ in that state, and broke epoll loops ([U11](U11-flags-replace-the-descriptor.md)
 readable or writable, so a loop that polls for both would spin while a terminal is slow. The filter could instead refuse bytes that the library
 has not announced, but that takes a call for each write, and another thread's write could still come between the two.
 
-Moving the socket to a new number when the Stream is made would disarm a remembered one. But a program that registered that number with its own loop, or asks it for the peer's address, works today and would break, and the old number would soon be another session's.
+[Moving the socket to a new number](../experiments/stream-limits/README.md) when the Stream is made, with a dead end left under the old one, disarmed a remembered number. But a program that had registered that number with epoll could then no longer remove it, and it went on reporting.
+Every program has to poll a connecting socket, so that breaks sound ones. The new number would also be as open to a stray write as any other in the process.
+
+**What is left.** A write to a number from before the Stream was made reaches the peer. `test_a_write_to_a_remembered_number_does_not_reach_the_peer` in `tests/python/test_open_bugs.py` is expected to fail. The filter's check, above, has not been tried.
 
 **Test.** `test_a_stray_write_is_refused_after_the_end_of_the_input_too` in `tests/python/test_polling.py` failed before the last change.
 `ItsDescriptorsCanOnlyBePolled` in `tests/client/stream_rules_test.cpp` covers the other states.

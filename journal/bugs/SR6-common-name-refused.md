@@ -15,3 +15,5 @@ which names it vouches for, and `test_a_common_name_counts_if_the_client_asks_fo
 **Test.** `test_a_common_name_may_be_an_address` in `tests/tls/test_upstreams.py` failed before.
 
 **Cost.** None.
+
+RFC 6125, section 6.4.4, forbids a client to look at the common name of a certificate that has a DNS name, and RFC 9525 forbids it altogether. Accepting it would admit a name that the authority has not vouched for, so nothing is left to fix.

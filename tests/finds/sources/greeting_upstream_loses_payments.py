@@ -22,7 +22,7 @@ for step in steps:
         sent = steps.upstream() and step.send(steps.upstream(), step.data)
         step.send(step.connection, b"forwarded\\n" if sent else b"declined\\n")
     elif step.kind == StepKind.CLOSED and step.upstream is not None:
-        print("CLOSED", step.reason, step.unacknowledged)
+        sys.stdout.write(f"CLOSED {step.reason} {step.unacknowledged}\\n")  # The log shares the file.
     elif step.upstream is not None:
         print(step.kind.name)
     step.commit()

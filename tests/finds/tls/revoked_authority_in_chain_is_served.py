@@ -27,11 +27,15 @@ def case(host):
         "--tls-client-ca",
         site.write("authorities.pem", trusted, site.revoke("ca", "regional").public_bytes(PEM)),
     )
+    # A terminal that dialled now would be held for as long as no gateway serves.
     until(
-        lambda: host.procs["app"].poll() is not None or site.is_served("1.3", "good"), "the restart"
+        lambda: host.procs["app"].poll() is not None or host.log("app").count("serving with") == 2,
+        "the restart",
     )
     if host.procs["app"].poll() is not None:
         return True, "held: the start was refused: " + host.log("app").splitlines()[-1]
+    if not site.is_served("1.3", "good"):
+        raise Unstaged("a sound terminal was not served")
     served = [version for version in VERSIONS if site.is_served(version, "till")]
     return (
         not served,
