@@ -219,7 +219,8 @@ class Stream {
   // a peer that cannot be heard or has read nothing for 30 s, or a store that has been away for the
   // hold time.
   [[nodiscard]] bool may_overtake() const;
-  // A connection that opened after the first byte of input() came may have gone ahead of it.
+  // A connection that opened after the first byte of input() came, or began to wait in the peer's
+  // own buffer, may have gone ahead of it.
   [[nodiscard]] bool overtaken() const;
 
   // Queues output. Throws std::logic_error after end_output().

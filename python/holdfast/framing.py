@@ -40,7 +40,7 @@ class Framing(Handle):
 
     _function: tuple[Callable[[bytes], int], int] | None = None  # With its limit.
     _has_worked = False  # That function has found a message for a Stream.
-    _doubted = 0  # How many Streams have waited for it.
+    _doubted = 0  # How many of the process's Streams have waited for any function.
 
     def __init__(self, maker: str, *arguments: object) -> None:
         self._arguments = arguments  # A callback must outlive every server that has it.
@@ -112,8 +112,8 @@ class Framing(Handle):
             return False
         if doubt.since is None:
             doubt.since = time.monotonic()
-            self._doubted += 1
-        limit = _LONG_DOUBT_SECONDS if self._doubted > _FEW_SESSIONS else _DOUBT_SECONDS
+            Framing._doubted += 1
+        limit = _LONG_DOUBT_SECONDS if Framing._doubted > _FEW_SESSIONS else _DOUBT_SECONDS
         return time.monotonic() - doubt.since < limit
 
 

@@ -13,7 +13,7 @@ class Deafness {
  public:
   static constexpr std::chrono::seconds kLongEnough{30};
 
-  // Give the socket while input waits for its output to leave, and otherwise -1.
+  // Give the socket while its input is held up for its output to leave, and otherwise -1.
   void watch(int socket);
   [[nodiscard]] bool is_deaf() const { return is_deaf_; }
   [[nodiscard]] std::optional<order::Time> look_again() const { return look_at_; }

@@ -199,11 +199,13 @@ class Judge {
       VersionState next = control::after_load(each.held->state(), position.version);
       if (each.refusal != Reason::none) (next = each.held->state()).ended = each.refusal;
       const std::uint64_t bound = output_bound(*each.held, position);
+      const bool is_unconfirmed = next.version > each.held->state().version;
       if (!each.held->swap(next)) {
         each.refusal = Reason::none;
       } else if (each.may_pass() && each.held->bound_output(bound) &&
                  each.held->swap(progress_of(position))) {
         each.result.record = hold(shim_, map_, *each.held);
+        if (is_unconfirmed) each.result.record.impl().note_loaded_unconfirmed();
       }
     }
   }

@@ -14,7 +14,7 @@ void OwedInput::declare(std::span<Call> debts) {
   has_declared_ = true;
   const bool had_inherited = !inherited_.empty();
   for (Call& debt : debts) {
-    if (debt.input != 0) {
+    if (debt.input != 0 || has_flag(debt, protocol::kPeerIsDeaf)) {
       debt.flags |= protocol::kWhileServed;
       owed_[debt.id] = debt;
     } else {

@@ -62,7 +62,7 @@ void Stream::Impl::open(Session session, const Tls* tls) {
   core.open(std::move(session), tls);
   core.record().impl().promise_bounds();
   core.record().impl().bound_output(0);
-  if (!suspect.admit(core.record(), 0)) core.abort(Errc::crashes_application);
+  if (!suspect.admit(core.record())) core.abort(Errc::crashes_application);
   take_socket();
   declare_debt();
 }
@@ -89,8 +89,7 @@ void Stream::Impl::judged(Judged verdict) {
 
 void Stream::Impl::judged_as_held(Judged verdict) {
   const VersionRecord record = verdict.record;
-  if (!suspect.admit(record, core.durable().version))
-    verdict = {.error = Errc::crashes_application};
+  if (!suspect.admit(record)) verdict = {.error = Errc::crashes_application};
   if (verdict.record) verdict.record.impl().promise_bounds();
   core.judged(std::move(verdict));
   if (record && core.is(Phase::ended)) {
@@ -286,7 +285,7 @@ void Stream::Impl::declare_debt() {
   turn.declare({.since = owes ? ages.arrival_of(begin) : order::kNever,
                 .set_aside = !ended && !owes && (aside || (is_full() && saved_end == input_end())),
                 .ended = ended,
-                .peer_is_deaf = owes && core.is(Phase::open) && deafness.is_deaf()});
+                .peer_is_deaf = core.is(Phase::open) && deafness.is_deaf()});
 }
 
 void Stream::Impl::let_others_on() {
@@ -311,8 +310,8 @@ void Stream::Impl::advance() {
   }
   core.pause_input(wants_pause());
   end_if_stuck();
-  const bool waits_for_peer =
-      is_held_up() && core.has_due_output() && !core.input().empty() && !core.ticket().outbound();
+  // The input that waits may all be in the peer's own buffer.
+  const bool waits_for_peer = is_held_up() && core.has_due_output() && !core.ticket().outbound();
   deafness.watch(waits_for_peer ? core.session()->fd_for_polling() : -1);
   set_timer();
   declare_debt();

@@ -84,8 +84,13 @@ bool StreamOrder::may_overtake() {
 // A row whose session had ended when it was loaded is never attached.
 bool StreamOrder::is_overtaken(const StreamCore& core, order::Time arrived) const {
   if (core.input().empty() || core.ticket().outbound() || fork_guard_.forked()) return false;
-  const order::Time before = overtaken_before(core.record().impl().shim().get());
-  return arrived <= before && before != ahead_at_;
+  const auto its = core.record().impl().shim();
+  const order::Time before = overtaken_before(its.get());
+  if (before == order::Time::min() || before == ahead_at_) return false;
+  if (arrived <= before) return true;
+  // Input that has waited in the peer's own buffer is older than its arrival.
+  const auto own = look_at_input(its.get(), WaitingInput::Name::of(core.ticket()));
+  return own && own->backlog_since <= before;
 }
 
 void StreamOrder::declare(const WaitingInput::Debt& debt) {

@@ -143,7 +143,7 @@ Suspect::~Suspect() {
   charge_->abandoned = true;
 }
 
-bool Suspect::admit(const VersionRecord& record, std::uint64_t loaded_version) {
+bool Suspect::admit(const VersionRecord& record) {
   const control::HeldRecord* const held = record ? record.impl().held() : nullptr;
   if (held == nullptr) return true;
   charge_->record = record;
@@ -151,11 +151,9 @@ bool Suspect::admit(const VersionRecord& record, std::uint64_t loaded_version) {
   if (Conviction::is_one(held->crashes())) return admit(Conviction(held->crashes(), loaded_at_));
   charge_->marked = record.impl().spare_bit();
   std::uint32_t strikes = charge_->marked ? mark_of_count(held->crashes()) : held->crashes().load();
-  // The predecessor's save may have succeeded.
-  if (strikes >= kSetAside &&
-      control::incarnation_of(loaded_version) + 1 == held->state().incarnation) {
-    strikes = 0;
-  }
+  // The save in which the predecessor died has succeeded. It has itself seen to any that it
+  // confirmed.
+  if (strikes >= kSetAside && record.impl().was_loaded_unconfirmed()) strikes = 0;
   if (charge_->marked || strikes != held->crashes() || strikes >= kSetAside)
     charge_->store(strikes);
   charge_->before = strikes;

@@ -8,7 +8,7 @@
 // A handler or a save also fails if the database does, or the whole release. So those strikes only
 // set the Stream aside, and it has one last try once another Stream has saved something. Until
 // then, its tries do not count. A death in a handler does count if this process has saved the
-// Stream, because a successor clears the mark of a Stream whose row its predecessor saved.
+// Stream, which shows that the database works.
 // It also counts after the time aside, since all others may wait for it. A Stream that has all its
 // strikes is not reset at once: see conviction.hpp and trials.hpp.
 //
@@ -40,7 +40,7 @@ class Suspect {
   ~Suspect();
 
   // For a record that this process has just taken. False if the session is to be reset.
-  [[nodiscard]] bool admit(const VersionRecord& record, std::uint64_t loaded_version);
+  [[nodiscard]] bool admit(const VersionRecord& record);
   // Its input must not be shown yet. Only reconsider() ends that, which is due at look_again().
   [[nodiscard]] bool is_hidden() const { return is_set_aside() || stagger_.has_value(); }
   [[nodiscard]] bool is_set_aside() const { return aside_until_ || conviction_; }

@@ -54,6 +54,10 @@ class VersionRecord::Impl {
   // The position to arm the filter with. Without that promise, all of its output may be written.
   [[nodiscard]] Position to_present(Position stored);
 
+  // The store had a later version than the last that the predecessor confirmed.
+  void note_loaded_unconfirmed() { was_loaded_unconfirmed_ = true; }
+  [[nodiscard]] bool was_loaded_unconfirmed() const { return was_loaded_unconfirmed_; }
+
   // Does nothing to a record that has ended already, or that a successor has taken.
   void end(protocol::Reason reason);
   // These two apply ended_rule.hpp to a record that has ended. The first gives a new hold, unless
@@ -106,6 +110,7 @@ class VersionRecord::Impl {
   const std::uint32_t incarnation_ = 0;
   std::uint64_t last_version_ = 0;
   bool keeps_bounds_ = false;
+  bool was_loaded_unconfirmed_ = false;
   bool is_unanswered_ = false;  // As health_ counts it.
   client::Question question_;
   control::Progress plain_progress_{};  // Of a session that has no record.

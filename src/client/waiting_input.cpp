@@ -71,7 +71,8 @@ Status session_of(const WaitingCall& entry) {
     status.hidden_since = recent_time(waiting.hidden_since);
   }
   if (waiting.is_unheard) status.unheard_since = status.backlog_since;
-  if (waiting.wait.peer_is_deaf && waiting.wait.owed_since > 0) {
+  if (waiting.wait.peer_is_deaf &&
+      (waiting.wait.owed_since > 0 || waiting.backlog >= BacklogState::hidden)) {
     status.unheard_since = std::min(status.waits_since, status.backlog_since);
     status.debt.since = status.hidden_since = WaitingInput::Time::max();
     status.arrived = status.committed;

@@ -280,3 +280,32 @@ def test_failed_saves_leave_no_count_at_which_release_0_3_0_would_reset(host, tm
         assert in_a_process(
             lambda owner: serve_in_batches(owner, rows, lambda _: True, rows)) is None
         assert max(counts()) in range(1, LIMIT), death
+
+
+def test_a_save_that_consumes_nothing_does_not_clear_a_suspect(host, tmp_path):
+    _peers, [row] = stored_in_files(host, tmp_path, b"poison")
+
+    def life(_):
+        stream = Stream(row.read_bytes())
+        stream.send(b"echo test")
+        row.write_bytes(save(stream))
+        return die_in_the_save_of(stream)
+
+    assert [in_a_process(life) for _ in range(LIMIT + 2)] == [None] * LIMIT + [0] * 2
+
+
+def test_a_save_that_has_landed_unconfirmed_clears_it(host, tmp_path):
+    _peers, [row] = stored_in_files(host, tmp_path, b"pay" * 2)
+
+    def life(_, lands):
+        stream = Stream(row.read_bytes())
+        if not stream.input:
+            return 0
+        stream.consume(3)
+        blob = stream.snapshot().blob
+        if lands:
+            row.write_bytes(blob)
+        die()
+
+    for lands in [False] * (LIMIT - 1) + [True, False]:
+        assert in_a_process(lambda owner: life(owner, lands)) is None

@@ -2,6 +2,7 @@
 import select
 import socket
 import sys
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import holdfast
@@ -130,3 +131,25 @@ def test_a_function_that_is_wrapped_for_each_call_has_worked_all_the_same(host):
         stream.consume(len(message().message))
         assert message() is None and stream.error.status is Status.BAD_MESSAGE
         expect_reset(peer)
+
+
+def test_many_streams_wait_an_hour_although_each_has_its_own_framing(host, monkeypatch):
+    def errors():
+        for each in streams:
+            assert each.message(Framing.function(lambda data: data.no_such_method())) is None
+        return [each.error and each.error.status for each in streams]
+
+    now = 0
+    monkeypatch.setattr(holdfast.framing, "time", types.SimpleNamespace(monotonic=lambda: now))
+    rows = []
+    with Owner("gateway", 1) as owner:
+        for peer, session in [accept(host, owner) for _ in range(4)]:
+            with Stream(session) as stream:
+                stream.set_order_limit(1)
+                peer.sendall(b"3ab")
+                wait_until(lambda: stream.pump() or stream.input)
+                rows.append((peer, save(stream)))
+    with Owner("gateway", 1) as owner:
+        streams = [resumed(owner, blob, b"3ab") for _, blob in rows]
+        for now, expected in (0, None), (3599, None), (3601, Status.BAD_MESSAGE):
+            assert errors() == [expected] * 4, now
