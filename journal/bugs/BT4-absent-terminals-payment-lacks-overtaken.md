@@ -15,8 +15,10 @@ Timers that were set meanwhile ran ahead of it with no mark at all, as they do o
 
 **Fix.** After such a timer, the first input of the session has `overtaken()`, and so has all that comes within 5 s of that.
 
-**What it does not cover.** That is noted in memory alone, so a second crash before the input is handled loses the mark.
+At first that was noted in memory alone, so a second crash lost the mark. A flag is now saved with the timer's effects, and cleared once that input is handled and the 5 s are over.
 
-**Test.** That of [BT3](BT3-absent-terminals-timer-runs-once.md).
+**Tests.** That of [BT3](BT3-absent-terminals-timer-runs-once.md), and `Waits.InputThatATimerHasPassedKeepsItsMarkThroughCrashes` beside it, which failed before.
+
+**Cost.** Such a session is saved once more. After a crash within those 5 s, its next input is marked even if it is new. Release 0.5.0 ignores the flag.
 
 **Script.** `HOW=mark absent_terminals_timer_stops.py`.

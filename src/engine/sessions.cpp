@@ -328,7 +328,7 @@ void Sessions::review_waits() {
     slot->listed_ &= ~kWatched;
     if (!slot->needs_reviews()) continue;
     slot->review_wait(lateness);
-    slot->ending_ ? touched(*slot) : watch(*slot);
+    slot->ending_ || slot->is_catching_up() ? touched(*slot) : watch(*slot);
   }
 }
 

@@ -226,7 +226,7 @@ void Slot::set_timer(Time deadline) {
 void Slot::timer_has_expired() {
   timer_is_due_ = true;
   if (!is_absent()) return;
-  progress().timer_may_overtake = true;
+  progress().timer_may_overtake = progress().owes_mark = true;
   passed_until_ = kNever;
 }
 

@@ -155,7 +155,13 @@ class Slot {
   [[nodiscard]] Waits::Rank timer_rank() const;
   [[nodiscard]] bool holds_own_timer() const;
   // While this holds, review_wait() is called once in Waits::kBetweenReviews.
-  [[nodiscard]] bool needs_reviews() const { return source_.is_set() || overruns_close(); }
+  [[nodiscard]] bool needs_reviews() const {
+    return source_.is_set() || overruns_close() || is_catching_up();
+  }
+  // It is back after an absence, and its input still has the mark for that.
+  [[nodiscard]] bool is_catching_up() const {
+    return progress().owes_mark && passed_until_ != kNever;
+  }
   void review_wait(Duration lateness);
 
  private:
@@ -219,7 +225,7 @@ class Slot {
   Time shut_at_ = kNever;  // Of its window, while that stays shut.
   Time absent_from_ = kNever;
   // Its input up to then may be older than a timer that ran while it was absent.
-  Time passed_until_ = Time::min();
+  Time passed_until_ = stored_->progress.owes_mark ? kNever : Time::min();
   const Time added_at_ = shared_.now;
   std::uint64_t taken_ = 0;  // The output that its peer had at the last review.
   std::uint32_t out_ = 0;

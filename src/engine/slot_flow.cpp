@@ -229,6 +229,10 @@ bool Slot::settle() {
   // It is kept for the `closed` event.
   if (now.discards_input && halt_ == Halt::none && inbox_.rest_is_new()) inbox_.take_rest(0);
   end_if_bloated();
+  if (now.owes_mark && passed_until_ < std::min({shared_.now, owed_since(), unread_since()})) {
+    now.owes_mark = false;
+    changed = true;
+  }
   if (now.broken && keep_messages_as_rows() > 0) changed = true;
   if (!options().half_close && now.opened && owes_end()) {
     close();

@@ -15,7 +15,8 @@ constexpr std::uint64_t kMonotonic = std::uint64_t{1} << 63;
 // The TLS state of an unfinished handshake has only its format and its role.
 constexpr std::size_t kHandshakeState = 2;
 
-constexpr std::array<std::pair<bool Progress::*, std::uint32_t>, 9> kFlags{{
+constexpr std::array<std::pair<bool Progress::*, std::uint32_t>, 10> kFlags{{
+    {&Progress::owes_mark, store::kOwesMark},
     {&Progress::was_paused, store::kWasPaused},
     {&Progress::finished, store::kFinished},
     {&Progress::drained, store::kDrained},

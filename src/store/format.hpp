@@ -121,9 +121,10 @@ constexpr std::uint32_t kMayOvertake = 1U << 25;
 constexpr std::uint32_t kCameLate = 1U << 26;
 // Its output was ended by a drain.
 constexpr std::uint32_t kDrained = 1U << 27;
-// These two are as in ports::Progress.
+// These three are as in ports::Progress.
 constexpr std::uint32_t kWasPaused = 1U << 28;
 constexpr std::uint32_t kFinished = 1U << 29;
+constexpr std::uint32_t kOwesMark = 1U << 30;
 
 struct Entry {
   std::uint32_t checksum = 0;

@@ -361,6 +361,22 @@ TEST_F(Waits, EachTimerOfAnAbsentTerminalIsMarkedAndSoIsItsFirstInput) {
   EXPECT_THAT(book, ElementsAre("timer ahead", "timer ahead", "first late", "second"));
 }
 
+TEST_F(Waits, InputThatATimerHasPassedKeepsItsMarkThroughCrashes) {
+  Connection& terminal = open();
+  terminal.send("timer\n");
+  run_for(100ms);
+  die(Death::killed);
+  terminal.is_unreachable = true;
+  run_for(15s);
+  terminal.is_unreachable = false;
+  for (const auto& [line, seconds] : {std::pair("first\n", 1), {"second\n", 10}, {"third\n", 1}}) {
+    die(Death::killed);
+    terminal.send(line);
+    for (int each = 0; each < seconds; ++each) run_for(1s);  // A real loop wakes as often.
+  }
+  EXPECT_THAT(book, ElementsAre("timer ahead", "first late", "second late", "third"));
+}
+
 TEST_F(Waits, AStoredTimerNeedsNoMarkIfItsTerminalIsOnlyLate) {
   Connection& terminal = open();
   terminal.send("timer\n");

@@ -10,8 +10,8 @@ using store::bytes_of;
 using StoredSessions = JournalTest;
 
 auto fields_of(const ports::Progress& progress) {
-  const auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q] = progress;
-  return std::tuple(a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q);
+  const auto& [a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r] = progress;
+  return std::tuple(a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r);
 }
 
 // These three spell out the layouts of release 0.4.0, and take nothing from the product.
@@ -44,6 +44,7 @@ TEST_F(StoredSessions, KeepEachPartOfTheirProgress) {
       {.opened = true, .end_handled = true, .discards_input = true},
       {.opened = true, .wants_room = true, .stale = true, .given_up = true},
       {.opened = true, .timer_may_overtake = true, .drained = true},
+      {.opened = true, .owes_mark = true},
       {.opened = true, .was_paused = true, .finished = true},
       {.opened = true, .broken = true, .may_repeat = true, .threw = 0x81},
       {.opened = true}};
