@@ -10,8 +10,14 @@ Status: partly fixed
 
 **Fix.** It takes a new line, and gives the old one up.
 
-**What is left.** It keeps the old line if the ended session still owes input, because the two share one. A table loss also forgets the order within a tick.
+That left two cases. The session kept the old line if the ended one still owed input, and a new table dealt out lines in any order.
+A tie matters only if the earlier connection was established within the millisecond of its SYN, and the filter already noted that microsecond. It now breaks the tie, ahead of the line. The version record keeps it in its time of opening, so it outlives the table.
 
-**Test.** `test_a_reused_port_gives_a_connection_no_earlier_place` in `tests/order/test_connections.py`.
+**What was rejected.** Giving the new session a line of its own in every case would have moved the ended one behind its successors.
 
-**Cost.** Such an opening makes two more changes to a map.
+**What is left.** A connection that nobody has accepted has no version record. After a table loss only its socket dates it, to a tick of the kernel, and nothing else on the host has its order among the sockets of other listeners.
+A worker of release 0.5.0 still goes by the line. If one serves beside a newer worker, the two connections of such a tie can wait for each other until it is replaced. Both are known by reading alone.
+
+**Tests.** `test_a_reused_port_gives_a_connection_no_earlier_place` and the two that follow it in `tests/order/test_connections.py`. Each failed before its fix.
+
+**Cost.** Such an opening makes two more changes to a map. No format has changed.

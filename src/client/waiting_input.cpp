@@ -38,7 +38,7 @@ Status status_of(const WaitingCall& entry, std::uint64_t id, const Wait& wait) {
   Status status{
       .session = {id, control::local_of(entry.call.flow), control::peer_of(entry.call.flow)},
       .opened_at = time_of(wait.opened_at),
-      .number = entry.waiting.line,
+      .number = protocol::place_in_tie(wait, entry.waiting.line),
       .waits_since = time_of(wait.began_at),
       .debt = {.set_aside = wait.owed_since == Wait::kSetAside},
       .peer_closed = true};
@@ -216,12 +216,12 @@ void client::date_from_opening(Shim& shim, control::Origin& origin) {
   WaitingCall entry{{.flow = origin.flow}};
   shim.calls().call(Op::look, std::span(&entry, 1));
   if (entry.call.status != CallStatus::ok || entry.waiting.id != origin.facts.id) return;
-  constexpr std::uint64_t kNanosInMilli = 1'000'000;
-  const std::uint64_t made_at = origin.made_at_ns / kNanosInMilli;
-  const auto opened_at = static_cast<std::uint64_t>(entry.waiting.wait.opened_at);
-  const std::uint64_t age = made_at - std::min(made_at, opened_at);
-  origin.made_at_ns -= age * kNanosInMilli;
-  origin.timestamp.raw -= static_cast<std::uint32_t>(age);
+  const Status status = session_of(entry);
+  const std::chrono::nanoseconds made_at(origin.made_at_ns);
+  const auto opened_at = std::min(made_at, status.opened_at.time_since_epoch() + status.opened_by);
+  origin.made_at_ns = static_cast<std::uint64_t>(opened_at.count());
+  // Rounded down, so that the clock which follows from the two is not set back.
+  origin.timestamp.raw -= static_cast<std::uint32_t>((made_at - opened_at) / milliseconds(1));
 }
 
 std::optional<Status> WaitingInput::look(const Name& session) const {

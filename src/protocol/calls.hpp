@@ -214,12 +214,12 @@ struct Detail {
   };
   // What the order of connections needs of the lost table.
   struct Past {
-    Millis opened_at;
+    u64 opened_at_us;
     Millis handled_before;  // No older input was waiting.
     // The session that had the flow before, if this one may still have to wait for it.
     u64 forerunner_id;
     u64 forerunner_store_id;
-    Millis forerunner_opened_at;
+    u64 forerunner_opened_at_us;
   };
   union {
     Link splice;

@@ -64,6 +64,18 @@ HOLDFAST_INLINE void begin_wait(Session& s, Millis now, u16 micro = 0) {
   s.wait.began_micro = micro;
 }
 
+// Orders the connections of one address whose SYNs came in one millisecond. Only one that was
+// established within it can have had input when the next opened. Its line alone would not do, since
+// a forerunner shares that, and a new table deals out others.
+HOLDFAST_INLINE u64 place_in_tie(const Wait& wait, u64 line) {
+  return u64{static_cast<u16>(wait.opened_micro - 1)} << 48 | line;
+}
+
+HOLDFAST_INLINE void date_opening(Wait& wait, u64 micros) {
+  wait.opened_at = static_cast<Millis>(micros / 1000);
+  wait.opened_micro = static_cast<u16>(1 + micros % 1000);
+}
+
 // For an entry that is made again. Whatever the lost table knew of its input, this
 // presumes the worst: that the input is as old as it can be, and that its store owes some. The
 // store's id stands for the debtor until an owner speaks.
@@ -73,16 +85,18 @@ HOLDFAST_INLINE void presume_wait(Session& s, const Call& call, const Detail& de
   s.wait.began_at = min(s.wait.opened_at, s.born_at - 1);
   if (detail.store_id == 0) return;  // It is not from a version record.
   const Detail::Past& past = detail.past;
-  s.wait.opened_at = past.opened_at;
-  s.wait.began_at = min(max(past.opened_at, past.handled_before), s.born_at - 1);
+  date_opening(s.wait, past.opened_at_us);
+  s.wait.began_at = min(max(s.wait.opened_at, past.handled_before), s.born_at - 1);
   if (s.facts.agreed.outbound) return;
   s.wait.owed_since = s.wait.began_at;
   s.wait.debtor = s.store_id;
   s.wait.term = Term::stored;
   if (call.reason == Reason::reset_by_peer) end(s, call.reason, world);
   if (past.forerunner_id == 0) return;
-  const Millis since = past.forerunner_opened_at;
-  s.forerunner.wait = {since, since, since, past.forerunner_store_id, false, Term::stored};
+  Wait& earlier = s.forerunner.wait;
+  earlier = {.debtor = past.forerunner_store_id, .term = Term::stored};
+  date_opening(earlier, past.forerunner_opened_at_us);
+  earlier.began_at = earlier.owed_since = earlier.opened_at;
   s.forerunner.id = past.forerunner_id;
   s.forerunner_store_id = past.forerunner_store_id;
   s.forerunner.until = world.now + world.hold_ms;

@@ -9,7 +9,9 @@ TEST(PresumedWait, AResetSessionHidesInputUntilItsOwnerIsDoneWithIt) {
   const World world{.now = 9000, .hold_ms = 60'000};
   Session s{};
   refill(s, 1, {.reason = Reason::reset_by_peer, .id = 5},
-         {.facts = {.id = 5}, .store_id = 7, .past = {.opened_at = 1000, .handled_before = 4000}},
+         {.facts = {.id = 5},
+          .store_id = 7,
+          .past = {.opened_at_us = 1'000'000, .handled_before = 4000}},
          world);
   Waiting seen{};
   describe_wait(s, seen, world);

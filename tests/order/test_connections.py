@@ -200,6 +200,38 @@ def test_a_reused_port_gives_a_connection_no_earlier_place(rig: Rig) -> None:
     assert tills.verbs()[21:] == [str(number) for number in range(40)]
 
 
+def test_nor_does_one_whose_last_session_still_owes_input(rig: Rig) -> None:
+    tills = Tills(rig, "steps")
+    tills.start()
+    hold = tills.make_hold()
+    visitors = [tills.call(0, port) for port in range(4000, 4020)]
+    for visitor in visitors:
+        visitor.ask("hello")
+    for visitor in visitors:
+        visitor.say(f"hold {hold}")
+        visitor.wait_acknowledged()
+        visitor.reset()
+    for number in range(40):
+        tills.call(0, 4000 + number // 2 if number % 2 else 0).say(str(number))
+    hold.unlink()
+    wait_until(lambda: len(tills.verbs()) == 80, "all the entries", 60)
+    assert tills.verbs()[40:] == [str(number) for number in range(40)]
+
+
+def test_connections_of_one_millisecond_keep_their_order_through_a_table_loss(rig: Rig) -> None:
+    tills = Tills(rig, "steps")
+    till, hold = tills.start(), tills.make_hold()
+    tills.call().say(f"hold {hold}")
+    till.wait_for("holding")
+    for number in range(40):
+        tills.call(0, 4100 - 2 * number).say(str(number))
+    wait_until(lambda: rig.net.host.run("ss", "-Htnp").count(f"pid={till.pid},") == 41, "accepts")
+    rig.drop_state()
+    hold.unlink()
+    wait_until(lambda: len(tills.verbs()) == 41, "all the entries", 60)
+    assert tills.verbs()[1:] == [str(number) for number in range(40)]
+
+
 def test_a_crowd_from_one_address_is_handled_in_order(rig: Rig) -> None:
     tills = Tills(rig, "handler")
     first, _ = tills.start(0), tills.start(1)

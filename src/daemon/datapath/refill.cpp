@@ -47,10 +47,9 @@ Lists read_share(const Setup& setup, const Records& records, RecordFile::Share s
     records.for_each(service.name, share, [&](const control::Record& record) {
       const Flow& flow = record.origin.flow;
       if (!serves(service, flow, record.origin.facts.agreed.outbound)) return;
-      const auto opened_at = static_cast<Millis>(record.origin.made_at_ns / 1'000'000);
       // Linux connects from even ports.
       found[((flow.local_port ^ flow.peer_port) / 2) % share.of].push_back(
-          {record, {opened_at, handled_before}});
+          {record, {record.origin.made_at_ns / 1000, handled_before}});
     });
   }
   return found;
@@ -70,7 +69,7 @@ void keep_latest(std::vector<Record>& found) {
     if (compare_flows(later, found[i]) != 0 || later.progress.input != 0) continue;
     later.past.forerunner_id = found[i].origin.facts.id;
     later.past.forerunner_store_id = found[i].origin.store_id;
-    later.past.forerunner_opened_at = found[i].past.opened_at;
+    later.past.forerunner_opened_at_us = found[i].past.opened_at_us;
   }
   const auto earlier = std::ranges::unique(
       found, [&](const Record& a, const Record& b) { return compare_flows(a, b) == 0; });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/convert.hpp"
+#include "protocol/waiting.hpp"
 
 namespace holdfast::daemon {
 namespace {
@@ -34,7 +35,7 @@ Taker* choose(std::vector<Taker>& takers, const Orphan& orphan, bool outbound, s
 struct Offer {
   Orphan orphan;
   Millis opened_at;
-  u64 line;
+  u64 place;
   bool is_out_of_reach;
 };
 
@@ -47,11 +48,12 @@ std::map<Address, std::vector<Offer>> by_address(const std::vector<Orphan>& orph
     const auto s = tables.find(orphan.ref.flow, orphan.ref.id);
     if (!s || !protocol::is_on_offer(*s)) continue;
     offers[{control::peer_of(orphan.ref.flow).ip}].push_back(
-        {orphan, s->wait.opened_at, s->line, owners.is_out_of_reach(*s)});
+        {orphan, s->wait.opened_at, protocol::place_in_tie(s->wait, s->line),
+         owners.is_out_of_reach(*s)});
   }
   for (auto& [address, its] : offers) {
     std::ranges::sort(its, {},
-                      [](const Offer& each) { return std::pair(each.opened_at, each.line); });
+                      [](const Offer& each) { return std::pair(each.opened_at, each.place); });
   }
   return offers;
 }
