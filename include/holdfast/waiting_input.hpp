@@ -69,6 +69,9 @@ class WaitingInput {
     bool has_unlisted_debts = false;
     // Changes when the table is moved or lost. Only from look(), and zero before release 0.6.0.
     std::uint32_t table = 0;
+    // In a backlog: the input below that offset had been sent by that time, if it came only later.
+    std::uint64_t resent_end = 0;
+    Time resent_since = Time::max();
   };
 
   explicit WaitingInput(Owner& owner) : owner_(owner) {}

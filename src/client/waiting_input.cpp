@@ -66,6 +66,8 @@ Status session_of(const WaitingCall& entry) {
   }
   if (waiting.backlog >= BacklogState::arrived) {
     status.backlog_since = recent_time(waiting.backlog_began_at);
+    status.resent_end = waiting.resent_bytes != 0 ? status.committed + waiting.resent_bytes : 0;
+    status.resent_since = recent_time(waiting.resent_since);
   }
   if (waiting.backlog >= BacklogState::hidden) {
     status.hidden_since = recent_time(waiting.hidden_since);

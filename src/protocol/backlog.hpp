@@ -297,6 +297,14 @@ HOLDFAST_INLINE void note_room(Session& s, Offset seq, Offset ack, Offset edge, 
   }
 }
 
+// A retransmission looks like new input, unless a segment from beyond it has come first.
+HOLDFAST_INLINE void date_hole(Session& s, Offset start, Millis now) {
+  const Offset end = gapless_end(s);
+  if (start <= end || s.hole.shown_end > end) return;
+  s.hole.shown_end = start;
+  s.hole.shown_at = now;
+}
+
 // For an acceptable segment from the peer, before Input::received grows.
 HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset start, Offset ack,
                                      bool acks_more, const World& world) {

@@ -121,6 +121,8 @@ HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, const World&
     begin_wait(s, now, world.micro);
   }
   merge_paths();
+  if (in.trusted) date_hole(s, in.start, now);
+  merge_paths();
   if (in.trusted) hear_of_backlog(s, segment, in.start, in.ack, in.acks_more, world);
   merge_paths();
   if (segment.span() == 0) return;

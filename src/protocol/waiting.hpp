@@ -21,7 +21,14 @@ enum class BacklogState : u8 {
 // The result of Op::look and Op::survey, in the place of a Detail.
 struct Waiting {
   Wait wait;
-  Forerunner forerunner;
+  struct {
+    Wait wait;
+    u64 id;
+  } forerunner;
+  // So many bytes past `committed` had been sent by the time that has this low half. Both mean
+  // nothing without a backlog.
+  u32 resent_bytes;
+  u32 resent_since;
   u64 id;
   u64 line;
   // These two leave out a FIN.
@@ -157,6 +164,8 @@ HOLDFAST_INLINE void describe_backlog(const Session& s, Waiting& out, Millis now
   const Millis oldest = now - (Millis{1} << 30);
   out.backlog_began_at = static_cast<u32>(max(began, oldest));
   out.hidden_since = static_cast<u32>(max(hidden, oldest));
+  out.resent_since = static_cast<u32>(max(s.hole.shown_at, max(began, oldest)));
+  out.resent_bytes = static_cast<u32>(max<Offset>(s.hole.shown_end - s.in.committed, 0));
   out.backlog = began != 0 ? BacklogState::arrived : BacklogState::none;
   if (hidden == 0) return;
   merge_paths();
@@ -165,7 +174,7 @@ HOLDFAST_INLINE void describe_backlog(const Session& s, Waiting& out, Millis now
 
 HOLDFAST_INLINE void describe_wait(const Session& s, Waiting& out, const World& world) {
   out.wait = s.wait;
-  out.forerunner = s.forerunner;
+  out.forerunner = {s.forerunner.wait, s.forerunner.id};
   if (has_lapsed(s.forerunner, world.now)) describe_as_lapsed(out.forerunner.wait);
   out.id = s.facts.id;
   out.abandoned = world.abandoned;

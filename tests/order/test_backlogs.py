@@ -1,6 +1,7 @@
 """Nothing overtakes input that Holdfast has kept in its sender's own buffer."""
 import select
 import socket
+import struct
 import time
 
 import pytest
@@ -50,6 +51,12 @@ def wait_for_retransmission(caller: Caller) -> None:
     # This is tcpi_total_retrans.
     wait_until(lambda: any(caller.socket.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 104)[100:]),
                "a retransmission")
+
+
+def empty_segments_sent(caller: Caller) -> int:
+    info = caller.socket.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 160)
+    segs_out, data_segs_out = struct.unpack_from("I16xI", info, 136)
+    return int(segs_out - data_segs_out)
 
 
 @every_kind
@@ -136,6 +143,30 @@ def test_it_goes_on_waiting_while_its_worker_has_yet_to_join_a_new_table(rig: Ri
     reverser.socket.settimeout(60)
     reverser.hear()
     assert tills.verbs() == ["hello", "heartbeat", "payment", "reversal"]
+
+
+def test_a_payment_that_had_to_be_sent_again_is_as_old_as_its_peer_has_shown(rig: Rig) -> None:
+    tills = Tills(rig, "handler")
+    tills.start(0)
+    payer = tills.call(0)
+    payer.ask("hello")
+    cut_off_data(rig, payer)
+    sent = time.monotonic()
+    payer.say("payment")
+    resize(rig)
+    before = empty_segments_sent(payer)
+    reverser = send_reversal(tills, 0)
+    wait_until(lambda: empty_segments_sent(payer) > before + 1, "the answers to two probes")
+    shown = time.monotonic()
+    time.sleep(1)
+    lost_for = time.monotonic() - shown
+    mend(rig)
+    payer.socket.settimeout(60)
+    age = int(payer.hear()[1]) / 1000
+    assert lost_for <= age <= time.monotonic() - sent
+    reverser.hear()
+    sent = time.monotonic()
+    assert int(payer.ask("next")[1]) / 1000 <= time.monotonic() - sent + 0.025
 
 
 def test_a_reversal_waits_for_a_payment_on_a_connection_without_an_entry(rig: Rig) -> None:
