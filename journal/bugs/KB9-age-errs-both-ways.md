@@ -1,6 +1,6 @@
 # KB9. An input's age can be too low or too high
 
-Status: open
+Status: partly fixed
 
 **Found by** a reading of the journal, the manual and the code of 0.5.0, by a model that had not written them. That reading did not reproduce it.
 
@@ -12,4 +12,13 @@ Status: open
 
 **Considered.** The filter now has that time, but asks a peer only while something waits. A peer without timestamps can therefore keep a backlog open for 30 s, and its next fresh request would count as old as the outage. So ages do not use it yet.
 
-**Test.** There is none.
+**The ledger's low ages.** Eight were traced, from five runs. In each, a frozen or lost table had dropped the request, and its age counted from the retransmission, 1 to 3 s later.
+
+**Fix.** A segment from beyond a hole, or an empty one whose SEQ lies beyond it, proves that the missing input had been sent by then. The filter notes that time, and in a backlog the server layer dates that input by it. That cannot be earlier than the input was written.
+
+**What is left.** A request that is dropped and sent again with nothing in between looks exactly like a new one, and its peer is probed only while something waits. Dating all input of an open backlog from the table's change would refuse fresh payments for up to 30 s.
+The same holds for input behind a zero window, since TCP does not say when a byte was written. So one number cannot be right for those, and a second bound would be a new interface. A frozen table could report each segment that it drops, but that was not tried. Streams do not use the new date.
+
+**Test.** `test_a_payment_that_had_to_be_sent_again_is_as_old_as_its_peer_has_shown` in `tests/order/test_backlogs.py` failed before.
+
+**Cost.** An entry grows by 16 bytes, so the table's layout has changed.

@@ -297,12 +297,12 @@ HOLDFAST_INLINE void note_room(Session& s, Offset seq, Offset ack, Offset edge, 
   }
 }
 
-// A retransmission looks like new input, unless a segment from beyond it has come first.
-HOLDFAST_INLINE void date_hole(Session& s, Offset start, Millis now) {
-  const Offset end = gapless_end(s);
-  if (start <= end || s.hole.shown_end > end) return;
-  s.hole.shown_end = start;
-  s.hole.shown_at = now;
+// The peer had sent all below `sent` at that time, and the input is whole only up to `whole`. The
+// retransmission of the rest is going to look like new input.
+HOLDFAST_INLINE void date_hole(Session& s, Offset sent, Millis time, Offset whole) {
+  if (sent <= whole || s.hole.shown_end > whole) return;
+  s.hole.shown_end = sent;
+  s.hole.shown_at = time;
 }
 
 // For an acceptable segment from the peer, before Input::received grows.

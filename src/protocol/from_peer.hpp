@@ -121,7 +121,7 @@ HOLDFAST_INLINE void take_input(Session& s, const Segment& segment, const World&
     begin_wait(s, now, world.micro);
   }
   merge_paths();
-  if (in.trusted) date_hole(s, in.start, now);
+  if (in.trusted) date_hole(s, in.start, now, gapless_end(s));
   merge_paths();
   if (in.trusted) hear_of_backlog(s, segment, in.start, in.ack, in.acks_more, world);
   merge_paths();

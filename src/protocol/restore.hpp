@@ -147,6 +147,9 @@ HOLDFAST_INLINE void adopt(Session& s, const Claimant& who, const Call& call, De
   raise(s.in.committed, call.input + (has_flag(call, kInputEnded) ? 1 : 0));
   s.in.last_ack_sent = s.in.offered = s.in.committed;
   s.in.socket_rcv_nxt = socket.received;
+  // What only the entry has seen will look new when the peer sends it again.
+  date_hole(s, s.in.received, s.in.waiting_since, socket.received);
+  merge_paths();
   raise(s.in.received, max(socket.received, s.in.committed));
   if (has_flag(call, kFinReceived)) {
     s.in.fin = socket.received - 1;
