@@ -44,7 +44,8 @@ class Connection {
   // Queues output. Throws std::length_error past kMaxOutput, and std::logic_error if !can_send().
   // A callback is not blamed for another session that was accepted, though: what that cannot send
   // is dropped, as if its peer had left a moment later, and past kMaxOutput it is reset. An answer
-  // to input that is offered after its session's reset is dropped too.
+  // to input that is offered after its session's reset is dropped too. unacknowledged() has both,
+  // up to 256 KiB.
   virtual void send(std::string_view bytes) = 0;
   [[nodiscard]] virtual bool can_send() const = 0;
   // How much more is worth sending now. send() takes more than this, but once it is zero an
@@ -68,8 +69,9 @@ class Connection {
   // Half-close: a FIN follows the queued output, and input goes on.
   virtual void end_output() = 0;
   // end_output(), and no more input is offered. Input that waits becomes an undelivered row. What
-  // comes later is in input() during on_close, and max_input of it resets the session. With
-  // no on_close it joins that row, and 16 KiB reset the session once its output stands still.
+  // comes later, with any message that it completes, is in input() during on_close, and max_input
+  // of it resets the session. With no on_close it joins that row, and 16 KiB reset the session once
+  // its output stands still.
   virtual void close() = 0;
   // Resets the connection when the callback returns. Queued output is dropped.
   virtual void abort() = 0;

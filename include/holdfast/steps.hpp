@@ -61,7 +61,7 @@ class Step {
   [[nodiscard]] std::optional<std::size_t> upstream() const;
 
   // The whole message, or the due row's value. Of a closed step, the input that was no whole
-  // message when a reset or the peer's FIN ended it, or that came after close().
+  // message when a reset or the peer's FIN ended it, or that was not whole until after close().
   [[nodiscard]] std::string_view bytes() const;
   // The message without its header or delimiter.
   [[nodiscard]] std::string_view body() const;

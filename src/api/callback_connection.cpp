@@ -45,7 +45,9 @@ void CallbackConnection::send(std::string_view bytes) {
     // crossed the FIN of a drain under release 0.5.0.
     const bool answers_late =
         (handles_input() && !slot_->is_usable()) || (call_.shard->is_draining() && !outbound());
-    if (bystander || answers_late || !slot_->line().was_admitted()) return;
+    if (bystander || answers_late || !slot_->line().was_admitted()) {
+      return call_.writes.send(id(), bytes);  // The close lists it.
+    }
     throw std::logic_error("send() on a session whose output has ended");
   }
   const std::size_t unacknowledged = slot_->line().unacknowledged() + sent_ + bytes.size();

@@ -120,16 +120,24 @@ void Engine::count_requests(const EventId& event, const Transaction& transaction
   bool is_answered = false;
   bool has_effect = false;
   Requests::Unanswered message;
+  std::uint32_t due_rows = 0;
+  std::uint32_t forwarded = 0;
   for (const Transaction::Entry& entry : transaction.entries_) {
     has_effect |= entry.op != Op::set_timer;
-    message.is_passed_on |= entry.op == Op::put && entry.delay;
+    due_rows += entry.op == Op::put && entry.delay ? 1 : 0;
     if (entry.op != Op::send || entry.size == 0) continue;
     if (is_prompt && entry.id == own->id()) {
       is_answered = true;
     } else if (Slot* const receiver = sessions_.find(entry.id)) {
       receiver->requests().note_late_output(commits_, now);
       message.is_passed_on = true;
+      forwarded += receiver->is_upstream() ? 1 : 0;
     }
+  }
+  message.is_passed_on |= due_rows > 0;
+  if (const std::uint32_t passed = std::max(due_rows, forwarded);
+      event.kind == Kind::input && passed > 0) {
+    own->requests().note_further(is_answered ? passed : passed - 1, now);
   }
   if (is_answered) return own->requests().note_prompt_output();
   if (!is_message && (event.kind != Kind::input || transaction.consumed_ == 0)) return;

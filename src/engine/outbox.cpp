@@ -20,6 +20,7 @@ void Outbox::add(std::string_view message, ports::Line& line, bool was_sent) {
                           static_cast<std::uint32_t>(message.size()),
                           std::string(output_has_it ? std::string_view() : message)});
   weight_ += weight_of(stored_.sent.back());
+  if (!was_sent) unsent_ += weight_of(stored_.sent.back());
 }
 
 std::uint64_t Outbox::acknowledged(std::uint64_t offset) {

@@ -35,13 +35,10 @@ class Requests {
 
   void note(const Unanswered& message, Time now) {
     if (now >= open_until_) open_ = 0;
-    if (now >= last_repeat_ + kLongestWait) repeats_ = 0;
     answers_late_ |= message.is_passed_on;
-    if (message.as_heartbeat && (repeats_ == 0 || message.as_heartbeat == repeated_)) {
-      if (repeats_++ == 0) repeats_until_ = now + kLongestWait;
+    if (message.as_heartbeat && (repeats_.is_empty(now) || message.as_heartbeat == repeated_)) {
       repeated_ = *message.as_heartbeat;
-      last_repeat_ = now;
-      return;
+      return repeats_.add(1, now);
     }
     ++open_;
     if (!has_output_ && before_output_ == kMostBeforeOutput) return;
@@ -49,12 +46,19 @@ class Requests {
     open_until_ = now + kLongestWait;
   }
 
+  // Input that has no framing may have held so many further requests, by what was passed on.
+  void note_further(std::uint32_t count, Time now) {
+    if (count == 0) return;
+    answers_late_ = true;
+    further_.add(count, now);
+  }
+
   // The session's own input has led to output. If that is how it is always answered, one answer may
   // be for several messages.
   void note_prompt_output() {
     has_output_ = true;
     if (answers_late_) return;
-    open_ = repeats_ = 0;
+    open_ = repeats_.count = 0;
     inherited_until_ = order::kLongAgo;
   }
 
@@ -66,29 +70,44 @@ class Requests {
     if (now >= open_until_) open_ = 0;
     if (open_ > 0) {
       --open_;
-    } else if (repeats_ > 0) {
-      --repeats_;
+    } else if (!further_.is_empty(now)) {
+      --further_.count;
+    } else if (repeats_.count > 0) {
+      --repeats_.count;
     }
   }
 
   [[nodiscard]] bool any_is_open(Time now) const {
-    return (open_ > 0 && now < open_until_) || (repeats_ > 0 && now < repeats_until_) ||
+    return (open_ > 0 && now < open_until_) || repeats_.is_open(now) || further_.is_open(now) ||
            now < inherited_until_;
   }
 
  private:
+  // Messages that may need no answer are counted apart, and only the first starts a wait.
+  struct Doubtful {
+    [[nodiscard]] bool is_empty(Time now) const { return count == 0 || now >= last + kLongestWait; }
+    [[nodiscard]] bool is_open(Time now) const { return count > 0 && now < until; }
+    void add(std::uint32_t more, Time now) {
+      if (is_empty(now)) *this = {.until = now + kLongestWait};
+      count += more;
+      last = now;
+    }
+
+    Time until = order::kLongAgo;
+    Time last = order::kLongAgo;
+    std::uint32_t count = 0;
+  };
+
   // A session that sends more with no output at all is a one-way stream, which must end some time.
   static constexpr std::uint8_t kMostBeforeOutput = 16;
 
   Time open_until_ = order::kLongAgo;
   Time inherited_until_ = order::kLongAgo;
-  // Copies of one message are counted apart, and only the first starts a wait.
-  Time repeats_until_ = order::kLongAgo;
-  Time last_repeat_ = order::kLongAgo;
+  Doubtful repeats_;  // Copies of one message.
+  Doubtful further_;
   std::size_t repeated_ = 0;
   std::uint64_t last_answer_ = 0;
   std::uint32_t open_ = 0;
-  std::uint32_t repeats_ = 0;
   std::uint8_t before_output_ = 0;
   bool has_output_ = false;
   bool answers_late_ = false;

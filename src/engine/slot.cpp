@@ -43,6 +43,12 @@ bool Slot::lists_output() const {
          (options().takes_input_at_close && line_->encrypts());
 }
 
+// Nothing slows a handler that goes on broadcasting to a session whose output has ended.
+bool Slot::lists_unsent(std::size_t size) const {
+  if (is_upstream() || options().has_steps() || progress().drained) return true;
+  return options().takes_input_at_close && outbox_.unsent() + size <= options().most_waiting;
+}
+
 std::string Slot::unacknowledged_bytes() const {
   const StreamWindow& output = stored_->streams.output;
   std::string bytes;
@@ -200,7 +206,7 @@ void Slot::send(std::string_view bytes) {
   }
   const bool is_sent = can_send();
   if (is_sent) line_->send(bytes);
-  if (lists_output() || progress().drained) outbox_.add(bytes, *line_, is_sent);
+  if (is_sent ? lists_output() : lists_unsent(bytes.size())) outbox_.add(bytes, *line_, is_sent);
   // No window slows down a peer that ignores a drain's FIN.
   if (progress().drained && outbox_.weight() > options().most_waiting) {
     end(std::make_error_code(std::errc::no_buffer_space));
@@ -267,16 +273,19 @@ void Slot::close() {
     // A handler's message can be out only because it is set aside.
     inbox_.recall();
   }
-  if ((is_owed && inbox_.rest_is_new()) || declined) keep_input_as_row();
+  // The end of a message that has begun is still going to be acknowledged, so its start stays too.
+  const bool is_on_its_way =
+      framing() != nullptr && !inbox_.rest_is_new() && !is_ending() && !line_->input_ended();
+  if (is_on_its_way && shows_input_at_close()) return;
+  if ((is_owed && inbox_.rest_is_new()) || declined || is_on_its_way) keep_input_as_row();
   inbox_.take_rest(inbox_.rest().size());
 }
 
 void Slot::abort() {
   end(Errc::aborted);
   if (options().has_steps()) return close();
-  // The `closed` event still shows the input.
-  halt_ = Halt::aborted;
-  progress().discards_input = true;
+  // The `closed` event still shows the input. What has followed a close stays owed as such.
+  if (!std::exchange(progress().discards_input, true)) halt_ = Halt::aborted;
 }
 
 void Slot::end(std::error_code reason) {

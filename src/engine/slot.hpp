@@ -173,6 +173,10 @@ class Slot {
   [[nodiscard]] const Framing* framing() const { return options().framing_for(is_upstream()); }
   [[nodiscard]] Kind next_input() const;
   [[nodiscard]] bool lists_output() const;
+  [[nodiscard]] bool lists_unsent(std::size_t size) const;
+  [[nodiscard]] bool shows_input_at_close() const {
+    return options().has_steps() || options().takes_input_at_close;
+  }
   [[nodiscard]] std::error_code reason() const;
   [[nodiscard]] bool timer_yields() const;
   [[nodiscard]] bool owes_end() const;

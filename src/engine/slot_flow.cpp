@@ -98,9 +98,8 @@ bool Slot::shuts_window() const {
 
 // Unlike a session's input, rows count against no limit on memory.
 bool Slot::overruns_close() const {
-  const bool is_shown = options().has_steps() || options().takes_input_at_close;
   const std::size_t most =
-      is_shown ? options().max_input : std::min(options().max_input, kMostAfterClose);
+      shows_input_at_close() ? options().max_input : std::min(options().max_input, kMostAfterClose);
   return progress().discards_input && !is_ending() && size_of_rest() >= most;
 }
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "host/session_format.hpp"
 #include "host/stored_session.hpp"
 
 namespace holdfast::host {
@@ -93,6 +94,8 @@ void Line::judged(Judged verdict) {
   core_.judged(std::move(verdict));
   if (!saved_.input.empty() || is_upstream_) {
     filter_has_input_ = ask_filter().arrived > saved_.input.end();
+  } else if (carries_messages(saved_)) {
+    ask_filter();  // Their steps may be given out before a socket can show the peer's FIN.
   }
   // The filter may have forgotten one that has ended, so its stored input keeps the mark.
   if (turn_ == Turn::ahead && !has_ended()) line_up();

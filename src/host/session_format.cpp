@@ -153,6 +153,11 @@ std::string SessionFormat::value_of(const ports::Carried& message) {
   return std::string(store::bytes_of(head)).append(message.bytes);
 }
 
+bool carries_messages(const store::SavedSession& saved) {
+  const std::string_view section = section_of(saved, store::kStepsSection);
+  return section.size() >= sizeof(EventsHead) && store::load<EventsHead>(section).carried > 0;
+}
+
 std::string_view sent_list_of(const store::SavedSession& saved) {
   const std::string_view section = section_of(saved, store::kStepsSection);
   return section.substr(std::min(section.size(), sizeof(EventsHead)));

@@ -30,6 +30,9 @@ struct SessionFormat {
   bool steps = false;     // Steps that take over a handler's session are told that it is open.
 };
 
+// Some of its messages have left its input, and are not done.
+bool carries_messages(const store::SavedSession& saved);
+
 // The newest part of a session's list of sent messages is in the session, and any others are rows.
 std::string_view sent_list_of(const store::SavedSession& saved);
 // REQUIRES: SessionFormat::save() has been called for steps, or the session has had a list.

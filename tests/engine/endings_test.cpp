@@ -227,6 +227,55 @@ TEST_F(Closes, KeepThatInputIfNoCallbackTakesIt) {
   EXPECT_THAT(undelivered(), ElementsAre("pay\n", "pay\n"));
 }
 
+TEST_F(Closes, KeepTheStartOfAMessageThatIsOnItsWay) {
+  const auto send_around_a_close = [&] {
+    Connection& peer = open();
+    peer.send("pay ");
+    run_for(100ms);
+    end(&Transaction::close, peer);
+    peer.send("10\n");
+    peer.sent_fin = true;
+    run_for(1s);
+    die(Death::orderly);
+  };
+  send_around_a_close();
+  options.takes_input_at_close = false;
+  send_around_a_close();
+  EXPECT_THAT(undelivered(), ElementsAre("pay 10\n"));
+  input += "|";
+  die(Death::orderly);
+  use_steps();
+  send_around_a_close();
+  EXPECT_THAT(input,
+              testing::AllOf(testing::StartsWith("pay 10\n"), testing::EndsWith("|pay 10\n")));
+}
+
+TEST_F(Closes, KeepThatInputThroughALaterAbort) {
+  options.takes_input_at_close = false;
+  Connection& peer = open();
+  end(&Transaction::close, peer);
+  peer.send("pay\n");
+  run_for(1s);
+  end(&Transaction::abort, peer);
+  EXPECT_THAT(undelivered(), ElementsAre("pay\n"));
+}
+
+TEST_F(Closes, ShowAHandlerWhatItSentTooLateUpToALimit) {
+  options.most_waiting = 40;
+  Connection& peer = open();
+  end(&Transaction::end_output, peer);
+  run_for(1s);
+  for (const char* const answer : {"approved\n", "declined\n", "too much\n"}) send(peer, answer);
+  run_for(1s);
+  EXPECT_FALSE(peer.error);
+  die(Death::killed);
+  peer.sent_fin = true;
+  run_for(1s);
+  peer.end(Errc::finished);
+  run_for(1s);
+  EXPECT_EQ(output, "approved\ndeclined\n");
+}
+
 TEST_F(Closes, ComeEarlyForAPeerThatSendsTooMuchAfterTheFin) {
   options.max_input = 4;
   Connection& peer = open();

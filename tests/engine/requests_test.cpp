@@ -53,6 +53,34 @@ TEST_F(Requests, APromptAnswerIsNotForOneThatWasPassedOn) {
   EXPECT_FALSE(is_owed());
 }
 
+TEST_F(Requests, OneCallOfAHandlerMayTakeSeveral) {
+  die(engine::Death::orderly);
+  options.framing.reset();
+  int rows = 0;
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind != Kind::input) return;
+    transaction.consume(event.bytes.size());
+    for (const char letter : event.bytes) {
+      if (letter == 'e') transaction.send(event.id.subject.id, "echo\n");
+      if (letter == 'p') transaction.put(std::to_string(++rows), "", 1h);
+    }
+  };
+  run_for(31s);
+  for (int round = 0; round < 4; ++round, run_for(20s)) {
+    say("pp");
+    answer();
+    EXPECT_TRUE(is_owed());
+    answer();
+    say("ep");
+    EXPECT_TRUE(is_owed());
+    answer();
+    EXPECT_FALSE(is_owed());
+  }
+  // These turn out to need no further answer.
+  for (int count = 0; count < 4; ++count) say("ep", 10s);
+  EXPECT_FALSE(is_owed());
+}
+
 TEST_F(Requests, OneAnswerMayBeForManyIfNoneIsEverLate) {
   say("reading 1\nreading 2\necho\n");
   EXPECT_FALSE(is_owed());
