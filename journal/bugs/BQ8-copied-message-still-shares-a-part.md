@@ -12,6 +12,7 @@ Status: fixed
 That is right for data and for a service alike, so the channel need not know which it was.
 
 **Wrong turns.** The first fix watched three more kinds of the JDK's objects, and reset the writer's session. It could go no further, since a service's cache would have reset sound sessions.
+As first written, this fix checked each channel just before its encoder ran, and asked for one more turn in each attempt. A broadcast would then have run once for each terminal, and an encoder's own cache counted as a change. `broadcast_with_a_changed_part.py` shows both.
 
 **Limits.** A writer on another thread than the encoder's still has only that watch. Netty hands such a message over without a copy, so reusing a part is a race there too. An imprint ends after the nearest 1,024 fields.
 

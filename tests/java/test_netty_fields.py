@@ -119,9 +119,10 @@ def test_a_message_that_waits_for_an_encoder_is_as_it_was_written_and_precedes_a
 
 def test_an_encoder_sees_a_part_that_cannot_be_copied_as_it_was_at_each_write(rig):
     site = Tills(rig, "numbering")
-    writer, reader = site.connect(), site.connect()
+    writer, *readers = (site.connect() for _ in range(3))
     send(writer, "count,append")
-    expect(reader, "1/0 first", "2/0 first second")
+    for reader in readers:
+        expect(reader, "1/0 first", "2/0 first second")
     expect(writer, "1/1 count 1")
 
 

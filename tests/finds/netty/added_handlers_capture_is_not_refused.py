@@ -48,7 +48,8 @@ def case(host):
     issuer.ready()
     socks = [connect() for _ in range(5)]
     first = ask_all(socks, "100")
-    if first == ["<reset>"] * 5 and "is captured" in java.said():
+    if first == ["<reset>"] * 5:
+        java.wait("is captured")
         return True, java.said()
     need(first, ["total 100"] * 5)
     if not CONTROL:

@@ -31,7 +31,8 @@ def case(host):
     java.start()
     issuer.ready()
     socks = [connect() for _ in range(5)]
-    if "total 100" not in ask_all(socks, "100") and "Refusal" in host.log("app"):
+    if "total 100" not in ask_all(socks, "100"):
+        java.wait("Refusal")
         return True, java.said()
     if not CONTROL:
         java.crash()

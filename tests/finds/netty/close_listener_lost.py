@@ -33,7 +33,8 @@ def case(host):
     socks = [connect() for _ in range(10)]
     if "welcome" not in [
         ask(sock, f"T{i}") for i, sock in enumerate(socks)
-    ] and "Refusal" in host.log("app"):
+    ]:
+        java.wait("Refusal")
         return True, java.said()
     if KIND == "kill" and not CONTROL:
         java.crash()

@@ -45,7 +45,8 @@ def kept(host):
     java = Java(host, KEPT)
     java.start()
     socks = [connect() for _ in range(10)]
-    if "receipt 1" not in ask_all(socks, "pay") and "Refusal" in host.log("app"):
+    if "receipt 1" not in ask_all(socks, "pay"):
+        java.wait("Refusal")
         return True, java.said()
     need(set(ask_all(socks, "pay")), {"receipt 2"})
     if not CONTROL:

@@ -39,7 +39,8 @@ def case(host):
     java = Java(host, APP)
     java.start()
     socks = [connect() for _ in range(10)]
-    if "total 100" not in (first := ask_all(socks, "100")) and "till.batch" in host.log("app"):
+    if "total 100" not in (first := ask_all(socks, "100")):
+        java.wait("till.batch")  # Warnings have a thread of their own.
         return True, f"refused before anything was confirmed: {tally(first)}"
     need(set(ask_all(socks, "200")), {"total 300"})
     if not CONTROL:

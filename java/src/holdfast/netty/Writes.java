@@ -87,6 +87,24 @@ final class Writes {
   void close() { closes = true; }
 
   /**
+   * Looks at what the waiting messages share with their writer, before any encoder of the step can
+   * change that itself. Only the encoder knows whether a change matters. An attempt that has the
+   * turn from its start lets it see each message within the write, as Netty does on its own thread.
+   */
+  synchronized void review() {
+    boolean mayRepeat = !crossesThreads && !scope.failed() && scope.cause() != Scope.Cause.REPLAY;
+    boolean repeats = mayRepeat && parts.mayHaveChanged();
+    boolean isSpoiled = parts.haveChanged();
+    if (repeats) {
+      scope.thrown().want(channel.state());
+      scope.refuse();
+    } else if (isSpoiled) {
+      scope.blame(new Refusal("a transient part of a message for an encoder that has @Kept fields"
+          + " was changed after the write. Make that part Serializable, or make a new one"));
+    }
+  }
+
+  /**
    * Another step may find a channel in a group while it opens, and must not precede its greeting.
    */
   private boolean needsTurn(Context at) {
@@ -130,27 +148,10 @@ final class Writes {
   }
 
   private void encode() {
-    if (shouldNotHaveWaited()) {
-      scope.thrown().want(channel.state());
-      scope.refuse();
-    } else if (partsHaveChanged()) {
-      scope.blame(new Refusal("a transient part of a message for an encoder that has @Kept fields"
-          + " was changed after the write. Make that part Serializable, or make a new one"));
-    }
     if (scope.mayCommit() && channel.state().inTurn(() -> takeWaiting().forEach(this::resume)))
       return;
     takeWaiting().forEach(each -> ReferenceCountUtil.release(each.message));
   }
-
-  /**
-   * Only the encoder knows whether a change matters. An attempt that has the turn from its start
-   * lets it see each message within the write, as Netty does on the encoder's own thread.
-   */
-  private synchronized boolean shouldNotHaveWaited() {
-    return !crossesThreads && scope.mayCommit() && parts.mayHaveChanged();
-  }
-
-  private synchronized boolean partsHaveChanged() { return parts.haveChanged(); }
 
   private synchronized List<Waiting> takeWaiting() {
     List<Waiting> all = List.copyOf(waiting);
