@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** That copy is moved into an object of the message's own class, along with what the subclass adds. Only a subclass that adds a mutable object is still refused, and the manual says so.
 
-**Test.** The rule `copies` in `tests/java/test_netty_stored.py`. It expected the refusal of a subclass with no field, and now expects its copy, and the refusal of one with a list.
+**Test.** The rule `copies` in `tests/java/test_netty_stored.py`. It expected the refusal of a subclass with no field, and now expects its copy, and the refusal of one with a list. The copy was seen to be refused when the fix was taken out.
 
 **Cost.** None.

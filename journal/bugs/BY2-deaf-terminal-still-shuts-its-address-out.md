@@ -18,6 +18,6 @@ Status: fixed
 
 **Fix.** A Stream watches for deafness whenever its output holds it up. Its word then counts for a hidden backlog as well as for a debt, and is repeated to a new table.
 
-**Test.** `test_so_is_input_that_the_peer_still_has_behind_a_closed_window` in `tests/python/test_deaf_peers.py` failed before. The script's five connections were then answered after 28 s. No test loses the table during that wait.
+**Test.** `test_so_is_input_that_the_peer_still_has_behind_a_closed_window` in `tests/python/test_deaf_peers.py` failed before. The script's five connections were then answered after 28 s. They were answered at once when the table had been lost after that wait, in one run by hand.
 
 **Cost.** Every inbound Stream that is at its limit on output takes a timer's descriptor for that time, if there is one to be had.

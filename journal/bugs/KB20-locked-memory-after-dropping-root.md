@@ -12,6 +12,8 @@ Status: partly fixed
 
 **What is left.** A root that lacks `CAP_SYS_RESOURCE`, as in many containers, cannot raise the limit, and must still change its user first.
 
-**Test.** `test_locked_memory_outlasts_the_loss_of_root` in `tests/qemu/test_kernel.py` checks the limit.
+**An attempt.** [Locking only the present pages](../experiments/stream-limits/README.md) in that case let the process allocate, but left the keys of every such root open to swapping, including one that never changes its user.
+
+**Test.** `test_a_root_that_cannot_raise_its_limits_can_allocate_after_it_changes_user` in `tests/tls/test_python.py` is expected to fail. `test_locked_memory_outlasts_the_loss_of_root` in `tests/qemu/test_kernel.py` checks the limit.
 
 **Cost.** The process and its children keep that limit.

@@ -15,4 +15,4 @@ checked against the saved output before any was sent.
 
 **Why it stays.** No application data has been acknowledged by then, so the terminal loses nothing by dialling again.
 
-**Test.** None is expected to fail. `tests/tls/test_gateway.py` asserts the present behaviour.
+**Test.** `test_a_handshake_outlasts_a_crash` in `tests/tls/test_gateway.py` is expected to fail, and the test before it asserts the present behaviour.

@@ -1,6 +1,6 @@
 # TL5. An upstream's late refusal of our certificate listed none of the messages that it never read
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of TLS, by a model that had not written it.
 
@@ -21,7 +21,10 @@ whole flight, so its answer is a proof.
 **Rejected.** A record that follows the ACK of our first data is no proof, since Nagle's algorithm or a loss can delay a greeting for that long. Asking every server for a KeyUpdate would end the guess, but Mbed TLS ends a session at that message
 (its issue 10881), and such a link would then fail at each dial. Keeping all copies until a refusal comes would hold up to 16 MiB of payments in the store for as long as the link lasts.
 
-**What is left.** A server that is silent at first, and then talks for 30 s or three rounds without having read our Finished, is still taken to have accepted us.
+**What is left.** A server that is silent at first, and then talks for 30 s or three rounds without having read our Finished, is still taken to have accepted us. `greeting_upstream_loses_payments.py` shows it with `TALK=late`.
+
+**An attempt.** [Asking every such server for a KeyUpdate](../experiments/stream-limits/README.md) left no guess from talk. But Mbed TLS 3.6.3 then ended each session before it had read a message, where it otherwise answered all of 30.
+No rule that only listens can do it, since a server's data has the same keys and form before and after it reads our Finished, and KeyUpdate is the only question that TLS 1.3 lets a client ask.
 
 **Tests.** `MayBeRefusedAfterAnySilenceButNotAfterALongTalk` and `EarlyTalkers.*` in `tests/tls/channel_test.cpp` failed before.
 

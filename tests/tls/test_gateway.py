@@ -137,6 +137,21 @@ def test_a_crash_in_a_handshake_resets_that_connection_alone(rig, site, version)
     rig.wait_status(live=1, held=0)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="KB25: a handshake's state is not saved")
+def test_a_handshake_outlasts_a_crash(site):
+    gateway = site.start_gateway()
+    unfinished = site.peer()
+    unfinished.hello()
+    unfinished.tcp.recv(1, socket.MSG_PEEK)
+    gateway.kill()
+    site.start_gateway()
+    try:
+        Terminal(unfinished.shake_hands()).exchange()
+    except ConnectionError as error:
+        pytest.fail(str(error))
+
+
 def test_stored_sessions_go_on_as_they_began(rig, site):
     without_tls = "--store-key", str(site.store_key)
     gateway = rig.start_gateway(*without_tls, workers=1)

@@ -347,6 +347,35 @@ def test_any_key_stops_dumps_and_a_limit_on_locked_memory_costs_no_allocation(si
     assert said == "0 32\n"
 
 
+LOCKED_AS_ROOT = """
+import ctypes, os, sys
+ctypes.CDLL(sys.argv[1])
+import holdfast
+stream = holdfast.Stream(bytes.fromhex(sys.argv[2]), tls_keys=[bytes.fromhex(sys.argv[3])])
+os.setuid(65534)
+try:
+    print(len(b"x" * (32 << 20)) >> 20, flush=True)
+except MemoryError:
+    os.write(1, b"none\\n")
+os._exit(0)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="KB20: its pages stay locked, under a limit that it could not raise")
+def test_a_root_that_cannot_raise_its_limits_can_allocate_after_it_changes_user(site):
+    with holdfast.Owner("gateway", 1) as owner:
+        row = save(accept(site, owner)[1])
+    said = subprocess.check_output(
+        ["prlimit", "--memlock=65536", "setpriv", "--bounding-set=-sys_resource",
+         "--inh-caps=-sys_resource", sys.executable, "-B", "-c", LOCKED_AS_ROOT,
+         Path(program("../lib"), "libholdfast.so.0"), row.blob.hex(), KEY.hex()],
+        cwd=Path(holdfast.__file__).parents[1], text=True)
+    if said == "none\n":
+        pytest.fail("it could not allocate")
+    assert said == "32\n"
+
+
 def flags_of_mappings_with(secret, pid):
     mappings = re.findall(r"^(\w+)-(\w+) (....) .*?^Anonymous: +(\d+).*?^VmFlags: (.*?)$",
                           Path(f"/proc/{pid}/smaps").read_text(), re.M | re.S)

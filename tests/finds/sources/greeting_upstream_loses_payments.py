@@ -2,8 +2,10 @@
 It reads our certificate 2 s later, and refuses it.
 
 Its program never reads what we sent meanwhile, so the closed step must list all of that. With
-CONTROL=1 it does not greet.
+CONTROL=1 it does not greet. With TALK=late it is silent until our Finished has come, and then talks
+all the time, still without reading (TL5).
 """
+import os
 import re
 import socket
 import ssl
@@ -12,6 +14,7 @@ from common import verdict
 from rig import Unstaged, run, until
 from kit import CONTROL, Direction, PRELUDE, Site, UPSTREAM, ask
 
+LATE = os.environ.get("TALK") == "late" and not CONTROL
 APP = (
     PRELUDE
     + """
@@ -65,13 +68,17 @@ def case(host):
                 )[1]
             )
         )
+        if LATE:
+            sock.recv(1, socket.MSG_PEEK)
         sock.sendall(records.seal(b"hello\n"))
     until(lambda: "OPENED" in host.log("app"), "the upstream's opened step")
-    terminal, forwarded, end = site.terminal(), [], time.monotonic() + 2
+    terminal, forwarded, end = site.terminal(), [], time.monotonic() + (12 if LATE else 2)
     while time.monotonic() < end:
         if ask(terminal, name := f"pay {len(forwarded):03}") == "forwarded":
             forwarded.append(name)
         time.sleep(0.1)
+        if LATE:
+            sock.sendall(records.seal(b"hello\n"))
     if not CONTROL:
         sock.sendall(records.seal(b"\2\x30", 21))  # unknown_ca, which OpenSSL sends in the control.
     if (CONTROL and advance() != "refused") or not forwarded:
