@@ -62,6 +62,8 @@ endmacro()
 holdfast_keep_while_in_use(LIBRARY "/libholdfast[.]so")
 holdfast_keep_while_in_use(DRILL "/usr/bin/holdfast-gateway")
 holdfast_keep_while_in_use(JAVA "/libholdfast-jni[.]so")
-holdfast_keep_while_in_use(PYTHON "/bin/python3.*/libholdfast[.]so")
+# An interpreter can have any name, but its ctypes brings libffi unless that is built in.
+holdfast_keep_while_in_use(
+  PYTHON "/(bin/python|libffi[.]).*/libholdfast[.]so|/libholdfast[.]so.*/libffi[.]")
 include(${CMAKE_CURRENT_LIST_DIR}/rpm.cmake)
 include(CPack)

@@ -17,10 +17,15 @@ groups:
 
       - alert: HoldfastSessionsHeld
         # A few resumes may fail for good, since their terminals cannot be reached.
+        # Those keep an earlier recovery open, so its age alone is not enough.
         expr: >
-          holdfast_recovery_seconds > 10 and (holdfast_unattended_sessions > 0
+          holdfast_recovery_seconds > 10
+          and (holdfast_unattended_sessions > 0
           or sum without (state) (holdfast_sessions{state="held"})
           > 2 + sum without (state) (holdfast_sessions{state=~"live|held"}) / 10)
+          and (holdfast_unattended_sessions offset 10s > 0
+          or sum without (state) (holdfast_sessions{state="held"} offset 10s)
+          > 2 + sum without (state) (holdfast_sessions{state=~"live|held"} offset 10s) / 10)
         labels: {severity: critical}
         annotations:
           summary: Sessions of {{ $labels.service }} have been held for over 10 s.

@@ -7,6 +7,10 @@ case "$1" in remove | 0) ;; *) exit 0 ;; esac  # As dpkg and rpm say it.
 
 is_mapped() { grep -Eqsz "$1" /proc/[0-9]*/maps; }
 
+socket=$(sed -En "s/^[[:blank:]]*socket[[:blank:]]*=[[:blank:]]*[\"']([^\"']*).*/\1/p" \
+  /etc/holdfast/holdfast.toml 2>/dev/null) || true
+[ -z "$socket" ] || export HOLDFAST_SOCKET="$socket"
+
 if sessions=$(holdfast sessions --json 2>/dev/null); then
   echo "$sessions" | grep -Eq '"state":"(live|held)"' || exit 0
   # If no gateway runs, nothing shows which packages it needs.

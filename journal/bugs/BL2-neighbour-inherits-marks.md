@@ -11,6 +11,9 @@ Status: fixed
 **Fix.** The saved marks have the address too. Where nothing shows that the two could not have been neighbours, as without ports or in a file from 0.5.0, a
 service inherits only if it has no marks yet or already knows one of those stores.
 
-**Tests.** `test_a_retired_neighbours_marks_stay_its_own` in `tests/server/test_doubtful_starts.py`.
+That still gave a file from 0.5.0 to a neighbour which had yet to serve, and its first start was refused. A service that has a saved file of its own, and no marks, is no new name, and now gets none from such a file.
+A service that is added later still does, since nothing tells it from the old one under a new name. Its first start then needs an acceptance.
+
+**Tests.** `test_a_retired_neighbours_marks_stay_its_own` in `tests/server/test_doubtful_starts.py`, and `test_a_retired_services_marks_go_only_to_a_name_that_is_new` in `tests/releases/test_from_0_5_0.py`.
 
 **Cost.** A service that changes its name and its address at once does not get its marks.

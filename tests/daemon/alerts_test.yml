@@ -125,3 +125,17 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{instance="firewalled",alertname="HoldfastSessionsHeld"}', value: 1}
+  - name: a short restart and a long one, while an absent terminal keeps an old recovery open
+    interval: 10s
+    input_series:
+      - {series: 'holdfast_recovery_seconds{instance="short"}', values: 20+10x6}
+      - {series: 'holdfast_unattended_sessions{instance="short"}', values: 0x5 51}
+      - {series: 'holdfast_sessions{instance="short",state="held"}', values: 1x5 51}
+      - {series: 'holdfast_sessions{instance="short",state="live"}', values: 50x5 0}
+      - {series: 'holdfast_recovery_seconds{instance="long"}', values: 20+10x6}
+      - {series: 'holdfast_unattended_sessions{instance="long"}', values: 0x4 51 51}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="HoldfastSessionsHeld",alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{instance="long"}', value: 1}

@@ -177,3 +177,16 @@ def test_a_drain_lets_a_long_reply_finish(rig):
         assert each.socket.recv(1) == b""
     reader.receive_all()
     assert reader.socket.recv(1) == b""
+
+
+def test_verify_finds_a_gateway_that_froze_before_the_daemons_restart(rig):
+    daemon = rig.start_daemon(top=SMALL)
+    gateway = start_release(rig, "sound")
+    echo(rig.connect())
+    gateway.freeze()
+    daemon.terminate()
+    rig.start_daemon()
+    wait_until(lambda: "has not rejoined" in rig.cli("verify", "--since", "0s", check=False).stdout,
+               "the finding", 30)
+    gateway.thaw()
+    wait_until(lambda: rig.cli("verify", "--since", "0s", check=False).returncode == 0, "a pass")

@@ -165,6 +165,35 @@ def test_an_interrupted_switch_that_is_run_again_is_taken_back_to_the_sound_rele
     terminal.exchange()
 
 
+@pytest.mark.parametrize("history", ["interrupted", "down"])
+def test_sessions_that_were_held_before_a_switch_must_be_resumed_too(rig, host, history):
+    rig.start_daemon()
+    assert host.switch("sound") == 0
+    terminal = rig.terminal()
+    terminal.exchange()
+    host.write("holdfast", f'[ "$1" = verify ] || exec {program("holdfast")} "$@"')
+    if history == "down":
+        host.systemctl("stop", "blue-1", "blue-2")
+    else:
+        assert host.switch("idle", interrupt_when=lambda: host.programs() == {"idle"}) < 0
+    rig.wait_status(held=1)
+    assert host.switch("idle", patience=1) == 1
+    assert host.programs() == {"sound"}
+    terminal.exchange()
+
+
+def test_an_interrupted_switch_is_taken_back_if_its_release_no_longer_starts(rig, host):
+    rig.start_daemon()
+    assert host.switch("sound") == 0
+    terminal = rig.terminal()
+    terminal.exchange()
+    assert host.switch("idle", interrupt_when=lambda: host.programs() == {"idle"}) < 0
+    host.write("idle", "exit 1")
+    assert host.switch("idle") == 1
+    assert host.programs() == {"sound"} and host.enabled == host.running.keys()
+    terminal.exchange()
+
+
 @pytest.mark.parametrize("old, commands", [
     ("old", "exit 1"), ("old", "echo standing by; exec sleep 600"), ("single", "exit 1")])
 def test_a_release_stays_if_the_one_before_it_cannot_serve_again(rig, host, old, commands):

@@ -39,3 +39,23 @@ def test_no_session_is_lost_in_any_order(rig, up, down):
     for each in busy + quiet:
         each.exchange()
     assert not any(rig.status()["resets"].values())
+
+
+@pytest.mark.parametrize("is_neighbour", [True, False])
+def test_a_retired_services_marks_go_only_to_a_name_that_is_new(rig, is_neighbour):
+    """That release saved no port with them."""
+    rig.write_config()
+    first = rig.config_path.read_text()
+    second = first.replace('"gateway"', '"other"')
+    neighbour = '\n[[service]]\nname = "other"\nport = 7100\nuser = "root"\n'
+    rig.config_path.write_text(first + neighbour * is_neighbour)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("HOLDFAST_BUILD_DIR", str(OLD))
+        daemon = rig.start_daemon()
+        retired = rig.start_gateway(store="retired", workers=1)
+    retired.wait_for("serving with")
+    assert retired.terminate() == 0 and daemon.terminate() == 0
+    rig.config_path.write_text(second)
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1, wait=False)
+    gateway.wait_for("serving with" if is_neighbour else "nobody is serving")

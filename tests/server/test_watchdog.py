@@ -1,5 +1,7 @@
 """A loop that hangs or is frozen is replaced, and one that only waits is not."""
 import os
+import resource
+import select
 import signal
 import socket
 import sys
@@ -88,6 +90,21 @@ def test_systemd_is_told_of_a_lone_server_that_hangs_and_a_standby_ends_it(rig):
     start_lone_server(rig, "nothing")
     assert client.hear() == "hang"
     assert active.wait() == -signal.SIGKILL
+
+
+def test_a_program_at_its_limit_on_open_files_still_feeds_systemd(rig):
+    rig.start_daemon()
+    systemd = rig.cleanup.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+    systemd.bind(str(rig.dir / "notify"))
+    systemd.settimeout(20)
+    owner = rig.start_puppet(env={"NOTIFY_SOCKET": systemd.getsockname(), "HOLDFAST_NOTIFY": "1",
+                                  "WATCHDOG_USEC": "200000"})
+    wait_until(lambda: systemd.recv(100) == b"WATCHDOG=1", "its first sign")
+    resource.prlimit(owner.process.pid, resource.RLIMIT_NOFILE, (3, 3))
+    while select.select([systemd], [], [], 0)[0]:
+        systemd.recv(100)
+    for _ in range(3):
+        assert systemd.recv(100) == b"WATCHDOG=1"
 
 
 def test_a_stalled_disk_a_frozen_daemon_and_a_freeze_of_everything_get_nothing_killed(rig):

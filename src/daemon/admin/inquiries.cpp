@@ -83,7 +83,10 @@ std::map<std::string, Evidence> gather(const Sources& sources, const Setup& setu
   }
   for (const Owners::Summary& owner : sources.owners.list()) {
     if (owner.record.standing != Standing::active) continue;
-    with(owner.record.service, [](Evidence& its) { ++its.active_owners; });
+    with(owner.record.service, [&](Evidence& its) {
+      ++its.active_owners;
+      if (!owner.client) its.unjoined = now() - sources.started_at;
+    });
   }
   return all;
 }

@@ -177,6 +177,7 @@ void judge_present(const Evidence& evidence, Verdict& verdict) {
   add_if(levels.set_aside > std::min(kStraySessions, evidence.sessions / 2), "set_aside",
          fmt::format("{} events are set aside, because they failed", levels.set_aside));
   add_wait(health.silence, Stalls::kShortestMs, "frozen", "an owner has been frozen");
+  add_wait(evidence.unjoined, kLongestStallMs, "frozen", "an owner has not rejoined the daemon");
   add_wait(health.oldest_unhandled, kLongestStallMs, "slow_handling",
            "a message has waited for the application");
   // An owner that publishes says why its input waits, and leaves out peers that do not read.

@@ -20,9 +20,10 @@ struct Evidence {
   Traffic traffic;
   ServiceHealth health;
   u64 active_owners = 0;
-  u64 sessions = 0;  // Live or held.
-  u64 untried = 0;   // Held since `since`, with nobody trying to resume them.
-  u64 resuming = 0;  // The others that have been held since then.
+  Millis unjoined = 0;  // For so long one of them has not been connected to this daemon.
+  u64 sessions = 0;     // Live or held.
+  u64 untried = 0;      // Held since `since`, with nobody trying to resume them.
+  u64 resuming = 0;     // The others that have been held since then.
   Millis commit_lag = 0;
   bool is_draining = false;
 };

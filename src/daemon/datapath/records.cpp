@@ -289,8 +289,12 @@ void Records::inherit_marks(const Config& config, const ServiceConfig& heir) con
   const auto to = of(heir.name);
   if (!to) return;
   const SavedMarks own = SavedMarks::of(heir, to->marks());
+  // A service that an earlier daemon has had, and that has yet to serve, is not a new name.
+  const auto saved = SavedMarks::read(config, heir.name);
+  const bool was_idle = saved && own.marks.find_first_not_of('\0') == std::string::npos;
   for (const std::string& former : SavedMarks::former_services(config)) {
     SavedMarks left = SavedMarks::read(config, former).value_or(SavedMarks());
+    if (left.address.empty() && was_idle) continue;
     left.marks = last_marks(config, former).value_or("");
     if (!left.marks.empty() && left.belong_with(own)) control::add_marks(*to, left.marks);
   }
