@@ -1,8 +1,14 @@
 """Survey: ways around a deaf terminal. WAY is a list of words."""
-import os, sys, time, socket, threading
+import os
+import sys
+import time
+import socket
+
 sys.path.insert(0, "tests/finds/clients")
 sys.dont_write_bytecode = True
-import kit, rig
+import kit
+import rig
+
 WAY = os.environ.get("WAY", "").split()
 APP = r"""
 import select, sqlite3, sys, time
@@ -42,31 +48,59 @@ while True:
     serve(ready + new)
     Stream.resume(owner, [each for each in streams if each.error])
 """
+
+
 def case(host):
     host.start_daemon()
     host.start_python(APP, *WAY), host.listening()
+
     def fault(when):
-        if when + "kill" in WAY: host.kill("app"), time.sleep(1), host.start_python(APP, *WAY), host.listening()
-        if when + "drop" in WAY: host.drop_state(), time.sleep(2)
-        if when + "both" in WAY: host.kill("app"), host.drop_state(), time.sleep(1), host.start_python(APP, *WAY), host.listening()
-        if when + "daemon" in WAY: host.kill("daemon")
+        if when + "kill" in WAY:
+            host.kill("app"), time.sleep(1), host.start_python(APP, *WAY), host.listening()
+        if when + "drop" in WAY:
+            host.drop_state(), time.sleep(2)
+        if when + "both" in WAY:
+            host.kill("app"), host.drop_state(), time.sleep(1), host.start_python(
+                APP, *WAY
+            ), host.listening()
+        if when + "daemon" in WAY:
+            host.kill("daemon")
+
     old = kit.dial()
-    old.sendall(b"download\n" * (1 if "one" in WAY else 2) + (b"" if "late" in WAY else b"payment\n"))
+    old.sendall(
+        b"download\n" * (1 if "one" in WAY else 2) + (b"" if "late" in WAY else b"payment\n")
+    )
     time.sleep(2)
-    fault("0"); time.sleep(1)
-    if "bulk" in WAY: old.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20); old.sendall((b"download" + b"y" * 10000 + b"\n") * 20); time.sleep(1)
-    if "late" in WAY: old.sendall(b"payment\n")
-    if "fin" in WAY: old.shutdown(socket.SHUT_WR)
+    fault("0")
+    time.sleep(1)
+    if "bulk" in WAY:
+        old.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
+        old.sendall((b"download" + b"y" * 10000 + b"\n") * 20)
+        time.sleep(1)
+    if "late" in WAY:
+        old.sendall(b"payment\n")
+    if "fin" in WAY:
+        old.shutdown(socket.SHUT_WR)
     time.sleep(1)
     unack = rig.unacknowledged(old)
     fault("1")
-    new = kit.dial(); new.sendall(b"reversal\n"); t = time.monotonic()
-    got = kit.line(new, 70); t = time.monotonic() - t
-    if "beat" in WAY: old.sendall(b"beat\n"), time.sleep(1)
-    if "rst" in WAY: host.kill("app"), kit.reset(old), time.sleep(1), host.start_python(APP, *WAY)
+    new = kit.dial()
+    new.sendall(b"reversal\n")
+    t = time.monotonic()
+    got = kit.line(new, 70)
+    t = time.monotonic() - t
+    if "beat" in WAY:
+        old.sendall(b"beat\n"), time.sleep(1)
+    if "rst" in WAY:
+        host.kill("app"), kit.reset(old), time.sleep(1), host.start_python(APP, *WAY)
     else:
         fault("2")
         rig.listen_to([old], 5)
     time.sleep(2)
-    return True, f"{WAY} unack {unack} {got} after {t:.0f}: {[l for l in host.log('app').splitlines() if 'download' not in l][-8:]}"
+    return (
+        True,
+        f"{WAY} unack {unack} {got} after {t:.0f}: {[l for l in host.log('app').splitlines() if 'download' not in l][-8:]}",
+    )
+
+
 kit.run(case)

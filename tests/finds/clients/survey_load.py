@@ -1,9 +1,22 @@
 """A TLS switch on Streams under kills, roll-backs, outages and table losses, with a checker."""
-import os, random, socket, sqlite3, ssl, sys, threading, time, collections
+import os
+import random
+import socket
+import sqlite3
+import ssl
+import sys
+import threading
+import time
+import collections
+
 sys.dont_write_bytecode = True
 sys.path.insert(0, "tests/finds/clients")
-import kit, rig
-N, SECS, OUT, BAD = (int(os.environ.get(*e)) for e in (("COUNT", 40), ("SECS", 60), ("OUT", 0), ("BAD", 0)))
+import kit
+import rig
+
+N, SECS, OUT, BAD = (
+    int(os.environ.get(*e)) for e in (("COUNT", 40), ("SECS", 60), ("OUT", 0), ("BAD", 0))
+)
 FAULTS = os.environ.get("FAULTS", "kill kill kill stop drop daemon both").split()
 APP = r"""
 import os, random, select, sqlite3, sys, time, itertools
@@ -68,61 +81,135 @@ while True:
             print("ENDED", k, e); db.execute("DELETE FROM sessions WHERE k = ?", [k]); db.commit(); S.pop(k).free()
     ready = {k for k, _ in poller.poll(0.2) if k in S}
 """
+
+
 def case(host):
     t = host.tmp
-    rig.sh(f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {t}/k.pem -out {t}/c.pem -subj /CN=x -addext subjectAltName=DNS:issuer.example 2>/dev/null")
+    rig.sh(
+        f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {t}/k.pem -out {t}/c.pem -subj /CN=x -addext subjectAltName=DNS:issuer.example 2>/dev/null"
+    )
     db = sqlite3.connect(host.store + ".db", timeout=30)
-    db.executescript("PRAGMA journal_mode = WAL; CREATE TABLE sessions (k INTEGER PRIMARY KEY, snapshot); CREATE TABLE postings (id)")
-    host.configure(service='upstreams = ["198.18.0.2:9000"]'); host.start_daemon()
-    sc = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER); sc.load_cert_chain(f"{t}/c.pem", f"{t}/k.pem")
-    lis, seen, deaths, errors, paid, worst = socket.create_server(("198.18.0.2", 9000)), [], [], [], [], [0]
+    db.executescript(
+        "PRAGMA journal_mode = WAL; CREATE TABLE sessions (k INTEGER PRIMARY KEY, snapshot); CREATE TABLE postings (id)"
+    )
+    host.configure(service='upstreams = ["198.18.0.2:9000"]')
+    host.start_daemon()
+    sc = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    sc.load_cert_chain(f"{t}/c.pem", f"{t}/k.pem")
+    lis, seen, deaths, errors, paid, worst = (
+        socket.create_server(("198.18.0.2", 9000)),
+        [],
+        [],
+        [],
+        [],
+        [0],
+    )
+
     def issuer():
         s = sc.wrap_socket(lis.accept()[0], server_side=True)
-        for l in s.makefile("rb"): seen.append(l.split()[1]); s.sendall(l)
+        for line in s.makefile("rb"):
+            seen.append(line.split()[1])
+            s.sendall(line)
         errors.append("issuer closed")
+
     def supervise():
         while True:
-            host.start_python(APP); deaths.append(host.procs["app"].wait()); time.sleep(0.05)
-    for f in issuer, supervise: threading.Thread(target=f, daemon=True).start()
-    host.listening(); time.sleep(1)
+            host.start_python(APP)
+            deaths.append(host.procs["app"].wait())
+            time.sleep(0.05)
+
+    for f in issuer, supervise:
+        threading.Thread(target=f, daemon=True).start()
+    host.listening()
+    time.sleep(1)
     socks = []
     for i in range(N + BAD):
-        cc = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT); cc.check_hostname = False; cc.verify_mode = ssl.CERT_NONE
-        if i % 2: cc.maximum_version = ssl.TLSVersion.TLSv1_2
-        s = cc.wrap_socket(kit.dial(f"198.18.0.{10 + i}")); s.sendall(b"hello\n"); assert kit.line(s) == "hello"; s.settimeout(150); socks.append(s)
-    if os.environ.get("LOSS"): rig.lose("meta l4proto tcp numgen random mod 100 < 2")
+        cc = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        cc.check_hostname = False
+        cc.verify_mode = ssl.CERT_NONE
+        if i % 2:
+            cc.maximum_version = ssl.TLSVersion.TLSv1_2
+        s = cc.wrap_socket(kit.dial(f"198.18.0.{10 + i}"))
+        s.sendall(b"hello\n")
+        assert kit.line(s) == "hello"
+        s.settimeout(150)
+        socks.append(s)
+    if os.environ.get("LOSS"):
+        rig.lose("meta l4proto tcp numgen random mod 100 < 2")
     stop = threading.Event()
+
     def terminal(i):
-        s, n = socks[i], 0; f = s.makefile("rb")
+        s, n = socks[i], 0
+        f = s.makefile("rb")
         try:
             while not stop.is_set():
-                ms = [b"%d-%d %s\n" % (i, n := n + 1, os.urandom(random.choice([5, 50, 500, 20000])).hex().encode()) for _ in range(random.randint(1, 3))]
-                b = time.monotonic(); data = b"".join(ms); cut = random.randrange(1, len(data)); s.sendall(data[:cut]); s.sendall(data[cut:])
+                ms = [
+                    b"%d-%d %s\n"
+                    % (i, n := n + 1, os.urandom(random.choice([5, 50, 500, 20000])).hex().encode())  # noqa: F841
+                    for _ in range(random.randint(1, 3))
+                ]
+                b = time.monotonic()
+                data = b"".join(ms)
+                cut = random.randrange(1, len(data))
+                s.sendall(data[:cut])
+                s.sendall(data[cut:])
                 for m in ms:
-                    if (g := f.readline()) != m: return errors.append((i, g[:30], m[:30]))
+                    if (g := f.readline()) != m:
+                        return errors.append((i, g[:30], m[:30]))
                     paid.append(m.split()[0])
-                worst[0] = max(worst[0], time.monotonic() - b); time.sleep(random.random() * 0.5)
-        except OSError as e: errors.append((i, repr(e)))
+                worst[0] = max(worst[0], time.monotonic() - b)
+                time.sleep(random.random() * 0.5)
+        except OSError as e:
+            errors.append((i, repr(e)))
+
     ts = [threading.Thread(target=terminal, args=(i,), daemon=True) for i in range(N)]
-    [x.start() for x in ts]; time.sleep(2)
-    for s in socks[N:]: s.sendall(b"poison\n")
-    if OUT: open(f"{t}/out", "w").close(); time.sleep(OUT); os.unlink(f"{t}/out")
+    [x.start() for x in ts]
+    time.sleep(2)
+    for s in socks[N:]:
+        s.sendall(b"poison\n")
+    if OUT:
+        open(f"{t}/out", "w").close()
+        time.sleep(OUT)
+        os.unlink(f"{t}/out")
     end, done = time.monotonic() + SECS, collections.Counter()
+
     def sig(n):
-        try: host.signal("app", n)
-        except ProcessLookupError: pass
+        try:
+            host.signal("app", n)
+        except ProcessLookupError:
+            pass
+
     while time.monotonic() < end:
         time.sleep(random.uniform(0.5, 2.5))
-        if not FAULTS: continue
+        if not FAULTS:
+            continue
         done[f := random.choice(FAULTS)] += 1
-        if f in ("kill", "both"): sig(9)
-        if f == "stop": sig(19); time.sleep(1); sig(18)
-        if f in ("drop", "both"): host.drop_state()
-        if f == "daemon": host.kill("daemon"); time.sleep(0.5); host.start_daemon()
-    stop.set(); end = time.monotonic() + 80
-    for x in ts: x.join(max(end - time.monotonic(), 0))
-    posted = sorted(x for x, in db.execute("SELECT id FROM postings")); stuck = sum(x.is_alive() for x in ts)
+        if f in ("kill", "both"):
+            sig(9)
+        if f == "stop":
+            sig(19)
+            time.sleep(1)
+            sig(18)
+        if f in ("drop", "both"):
+            host.drop_state()
+        if f == "daemon":
+            host.kill("daemon")
+            time.sleep(0.5)
+            host.start_daemon()
+    stop.set()
+    end = time.monotonic() + 80
+    for x in ts:
+        x.join(max(end - time.monotonic(), 0))
+    posted = sorted(x for x, in db.execute("SELECT id FROM postings"))
+    stuck = sum(x.is_alive() for x in ts)
     ok = not errors and not stuck and sorted(paid) == sorted(seen) == posted
-    odd = collections.Counter(l for l in host.log("app").splitlines() if not l.startswith((" ", "Trace"))).most_common(5)
-    return ok, f"paid {len(paid)} seen {len(seen)} posted {len(posted)} stuck {stuck} errors {errors[:3]} worst {worst[0]:.1f} deaths {len(deaths)} {dict(done)} resets {host.reasons()} {odd}"
+    odd = collections.Counter(
+        line for line in host.log("app").splitlines() if not line.startswith((" ", "Trace"))
+    ).most_common(5)
+    return (
+        ok,
+        f"paid {len(paid)} seen {len(seen)} posted {len(posted)} stuck {stuck} errors {errors[:3]} worst {worst[0]:.1f} deaths {len(deaths)} {dict(done)} resets {host.reasons()} {odd}",
+    )
+
+
 kit.run(case)

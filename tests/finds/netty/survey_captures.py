@@ -1,8 +1,12 @@
 """Survey of captures."""
-import sys, time, socket, os
+import sys
+import time
+import socket
+
 sys.dont_write_bytecode = True
 sys.path.insert(0, "tests/finds/netty")
-from nrig import CONTROL, Java, Upstream, ask_all, need, run, until
+from nrig import CONTROL, Java, Upstream, ask_all, run
+
 WAYS = "field dropped registry registry registry added addedset addedlist view self queue big weak future group begun".split()
 APP = """
   static final List<String> WAYS = List.of("%s".split(" "));
@@ -63,18 +67,31 @@ APP = """
     byte[] state = CurrentStep.get().state();
     if (!later || state != null && state.length > 0) pipeline.addLast("till", new Till());
   }
-""" % " ".join(WAYS)
+""" % " ".join(
+    WAYS
+)
+
+
 def case(host):
     issuer, java = Upstream(), Java(host, APP, upstream=True)
     java.start()
     issuer.ready()
-    socks = [socket.create_connection(("198.18.0.1", 7000), 30, ("198.18.0.2", 20000 + i)) for i in range(len(WAYS))]
-    print(ask_all(socks, "100")); print(ask_all(socks, "200"))
+    socks = [
+        socket.create_connection(("198.18.0.1", 7000), 30, ("198.18.0.2", 20000 + i))
+        for i in range(len(WAYS))
+    ]
+    print(ask_all(socks, "100"))
+    print(ask_all(socks, "200"))
     if not CONTROL:
         java.crash()
     time.sleep(1.5)
     for sock in socks:
         sock.close()
     time.sleep(4)
-    return all(each.endswith(" 300") for each in issuer.lines), f"{sorted(set(issuer.lines))}; {java.said()}"
+    return (
+        all(each.endswith(" 300") for each in issuer.lines),
+        f"{sorted(set(issuer.lines))}; {java.said()}",
+    )
+
+
 run(case)
