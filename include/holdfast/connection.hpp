@@ -71,7 +71,8 @@ class Connection {
   // end_output(), and no more input is offered. Input that waits becomes an undelivered row. What
   // comes later, with any message that it completes, is in input() during on_close, and max_input
   // of it resets the session. With no on_close it joins that row, and 16 KiB reset the session once
-  // its output stands still.
+  // its output stands still. While such rows take over 8 MiB, the input may instead be left
+  // unacknowledged, and the session is then reset once its peer has all the output.
   virtual void close() = 0;
   // Resets the connection when the callback returns. Queued output is dropped.
   virtual void abort() = 0;

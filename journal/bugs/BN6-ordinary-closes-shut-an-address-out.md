@@ -1,6 +1,6 @@
 # BN6. A handler's ordinary closes end with their address being refused
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the bounds on waits, by a model that had not written them.
 
@@ -14,7 +14,16 @@ Status: open
 
 **A failed attempt.** Input has to be kept only because it is acknowledged. So once undelivered rows took 8 MiB, we acknowledged nothing behind a close, and reset the terminal after its reply. The script then held.
 But the input was still saved, and the rebuilding of a lost table acknowledges all that is saved, which lost it (BT1). The reset also came too soon for a terminal behind a short outage (BT2). Both are worse than a refusal, so
-[that change](../experiments/refused-input/README.md) is undone. Another attempt would have to take such input out of the session before it is saved.
+that change was undone.
+
+**Fix.** Once undelivered rows take 8 MiB, input that a handler's close would make a row of is taken out of the session before any batch has it. Nothing can then acknowledge it. The terminal is reset only when it has acknowledged the reply and the FIN, so no clock is involved.
+With the link cut, a table loss, a kill and a resize each left such input unacknowledged, and every reply arrived (one run each).
+
+**What is left.** Rows are still made, and can still get an address refused, under TLS, on steps, and for input that a batch had saved before the close. So they are behind a reply of over 4 KiB, since a terminal whose input stays unacknowledged could give up before it had all of that.
+
+**Test.** `test_input_behind_a_close_is_not_acknowledged_once_such_rows_take_much_room` in `tests/python/test_leftovers.py` failed before.
+
+**Cost.** Such a terminal gets a RST behind the FIN, as from a plain socket that is closed with input unread. Some stacks then discard a reply that their application has yet to read. The reset counts as `message_too_long`.
 
 **What was rejected.** Leaving such rows out of the count would let a stranger fill the store with them, as in Y85. Keeping only whole messages would cure the script alone.
 

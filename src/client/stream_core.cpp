@@ -228,7 +228,7 @@ void StreamCore::confirm(const Saved& saved) {
 
 void StreamCore::note_events(std::uint32_t events) {
   if (!session_) return;
-  if (reading_ != Reading::at_end) {
+  if (reading_ > Reading::at_end) {
     if ((events & EPOLLIN) != 0) reading_ = std::max(reading_, Reading::until_short);
     // A read stops short of an urgent byte, even one that is in line.
     if ((events & (EPOLLPRI | EPOLLRDHUP | EPOLLHUP)) != 0) reading_ = Reading::until_blocked;
@@ -241,7 +241,7 @@ void StreamCore::note_events(std::uint32_t events) {
     if (error != 0) socket_failed({error, std::generic_category()});
   }
   // A socket that the shim disconnects after both FINs has no error, and no read is left to fail.
-  if ((events & EPOLLHUP) == 0 || reading_ != Reading::at_end) return;
+  if ((events & EPOLLHUP) == 0 || reading_ > Reading::at_end) return;
   with_socket([&] {
     const std::error_code reason = session_->end_reason();
     if (session_ended(reason) && reason != Errc::finished) fail(reason);
@@ -280,6 +280,12 @@ bool StreamCore::read(std::span<char> buffer) {
 void StreamCore::keep_input() {
   if (consumed_ > input_.end()) input_.drop_before(consumed_);
   if (!fresh_.empty()) input_.append(std::exchange(fresh_, {}));
+}
+
+void StreamCore::refuse_input() {
+  keep_input();
+  input_.truncate(consumed_);
+  reading_ = Reading::refused;
 }
 
 void StreamCore::pause_input(bool paused) {
@@ -336,6 +342,7 @@ void StreamCore::close_if_finished() {
   if (!fin_sent() || committed_ != Reach{input_.end(), input_ended_}) return;
   trim();
   if (writing_ != Writing::fin_acknowledged) return;
+  if (refuses_input()) return abort(Errc::message_too_long);
   with_socket([&] {
     if (observer_ != nullptr) observer_->on_closing(session_->fd_for_polling());
     session_->close();

@@ -216,6 +216,10 @@ class StreamCore {
   // `buffer` afterwards: call keep_input() before the buffer is used again or the state is saved.
   bool read(std::span<char> buffer);
   void keep_input();
+  // Forgets input(), and reads no more from this socket, so the peer is never acknowledged for it.
+  // REQUIRES: the phase is `open`, !encrypts(), !input_ended(), and none of it has been saved.
+  void refuse_input();
+  [[nodiscard]] bool refuses_input() const { return reading_ == Reading::refused; }
   // While input is paused, the peer's window grows no further.
   void pause_input(bool paused);
   // Lets the peer be acknowledged for the durable input.
@@ -247,6 +251,7 @@ class StreamCore {
   // Drops the output that the peer has. Acknowledgments raise no event, so this is a system call.
   void trim();
   // Ends the session with Errc::finished if the peer has our FIN, and all input read is committed.
+  // If input was refused, it resets the session at that point.
   // Call it once the application wants no more input, and that is durable.
   void close_if_finished();
 
@@ -254,6 +259,7 @@ class StreamCore {
   friend class Release;
 
   enum class Reading : std::uint8_t {
+    refused,        // What it has delivered last is forgotten.
     at_end,         // This socket has delivered the FIN.
     drained,        // Until the next event.
     until_short,    // A short read shows that nothing is left.

@@ -8,11 +8,8 @@
 namespace holdfast::engine {
 
 Rows::Rows(ports::Journal& journal, Deadlines& deadlines, ports::Loaded& loaded)
-    : journal_(journal),
-      deadlines_(deadlines),
-      next_id_(loaded.next_row_id),
-      by_key_(loaded.rows),
-      undelivered_(by_key_.list(ports::kUndelivered).size()) {
+    : journal_(journal), deadlines_(deadlines), next_id_(loaded.next_row_id), by_key_(loaded.rows) {
+  for (const Row* const row : by_key_.list(ports::kUndelivered)) count_in(*row);
   distant_.reserve(loaded.rows.size());
   for (Row* const row : std::exchange(loaded.rows, {})) {
     if (row->due != kNever) distant_.push_back({row->due, row->id, row});
@@ -51,7 +48,7 @@ void Rows::put(std::string_view key, std::string_view value, Time due, Time now)
   Row& row = journal_.put({next_id_++, key, value, due});
   erase(row.key);
   by_key_.insert(row);
-  if (row.key.starts_with(ports::kUndelivered)) ++undelivered_;
+  if (row.key.starts_with(ports::kUndelivered)) count_in(row);
   if (due == kNever) return;
   timed_.emplace(row.id, &row);
   deadlines_.set(Subject::row(row.id), due, now);
@@ -60,8 +57,16 @@ void Rows::put(std::string_view key, std::string_view value, Time due, Time now)
 void Rows::erase(std::string_view key) {
   Row* const row = by_key_.take(key);
   if (row == nullptr) return;
-  if (key.starts_with(ports::kUndelivered)) --undelivered_;
+  if (key.starts_with(ports::kUndelivered)) {
+    --undelivered_;
+    undelivered_bytes_ -= key.size() + row->value.size();
+  }
   drop(*row);
+}
+
+void Rows::count_in(const Row& row) {
+  ++undelivered_;
+  undelivered_bytes_ += row.key.size() + row.value.size();
 }
 
 void Rows::drop(Row& row) {

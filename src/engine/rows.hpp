@@ -24,6 +24,7 @@ class Rows {
   [[nodiscard]] std::size_t size() const { return by_key_.size(); }
   // How many wait for a person to settle them.
   [[nodiscard]] std::size_t undelivered() const { return undelivered_; }
+  [[nodiscard]] std::uint64_t undelivered_bytes() const { return undelivered_bytes_; }
   [[nodiscard]] const Row* find(std::string_view key) const { return by_key_.find(key); }
   // Only among the rows whose deadlines run, or have passed.
   [[nodiscard]] const Row* find(std::uint64_t id) const;
@@ -44,6 +45,7 @@ class Rows {
 
  private:
   void load_deadlines();
+  void count_in(const Row& row);
   void drop(Row& row);
   void mark_overtaking(Row& row);
 
@@ -63,7 +65,8 @@ class Rows {
   };
   std::vector<Distant> distant_;
   std::uint64_t last_loaded_ = 0;
-  std::size_t undelivered_;
+  std::size_t undelivered_ = 0;
+  std::uint64_t undelivered_bytes_ = 0;  // Keys and values.
   bool stale_ = false;
 };
 

@@ -277,7 +277,10 @@ void Slot::close() {
   const bool is_on_its_way =
       framing() != nullptr && !inbox_.rest_is_new() && !is_ending() && !line_->input_ended();
   if (is_on_its_way && shows_input_at_close()) return;
-  if ((is_owed && inbox_.rest_is_new()) || declined || is_on_its_way) keep_input_as_row();
+  if ((is_owed && inbox_.rest_is_new()) || declined || is_on_its_way) {
+    refuse_leftovers();
+    keep_input_as_row();
+  }
   inbox_.take_rest(inbox_.rest().size());
 }
 

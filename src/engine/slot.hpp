@@ -197,6 +197,7 @@ class Slot {
   void end_if_bloated();
   [[nodiscard]] bool is_left_unread() const;
   [[nodiscard]] bool shuts_window() const;
+  void refuse_leftovers();
   [[nodiscard]] bool overruns_close() const;
   void end_if_overrunning();
   [[nodiscard]] bool may_read() const;

@@ -11,6 +11,8 @@ namespace {
 // A session's window closes once so many messages wait behind those that may be out.
 constexpr std::size_t kWaitingMessages = 256;
 constexpr std::size_t kMostAfterClose = std::size_t{16} << 10;
+// Half of what makes a store refuse the addresses that have left such rows.
+constexpr std::uint64_t kPlentyUndelivered = std::uint64_t{8} << 20;
 
 }  // namespace
 
@@ -96,6 +98,14 @@ bool Slot::shuts_window() const {
          (!may_offer() || set_aside_ > 0);
 }
 
+// For input that a handler's close would turn into a row. As when a plain socket is closed with
+// input unread, the peer gets a RST and no acknowledgment (RFC 9293 section 3.6.1).
+void Slot::refuse_leftovers() {
+  if (!options().has_steps() && shared_.rows.undelivered_bytes() > kPlentyUndelivered) {
+    line_->refuse_input();
+  }
+}
+
 // Unlike a session's input, rows count against no limit on memory.
 bool Slot::overruns_close() const {
   const std::size_t most =
@@ -131,6 +141,7 @@ bool Slot::read(std::size_t most) {
   if (count > 0) passed_until_ = std::min(passed_until_, shared_.now + order::kLongestCatchUp);
   shared_.batches.add(line_->encrypts() ? stored_->streams.input.end() - records_end : count);
   if (line_->offer() == ports::Line::Offer::never) inbox_.take_rest(inbox_.rest().size());
+  if (progress().discards_input && !shows_input_at_close()) refuse_leftovers();
   if (progress().discards_input) inbox_.take_rest(0);
   return true;
 }

@@ -246,6 +246,7 @@ void Line::save() {
   exchange_.read_buffer.take_back();
   if (encrypts()) save_tls();
   const client::Cut cut = core_.now();
+  saved_input_end_ = cut.input;
   if (cut.input_ended) saved_.flags |= store::kInputEnded;
   if (cut.output_ended) saved_.flags |= store::kOutputEnded;
   saved_.flags &= ~(store::kWentAhead | store::kCameLate);

@@ -84,6 +84,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   [[nodiscard]] bool is_bloated() const override { return core_.is_bloated(); }
   [[nodiscard]] std::uint64_t consumed() const override { return core_.now().consumed; }
   void consume(std::size_t size) override;
+  void refuse_input() override;
   void set_standing(const Standing& standing) override;
   void owe_records(Time arrived) override;
 
@@ -180,7 +181,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   order::Arrivals arrivals_;
   std::unique_ptr<order::PeerBacklog> estimate_;
   Time estimated_at_ = Clock::now();
-  Time opened_at_ = kAtOnce;       // If this process has accepted it, or has asked for its turn.
+  Time opened_at_ = kAtOnce;  // If this process has accepted it, or has asked for its turn.
+  std::uint64_t saved_input_end_ = saved_.input.end();  // At the start of the latest batch.
   Time late_until_ = Time::min();  // What had come by then, its peer had kept for too long.
   Time ask_if_late_at_ = kAtOnce;
   Time resumed_at_ = kAtOnce;

@@ -8,6 +8,7 @@ namespace holdfast::host {
 namespace {
 
 constexpr std::chrono::seconds kLongestWaitForFin{3};
+constexpr std::uint64_t kShortReply = 4096;  // It leaves in one flight (RFC 3390).
 
 }  // namespace
 
@@ -36,6 +37,15 @@ Time Line::read(std::size_t most) {
 void Line::consume(std::size_t size) {
   core_.consume(size);
   core_.drop_input_before(consumed());
+}
+
+// A splice or a new table acknowledges all that is saved, and without the filter the kernel has
+// done so. A long reply could outlast the patience of a peer whose input stays unacknowledged.
+void Line::refuse_input() {
+  if (!is_protected_ || is_upstream_ || encrypts() || phase() != Phase::open) return;
+  if (input().empty() || input_ended() || consumed() < saved_input_end_) return;
+  // A new socket has to deliver what is consumed once more before that can be committed.
+  if (core_.read_end() > consumed() && unacknowledged() <= kShortReply) core_.refuse_input();
 }
 
 Time Line::unread_since() const {
@@ -164,7 +174,8 @@ void Line::owe_records(Time arrived) {
 }
 
 WaitingInput::Debt Line::debt() const {
-  const bool is_unread = core_.reset_at() || (core_.readable() && !will_be_read());
+  const bool is_unread =
+      core_.reset_at() || core_.refuses_input() || (core_.readable() && !will_be_read());
   const bool is_aside = standing_.set_aside || core_.reset_at();
   const Time since = standing_.owed_since;
   return {since, since == kNever && is_aside && is_unread, has_ended()};

@@ -100,6 +100,9 @@ class Line {
   // The offset of input().
   [[nodiscard]] virtual std::uint64_t consumed() const = 0;
   virtual void consume(std::size_t size) = 0;
+  // Empties input() so that the peer is never acknowledged for it, unless it may be already. The
+  // session is then reset once its peer has the FIN. Only on the loop's thread.
+  virtual void refuse_input() {}
   // Follows each use of the line, so it is usually the same as before.
   virtual void set_standing(const Standing& standing) = 0;
   // Input that arrived at that time has led to a record.

@@ -1,7 +1,9 @@
 """What a session or a store still owes is shown, kept or refused, and never dropped."""
+import fcntl
 import socket
 import struct
 import sys
+import termios
 
 import pytest
 from harness import wait_until
@@ -92,3 +94,32 @@ def test_a_standby_replaces_a_loop_whose_framing_blocks(host):
     _, peer = start(host, "blocking")
     spawn(host, "steps").wait_for("standing by")
     assert ask(peer, b"block\n") == b"block\n"
+
+
+REFUSER = """
+import sys
+from holdfast import *
+class Refuser(Handler):
+    def on_message(self, connection, frame):
+        for number in range(17 if frame.body == b"fill" else 0):
+            connection.server.put(b"holdfast/undelivered/1/%d" % number, bytes(1 << 20))
+        connection.send(b"no\\n")
+        connection.close()
+Server(ServerOptions(listen="198.18.1.2:7000", directory=sys.argv[1],
+                     framing=Framing.delimiter(b"\\n")), Refuser()).run()
+"""
+
+
+def test_input_behind_a_close_is_not_acknowledged_once_such_rows_take_much_room(host):
+    host.spawn(sys.executable, "-c", REFUSER, host.dir / "store")
+    wait_until(lambda: host.net.host.run("ss", "-Hltn", "sport = 7000"), "the listener")
+    with host.connect() as peer:
+        assert ask(peer, b"fill\n") == b"no\n"
+    peers = [host.connect() for _ in range(3)]
+    for peer in peers:
+        assert ask(peer, b"bad\n" + b"more\n" * 200) == b"no\n"
+    wait_until(lambda: host.status()["live"] == 0, "the resets")
+    for peer in peers:
+        (unacknowledged,) = struct.unpack("i", fcntl.ioctl(peer, termios.TIOCOUTQ, bytes(4)))
+        assert unacknowledged == 1000
+    assert host.status()["health"]["undelivered"] == 17
