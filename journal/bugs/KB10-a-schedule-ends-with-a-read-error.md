@@ -1,6 +1,6 @@
 # KB10. A schedule of the engine's simulation ends with the store's read error
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a run of fresh schedules of the engine's simulation.
 
@@ -10,6 +10,8 @@ Status: partly fixed
 
 **Fix.** That error ends the process there as well, and still fails the schedule at any time when reads should work.
 
-**What is left.** The same entry on the list of known bugs had seven requests that got no outcome after a kill in another test. Those have not been traced.
+**The seven requests.** The same entry on the list of known bugs had seven requests that got no outcome after a kill in [another test](../experiments/chains/README.md). That test notes a request as handled before its commit.
+Its checker now also asks whether such a request left any trace. Twelve kills each of handlers and of steps gave 19 such requests in 36,021. Every one was unacknowledged when its terminal reset the connection, and had no reply, no record and no copy at the issuer.
+So each was never committed and never sent again, which breaks no promise. The record of the first seven was not kept, so they are explained only by their likeness to these.
 
 **Test.** `engine.unreadable_records` runs that seed.

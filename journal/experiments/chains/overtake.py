@@ -5,12 +5,14 @@ leaves its connection, and sends its next request on a new one.
 """
 import asyncio
 import collections
+import fcntl
 import os
 import random
 import signal
 import socket
 import struct
 import sys
+import termios
 import threading
 import time
 from pathlib import Path
@@ -31,6 +33,7 @@ books, events, sent, answered, replied, done = rig.dir / "books", [(0,
                                                                     "none")], {}, {}, set(), False
 Sent = collections.namedtuple("Sent", "at connection")
 left = {}  # When and how each connection was left.
+unacknowledged, forwarded = set(), set()
 
 
 async def issuer(reader, writer):
@@ -38,6 +41,7 @@ async def issuer(reader, writer):
         writer.write(line)
         answered[line.decode().strip()] = now()
     while line := await reader.readline():
+        forwarded.add(line.decode().strip())
         if rng.random() < 0.95:
             asyncio.get_running_loop().call_later(rng.choice([0.01, 0.2, 0.6]), answer, line)
 
@@ -64,6 +68,8 @@ async def terminal(index):
             left[connection] = now(), "WAS RESET"
         except TimeoutError:
             left[connection] = now(), (how := ["fin", "stay", "reset", "fin"][index % 4])
+            if any(fcntl.ioctl(writer.get_extra_info("socket"), termios.TIOCOUTQ, bytes(4))):
+                unacknowledged.add(name)
             if how == "reset":
                 writer.get_extra_info("socket").setsockopt(
                     socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
@@ -187,7 +193,9 @@ def check():
             if name in replied or left.get(connection, (0, ""))[1] != "reset":
                 breach("never handled, " + left.get(connection, (0, "open"))[1], at, name)
         elif ("answer", name) not in last and ("timeout", name) not in last:
-            breach("no answer and no time-out", at, name)
+            is_void = (name in unacknowledged and name not in forwarded and name not in replied
+                       and ("book", name) not in last and left[connection][1] == "reset")
+            breach("never committed" if is_void else "no answer and no time-out", at, name)
     print(f"seed {SEED} {sys.argv[3]}: {len(sent)} requests, {len(left)} redials,", "FAILED"
           if found else "clean",
           [name for _, name in events[1:]])
