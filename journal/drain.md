@@ -14,7 +14,7 @@ answer. No layer of ours knows which requests get answers, so the engine counts 
 and any other transaction that sends to the session takes one away. The drain waits for zero, or for 30 s from the last such message. In a session that has never had output only the first 16 start a wait, or a one-way stream would never close.
 
 Two refinements keep busy terminals from staying for ever. If a session has never had a late answer, and none of its messages was passed on to another session or a due row, one prompt answer settles all. And copies of one short message
-that does nothing but set a timer start the wait only once. So do the further requests that one call of `on_input` seems to have taken, to judge by what it has passed on.
+that does nothing but set a timer start the wait only once. So do the further requests that one call of `on_input` seems to have taken, to judge by what it has passed on, and a message that is both answered at once and sent to an upstream.
 
 A program on Streams has no transactions to count. There the version record notes whether the last confirmed input had output after it.
 

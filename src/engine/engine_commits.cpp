@@ -138,6 +138,8 @@ void Engine::count_requests(const EventId& event, const Transaction& transaction
   if (const std::uint32_t passed = std::max(due_rows, forwarded);
       event.kind == Kind::input && passed > 0) {
     own->requests().note_further(is_answered ? passed : passed - 1, now);
+  } else if (is_message && is_answered && forwarded > 0) {
+    own->requests().note_further(1, now);  // That reply may only say that the answer will follow.
   }
   if (is_answered) return own->requests().note_prompt_output();
   if (!is_message && (event.kind != Kind::input || transaction.consumed_ == 0)) return;

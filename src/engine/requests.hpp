@@ -46,7 +46,7 @@ class Requests {
     open_until_ = now + kLongestWait;
   }
 
-  // Input that has no framing may have held so many further requests, by what was passed on.
+  // To judge by what was passed on, the input may need so many more answers than are counted.
   void note_further(std::uint32_t count, Time now) {
     if (count == 0) return;
     answers_late_ = true;

@@ -53,6 +53,22 @@ TEST_F(Requests, APromptAnswerIsNotForOneThatWasPassedOn) {
   EXPECT_FALSE(is_owed());
 }
 
+TEST_F(Requests, AnInterimReplyIsNotTheAnswerToOneThatWasForwarded) {
+  const Connection& issuer = connect(true);
+  run_for(1s);
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind != Kind::message) return;
+    transaction.send(event.id.subject.id, "wait\n");
+    transaction.send(issuer.id, event.bytes);
+  };
+  say("pay\n");
+  EXPECT_TRUE(is_owed());
+  answer();
+  EXPECT_FALSE(is_owed());
+  for (int count = 0; count < 4; ++count) say("needs no more\n", 10s);
+  EXPECT_FALSE(is_owed());
+}
+
 TEST_F(Requests, OneCallOfAHandlerMayTakeSeveral) {
   die(engine::Death::orderly);
   options.framing.reset();
