@@ -1,4 +1,4 @@
-# BV3. After a crash, the silent terminals of one address are waited for in turn
+# BV7. After a crash, the silent terminals of one address are waited for in turn
 
 Status: fixed
 
