@@ -14,7 +14,7 @@ copy has failed. The alert fires, and [the copy is made again](KB11-no-repair-wh
 A store that is first made has no such file, and nor has one from 0.5.0. So an empty place also counts as unmounted if `/etc/fstab` lists a disk above it which is not there, unless the other copy is below that
 mount point too. Such a store serves with one copy, and raises the alert. A refusal was rejected, since a new worker's store would then stop a gateway that has sessions.
 
-**What is left.** If nothing in `/etc/fstab` names the disk, as with a mount unit, a bind mount or a container, a first start cannot tell its mount point from any other folder.
+**What is left.** If nothing in `/etc/fstab` names the disk, as with a mount unit, a bind mount or a container, a first start cannot tell its mount point from any other folder. [CA2](CA2-starts-write-under-a-mount-point.md) has two more cases.
 
 **Tests.** `OnAnotherDisk.AnOpeningDoesNotWriteToABareMountPointEither`, `AFirstOpeningWaitsForTheDiskThatTheHostLists` and `AMirrorWhoseDiskIsMountedLateIsMadeAgain`, and
 `test_the_mirror_leads_until_the_directorys_disk_is_mounted_and_then_remakes_it` in `tests/server/test_failed_directory.py`.

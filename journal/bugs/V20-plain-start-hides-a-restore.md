@@ -36,7 +36,8 @@ A trace that named the opening instead would have had the real store refused aft
 **Other users and containers.** The trace is now an empty file whose name has the position, and a hash of that with the id of the service's version records. Only root, the service and a reader of the store
 know that id, so a trace with the right hash counts whoever owns it, and nobody can take its name beforehand. It is also left beside the daemon's socket, which a container shares with its host.
 `test_a_plain_start_of_another_user_or_container_outdates_earlier_backups` failed in both forms before, and `test_a_trace_that_another_user_has_made_up_refuses_nothing` guards the hash.
-Each start now lists those two folders.
+Each start now lists those two folders. The trace of a copy still counts only for its own user, because of [CA3](CA3-plain-trial-refuses-the-real-store.md).
 
 **What is left.** A container may have its own `/dev/shm` and no right to write beside the socket. Its server can then change nothing on the host but the store, so after a restore of both copies the host
 is byte for byte as it was before that start, and no program can tell. A mirror that is left out of the restore shows it, and so does a high-water mark.
+A start by another user on a moved store is missed too, since it looks like a trial.

@@ -9,25 +9,24 @@ namespace {
 // the batches and steps of an opening.
 constexpr std::uint64_t kLeap = std::uint64_t{1} << 32;
 
-// A file system that keeps no birth times shows nothing either way.
-bool has_been_copied(const Copy& copy) {
-  const auto has_served = [&](std::uint64_t births) {
-    return births != 0 && std::ranges::count(copy.last.births, births) > 0;
-  };
-  return copy.last.births[0] != 0 && copy.births[0] != 0 &&
-         std::ranges::none_of(copy.births, has_served);
-}
-
 // Its logs may be current all the same, if they are hard links to the real store's. It then lacks
 // the files that were made since, and has only zeros in any that a takeover has replaced.
 bool is_partial(const Copy& copy) {
-  const bool has_real_logs = copy.last.births[0] != 0 && !has_been_copied(copy);
+  const bool has_real_logs = copy.last.births[0] != 0 && !copy.has_been_copied();
   const bool lacks_data = copy.lacks_files || (copy.damaged && has_real_logs);
   return lacks_data && copy.folder != 0 && copy.last.folders != Births{} &&
          std::ranges::count(copy.last.folders, copy.folder) == 0;
 }
 
 }  // namespace
+
+// A file system that keeps no birth times shows nothing either way.
+bool Copy::has_been_copied() const {
+  const auto has_served = [&](std::uint64_t sum) {
+    return sum != 0 && std::ranges::count(last.births, sum) > 0;
+  };
+  return last.births[0] != 0 && births[0] != 0 && std::ranges::none_of(births, has_served);
+}
 
 std::string_view describe(Verdict verdict) {
   switch (verdict) {
@@ -149,7 +148,7 @@ bool Admission::is_behind_back_end(const Copy& copy) const {
 // Release 0.3.0 leaves the row as it was, so its birth times say nothing once that has served.
 bool Admission::is_unvouched(const Copy& copy) const {
   if (witness_.mark == 0 && witness_.sequence != 0) return false;
-  return copy.was_protected() && !has_exact_marks(copy) && has_been_copied(copy);
+  return copy.was_protected() && !has_exact_marks(copy) && copy.has_been_copied();
 }
 
 }  // namespace holdfast::recovery

@@ -44,6 +44,8 @@ struct Copy {
   // Plain openings move no mark, so they must bring the store no nearer to one.
   [[nodiscard]] std::uint64_t reach() const { return last.frozen != 0 ? last.frozen : position(); }
   [[nodiscard]] bool was_protected() const { return last.start != 0 && last.frozen == 0; }
+  // Its files are not those that served last.
+  [[nodiscard]] bool has_been_copied() const;
 
   Opening last;
   std::uint64_t sequence = 0;

@@ -62,7 +62,9 @@ void Lineage::update_plain_trace(const recovery::Copy& found) const try {
   if (witness.records_file != 0) {
     if (witness.left_after != 0) PlainTraces(options_, store_id_).remove();
   } else if (found.last.start != 0 && found.last.frozen != found.last.start) {
-    PlainTraces(options_, store_id_).leave(found.reach(), found.last.records_file);
+    // A copy may be somebody's trial, which must not outdate a store that another user serves.
+    PlainTraces(options_, store_id_)
+        .leave(found.reach(), found.has_been_copied() ? 0 : found.last.records_file);
   }
 } catch (const std::system_error& error) {
   log_("warning: a backup from before this plain start may pass for current: {}", error.what());

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <span>
 
 #include "base/check.hpp"
 #include "base/cipher.hpp"
@@ -47,7 +48,7 @@ std::vector<std::filesystem::path> PlainTraces::list() const {
 void PlainTraces::leave(std::uint64_t position, std::uint64_t records_file) const {
   const std::string name = name_for(position, records_file);
   bool is_left = false;
-  for (const std::filesystem::path& folder : folders_) {
+  for (const std::filesystem::path& folder : std::span(folders_).first(records_file != 0 ? 2 : 1)) {
     const UniqueFd file(open((folder / name).c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     is_left |= file || errno == EEXIST;
   }

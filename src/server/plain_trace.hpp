@@ -20,7 +20,8 @@ class PlainTraces {
  public:
   PlainTraces(const ServerOptions& options, std::uint64_t store_id);
 
-  // The store has gone on from that position. Throws std::system_error if no place takes it.
+  // The store has gone on from that position. Without `records_file`, that is said only to this
+  // user, and in shared memory. Throws std::system_error if no place takes it.
   void leave(std::uint64_t position, std::uint64_t records_file) const;
   // The highest such position, or zero.
   [[nodiscard]] std::uint64_t read(std::uint64_t records_file) const;

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <climits>
 #include <memory>
@@ -22,13 +23,19 @@ std::string note_for(const std::filesystem::path& twin, std::size_t depth) {
 // is passed over, since it need not lead to another disk.
 bool lacks_listed_disk(const std::filesystem::path& copy, const std::filesystem::path& twin) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
-  const std::filesystem::path place = resolved(twin);
+  // The table may name a mount point through the path's links, or without them.
+  const std::array places{absolute(twin).lexically_normal(), resolved(twin)};
   std::array<char, PATH_MAX> line{};
   for (mntent entry{}; table && getmntent_r(table.get(), &entry, line.data(), line.size());) {
     const std::filesystem::path point = (std::filesystem::path(entry.mnt_dir) / "").parent_path();
     if (!point.is_absolute() || hasmntopt(&entry, "bind") || hasmntopt(&entry, "rbind")) continue;
-    if (lies_in(place, point) && !lies_in(resolved(copy), point) &&
-        std::cmp_less(disk_depth_of(point), std::distance(point.begin(), point.end()))) {
+    // The twin's own disk may be mounted below one that is absent.
+    const auto is_bare = [&](const std::filesystem::path& place) {
+      return lies_in(place, point) &&
+             std::cmp_less(disk_depth_of(place), std::distance(point.begin(), point.end()));
+    };
+    if (std::ranges::any_of(places, is_bare) && !lies_in(absolute(copy), point) &&
+        !lies_in(resolved(copy), point)) {
       return true;
     }
   }

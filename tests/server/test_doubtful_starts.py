@@ -135,15 +135,15 @@ def test_an_accepted_plain_start_without_the_daemon_outdates_earlier_backups(rig
         assert start_serving(rig).terminate() == 0
 
 
-def serve_plain_after_a_backup(rig, *wrapper):
+def serve_plain_after_a_backup(rig, *wrapper, store="store"):
     """Gives the traces that an accepted plain start has left."""
     daemon = rig.start_daemon()
     assert start_serving(rig, workers=1).terminate() == 0
     assert daemon.terminate() == 0
     shutil.copytree(rig.dir / "store", rig.dir / "backup")
-    accept_loss(rig.dir / "store")
+    accept_loss(rig.dir / store)
     plain = rig.spawn(*wrapper, program("holdfast-gateway"), "--listen", endpoint(HOST), "--dir",
-                      rig.dir / "store", "--workers", "1", "--plain")
+                      rig.dir / store, "--workers", "1", "--plain")
     plain.wait_for("serving with")
     assert plain.terminate() == 0
     rig.start_daemon()
@@ -159,6 +159,15 @@ def test_a_plain_start_of_another_user_or_container_outdates_earlier_backups(rig
         if apart == "user":
             os.chown(trace, NOBODY, NOBODY)
     expect_gateway_refused(rig, cause="it is an old copy", workers=1, store="backup")
+    assert start_serving(rig, workers=1).terminate() == 0
+
+
+def test_another_users_plain_trial_of_a_copy_does_not_outdate_the_real_store(rig):
+    traces = serve_plain_after_a_backup(rig, store="backup")
+    assert traces
+    for trace in traces:
+        os.chown(trace, NOBODY, NOBODY)
+        rig.cleanup.callback(trace.unlink, missing_ok=True)
     assert start_serving(rig, workers=1).terminate() == 0
 
 
@@ -273,3 +282,16 @@ def test_a_mirror_that_is_still_a_single_servers_is_refused(rig):
     rig.start_daemon()
     assert start_serving(rig, "--mirror", str(rig.dir / "twin"), workers=1).terminate() == 0
     expect_gateway_refused(rig, "--mirror", str(rig.dir / "twin/store-0"), cause="single Server")
+
+
+def test_a_mirror_is_made_on_its_own_disk_below_a_listed_one_that_is_absent(rig):
+    rig.start_daemon()
+    (rig.dir / "mnt/twin").mkdir(parents=True)
+    (rig.dir / "etc").mkdir()
+    (rig.dir / "etc/fstab").write_text(f"/dev/scratch {rig.dir}/mnt auto nofail 0 2\n")
+    mounts = f"mount -t tmpfs none {rig.dir}/mnt/twin; mount --bind {rig.dir}/etc /etc"
+    gateway = rig.spawn("unshare", "--mount", "sh", "-ec", mounts + '; exec "$0" "$@"',
+                        program("holdfast-gateway"), "--listen", endpoint(HOST), "--dir",
+                        rig.dir / "store", "--mirror", rig.dir / "mnt/twin", "--workers", "1")
+    gateway.wait_for("serving with")
+    assert Path(f"/proc/{gateway.pid}/root{rig.dir}/mnt/twin/store-0/log-0").exists()

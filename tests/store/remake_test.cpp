@@ -421,6 +421,16 @@ TEST_P(OnAnotherDisk, AFirstOpeningWaitsForTheDiskThatTheHostLists) {
   expect_everything_in(mirror);
 }
 
+TEST_P(OnAnotherDisk, TheListMayNameTheMountPointThroughALink) {
+  create_directory(root / "place");
+  create_directory_symlink("place", root / "link");
+  mirror = root / "link/twin";
+  set_file(root / "fstab", "LABEL=mirror " + (root / "link").string() + " ext4 nofail 0 2\n");
+  Disk::list_mounts_in(root / "fstab");
+  fill();
+  EXPECT_TRUE(is_empty(root / "place"));
+}
+
 TEST_P(OnAnotherDisk, NoOtherLineOfThatListKeepsAMirrorFromBeingMade) {
   const std::string here = canonical(root);
   set_file(root / "fstab", "a / ext4 rw\nb none swap sw\nc " + here + " xfs rw\nd " + here +
