@@ -11,4 +11,4 @@ Status: open
 
 Neither acknowledges anything.
 
-**Test.** There is none. Neither case has been staged.
+**Test.** [`left/old_daemon_hangs_an_old_gateway.py`](../../tests/finds/left/old_daemon_hangs_an_old_gateway.py) and [`left/handshake_stalls_across_an_upgrade.py`](../../tests/finds/left/handshake_stalls_across_an_upgrade.py) stage the two cases, and are expected to fail.

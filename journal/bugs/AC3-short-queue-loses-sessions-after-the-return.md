@@ -21,4 +21,4 @@ timer wheel, so their retries then come in bursts that overflow it again. Withou
 **An attempt, which is in the product.** Captures of [BL5](BL5-end-of-pacing-loses-terminals.md) showed that reopenings did overflow the inbound queue, and they now have a slow start. That did not cure this scenario.
 In two pairs of runs side by side, on a badly overloaded machine, it lost 0 and 55 sessions, and 0.5.0 lost 11 and 17. The slow start cannot restrain an uploader once its window is open.
 
-**Test.** None. Run [`short-queue.toml`](../experiments/operators-day/short-queue.toml) in the drill.
+**Test.** [`left/short_queue_loses_terminals.py`](../../tests/finds/left/short_queue_loses_terminals.py) runs [`short-queue.toml`](../experiments/operators-day/short-queue.toml) in the drill, and is expected to fail. On an overloaded machine that scenario lost 192 sessions. It also lost 26 with its faults left out, so the link alone accounts for a part of these losses.

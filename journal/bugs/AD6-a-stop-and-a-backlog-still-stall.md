@@ -17,4 +17,4 @@ Release 0.4.0 took 1.2 s and up to 3 s. Nothing is lost.
 
 **To try.** Measure both on a quiet machine first.
 
-**Test.** None, since these are times.
+**Test.** There is none. The figures are tenths of a second, and the waits that a busy machine adds are as long, as the second row shows. A test's control would fail too, until the cause is known and can be asserted on.

@@ -13,3 +13,5 @@ A later summary read `0 sessions resumed, 3 reset (3 aborted)`. Three downloads 
 **Cause.** It has not been traced. Overload explains the failed commands, but should not cost a session. The fault may lie in 0.3.0's filter or in today's code.
 
 **Next step.** Repeat the case on a starved machine, once with each daemon, and keep the whole of the gateway's log and `holdfast resets`.
+
+**Test.** There is none. It was seen once, with 60,000 sessions on an overloaded machine, and no trigger is known.

@@ -1,6 +1,6 @@
 # D4. ACKs escaped by a new uplink, and the next daemon reset nothing
 
-Status: fixed
+Status: partly fixed
 
 Since 0.5.0 a protected socket sees [shifted numbers](../shifted-numbers.md), so its ACK acknowledges nothing wherever it goes.
 `tests/hosts/test_bypass.py` waits until such an ACK has escaped, and then checks the wire and the peer's send queue. The rest of this
@@ -94,3 +94,5 @@ that the filter raises would still reach a peer on the link.
 One cure would need nothing of the host: the filter could shift both sides' sequence numbers from the first
 SYN on, so that no peer would accept a socket's own. It changes every handshake, SYN cookies and the rebuild
 of a lost table, and could not cover sessions that are open at the upgrade. Half of it, the shift of the peer's numbers, became the fix.
+
+**Test of what is left.** A socket that was opened under 0.4.0 is not shifted until its next resume. In [`left/old_socket_leaks_an_ack.py`](../../tests/finds/left/old_socket_leaks_an_ack.py), which is expected to fail, all 100 uncommitted bytes were acknowledged. No test shows what the last guard passes.

@@ -1,6 +1,6 @@
 # D7. An accepted reload cut open sessions off
 
-Status: fixed
+Status: partly fixed
 
 An independent test of the daemon and the host, by a model that had not written them, found two ways.
 
@@ -17,3 +17,5 @@ and logs that.
 `test_translated_connections_outlast_the_setting_that_let_them_in` and
 `test_the_interface_by_which_sessions_arrive_stays_covered` in `tests/hosts/test_host_changes.py` show
 it. Conntrack stays on after `unprotectable = "serve"` has been removed.
+
+**Test of what is left.** [`left/flush_loses_a_departed_setting.py`](../../tests/finds/left/flush_loses_a_departed_setting.py) shows the loss after a flush, and is expected to fail.

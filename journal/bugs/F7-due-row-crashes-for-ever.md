@@ -1,6 +1,6 @@
 # F7. One row whose `on_due` crashed restarted the worker for ever
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the operator's tools, by a model that had not written them.
 
@@ -15,3 +15,5 @@ Status: fixed
 **What is left.** The worker still crashes until a release can handle the row. Since [EN7](EN7-blame-counts-deaths.md) the pauses double, which gives about twelve deaths in the first day and one in the second.
 A failure may pass, as when a database comes back, and only another try can show that. So an event that is never given up must be tried for ever. Giving it up would lose a reversal or a record that a mended release could still handle,
 and a try in a forked child is unsafe in a program with threads.
+
+**Test of what is left.** [`left/deadly_event_crashes_the_worker_again.py`](../../tests/finds/left/deadly_event_crashes_the_worker_again.py) sees the next death, a minute later, and is expected to fail.

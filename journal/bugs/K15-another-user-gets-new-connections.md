@@ -1,6 +1,6 @@
 # K15. Another user could bind the port in an outage and get its new connections
 
-Status: fixed
+Status: partly fixed
 
 The manual admitted it, and an independent test of permissions and limits, by a model that had not
 written them, read a terminal's request that way.
@@ -20,3 +20,5 @@ the rule holds only while the service has sessions, and spares a trusted listene
 `test_a_stranger_who_binds_the_port_in_an_outage_gets_no_new_connection` in
 `tests/daemon/test_security.py` shows it. New terminals wait for as long as the stranger has the port.
 While a service has no session, its port is anyone's, as without Holdfast.
+
+**Test of what is left.** [`left/strangers_listener_stalls_new_terminals.py`](../../tests/finds/left/strangers_listener_stalls_new_terminals.py) shows a new terminal's wait, and is expected to fail.

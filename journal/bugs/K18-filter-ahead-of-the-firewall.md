@@ -1,6 +1,6 @@
 # K18. A peer that the firewall rejects completes its handshake in an outage, and hangs
 
-Status: fixed
+Status: partly fixed
 
 The manual admitted it, and an independent test of permissions and limits, by a model that had not
 written them, reproduced it.
@@ -27,3 +27,5 @@ rule tags a refusal that has none, which the filter then lets through. The tag i
 still completes its handshake, and none of its bytes reaches the application. Since 0.5.0 the filter resets it once the host has rejected its replayed SYN for 20 s
 in a row. This differs from the attempt that was undone in two ways. It spares every session that an application has seen, and it outwaits any rejection that is no longer than the promised outage.
 `test_a_rejected_peer_that_got_through_is_reset_unserved_long_before_its_hold_ends` shows it, and `Rejection` in `tests/protocol/splice_test.cpp` shows the limits.
+
+**Test of what is left.** [`left/rejected_peer_completes_its_handshake.py`](../../tests/finds/left/rejected_peer_completes_its_handshake.py) requires the refusal under `tcp_reflect_tos` too, and is expected to fail.

@@ -1,6 +1,6 @@
 # K19. A session is easier to reset blindly than on plain TCP
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the developers, who listed it among the [departures from the
 RFCs](../../docs/standards.md#validation).
@@ -33,3 +33,5 @@ daemon or [a new dial](Z23-abort-locks-a-port-out.md). A peer that dials again f
 
 **Limits.** A peer that answers no probe and sends nothing can still be reset at the second number. Until a rebuilt session is resumed, the
 old rule for ACKs holds if it has no versions or over 2 GiB of output, because its record then gives no sure bound.
+
+**Test of what is left.** [`left/silent_peer_is_reset_at_a_second_number.py`](../../tests/finds/left/silent_peer_is_reset_at_a_second_number.py) and [`left/stray_ack_resets_a_rebuilt_session.py`](../../tests/finds/left/stray_ack_resets_a_rebuilt_session.py) show the two limits, and are expected to fail.

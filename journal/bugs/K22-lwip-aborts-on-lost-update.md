@@ -1,6 +1,6 @@
 # K22. lwIP with assertions aborts if one window update is lost
 
-Status: fixed
+Status: partly fixed
 
 **Found by** [the independent check](../independent-check.md) of 0.3.0, as its finding 41.
 
@@ -23,3 +23,5 @@ Debian's build has no timestamps, so only a unit test covers those.
 **Cost.** Such a peer's last ACK can take one more round trip, or four if it sends nothing into the open window.
 
 **Limit.** An outage that ends before lwIP's first probe, which comes after about 1.5 s, gets only the first fix.
+
+**Test of what is left.** [`left/lwip_aborts_after_a_short_outage.py`](../../tests/finds/left/lwip_aborts_after_a_short_outage.py) makes lwIP itself abort in that way, and is expected to fail. The outage must end in the 1.5 s between the start of lwIP's persist timer and its first probe, so a busy machine can hide the bug.

@@ -1,6 +1,6 @@
 # K42. The SYN that looks for an old peer resets that peer's new connection
 
-Status: fixed
+Status: partly fixed
 
 **Found by** [the independent check](../independent-check.md) of 0.3.0, as its finding 31.
 
@@ -23,3 +23,5 @@ It was also refused if its own SYN had arrived and the SYN-ACK had been lost, si
 **Cost.** That connection's peer sends segments of the default size, since the SYN names no MSS.
 
 **Limit.** The peer is still refused if the service is in drain mode, where a new connection must be a plain one that only a listener can make, or if its own SYN crosses the tombstone's on the path.
+
+**Test of what is left.** [`left/drain_refuses_a_redial_after_a_reboot.py`](../../tests/finds/left/drain_refuses_a_redial_after_a_reboot.py) shows the case of a drain, and is expected to fail. No test shows the crossing SYNs.

@@ -1,6 +1,6 @@
 # K46. After a table loss, a few Linux peers with the smallest buffers crawl
 
-Status: fixed
+Status: partly fixed
 
 **Found by** [the independent check](../independent-check.md) of 0.3.0, as its finding 29.
 
@@ -20,3 +20,5 @@ scale, and at most 1 KiB. A first fix had only lowered that room to 256 bytes fo
 to 400 bytes. The finder's own case has not been seen again, so it cannot be shown to be cured.
 
 **Limit.** A window that stays below 64 bytes can still crawl, and so can one below the lent room if that room was needed.
+
+**Test of what is left.** In [`left/tiny_window_crawls.py`](../../tests/finds/left/tiny_window_crawls.py), which is expected to fail, a window of 40 bytes moved under 4 kB in 20 s. It crawled as much after a crash with no table loss.

@@ -16,3 +16,5 @@ Status: open
 | 42 to 55, three at a time | 12 | 5 | 4 | 11 to 2,795 | 28 to over 643 |
 
 **Cause.** It is not known how much of that is the pacer's, and how much comes from stalls of the drill's own link, which is a process on the same busy machine.
+
+**Test.** The bounds that carry `may_miss("K60")` in `tests/drill/test_paced_recovery.py` are expected failures.

@@ -20,3 +20,5 @@ Six trials were run again with seed 208841 after further fixes: `table`, `stale-
 The whole audit was last run with the fresh seed 298511 at cca8890, after which only the Netty channel changed. Its two trials in guests could not start, since their kernels had not been fetched. Of the other 42, 25 were clean.
 No trial had a wrong byte, an early ACK, a lost record or a payment made twice. Fourteen had long waits, 48 in all and up to 70 s among those printed, many of them of corked terminals. In `patient`, one corked terminal waited 88 s and had not
 finished when the trial ended, which fits [K34](K34-corked-peer-waits.md). Three trials had [N110](N110-new-connections-reset-after-the-hold.md).
+
+**Test.** The audit and the simulation are themselves the tests. Each bug that they still find has its own account.

@@ -19,3 +19,5 @@ Erasing the whole copy at its failure would be unsound, since it may have the on
 **Tests.** `Remaking.ErasesWhatHasDiedInTheCopysAbsence`, `ErasesARecordsFileThatWasReleasedInTheCopysAbsence` and `ErasesTheDeadBytesThatItHasCopied`.
 
 **Cost.** That of KB11.
+
+**Test of what is left.** [`left/rollback_leaves_the_mirror_unerased.py`](../../tests/finds/left/rollback_leaves_the_mirror_unerased.py) shows the mirror after a rollback, and is expected to fail. No test shows the other two. Nothing can erase a disk that takes no writes, and a backlog's time is that of the disk.

@@ -13,4 +13,4 @@ segment sends that segment in both futures. One record under a used nonce, or on
 
 Resetting every session when the ID changes would shorten the harm on hypervisors that have one. It was not built or tried.
 
-**Test.** There is none.
+**Test.** There is none. It needs a hypervisor that restores a running guest, and since no change to Holdfast could make such a test pass, it would only test the hypervisor.

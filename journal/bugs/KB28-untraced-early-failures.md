@@ -10,4 +10,4 @@ Status: open
 
 **To try.** Classify each from a capture.
 
-**Test.** There is none.
+**Test.** There is none. The runs left no capture, so no trigger is known.

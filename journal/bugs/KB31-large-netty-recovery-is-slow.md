@@ -11,4 +11,4 @@ At 0.4.0 the switch took 5 s.
 
 **To try.** Profile both recoveries on a quiet machine.
 
-**Test.** There is none.
+**Test.** There is none. It needs 60,000 sessions, and a quiet machine to tell the product's time from the load's.

@@ -11,4 +11,5 @@ The scenario `shops.toml` shows it.
 
 **To try.** Bound the time for which a session is paced.
 
-**Test.** There is none.
+**Test.** [`left/narrow_links_delay_second_replies.py`](../../tests/finds/left/narrow_links_delay_second_replies.py) runs that scenario's first outage, and is expected to fail. The p99 of second replies was 5.7 s there, and 9.7 s in a run of the whole scenario, both on an overloaded machine.
+In that whole run, a terminal without options also waited 41 s after the freeze of 3 s. That was not traced, but it fits [K33](K33-backed-off-timer-stays.md).

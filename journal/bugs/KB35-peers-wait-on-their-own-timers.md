@@ -10,4 +10,5 @@ Status: open
 
 **To try.** None is known.
 
-**Test.** There is none.
+**Test.** [`left/gvisor_doubles_its_timer.py`](../../tests/finds/left/gvisor_doubles_its_timer.py) is expected to fail. Six lost requests waited 0.2 to 6.4 s, each twice as long as the last. `sack = true` changed nothing for the tests' gVisor peer, which does not turn SACK on. A host without timestamps kept each wait at 0.2 s.
+No script shows BBR's part. It comes by chance in `tests/wire/test_random.py`, which moves such a peer to Reno.

@@ -11,4 +11,4 @@ The changelog has the steps. OP3 is what it can lead to.
 
 **To try.** None is planned.
 
-**Test.** None is expected to fail. `tests/journal/test_from_0_4_0.py` asserts the present behaviour.
+**Test.** [`left/large_table_cannot_go_back.py`](../../tests/finds/left/large_table_cannot_go_back.py) is expected to fail for a store of 5,000 rows. `tests/journal/test_from_0_4_0.py` asserts that the refusal costs nothing.

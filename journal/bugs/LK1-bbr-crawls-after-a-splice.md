@@ -1,6 +1,6 @@
 # LK1. With BBR on a route, a download crawls for 15 s after a crash
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a study of slow links, with the drill.
 
@@ -14,3 +14,5 @@ on a host whose default is BBR. But the drill names BBR on a route, and `connect
 **What is left.** The session does not go back to BBR, which would start again from the same sample for 300 s. A route with `congctl lock` allows no change.
 
 **Test.** `test_a_spliced_socket_does_not_keep_the_bbr_of_its_route` in `tests/wire/test_options.py`.
+
+**Test of what is left.** In [`left/locked_bbr_crawls.py`](../../tests/finds/left/locked_bbr_crawls.py), which is expected to fail, 3 MB took 1.4 s before a crash and 4.6 s after it.

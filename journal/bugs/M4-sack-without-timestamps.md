@@ -1,6 +1,6 @@
 # M4. With SACK and no timestamps, an upload's timer doubles from hole to hole
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the fixes, by a model that had not written them.
 
@@ -16,3 +16,5 @@ backed off. An earlier entry on stalls had hinted at this, and I had let it go.
 **Tests.** `test_sack_is_not_agreed_without_timestamps` in `tests/wire/test_handshake.py`. The test of four SACK blocks used a peer without timestamps, and now leaves the option out of that one segment.
 
 **Cost.** Such peers get no SACK even with an explicit `sack = true`.
+
+**Test of what is left.** [`left/upstream_with_sack_alone_backs_off.py`](../../tests/finds/left/upstream_with_sack_alone_backs_off.py) is expected to fail, though its losses are random. It needs `sack = true` and no outage. Two of its four uploads of 1 MB were unfinished after 25 s.

@@ -1,6 +1,6 @@
 # N11. In an outage, an earlier session's record keeps a lost peer from its RST
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the audit, once in 42 trials: `restless`, with seed 730417.
 
@@ -17,3 +17,5 @@ built, since an old duplicate can carry the peer's true RCV.NXT, and the RST wou
 **Limit.** If the earlier session had no versions, or over 2 GiB of output, the RST still waits until a gateway is back.
 
 **A wrong guess.** My first test restarted the gateway before the terminal spoke, and passed.
+
+**Test of what is left.** [`left/old_record_delays_a_reset.py`](../../tests/finds/left/old_record_delays_a_reset.py) shows the limit for a session without versions, and is expected to fail.

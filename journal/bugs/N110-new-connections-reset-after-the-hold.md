@@ -13,4 +13,4 @@ In the six resets that the audit printed, no input had been committed and no rep
 
 **To try.** Give each such connection its own 20 s. Its terminal would then fail over that much later, when the gateway is gone for good.
 
-**Test.** There is none in the suite. `tests/audit/run --seed 298511 --trials late` has the same faults, and was not run again.
+**Test.** [`left/end_of_hold_resets_a_young_connection.py`](../../tests/finds/left/end_of_hold_resets_a_young_connection.py) shows the resets of `late`, and is expected to fail. A connection was reset at an age of under 5 s, with a hold time of 10 s. The untraced findings after a restore have no test.

@@ -1,6 +1,6 @@
 # Q27. A link-local terminal waits for 15 minutes after its interface is made again
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the fixes, by a model that had not written them.
 
@@ -15,3 +15,5 @@ segments also left by the old interface.
 **Test.** `test_a_link_local_peer_is_not_left_waiting_after_its_interface_is_made_again` in `tests/wire/test_unanswered.py`, which failed without the fix.
 
 **Limit.** Such a session is reset and not resumed, since a link-local address on a new interface need not be the same peer.
+
+**Test of what is left.** [`left/link_local_session_is_reset.py`](../../tests/finds/left/link_local_session_is_reset.py) requires a resume, and is expected to fail.

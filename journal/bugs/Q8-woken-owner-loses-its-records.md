@@ -1,6 +1,6 @@
 # Q8. An owner that was fenced just after it had fetched a new file lost its records
 
-Status: fixed
+Status: partly fixed
 
 An independent test of the latest fixes, by a model that had not written them, found it. The file of version records
 was deleted while the gateway hung, and the gateway woke 40 ms after a take-over had begun. One worker's 200
@@ -14,3 +14,5 @@ and that one session is then reset.
 
 `test_an_owner_that_is_fenced_before_it_has_moved_its_records_loses_none` in `tests/daemon/test_records.py`
 shows it, and `test_a_deleted_file_is_closed_once_its_records_have_moved` shows that the room comes back.
+
+**Test of what is left.** There is none. The miss was found by reading and has never been seen. It needs an owner that stops for good between two writes to shared memory, and the unchanged programs cannot be stopped there from outside without a debugger.

@@ -18,3 +18,5 @@ waits for the reopening, and `weight_of` puts those sessions last.
 passed with the fix, but which a busy machine could fail by reopening the window before the peer's ACK.
 
 **Cost.** Each download puts up to 35 more packets ahead of the reopenings.
+
+**Test of what is left.** [`left/paced_reply_over_64_kib_waits.py`](../../tests/finds/left/paced_reply_over_64_kib_waits.py) has replies of 70 kB, and is expected to fail. They took up to 4.9 s, against 2.0 s without pacing.

@@ -19,3 +19,5 @@ stepped over by its length, if the very next record begins there or the run ends
 **Tests.** `Work.ATornRecordIsNotSearchedAtAll`, `Work.ALargeRecordThatIsDamagedIsSteppedOverInOnePass` and `Work.HeadersThatAPeerImitatesInADamagedRecordCostNothing`, which count the bytes that are checksummed.
 
 **Cost.** None.
+
+**Test of what is left.** In [`left/imitated_headers_slow_a_damaged_file.py`](../../tests/finds/left/imitated_headers_slow_a_damaged_file.py), which is expected to fail, 4 MiB of imitations held the next record up for 26 s.

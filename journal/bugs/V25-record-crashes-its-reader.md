@@ -1,6 +1,6 @@
 # V25. One record that crashed `on_records` lost every session of its store
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the operator's tools and the store, by a model that had not written them.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `test_a_record_that_keeps_crashing_its_reader_stops_no_session` in `tests/server/test_blame.py`, which failed without the fix.
 
 **What is left.** The worker still dies until the program is mended, after pauses that double. [F7](F7-due-row-crashes-for-ever.md) says why that cannot end sooner.
+
+**Test of what is left.** [`left/deadly_event_crashes_the_worker_again.py`](../../tests/finds/left/deadly_event_crashes_the_worker_again.py) with `WHAT=record` sees the next death, a minute later, and is expected to fail.

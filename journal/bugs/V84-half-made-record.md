@@ -1,6 +1,6 @@
 # V84. A kill while a new session's version record was being made reset that session
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test with random kills, by a model that had not written the code.
 
@@ -15,3 +15,5 @@ frozen there loses when it wakes. It can still overwrite the slot's other fields
 **Test.** `test_a_session_whose_record_was_half_made_is_offered_as_new` in `tests/client/test_records.py` failed before.
 
 **Cost.** One more atomic read for each new session.
+
+**Test of what is left.** There is none. The overwritten fields were found by reading and have never been seen. It needs an owner that is frozen between two writes to shared memory, and the unchanged programs cannot be stopped there from outside without a debugger.

@@ -1,6 +1,6 @@
 # W6. A request that arrives in fragments during an outage waits for the peer's timer
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the protocol on the wire, by a model that had not written it.
 
@@ -20,3 +20,5 @@ first packet after 0.5 s.
 Each retransmission is another chance.
 
 **Tests.** `test_a_request_that_came_in_fragments_reaches_the_replacement` in `tests/wire/test_packets.py`, and `tests/protocol/fragment_test.cpp`.
+
+**Test of what is left.** [`left/reordered_fragments_wait.py`](../../tests/finds/left/reordered_fragments_wait.py) sends the last fragment first, and is expected to fail.

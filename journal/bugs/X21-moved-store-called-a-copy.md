@@ -21,3 +21,5 @@ to the files that served, or accept the copy. It is then stale, unless a high-wa
 as when a disk is swapped and the mirror was on it too, since saved marks may be behind. `tests/server/test_host_restores.py` has the tests.
 
 [After a power failure, no program on this host could do better](../beyond-this-host.md).
+
+**Test of what is left.** [`left/moved_store_is_refused_after_a_reboot.py`](../../tests/finds/left/moved_store_is_refused_after_a_reboot.py) requires that the only store be admitted, and is expected to fail.

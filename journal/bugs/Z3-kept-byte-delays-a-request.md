@@ -1,6 +1,6 @@
 # Z3. The wait for the last byte's ACK delays a request that is written in two parts
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the fixes, by a model that had not written them.
 
@@ -16,3 +16,5 @@ its input only if every update so far was lost.
 **Test.** `test_the_last_byte_is_acknowledged_once_the_peer_answers_a_probe` in `tests/wire/test_unanswered.py`.
 
 **Cost.** Such a request still waits for the first tick, 0.1 to 0.2 s, and a round trip. lwIP now survives two lost updates for certain, not three.
+
+**Test of what is left.** [`left/last_byte_waits_for_a_tick.py`](../../tests/finds/left/last_byte_waits_for_a_tick.py) measures that wait, which was 0.19 s, and is expected to fail.

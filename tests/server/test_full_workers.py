@@ -3,7 +3,7 @@ import contextlib
 import resource
 import socket
 
-from harness import PORT, wait_until
+from harness import PORT, expect_reset, wait_until
 from terminals import connect_all, exchange_all
 
 TCP_REPAIR = 19
@@ -79,3 +79,44 @@ def test_restarts_do_not_put_off_the_probe_of_a_silent_terminal(rig):
             break
     assert "reset_by_peer" in rig.cli("resets", "--json").stdout
     silent.exchange()
+
+
+def dial_a_full_host(rig):
+    """The stored terminals, and one with a request whose SYN the filter has answered. It does that
+    only until the daemon sees that nobody listens, so the last place may have to be filled anew."""
+    def listens():
+        return rig.net.host.run("ss", "-Hltn", f"sport = {PORT}")
+
+    def fill_and_dial():
+        wait_until(listens, "the listener")
+        stored.extend(connect_all(rig, 1))
+        wait_until(lambda: not listens(), "the listener's end")
+        try:
+            return rig.terminal()
+        except ConnectionRefusedError:
+            stored.pop().finish()
+            return None
+
+    start_small(rig)
+    stored = connect_all(rig, ROOM - 1)
+    late = wait_until(fill_and_dial, "an answered dial", 120)
+    late.send()
+    return stored, late
+
+
+def test_a_dial_that_a_full_host_has_answered_is_served_once_there_is_room(rig):
+    rig.start_daemon()
+    stored, late = dial_a_full_host(rig)
+    rig.wait_status(live=ROOM, held=1)
+    stored.pop().finish()
+    late.receive()
+    exchange_all([*stored, late])
+
+
+def test_or_else_it_is_reset_unacknowledged_at_the_end_of_its_hold(rig):
+    rig.start_daemon(hold_seconds=3)
+    capture = rig.capture()
+    stored, late = dial_a_full_host(rig)
+    assert expect_reset(late.socket) == b""
+    capture.trace(late.socket).assert_no_ack_past(0)
+    exchange_all(stored)

@@ -208,7 +208,7 @@ def judge(d, only=None):
             and any(e.startswith("upstream_reset") and a - 1e6 < t < b for t, e in events)
         ):
             (notes if what == "connect" else found)[
-                f"A7 waited over {o['slow']} s with no fault on: {what}{' of 20 kB' * (s.habit == 'report')}, {'no timestamps' if s.group in ('nots', 'old') else 'timestamps'}"
+                f"A7 waited over {o['slow']} s with no fault on: {what}{' of 20 kB' * (s.habit == 'report')}{' of 70 kB' * (s.habit == 'statement')}, {'no timestamps' if s.group in ('nots', 'old') else 'timestamps'}"
             ].append((-calm, f"{name(s)}: {T(a)} to {T(b)}, {calm:.1f} s calm"))
 
     if spells:

@@ -320,6 +320,7 @@ const Habit habits[] = {
     {"powercut", 100, 2000, 40, 600, 16, 600, 1, 4},
     {"deaf", 2000, 15000, 40, 300, 100000, 400000, 2, 0},
     {"report", 500, 4000, 40, 200, 20000, 20000, 1, 0},
+    {"statement", 500, 4000, 40, 200, 70000, 70000, 1, 0},
     {"batch", 500, 4000, 20000, 20000, 16, 200, 1, 0},
     {"busy", 10, 200, 150, 400, 60, 300, 8, 0},
     {"timed", 10, 200, 150, 400, 60, 300, 8, 0},
@@ -490,7 +491,8 @@ int terminals(int argc, char** argv) {
           return finish(t, ok ? "closed" : "EOF");
         }
         if (!hear(t, b, r)) return finish(t, "WRONG");
-        if (!t.is("report") || !t.got) progress(t, "reply");  // Others count any byte as progress.
+        // Others count any byte as progress.
+        if (!(t.is("report") || t.is("statement")) || !t.got) progress(t, "reply");
         if (slow) {
           wake(t, t.read_at = n + in(10, 300) * 1000);
           break;
