@@ -31,7 +31,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
 
 /** The {@link Rules} for classes on which reflection and serialization differ. */
 final class Forms {
@@ -96,10 +95,6 @@ final class Forms {
     assertWatched(stream, () -> stream.write(1));
     assertWatched(text, () -> text.put(0, 'B'));
     assertWatched(Optional.of(payment), () -> payment.terminal++);
-    assertImprinted(payment, () -> payment.card = "5500");
-    assertImprinted(Map.entry(1, payment), () -> payment.track.put(0, (byte) 2));
-    CRC32 sum = new CRC32();
-    assertImprinted(sum, () -> sum.update(1));
     Frame frame = new Frame("sale");
     Frame second = (Frame) Copy.of(frame, parts);
     frame.content().setByte(0, 2);
@@ -114,14 +109,6 @@ final class Forms {
     parts.add(part);
     change.run();
     assert parts.haveChanged() : part.getClass();
-  }
-
-  private static void assertImprinted(Object part, Runnable change) {
-    SharedParts parts = new SharedParts();
-    parts.add(part);
-    assert !parts.mayHaveChanged();
-    change.run();
-    assert parts.mayHaveChanged() : part.getClass();
   }
 
   /** A lambda cannot be changed, and the service has a field whose class cannot be loaded. */

@@ -11,8 +11,6 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -45,7 +43,6 @@ final class Tasks {
     switch (verb) {
       case "stray-faults" -> CompletableFuture.runAsync(() -> throwOn(context.executor())).join();
       case "reuse" -> writeAndReuse(context);
-      case "append" -> writeAndAppend(context);
       case "latin" ->
         context.pipeline().replace(StringDecoder.class, null, new StringDecoder(ISO_8859_1));
       case "meddle" -> new Thread(Tasks::meddle).start();
@@ -88,14 +85,6 @@ final class Tasks {
     StringBuilder text = new StringBuilder("first\n");
     Tills.everyone.writeAndFlush(text, channel -> channel != context.channel());
     text.replace(0, text.length(), "later\n");
-  }
-
-  private static void writeAndAppend(ChannelHandlerContext context) {
-    Words words = new Words();
-    for (String word : List.of("first", "second")) {
-      words.joiner.add(word);
-      Tills.everyone.writeAndFlush(words, channel -> channel != context.channel());
-    }
   }
 
   private static void useFullPool(ChannelHandlerContext context) {
@@ -144,30 +133,5 @@ final class Tasks {
             .thenApplyAsync(booksAndThrows, GROUP);
       default -> open;
     };
-  }
-
-  /** Its text is in an object that can be neither copied nor read by reflection. */
-  private static final class Words implements CharSequence {
-    private final transient StringJoiner joiner = new StringJoiner(" ", "", "\n");
-
-    @Override
-    public int length() {
-      return joiner.length();
-    }
-
-    @Override
-    public char charAt(int index) {
-      return toString().charAt(index);
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return toString().subSequence(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return joiner.toString();
-    }
   }
 }

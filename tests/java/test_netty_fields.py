@@ -117,15 +117,6 @@ def test_a_message_that_waits_for_an_encoder_is_as_it_was_written_and_precedes_a
     assert reader.recv(1) == b""
 
 
-def test_an_encoder_sees_a_part_that_cannot_be_copied_as_it_was_at_each_write(rig):
-    site = Tills(rig, "numbering")
-    writer, *readers = (site.connect() for _ in range(3))
-    send(writer, "count,append")
-    for reader in readers:
-        expect(reader, "1/0 first", "2/0 first second")
-    expect(writer, "1/1 count 1")
-
-
 def test_contended_payments_are_numbered_without_a_gap_or_a_repeat_through_kills(rig):
     site = Tills(rig, "group", "upstream", "numbers", "remembers")
     upstream, peers, each = site.accept(), [site.connect() for _ in range(8)], 60

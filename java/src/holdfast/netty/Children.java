@@ -193,7 +193,7 @@ final class Children {
         discard(child);
       }
     });
-    scope.start(() -> child.state().inTurn(() -> {
+    scope.run(() -> child.state().inTurn(() -> {
       server.pipeline().fireChannelRead(child).fireChannelReadComplete();
       // A handler of the server channel has refused it.
       if (!child.isRegistered()) scope.writesTo(child).close();

@@ -21,26 +21,13 @@ final class SharedParts {
   private static final int DEEPEST = 3;
 
   private final List<BooleanSupplier> unchanged = new ArrayList<>(0);
-  private final List<Imprint> imprints = new ArrayList<>(0);
 
-  void add(Object part) {
-    addImprint(part);
-    add(part, 0);
-  }
-
-  /** For an object that passes for a constant, and may still have transient fields. */
-  void addImprint(Object part) {
-    if (!Layout.isValue(part)) imprints.add(new Imprint(part));
-  }
-
-  /** Whether anything in them has changed, even what may be a service's cache or counter. */
-  boolean mayHaveChanged() { return imprints.stream().anyMatch(Imprint::hasChanged); }
+  void add(Object part) { add(part, 0); }
 
   /** Also forgets them. */
   boolean haveChanged() {
     boolean any = !unchanged.stream().allMatch(BooleanSupplier::getAsBoolean);
     unchanged.clear();
-    imprints.clear();
     return any;
   }
 

@@ -29,8 +29,6 @@ final class Writes {
   private final List<Waiting> waiting = new ArrayList<>(0);
   private final ByteArrayOutputStream unflushed = new ByteArrayOutputStream(0);
   private final SharedParts parts = new SharedParts();
-  /** Whether a message has come from another thread than that of the encoder which it waits for. */
-  private boolean crossesThreads;
   private volatile boolean closeWaits;
   private volatile boolean closes;
 
@@ -55,7 +53,6 @@ final class Writes {
         Waiting next = new Waiting(at, event, unchanging(message));
         if (waiting.isEmpty()) scope.atEnd(this::encode);
         waiting.add(next);
-        crossesThreads |= event == Event.WRITE && !at.executor().inEventLoop();
         closeWaits |= event == Event.CLOSE;
       }
     }
@@ -87,24 +84,6 @@ final class Writes {
   void close() { closes = true; }
 
   /**
-   * Looks at what the waiting messages share with their writer, before any encoder of the step can
-   * change that itself. Only the encoder knows whether a change matters. An attempt that has the
-   * turn from its start lets it see each message within the write, as Netty does on its own thread.
-   */
-  synchronized void review() {
-    boolean mayRepeat = !crossesThreads && !scope.failed() && scope.cause() != Scope.Cause.REPLAY;
-    boolean repeats = mayRepeat && parts.mayHaveChanged();
-    boolean isSpoiled = parts.haveChanged();
-    if (repeats) {
-      scope.thrown().want(channel.state());
-      scope.refuse();
-    } else if (isSpoiled) {
-      scope.blame(new Refusal("a transient part of a message for an encoder that has @Kept fields"
-          + " was changed after the write. Make that part Serializable, or make a new one"));
-    }
-  }
-
-  /**
    * Another step may find a channel in a group while it opens, and must not precede its greeting.
    */
   private boolean needsTurn(Context at) {
@@ -134,10 +113,7 @@ final class Writes {
 
   /** The writer may use its object again before the encoder has seen it. */
   private Object unchanging(Object message) {
-    if (Copy.isNeedless(message)) {
-      parts.addImprint(message);
-      return message;
-    }
+    if (Copy.isNeedless(message)) return message;
     try {
       return Copy.of(message, parts);
     } catch (Refusal refusal) {
@@ -148,10 +124,16 @@ final class Writes {
   }
 
   private void encode() {
+    if (partsHaveChanged()) {
+      scope.blame(new Refusal("a transient part of a message for an encoder that has @Kept fields"
+          + " was changed after the write. Make that part Serializable, or make a new one"));
+    }
     if (scope.mayCommit() && channel.state().inTurn(() -> takeWaiting().forEach(this::resume)))
       return;
     takeWaiting().forEach(each -> ReferenceCountUtil.release(each.message));
   }
+
+  private synchronized boolean partsHaveChanged() { return parts.haveChanged(); }
 
   private synchronized List<Waiting> takeWaiting() {
     List<Waiting> all = List.copyOf(waiting);
