@@ -21,4 +21,4 @@ Only such variables are changed. A constant may be shared, so replacing it insid
 
 **Test.** `test_a_listeners_variables_are_those_of_the_opening_whatever_a_replay_computes` in `tests/java/test_netty_stored.py`, seen to fail without the fix, and `captured_record_is_not_the_stored_one.py`.
 
-**Cost.** One more name in the store for each such field.
+**Cost.** One more name in the store for each such field. A captured text or other value of the JDK stays stored while the session has that field.

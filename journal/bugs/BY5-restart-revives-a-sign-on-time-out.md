@@ -1,6 +1,6 @@
 # BY5. In Netty, a restart closes signed-on terminals whose time-out has captured an object that is no longer kept
 
-Status: fixed
+Status: open
 
 **Found by** an independent test of the clients and connectors, by a model that had not written them.
 
@@ -14,10 +14,7 @@ Status: fixed
 
 **Cause.** `Origins.retain()` and `among()` forget an object once no kept field leads to it. The replay's timer then keeps the new object, which has none of the changes.
 
-**Fix.** The opening notes which kept objects its timers and listeners have captured. Those go on being stored, with their places, after they have left their fields.
+**Failed attempt.** The opening noted which kept objects its timers and listeners had captured, and those went on being stored after they had left their fields. That cured the script. But a program may do what it likes with an object that it no longer keeps,
+and one that put a future into it was reset ([CC4](CC4-released-object-is-still-stored.md)). So it was undone. The manual now says that a time-out must read the field.
 
-**Limits.** Such an object is no longer watched, so a later change to it is stored only with the channel's next save. For a handler that a message adds, only what a timer or listener has in its own variables stays stored.
-
-**Test.** `test_a_listeners_variables_are_those_of_the_opening_whatever_a_replay_computes` in `tests/java/test_netty_stored.py`, seen to fail without the fix, and `restart_revives_a_sign_on_time_out.py`.
-
-**Cost.** A captured object stays in the store until its session ends. Each opening that makes kept objects searches its timers and listeners.
+**Test.** `restart_revives_a_sign_on_time_out.py` is the expected failure.

@@ -1,6 +1,6 @@
 # BY9. In Netty, a restart still writes a session's stored object into the program's settings, if they are of its own class
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the clients and connectors, by a model that had not written them.
 
@@ -14,9 +14,12 @@ Status: fixed
 
 **Cause.** From a handler, the search still follows the program's own classes, through transient fields too, and overwrites even a final field of the shared account.
 
-**Fix.** From a handler, a restart now sets only the handler's own fields (`Aliases`). A record or lambda in one is made again around the stored object, so whoever shares the old one sees no change. Any other object is left alone, as in 0.5.0, and a warning names the field.
+**Fix.** From a handler, a restart now sets only the fields of the handler itself, and of its records and lambdas (`Aliases`). Any other object is left alone, as in 0.5.0, and a warning names the field.
+
+**What remains.** Settings that are a record are still rewritten. The script's `KIND=record` is the expected failure.
 
 **Wrong turns.** Refusing such a field at the opening was built first. It reset this program, which 0.5.0 serves correctly, and would reset any whose `channelActive` gives a loaded object to a helper.
+Giving the handler a new record in place of the shared one cured the rest, and was undone for [CC3](CC3-restart-swaps-a-registered-record.md).
 
 **Test.** The rule `aliases` in `tests/java/test_netty_stored.py`, seen to fail without the fix, and `restart_still_rewrites_a_setting.py`.
 

@@ -174,7 +174,7 @@ final class Forms {
     }
   }
 
-  /** A handler's service may be the program's settings, so only the handler's own field changes. */
+  /** A handler's service may be the program's settings, so only a record or lambda is changed. */
   static void aliases() {
     Payment made = new Payment();
     Payment stored = new Payment();
@@ -187,8 +187,8 @@ final class Forms {
       private final transient Supplier<Object> inLambda = supplierOf(made);
     };
     new Captures().redirect(List.of(till), new IdentityHashMap<>(Map.of(made, stored)));
-    assert account.refund == made && till.inClass == account && terms.payment == made;
-    assert till.inRecord.equals(new Terms(5000, stored)) && till.inLambda.get() == stored;
+    assert account.refund == made && till.inClass == account;
+    assert till.inRecord == terms && terms.payment == stored && till.inLambda.get() == stored;
   }
 
   private static Supplier<Object> supplierOf(Object object) { return () -> object; }

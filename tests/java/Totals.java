@@ -100,7 +100,6 @@ final class Totals {
     @Kept private final List<Batch> batches = new ArrayList<>(List.of(new Batch(), new Batch()));
     @Kept private int used;
     @Kept private Batch batch;
-    @Kept private Batch pending;
     @Kept private Shift shift;
 
     private record Shift(int number) implements Serializable {}
@@ -108,20 +107,16 @@ final class Totals {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       Batch next = batches.get(used++);
-      Batch first = new Batch();
       Shift counted = new Shift(Tills.count());
       batch = next;
-      pending = first;
       shift = counted;
-      context.channel().closeFuture().addListener(closed
-          -> System.out.println("settled " + next.sum + " " + first.sum + " " + counted.number));
+      context.channel().closeFuture().addListener(
+          closed -> System.out.println("settled " + next.sum + " " + counted.number));
       context.fireChannelActive();
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
-      if (pending != null) pending.sum = 7;
-      pending = null;
       out.add("say total " + ++batch.sum);
     }
   }

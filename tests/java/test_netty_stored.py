@@ -42,7 +42,7 @@ def test_a_listeners_variables_are_those_of_the_opening_whatever_a_replay_comput
     sell(peer, 3)
     peer.close()
     site.wait("settled ")
-    assert "settled 3 7 1" in site.server.output()
+    assert "settled 3 1" in site.server.output()
 
 
 def test_the_captures_of_a_handler_that_a_message_adds_are_checked_too(rig):

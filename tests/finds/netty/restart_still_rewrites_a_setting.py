@@ -3,12 +3,13 @@
 A session keeps the terms with which it began, from an account that main() has read and that the
 handler has in a transient field. The limit is lowered and the gateway restarted. The terminal then
 dials again, and should get the new limit. CONTROL=1 has it close before the restart.
+With KIND=record the account is a record.
 """
 import socket
 import time
 import sys
 sys.dont_write_bytecode = True
-from nrig import CONTROL, Java, ask, need, run
+from nrig import CONTROL, KIND, Java, ask, need, run
 
 APP = """
   static class Terms implements Serializable {
@@ -35,6 +36,9 @@ APP = """
     lines(pipeline).addLast("till", new Till(ACCOUNTS.get(port % 100)));
   }
 """
+if KIND == "record":
+    APP = APP.replace("static class Account { final Terms terms = new Terms(); }",
+                      "record Account(Terms terms) { Account() { this(new Terms()); } }")
 
 
 def case(host):

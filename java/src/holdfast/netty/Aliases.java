@@ -2,11 +2,8 @@ package holdfast.netty;
 
 import holdfast.internal.Log;
 import io.netty.channel.ChannelHandler;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,8 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * The kept objects that a handler's other fields lead to. Whatever lies between may be the
- * program's settings, which a restart must not change. So only the handler's own field is set, and
- * a record or lambda in it is made again.
+ * program's settings, which a restart must not change. So only the fields of the handler itself,
+ * and of its records and lambdas, are set.
  */
 final class Aliases {
   private static final int DEEPEST = 6;
@@ -30,10 +27,8 @@ final class Aliases {
 
   static void redirect(Object handler, Map<Object, Object> storedFor) {
     for (Field field : ownFields(handler)) {
-      Object value = References.read(handler, field);
-      Object next = remade(value, each -> storedFor.getOrDefault(each, each), DEEPEST);
-      if (next != value) References.write(handler, field, next);
-      if (leadsToAny(next, storedFor.keySet()) && REPORTED.add(field)) {
+      replace(handler, field, each -> storedFor.getOrDefault(each, each), DEEPEST);
+      if (leadsToAny(References.read(handler, field), storedFor.keySet()) && REPORTED.add(field)) {
         Log.warn(field + " leads to an object that is also kept, and that it has not been given"
                 + " back after the restart. Declare that field as @Kept, or keep a copy",
             null);
@@ -44,8 +39,7 @@ final class Aliases {
   /** Gives {@code check} each object that {@link #redirect} could replace, outside kept fields. */
   static void visit(Object handler, UnaryOperator<Object> check) {
     for (Field field : ownFields(handler)) {
-      if (!field.isAnnotationPresent(Kept.class))
-        remade(References.read(handler, field), check, DEEPEST);
+      if (!field.isAnnotationPresent(Kept.class)) replace(handler, field, check, DEEPEST);
     }
   }
 
@@ -66,28 +60,19 @@ final class Aliases {
     return parts.filter(Captures::mayHoldAny);
   }
 
-  private static Object remade(Object object, UnaryOperator<Object> replacement, int depth) {
-    Object next = object == null ? null : replacement.apply(object);
-    if (next != object || depth == 0 || !canBeRemade(object)) return next;
-    Field[] fields = Stream.of(object.getClass().getDeclaredFields())
-                         .filter(each -> !Modifier.isStatic(each.getModifiers()))
-                         .toArray(Field[] ::new);
-    Field.setAccessible(fields, true);
-    Object[] before = Stream.of(fields).map(each -> Slot.read(object, each)).toArray();
-    Object[] after = Stream.of(before).map(each -> remade(each, replacement, depth - 1)).toArray();
-    if (Arrays.equals(before, after, (one, other) -> one == other ? 0 : 1)) return object;
-    try {
-      Constructor<?> constructor = object.getClass().getDeclaredConstructor(
-          Stream.of(fields).map(Field::getType).toArray(Class<?>[] ::new));
-      constructor.setAccessible(true);
-      return constructor.newInstance(after);
-    } catch (ReflectiveOperationException unfit) {
-      throw new Refusal("a " + object.getClass().getName() + " cannot take a stored object", unfit);
+  private static void replace(
+      Object owner, Field field, UnaryOperator<Object> replacement, int depth) {
+    Object value = References.read(owner, field);
+    Object next = value == null ? null : replacement.apply(value);
+    if (next != value) {
+      References.write(owner, field, next);
+    } else if (depth > 0 && isWrapper(value)) {
+      ownFields(value).forEach(each -> replace(value, each, replacement, depth - 1));
     }
   }
 
-  private static boolean canBeRemade(Object object) {
-    return Captures.mayHoldAny(object) && Layout.of(object).closed.isEmpty()
+  private static boolean isWrapper(Object object) {
+    return Captures.mayHoldAny(object)
         && (object.getClass().isRecord() || object.getClass().isHidden());
   }
 

@@ -54,30 +54,21 @@ final class Captures {
   }
 
   /**
-   * Returns the kept objects that timers and listeners have captured.
-   *
    * @param kept all the kept objects, each with the name of its field
-   * @param made those of them that a restart makes again, and that can change
-   * @param unplaced those of these that it could not match with the stored ones
-   * @throws Refusal if one has been captured that a restart could not replace
+   * @param unplaced those that a restart could not match with the ones that it makes
+   * @throws Refusal if one of the latter has been captured
    */
-  Set<Object> check(
-      List<Object> holders, Map<Object, String> kept, Set<Object> made, Set<Object> unplaced) {
-    Set<Object> captured = identitySet();
-    if (made.isEmpty()) return captured;
+  void requireNone(List<Object> holders, Map<Object, String> kept, Set<Object> unplaced) {
+    if (unplaced.isEmpty()) return;
     UnaryOperator<Object> requirePlace = each -> {
       if (!unplaced.contains(each)) return each;
       String what = kept.get(each) + " has a " + each.getClass().getName();
       throw new Refusal(what + " that is captured, and that a restart could not tell from others."
           + " Keep it in a field too, or under a literal name");
     };
-    Search search = new Search(kept.keySet(), each -> {
-      if (made.contains(each)) captured.add(each);
-      return requirePlace.apply(each);
-    });
+    Search search = new Search(kept.keySet(), requirePlace);
     search.run(holders);
     search.handlers.forEach(handler -> Aliases.visit(handler, requirePlace));
-    return captured;
   }
 
   /** Whether its fields are worth a look. */

@@ -3,7 +3,6 @@ package holdfast.netty;
 import io.netty.util.AttributeKey;
 import java.io.Serializable;
 import java.lang.reflect.Field;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -25,9 +24,8 @@ final class Origins {
   static final String MADE = "made ";
   static final String OPENED = "opened ";
 
-  /** These name the remarks for {@link #held} and {@link #captured}. */
+  /** Begins the name of a remark for {@link #held}. */
   private static final String HELD = "held ";
-  private static final String CAPTURED = "captured";
 
   /** Ends a second place, for a map's member whose key the replay may compute differently. */
   private static final String BY_RANK = " by rank";
@@ -41,8 +39,6 @@ final class Origins {
   private final Map<String, Object> byPlace = new HashMap<>(0);
   /** Those that a replay is sure to make in the same place, until their step has committed. */
   private Set<Object> sure;
-  /** A replay sets their timers and listeners again, so they are stored even if no longer kept. */
-  private final List<Object> captured = new ArrayList<>(0);
   /** What each field was first given, if a timer or listener has that in a variable. */
   private final Map<String, Object> held = new HashMap<>(0);
 
@@ -71,8 +67,6 @@ final class Origins {
     });
   }
 
-  synchronized void noteCaptured(Set<Object> objects) { captured.addAll(objects); }
-
   /** Forgets what was noted for fields that the channel no longer has. */
   synchronized void noteHeld(Map<String, Object> values, Set<String> fields) {
     held.keySet().retainAll(fields);
@@ -82,12 +76,11 @@ final class Origins {
   /** What was noted for that field, or null. */
   synchronized Object held(String field) { return held.get(field); }
 
-  /** The places of those objects and the captured ones, as remarks to be stored with them. */
+  /** The places of those objects, as remarks to be stored with them. */
   synchronized Map<String, Object> among(Set<Object> kept) {
     Map<String, Object> remarks = new HashMap<>(byPlace);
-    remarks.values().removeIf(object -> !kept.contains(object) && !isCaptured(object));
-    if (!captured.isEmpty()) remarks.put(CAPTURED, captured);
     held.forEach((field, object) -> remarks.put(HELD + field, object));
+    remarks.values().removeIf(object -> !kept.contains(object) && !Layout.isValue(object));
     return remarks;
   }
 
@@ -102,13 +95,13 @@ final class Origins {
 
   synchronized void retain(Set<Object> kept) {
     sure = null;
-    byPlace.values().removeIf(each -> !kept.contains(each) && !isCaptured(each));
+    byPlace.values().removeIf(each -> !kept.contains(each));
+    held.values().removeIf(each -> !kept.contains(each) && !Layout.isValue(each));
   }
 
   /** Takes over the stored places. Returns the stored object for each new one that has one. */
   synchronized Map<Object, Object> load(Map<String, Object> remarks) {
     Map<Object, Object> storedFor = new IdentityHashMap<>();
-    if (remarks.get(CAPTURED) instanceof List<?> objects) captured.addAll(objects);
     remarks.forEach((place, stored) -> {
       if (place.startsWith(HELD) && !(stored instanceof Stored.Unreadable))
         held.put(place.substring(HELD.length()), stored);
@@ -140,10 +133,6 @@ final class Origins {
   static boolean isLiteral(Object key) {
     if (!(key instanceof String text) || text.isEmpty()) return key instanceof Enum;
     return new String(text).intern() == key || AttributeKey.exists(text);
-  }
-
-  private boolean isCaptured(Object object) {
-    return captured.stream().anyMatch(it -> it == object);
   }
 
   /**
