@@ -18,10 +18,10 @@ The closed step then begins in the middle of a message, with nothing to say so. 
 
 **Script.** `close_cuts_a_message_in_two.py`. `STYLE=handler` has the second form.
 
-**Fix.** The start of a message that the framing has found incomplete stays in the input, so the closing event shows the whole message. Without an `on_close` it begins the row that the rest then joins.
+**Fix.** The start of a message that the framing has found incomplete stays in the input, so the closing event shows the whole message. Without an `on_close` the two become a row.
 
 **What is unchanged.** `on_input` has seen such a start itself. If the close makes a row of input that was waiting to be framed, a message can still be split between that row and the closing event, but none of it is lost.
 
 **Test.** `Closes.KeepTheStartOfAMessageThatIsOnItsWay` in `tests/engine/endings_test.cpp` failed before.
 
-**Cost.** A handler with a framing and no `on_close` leaves a row if it closes a terminal that has stopped in the middle of a message.
+**Cost.** The first fix made a row of the start even if nothing followed, which was [CB3](CB3-timed-out-halves-shut-an-address-out.md).

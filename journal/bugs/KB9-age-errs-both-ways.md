@@ -14,10 +14,11 @@ Status: partly fixed
 
 **The ledger's low ages.** Eight were traced, from five runs. In each, a frozen or lost table had dropped the request, and its age counted from the retransmission, 1 to 3 s later.
 
-**Fix.** A segment from beyond a hole, or an empty one whose SEQ lies beyond it, proves that the missing input had been sent by then. The filter notes that time, and in a backlog the server layer dates that input by it. That cannot be earlier than the input was written.
+**Fix.** A segment from beyond a hole, or an empty one whose SEQ lies beyond it, proves that the missing input had been sent by then. The filter notes that time, and in a backlog the server layer dates that input by it. That cannot be earlier than the input was written. A read that goes on past that input keeps its own date, since its end may be new.
 
 **What is left.** A request that is dropped and sent again with nothing in between looks exactly like a new one, and its peer is probed only while something waits. Dating all input of an open backlog from the table's change would refuse fresh payments for up to 30 s.
 The same holds for input behind a zero window, since TCP does not say when a byte was written. So one number cannot be right for those, and a second bound would be a new interface. A frozen table could report each segment that it drops, but that was not tried. Streams do not use the new date.
+Two of the ledger's seeds were run again on a machine that was far overloaded. They still had 85 and 100 ages that were too low, and one had four that were too high. Those were not traced.
 
 **Test.** `test_a_payment_that_had_to_be_sent_again_is_as_old_as_its_peer_has_shown` in `tests/order/test_backlogs.py` failed before.
 

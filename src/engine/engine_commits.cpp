@@ -129,7 +129,7 @@ void Engine::count_requests(const EventId& event, const Transaction& transaction
     if (is_prompt && entry.id == own->id()) {
       is_answered = true;
     } else if (Slot* const receiver = sessions_.find(entry.id)) {
-      receiver->requests().note_late_output(commits_, now);
+      receiver->requests().note_late_output(commits_, event.kind == Kind::input, now);
       message.is_passed_on = true;
       forwarded += receiver->is_upstream() ? 1 : 0;
     }

@@ -48,9 +48,7 @@ class Requests {
 
   // To judge by what was passed on, the input may need so many more answers than are counted.
   void note_further(std::uint32_t count, Time now) {
-    if (count == 0) return;
-    answers_late_ = true;
-    further_.add(count, now);
+    if (count > 0) further_.add(count, now);
   }
 
   // The session's own input has led to output. If that is how it is always answered, one answer may
@@ -63,8 +61,13 @@ class Requests {
   }
 
   // Anything else has. A transaction may send one answer in several parts, so it counts once.
-  void note_late_output(std::uint64_t transaction, Time now) {
-    if (std::exchange(last_answer_, transaction) == transaction) return;
+  // But one that may have taken several messages answers the further requests in the same way as
+  // they were counted.
+  void note_late_output(std::uint64_t transaction, bool may_be_several, Time now) {
+    if (std::exchange(last_answer_, transaction) == transaction) {
+      if (may_be_several && further_.count > 0) --further_.count;
+      return;
+    }
     has_output_ = true;
     answers_late_ |= any_is_open(now);
     if (now >= open_until_) open_ = 0;

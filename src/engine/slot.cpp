@@ -276,8 +276,11 @@ void Slot::close() {
   // The end of a message that has begun is still going to be acknowledged, so its start stays too.
   const bool is_on_its_way =
       framing() != nullptr && !inbox_.rest_is_new() && !is_ending() && !line_->input_ended();
-  if (is_on_its_way && shows_input_at_close()) return;
-  if ((is_owed && inbox_.rest_is_new()) || declined || is_on_its_way) {
+  if (is_on_its_way) {
+    has_only_a_start_ = !shows_input_at_close() && !inbox_.rest().empty();
+    return;
+  }
+  if ((is_owed && inbox_.rest_is_new()) || declined) {
     refuse_leftovers();
     keep_input_as_row();
   }
@@ -317,7 +320,8 @@ std::optional<ResetCause> Slot::reset_cause() const {
 }
 
 bool Slot::has_stranded_input() const {
-  const bool followed_close = progress().discards_input && halt_ != Halt::aborted;
+  const bool followed_close =
+      progress().discards_input && halt_ != Halt::aborted && !has_only_a_start_;
   if ((followed_close && !options().has_steps()) || has_declined_input()) return true;
   return inbox_.was_waiting() && inbox_.waiting_since() != kNever;
 }

@@ -247,6 +247,8 @@ class Slot {
   bool sealed_ = false;
   bool close_has_failed_ = false;
   bool rest_is_out_ = false;
+  // A close has found a part of a message, which is worth a row only if more follows.
+  bool has_only_a_start_ = false;
   bool timer_is_due_ = false;
   bool timer_lacks_socket_ = false;  // It is a stored one, and runs although no resume has worked.
   bool knows_pause_ = false;         // This process has paused or unpaused it.

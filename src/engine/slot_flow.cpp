@@ -110,7 +110,7 @@ void Slot::refuse_leftovers() {
 bool Slot::overruns_close() const {
   const std::size_t most =
       shows_input_at_close() ? options().max_input : std::min(options().max_input, kMostAfterClose);
-  return progress().discards_input && !is_ending() && size_of_rest() >= most;
+  return progress().discards_input && !has_only_a_start_ && !is_ending() && size_of_rest() >= most;
 }
 
 // A RST could destroy the last reply, so that gets some time first.
@@ -142,6 +142,10 @@ bool Slot::read(std::size_t most) {
   shared_.batches.add(line_->encrypts() ? stored_->streams.input.end() - records_end : count);
   if (line_->offer() == ports::Line::Offer::never) inbox_.take_rest(inbox_.rest().size());
   if (progress().discards_input && !shows_input_at_close()) refuse_leftovers();
+  if (count > 0 && std::exchange(has_only_a_start_, false)) {
+    keep_input_as_row();
+    inbox_.take_rest(inbox_.rest().size());
+  }
   if (progress().discards_input) inbox_.take_rest(0);
   return true;
 }

@@ -159,8 +159,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void declare(const WaitingInput::Debt& owed);
   void ask_for_turn();
   void line_up();
-  // Returns when the input from that offset on was first sent, if its peer has had to repeat it.
-  Time date_late_input(std::uint64_t from);
+  // Returns when the input of the last read was first sent, if its peer has had to repeat it.
+  Time date_late_input();
   // Null unless it is an unprotected upstream.
   order::PeerBacklog* estimate();
   // When the latest connection opened that has gone ahead, unless it is this one.

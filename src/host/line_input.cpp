@@ -24,7 +24,7 @@ Time Line::read(std::size_t most) {
   if (encrypts() ? read_records(buffer) : core_.read(buffer)) {
     is_established_ |= !core_.handshaking() && !has_ended();
     since = core_.read_end() > from ? date_read(from) : exchange_.now;
-    if (core_.read_end() > from) since = std::min(since, date_late_input(from));
+    if (core_.read_end() > from) since = std::min(since, date_late_input());
     if (auto* const backlog = estimate())
       backlog->note_read(core_.read_end() - from, exchange_.now);
   }
@@ -115,7 +115,7 @@ Time Line::date_read(std::uint64_t from) {
 }
 
 // The filter gives a peer up only after seconds, so a busy line need not ask at each read.
-Time Line::date_late_input(std::uint64_t from) {
+Time Line::date_late_input() {
   if (!is_protected_ || exchange_.now < ask_if_late_at_) return kNever;
   const auto status = WaitingInput(exchange_.owner).look(name());
   if (!status) return kNever;
@@ -123,7 +123,8 @@ Time Line::date_late_input(std::uint64_t from) {
   if (status->unheard_since != kNever || (!is_upstream_ && status->backlog_since <= overtaking())) {
     late_until_ = Clock::now();
   }
-  return from < status->resent_end ? status->resent_since : kNever;
+  // What follows that input in the same read may be new.
+  return core_.read_end() <= status->resent_end ? status->resent_since : kNever;
 }
 
 bool Line::peer_closed() const { return fin_ >= Fin::seen || input_ended() || has_ended(); }

@@ -228,11 +228,15 @@ TEST_F(Closes, KeepThatInputIfNoCallbackTakesIt) {
 }
 
 TEST_F(Closes, KeepTheStartOfAMessageThatIsOnItsWay) {
-  const auto send_around_a_close = [&] {
+  const auto send_around_a_close = [&](bool restarts = true) {
     Connection& peer = open();
     peer.send("pay ");
     run_for(100ms);
-    end(&Transaction::close, peer);
+    Transaction close;
+    close.close(peer.id);
+    commit(close);
+    run_for(100ms);
+    if (restarts) die(Death::killed);
     peer.send("10\n");
     peer.sent_fin = true;
     run_for(1s);
@@ -241,13 +245,29 @@ TEST_F(Closes, KeepTheStartOfAMessageThatIsOnItsWay) {
   send_around_a_close();
   options.takes_input_at_close = false;
   send_around_a_close();
-  EXPECT_THAT(undelivered(), ElementsAre("pay 10\n"));
+  send_around_a_close(false);
+  EXPECT_THAT(undelivered(), ElementsAre("pay 10\n", "pay 10\n"));
   input += "|";
   die(Death::orderly);
   use_steps();
   send_around_a_close();
   EXPECT_THAT(input,
               testing::AllOf(testing::StartsWith("pay 10\n"), testing::EndsWith("|pay 10\n")));
+}
+
+TEST_F(Closes, MakeNoRowOfAStartThatNothingFollows) {
+  options.takes_input_at_close = false;
+  Connection& peer = open();
+  peer.send(std::string(20'000, 'x'));
+  run_for(100ms);
+  Transaction close;
+  close.close(peer.id);
+  commit(close);
+  for (int second = 0; second < 3; ++second) run_for(1s);
+  peer.sent_fin = true;
+  run_for(1s);
+  EXPECT_EQ(peer.error, Errc::finished);
+  EXPECT_THAT(undelivered(), IsEmpty());
 }
 
 TEST_F(Closes, KeepThatInputThroughALaterAbort) {

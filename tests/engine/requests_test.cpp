@@ -69,6 +69,36 @@ TEST_F(Requests, AnInterimReplyIsNotTheAnswerToOneThatWasForwarded) {
   EXPECT_FALSE(is_owed());
 }
 
+TEST_F(Requests, WhatIsPassedOnBesideAPromptAnswerLeavesItTheAnswerToAll) {
+  const Connection& audit = connect(true);
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind != Kind::message || event.body != "pay") return;
+    transaction.send(event.id.subject.id, "approved\n");
+    transaction.send(audit.id, event.bytes);
+  };
+  for (int count = 0; count < 4; ++count) say(std::to_string(count) + " confirmed\npay\n", 10s);
+  EXPECT_FALSE(is_owed());
+}
+
+TEST_F(Requests, OneCallOfAHandlerMayAnswerSeveral) {
+  die(engine::Death::orderly);
+  options.framing.reset();
+  Connection& issuer = connect(true);
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind != Kind::input) return;
+    transaction.consume(event.bytes.size());
+    for (std::size_t left = event.bytes.size(); left > 0; --left) {
+      transaction.send(event.from_upstream ? terminal.id : issuer.id, "p");
+    }
+  };
+  run_for(31s);
+  say("pp");
+  EXPECT_TRUE(is_owed());
+  issuer.send("pp");
+  run_for(1s);
+  EXPECT_FALSE(is_owed());
+}
+
 TEST_F(Requests, OneCallOfAHandlerMayTakeSeveral) {
   die(engine::Death::orderly);
   options.framing.reset();
