@@ -15,6 +15,6 @@ Fifty earlier staged cases had all let that segment through. That the audit's ru
 
 **What is left.** The old daemon is still refused if such a gateway dies after the daemon has stopped, or before the daemon has seen its death. The manual's order of steps avoids both.
 
-**Test.** `test_going_back_works_at_once_although_the_filter_saw_no_socket_end` in `tests/releases/test_shifted_sockets.py`.
+**Test.** `test_going_back_works_at_once_although_the_filter_saw_no_socket_end` in `tests/releases/test_shifted_sockets.py`. Beside it, `test_going_back_works_if_the_gateway_ends_unseen_after_the_daemon` is expected to fail.
 
 **Cost.** A stop reads the table once more, while it still serves. That takes about 0.1 s for a large one.

@@ -18,7 +18,7 @@ By reading, ef6499bb did the same after a trial by the service's own user.
 **Fix.** A trace counts for other users and containers only if the plain start had the very files that served last. A copy leaves one as it did before, for its own user alone.
 `test_another_users_plain_trial_of_a_copy_does_not_outdate_the_real_store` in `tests/server/test_doubtful_starts.py` tests that.
 
-**What is left.** By reading, the real store is still refused after such a trial by the service's own user, or on a snapshot that keeps the files' birth times. Its sessions stay held, and nothing stale is served.
-No test shows those two.
+**What is left.** The real store is still refused after such a trial by the service's own user or, by reading, on a snapshot that keeps the files' birth times. Its sessions stay held, and nothing stale is served.
+`test_a_plain_trial_of_a_copy_leaves_the_real_store_current` in `tests/known/test_stores.py` is expected to fail.
 
 **Script.** `plain_trial_refuses_the_real_store.py`.

@@ -14,7 +14,7 @@ Erasing the whole copy at its failure would be unsound, since it may have the on
 **What is left, and why.**
 - A disk that takes no writes cannot be erased, and one that is too full keeps its last logs and pieces.
 - After a rollback to 0.4.0, no program that runs knows of the mirror. The next start of a later release erases it.
-- A backlog can be released faster than a disk writes zeros. Destroying a key for each file would be prompt, but needs a format that 0.5.0 could not read after a rollback, and does nothing for a store without a key.
+- A backlog can be released faster than a disk writes zeros. Destroying a key for each file would be prompt, and [was once built](../store-erasure.md), but needs a format that 0.5.0 could not read after a rollback, and does nothing for a store without a key.
 
 **Tests.** `Remaking.ErasesWhatHasDiedInTheCopysAbsence`, `ErasesARecordsFileThatWasReleasedInTheCopysAbsence` and `ErasesTheDeadBytesThatItHasCopied`.
 

@@ -14,6 +14,7 @@ An inner mirror cannot lead, and replacing the lease would not fence its living 
 sector. That is done under a lock on the whole file, which is granted only if the lease has no holder. All that is lost is a note and the signs of life, which no recovery depends on.
 
 **What is left.** If the disk also refuses to write that block, a store with an inner mirror starts only once the operator has removed the file that the error names.
+`test_a_lease_that_stays_unreadable_stops_no_start_with_the_default_mirror` in `tests/known/test_stores.py` is expected to fail.
 
 **Tests.** `test_one_unreadable_block_of_a_mapped_file_stops_no_start` in `tests/server/test_failed_directory.py`, and `BadLease.IsOverwrittenOnceItHasNoHolder`. That a real drive remaps the sector was not tried.
 

@@ -41,3 +41,4 @@ Each start now lists those two folders. The trace of a copy still counts only fo
 **What is left.** A container may have its own `/dev/shm` and no right to write beside the socket. Its server can then change nothing on the host but the store, so after a restore of both copies the host
 is byte for byte as it was before that start, and no program can tell. A mirror that is left out of the restore shows it, and so does a high-water mark.
 A start by another user on a moved store is missed too, since it looks like a trial.
+`test_a_plain_start_in_a_closed_container_outdates_earlier_backups` in `tests/known/test_stores.py` shows the first, and is expected to fail.

@@ -18,7 +18,7 @@ messages and says so. Start the store once between the move and the reboot or th
 
 **Since [stores are admitted or refused](../admission.md).** Such a store is refused with nothing changed, and the message says that it only may be old. The operator can go back
 to the files that served, or accept the copy. It is then stale, unless a high-water mark vouches for it. This now also holds for a move across a reboot that kept the marks,
-as when a disk is swapped and the mirror was on it too, since saved marks may be behind. `tests/server/test_host_restores.py` has the tests.
+as when a disk is swapped and the mirror was on it too, since saved marks may be behind. `tests/server/test_host_restores.py` has the tests, and `test_a_store_that_is_moved_just_before_a_reboot_serves` in `tests/known/test_stores.py` is expected to fail.
 
 [After a power failure, no program on this host could do better](../beyond-this-host.md).
 

@@ -1,10 +1,16 @@
 """What a store cannot yet tell or erase."""
+import os
 import shutil
 import struct
+import sys
 
 from harness import receive, wait_until
 from harness.btrfs import Btrfs
-from known import known_issue, served, start_python, wait_for_line
+from known import ROOT, known_issue, served, start_python, wait_for_line
+
+sys.path.append(str(ROOT / "tests/server"))
+from terminals import start_faulty_gateway  # noqa: E402
+from test_doubtful_starts import require_birth_times, serve_plain_after_a_backup  # noqa: E402
 
 CARD = b"4111111111111111"
 PAYMENTS = """
@@ -75,3 +81,51 @@ def test_a_gateway_starts_on_a_full_btrfs_disk(rig):
     gateway = disk.start_gateway()
     wait_until(lambda: "serving with" in gateway.output() or not gateway.running(), "news")
     assert gateway.running()
+
+
+def is_serving(gateway):
+    wait_until(lambda: "serving with" in gateway.output() or not gateway.running(), "news")
+    return gateway.running()
+
+
+@known_issue("V20", "a plain start in a container that shares no folder leaves no trace")
+def test_a_plain_start_in_a_closed_container_outdates_earlier_backups(rig):
+    contained = ('mount -t tmpfs none /dev/shm; export HOLDFAST_SOCKET=/dev/shm/none;'
+                 ' exec "$0" "$@"')
+    serve_plain_after_a_backup(rig, "unshare", "--mount", "sh", "-ec", contained)
+    gateway = rig.start_gateway(store="backup", workers=1, wait=False)
+    assert not is_serving(gateway)
+
+
+@known_issue("CA3", "a plain trial of a backup by the same user outdates the real store")
+def test_a_plain_trial_of_a_copy_leaves_the_real_store_current(rig):
+    for trace in serve_plain_after_a_backup(rig, store="backup"):
+        rig.cleanup.callback(trace.unlink, missing_ok=True)
+    gateway = rig.start_gateway(workers=1, wait=False)
+    assert is_serving(gateway)
+
+
+@known_issue("X21", "a store that was moved across a reboot cannot be told from a backup")
+def test_a_store_that_is_moved_just_before_a_reboot_serves(rig):
+    require_birth_times(rig)
+    daemon = rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    served(rig, 1)
+    assert gateway.terminate() == 0 and daemon.terminate() == 0
+    shutil.copytree(rig.dir / "store", rig.dir / "moved")
+    shutil.rmtree(rig.dir / "store")
+    (records,) = rig.socket_path.parent.glob("*.records")
+    records.unlink()
+    rig.start_daemon()
+    gateway = rig.start_gateway(store="moved", workers=1, wait=False)
+    assert is_serving(gateway)
+
+
+@known_issue("MI11", "an inner mirror cannot stand in for a lease that stays unreadable")
+def test_a_lease_that_stays_unreadable_stops_no_start_with_the_default_mirror(rig):
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    served(rig, 1)
+    assert gateway.terminate() == 0
+    bad = rig.cleanup.enter_context((rig.dir / "store/lease").open())
+    assert is_serving(start_faulty_gateway(rig, unreadable=os.fstat(bad.fileno()).st_ino))

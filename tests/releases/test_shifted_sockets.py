@@ -1,12 +1,16 @@
 """Earlier releases do not shift the peer's numbers, so a host has both kinds of socket a while."""
 import contextlib
 import os
+import sys
 from pathlib import Path
 
 import pytest
 
 from harness import TERMINAL, wait_until
 from harness.hooks import EGRESS, INGRESS, Hook
+
+sys.path.append(str(Path(__file__).parents[1] / "known"))
+from known import known_issue  # noqa: E402
 
 BUILD = Path(os.environ["HOLDFAST_BUILD_DIR"]).resolve()
 
@@ -102,6 +106,19 @@ def test_going_back_works_at_once_although_the_filter_saw_no_socket_end(rig, old
     rig.net.host.ip(f"route del blackhole {TERMINAL}")
     rig.start_gateway(workers=1)
     exchange_all(rig, terminals)
+
+
+@known_issue("AB1", "nothing holds a session whose socket ends unseen while no daemon runs")
+def test_going_back_works_if_the_gateway_ends_unseen_after_the_daemon(rig, old):
+    daemon, gateway = rig.start_daemon(), rig.start_gateway(workers=1)
+    terminal = rig.terminal()
+    terminal.exchange()
+    assert daemon.terminate() == 0
+    rig.net.host.ip(f"route add blackhole {TERMINAL}")
+    gateway.kill()
+    wait_until(lambda: not rig.net.host.run("ss", "-Htn"), "its sockets to close")
+    with old():
+        rig.start_daemon()
 
 
 def test_an_old_daemon_that_finds_no_table_costs_only_a_splice(rig, old):

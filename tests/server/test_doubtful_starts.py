@@ -135,6 +135,11 @@ def test_an_accepted_plain_start_without_the_daemon_outdates_earlier_backups(rig
         assert start_serving(rig).terminate() == 0
 
 
+def require_birth_times(rig):
+    if rig.net.host.run("stat", "--format=%W", str(rig.dir)).strip() == "0":
+        pytest.skip("this file system keeps no birth times")
+
+
 def serve_plain_after_a_backup(rig, *wrapper, store="store"):
     """Gives the traces that an accepted plain start has left."""
     daemon = rig.start_daemon()
@@ -163,6 +168,7 @@ def test_a_plain_start_of_another_user_or_container_outdates_earlier_backups(rig
 
 
 def test_another_users_plain_trial_of_a_copy_does_not_outdate_the_real_store(rig):
+    require_birth_times(rig)
     traces = serve_plain_after_a_backup(rig, store="backup")
     assert traces
     for trace in traces:
