@@ -17,4 +17,4 @@ Behind a NAT or a balancer that is every terminal. It takes a backlog of over 16
 
 **What is left.** The wait of 3 s and the marks of those 30 s remain, since TCP does not tell this terminal from one whose writer is blocked.
 
-**Test.** `Backlogs.ATerminalsWriterIsNotTakenToBeBlockedForGood` failed without the fix. The finder's script is `BURST=20 ROLE=t survey_feed.py`. `BURST=28961` is the control.
+**Test.** `Backlogs.ATerminalsWriterIsNotTakenToBeBlockedForGood` failed without the fix. The finder's script is `BURST=20 ROLE=t survey_feed.py`. `BURST=28961` is the control. It is expected to fail for the 30 s of marks that are left.

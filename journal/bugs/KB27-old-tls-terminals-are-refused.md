@@ -9,6 +9,4 @@ One later trial saw `legacy` serve such a GnuTLS client, with an empty `openssl.
 
 **Cause.** The default policy refuses such a ClientHello.
 
-**To try.** Test `legacy` with such a client in the suite.
-
-**Test.** There is none.
+**Test.** `tests/finds/left/hello_without_extensions_is_refused.py` is expected to fail. Its control shows that `legacy` serves that client, on a host whose `openssl.cnf` allows SHA-1. With Debian's own, `legacy` refused it too.

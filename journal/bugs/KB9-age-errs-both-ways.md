@@ -20,6 +20,6 @@ Status: partly fixed
 The same holds for input behind a zero window, since TCP does not say when a byte was written. So one number cannot be right for those, and a second bound would be a new interface. A frozen table could report each segment that it drops, but that was not tried. Streams do not use the new date.
 Two of the ledger's seeds were run again on a machine that was far overloaded. They still had 85 and 100 ages that were too low, and one had four that were too high. Those were not traced.
 
-**Test.** `test_a_payment_that_had_to_be_sent_again_is_as_old_as_its_peer_has_shown` in `tests/order/test_backlogs.py` failed before.
+**Test.** `test_a_payment_that_had_to_be_sent_again_is_as_old_as_its_peer_has_shown` in `tests/order/test_backlogs.py` failed before. `tests/finds/left/age_omits_the_wait_in_the_peer.py` shows what is left, and is expected to fail: a payment of 6 s had an age of zero.
 
 **Cost.** An entry grows by 16 bytes, so the table's layout has changed.
