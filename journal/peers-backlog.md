@@ -13,7 +13,7 @@ Only the peer ends any other:
 | A FIN in sequence | It is exact. |
 | An empty segment at our ACK, once it has shown that it has that ACK and an open window | It is exact, unless the peer corks or paces, or [its writer was blocked](bugs/CH2-long-turn-ends-a-backlog.md). |
 | Two answers to probes, where it cannot show that | It is wrong only if the path has lost every copy of our ACK. |
-| Two writes, as PSH shows them, that end in a short segment, leave room in the window and are of its usual length. After a stall, its [flights must also have shrunk](bugs/BJ6-writes-kept-apart-end-a-backlog.md). | It is a strong hint. A busy link gives nothing better. |
+| Two writes, as PSH shows them, that end in a short segment, leave room in the window and are of its usual length. After a stall, its [flights must also have shrunk](bugs/BJ6-writes-kept-apart-end-a-backlog.md). | It is a strong hint. A busy link gives nothing better. Unless an upstream has merged its writes meanwhile, [deadlines are marked for a time](bugs/BW2-flat-flights-end-a-backlog.md). |
 
 None of these counts while the peer's SND.NXT is known to lie beyond what has arrived. After a move or a loss of the table, a retransmission looks like new input, so the peer must first show its SND.NXT.
 
@@ -46,5 +46,5 @@ Its paths lose nothing and its windows stay open, so those cases are left to `te
 - Input that the path has lost is not waited for, unless a FIN has come from beyond it.
 
 ## Cost
-An entry grows by 160 bytes. A timer that fires costs one call, and so does each turn in which an upstream has or may have input. A deadline can come a round trip or two later.
+An entry grows by 168 bytes. A timer that fires costs one call, and so does each turn in which an upstream has or may have input. A deadline can come a round trip or two later.
 An upstream that sends only full segments delays deadlines by up to 30 s, and a terminal that was uploading in a stall does so to its address's new connections. The effect on the main job's speed was not measured.

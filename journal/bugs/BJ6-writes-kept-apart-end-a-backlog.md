@@ -15,3 +15,5 @@ Status: partly fixed
 **Test.** `Backlogs.WritesThatAreKeptApartEndOneOnlyOnceTheirFlightsShrink` failed without the fix. The finder's script is `records_end_a_backlog.py`.
 
 **Cost.** On a link that is never idle, a backlog ends a few round trips later.
+
+**Since then,** a time-out that passes such an upstream's backlog [is usually marked](BW2-flat-flights-end-a-backlog.md). The script still fails, since it counts the declined payments whatever their marks.

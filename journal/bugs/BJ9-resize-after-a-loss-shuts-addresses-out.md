@@ -1,6 +1,6 @@
 # BJ9. A resize within 3 s of a table loss shuts addresses out for 30 s
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the order of input and of blame, by a model that had not written them.
 
@@ -10,7 +10,7 @@ Status: partly fixed
 
 **Script.** `resize_after_loss_shuts_address_out.py`.
 
-**Fix.** It is that of [BJ8](BJ8-resize-after-a-loss-probes-idle-terminals.md), and a move now lets any other peer be asked again. The script could not be staged on a busy machine, so only the logic has been seen to hold.
+**Fix.** It is that of [BJ8](BJ8-resize-after-a-loss-probes-idle-terminals.md), and a move now lets any other peer be asked again. In the four runs of the script that could be staged, the reply came after 2.6 to 2.7 s, which is the time that an idle peer gets. In two more, a busy machine made the resize too slow.
 
 **Test.** `Backlogs.AMoveLeavesAPeerUnaskedThatALostTableHadLeftSo`.
 

@@ -14,6 +14,6 @@ Status: partly fixed
 
 **Fix.** Both now treat that window as a pause.
 
-**What is left.** In one of three runs with the fix, one reversal of 100 still went first with no mark. That run had no capture, and it has not been traced.
+**What is left.** In one of three runs with the fix, one reversal of 100 still went first with no mark. That run had no capture, and it has not been traced. It showed in one of two later runs, and in none of two since the cure of [BW3](BW3-crash-stops-rows-behind-a-steady-feed.md), which is too few to tell.
 
 **Test.** `Backlogs.ALimitedWindowThatIsUsedUpShowsNothing`. The finder's script is `paced_window_hides_a_payment.py`.

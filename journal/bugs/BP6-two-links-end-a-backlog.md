@@ -14,4 +14,6 @@ Status: open
 
 **Fix.** None has held. The rule of [BJ6](BJ6-writes-kept-apart-end-a-backlog.md) was tried, and the time-out still ran first in 2 of 2 runs. A capture shows why: this sender waits for its own interface's queue and not for its congestion window, so its flights of three to five segments grow and shrink with our syncs. A busy link with nothing waiting looks the same. Ignoring short writes altogether would make every deadline 30 s late after each stall on such a link.
 
-**Test.** It is an expected failure among the long scripts. The finder's script is `two_links_end_a_backlog.py`.
+**Marks.** [Doubting all short writes](BW2-flat-flights-end-a-backlog.md) that follow a stall gave the time-out and the answer their marks, in one run. It also marked deadlines that had passed nothing, which `engine.senders` forbids. The narrower rule that was kept misses this sender.
+
+**Test.** It is an expected failure among the long scripts, which a busy machine can hide. The finder's script is `two_links_end_a_backlog.py`.

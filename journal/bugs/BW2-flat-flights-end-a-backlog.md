@@ -22,8 +22,14 @@ Two of those were freezes in which the sender had a retransmission time-out, whi
 **What failed.** Asking for six such flights, so that a slow start could show itself, still let the time-out run at the 73rd answer of 1,500: a sender behind a zero window has no time-out, and its flights really are alike.
 Measuring the stall from the backlog's date alone brought [BT9](BT9-steady-feed-stops-deadlines-after-a-resize.md) back for a table loss, after which that date is a presumption.
 
-**Left.** After such a short stall, a backlog of short segments can still be overtaken with no mark, as it was in 3 of 3 runs after 0.6 s (`SHORT=1`). After a long one, a steady sender can hold deadlines back for up to 30 s, which is [BW3](BW3-crash-stops-rows-behind-a-steady-feed.md).
-
 **Test.** `Backlogs.SuchFlightsEndNoneAfterALongStall`. The finder's script failed in four forms of four before, and held in all four afterwards. The three scripts that always passed had lost their last lines to a tool that removes unused imports, and have them back.
 
-**Cost.** That of the long stalls above.
+**Second fix.** Flights can shrink by chance, and after a short stall they prove nothing. So they now decide only when the wait ends. An upstream's flights of several short writes count as proof only if it has merged its writes in this backlog, to over twice their usual length. Otherwise deadlines are marked until it answers a probe with nothing in flight, or for 32 times the stall's length, and 30 s at most.
+With `SHORT=1` and with writes of mixed sizes, time-out and answer then both had their marks, where neither had one before (one run each). `BusyUpstream.WritesThatWereNeverMergedLeaveItInDoubtForATime` and the two tests after it show the rule.
+
+**What else failed.** Giving such a backlog up, so that a new one began at once, marked only the endings by flights that were all alike. It left BP6 unmarked, and made rows wait again after a resize.
+Doubting single writes too, and peers without timestamps, marked [BP6](BP6-two-links-end-a-backlog.md)'s time-out as well. But `engine.senders` then found needless marks in 5 of 1,000 schedules.
+
+**Left.** The time-out still goes first. It has no mark if the backlog outlasts that time, if its first writes were long of themselves, if its flights look like single writes or have no timestamps, or if the peer is a terminal. A terminal that is in doubt would stop the other peers of its address from being asked, which turns waits into overtakings.
+
+**Cost.** An upstream that is never idle, and whose backlog was too small to be merged, has deadlines marked for nothing. With 200 bytes every 20 ms over 0.1 s, that was at most one row after a resize, and all of the 12 s that were watched after a table loss. None was later than before.

@@ -1,6 +1,6 @@
 # BW3. After a crash of a few seconds, a steady upstream can stop every row for 30 s
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the last changes to the order of events and the mirror, by a model that had not written them.
 
@@ -11,10 +11,15 @@ It also showed with a write every 0.1 s over 0.6 s, after a crash of 2 s (one ru
 
 **Control.** Rows were at most 0.2 s late with no crash, after a freeze, over 40 ms, at 253af765 and at d775f9ee (one run each).
 
-**Cause.** By reading, and not traced. After a stall of over 1.5 s, flights have slack only if they are shorter than the longest. A loss makes `forget_flights()` drop the long ones, or none is measured, and a steady sender's later flights are all alike.
-
 **Script.** `crash_stops_rows_behind_a_steady_feed.py`, which needs `survey_feed.py`. `MORE=22` watches it to the end.
 
-**Why the fix stays.** Without it a time-out passes a timely answer with no mark, which is worse than a late one that is marked. Flights alone cannot tell a steady sender from a backlog that fills its window.
+**Cause.** We made the backlog ourselves. After a zero window our SEQ is ahead of our output, so each ACK goes out twice. Each probe brought a further copy, and a steady sender always has a flight out. It took those duplicates for a loss, again and again, and its congestion window fell below what it needed.
+So its buffer never emptied, and every retransmission made the filter forget its flights. This is [BP11](BP11-probes-make-a-sender-crawl.md) again, whose count of copies had left the doubled ACK out.
 
-**To try.** Keep the longest flight across a loss. Or seek other evidence: a backlog's segments leave in bursts behind our ACKs, and a steady sender's leave at their own times, which their TSvals show.
+**Fix.** While our SEQ is ahead, a probe brings no copy until a second has passed with no input.
+
+**What failed.** The first guess was that `kShortStallMs` was to blame. Counting flights as slack once a sender's merged writes had become short again left 3 of 4 runs as they were, and a dump of the entry then showed the retransmissions. One copy in place of two still failed 1 run of 8, and both with writes of 1,000 bytes.
+
+**Test.** `Backlogs.TheyBringNoneWhileEachAckGoesOutTwice`. Side by side, the script failed in 4 of 4 runs before and in none after. So it did in one run each with `SIZE=1000`, and with `GAP=0.1 RTT=0.6 OUT=2`.
+
+**Cost.** If both copies of such an ACK are lost, a deadline can wait a second longer.

@@ -284,6 +284,8 @@ std::error_code Session::end_reason() const {
     if (const auto refused = self.shim_->refusal()) return refused;
     protocol::Call call = self.state_.call();
     self.shim_->calls().call_one(Op::inspect, call);
+    self.state_.is_cut_off =
+        call.status == protocol::Status::unknown_caller || has_flag(call, protocol::kRefilled);
     if (const auto error = self.shim_->conclude(self.state_, call)) return self.explain(error);
   }
   const auto counts = self.state_.owns_fd() ? self.own_counts() : std::nullopt;

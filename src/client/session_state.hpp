@@ -36,6 +36,7 @@ struct SessionState {
   std::atomic<std::uint16_t> tables_lost = 0;  // At its last adoption.
   std::atomic<bool> commit_untold = false;     // The filter may not have heard of `committed`.
   std::atomic<bool> has_missed_call = false;   // The same, because the table was busy or lost.
+  std::atomic<bool> is_cut_off = false;        // By a table loss, as end_reason() last saw it.
   // Input past the first of these takes our SEQ ahead of the output, as far as the second.
   std::atomic<std::uint64_t> adopted_input = 0;
   std::atomic<std::uint64_t> seq_band_end = 0;

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "client/session_impl.hpp"
 #include "control/version_rule.hpp"
 
 namespace holdfast::client {
@@ -113,7 +114,9 @@ void StreamCore::socket_failed(std::error_code cause) {
   for (const std::error_code each : {reason, cause}) {
     if (session_ended(each) || each == Errc::fenced || each == Errc::forked) return fail(each);
   }
-  if (is_time_out(cause)) return fail(Errc::timed_out);
+  // The peer cannot have answered a socket that a table loss has cut off.
+  const bool is_cut_off = Session::Impl::of(*session_).state().is_cut_off;
+  if (is_time_out(cause) && !is_cut_off) return fail(Errc::timed_out);
   if (!ticket_.is_protected()) return fail(Errc::aborted);
   // The trouble is with this socket. The session itself is sound, and can be resumed.
   fail(reason ? reason : Errc::try_again);

@@ -72,6 +72,10 @@ HOLDFAST_INLINE bool is_given_up(const Session& s, Millis now) {
   return b.asked_at != kNever || b.input_at - b.freed_at >= kLongestBacklogMs - kSilentBacklogMs;
 }
 
+HOLDFAST_INLINE bool is_date_kept(const Session& s, Millis now) {
+  return s.in.committed < s.backlog.unheard_end || now < s.backlog.doubted_until;
+}
+
 // The date of such a backlog, until the peer has run dry and its input is committed. Or zero.
 HOLDFAST_INLINE Millis unheard_since(const Session& s, Millis now) {
   const Backlog& b = s.backlog;
@@ -80,7 +84,7 @@ HOLDFAST_INLINE Millis unheard_since(const Session& s, Millis now) {
   if (b.awaits_writer && !s.facts.agreed.outbound && now - b.input_at >= kLongestBacklogMs)
     return 0;
   merge_paths();
-  if (s.in.committed < b.unheard_end) return b.unheard_since;
+  if (is_date_kept(s, now)) return b.unheard_since;
   return is_given_up(s, now) ? b.since : 0;
 }
 
@@ -100,19 +104,31 @@ HOLDFAST_INLINE void end(Session& s, Offset stop, Millis now) {
 
 HOLDFAST_INLINE void forget_flights(Backlog& b) {
   b.flight_from = b.longest_flight = 0;
-  b.has_slack = b.had_slack = false;
+  b.has_slack = b.had_slack = b.is_crowded = false;
 }
 
-HOLDFAST_INLINE void give_up(Session& s) {
+HOLDFAST_INLINE void give_up(Session& s, Millis now) {
   Backlog& b = s.backlog;
-  if (s.in.committed >= b.unheard_end) b.unheard_since = b.since;
+  if (!is_date_kept(s, now)) b.unheard_since = b.since;
   b.unheard_end = kNever;
+}
+
+// A flight of several short writes is proof only from a sender that has been seen to merge them
+// while it had more. Any other upstream is no longer waited for, but what passes it is marked,
+// until it falls silent or a backlog from such a stall must have drained.
+HOLDFAST_INLINE void doubt_short_writes(Session& s, Millis now) {
+  Backlog& b = s.backlog;
+  if (!s.facts.agreed.outbound || !b.is_crowded || 2 * b.write_bytes < b.merged_bytes) return;
+  if (!is_date_kept(s, now)) b.unheard_since = b.since;
+  merge_paths();
+  const Millis stall = b.freed_at - max(b.since, s.born_at);
+  raise(b.doubted_until, now + min(kMostRounds * stall, kLongestBacklogMs));
 }
 
 HOLDFAST_INLINE void expire(Session& s, Millis now) {
   Backlog& b = s.backlog;
   if (b.since == 0 || has_backlog(s, now)) return;
-  if (is_given_up(s, now)) give_up(s);
+  if (is_given_up(s, now)) give_up(s, now);
   end(s, s.in.received, now);
   merge_paths();
 }
@@ -138,6 +154,7 @@ HOLDFAST_INLINE void begin(Session& s, Millis since, Millis now, Millis lag = kN
   b.asked_at = kNever;
   b.next_ask_at = 0;
   b.signs = b.asks = 0;
+  b.merged_bytes = 0;
   b.has_grown = false;
   forget_flights(b);
   b.was_told = true;
@@ -172,6 +189,7 @@ HOLDFAST_INLINE void weigh_flight(Session& s, const Segment& segment, Offset sta
   const bool has_slack = flight <= write || flight + margin + write < b.longest_flight || is_steady;
   b.has_slack = has_slack && b.had_slack;
   b.had_slack = has_slack;
+  b.is_crowded = flight > write;
   b.longest_flight = max(b.longest_flight, flight);
   b.flight_from = 0;
 }
@@ -191,6 +209,9 @@ HOLDFAST_INLINE void weigh_input(Session& s, const Segment& segment, Offset star
   const u64 doublings = 1 + ((static_cast<u64>(now - b.freed_at) >> 12) & 7);
   const u32 length = b.write_bytes;
   const bool needs_slack = b.lag == kNever && segment.has_timestamps;
+  const u16 merged = min(b.write_bytes, b.mean_bytes);
+  if (merged > 2 * usual) raise(b.merged_bytes, merged);
+  merge_paths();
   if (needs_slack) weigh_flight(s, segment, start, now);
   merge_paths();
   if (length > usual << doublings || length == kLongestWrite ||
@@ -338,7 +359,9 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
   // before it has filled that.
   if ((b.unheard_end == kNever && !b.awaits_writer) ||
       (segment.has(kFin) && start > gapless_end(s))) {
+    const bool was_told = b.was_told;
     backlog::begin(s, world.now, world.now);
+    if (b.unheard_end == kNever) b.was_told = was_told;  // It may still lack our ACK.
   }
   merge_paths();
   if (b.since == 0 || b.freed_at == kNever) return;
@@ -369,7 +392,13 @@ HOLDFAST_INLINE void hear_of_backlog(Session& s, const Segment& segment, Offset 
   }
   merge_paths();
   if (b.signs < kSignsOfEnd) return;
-  if (b.awaits_writer) backlog::give_up(s);
+  if (b.awaits_writer) backlog::give_up(s, world.now);
+  merge_paths();
+  if (empty) {
+    b.doubted_until = 0;
+  } else {
+    backlog::doubt_short_writes(s, world.now);
+  }
   merge_paths();
   backlog::end(s, start + segment.length, world.now);
   if (!b.awaits_writer) b.unheard_end = min(b.unheard_end, b.sent);

@@ -113,6 +113,8 @@ enum CallFlag : u16 {
   kWhileServed = 1 << 1,
   kLeftToStore = 1 << 2,
   kPeerIsDeaf = 1 << 3,
+  // From Op::inspect alone: no socket has reached the peer since the table was lost.
+  kRefilled = 1 << 4,
 };
 
 enum class Status : u8 {

@@ -208,8 +208,10 @@ HOLDFAST_INLINE Status ask(Session& s, const World& world, Made& made) {
   merge_paths();
   const bool has_flight = s.backlog.sent != kNever && s.backlog.sent > s.in.last_ack_sent;
   // The peer may have a new flight out by the time that it gets this, so a third could be taken for
-  // a sign of loss. That flight would have arrived within a second.
-  const bool may_repeat = s.backlog.asks <= 2 || world.now - s.backlog.asked_at >= kLongestTripMs;
+  // a sign of loss. That flight would have arrived within a second. While our SEQ is ahead, each
+  // ACK has had a copy already.
+  const bool may_repeat =
+      (s.backlog.asks <= 2 && !is_seq_ahead(s)) || world.now - s.backlog.asked_at >= kLongestTripMs;
   if (s.phase == Phase::live && s.in.received <= s.in.last_ack_sent && !has_flight && may_repeat) {
     make_ack(s, made.add(), s.in.last_ack_sent, world.now);
   }
@@ -326,6 +328,7 @@ HOLDFAST_INLINE Status dispatch(Session& s, Op op, const Claimant& who, Call& ca
     return s.reason == Reason::finished && (!asks || op == Op::adopt) ? Status::ok : Status::ended;
   }
   if (op == Op::inspect || op == Op::describe) {
+    if (op == Op::inspect && is_refilled(s)) call.flags |= kRefilled;
     // An owner that has given a handshake up may try again.
     const bool is_own_attempt = s.phase == Phase::connecting && s.owner == world.cookie;
     return has_socket(s) && !is_own_attempt ? Status::ok : Status::held;

@@ -178,6 +178,15 @@ TEST_F(UntimedBacklogs, OneThatIsGivenUpKeepsItsDateUntilThePeerRunsDry) {
   EXPECT_EQ(unheard(), 0);
 }
 
+TEST_F(Backlogs, AnUnheardPeerThatLacksOurAckShowsNothingByItsAnswer) {
+  const Seq earlier = t.last().tsval;
+  t.commit(sent);
+  EXPECT_NE(t.call(Op::ask), "");
+  t.wait(kSilentBacklogMs);
+  t.peer_sends({.seq = sent, .echo = earlier});
+  EXPECT_EQ(unheard_since(t.session(), t.now()), began);
+}
+
 TEST_F(Backlogs, APeerThatWasNeverAskedIsNotUnheard) {
   t.commit(sent);
   t.wait(kLongestBacklogMs);
@@ -239,6 +248,18 @@ TEST_F(Backlogs, ProbesBringTooFewCopiesOfOurAckToSignalALoss) {
     t.wait(100);
   }
   EXPECT_EQ(copies, 2);
+}
+
+TEST_F(Backlogs, TheyBringNoneWhileEachAckGoesOutTwice) {
+  t.commit(sent);
+  Session s = t.session();
+  s.updates.floor = s.out.sent + 1;
+  Made made{};
+  call::ask(s, {.now = t.now()}, made);
+  EXPECT_EQ(made.count, 1);
+  made.count = 0;
+  call::ask(s, {.now = t.now() + kLongestTripMs}, made);
+  EXPECT_EQ(made.count, 2);
 }
 
 TEST_F(Backlogs, ALimitedWindowThatIsUsedUpShowsNothing) {
@@ -396,14 +417,28 @@ class BusyUpstream : public Backlogs {
     for (int i = 0; i < 500; ++i) write_and_commit(2);
   }
 
-  void write_and_commit(Millis sync) {
+  void write_and_commit(Millis sync, u32 length = 1300) {
     s.in.waiting_since = now += 10;
-    hear_of_backlog(s, {.length = 1300, .flags = kPushed}, s.in.received, 0, false, {.now = now});
-    s.in.socket_rcv_nxt = s.in.received += 1300;
+    hear_of_backlog(s, {.length = length, .flags = kPushed}, s.in.received, 0, false, {.now = now});
+    s.in.socket_rcv_nxt = s.in.received += length;
     note_late_ack(s, now += sync);
     s.in.offered = s.in.received + 60'000;
     note_room(s, 0, s.in.received, s.in.offered, now);
     s.in.last_ack_sent = s.in.committed = s.in.received;
+  }
+
+  // They are all alike, and each leaves as the ACK for the last one arrives.
+  void write_flights(u32 length) {
+    for (int i = 0; i < 6; ++i) {
+      const Segment write{
+          .length = length, .flags = kPushed, .tsecr = s.clock.last, .has_timestamps = true};
+      s.clock.last = s.clock.last + 10;
+      for (int j = 0; j < 4; ++j) {
+        hear_of_backlog(s, write, s.in.received, 0, false, {.now = now});
+        s.in.socket_rcv_nxt = s.in.received += length;
+      }
+      write_and_commit(2, length);
+    }
   }
 
   Session s{};
@@ -420,6 +455,33 @@ TEST_F(BusyUpstream, AStallKeepsItsDateUntilTheMessagesAreAsBefore) {
   EXPECT_LE(hidden_since(s, now + 5000), stall + 10);
   for (int i = 0; i < 3; ++i) write_and_commit(2);
   EXPECT_GT(hidden_since(s, now), stall + 1000);
+}
+
+TEST_F(BusyUpstream, WritesThatWereNeverMergedLeaveItInDoubtForATime) {
+  const Millis stall = now + 10;
+  write_and_commit(500);
+  write_flights(1300);
+  EXPECT_GT(hidden_since(s, now), stall + 500);
+  EXPECT_NE(unheard_since(s, now + 15'000), 0);
+  EXPECT_LE(unheard_since(s, now), stall);
+  EXPECT_EQ(unheard_since(s, now + kLongestBacklogMs), 0);
+}
+
+TEST_F(BusyUpstream, ItsSilenceEndsThatDoubt) {
+  write_and_commit(500);
+  write_flights(1300);
+  ASSERT_NE(unheard_since(s, now), 0);
+  const Segment answer{.flags = kAck, .tsecr = s.clock.last + 1, .has_timestamps = true};
+  hear_of_backlog(s, answer, s.in.received, 0, false, {.now = now});
+  EXPECT_EQ(unheard_since(s, now), 0);
+}
+
+TEST_F(BusyUpstream, WritesThatWereMergedLeaveNone) {
+  write_and_commit(500);
+  for (int i = 0; i < 8; ++i) write_and_commit(2, 5200);
+  write_flights(1300);
+  EXPECT_GT(hidden_since(s, now), now - 200);
+  EXPECT_EQ(unheard_since(s, now), 0);
 }
 
 }  // namespace
