@@ -15,7 +15,7 @@ Under real systemd it depends on a race with the crashing instances. Of four gue
 
 **Script.** `rerun_switch_gives_up.py` in `tests/finds/tools`.
 
-**Fix.** The script reads the link `proven` first. If a release that an interrupted switch has left cannot stand by, the one from before is brought back.
+**Fix.** The script reads the link `proven` first. If a release that an interrupted switch has left cannot stand by, and [is not serving either](CC1-second-switch-stops-a-serving-gateway.md), the one from before is brought back.
 
 **Test.** `test_an_interrupted_switch_is_taken_back_if_its_release_no_longer_starts` in `tests/daemon/test_switch.py`.
 

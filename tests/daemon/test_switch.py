@@ -189,8 +189,23 @@ def test_an_interrupted_switch_is_taken_back_if_its_release_no_longer_starts(rig
     terminal.exchange()
     assert host.switch("idle", interrupt_when=lambda: host.programs() == {"idle"}) < 0
     host.write("idle", "exit 1")
-    assert host.switch("idle") == 1
+    assert host.switch("idle", patience=1) == 1
     assert host.programs() == {"sound"} and host.enabled == host.running.keys()
+    terminal.exchange()
+
+
+def test_an_interrupted_switch_whose_release_serves_is_not_undone_by_a_failed_start(rig, host):
+    rig.start_daemon()
+    host.write("new", f"exec {rig.dir}/sound \"$@\"")
+    assert host.switch("sound") == 0
+    terminal = rig.terminal()
+    terminal.exchange()
+    assert host.switch("new", interrupt_when=lambda: host.programs() == {"new"}) < 0
+    terminal.exchange()
+    host.write("sound", "exit 1")
+    serving = dict(host.running)
+    assert host.switch("new") == 1
+    assert host.running == serving
     terminal.exchange()
 
 
