@@ -13,6 +13,6 @@ Status: partly fixed
 **What is left.** A table loss forgets which terminals were silent. A connection that had opened before it can then lose its mark.
 It also forgets the backlog that a move began. Such a terminal is adopted at rest, is not probed, and gets 3 s to send again, with no mark afterwards. Probing it would let a forgetful NAT reset idle terminals ([BJ8](BJ8-resize-after-a-loss-probes-idle-terminals.md)). Both take a path that loses the payment as well as the table loss, and no cure has been tried.
 
-**Test.** `test_a_redial_that_is_slow_to_speak_is_marked_for_a_silent_terminal` failed without the fix.
+**Test.** `test_a_redial_that_is_slow_to_speak_is_marked_for_a_silent_terminal` failed without the fix. `table_loss_forgets_a_silent_terminal.py` shows what is left, and is expected to fail.
 
 **Cost.** While any terminal of the service is silent in this way, a connection that is slow to speak has a survey too, as one that speaks at once always has.
