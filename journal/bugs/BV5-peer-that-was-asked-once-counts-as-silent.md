@@ -11,6 +11,6 @@ A roll call asked again after 2.9 s, and the time ran out before the answer coul
 
 **To try.** Count only the time in which the peer is being asked. Starting the 3 s again at each answer would make every peer that answers and proves nothing, such as one with a blocked writer, hold deadlines back for 30 s.
 
-Seed 9920350 without `--senders` also reports a needless mark. It has no filter, so its cause is another, which has not been traced.
+Seed 9920350 without `--senders` also reports a needless mark. It has no filter, so its cause is another, which has not been traced. Neither has that of seed 5530581 with `--senders`.
 
 **Script.** `failing_schedule.py SEED=771542`.

@@ -193,12 +193,22 @@ void Checker::gave_up() const {
           process_.witnesses.size(), served.size());
 }
 
+// The limit that Connection::close() states for a handler without on_close.
+bool Checker::has_overrun_a_close(const Connection& peer, const engine::Rows& rows) const {
+  if (options_.has_steps() || options_.takes_input_at_close) return false;
+  const auto* const kept = rows.find(fmt::format("holdfast/undelivered/{}/input", peer.id));
+  return std::ranges::find(history_, peer.id, &Commit::closed) != history_.end() &&
+         kept != nullptr &&
+         kept->value.size() >= std::min<std::size_t>(options_.max_input, 16'384) &&
+         (peer.received == committed_for(peer.id) || peer.reads_up_to <= peer.received.size());
+}
+
 void Checker::ended(const engine::Rows& rows) const {
   for (const Connection& peer : network_.connections | std::views::values) {
     if (peer.id <= lost_through_) continue;
     require(peer.error != Errc::stale_store &&
                 (peer.error != Errc::aborted || aborted_.contains(peer.id) ||
-                 throwers_.contains(peer.id) ||
+                 throwers_.contains(peer.id) || has_overrun_a_close(peer, rows) ||
                  ((!peer.upstream || !options_.framing) && is_poison(peer.sent))),
             "lost session: {} was reset for no fault of its own", peer.id);
     require(has(peer.id, Kind::opened) == has(peer.id, Kind::closed),

@@ -81,6 +81,7 @@ class Checker {
   void check_redials(const Connection& peer, std::uint64_t end) const;
   [[nodiscard]] bool has_outwaited_a_terminal() const;
   void check_time_out(const Commit& commit) const;
+  [[nodiscard]] bool has_overrun_a_close(const Connection& peer, const engine::Rows& rows) const;
   void check_messages(const Connection& peer, const engine::Rows& rows) const;
   [[nodiscard]] std::string committed_for(std::uint64_t session) const;
   void check_output(const Connection& peer) const;
