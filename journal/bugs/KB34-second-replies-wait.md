@@ -11,5 +11,6 @@ The scenario `shops.toml` shows it.
 
 **To try.** Bound the time for which a session is paced.
 
-**Test.** [`left/narrow_links_delay_second_replies.py`](../../tests/finds/left/narrow_links_delay_second_replies.py) runs that scenario's first outage, and is expected to fail. The p99 of second replies was 5.7 s there, and 9.7 s in a run of the whole scenario, both on an overloaded machine.
-In that whole run, a terminal without options also waited 41 s after the freeze of 3 s. That was not traced, but it fits [K33](K33-backed-off-timer-stays.md).
+**Test.** [`left/narrow_links_delay_second_replies.py`](../../tests/finds/left/narrow_links_delay_second_replies.py) runs that scenario's first outage, and is expected to fail, but on 0.6.0 it has done so only on starved cores. There the p99 of second replies was 5.7 s, and 9.7 s in a run of the whole scenario. The control, which has no narrow link, then took 16.9 s.
+With less load the script held three times of three, at 3.1, 4.0 and 2.7 s, and the control took 2.7 s. So the bug may be gone, which only a quiet machine can confirm.
+In the run of the whole scenario, a terminal without options also waited 41 s after the freeze of 3 s. That was not traced, but it fits [K33](K33-backed-off-timer-stays.md).

@@ -34,7 +34,8 @@ def cases():
             continue
         bug, script, *variables = line.split()
         status = status_of(bug)
-        must_hold = status == "fixed" or os.environ.get("CONTROL") == "1"
+        must_hold = (status == "fixed" or "MUST_HOLD=1" in variables
+                     or os.environ.get("CONTROL") == "1")
         mark = pytest.mark.xfail(not must_hold, reason=f"{bug} is {status}", raises=PromiseBroken,
                                  strict=status == "open" and bug not in BY_CHANCE)
         yield pytest.param(script, dict(each.split("=", 1) for each in variables), marks=mark,

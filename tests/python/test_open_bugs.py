@@ -81,7 +81,7 @@ def test_a_restore_repeats_nothing_that_another_process_has_forwarded(host):
                     stream = Stream(session)
                     stream.send(SENT)
                     save(stream)
-                    status = len(select.select([receiver], [], [], 1)[0])
+                    status = len(select.select([receiver], [], [], 20)[0])
             finally:
                 os._exit(status)
         forwarded.append(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
@@ -101,7 +101,7 @@ def test_a_write_to_a_remembered_number_does_not_reach_the_peer(host):
             save(stream)
             with contextlib.suppress(OSError):
                 os.write(number, b"a line for the log")
-            if select.select([peer], [], [], 1)[0]:
+            if select.select([peer], [], [], 20)[0]:
                 pytest.fail(f"the peer got {peer.recv(100)}")
 
 
