@@ -16,6 +16,6 @@ Yet a keep-alive shows that its sender had nothing to send.
 
 **Test.** `Backlogs.AHeldPeerThatOnlyKeepsAliveIsGivenUpAsSilent`.
 
-**Left.** A further keep-alive during the wait starts the 3 s again. The script, whose limit is 4 s, took 6.0 s in three of four runs on a busy machine, and 4.2 s when its dial was moved 2 s nearer to the next keep-alive.
+**Left.** A further keep-alive during the wait starts the 3 s again. The script, whose limit is 4 s, took 6.0 s in three of four runs on a busy machine, and 4.2 s when its dial was moved 2 s nearer to the next keep-alive. It may therefore fail, and a second case with a limit of 7 s must hold.
 
 **Cost.** The address's new connections wait up to 3 s after such a keep-alive, and are then marked `may_overtake`.

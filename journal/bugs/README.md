@@ -32,11 +32,17 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | BP, BQ, BR | Seventh tests of [the core](../reports/order-under-load-before-0.6.0.md), [the clients](../reports/clients-and-sessions-before-0.6.0.md) and [the operator's tools](../reports/tools-disks-and-units-before-0.6.0.md) |
 | BS, BT, BU, BW | Tests of the fixes that followed, to [the mirror](../reports/mirror-fixes-before-0.6.0.md), [the engine and the pacer](../reports/engine-and-pacer-fixes-before-0.6.0.md) and [the clients](../reports/client-fixes-before-0.6.0.md), and of [the last of them](../reports/last-fixes-before-0.6.0.md) |
 | BV | Trials of the gate, and loads after those fixes |
+| BX, BY, BZ | Eighth tests of [the core](../reports/core-eighth-test.md), [the clients](../reports/clients-eighth-test.md) and [the operator's tools](../reports/operators-tools-eighth-test.md) |
+| CA, CB, CC | Tests of the fixes that followed, to [the store and order](../reports/last-fixes-of-store-and-order.md), [the engine](../reports/last-fixes-of-the-engine.md) and [the clients and tools](../reports/last-fixes-of-clients-and-tools.md) |
 | DB | A reading of the debts between stores |
 | N | The simulation, the test suite, and readings by those who made the fixes |
 
 ## Open
 
+- [BV5](BV5-peer-that-was-asked-once-counts-as-silent.md). A terminal that is probed only once counts as silent, and a row is marked without need
+- [BX4](BX4-kill-in-a-stall-cuts-a-time-out.md). After a kill in a stall of the disk, a time-out runs 1 s after its request has left, with no mark
+- [BY5](BY5-restart-revives-a-sign-on-time-out.md). In Netty, a restart closes signed-on terminals whose time-out has captured an object that is no longer kept
+- [BZ7](BZ7-forked-streams-never-get-ready.md). The shipped unit never starts a Stream program whose workers are child processes
 - [AH1](AH1-lost-session-holds-its-address.md). A session that its store lacks holds its whole address back for the hold time
 - [AH2](AH2-input-under-a-frozen-owner-is-dropped.md). Input that comes between a table loss and its frozen owner's return waits for the peer's timer
 - [AH3](AH3-old-socket-answers-a-redial.md). An ended session's socket can answer a redial with its own numbers
@@ -45,16 +51,11 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [AM7](AM7-models-probes-outrun-a-slow-path.md). The simulation fails a peer that spends its probes within one round trip
 - [AN1](AN1-a-million-sessions-saturate-the-host.md). A million sessions saturate the host with no fault
 - [AQ1](AQ1-three-downloads-reset-under-overload.md). Three downloads were reset after an upgrade and a table loss on an overloaded host
-- [BE5](BE5-unreadable-authorities-refuse-all.md). A program that gave up root refuses every handshake once its unchanged authorities are installed again and a worker crashes
 - [BM6](BM6-rolled-back-header-shuts-address-out.md). Half a message shuts an address out if a Stream's parser rolls its header back
-- [BN6](BN6-ordinary-closes-shut-an-address-out.md). A handler's ordinary closes end with their address being refused
 - [BO1](BO1-shifted-ack-to-a-half-open-connection.md). A half-open connection gets a shifted ACK after a table loss
 - [BP6](BP6-two-links-end-a-backlog.md). A Linux upstream that also writes to another socket has its backlog ended early
 - [BQ6](BQ6-rollback-to-0.3.0-resets-convicted-streams.md). A rollback to 0.3.0 resets the Streams that a bad release has failed
-- [BV2](BV2-table-loss-in-a-stall-hides-a-payment.md). A table loss during a disk stall lets reversals pass payments that are still in their terminals, with no mark
-- [BW3](BW3-crash-stops-rows-behind-a-steady-feed.md). After a crash of a few seconds, a steady upstream can stop every row for 30 s
 - [CO11](CO11-upload-crawls-after-an-outage.md). An upload crawls after an outage on a clean link
-- [KB9](KB9-age-errs-both-ways.md). An input's age can be too low or too high
 - [KB13](KB13-restored-memory.md). Restoring a virtual machine's memory goes unnoticed
 - [KB16](KB16-unreviewed-cryptography.md). Two uses of cryptography are unchecked
 - [KB18](KB18-slow-callback-is-killed.md). A sound callback that blocks for 1.5 s kills its worker
@@ -71,7 +72,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [RG1](RG1-paced-reply-crawls.md). A reply of 20 kB crawls in a paced recovery
 - [RG2](RG2-records-in-the-log-free-no-room.md). On a disk that another file has filled, the back end's return frees no room
 - [A7](A7-download-slows-after-crash.md). A download on a long path slows down after a crash
-- [AB1](AB1-rollback-refused-after-a-stop.md). The daemon's rollback can be refused although the gateway has stopped
 - [AB2](AB2-hangs-across-a-change-of-numbering.md). Two rare combinations of faults hang a session across a change of numbering
 - [K24](K24-one-session-unanswered.md). One of 60,000 sessions had no reply 36 s after the last fault
 - [K27](K27-slow-resume-after-upgrade.md). A worker took 30 s to resume its store
@@ -101,11 +101,21 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 ## Partly fixed
 
+- [BV3](BV3-slow-redial-loses-its-mark.md). A redial that is slow to speak passes a silent terminal with no mark
+- [BX5](BX5-unprotected-redial-overtakes.md). With `drain = true`, a redial's reversal overtakes a protected payment, and neither is marked
+- [BX7](BX7-hang-in-a-dial-resets-the-link.md). A worker that hangs while it dials has its new link to the upstream reset
+- [BY7](BY7-search-for-captures-gives-up-in-silence.md). In Netty, a captured object is empty after a restart if it is in a long array or a shared map
+- [BY9](BY9-restart-still-rewrites-a-setting.md). In Netty, a restart still writes a session's stored object into the program's settings, if they are of its own class
+- [CA2](CA2-starts-write-under-a-mount-point.md). Three kinds of start still write payments under a bare mount point
+- [CA3](CA3-plain-trial-refuses-the-real-store.md). Another user's plain trial of a backup has the real, running store refused
+- [BE5](BE5-unreadable-authorities-refuse-all.md). A program that gave up root refuses every handshake once its unchanged authorities are installed again and a worker crashes
+- [BN6](BN6-ordinary-closes-shut-an-address-out.md). A handler's ordinary closes end with their address being refused
+- [KB9](KB9-age-errs-both-ways.md). An input's age can be too low or too high
+- [AB1](AB1-rollback-refused-after-a-stop.md). The daemon's rollback can be refused although the gateway has stopped
 - [AP2](AP2-reused-port-wins-a-tie.md). A connection from a reused port overtakes one that opened in the same tick
 - [BE2](BE2-first-revocation-stops-all.md). The first revocation stops the gateway, or all handshakes, if the file also has a partner's issuing authority
 - [BJ1](BJ1-a-thrown-answer-blocks-its-link.md). An upstream's message that throws in C++ blocks its link, and approved payments are declined
 - [BJ6](BJ6-writes-kept-apart-end-a-backlog.md). A sender that keeps its writes apart has its backlog ended at once
-- [BJ9](BJ9-resize-after-a-loss-shuts-addresses-out.md). A resize within 3 s of a table loss shuts addresses out for 30 s
 - [BP4](BP4-paced-window-hides-a-payment.md). In a paced recovery, a reversal overtakes with no mark a payment behind the pacer's limited window
 - [BP12](BP12-upload-makes-rows-late.md). One terminal's steady upload makes all due rows of a program on steps up to 15 s late
 - [BP15](BP15-redials-slow-the-recovery.md). A few split requests keep every window shut for 2 s after a crash
@@ -128,7 +138,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [FR12](FR12-reflinked-backup-raises-sigbus.md). After a reflinked backup, a full XFS disk raised SIGBUS
 - [KB6](KB6-drain-guesses-the-end.md). A drain can end a session that is owed an answer
 - [KB7](KB7-ended-record-goes-early.md). An ended session's record went early, which left its messages in doubt
-- [KB10](KB10-a-schedule-ends-with-a-read-error.md). A schedule of the engine's simulation ends with the store's read error
 - [KB11](KB11-no-repair-while-serving.md). A damaged or failed copy is not remade until a restart
 - [KB12](KB12-erasure-is-late-or-partial.md). Erasure is slow for a large backlog, and skips failed copies
 - [KB20](KB20-locked-memory-after-dropping-root.md). A process that opens a keyed store and then drops root cannot allocate
@@ -168,9 +177,74 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [AC2](AC2-frozen-disk-is-called-a-frozen-worker.md). A frozen file system is explained as a frozen worker
 - [S5](S5-torn-record-scan.md). A kill during the write of a large binary record stalls the restart
 - [U33](U33-future-on-a-group-commits.md). A future's task that threw on a `StepExecutorGroup` was committed half done
+- [BJ3](BJ3-a-keep-alive-shuts-an-address-out.md). An idle terminal's keep-alive shuts its address out while its worker is down
+- [BU2](BU2-restart-rewrites-a-services-table.md). In Netty, a restart wrote a session's stored object into the program's table of settings
+- [TL5](TL5-late-refusal-lists-nothing.md). An upstream's late refusal of our certificate listed none of the messages that it never read
+- [N54](N54-keep-alive-before-the-refill.md). A keep-alive that arrives before the refill is not answered
+- [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
+- [D4](D4-acks-escape-by-a-new-uplink.md). ACKs escaped by a new uplink, and the next daemon reset nothing
+- [D7](D7-reload-cuts-sessions-off.md). An accepted reload cut open sessions off
+- [F7](F7-due-row-crashes-for-ever.md). One row whose `on_due` crashed restarted the worker for ever
+- [FL1](FL1-hold-ends-in-a-crash-loop.md). The hold ended while the gateway kept coming back
+- [G4](G4-metrics-port-unbounded.md). Any local program could exhaust the daemon through the metrics port
+- [G8](G8-netty-blocked-log.md). A blocked log reader stopped a Netty gateway
+- [K4](K4-confirmed-separately.md). Streams that were confirmed in separate calls could forward a message twice
+- [K6](K6-stray-write.md). A stray write to a stream's descriptor gave the peer wrong bytes
+- [K9](K9-late-commit.md). A killed predecessor's late COMMIT made a stream's application handle input twice
+- [K15](K15-another-user-gets-new-connections.md). Another user could bind the port in an outage and get its new connections
+- [K18](K18-filter-ahead-of-the-firewall.md). A peer that the firewall rejects completes its handshake in an outage, and hangs
+- [K19](K19-easier-to-reset.md). A session is easier to reset blindly than on plain TCP
+- [K22](K22-lwip-aborts-on-lost-update.md). lwIP with assertions aborts if one window update is lost
+- [K42](K42-probe-resets-a-redial.md). The SYN that looks for an old peer resets that peer's new connection
+- [K46](K46-smallest-buffers-crawl.md). After a table loss, a few Linux peers with the smallest buffers crawl
+- [M4](M4-sack-without-timestamps.md). With SACK and no timestamps, an upload's timer doubles from hole to hole
+- [N11](N11-old-record-delays-a-reset.md). In an outage, an earlier session's record keeps a lost peer from its RST
+- [Q4](Q4-stalled-state-dir.md). A stalled disk under `state_dir` stopped the daemon's repairs
+- [Q8](Q8-woken-owner-loses-its-records.md). An owner that was fenced just after it had fetched a new file lost its records
+- [Q27](Q27-link-local-peer-unanswered.md). A link-local terminal waits for 15 minutes after its interface is made again
+- [V25](V25-record-crashes-its-reader.md). One record that crashed `on_records` lost every session of its store
+- [V84](V84-half-made-record.md). A kill while a new session's version record was being made reset that session
+- [Z3](Z3-kept-byte-delays-a-request.md). The wait for the last byte's ACK delays a request that is written in two parts
+- [LK1](LK1-bbr-crawls-after-a-splice.md). With BBR on a route, a download crawls for 15 s after a crash
+- [RO5](RO5-zero-window-outlasts-a-balancer.md). A balancer ends a connection after 20 s of zero window
 
 ## Fixed
 
+- [BV4](BV4-simulation-fails-a-reset-after-a-close.md). The engine's simulation fails the reset of a terminal that sends 16 KiB after a close
+- [BV7](BV7-silent-peers-are-waited-for-in-turn.md). After a crash, the silent terminals of one address are waited for in turn
+- [BX1](BX1-close-cuts-a-message-in-two.md). `close()` drops the acknowledged start of a message that is on its way
+- [BX2](BX2-abort-after-close-drops-input.md). A handler's `abort()` after its `close()` drops the input that was acknowledged between them
+- [BX3](BX3-dropped-answer-is-not-listed.md). An answer that a handler's `send()` has dropped is not in `unacknowledged()`, and is no row
+- [BX6](BX6-table-loss-in-a-freeze-times-sessions-out.md). A table loss under a frozen gateway lets its own keep-alives reset live terminals
+- [BX8](BX8-stored-step-misses-the-hang-up.md). After a crash, a stored step has `peer_closed()` false although its terminal's FIN is at the host
+- [BX9](BX9-table-loss-in-a-freeze-makes-requests-young.md). A request that comes after a table loss under a frozen gateway has an age of almost zero
+- [BY1](BY1-failing-commit-is-never-set-aside.md). A message whose COMMIT fails keeps a Stream program in a crash loop, if its row is saved in between
+- [BY2](BY2-deaf-terminal-still-shuts-its-address-out.md). Under the manual's loop, a terminal that reads nothing still shuts its address out
+- [BY3](BY3-deaf-terminals-payment-is-passed-unmarked.md). A payment that a deaf terminal's TCP still has is overtaken, and lacks `overtaken()`
+- [BY4](BY4-captured-record-is-not-the-stored-one.md). In Netty, a listener that has captured a kept record has another one after a restart
+- [BY6](BY6-added-handlers-capture-is-not-refused.md). In Netty, a capture that cannot be restored is not refused in a handler that a message adds
+- [BY8](BY8-replay-captures-the-next-stored-object.md). In Netty, a listener gets the wrong stored object if `channelActive` takes the next of several
+- [BY10](BY10-framing-for-each-stream-gets-no-hour.md). In Python, a bad release resets all stored sessions after a minute if each Stream has its own Framing
+- [BZ1](BZ1-file-limit-fires-the-watchdog.md). At its limit on open files, a Stream program is killed every 2 s by the shipped unit
+- [BZ2](BZ2-drain-counts-calls-of-on-input.md). A drain cuts off an answer if one call of `on_input` takes two messages
+- [BZ3](BZ3-removal-takes-a-needed-package.md). A package that a gateway needs is removed if the socket is not the default, or Python is a copy
+- [BZ4](BZ4-verify-misses-a-frozen-gateway.md). After the daemon's restart, `verify` calls a host with a frozen gateway well
+- [BZ5](BZ5-absent-terminal-raises-held-alert.md). With one terminal switched off, a second short restart raises a critical alert
+- [BZ6](BZ6-switch-passes-a-release-that-resumes-nothing.md). `gateway-switch` passes a release that resumes no session, if they were held before it began
+- [BZ8](BZ8-second-switch-gives-up.md). An interrupted switch that is run again leaves a release that crashes at its takeover
+- [CA1](CA1-absent-outer-disk-fails-the-mirror.md). An absent disk that /etc/fstab lists above the mirror's own keeps the mirror from being made
+- [CA4](CA4-late-payment-lacks-its-mark.md). A cut-off terminal's payment comes after its reversal without `overtaken()`
+- [CB1](CB1-drain-never-closes-a-confirming-terminal.md). A drain never closes a terminal that is answered at once, if its handler also passes something on
+- [CB2](CB2-batched-answers-spoil-the-drains-count.md). Two answers in one call spoil the drain's count, so it first waits in vain and then cuts answers off
+- [CB3](CB3-timed-out-halves-shut-an-address-out.md). A handler that closes stalled uploads keeps them all, and their address is then refused
+- [CC1](CC1-second-switch-stops-a-serving-gateway.md). A switch that is run again stops a sound gateway, and can leave none
+- [CC2](CC2-a-services-counter-undoes-the-step.md). In Netty, a change to a service that a message refers to undoes the step, which reverses payments and resets sign-ons
+- [CC3](CC3-restart-swaps-a-registered-record.md). In Netty, a restart swaps a handler's record or lambda after `channelActive` has registered it
+- [CC4](CC4-released-object-is-still-stored.md). In Netty, an object that is no longer kept must still be serializable, or its session is reset
+- [BV2](BV2-table-loss-in-a-stall-hides-a-payment.md). A table loss during a disk stall lets reversals pass payments that are still in their terminals, with no mark
+- [BW3](BW3-crash-stops-rows-behind-a-steady-feed.md). After a crash of a few seconds, a steady upstream can stop every row for 30 s
+- [BJ9](BJ9-resize-after-a-loss-shuts-addresses-out.md). A resize within 3 s of a table loss shuts addresses out for 30 s
+- [KB10](KB10-a-schedule-ends-with-a-read-error.md). A schedule of the engine's simulation ends with the store's read error
 - [AE6](AE6-backlog-loses-its-date.md). An upstream's backlog loses its date when its link ends
 - [AF1](AF1-connection-from-a-bypass-hangs.md). A connection that opens while the filter is bypassed can hang
 - [AF2](AF2-dial-refused-while-both-restart.md). A dial is refused while gateway and daemon both restart
@@ -242,7 +316,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BI9](BI9-new-tables-forget-a-drain.md). New tables forget a drain until their first sweep, and accept terminals that nobody serves
 - [BI10](BI10-drain-refused-after-a-start.md). `holdfast drain` says that a gateway which has just started cannot be drained
 - [BJ2](BJ2-a-busy-upstream-stops-all-timers.md). With no fault, an upstream's ordinary traffic stops every timer for many seconds
-- [BJ3](BJ3-a-keep-alive-shuts-an-address-out.md). An idle terminal's keep-alive shuts its address out while its worker is down
 - [BJ4](BJ4-silent-dials-wait-in-turn.md). Dials from an outage whose terminals have gone cost their address 3 s each, in turn
 - [BJ5](BJ5-old-answers-end-a-backlog.md). Late answers to earlier probes end a backlog, and time-outs overtake the rest
 - [BJ7](BJ7-retried-suspects-stop-the-others.md). After two crashes, steps that are being rolled back stop all other terminals
@@ -313,7 +386,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BT8](BT8-one-download-stalls-reopenings.md). One unrelated download makes a paced recovery four times as long
 - [BT9](BT9-steady-feed-stops-deadlines-after-a-resize.md). After a resize, a steady upstream stops every deadline for up to 30 s
 - [BU1](BU1-kept-field-is-refused-as-a-capture.md). Netty refused a handler that had only kept fields, as if it had a capture
-- [BU2](BU2-restart-rewrites-a-services-table.md). In Netty, a restart wrote a session's stored object into the program's table of settings
 - [BU3](BU3-large-cache-hides-a-capture.md). In Netty, a handler's large cache used up the search for captures
 - [BU4](BU4-framing-for-each-call-is-doubted-for-ever.md). In Python, a framing function that was wrapped for each call was doubted for ever
 - [BV1](BV1-resets-repeat-for-a-day.md). A session that was kept for its store's debt went on sending RSTs
@@ -472,7 +544,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [TL2](TL2-empty-records-fill-a-worker.md). One TLS client could fill a worker without bound
 - [TL3](TL3-missing-revoked-authority.md). A revoked authority that was not in the file left those below it trusted
 - [TL4](TL4-padding-escapes-max-memory.md). Padded records escaped `max_memory`, and did not shut the window
-- [TL5](TL5-late-refusal-lists-nothing.md). An upstream's late refusal of our certificate listed none of the messages that it never read
 - [TL6](TL6-burst-of-hellos.md). A burst of ClientHellos got the worker killed as hung
 - [TL7](TL7-upstream-in-clear-text.md). An upstream that was given as 0.0.0.0 was spoken to in clear text
 - [TL8](TL8-key-update-forgotten.md). A restart forgot a requested KeyUpdate
@@ -486,7 +557,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [TL16](TL16-upstream-without-rfc-5746.md). Every policy with TLS 1.2 took an upstream that lacks RFC 5746
 - [TL17](TL17-old-pkcs12-is-refused.md). A PKCS #12 file with no password was refused as needing one
 - [TL18](TL18-standby-has-old-files.md). A standby took over with the revocation lists and the certificate of its own start
-- [N54](N54-keep-alive-before-the-refill.md). A keep-alive that arrives before the refill is not answered
 - [U83](U83-closed-upstream-is-not-redialled.md). An upstream that was closed for its silence is not dialled again
 - [V22](V22-timer-waits-for-absent-terminal.md). A stored timer did not run while its terminal could not be reached
 - [V86](V86-reload-misses-a-moved-socket.md). `systemctl reload holdfast` fails if `socket` is not the default
@@ -499,7 +569,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [X43](X43-many-senders-fill-the-disk.md). Many senders of records still fill the disk for good
 - [Y86](Y86-bad-answers-on-several-links.md). A bad answer on each of several links stopped a gateway on streams for good
 - [K55](K55-pacer-on-slow-links.md). The pacer fails on slow links
-- [W6](W6-fragmented-request-waits.md). A request that arrives in fragments during an outage waits for the peer's timer
 - [Z82](Z82-longer-route-with-jitter.md). With jitter, a longer route still slows a recovery for up to 30 s
 - [A3](A3-hole-at-restart.md). One lost segment and a short crash cost an upload 25 s
 - [A6](A6-upload-crawls-after-resize.md). A resize stalls an upload for 5 s
@@ -547,10 +616,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [C10](C10-judged-poison-not-reset.md). A session that was judged `crashes_application` got no RST if its row was then deleted
 - [D1](D1-served-where-nothing-listens.md). A gateway served addresses and ports on which it did not listen
 - [D3](D3-stale-interface-in-a-splice.md). Idle sessions could not be resumed once their interface had changed
-- [D4](D4-acks-escape-by-a-new-uplink.md). ACKs escaped by a new uplink, and the next daemon reset nothing
 - [D5](D5-one-port-two-services.md). With two services on one port, a gateway joined the wrong one
 - [D6](D6-later-nft-set-crashes-the-daemon.md). Another program's nftables set crashed the daemon, and no new daemon started
-- [D7](D7-reload-cuts-sessions-off.md). An accepted reload cut open sessions off
 - [D8](D8-deleted-files.md). A running daemon did not replace its deleted or damaged files
 - [D9](D9-host-stops-the-calls.md). The host's set-up could stop the library's calls
 - [D10](D10-reset-of-held-hits-live.md). `reset --state held --rate N` reset sessions that were live again
@@ -582,21 +649,17 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [F4](F4-mark-changed-after-detach.md). After the documented change of `mark`, a running gateway reset every new terminal
 - [F5](F5-check-passes-a-refused-file.md). `holdfast check` passed a file with which the daemon would not start
 - [F6](F6-left-over-store-drops-answers.md). A left-over store closed its upstream with requests unanswered
-- [F7](F7-due-row-crashes-for-ever.md). One row whose `on_due` crashed restarted the worker for ever
 - [F8](F8-due-row-misses-kept-session.md). Due rows passed over the sessions that a mistaken start had kept
 - [F9](F9-poison-closed-without-resume.md). A session that was reset for crashing got `on_close` without `on_resume`
 - [F10](F10-bound-sockets-not-found.md). `reset --state unprotected` missed sockets that are bound to an interface
 - [F11](F11-store-copied-over-another.md). Copying a store over another's files erases its waiting records
 - [F12](F12-take-over-of-link-local-sessions.md). A takeover from a frozen gateway did not resume link-local sessions
-- [FL1](FL1-hold-ends-in-a-crash-loop.md). The hold ended while the gateway kept coming back
 - [G1](G1-dead-peers-pace-another-service.md). One service's dead terminals held another's recovery to a sixteenth of its rate
 - [G2](G2-resets-without-records-stall-the-sweeper.md). Each reset of a session with no record cost the sweeper 128 reads
 - [G3](G3-log-into-a-stream.md). With standard error closed, log lines went into a peer's stream or the store
-- [G4](G4-metrics-port-unbounded.md). Any local program could exhaust the daemon through the metrics port
 - [G5](G5-another-users-listener.md). Another user who bound the port cost held sessions
 - [G6](G6-former-user-keeps-records.md). After a change of `user`, the former user kept the records and the port
 - [G7](G7-one-service-stops-the-daemon.md). A fault of one service kept the daemon from starting
-- [G8](G8-netty-blocked-log.md). A blocked log reader stopped a Netty gateway
 - [G10](G10-canary-covers-upstreams.md). `canary` left upstreams unprotected
 - [G12](G12-owners-rejoin-slowly.md). After a table loss, the owners' rejoining cost the square of their number
 - [G13](G13-table-fills-without-daemon.md). While the daemon was away, ended sessions filled the table
@@ -629,22 +692,15 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K1](K1-restored-store-pays-twice.md). A restored store delivers unconfirmed records unmarked
 - [K3](K3-records-lost-in-a-restore.md). Answered records are lost when an older copy is put back
 - [K10](K10-dropped-messages.md). Acknowledged messages were dropped after twelve deaths, a gap or a stale verdict
-- [K4](K4-confirmed-separately.md). Streams that were confirmed in separate calls could forward a message twice
 - [K5](K5-resumed-before-judged.md). A session that was resumed before the other rows were judged could forward a message twice
-- [K6](K6-stray-write.md). A stray write to a stream's descriptor gave the peer wrong bytes
 - [K7](K7-descriptor-closed.md). A descriptor that another thread closed could send a write to another terminal
 - [K8](K8-old-store-without-versions.md). A bare `Session` without versions resumed an old store with the wrong contents
-- [K9](K9-late-commit.md). A killed predecessor's late COMMIT made a stream's application handle input twice
 - [K11](K11-aggregator.md). What a Netty handler keeps between messages was lost in a crash
 - [K12](K12-remote-wrong-bytes.md). Two remote ways to a wrong byte
 - [K13](K13-old-s2n-tls.md). TLS runs on s2n-tls 1.5.7, which lacks later security fixes
 - [K14](K14-any-certificate-passes.md). Any certificate from a trusted authority passed as a client's
-- [K15](K15-another-user-gets-new-connections.md). Another user could bind the port in an outage and get its new connections
 - [K16](K16-clear-store-accepted.md). An encrypted store can be replaced by a clear one
-- [K18](K18-filter-ahead-of-the-firewall.md). A peer that the firewall rejects completes its handshake in an outage, and hangs
-- [K19](K19-easier-to-reset.md). A session is easier to reset blindly than on plain TCP
 - [K20](K20-tls-timing-and-split-alert.md). TLS had no delay against timing attacks, and missed a split alert
-- [K22](K22-lwip-aborts-on-lost-update.md). lwIP with assertions aborts if one window update is lost
 - [K23](K23-socket-ignores-a-window-update.md). A download hangs when our socket ignores the peer's window update
 - [K25](K25-uncounted-tables.md). A session can hang after table losses that the daemon could not count
 - [K26](K26-polls-only-for-reading.md). A loop that polled a stream only for reading hung after a resume
@@ -653,8 +709,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [K37](K37-fin-answer-limit.md). A peer with three retries gives up on its FIN
 - [K38](K38-one-byte-reopening.md). The window reopens ahead of the ACK for a request of one byte
 - [K39](K39-repeated-fin-draws-rst.md). After a table loss, a repeated FIN draws a RST in place of the last ACK
-- [K42](K42-probe-resets-a-redial.md). The SYN that looks for an old peer resets that peer's new connection
-- [K46](K46-smallest-buffers-crawl.md). After a table loss, a few Linux peers with the smallest buffers crawl
 - [K47](K47-waits-with-everything-up.md). Two waits of a peer's timeout, with everything up
 - [K58](K58-endless-key-updates.md). Two Holdfast TLS ends answered each other's key updates for ever
 - [K62](K62-tests-rewritten-after-a-busy-run.md). Tests were rewritten after a run on a busy machine
@@ -671,7 +725,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [M1](M1-passing-rejection-resets-new-sessions.md). A rule that rejected SYNs for a moment reset every new session at a restart
 - [M2](M2-failed-bind-blocks-a-running-server.md). A gateway that could not bind silenced the server that had the port
 - [M3](M3-fallback-loses-syn-cookies.md). A fallback to plain TCP lost its SYN cookies while sessions were held
-- [M4](M4-sack-without-timestamps.md). With SACK and no timestamps, an upload's timer doubles from hole to hole
 - [M5](M5-old-handshakes-answered-again.md). Every abandoned handshake got its SYN-ACK again at each restart
 - [M6](M6-deleted-records-with-a-hung-gateway.md). Deleting the version records while the gateway hung cost its sessions
 - [M7](M7-untracked-calls-meet-a-stateful-firewall.md). A stateful firewall with no rule for loopback stopped the calls
@@ -681,7 +734,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [N3](N3-stale-verdict-refuses-a-syn.md). A SYN could be refused although a session was held
 - [N4](N4-test-dials-a-dead-gateway.md). A test dialled a gateway that had died before its first session
 - [N9](N9-new-socket-outlives-a-closed-peer.md). A new socket waits for minutes if its peer closes before it has caught up
-- [N11](N11-old-record-delays-a-reset.md). In an outage, an earlier session's record keeps a lost peer from its RST
 - [N12](N12-soak-freezes-a-server.md). The soak could freeze a standby that had become a server
 - [N14](N14-damage-taken-for-the-original.md). Damage to the nftables rules just after a repair was never repaired
 - [N15](N15-old-releases-do-not-build.md). On a new machine, the tests could not build the earlier releases
@@ -725,11 +777,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Q1](Q1-host-without-timestamps-agrees-sack.md). A host without timestamps agrees SACK, and uploads stall
 - [Q2](Q2-refill-misses-a-deleted-file.md). A refill missed the records that a hung gateway still had in a deleted file
 - [Q3](Q3-dormant-program-takes-made-segments.md). If the daemon dies early in a resize, every segment that the filter makes is lost
-- [Q4](Q4-stalled-state-dir.md). A stalled disk under `state_dir` stopped the daemon's repairs
 - [Q5](Q5-upstream-silences-a-running-server.md). A gateway that could not bind, but had an upstream, silenced the server that had the port
 - [Q6](Q6-fenced-owner-confirms-in-a-deleted-file.md). A fenced owner's confirmation succeeded in a deleted file, and it paid again
 - [Q7](Q7-former-user-confirms-in-the-old-file.md). After a change of `user`, the former user's confirmation succeeded, and it paid again
-- [Q8](Q8-woken-owner-loses-its-records.md). An owner that was fenced just after it had fetched a new file lost its records
 - [Q9](Q9-fenced-owner-confirms-into-its-copy.md). A fenced owner confirmed into its own copy, and paid again
 - [Q10](Q10-accepted-after-an-idle-gateway.md). With the daemon away, connections were accepted after a gateway with no session had gone
 - [Q11](Q11-stranger-on-another-address.md). Another user's listener on another address cost a fallback its SYN cookies
@@ -740,7 +790,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Q24](Q24-prolonged-hold-too-short.md). A prolonged hold does not cover an outage of 20 s
 - [Q25](Q25-connections-outlast-the-outage.md). Connections that were accepted in an outage stayed held after it had been given up
 - [Q26](Q26-guard-misses-older-sockets.md). The guard missed the sessions that were open at an upgrade from 0.3.0
-- [Q27](Q27-link-local-peer-unanswered.md). A link-local terminal waits for 15 minutes after its interface is made again
 - [Q28](Q28-lost-socket-waits-for-retries.md). One absent terminal made every session that lost its socket wait for seconds
 - [Q29](Q29-repairs-beside-a-busy-ruleset.md). The rules were repaired over and over beside a busy user of nftables
 - [Q30](Q30-pacers-probe-frees-the-last-byte.md). lwIP aborts in a paced recovery, with no packet lost
@@ -833,7 +882,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [V21](V21-switch-undone-by-an-absent-terminal.md). gateway-switch took a sound release back because one terminal could not be reached
 - [V23](V23-slow-hand-over-with-absent-terminals.md). Terminals that were switched off made a hand-over outlast the hold time
 - [V24](V24-kept-sessions-take-open-files.md). Sessions that a plain server kept used up its limit on open files
-- [V25](V25-record-crashes-its-reader.md). One record that crashed `on_records` lost every session of its store
 - [V27](V27-switch-outlasts-a-short-hold.md). With a short hold time, gateway-switch kept a release that served nobody
 - [V28](V28-held-output-escapes-max-memory.md). Output for terminals that could not be reached escaped `max_memory`
 - [V29](V29-second-mistake-loses-inherited-steps.md). A second start on an old copy lost the steps that the real store had inherited
@@ -846,7 +894,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [V80](V80-refused-takeover-takes-a-store.md). A refused takeover had already taken the quiet stores
 - [V81](V81-interrupted-switch-cannot-go-back.md). After an interrupted gateway-switch, `--back` failed or started the release before the last
 - [V83](V83-copy-stays-beside-the-gateway.md). A copy with more workers stayed beside the running gateway
-- [V84](V84-half-made-record.md). A kill while a new session's version record was being made reset that session
 - [V87](V87-check-passes-an-unreadable-file.md). `holdfast check` passed a configuration that the packaged daemon could not read
 - [W1](W1-slow-commit-after-outage.md). One slow commit just after a restart loses impatient Linux terminals
 - [W2](W2-zero-tsval-on-syn.md). A peer whose SYN has TSval 0 hangs with no fault
@@ -922,7 +969,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Y113](Y113-paused-input-looks-silent.md). A terminal that keeps sending behind a very slow step gets a read time-out
 - [Z1](Z1-lost-address-prolongs-the-hold.md). If the host has lost the service's address, reachable terminals get no RST when the hold ends
 - [Z2](Z2-absent-terminal-slows-its-worker.md). A terminal that is switched off at a restart slows its worker for 15 minutes
-- [Z3](Z3-kept-byte-delays-a-request.md). The wait for the last byte's ACK delays a request that is written in two parts
 - [Z4](Z4-new-connection-unreachable-at-resume.md). A connection that opened during the outage was reset if its peer was then unreachable for the hold time
 - [Z20](Z20-probe-leaves-by-another-link.md). A second link's default route ends the hold of unreachable terminals
 - [Z21](Z21-standby-link-not-covered.md). A failover to a standby VLAN or macvlan hung every session while the daemon was away
@@ -935,5 +981,3 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [AC1](AC1-silent-release-passes.md). A release that answered nothing was called well
 - [AC4](AC4-throwing-release-loses-every-session.md). On the engine, a release that threw for every message lost every session
 - [FL10](FL10-cut-off-branch-slows-the-rest.md). Terminals that were cut off slowed the recovery of the others
-- [LK1](LK1-bbr-crawls-after-a-splice.md). With BBR on a route, a download crawls for 15 s after a crash
-- [RO5](RO5-zero-window-outlasts-a-balancer.md). A balancer ends a connection after 20 s of zero window

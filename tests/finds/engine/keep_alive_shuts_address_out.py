@@ -3,6 +3,7 @@
 Two processes share a service. A terminal with keep-alives of 6 s is idle on the first, which is killed. It sends no data.
 8 s later another terminal of its address asks the second process. With CONTROL=1 there are no keep-alives.
 """
+import os
 import time
 import kit
 import rig
@@ -15,6 +16,7 @@ class Echo(Handler):
         peer.send(b"ok\\n")
 Server(ServerOptions(listen=sys.argv[1], directory=sys.argv[2], framing=Framing.delimiter(b"\\n")), Echo()).run()
 """
+LIMIT_S = float(os.environ.get("LIMIT_S", 4))
 
 
 def case(host):
@@ -34,7 +36,7 @@ def case(host):
     other, began = rig.connect(), time.monotonic()
     other.sendall(b"pay\n")
     answer = kit.line_from(other, 35)
-    return answer == "ok" and time.monotonic() - began < 4, f"the healthy process's answer after {time.monotonic() - began:.1f} s: {answer}"
+    return answer == "ok" and time.monotonic() - began < LIMIT_S, f"the healthy process's answer after {time.monotonic() - began:.1f} s: {answer}"
 
 
 kit.run(case)
