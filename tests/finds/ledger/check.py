@@ -94,7 +94,9 @@ def examine(d):
             how = "marked" if not late or late.overtaken else "marked, but not the late input"
         else:
             how = "UNMARKED" + ", but for the late input" * bool(late and late.overtaken) + excuse
-        (notes if marked or excuse else found)[f"{kind}: {how}"].append(text)
+        # A step that was already out gets no mark.
+        is_sound = bool(excuse) or marked and (steps or not late or late.overtaken)
+        (notes if is_sound else found)[f"{kind}: {how}"].append(text)
 
     judged.update({"marked overtakings": 0, "unmarked overtakings": 0})
 
