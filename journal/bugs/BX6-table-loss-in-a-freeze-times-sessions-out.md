@@ -20,7 +20,7 @@ All ten were reset, in 3 of 3 runs. Their closed steps said `timed_out` or `gone
 
 **Fix.** When a socket fails, the library already asks the filter about its session. The answer now says whether the entry is still refilled. If so, or if the filter no longer knows the owner, the time-out says nothing of the peer, and the session is resumed.
 
-**What is left.** A race at the thaw can still reset such a session, as `aborted`. A test with one terminal was reset in 2 of about 70 runs on an overloaded machine, both after a freeze that began 4 s before the table loss. Without the fix it was reset in both of two runs. The race has not been traced.
+**What is left.** A race at the thaw can still reset such a session, as `aborted`. A test with one terminal was reset in 2 of about 60 runs on an overloaded machine, both after a freeze that began 4 s before the table loss. Without the fix it was reset in both of two runs. The race has not been traced.
 
 **Test.** In the script all ten terminals were served (one run). The short test is not in the gate, since that race would fail it now and then.
 
