@@ -1,6 +1,6 @@
 # BX5. With `drain = true`, a redial's reversal overtakes a protected payment, and neither is marked
 
-Status: partly fixed
+Status: open
 
 **Found by** an independent test of the core, by a model that had not written it.
 
@@ -18,10 +18,9 @@ All five reversals were handled first, in the same process, and no step had `may
 
 **Script.** `unprotected_redial_overtakes.py`. `BOTH=1` protects neither connection.
 
-**Fix.** With handlers and steps, an unprotected connection asks for its turn like any other. Its entry has the time of its opening. `plain` has no filter to ask.
+**The attempt that was undone.** In 7624bbd6, an unprotected connection of a handler or of steps asked for its turn like any other, by one changed condition in that constructor. The script then held, though not with `BOTH=1`.
+But the kernel acknowledges an unprotected connection's input while it waits. So that input was lost if its terminal reset ([CD2](CD2-waiting-unprotected-payment-is-dropped.md)), and its own reversal could pass it ([CD1](CD1-waiting-unprotected-payment-is-overtaken.md)). Both are worse than this bug.
 
-**What is left.** Nothing waits for the input of an unprotected connection. The filter does not follow its bytes or list it by address, and its entry gives way to any other. An unprotected Stream does not wait either, since it has no version record through which to reach the filter. Neither has been attempted, and the manual now says so.
+**To try.** Such a connection could go ahead at once and be marked. To order it, the worker would have to store its input before the wait, and declare that debt to a filter which does not list unprotected entries by address.
 
-**Test.** `test_an_unprotected_redial_waits_for_a_protected_payment`. The script passes, and still fails with `BOTH=1`.
-
-**Cost.** An unprotected connection has a survey before its first input is read. After a table loss it waits until its worker has joined the new table.
+**Test.** Both variants of the script are expected to fail.

@@ -207,6 +207,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [Z3](Z3-kept-byte-delays-a-request.md). The wait for the last byte's ACK delays a request that is written in two parts
 - [LK1](LK1-bbr-crawls-after-a-splice.md). With BBR on a route, a download crawls for 15 s after a crash
 - [RO5](RO5-zero-window-outlasts-a-balancer.md). A balancer ends a connection after 20 s of zero window
+- [BX6](BX6-table-loss-in-a-freeze-times-sessions-out.md). A table loss under a frozen gateway lets its own keep-alives reset live terminals
 
 ## Fixed
 
@@ -215,7 +216,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [BX1](BX1-close-cuts-a-message-in-two.md). `close()` drops the acknowledged start of a message that is on its way
 - [BX2](BX2-abort-after-close-drops-input.md). A handler's `abort()` after its `close()` drops the input that was acknowledged between them
 - [BX3](BX3-dropped-answer-is-not-listed.md). An answer that a handler's `send()` has dropped is not in `unacknowledged()`, and is no row
-- [BX6](BX6-table-loss-in-a-freeze-times-sessions-out.md). A table loss under a frozen gateway lets its own keep-alives reset live terminals
 - [BX8](BX8-stored-step-misses-the-hang-up.md). After a crash, a stored step has `peer_closed()` false although its terminal's FIN is at the host
 - [BX9](BX9-table-loss-in-a-freeze-makes-requests-young.md). A request that comes after a table loss under a frozen gateway has an age of almost zero
 - [BY1](BY1-failing-commit-is-never-set-aside.md). A message whose COMMIT fails keeps a Stream program in a crash loop, if its row is saved in between

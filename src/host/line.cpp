@@ -55,7 +55,7 @@ Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
       is_protected_(ticket.is_protected()),
       is_established_(!core_.handshaking()),
       input_is_over_(saved.has(store::kEndDelivered | store::kDiscardsInput)) {
-  if (!is_upstream_ && !exchange_.options.plain && saved.input.end() == 0) turn_ = Turn::unasked;
+  if (!is_upstream_ && is_protected_ && saved.input.end() == 0) turn_ = Turn::unasked;
   if (saved.has(store::kWentAhead)) turn_ = Turn::ahead;
   if (saved.has(store::kCameLate)) late_until_ = exchange_.now;
   exchange_.lines[id()] = this;

@@ -292,19 +292,3 @@ def test_a_service_can_drop_what_its_senders_abandoned(rig: Rig, patience: float
     tills.call().ask("later")
     assert "abandoned" not in tills.verbs()
     wait_until(lambda: sum(rig.status()["resets"].values()) >= 3, "the count of resets")
-
-
-@both_kinds
-def test_an_unprotected_redial_waits_for_a_protected_payment(rig: Rig, kind: str) -> None:
-    tills = Tills(rig, kind)
-    first, _ = tills.start(0), tills.start(1)
-    payer = tills.call(0)
-    payer.ask("hello")
-    rig.config_path.write_text(rig.config_path.read_text() + "\ndrain = true\n")
-    rig.cli("reload")
-    first.freeze()
-    payer.say("payment")
-    reverser = send_reversal(tills)
-    first.thaw()
-    reverser.hear()
-    assert tills.verbs() == ["hello", "payment", "reversal"]
