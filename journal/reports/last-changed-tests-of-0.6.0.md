@@ -1,15 +1,16 @@
 # A third reading of the tests that were changed last for 0.6.0
 
-This is a reading by a model that had not written the changes. It follows [the second one](more-changed-tests-of-0.6.0.md), and covers every change to an existing test, checker, script or workload from 768622b8 to 27f5ab68. It also read the new tests of the gate, but not the new scripts in `finds/`. It ran only what is named below, so the other verdicts rest on reading. It found no easing that hides lost data. The first six rows are easings that still stood at the end, and the first of them breaks the rule that a failing fault test is kept. Paths are under `tests/`.
+This is a reading by a model that had not written the changes. It follows [the second one](more-changed-tests-of-0.6.0.md), and covers every change to an existing test, checker, script or workload from 768622b8 to 834c3a93. It also read the new tests of the gate, but not the new scripts in `finds/`. It ran only what is named below, so the other verdicts rest on reading. It found no easing that hides lost data. The first six rows are easings that still stood at the end, and the first of them breaks the rule that a failing fault test is kept. Paths are under `tests/`.
 
 | File | Change | Verdict |
 |---|---|---|
-| `order/test_table_loss.py`, `order/till.cpp` | BX6's new test was deleted in bf2edb2b, after a race in the product had reset its session in 2 of about 60 runs. The account became partly fixed. | **Eased**, and not justified. The test was right, and should stay as an expected failure that may pass. The account describes the race, but at 27f5ab68 the README did not name it, and no test that could fail a run guarded the fix. |
+| `order/test_table_loss.py`, `order/till.cpp` | BX6's new test was deleted in bf2edb2b, after a race in the product had reset its session in 2 of about 60 runs. The account became partly fixed. | **Eased**, and not justified. The test was right, and should stay as an expected failure that may pass. The account and the README describe the race, but no test that could fail a run guards the fix. |
 | The account of BJ3, `finds/engine/keep_alive_shuts_address_out.py` | It went from fixed to partly fixed, after its script had taken 6.0 s against a limit of 4 s. | **Eased.** The limit of 4 s stays as an expected failure, and the account gives the times. Since a1805b53 a second case must hold within 7 s, which catches the original wait of over 35 s. |
 | The accounts of CH2, BY9, BE5 and BN6, and `finds/test_finds.py` | The first two went from fixed, and the others from open, to partly fixed. BP6 and four other bugs joined those whose scripts may pass by chance. | **Eased.** Whether these scripts hold or not, they no longer fail a run. Each of the four fixes has a test in the gate. BU2, BW2 and TL5 were in the same state, until 7f27d1d7 required the scripts of their fixed parts to hold. |
 | `finds/ledger/check.py`, `finds/ledger/switch.cpp` | The load records marks. An overtaking with `may_overtake` is only a note, and one without it is a breach. | Stricter for input that is paused or still in its terminal, where any overtaking was only a note. **Eased** for the rest. A mark is the documented outcome, but the checker does not ask whether it had a cause, and on steps a late input that lacks its own mark is only a note. With handlers that is a breach since bf2edb2b. |
 | `engine/checker.cpp` | A reset is excused if a handler without `on_close` has closed the session, and 16 KiB of input are in its row. | **Eased**, and justified by BV4, as the next section says. |
 | `java/Forms.java`, `java/Tasks.java`, `java/Totals.java`, `java/test_netty_fields.py`, `java/test_netty_stored.py`, `finds/netty/broadcast_with_a_changed_part.py` | Tests for BQ8, BY5 and BY9 were added, and then removed or cut back when their fixes were undone. The rule `aliases` now requires that a shared record is rewritten. | **Eased** against those additions, but not against 768622b8. Each account is open or partly fixed again, and has a script that shows what is left. The rule `aliases` asserts the remainder of BY9, so a cure will have to change it. |
+| `order/test_connections.py` | BX5's new test went with its fix, which 834c3a93 undid. | Justified, since that fix could lose input. The account is open again, the README lists it, and both cases of its script must fail. |
 | The accounts of 27 older bugs, such as D4, K19 and Z3 | They went from fixed to partly fixed. | No script is excused by that, since none of them had one in the index. Their tests in the gate are the same. |
 | The accounts of BJ9 and KB10 | They went from partly fixed to fixed. | Stricter, since a fixed bug's script must hold. |
 | `finds/engine/old_answers_end_a_backlog.py`, `finds/engine/records_end_a_backlog.py`, `finds/engine/resize_after_loss_resets_idle_terminals.py` | Each has its last line back. | Stricter. They had run nothing, and had always passed. |
