@@ -22,6 +22,6 @@ All ten were reset, in 3 of 3 runs. Their closed steps said `timed_out` or `gone
 
 **What is left.** A race at the thaw can still reset such a session, as `aborted`. A test with one terminal was reset in 2 of about 60 runs on an overloaded machine, both after a freeze that began 4 s before the table loss. Without the fix it was reset in both of two runs. The race has not been traced.
 
-**Test.** In the script all ten terminals were served (one run). The short test is not in the gate, since that race would fail it now and then.
+**Test.** In the script all ten terminals were served (one run). `test_a_socket_that_times_out_before_its_adoption_is_resumed` is expected to fail when it meets that race, and otherwise passes. In 76 runs under `.ci/repeat` it met it three times.
 
 **Cost.** A peer that had really gone just then is found out by its next socket.

@@ -2,8 +2,9 @@
 import time
 
 import pytest
+from harness import wait_until
 from harness.rig import Rig
-from test_connections import every_kind, send_reversal
+from test_connections import both_kinds, every_kind, send_reversal
 from tills_and_book import Tills
 
 
@@ -67,3 +68,17 @@ def test_a_reset_connection_that_owes_nothing_holds_nobody_back(rig: Rig) -> Non
     rig.wait_status(live=0)
     rig.drop_state()
     assert tills.call(1).ask("later")[0] == "later"
+
+
+@pytest.mark.xfail(raises=ConnectionError, reason="BX6: a race at the thaw can reset the session")
+@both_kinds
+def test_a_socket_that_times_out_before_its_adoption_is_resumed(rig: Rig, kind: str) -> None:
+    rig.env["KEEP_ALIVE"] = "1"
+    tills = Tills(rig, kind)
+    till, caller = tills.start(), tills.call()
+    caller.ask("hello")
+    till.freeze()
+    rig.drop_state()
+    wait_until(lambda: not rig.net.host.run("ss", "-Htn", "state", "established"), "the time-out")
+    till.thaw()
+    assert caller.ask("payment")[0] == "payment"

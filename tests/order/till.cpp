@@ -16,6 +16,8 @@
 // While the file DIR.stalled exists, a save is written and does not return, and prints "stalled".
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -243,6 +245,11 @@ int main(int argc, char** argv) {
     shows_marks = true;
   }
   options.plain = getenv("PLAIN") != nullptr;  // NOLINT(concurrency-mt-unsafe): as above.
+  if (getenv("KEEP_ALIVE") != nullptr) {       // NOLINT(concurrency-mt-unsafe): as above.
+    for (const int name : {TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_KEEPCNT}) {
+      options.socket_options.push_back({IPPROTO_TCP, name, name == TCP_KEEPCNT ? 2 : 1});
+    }
+  }
   if (argc > 5) options.upstreams = {holdfast::Address::parse(argv[5])};
   if (std::string_view(argv[1]) == "streams") {
     std::cerr << "ready\n";
