@@ -34,11 +34,16 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | BV | Trials of the gate, and loads after those fixes |
 | BX, BY, BZ | Eighth tests of [the core](../reports/core-eighth-test.md), [the clients](../reports/clients-eighth-test.md) and [the operator's tools](../reports/operators-tools-eighth-test.md) |
 | CA, CB, CC | Tests of the fixes that followed, to [the store and order](../reports/last-fixes-of-store-and-order.md), [the engine](../reports/last-fixes-of-the-engine.md) and [the clients and tools](../reports/last-fixes-of-clients-and-tools.md) |
+| CD, CF | A test of [the very last fixes](../reports/very-last-fixes-of-0.6.0.md), and [a check of a record after them](../reports/record-check-of-0.6.0.md) |
 | DB | A reading of the debts between stores |
 | N | The simulation, the test suite, and readings by those who made the fixes |
 
 ## Open
 
+- [CD3](CD3-drain-miscounts-an-answer-in-parts.md). A drain cuts off a second answer if `on_input` sends the first in two parts
+- [CD4](CD4-quiet-switch-leaves-a-bad-release.md). On a host with no sessions, `gateway-switch` leaves a release that crashes at its takeover
+- [CF1](CF1-rows-stop-after-a-table-loss-and-a-crash.md). A table loss and then a crash make due rows 15 s late
+- [CF2](CF2-lost-segment-lets-a-reversal-pass.md). A reversal passes a payment that the path has lost, with no mark
 - [BV5](BV5-peer-that-was-asked-once-counts-as-silent.md). A terminal that is probed only once counts as silent, and a row is marked without need
 - [BX4](BX4-kill-in-a-stall-cuts-a-time-out.md). After a kill in a stall of the disk, a time-out runs 1 s after its request has left, with no mark
 - [BY5](BY5-restart-revives-a-sign-on-time-out.md). In Netty, a restart closes signed-on terminals whose time-out has captured an object that is no longer kept
@@ -98,11 +103,11 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 - [V85](V85-takeover-after-an-upgrade.md). A takeover after the daemon's upgrade from 0.3.0 resets the connections that were being accepted
 - [Y25](Y25-later-sigbus-handler.md). A truncated file of version records still kills a program that blocks SIGBUS or handles it later
 - [AC3](AC3-short-queue-loses-sessions-after-the-return.md). Impatient terminals behind a short queue are lost after the gateway's return
+- [BX5](BX5-unprotected-redial-overtakes.md). With `drain = true`, a redial's reversal overtakes a protected payment, and neither is marked
 
 ## Partly fixed
 
 - [BV3](BV3-slow-redial-loses-its-mark.md). A redial that is slow to speak passes a silent terminal with no mark
-- [BX5](BX5-unprotected-redial-overtakes.md). With `drain = true`, a redial's reversal overtakes a protected payment, and neither is marked
 - [BX7](BX7-hang-in-a-dial-resets-the-link.md). A worker that hangs while it dials has its new link to the upstream reset
 - [BY7](BY7-search-for-captures-gives-up-in-silence.md). In Netty, a captured object is empty after a restart if it is in a long array or a shared map
 - [BY9](BY9-restart-still-rewrites-a-setting.md). In Netty, a restart still writes a session's stored object into the program's settings, if they are of its own class
@@ -211,6 +216,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 ## Fixed
 
+- [CD1](CD1-waiting-unprotected-payment-is-overtaken.md). An unprotected payment now waits for its turn, and its own reversal passes it with no mark
+- [CD2](CD2-waiting-unprotected-payment-is-dropped.md). An unprotected payment is acknowledged while it waits for its turn, and a reset then drops it
 - [BV4](BV4-simulation-fails-a-reset-after-a-close.md). The engine's simulation fails the reset of a terminal that sends 16 KiB after a close
 - [BV7](BV7-silent-peers-are-waited-for-in-turn.md). After a crash, the silent terminals of one address are waited for in turn
 - [BX1](BX1-close-cuts-a-message-in-two.md). `close()` drops the acknowledged start of a message that is on its way
