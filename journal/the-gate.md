@@ -70,5 +70,17 @@ The slots of the other groups are unchanged. In one trial each, 68 slots for `or
 
 [A second reader](reports/store-fixes-of-0.6.0.md) found the assertions unchanged, and the time bounds of the two `test_records` files slightly looser.
 
-**Not done yet.** The existing tests have not been swept with the new delays. The search also named, by reading alone, seven cases that sleep in place of an event and six that act on a log line. Those are unchanged.
+The search also named, by reading alone, seven cases that sleep in place of an event and six that act on a log line. Those are unchanged.
 [An earlier search](searching-for-chance-failures.md) had missed all of this.
+
+## The sweep
+At ef6499bb, 108 of the 217 kernel files outside the timed and heavy groups were run with `--runs late=1,commands=2,kills=1,starved=1`, in a random order, on a machine whose load was 40 to 150. **The other 109 have not been swept.**
+Of about 7,600 runs, one failed, and `install.test_install` did not finish in 25 minutes.
+
+The failure was a starved run of `test_both_directions_are_rebuilt_there_with_any_options`, which moves gigabytes. Its capture shows no attempt to resume until 65 s after the crash, when the hold of 60 s had ended.
+The test checks its capture between the crash and the restart, which is the likely delay, but that was not confirmed. The test is unchanged.
+
+## The scripts of the finds
+The whole group `finds` was first run at ef6499bb, on that busy machine. Of 417 cases, 355 passed, 23 failed as expected, 29 of partly fixed or chance bugs passed, and ten failed.
+One was a bug that had come back ([BV7](bugs/BV7-silent-peers-are-waited-for-in-turn.md)), and two were remainders of BJ3 and BL2. The other seven could not stage their cases, for a wrong path, a race with a log, or a refusal that the fix had added. All of those were mended.
+Three of the ten had never been able to run, so an index line that nobody runs proves nothing.

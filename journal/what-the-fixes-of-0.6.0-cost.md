@@ -46,3 +46,21 @@ Every recovery of `wan.toml` from the long outage still misses its required 1.09
 That run, the first in each row, waited 331 s in all for its virtual processors, and the others from 106 to 238 s.
 
 Five runs of `estate.toml` at that commit, on another quiet machine, lost no session. Their resume p99.9 was 0.53 to 0.68 s.
+
+## After the last fix (1675cdca)
+
+Four scenarios ran five times each, in turn with 0.5.0. None of the forty runs lost a session or broke a promise. [The manual](../docs/performance.md#060) has the medians.
+
+| | 0.5.0 | 1675cdca |
+|---|---|---|
+| `tollgate.toml`: resume p99.9 of the worst fault, in seconds | 0.78, 0.55, 0.51, 0.54, 0.60 | **1.13**, 0.53, 0.57, 0.68, 0.74 |
+| `tollgate.toml`: CPU seconds per Gbit | 5.98, 5.19, 5.57, 5.81, 4.85 | 5.06, 6.08, 5.99, 6.05, 6.07 |
+| `wan.toml`: resume p99.9 after 4 s | 0.72, 0.85, 0.83, 0.75, 0.73 | 0.98, 0.93, 0.93, 1.01, 0.97 |
+| `wan.toml`: resume p99.9 after 20 s | 0.98, **1.47, 1.10**, 0.97, 1.01 | **1.31, 1.23, 1.30, 1.31, 1.28** |
+| `failover.toml`: the worst stall p99.9 | **1.43**, 0.28, 0.26, 0.22, 0.23 | 0.82, 0.57, 0.23, 0.84, 0.29 |
+| `failover.toml`: the worst session | 1.43, 0.28, 0.26, 0.23, 0.24 | 1.31, 0.57, 1.20, 0.84, 0.29 |
+| `estate.toml`: resume p99.9 of the worse fault | 0.67, 0.64, 0.64, 0.63, 0.63 | 0.67, 0.66, 0.75, 0.64, 0.66 |
+| Seconds spent waiting for virtual processors | 638, 95, 74, 22, 82 | 406, 14, 25, 369, 32 |
+
+So the fixes cost about 4% more CPU over all four, and 0.2 to 0.3 s in each recovery on the shared link. The host's other tenants explain some of the worst runs, but not the stalls of 0.57 s and 1.20 s in the second and third
+runs of `failover.toml`. Those have not been traced.

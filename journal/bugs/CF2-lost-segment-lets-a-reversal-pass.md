@@ -11,4 +11,4 @@ Status: open
 **What could be done.** If nothing of the payment has arrived, only a probe of each of the address's connections at every dial could show it, and a NAT may answer such a probe with a RST. If a later segment has shown the hole, the redial could be marked. Neither has been tried.
 The example switches keep a reversal that finds no payment, and refuse that payment later, which also covers this case.
 
-**Test.** `tests/finds/ledger/load.py seed=88107` had 5 and 7 of them in two runs, and fails for them.
+**Test.** `lost_segment_lets_reversal_overtake.py` runs the load with seed 88107, and is expected to fail.

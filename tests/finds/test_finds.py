@@ -12,7 +12,7 @@ ROOT = HERE.parents[1]
 ACCOUNTS = {path.name.split("-")[0]: path.read_text() for path in ROOT.glob("journal/bugs/*-*.md")}
 LIMIT_S = 900
 # Random loss or the machine's speed can hide these bugs, so their cases may also pass.
-BY_CHANCE = set("AC3 AD7 BB6 BJ6 BP6 BW2 CF1 CH1 CH2 CL14 CO10 CO12 CW1 "
+BY_CHANCE = set("AC3 AD7 BB6 BJ6 BP6 BW2 CF1 CF2 CH1 CH2 CL14 CO10 CO12 CW1 "
                 "EN3 FR11 KB34 LG4 LG7 LG11 OP5 TL6".split())
 
 
