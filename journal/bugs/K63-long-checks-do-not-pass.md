@@ -22,3 +22,5 @@ No trial had a wrong byte, an early ACK, a lost record or a payment made twice. 
 finished when the trial ended, which fits [K34](K34-corked-peer-waits.md). Three trials had [N110](N110-new-connections-reset-after-the-hold.md).
 
 **Test.** The audit and the simulation are themselves the tests. Each bug that they still find has its own account.
+
+At 1675cdca, with the fresh seed 583330, five of 47 trials were clean. [CF3](CF3-first-requests-wait-at-a-shared-address.md) has that run.

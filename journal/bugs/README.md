@@ -40,6 +40,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 ## Open
 
+- [CF3](CF3-first-requests-wait-at-a-shared-address.md). At a shared address, first requests often wait 3 to 7 s
 - [CD3](CD3-drain-miscounts-an-answer-in-parts.md). A drain cuts off a second answer if `on_input` sends the first in two parts
 - [CD4](CD4-quiet-switch-leaves-a-bad-release.md). On a host with no sessions, `gateway-switch` leaves a release that crashes at its takeover
 - [CF1](CF1-rows-stop-after-a-table-loss-and-a-crash.md). A table loss and then a crash make due rows 15 s late

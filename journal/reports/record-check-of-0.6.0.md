@@ -73,3 +73,14 @@ The run at ef6499bb with no uploader had 6,690 breaches of P-store-2. Its log sh
 - The cause of CF1.
 - A start on a full disk left a copy out at once at ef6499bb, where P-store-4 says 2 s. The new build's runs of that plan had no such breach.
 - With `"detect"`, new connections waited over 9 s after a restart, in both builds.
+
+## Runs that were added at 1675cdca
+
+These were not made by that tester. They ran side by side.
+
+- **The ledger at 60,000 terminals,** with the fresh seed 615145, failed. Of 362,498 requests none was lost or handled twice. One terminal's two payments were overtaken with no mark, and five more were excused for loss on the path. Thirty-five deadlines were over 6 s late.
+  The load's own wire could not keep up and lost 383,846 packets, so those overtakings may be [CF2](../bugs/CF2-lost-segment-lets-a-reversal-pass.md). They were not traced. It marked 1,197 deadlines and 816 inputs with `may_overtake`, and 38,388 inputs with `overtaken`.
+- **The audit** is in [CF3](../bugs/CF3-first-requests-wait-at-a-shared-address.md).
+- **The finders' scripts for 0.5.0 and earlier, as they were first written,** held in 399 of 429 cases. Fourteen of the others are known issues: AA3, CL9, CL10, CO1, CO11, D2, K17, K33, K34, NT16, R4, RG1, RO5 and SR6. RO6 fails at 0.5.0 in the same way.
+  The scripts of CL8, NT3 and TL3 have since been mended. C10, S4, KB17 and NT25 seem to expect what was changed on purpose: an early reset, a time-out that passes an upstream's step, and a rollback with no option.
+  E2, E5, E9, O3, O7, D1, K16 and V20 could not stage their cases. In K16 the cause was the new refusal of an empty directory, and the others were not traced. Those of D1, E2, E5, E9, O3 and K16 were seen to hold at 0.5.0.
