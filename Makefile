@@ -56,6 +56,10 @@ CLANG = -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
 
 all: build
 
+# The builds for tests share a compiler cache, which serves every clone of the repository.
+build build-asan build-tsan build-clang releases: export CMAKE_CXX_COMPILER_LAUNCHER = \
+  env;CCACHE_BASEDIR=$(CURDIR);CCACHE_NOHASHDIR=1;ccache
+
 dependencies:
 	@tools/install-packages
 
