@@ -6,6 +6,7 @@
 #include <ranges>
 #include <unordered_set>
 
+#include "base/phases.hpp"
 #include "holdfast/store_marks.hpp"
 #include "host/capacity.hpp"
 #include "host/line.hpp"
@@ -105,6 +106,7 @@ void Resumer::step() {
   if (next_ >= waiting_end_) finish_waiting();
   if (waiting_end_ == kNone && stage_ == Stage::waiting) {
     stage_ = Stage::idle;
+    phases::reach(phases::Phase::waiting, next_);
     start_.siblings.set_behind(false);
   }
   if (next_ == round_.size()) end_round();
@@ -242,6 +244,7 @@ void Resumer::retry(std::uint64_t id, const std::string& cause) {
 }
 
 void Resumer::end_round() {
+  if (is_first_round()) phases::reach(phases::Phase::all);
   if (!round_.empty() && (is_first_round() || retries_.empty())) {
     std::string summary;
     for (const auto& [cause, count] : setbacks_) summary += fmt::format("; {} {}", count, cause);

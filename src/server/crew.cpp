@@ -173,6 +173,7 @@ Assignment Crew::assignment_for(const Slot& slot) const {
   return {std::move(options),
           {.undivided_memory = memory_budget(options_),
            .siblings = siblings_.seen_by(slot.store),
+           .asked_at = std::max(slot.start_at, made_at_),
            .new_store_id = slot.id,
            .pulse = slot.pulse},
           tell};

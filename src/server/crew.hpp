@@ -85,6 +85,7 @@ class Crew {
   const Handler& handler_;
   const Log& log_;
   unsigned workers_;
+  Time made_at_ = host::Clock::now();
   std::vector<Slot> slots_;
   std::vector<pid_t> dumping_;  // Workers that have been replaced, and are still dumping core.
   Siblings siblings_ = Siblings::share();

@@ -68,6 +68,7 @@ class Acquisition {
       : options_(options), log_(log), mailbox_(mailbox), role_(role) {}
 
   std::optional<Tenure> run() {
+    phases::reach(phases::Phase::fork);
     // A worker that the daemon refuses must leave no files that the right user cannot open.
     if (role_.on_standing_by && !is_store(options_.directory))
       observe(options_, role_.new_store_id);
@@ -85,9 +86,10 @@ class Acquisition {
                       : store::prepare_directory(*lease_, keys_of(options_), role_.new_store_id));
     if (!await_sessions(waited)) return std::nullopt;
     spare_heap_.release();
+    phases::reach(phases::Phase::lease);
     return Tenure{std::move(lease_),      std::move(*owner_),      std::move(follower_),
                   std::move(spare_heap_), std::move(predecessor_), waited,
-                  accepts_loss_};
+                  accepts_loss_,          std::move(timetable_)};
   }
 
  private:
@@ -108,6 +110,7 @@ class Acquisition {
       const pid_t holder = watch_->process();
       watch_->wait(kFollowingGap);
       if (mailbox_.stopped()) break;
+      timetable_->restart();
       if (!watch_->is_held()) {
         // A worker ends when it gives its store up. Another program may have more to do.
         const pid_t ending = role_.on_standing_by ? holder : watch_->dying_process();
@@ -256,6 +259,8 @@ class Acquisition {
   const Log& log_;
   const Mailbox& mailbox_;
   const Role& role_;
+  std::unique_ptr<phases::Timetable> timetable_ =
+      std::make_unique<phases::Timetable>(role_.asked_at.value_or(Clock::now()));
   std::optional<store::Lease::Watch> watch_;
   watch::Watchdog watchdog_{kSupervisorsTurn};
   std::unique_ptr<store::Follower> follower_;

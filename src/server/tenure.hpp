@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/phases.hpp"
 #include "holdfast/owner.hpp"
 #include "holdfast/server.hpp"
 #include "server/dying.hpp"
@@ -70,6 +71,7 @@ struct Tenure {
   std::unique_ptr<Confinement> predecessor;
   bool handed_over = false;  // The last holder was serving until a moment ago.
   bool accepts_loss = false;
+  std::unique_ptr<phases::Timetable> timetable;  // Until every session has been tried.
 };
 
 }  // namespace holdfast::server

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -25,6 +26,8 @@ struct Role {
   std::uint64_t undivided_memory = 0;  // What options.max_memory is a share of, if anything.
   Siblings siblings;
   bool takes_steps = false;
+  // When the supervisor began to start it.
+  std::optional<std::chrono::steady_clock::time_point> asked_at;
   std::uint64_t new_store_id = random_id();  // In case there is no store yet.
   std::shared_ptr<watch::Pulse> pulse = std::make_shared<watch::Pulse>();
   std::recursive_mutex* callbacks = nullptr;  // Held for each, if the process has several shards.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "base/phases.hpp"
 #include "store/directory.hpp"
 
 namespace holdfast::store {
@@ -48,6 +49,7 @@ Store::Store(const Lease& lease, const Gate& gate, Recovered& found, const Keys&
       log_started_at_(Clock::now()) {
   space_ = PieceSpace(writer_.length(kPiecesFile));
   continue_from(found);
+  phases::reach(phases::Phase::rewrite);
   last_change_ = header_.sequence;
   encoder_.emplace(cipher_, space_, std::move(found.last_ids));
   records_.emplace(writer_.directories(), id(), cipher_, std::move(found.records), writer_);
@@ -82,6 +84,7 @@ void Store::continue_from(Recovered& found) {
 
   // The page cache may show a batch that never reached the disk: its writer was killed ahead of
   // the sync, or the sync failed and left the pages clean. Only writing it again settles both.
+  const phases::Spell on_disk(phases::Activity::disk);
   if (!noted) writer_.drop_cached_pages(job_->log);
   job_->needed_lengths.fill(UINT64_MAX);
   writer_.start(job_);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/phases.hpp"
 #include "store/copy_choice.hpp"
 #include "store/directory.hpp"
 #include "store/disk_reader.hpp"
@@ -71,7 +72,11 @@ std::optional<Survey> survey_quickly(Copies& copies, std::uint64_t store_id, Cip
   const bool alone = std::ranges::none_of(twins, &Copy::is_readable);
   Survey result;
   const auto read = [&] {
-    result.found = read_store(own.directory.get(), store_id, cipher, follower);
+    {
+      const phases::Spell on_disk(phases::Activity::disk);
+      result.found = read_store(own.directory.get(), store_id, cipher, follower);
+    }
+    phases::reach(phases::Phase::read);
   };
   if (alone) {
     if (own.directory) read();
@@ -81,6 +86,7 @@ std::optional<Survey> survey_quickly(Copies& copies, std::uint64_t store_id, Cip
   if (std::ranges::any_of(copies.all, &Copy::half_made)) return std::nullopt;
   if (own.is_readable()) Copies::attempt(own, read);
   if (!own.is_readable() || damage_in(result.found) > 0) return std::nullopt;
+  const phases::Spell on_disk(phases::Activity::disk);
   for (Copy& twin : twins) {
     bool needless = false;
     Copies::attempt(twin, [&] { needless = adds_nothing(twin, own, result.found, assess); });
@@ -182,6 +188,7 @@ class LoadedCopy {
 
 Survey survey_fully(Copies& copies, std::uint64_t store_id, Cipher& cipher,
                     const Assessor& assess) {
+  const phases::Spell on_disk(phases::Activity::disk);
   std::deque<LoadedCopy> loaded;
   for (Copy& copy : copies.all) {
     if (!copy.is_readable()) continue;
@@ -254,6 +261,7 @@ Survey survey(Copies& copies, std::uint64_t store_id, const Keys& keys, const As
     if (twin.sound) result.found.twin_births = births_of(twin.directory.get());
   }
   result.record_patches = reconcile_runs(result.found.records, copies, store_id, cipher);
+  phases::reach(phases::Phase::mirror);
   return result;
 }
 

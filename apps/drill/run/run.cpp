@@ -5,6 +5,7 @@
 
 #include "report/live_view.hpp"
 #include "report/timeline.hpp"
+#include "report/workers.hpp"
 #include "run/faults.hpp"
 #include "run/readings.hpp"
 #include "run/soak.hpp"
@@ -107,6 +108,7 @@ Json play(Rig& rig, Faults& faults, FirstError& error) {
   }
   add_mishaps(result, rig, faults.incidents());
   add_growth(result, holdings);
+  add_workers(result, rig.gateway.log().since(0), board.start);
   result["logs"] = {{"gateway", rig.gateway.log().tail()}, {"daemon", rig.daemon.log().tail()}};
   return result;
 }
