@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "big_endian.hpp"
-#include "rig/addresses.hpp"
+#include "rig/flows.hpp"
 
 namespace drill {
 namespace {
@@ -38,7 +38,8 @@ TEST(Packet, ShowsItsFlowAndItsHighestSackEdge) {
   const Bytes frame = frame_with(0);
   const Packet packet = *Packet::parse(frame);
   const End to = packet.destination();
-  EXPECT_EQ(source_of(*flow_of(to.net, to.host, to.port), false).to_string(), "198.19.3.9:1025");
+  EXPECT_EQ(source_of(*Flows().find(to.net, to.host, to.port), false).to_string(),
+            "198.19.3.9:1025");
   EXPECT_EQ(packet.segment().ack, 50U);
   EXPECT_EQ(packet.segment().highest_ack, 70U);
 }

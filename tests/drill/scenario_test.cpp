@@ -44,6 +44,13 @@ TEST(Scenario, MistakesAreRefusedWithFileAndLine) {
       {"[[fault]]\nat_s = 1\nkind = 'kill'\nstore = 'old-copy'", "6: store needs a copy-store"},
       {"[[fault]]\nat_s = 1\nkind = 'blackout'\nfor_s = 1\nclasses = ['b']", "7: classes must be"},
       {"[bottleneck]\nqueue = 0", "4: queue must be a whole number"},
+      {"arrivals = 'late'", "3: arrivals must be one of poisson, even, together"},
+      {"opens_at_s = 6", "3: opens_at_s must be a number from 0 to 5"},
+      {"patience_s = 0", "3: patience_s must be a number"},
+      {"[gateway]\ncores = 17", "4: cores must be a whole number from 1 to 16"},
+      {"[[fault]]\nat_s = 1\nkind = 'kill'\nsignal = 'hup'", "6: signal must be one of"},
+      {"[[fault]]\nat_s = 1\nkind = 'upgrade'\nsignal = 'abort'", "6: unknown key"},
+      {"[[fault]]\nat_s = 1\nkind = 'kill'\nsignal = 'abort'\nfork = true", "6: signal cannot"},
       {"count = = 1", "3: "}};
   for (const auto& [text, error] : cases)
     EXPECT_THAT(error_of(text), HasSubstr("bad.toml:" + error));

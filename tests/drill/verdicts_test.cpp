@@ -22,6 +22,21 @@ TEST(Verdicts, PromiseOneDoesNotHoldIfNothingWasJudged) {
   EXPECT_TRUE(passed(describe()));
 }
 
+TEST(Verdicts, LeavingExcusesOnlyWhatIsSentAfterwards) {
+  const auto board = map_shared<Board>();
+  const Flow flow{.number = 7};
+  board->classes[0].endings.at(static_cast<std::size_t>(Ending::left)).add("");
+  board->departures.add({.flow = flow, .time = 2 * kSecond});
+  const auto with_reset_at = [&](Nanos time) {
+    WireFindings wire;
+    wire.disturbances[flow.key()] = {.time = time, .is_reset = true};
+    return describe_run({{}, *board, {}, {{}, {}}, {}, &wire});
+  };
+  EXPECT_EQ(with_reset_at(3 * kSecond)["promise_violations"], 0);
+  EXPECT_EQ(with_reset_at(3 * kSecond)["sessions_lost"], 0);
+  EXPECT_EQ(with_reset_at(kSecond)["promises"][2]["violations"], 1);
+}
+
 // How many of the exits are left over when these faults all last from 0 to 1 s.
 std::size_t left_over(const std::vector<Exit>& exits, const std::vector<FaultKind>& kinds) {
   static const auto mark = map_shared<Mark>();

@@ -7,7 +7,7 @@ namespace drill {
 void AckChecker::add_syncs(std::span<const Synced> entries) {
   pending_.insert(pending_.end(), entries.begin(), entries.end());
   for (const Synced& entry : entries) {
-    const auto flow = flow_of(entry.peer_tail[0], entry.peer_tail[1], entry.peer_port);
+    const auto flow = plan_.find(entry.peer_tail[0], entry.peer_tail[1], entry.peer_port);
     if (flow && !std::exchange(ledgers_[flow->key()].stored, true)) ++stored_;
   }
   std::ranges::sort(pending_, {}, &Synced::time);
@@ -15,7 +15,7 @@ void AckChecker::add_syncs(std::span<const Synced> entries) {
 
 void AckChecker::apply(const Synced& entry) {
   const std::pair id(entry.store, entry.session);
-  if (const auto flow = flow_of(entry.peer_tail[0], entry.peer_tail[1], entry.peer_port)) {
+  if (const auto flow = plan_.find(entry.peer_tail[0], entry.peer_tail[1], entry.peer_port)) {
     flows_[id] = *flow;
   }
   const auto found = flows_.find(id);

@@ -14,6 +14,8 @@ namespace drill {
 // Promise 1: no segment acknowledges more of a flow than a sync had made durable by then.
 class AckChecker {
  public:
+  explicit AckChecker(Flows flows = {}) : plan_(std::move(flows)) {}
+
   // Takes a sync into account from its own time on. It must be here before any later sighting.
   void add_syncs(std::span<const Synced> entries);
   // Sightings come in order of time. Returns what was wrong, once for each flow, or nothing.
@@ -34,6 +36,7 @@ class AckChecker {
 
   void apply(const Synced& entry);
 
+  Flows plan_;
   std::deque<Synced> pending_;  // By time.
   absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, Flow> flows_;
   absl::flat_hash_map<std::uint32_t, Ledger> ledgers_;

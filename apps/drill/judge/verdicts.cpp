@@ -45,6 +45,20 @@ Verdict judge_streams(const Board& board) {
   return verdict;
 }
 
+// A terminal's FIN may wait behind its data, so the router cannot tell when it left. What was sent
+// to it before then is judged as if it had stayed to see it.
+void excuse_departures(const Board& board, const WireFindings& wire, Excuses& excuses,
+                       absl::flat_hash_set<std::uint32_t>& excused) {
+  for (const Loss& departure : board.departures.listed()) {
+    const auto found = wire.disturbances.find(departure.flow.key());
+    if (found == wire.disturbances.end()) continue;
+    const auto& disturbance = found->second;
+    if (disturbance.time >= departure.time || (disturbance.is_reset && excuses.charge(departure))) {
+      excused.insert(departure.flow.key());
+    }
+  }
+}
+
 // The router and the terminals mostly see the same incidents, so the larger count stands.
 void charge_disturbances(Verdict& verdict, const WireFindings& wire,
                          const absl::flat_hash_set<std::uint32_t>& excused) {
@@ -78,7 +92,10 @@ std::array<Verdict, 4> judge(const Scenario& scenario, const Board& board, const
       excused.insert(loss.flow.key());
     }
   }
-  if (wire != nullptr) charge_disturbances(stalls, *wire, excused);
+  if (wire != nullptr) {
+    excuse_departures(board, *wire, excuses, excused);
+    charge_disturbances(stalls, *wire, excused);
+  }
   return {judge_acknowledgments(wire), judge_streams(board), stalls, resets};
 }
 

@@ -37,7 +37,8 @@ void WireJudge::see(const Sighting& sighting) {
     findings_.early_acks.add(describe(wrong));
   }
   if (const std::string wrong = silence_.see(sighting); !wrong.empty()) {
-    findings_.disturbances[sighting.flow.key()] = {sighting.time, describe(wrong)};
+    findings_.disturbances[sighting.flow.key()] = {sighting.time, describe(wrong),
+                                                   (sighting.segment.flags & kRst) != 0};
   }
   if (scenario_.classes.at(sighting.flow.class_index).tcp.user_timeout_s > 0) {
     findings_.zero_windows.see(sighting);

@@ -17,6 +17,7 @@ struct WireFindings {
   struct Disturbance {
     Nanos time = 0;
     std::string description;
+    bool is_reset = false;
   };
 
   Examples early_acks;
@@ -48,7 +49,7 @@ class WireJudge {
   const Board& board_;
   DelayLine& line_;
   Watcher& watcher_;
-  AckChecker acks_;
+  AckChecker acks_{line_.flows()};
   SilenceChecker silence_{scenario_.gateway.tls != TlsVersion::none};
   PacketSorter sorter_;
   std::deque<Sighting> retries_;  // Those of the last second.

@@ -91,13 +91,13 @@ class DelayLine::Lane {
     const End terminal = from_gateway ? packet.destination() : packet.source();
     if (terminal.net >= ends_.classes.size()) return;
     const Nanos time = now();
-    if (const auto flow = flow_of(terminal.net, terminal.host, terminal.port)) {
-      note({time, *flow, packet.segment(), from_gateway});
-    }
-    const Link& link = *line_.current_.at(terminal.net).load(std::memory_order_acquire);
-    Way& way = (from_gateway ? to_terminals_ : to_router_).at(terminal.net);
+    const auto flow = line_.flows_.find(terminal.net, terminal.host, terminal.port);
+    if (flow) note({time, *flow, packet.segment(), from_gateway});
+    const std::size_t class_index = flow ? flow->class_index : terminal.net;
+    const Link& link = *line_.current_.at(class_index).load(std::memory_order_acquire);
+    Way& way = (from_gateway ? to_terminals_ : to_router_).at(class_index);
     if (link.loss_percent >= 100) return;
-    const NarrowLinks& branches = line_.branches(terminal.net);
+    const NarrowLinks& branches = line_.branches(class_index);
     const std::size_t branch = branches.empty() ? 0 : terminal.host % branches.size();
     const bool narrow = line_.narrow_ && !(line_.shared_.empty() && branches.empty());
     if (packet.is_tcp() && (narrow || harms_segments(link))) {
@@ -166,7 +166,7 @@ class DelayLine::Lane {
   std::vector<Sighting> sightings_;
 };
 
-DelayLine::DelayLine(const Scenario& scenario, const std::vector<LaneEnds>& ends) {
+DelayLine::DelayLine(const Scenario& scenario, const Network& network) : flows_(network.flows()) {
   for (std::size_t i = 0; i < scenario.classes.size(); ++i) {
     const TrafficClass& traffic = scenario.classes[i];
     set_link(i, traffic.link);
@@ -175,7 +175,7 @@ DelayLine::DelayLine(const Scenario& scenario, const std::vector<LaneEnds>& ends
     }
   }
   if (scenario.bottleneck) shared_.push_back(std::make_unique<NarrowLink>(*scenario.bottleneck));
-  for (const LaneEnds& lane_ends : ends) {
+  for (const LaneEnds& lane_ends : network.lanes()) {
     const Random random(scenario.seed, kLaneStreams + lanes_.size());
     Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(*this, lane_ends, random));
     threads_.emplace_back([&lane](const std::stop_token& stop) { lane.run(stop); });

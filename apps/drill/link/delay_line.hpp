@@ -28,9 +28,10 @@ struct Sighting {
 // and notes every segment.
 class DelayLine {
  public:
-  DelayLine(const Scenario& scenario, const std::vector<LaneEnds>& ends);
+  DelayLine(const Scenario& scenario, const Network& network);
   ~DelayLine();
 
+  [[nodiscard]] const Flows& flows() const { return flows_; }
   void set_link(std::size_t class_index, const Link& link);
   // All since the last call, by time.
   std::vector<Sighting> take_sightings();
@@ -46,6 +47,7 @@ class DelayLine {
  private:
   class Lane;
 
+  Flows flows_;
   std::mutex links_mutex_;
   std::deque<Link> links_;  // Every one ever set, since a lane may still be reading an old one.
   std::array<std::atomic<const Link*>, kMaxClasses> current_{};

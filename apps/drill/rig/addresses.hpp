@@ -18,11 +18,13 @@ inline constexpr std::uint16_t kServicePort = 7000;
 inline constexpr const char* kBehindProxy = "127.0.0.1:7001";
 inline constexpr std::uint32_t kHostsPerClass = 250;
 inline constexpr std::uint32_t kFirstPort = 1024;
-inline constexpr std::uint32_t kConnectionsPerClass = kHostsPerClass * (65536 - kFirstPort);
+inline constexpr std::uint32_t kPortsPerAddress = 65536 - kFirstPort;
+inline constexpr std::uint32_t kConnectionsPerClass = kHostsPerClass * kPortsPerAddress;
 
 struct Flow {
   std::uint32_t class_index = 0;
-  std::uint32_t number = 0;  // Counts the class's connections.
+  std::uint32_t number =
+      0;  // Counts the class's connections, or all of them if addresses are shared.
 
   [[nodiscard]] std::uint32_t key() const { return class_index << 24 | number; }
 };
@@ -44,19 +46,22 @@ inline std::string class_prefix(std::size_t class_index, bool ipv6) {
               : fmt::format("198.19.{}.0/24", class_index);
 }
 
-inline holdfast::Address source_of(Flow flow, bool ipv6) {
+// `shared` is the scenario's `addresses`. Those are the first class's.
+inline holdfast::Address source_of(Flow flow, bool ipv6, std::uint32_t shared = 0) {
   static const auto first_v4 = holdfast::Address::parse("198.19.0.0:0");
   static const auto first_v6 = holdfast::Address::parse("[fd42:1::]:0");
   holdfast::Address address = ipv6 ? first_v6 : first_v4;
-  address.ip[14] = static_cast<std::uint8_t>(flow.class_index);
-  address.ip[15] = static_cast<std::uint8_t>(1 + flow.number % kHostsPerClass);
-  address.port = static_cast<std::uint16_t>(kFirstPort + flow.number / kHostsPerClass);
+  const std::uint32_t addresses = shared != 0 ? shared : kHostsPerClass;
+  address.ip[14] = static_cast<std::uint8_t>(shared != 0 ? 0 : flow.class_index);
+  address.ip[15] = static_cast<std::uint8_t>(1 + flow.number % addresses);
+  address.port = static_cast<std::uint16_t>(kFirstPort + flow.number / addresses);
   return address;
 }
 
 inline std::string name_of(Flow flow, const Scenario& scenario) {
   const TrafficClass& traffic = scenario.classes.at(flow.class_index);
-  return fmt::format("{} {}", traffic.name, source_of(flow, traffic.ipv6).to_string());
+  return fmt::format("{} {}", traffic.name,
+                     source_of(flow, traffic.ipv6, scenario.addresses).to_string());
 }
 
 // It shares the first class's namespace and link, on an address that no terminal has.
@@ -65,12 +70,6 @@ inline holdfast::Address upstream_address(const Scenario& scenario) {
   address.ip[15] = 254;
   address.port = 7100;
   return address;
-}
-
-// The inverse of source_of, from the address's last two bytes and the port.
-inline std::optional<Flow> flow_of(std::uint8_t net, std::uint8_t host, std::uint16_t port) {
-  if (net >= kMaxClasses || host < 1 || host > kHostsPerClass || port < kFirstPort) return {};
-  return Flow{net, (port - kFirstPort) * kHostsPerClass + host - 1};
 }
 
 }  // namespace drill

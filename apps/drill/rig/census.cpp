@@ -47,6 +47,22 @@ std::vector<ProcessFacts> list_processes() {
   return processes;
 }
 
+std::vector<pid_t> list_children(pid_t parent) {
+  std::vector<pid_t> pids;
+  for (const ProcessFacts& process : list_processes()) {
+    if (process.parent == parent) pids.push_back(process.pid);
+  }
+  return pids;
+}
+
+bool is_dying(pid_t pid) {
+  constexpr unsigned kExitingOrSignaled = 0x4 | 0x400;  // The kernel's PF_EXITING and PF_SIGNALED.
+  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid));
+  if (stat.empty()) return true;
+  std::istringstream text(stat.substr(stat.rfind(')') + 3));
+  return (static_cast<unsigned>(read_fields(text, 4, 9)[9]) & kExitingOrSignaled) != 0;
+}
+
 bool group_holds_a_file_lock(pid_t leader) {
   std::istringstream locks(read_file("/proc/locks"));
   for (std::string line; std::getline(locks, line);) {

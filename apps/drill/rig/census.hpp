@@ -22,6 +22,9 @@ struct ProcessFacts {
 // By pid, without zombies.
 std::vector<ProcessFacts> list_processes();
 std::vector<ProcessFacts> list_processes_in(const Namespace& space);
+std::vector<pid_t> list_children(pid_t parent);
+// True if a signal is ending it, or it has gone.
+bool is_dying(pid_t pid);
 std::int64_t count_descriptors(pid_t pid);
 bool group_holds_a_file_lock(pid_t leader);
 

@@ -21,9 +21,9 @@ Cores usable_cores() {
   return cores;
 }
 
-CorePlan CorePlan::divide(const Cores& all, std::size_t spare) {
+CorePlan CorePlan::divide(const Cores& all, std::size_t spare, std::size_t most) {
   if (all.size() < 4) return {all, all, all};
-  const auto border = all.end() - std::min<std::ptrdiff_t>(16, std::ssize(all) / 2);
+  const auto border = all.end() - static_cast<std::ptrdiff_t>(std::min(most, all.size() / 2));
   const Cores gateway(border, all.end());
   Cores working = gateway;
   working.resize(gateway.size() - std::min(spare, gateway.size() / 8));

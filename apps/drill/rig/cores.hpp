@@ -13,8 +13,9 @@ struct CorePlan {
   Cores working;  // Those of them that get its processes and packets.
   Cores rig;
 
-  // The gateway's last `spare` cores are not working, but at most one in eight.
-  static CorePlan divide(const Cores& all, std::size_t spare);
+  // The gateway gets half, up to `most`. Its last `spare` cores are not working, but at most one in
+  // eight.
+  static CorePlan divide(const Cores& all, std::size_t spare, std::size_t most = 16);
   [[nodiscard]] bool separate() const { return gateway != rig; }
 };
 

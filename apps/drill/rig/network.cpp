@@ -42,7 +42,10 @@ ip link set wan up
 }  // namespace
 
 Network::Network(const Scenario& scenario, CorePlan cores)
-    : scenario_(scenario), cores_(std::move(cores)), lanes_(count_lanes(scenario, cores_)) {
+    : scenario_(scenario),
+      flows_(scenario),
+      cores_(std::move(cores)),
+      lanes_(count_lanes(scenario, cores_)) {
   build_router();
   for (std::size_t index = 0; index < scenario.classes.size(); ++index) build_terminals(index);
   replace_host();
@@ -72,10 +75,11 @@ void Network::build_terminals(std::size_t class_index) {
     for (LaneEnds& lane : lanes_)
       lane.classes.push_back(open_tun_queue("wan", scenario_.gateway.offload, O_NONBLOCK));
   });
-  run_shell(space, raise_tun(traffic.count) +
-                       fmt::format("ip route add local {} dev lo\nip route add {} dev wan",
-                                   class_prefix(class_index, traffic.ipv6),
-                                   traffic.ipv6 ? "fd42::/64" : "198.18.0.0/24"));
+  run_shell(space,
+            raise_tun(traffic.count) +
+                fmt::format("ip route add local {} dev lo\nip route add {} dev wan",
+                            class_prefix(scenario_.addresses != 0 ? 0 : class_index, traffic.ipv6),
+                            traffic.ipv6 ? "fd42::/64" : "198.18.0.0/24"));
 }
 
 void Network::replace_host() {

@@ -7,6 +7,7 @@
 
 #include "rig/cores.hpp"
 #include "rig/counters.hpp"
+#include "rig/flows.hpp"
 #include "rig/namespace.hpp"
 #include "scenario/scenario.hpp"
 
@@ -26,6 +27,7 @@ class Network {
  public:
   Network(const Scenario& scenario, CorePlan cores);
 
+  [[nodiscard]] const Flows& flows() const { return flows_; }
   [[nodiscard]] const Namespace& terminals(std::size_t class_index) const;
   [[nodiscard]] const Namespace& router() const { return router_; }
   [[nodiscard]] std::shared_ptr<const Namespace> host() const;
@@ -48,6 +50,7 @@ class Network {
   void build_terminals(std::size_t class_index);
 
   const Scenario& scenario_;
+  Flows flows_;
   CorePlan cores_;
   Namespace router_;
   std::vector<Namespace> terminals_;

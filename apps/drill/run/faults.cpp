@@ -62,6 +62,7 @@ void run_command(Rig& rig, Incident& incident) {
 
 std::string describe(const Fault& fault) {
   std::string text(fault.kind == FaultKind::kill ? "kill -9 the gateway" : name_of(fault.kind));
+  if (fault.signal == KillSignal::abort) text = "crash the gateway";
   if (fault.for_s > 0) text += fmt::format(", for {:.3g} s", fault.for_s);
   if (!fault.returns) text += ", for good";
   if (fault.power_loss) text += ", with a power loss";

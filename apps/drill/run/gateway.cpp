@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "rig/addresses.hpp"
 #include "rig/census.hpp"
+#include "rig/crash.hpp"
 #include "run/certificate.hpp"
 #include "waiting.hpp"
 
@@ -91,10 +92,12 @@ bool Gateway::await(std::string_view words) {
   return await_words(*process_, log_, log_start_, words);
 }
 
-void Gateway::send_kill() {
+void Gateway::send_kill(KillSignal signal) {
   if (!process_ || std::exchange(killed_, true)) return;
   if (process_->leader_exited()) {
     mishaps_.note(Exit::from_wait_status(now(), Exit::Of::gateway, process_->wait_status()));
+  } else if (signal == KillSignal::abort) {
+    crash_workers(*process_);
   }
   process_->signal_all(SIGKILL);
 }
@@ -139,11 +142,7 @@ bool Gateway::await_persistently(std::string_view words) {
 }
 
 std::vector<pid_t> Gateway::worker_pids() const {
-  std::vector<pid_t> pids;
-  for (const ProcessFacts& process : list_processes()) {
-    if (process_ && process.parent == process_->leader()) pids.push_back(process.pid);
-  }
-  return pids;
+  return process_ ? list_children(process_->leader()) : std::vector<pid_t>{};
 }
 
 void Gateway::copy_store() const {

@@ -31,7 +31,7 @@ class Gateway {
   void start_again();
   // Like await(), but an incarnation that exits, as it may while the daemon is down, is retried.
   bool await_persistently(std::string_view words);
-  void send_kill();
+  void send_kill(KillSignal signal = KillSignal::kill);
   // Returns once every process has gone.
   void kill();
   // An outage. It lasts until `time`, and until what if_away() has begun is done.

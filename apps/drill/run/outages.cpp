@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "report/live_view.hpp"
+#include "rig/crash.hpp"
 #include "run/other_standby.hpp"
 #include "waiting.hpp"
 
@@ -89,7 +90,7 @@ void Outage::kill() {
   begin();
   cut_power();
   if (fault_.fork) fork_store();
-  gateway_.send_kill();
+  gateway_.send_kill(fault_.signal);
   if (fault_.drop_state) rig_.drop_table();
   gateway_.kill();
   come_back();
@@ -192,6 +193,7 @@ void Outage::hand_over(int signal) {
   incident_.seamless = true;
   mark_->back = incident_.began;
   if (signal == SIGKILL) {
+    if (fault_.signal == KillSignal::abort) crash_workers(old);
     old.signal_all(signal);
   } else {
     old.signal_leader(signal);
@@ -258,10 +260,12 @@ bool Outage::has_all_sessions() const {
   std::int64_t open = 0;
   std::int64_t wanted = 0;
   for (std::size_t index = 0; index < rig_.scenario.classes.size(); ++index) {
-    if (rig_.scenario.classes[index].requests_per_session != 0) continue;
+    const TrafficClass& traffic = rig_.scenario.classes[index];
+    const bool opens_later = rig_.board.start + from_seconds(traffic.opens_at_s) > incident_.began;
+    if (traffic.requests_per_session != 0 || opens_later) continue;
     const ClassTally& tally = rig_.board.classes.at(index);
     open += tally.open;
-    wanted += rig_.scenario.classes[index].count - tally.finished;
+    wanted += traffic.count - tally.finished;
   }
   if (open < wanted) return false;
   if (rig_.stage.system.daemon.empty()) return true;

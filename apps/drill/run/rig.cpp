@@ -13,13 +13,16 @@ Rig::Rig(const Scenario& plan, const System& system, const CorePlan& cores,
                   const bool ipv6 = setting.traffic.ipv6;
                   network.terminals(setting.class_index).enter();
                   setting.gateway = gateway_address(ipv6);
-                  setting.source = [ipv6](Flow flow) { return source_of(flow, ipv6); };
+                  setting.source = [ipv6, shared = scenario.addresses](Flow flow) {
+                    return source_of(flow, ipv6, shared);
+                  };
+                  setting.flows = network.flows();
                   setting.reconnect = system.terminals_reconnect;
                 }),
       board(terminals.board()),
       stage{scenario, system, network, cores, directory},
       watcher(directory),
-      line(scenario, network.lanes()),
+      line(scenario, network),
       conditions(scenario, line, watcher.disk()),
       judge(scenario, board, line, watcher),
       upstream(run_upstream(scenario, network.terminals(0), board)),

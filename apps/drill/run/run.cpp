@@ -117,7 +117,8 @@ Json play(Rig& rig, Faults& faults, FirstError& error) {
 
 Json run_scenario(const Scenario& scenario, const System& system,
                   const std::filesystem::path& directory) {
-  const CorePlan cores = CorePlan::divide(usable_cores(), scenario.gateway.spare_cores);
+  const CorePlan cores =
+      CorePlan::divide(usable_cores(), scenario.gateway.spare_cores, scenario.gateway.cores);
   pin_to(cores.rig);
   Rig rig(scenario, system, cores, directory);
   open_for_business(rig);

@@ -17,7 +17,8 @@ constexpr double kMaxWorkers = 128;
 
 constexpr auto kStoreNames = std::to_array<std::string_view>({"kept", "empty", "old-copy"});
 constexpr auto kRecordNames = std::to_array<std::string_view>({"kept", "deleted", "other-boot"});
-constexpr auto kArrivalNames = std::to_array<std::string_view>({"poisson", "even"});
+constexpr auto kArrivalNames = std::to_array<std::string_view>({"poisson", "even", "together"});
+constexpr auto kSignalNames = std::to_array<std::string_view>({"kill", "abort"});
 constexpr auto kCongestionNames = std::to_array<std::string_view>({"cubic", "reno", "bbr"});
 
 std::vector<std::string_view> class_names(const Scenario& scenario) {
@@ -76,7 +77,9 @@ void read_class(Fields& in, Scenario& scenario) {
   in.number("count", traffic.count, 1, 1'000'000);
   in.number("rate", traffic.rate, 0, std::numeric_limits<double>::infinity());
   in.number("skew", traffic.skew, 0, 4);
-  traffic.poisson = in.choice("arrivals", kArrivalNames) == 0;
+  traffic.arrivals = static_cast<Arrivals>(in.choice("arrivals", kArrivalNames));
+  in.number("opens_at_s", traffic.opens_at_s, 0, scenario.duration_s);
+  in.number("patience_s", traffic.patience_s, 0.001, kDay);
   in.range("request_bytes", traffic.request_bytes, 16, kMaxFrame);
   in.range("reply_bytes", traffic.reply_bytes, 16, 0x1p40);
   in.number("pipeline", traffic.pipeline, 1, 4096);
@@ -114,15 +117,17 @@ void read_other_standby(Fields& in, Fault& fault) {
 
 void read_kill(Fields& in, Fault& fault) {
   read_return(in, fault);
+  fault.signal = static_cast<KillSignal>(in.choice("signal", kSignalNames));
   in.flag("drop_state", fault.drop_state);
   in.flag("fork", fault.fork);
   in.flag("standby", fault.standby);
   if (fault.standby) read_other_standby(in, fault);
   const bool harms_store = fault.power_loss || fault.store != StoreOnReturn::kept;
   if (fault.fork && harms_store) in.refuse("fork", "cannot go with power_loss or store");
+  if (fault.fork && fault.signal == KillSignal::abort) in.refuse("signal", "cannot go with fork");
   if (fault.standby &&
       (harms_store || fault.fork || fault.drop_state || fault.for_s > 0 || !fault.returns)) {
-    in.refuse("standby", "takes over at once, so only workers can go with it");
+    in.refuse("standby", "takes over at once, so only workers and signal can go with it");
   }
 }
 
@@ -235,6 +240,7 @@ void read_gateway(Fields& in, GatewaySettings& gateway) {
   in.flag("store_key", gateway.store_key);
   gateway.tls = static_cast<TlsVersion>(in.choice("tls", kTlsNames));
   in.flag("offload", gateway.offload);
+  in.number("cores", gateway.cores, 1, 16);
   in.number("receive_cores", gateway.receive_cores, 1, 16);
   in.number("spare_cores", gateway.spare_cores, 0, 2);
 }
@@ -277,6 +283,11 @@ void borrow_classes(Fields& in, Scenario& scenario, const std::filesystem::path&
   double factor = 1;
   in.number("classes_scale", factor, 1e-6, 1000);
   scale(borrowed, factor);
+  double rate_factor = 1;
+  in.number("classes_rate", rate_factor, 0, 1000);
+  for (TrafficClass& traffic : borrowed.classes) {
+    traffic.rate = rate_factor == 0 ? 0 : traffic.rate * rate_factor;  // A rate may be infinite.
+  }
   in.table("classes_link", [&](Fields& link) {
     for (TrafficClass& traffic : borrowed.classes) read_link(link, traffic.link);
   });
@@ -291,6 +302,7 @@ void read_scenario(Fields& in, Scenario& scenario) {
   in.number("drain_s", scenario.drain_s, 0.1, kDay);
   in.number("last_requests_per_s", scenario.last_requests_per_s, 1, 1e9);
   in.flag("resets_expected", scenario.resets_expected);
+  in.number("addresses", scenario.addresses, 1, kHostsPerClass);
   in.table("gateway", [&](Fields& table) { read_gateway(table, scenario.gateway); });
   in.table("daemon", [&](Fields& table) { read_daemon(table, scenario.daemon); });
   in.table("bottleneck",

@@ -64,12 +64,17 @@ struct PeerTcp {
   }
 };
 
+// `together` is even, with every session in the same phase.
+enum class Arrivals : std::uint8_t { poisson, even, together };
+
 struct TrafficClass {
   std::string name;
   std::uint32_t count = 1;
   double rate = 0;  // Requests a second from the mean session. Infinity is flat out.
   double skew = 0;
-  bool poisson = true;
+  Arrivals arrivals = Arrivals::poisson;
+  double opens_at_s = 0;  // Unless it is zero, all connect then, and their first requests fall due.
+  double patience_s = 0;  // Unless it is zero, a terminal that has waited so long dials again.
   Range request_bytes{200, 200};
   Range reply_bytes{100, 100};
   std::uint32_t pipeline = 1;
@@ -120,6 +125,7 @@ constexpr std::string_view name_of(FaultKind kind) {
   return kFaultNames.at(static_cast<std::size_t>(kind));
 }
 
+enum class KillSignal : std::uint8_t { kill, abort };
 enum class StoreOnReturn : std::uint8_t { kept, empty, old_copy };
 enum class RecordsOnReturn : std::uint8_t { kept, deleted, other_boot };
 enum class StandbyMishap : std::uint8_t { none, killed, frozen, slow };
@@ -131,6 +137,7 @@ struct Fault {
   double at_s = 0;
   double for_s = 0;  // The outage, or how long the condition lasts.
   bool returns = true;
+  KillSignal signal = KillSignal::kill;
   StoreOnReturn store = StoreOnReturn::kept;
   RecordsOnReturn records = RecordsOnReturn::kept;
   bool fork = false;
@@ -183,6 +190,7 @@ struct GatewaySettings {
   bool store_key = false;
   TlsVersion tls = TlsVersion::none;
   bool offload = true;
+  std::size_t cores = 16;  // The most that it gets.
   std::size_t receive_cores = 16;
   std::size_t spare_cores = 0;
 };
@@ -211,6 +219,7 @@ struct Scenario {
   double drain_s = 30;
   double last_requests_per_s = 50'000;
   bool resets_expected = false;
+  std::uint32_t addresses = 0;  // Unless it is zero, all classes share so many, as behind a NAT.
   GatewaySettings gateway;
   std::optional<Application> application;
   DaemonSettings daemon;

@@ -29,10 +29,11 @@ enum class Ending : std::uint8_t {
   hanging,          // Neither answered nor reset when the run ended.
   unconnected,      // Still trying to connect then.
   handshake_reset,  // ECONNRESET before the gateway had saved a TLS handshake. It dials again.
+  left,             // Its patience ran out. It dials again.
 };
-inline constexpr auto kEndingNames =
-    std::to_array<std::string_view>({"closed", "reset", "early_eof", "failed", "gave_up", "refused",
-                                     "wrong_bytes", "hanging", "unconnected", "handshake_reset"});
+inline constexpr auto kEndingNames = std::to_array<std::string_view>(
+    {"closed", "reset", "early_eof", "failed", "gave_up", "refused", "wrong_bytes", "hanging",
+     "unconnected", "handshake_reset", "left"});
 
 // The first few descriptions of something that may happen a great many times.
 class Examples {
@@ -117,6 +118,9 @@ struct alignas(64) ClassTally {
   }
 };
 
+// Stalls count towards a fault for this long after the gateway is back.
+inline constexpr Nanos kStallWindow = 5 * kSecond;
+
 // One interruption of the gateway, and what each class made of it.
 struct Mark {
   struct Result {
@@ -125,6 +129,7 @@ struct Mark {
     Histogram stall;         // Each busy session's longest wait.
     Histogram second_reply;  // How long each then waited for its next reply.
     Histogram backlog;       // Until it had the replies to all that was due at the return.
+    Histogram first_reply;   // The wait for it, on each new connection.
   };
   std::atomic<Nanos> began;
   std::atomic<Nanos> back;  // Zero until then.
@@ -144,6 +149,7 @@ struct Board {
   std::atomic<std::size_t> mark_count;
   std::array<Mark, kMaxFaults> marks;
   SharedList<Loss> losses;
+  SharedList<Loss> departures;  // Left connections, each as the loss that a RST would have made it.
   SharedList<Wait> waits;
   Counter payments;
   Examples wrong_payments;

@@ -89,9 +89,14 @@ class Crowd {
     }
   }
 
+  [[nodiscard]] bool is_time_to_open() const {
+    const double at_s = setting_.traffic.opens_at_s;
+    return at_s == 0 || stopped_ || (started_ && now() >= board_.start + from_seconds(at_s));
+  }
+
   [[nodiscard]] bool can_connect() const {
-    return board_.may_connect && !to_connect_.empty() && now() >= next_connect_ &&
-           (started_ || connecting_ < kFirstHandshakes);
+    return board_.may_connect && is_time_to_open() && !to_connect_.empty() &&
+           now() >= next_connect_ && (started_ || connecting_ < kFirstHandshakes);
   }
 
   void connect_some() {
@@ -109,6 +114,7 @@ class Crowd {
       epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data{.u64 = index}};
       check(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, sessions_[index].fd(), &event),
             "watch a socket");
+      wake_at(index, sessions_[index].leaves_at());
     }
   }
 
@@ -144,7 +150,9 @@ class Crowd {
     if (session.state() == before) return;
     if (before == Session::State::connecting) {
       --connecting_;
-      if (session.state() == Session::State::unconnected) next_connect_ = now() + kRedialPause;
+      if (session.state() == Session::State::unconnected && session.last_ending() != Ending::left) {
+        next_connect_ = now() + kRedialPause;
+      }
     }
     if (session.state() == Session::State::unconnected) to_connect_.push_back(index);
   }

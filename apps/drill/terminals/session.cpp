@@ -6,7 +6,6 @@
 #include <sys/ioctl.h>
 
 #include <cmath>
-#include <stdexcept>
 #include <system_error>
 
 #include "application/messages.hpp"
@@ -39,17 +38,25 @@ void Setting::time_requests(Nanos due, Nanos answered, std::uint32_t count) cons
   if (until != answered) tally().cut_short += count;
 }
 
+void Setting::time_first_reply(Nanos since, Nanos answered) const {
+  if (board.mark_count == 0) return;
+  Mark& mark = board.marks.at(board.mark_count - 1);
+  const Nanos back = mark.back;
+  if (back == 0 || answered < back || since > back + kStallWindow) return;
+  mark.classes.at(class_index).first_reply.add(answered - std::max(since, back));
+}
+
 Session::Session(const Setting& setting, double rate, Random random)
     : setting_(setting), rate_(rate), random_(random) {}
 
 void Session::connect() {
   const auto number = static_cast<std::uint32_t>(setting_.tally().connections++);
-  if (number >= kConnectionsPerClass) throw std::runtime_error("a class ran out of addresses");
-  flow_ = {setting_.class_index, number};
+  flow_ = setting_.flows.open(setting_.class_index, number);
   source_ = setting_.source(flow_);
   socket_ = start_connecting(setting_.gateway, source_, setting_.traffic.tcp);
   state_ = State::connecting;
   connect_began_ = now();
+  if (first_try_ == 0 && setting_.board.start != 0) first_try_ = connect_began_;
   readable_ = writable_ = false;
   hung_up_at_ = 0;
   requests_.rewind();
@@ -60,14 +67,18 @@ void Session::connect() {
 }
 
 Nanos Session::gap() {
-  const double seconds = setting_.traffic.poisson ? random_.exponential(1 / rate_) : 1 / rate_;
+  const bool poisson = setting_.traffic.arrivals == Arrivals::poisson;
+  const double seconds = poisson ? random_.exponential(1 / rate_) : 1 / rate_;
   return from_seconds(std::min(seconds, kLongestGapSeconds));
 }
 
 void Session::start(Nanos time) {
   if (rate_ == 0) return;
-  const double phase = setting_.traffic.poisson ? 1 : random_.unit();
-  next_due_ = time + static_cast<Nanos>(static_cast<double>(gap()) * phase);
+  const TrafficClass& traffic = setting_.traffic;
+  const double phase = traffic.arrivals == Arrivals::even ? random_.unit() : 1;
+  next_due_ =
+      time + (traffic.opens_at_s != 0 ? from_seconds(traffic.opens_at_s)
+                                      : static_cast<Nanos>(static_cast<double>(gap()) * phase));
 }
 
 // The requests that are due but not yet made, at their mean spacing and at most 1000 steps a
@@ -90,6 +101,9 @@ void Session::finish(Nanos time) {
 void Session::abandon() {
   for (const Request& request : requests_.all()) setting_.time_requests(request.due, kNever);
   if (state_ == State::finished) return;
+  if (first_try_ != 0 && oldest_due() < now()) {
+    setting_.time_first_reply(std::max(first_try_, oldest_due()), now());
+  }
   const bool established = state_ == State::open || state_ == State::closing;
   end(established ? Ending::hanging : Ending::unconnected,
       fmt::format("{} requests unanswered, {} bytes written, {} acknowledged, {} read{}",
@@ -104,7 +118,24 @@ void Session::notice(std::uint32_t epoll_events) {
   writable_ |= (epoll_events & EPOLLOUT) != 0 || hung_up_at_ != 0;
 }
 
+// Each connection gets the whole patience, and each reply renews it.
+Nanos Session::leaves_at() const {
+  const double patience_s = setting_.traffic.patience_s;
+  if (patience_s == 0 || (state_ != State::connecting && state_ != State::open)) return kNever;
+  const Nanos due = requests_.empty() ? next_due_ : requests_.oldest().due;
+  if (due == kNever) return kNever;
+  return std::max({due, connect_began_, last_progress_}) + from_seconds(patience_s);
+}
+
 Nanos Session::advance(Nanos time) {
+  const Nanos wake = work(time);
+  if (time < leaves_at()) return std::min(wake, leaves_at());
+  // A terminal that has something to read, if only an error, is not being kept waiting.
+  if (!readable_) end(Ending::left, "its patience ran out");
+  return wake;
+}
+
+Nanos Session::work(Nanos time) {
   if (state_ == State::connecting && writable_ && !tls_) connected();
   if (!socket_ || (state_ == State::connecting && !tls_)) return kNever;
   Nanos wake = read_some(time);
@@ -215,6 +246,9 @@ void Session::answered(Nanos time) {
   tally.bytes_in += static_cast<std::int64_t>(request.length());
   if (request.last) ++tally.last_answers;
   setting_.time_requests(request.due, time);
+  if (const Nanos dialled = std::exchange(first_try_, 0); dialled != 0) {
+    setting_.time_first_reply(std::max(dialled, request.due), time);
+  }
   last_progress_ = time;
   requests_.pop();
 }
@@ -274,6 +308,15 @@ void Session::fail(int error) {
   end(how, std::generic_category().message(error));
 }
 
+Loss Session::as_loss(Ending how) const {
+  return {.how = how,
+          .flow = flow_,
+          .opened = connect_began_,
+          .time = hung_up_at_ != 0 ? hung_up_at_ : now(),
+          .owed_since = requests_.empty() ? 0 : requests_.oldest().due,
+          .last_progress = last_progress_};
+}
+
 void Session::end(Ending how, std::string_view detail) {
   ClassTally& tally = setting_.tally();
   const Nanos start = setting_.board.start;
@@ -283,20 +326,19 @@ void Session::end(Ending how, std::string_view detail) {
                        start == 0 ? 0 : to_seconds(now() - start), detail));
   if (how == Ending::reset || how == Ending::gave_up || how == Ending::refused ||
       how == Ending::unconnected || how == Ending::handshake_reset) {
-    setting_.board.losses.add({.how = how,
-                               .flow = flow_,
-                               .opened = connect_began_,
-                               .time = hung_up_at_ != 0 ? hung_up_at_ : now(),
-                               .owed_since = requests_.empty() ? 0 : requests_.oldest().due,
-                               .last_progress = last_progress_});
+    setting_.board.losses.add(as_loss(how));
+  } else if (how == Ending::left) {
+    setting_.board.departures.add(
+        as_loss(in_handshake() ? Ending::handshake_reset : Ending::reset));
   }
+  last_ending_ = how;
   if (state_ == State::open || state_ == State::closing) --tally.open;
   socket_.reset();
   readable_ = false;
   interrupted_ = how != Ending::closed;
   const bool has_more = !(asked_last_ && requests_.empty()) && !setting_.board.abandon;
-  const bool again =
-      has_more && (how == Ending::closed || how == Ending::handshake_reset || setting_.reconnect);
+  const bool again = has_more && (how == Ending::closed || how == Ending::handshake_reset ||
+                                  how == Ending::left || setting_.reconnect);
   state_ = again ? State::unconnected : State::finished;
   if (!again) ++tally.finished;
   if (!again && interrupted_) lost_at_ = now();

@@ -6,7 +6,7 @@
 
 #include "holdfast/address.hpp"
 #include "holdfast/unique_fd.hpp"
-#include "rig/addresses.hpp"
+#include "rig/flows.hpp"
 #include "terminals/board.hpp"
 #include "terminals/requests.hpp"
 #include "terminals/tls_client.hpp"
@@ -21,6 +21,7 @@ struct Setting {
   Board& board;
   holdfast::Address gateway;
   std::function<std::optional<holdfast::Address>(Flow)> source;
+  Flows flows;
   bool reconnect = false;  // After a loss, as terminals must without the shim.
 
   [[nodiscard]] ClassTally& tally() const { return board.classes.at(class_index); }
@@ -33,6 +34,8 @@ struct Setting {
   // Counts requests towards the latency, if they fell due in the steady window. `answered` is
   // kNever if they never were.
   void time_requests(Nanos due, Nanos answered, std::uint32_t count = 1) const;
+  // Counts a new connection's wait for its first reply towards the latest fault, if that is recent.
+  void time_first_reply(Nanos since, Nanos answered) const;
 };
 
 // One terminal. Its requests fall due on a schedule that no reply moves. Those that the pipeline
@@ -52,6 +55,9 @@ class Session {
   // Does what can be done now, and returns when it next has work if no event comes.
   Nanos advance(Nanos time);
 
+  // When its patience will run out, if nothing comes before.
+  [[nodiscard]] Nanos leaves_at() const;
+
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Flow flow() const { return flow_; }
   [[nodiscard]] int fd() const { return socket_.get(); }
@@ -61,6 +67,8 @@ class Session {
   // The last reply; for a bulk flow, the last reply bytes.
   [[nodiscard]] Nanos last_progress() const { return last_progress_; }
 
+  // How its last connection ended.
+  [[nodiscard]] Ending last_ending() const { return last_ending_; }
   // kNever unless it has been lost for good.
   [[nodiscard]] Nanos lost_at() const { return lost_at_; }
   [[nodiscard]] std::uint64_t replies() const { return replies_; }
@@ -74,6 +82,7 @@ class Session {
  private:
   Nanos gap();
   void time_backlog() const;
+  Nanos work(Nanos time);
   void connected();
   void opened();
   Nanos read_some(Nanos time);
@@ -85,6 +94,7 @@ class Session {
   [[nodiscard]] bool has_asked_all() const;
   [[nodiscard]] bool awaits_push() const;
   void fail(int error);
+  [[nodiscard]] Loss as_loss(Ending how) const;
   void end(Ending how, std::string_view detail);
 
   // session_tls.cpp
@@ -110,6 +120,7 @@ class Session {
     std::uint32_t crc = 0;  // Kept only if there are pushes.
   } inbox_;
   State state_ = State::unconnected;
+  Ending last_ending_ = Ending::closed;
   bool readable_ = false;
   bool writable_ = false;
   bool finishing_ = false;
@@ -118,6 +129,7 @@ class Session {
   std::uint32_t asked_ = 0;
   Nanos next_due_ = kNever;
   Nanos connect_began_ = 0;
+  Nanos first_try_ = 0;   // Of a connection that is new in the run, until it has its first reply.
   Nanos hung_up_at_ = 0;  // A slow reader gets the error much later.
   Nanos lost_at_ = kNever;
   Nanos read_after_ = 0;

@@ -5,7 +5,6 @@
 namespace drill {
 namespace {
 
-constexpr Nanos kStallWindow = 5 * kSecond;  // After the gateway is back.
 constexpr Nanos kPatience = 200 * kMillisecond;
 constexpr Nanos kCountPeriod = 25 * kMillisecond;
 constexpr Nanos kNotBusy = -1;

@@ -53,7 +53,10 @@ void Terminals::throw_if_one_failed() {
 }
 
 void Terminals::connect() {
-  const auto wanted = static_cast<std::int64_t>(scenario_.sessions());
+  std::int64_t wanted = 0;
+  for (const TrafficClass& traffic : scenario_.classes) {
+    if (traffic.opens_at_s == 0) wanted += traffic.count;
+  }
   board_->may_connect = true;
   for (std::int64_t open = 0; open < wanted; open = board_->total(&ClassTally::open)) {
     const auto more = [&] {
