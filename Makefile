@@ -78,7 +78,7 @@ test: build
 
 # The earlier releases that the tests upgrade from. A test that needs one builds it too.
 releases: dependencies
-	$(foreach version,0.3.0 0.4.0 0.5.0,tests/daemon/build-release $(version) build/release-$(version) &&) true
+	$(foreach version,0.3.0 0.4.0 0.5.0 0.6.0,tests/daemon/build-release $(version) build/release-$(version) &&) true
 
 demo: product
 	build/bin/holdfast-drill run scenarios/tollgate.toml --fit

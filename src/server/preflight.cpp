@@ -127,7 +127,20 @@ const char* doubt_about_new_store(const ServerOptions& options,
   return "it has no store, and the server that it would succeed is serving from another directory";
 }
 
-// Nothing says whose place the directory takes, so it is that of each store that nobody serves.
+// A gateway's worker can only take the place of the store that has had its seat. If that is not
+// known, it may take that of any store which is not another worker's.
+void keep_rivals_for(const host::Seat& seat, std::span<const KnownStore> own,
+                     std::vector<std::uint64_t>& marked) {
+  const std::map<unsigned, std::uint64_t> seated = host::seated_stores(seat.gateway);
+  const auto last = seated.find(seat.worker);
+  if (last != seated.end() && (own.empty() || own.front().id != last->second)) {
+    std::erase_if(marked, [&](std::uint64_t id) { return id != last->second; });
+  } else {
+    for (const auto& [worker, id] : seated) std::erase(marked, id);
+  }
+}
+
+// Nothing else says whose place the directory takes, so it is that of each that nobody serves.
 void give_up_others(std::vector<std::uint64_t> marked, std::span<const KnownStore> own,
                     Owner& observer) {
   for (const KnownStore& store : own) std::erase(marked, store.id);
@@ -136,14 +149,16 @@ void give_up_others(std::vector<std::uint64_t> marked, std::span<const KnownStor
   }
 }
 
-Clearance judge(const ServerOptions& options, bool of_serve, const Log& log) {
+Clearance judge(const ServerOptions& options, bool of_serve, const std::optional<host::Seat>& seat,
+                const Log& log) {
   // Unlike a mere observer, it has the filter hold the sessions while it waits for the daemon.
   OwnerOptions waiting = owner_options(options, random_id(), IfTaken::stand_by);
   waiting.passive = true;
   Owner observer(waiting);
   // In this order, since a server that starts here meanwhile makes its store before its marks.
-  const std::vector<std::uint64_t> marked = kept_stores(observer);
+  std::vector<std::uint64_t> marked = kept_stores(observer);
   const std::vector<KnownStore> stores = known_stores(options, of_serve, observer);
+  if (seat) keep_rivals_for(*seat, stores, marked);
   const std::vector<recovery::Candidate> candidates = examine_all(stores, observer);
   const bool takes_over = options.if_taken == IfTaken::take_over;
   const Start start = recovery::judge_start(candidates, takes_over);
@@ -214,10 +229,10 @@ bool operator_accepts_loss(const ServerOptions& options) {
 }
 
 Clearance preflight(const ServerOptions& options, bool of_serve, const Log& log,
-                    const std::function<bool()>& stopped) {
+                    const std::function<bool()>& stopped, const std::optional<host::Seat>& seat) {
   Clearance clearance;
   outwait_daemon_and_rival(log, has_any_history(options, of_serve), stopped,
-                           [&] { clearance = judge(options, of_serve, log); });
+                           [&] { clearance = judge(options, of_serve, seat, log); });
   return clearance;
 }
 

@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "holdfast/server.hpp"
+#include "host/roster.hpp"
 #include "server/log.hpp"
 
 namespace holdfast::server {
@@ -35,9 +37,10 @@ struct Clearance {
 };
 
 // Throws Errc::store_refused or Errc::store_taken, with nothing changed. A directory that has a
-// store outwaits a daemon that is away, until `stopped`.
+// store outwaits a daemon that is away, until `stopped`. A gateway's worker gives its seat.
 Clearance preflight(const ServerOptions& options, bool of_serve, const Log& log,
-                    const std::function<bool()>& stopped);
+                    const std::function<bool()>& stopped,
+                    const std::optional<host::Seat>& seat = {});
 
 // For a start beside a running server, which has rehearsed instead. It leaves the marks that
 // preflight() would, and spends an acceptance without accepting anything.

@@ -248,10 +248,10 @@ class Acquisition {
 
   // A worker's supervisor has done this for all stores. False if the mailbox is stopped first.
   bool pass_preflight() {
-    accepts_loss_ =
-        role_.on_standing_by
-            ? options_.accept_loss
-            : preflight(options_, false, log_, [this] { return mailbox_.stopped(); }).accepts_loss;
+    const auto stopped = [this] { return mailbox_.stopped(); };
+    accepts_loss_ = role_.on_standing_by
+                        ? options_.accept_loss
+                        : preflight(options_, false, log_, stopped, role_.seat).accepts_loss;
     return !mailbox_.stopped();
   }
 

@@ -11,6 +11,7 @@
 
 #include "base/random.hpp"
 #include "holdfast/server.hpp"
+#include "host/roster.hpp"
 #include "server/callback_thread.hpp"
 #include "server/siblings.hpp"
 #include "watch/pulse.hpp"
@@ -28,6 +29,7 @@ struct Role {
   bool takes_steps = false;
   // When the supervisor began to start it.
   std::optional<std::chrono::steady_clock::time_point> asked_at;
+  std::optional<host::Seat> seat;            // If it is a gateway's worker.
   std::uint64_t new_store_id = random_id();  // In case there is no store yet.
   std::shared_ptr<watch::Pulse> pulse = std::make_shared<watch::Pulse>();
   std::recursive_mutex* callbacks = nullptr;  // Held for each, if the process has several shards.

@@ -16,10 +16,10 @@ namespace holdfast::store {
 namespace {
 
 void require_format(std::uint32_t format) {
-  if (format >= 1 && format <= kFormatWithPages) return;
+  if (format >= 1 && format <= kLatestFormat) return;
   throw Unusable(
       fmt::format("the store has format version {}, and this program reads versions 1 to {}",
-                  format, kFormatWithPages));
+                  format, kLatestFormat));
 }
 
 std::string head_of(int directory, const std::string& name, std::uint64_t length = kBlock) {
@@ -30,14 +30,14 @@ std::string head_of(int directory, const std::string& name, std::uint64_t length
   return bytes;
 }
 
-std::optional<std::uint64_t> id_in_identity(std::string_view bytes) {
+std::optional<Identity> parse_identity(std::string_view bytes) {
   if (bytes.size() < sizeof(Identity)) return std::nullopt;
   const auto identity = load<Identity>(bytes);
   if (bytes_of(identity) != bytes_of(identity_for(identity.store_id, identity.format))) {
     return std::nullopt;
   }
   require_format(identity.format);
-  return identity.store_id;
+  return identity;
 }
 
 // The hexadecimal numbers that follow the first three dashes of `name`, or zeros.
@@ -72,7 +72,10 @@ Identity identity_for(std::uint64_t store_id, std::uint32_t format) {
 }
 
 Heads read_heads(int directory) {
-  Heads heads{.store_id = id_in_identity(head_of(directory, kIdentityName))};
+  Heads heads;
+  if (const auto identity = parse_identity(head_of(directory, kIdentityName))) {
+    heads = {.store_id = identity->store_id, .of_worker = identity->format == kFormatOfWorker};
+  }
   for (const unsigned log : {0, 1}) {
     // Only a log's first block is sure not to hold bytes that a peer chose.
     const std::string head = head_of(directory, kFileNames[log]);

@@ -30,6 +30,7 @@ struct Heads {
   std::vector<KeyId> keys;     // Of each log's first batch.
   std::uint64_t sequence = 0;  // Of the later of those.
   bool used = false;           // A log is not empty.
+  bool of_worker = false;      // Its identity has that format.
 };
 // Throws Unusable for a later format.
 Heads read_heads(int directory);

@@ -35,6 +35,9 @@ constexpr std::uint16_t kFormat = 2;
 // Only `identity` has this format, and only while the store may have pages of rows. A release that
 // cannot read those can thus still take back any other store.
 constexpr std::uint16_t kFormatWithPages = 3;
+// That of `identity` for good, once the store is a gateway's. Release 0.6.0 would serve it alone.
+constexpr std::uint16_t kFormatOfWorker = 4;
+constexpr std::uint16_t kLatestFormat = kFormatOfWorker;
 constexpr std::size_t kBlock = 4096;
 
 // The files that are overwritten in place: the two logs, and then the pieces.

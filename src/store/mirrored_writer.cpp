@@ -25,6 +25,15 @@ std::uint64_t remake_gap(unsigned failures) {
   return kFirstGap << std::min(failures - 1, kMostDoublings);
 }
 
+std::uint32_t format_for(const Copies& copies, const Recovered& found) {
+  const auto is_workers = [&](const Copy& each) {
+    return each.heads.of_worker && each.heads.store_id == copies.store_id;
+  };
+  if (std::ranges::any_of(copies.all, is_workers)) return kFormatOfWorker;
+  const auto is_page = [](const SavedSession& each) { return each.has(kRowPage); };
+  return std::ranges::any_of(found.sessions, is_page) ? kFormatWithPages : kFormat;
+}
+
 }  // namespace
 
 MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& mirror,
@@ -50,6 +59,7 @@ MirroredWriter::MirroredWriter(const Lease& lease, const std::filesystem::path& 
   Survey result = survey(copies, store_id_, keys, gate.assess, follower);
   lease.check_fence();
   gate.admit(result.found);
+  format_ = format_for(copies, result.found);
 
   if (const auto& torn = result.found.torn) {
     // Its sequence number is about to be used again, perhaps in the other log.
@@ -119,11 +129,8 @@ void MirroredWriter::repair(Side& side, const Copies& copies, const Survey& surv
   const Copy& copy = copies.all[&side - sides_.data()];
   const Copy& chosen = copies.all[survey.chosen];
   if (copy.failure) std::rethrow_exception(copy.failure);
-  const bool has_pages = std::ranges::any_of(
-      survey.found.sessions, [](const SavedSession& each) { return each.has(kRowPage); });
   try {
-    repair_copy(*side.lease, copy, copies, survey,
-                identity_for(store_id_, has_pages ? kFormatWithPages : kFormat));
+    repair_copy(*side.lease, copy, copies, survey, identity_for(store_id_, format_));
   } catch (const std::system_error& error) {
     // Half of a new copy is of no use, and may have taken the room that its twin needs.
     if (means_full(error) && !copy.heads.used && chosen.heads.used) erase_copy(*side.lease);

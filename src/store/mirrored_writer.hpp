@@ -38,6 +38,8 @@ class MirroredWriter final : public RecordQueue::Listener {
   ~MirroredWriter() override;
 
   [[nodiscard]] std::uint64_t store_id() const { return store_id_; }
+  // The one that the opening gave to `identity`.
+  [[nodiscard]] std::uint32_t format() const { return format_; }
   // From which records can be read. They stay open if a copy fails, and follow one that is remade.
   [[nodiscard]] const std::vector<int>& directories() const { return directories_; }
   // One of those whose copy is still written. It is the directory's if it can be, since a reader
@@ -114,6 +116,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   Pace pace_;
   UniqueFd event_;
   std::uint64_t store_id_ = 0;
+  std::uint32_t format_ = kFormat;
   std::array<Side, 2> sides_;   // The directory's copy, and the mirror.
   std::vector<Side*> working_;  // Never empty.
   std::vector<int> directories_;

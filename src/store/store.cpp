@@ -102,9 +102,7 @@ void Store::continue_from(Recovered& found) {
 void Store::add(SavedSession& session) {
   session.index = static_cast<std::uint32_t>(sessions_.size());
   sessions_.push_back(&session);
-  if (session.has(kRowPage) && pages_ == Pages::none) {
-    pages_ = session.image.sequence == 0 ? Pages::undeclared : Pages::declared;
-  }
+  if (session.has(kRowPage)) raise_format(kFormatWithPages);
   for (const Piece& piece : session.image.pieces) space_.keep(piece.in_file());
   if (session.image.sequence == 0) {
     changed(session);
@@ -201,9 +199,9 @@ void Store::commit(Clock::time_point now, bool last) {
 
 void Store::start_job(Clock::time_point now) {
   job_->identity.reset();
-  if (pages_ == Pages::undeclared) {
-    job_->identity = identity_for(id(), kFormatWithPages);
-    pages_ = Pages::declared;
+  if (needed_format_ > declared_format_) {
+    declared_format_ = needed_format_;
+    job_->identity = identity_for(id(), declared_format_);
   }
   job_->pieces = space_.take_writes();
   space_.free(std::exchange(freeing_, {}));  // Only now, so that this batch overwrites none.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -81,6 +82,8 @@ class Store {
   bool hasten_erasure();
   // From the next batch on. Until it is called, batches say what the last one did.
   void set_plain(bool plain) { header_.flags = plain ? kServedPlain : 0; }
+  // Ahead of the next batch, `identity` gets that format unless it has a later one.
+  void raise_format(std::uint32_t format) { needed_format_ = std::max(needed_format_, format); }
   RecordQueue& records() { return *records_; }
   [[nodiscard]] const RecordQueue& records() const { return *records_; }
 
@@ -128,9 +131,6 @@ class Store {
     Clock::time_point began;
   };
 
-  // Whether it has had pages of rows, and whether `identity` says so.
-  enum class Pages : std::uint8_t { none, undeclared, declared };
-
   void continue_from(Recovered& found);
   [[nodiscard]] bool log_is_full() const;
   void start_checkpoint(Clock::time_point now);
@@ -168,7 +168,8 @@ class Store {
   std::vector<Range> forgotten_pieces_;
   RangeSet freeing_;
   std::vector<Durable> in_flight_;
-  Pages pages_ = Pages::none;
+  std::uint32_t declared_format_ = writer_.format();  // In `identity`.
+  std::uint32_t needed_format_ = kFormat;
   bool syncing_ = false;
   bool unsealed_ = false;  // The latest batch has contents, and no successor to vouch for it.
   bool has_garbage_ = false;

@@ -63,7 +63,7 @@ void Store::tend_copies() {
 
 Inventory Store::take_inventory() const {
   return {.store_id = id(),
-          .format = pages_ == Pages::declared ? kFormatWithPages : kFormat,
+          .format = declared_format_,
           .opening = opening(),
           .ancestors = writer_.ancestors(),
           .records = records_->inventory(),

@@ -93,6 +93,17 @@ def test_the_upgrade_from_0_3_0(drill, tmp_path, monkeypatch):
         + fault(15, "kill", outage_s=1, drop_state=True), "--fit"))
 
 
+def test_the_upgrade_from_0_6_0(drill, tmp_path, monkeypatch):
+    install = install_release("0.6.0", tmp_path, monkeypatch)
+    assert_all_survive(drill.run(
+        main_job(16)
+        + run(1, expect("s['version'] == '0.6.0'"), install)
+        + fault(2, "daemon-restart")
+        + run(7, serving("g['live'] > 0"))
+        + fault(8, "upgrade")
+        + fault(12, "kill", outage_s=1, drop_state=True), "--fit"))
+
+
 def test_install_and_remove_on_a_host_of_ordinary_sessions(drill):
     config = ('socket = "$HOLDFAST_SOCKET"\nstate_dir = "$DRILL_STORE.state"\n'
               '[[service]]\nname = "gateway"\nport = 7000')

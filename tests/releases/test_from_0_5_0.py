@@ -15,27 +15,31 @@ OLD = BUILD / "release-0.5.0/build"
 @pytest.mark.parametrize("up", ["daemon gateway", "gateway daemon"])
 @pytest.mark.parametrize("down", ["daemon gateway", "gateway daemon"])
 def test_no_session_is_lost_in_any_order(rig, up, down):
+    go_up_and_back(rig, OLD, up, down)
+
+
+def go_up_and_back(rig, old, up, down):
     running = {}
 
     def start(part, build):
         if part in running:
             running[part].kill()
         with pytest.MonkeyPatch.context() as patch:
-            patch.setenv("HOLDFAST_BUILD_DIR", str(build))
+            patch.setenv("HoldFAST_BUILD_DIR", str(build))
             running[part] = (rig.start_daemon() if part == "daemon" else
                              rig.start_gateway("--mirror", str(rig.dir / "mirror")))
 
-    start("daemon", OLD)
-    start("gateway", OLD)
+    start("daemon", old)
+    start("gateway", old)
     busy, quiet = [rig.terminal() for _ in range(4)], [rig.terminal() for _ in range(4)]
-    for order, build in (up, BUILD), (down, OLD):
+    for order, build in (up, BUILD), (down, old):
         for part in order.split():
             with traffic(busy):
                 start(part, build)
             quiet.append(rig.terminal())
             for each in quiet:
                 each.exchange()
-    start("gateway", OLD)
+    start("gateway", old)
     for each in busy + quiet:
         each.exchange()
     assert not any(rig.status()["resets"].values())

@@ -1,12 +1,20 @@
 """script.cpp in Python."""
+import os
 import sys
 import threading
+import time
 
 from holdfast import Framing, ServerOptions, StepKind, Steps
 
 
 def upstream_of(step):
     return -1 if step.upstream is None else step.upstream
+
+
+def await_file(path):
+    print("awaiting", path, file=sys.stderr)
+    while not os.path.exists(path):
+        time.sleep(0.002)
 
 
 def run(step, name, first=b"", second=b"", delay=b"-1"):
@@ -43,6 +51,7 @@ def run(step, name, first=b"", second=b"", delay=b"-1"):
         b"close": lambda: step.close(connection()),
         b"abort": lambda: step.abort(connection()),
         b"begin": begin,
+        b"await": lambda: await_file(first.decode()),
         b"rollback": lambda: step.deliveries <= int(first) and step.roll_back(),
         b"reply": lambda: step.reply(first + b"\n", second),
     }[name]()

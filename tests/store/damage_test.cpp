@@ -316,11 +316,11 @@ TEST_F(Damage, AStoreThatCannotBeIdentifiedIsLeftAlone) {
 }
 
 TEST_F(Damage, AnotherVersionIsRefused) {
-  Identity identity{.format = kFormatWithPages + 1, .store_id = store->id()};
+  Identity identity{.format = kLatestFormat + 1, .store_id = store->id()};
   identity.checksum = checksum(bytes_of(identity.store_id), checksum(bytes_of(identity.format)));
   close();
   set_file("identity", bytes_of(identity));
-  EXPECT_THAT([&] { open(); }, testing::ThrowsMessage<Unusable>(testing::HasSubstr("version 4")));
+  EXPECT_THAT([&] { open(); }, testing::ThrowsMessage<Unusable>(testing::HasSubstr("version 5")));
 }
 
 }  // namespace
