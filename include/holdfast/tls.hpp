@@ -27,6 +27,11 @@ struct TlsOptions {
   std::string server_name;
   // The versions and suites: "tls13", "modern" (the default), "cbc" or "legacy". See docs/tls.md.
   std::string policy;
+  // For a client: takes the handshake as proof that the server has accepted its certificate, so no
+  // acknowledged message is kept for the closed step. It is off because a later refusal then loses
+  // messages without a trace. Set it for an upstream that never sends data, or that sends
+  // neither tickets nor KeyUpdates. See journal/bugs/GR1-ticket-passes-for-acceptance.md.
+  bool assume_acceptance = false;
 };
 
 // What a client has proved in its handshake. It is stored with the session.

@@ -20,6 +20,6 @@ Status: fixed
 
 **Script.** `answered_payments_are_listed.py`, also with `MODE=handler IDLE=3`.
 
-**Fix.** Three answers, or a FIN after data, now show that an upstream has taken our certificate.
+**Fix.** Three answers, or a FIN after data, now show that an upstream has taken our certificate. Since [GR1](GR1-ticket-passes-for-acceptance.md), a KeyUpdate takes the place of the three answers.
 
-**Test.** `AreAcceptedByAServerThatKeepsAnswering` in `tests/tls/channel_test.cpp` fails with the fix taken out. The test of the FIN beside it was not seen to fail. The script failed before the fix, and holds for steps and handlers after 3 idle seconds.
+**Test.** `AskForAKeyUpdateOnceTheServerHasTalked` in `tests/tls/channel_test.cpp` fails with the fix taken out. The test of the FIN beside it was not seen to fail. The script failed before the fix, and holds for steps and handlers after 3 idle seconds.

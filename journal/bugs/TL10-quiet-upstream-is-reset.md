@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Each load began another 30 s in which all output was kept, and kept output counts as unacknowledged.
 
-**Fix.** Nothing is kept for that reason once the upstream has acknowledged 16 MiB. See [TL5](TL5-late-refusal-lists-nothing.md).
+**Fix.** Nothing is kept for that reason once the upstream has acknowledged 16 MiB. See [TL5](TL5-late-refusal-lists-nothing.md). Since [GR1](GR1-ticket-passes-for-acceptance.md), an upstream that asks for a certificate needs `assume_acceptance` for that.
 
-**Test.** `test_output_is_not_kept_for_an_upstream_that_is_evidently_reading` in `tests/tls/test_endings.py` failed before.
+**Test.** `test_output_is_kept_for_a_silent_upstream_unless_its_acceptance_is_assumed` in `tests/tls/test_endings.py` failed before.
 
 **Cost.** None.

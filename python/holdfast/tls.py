@@ -43,7 +43,10 @@ class Tls(Handle):
 
     @staticmethod
     def client(certificate: _Text = "", private_key: _Text = "", *, authorities: _Text = "",
-               server_name: str = "", policy: str = "") -> "Tls":
+               server_name: str = "", policy: str = "", assume_acceptance: bool = False) -> "Tls":
         """By default, a server needs a certificate for its IP address that the system trusts."""
-        return Tls("tls", _create("tls_client", certificate, private_key, authorities, server_name,
-                                  policy))
+        tls = Tls("tls", _create("tls_client", certificate, private_key, authorities, server_name,
+                                 policy))
+        if assume_acceptance:
+            native.call("tls_assume_acceptance", tls.handle)
+        return tls

@@ -1,4 +1,5 @@
 #include "capi/handles.hpp"
+#include "tls/config.hpp"
 
 using namespace holdfast;
 using namespace holdfast::capi;
@@ -27,6 +28,15 @@ int holdfast_tls_client(const char* certificate, const char* private_key, const 
                              .authorities = or_empty(authorities),
                              .server_name = or_empty(server_name),
                              .policy = or_empty(policy)}));
+  });
+}
+
+int holdfast_tls_assume_acceptance(holdfast_tls* tls) {
+  return guarded([&] {
+    Tls& own = need(tls).tls;
+    TlsOptions options = own.config()->options();
+    options.assume_acceptance = true;
+    own = own.is_server() ? Tls::server(options) : Tls::client(options);
   });
 }
 

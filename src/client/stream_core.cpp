@@ -50,12 +50,13 @@ void StreamCore::with_socket(Step step) {
   }
 }
 
-void StreamCore::open(Session session, const Tls* tls) {
+void StreamCore::open(Session session, const Tls* tls, bool keeps_until_accepted) {
   record_ = session.record();
   record_.promise_versions();
   attach(std::move(session), request());
   if (tls == nullptr) return;
   tls_ = std::make_unique<tls::Channel>(tls->config(), ticket_.peer(), input_, output_);
+  if (!keeps_until_accepted) tls_->forgo_proof();
   receive_records();
 }
 

@@ -99,7 +99,8 @@ class StreamCore {
   // Life.
 
   // For a session that was just accepted or connected. With `tls`, a handshake begins.
-  void open(Session session, const Tls* tls = nullptr);
+  // The last argument says that the observer keeps the output while may_be_refused().
+  void open(Session session, const Tls* tls = nullptr, bool keeps_until_accepted = false);
   // For Owner::judge(), and later for Owner::resume().
   [[nodiscard]] ResumeRequest request(bool input_paused = false) const;
   // If it ends a session that it admits, the caller must have the Owner abandon that.
@@ -165,8 +166,9 @@ class StreamCore {
   [[nodiscard]] bool may_be_refused(std::uint64_t acknowledged) const {
     return tls_ && tls_->may_be_refused(acknowledged);
   }
-  [[nodiscard]] bool awaits_verdict() const { return tls_ && tls_->awaits_verdict(); }
-  [[nodiscard]] bool talks_early() const { return tls_ && tls_->talks_early(); }
+  [[nodiscard]] tls::Verdict certificate_verdict() const {
+    return tls_ ? tls_->verdict() : tls::Verdict::none_due;
+  }
   [[nodiscard]] std::string_view unsent() const {
     return tls_ ? tls_->unsent() : std::string_view();
   }

@@ -34,6 +34,11 @@ std::string_view section_of(const store::SavedSession& saved, std::uint32_t tag)
   return found != saved.extras.end() ? std::string_view(found->second) : std::string_view();
 }
 
+tls::Verdict verdict_of(const store::SavedSession& saved) {
+  const std::string_view section = section_of(saved, kVerdictSection);
+  return section.empty() ? tls::Verdict::none_due : static_cast<tls::Verdict>(section.front());
+}
+
 }  // namespace
 
 Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
@@ -47,8 +52,7 @@ Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
              .version = saved.version,
              .tls = {.state = section_of(saved, store::kTlsSection),
                      .certificate = section_of(saved, kCertificateSection),
-                     .awaits_verdict = saved.extras.contains(kVerdictSection),
-                     .talks_early = section_of(saved, kVerdictSection) == "\2"}},
+                     .verdict = verdict_of(saved)}},
             this),
       loaded_output_end_(saved.output.end()),
       is_upstream_(ticket.outbound()),
@@ -80,7 +84,7 @@ int Line::socket() { return core_.session() != nullptr ? core_.session()->fd_for
 void Line::open(Session session, const Tls* tls) {
   ++Capacity::sockets;
   opened_at_ = exchange_.polled_at;
-  core_.open(std::move(session), tls);
+  core_.open(std::move(session), tls, true);
   is_established_ = !core_.handshaking();
   watch_socket();
   if (is_established()) return;
@@ -161,11 +165,18 @@ void Line::forget() {
 void Line::unlist() { Capacity::sessions -= exchange_.lines.erase(id()); }
 
 void Line::log_tls_failure() {
-  if (error() != Errc::tls_failed && error() != Errc::tls_unfinished) return;
+  const bool has_failed = error() == Errc::tls_failed || error() == Errc::tls_unfinished;
+  if (!has_failed && core_.certificate_verdict() == tls::Verdict::none_due) return;
   // A balancer's health check connects and says nothing.
   const bool silent = !is_upstream_ && saved_.input.end() == 0;
   if (silent || exchange_.now < exchange_.next_tls_complaint) return;
   exchange_.next_tls_complaint = exchange_.now + kBetweenTlsComplaints;
+  if (!has_failed) {
+    return exchange_.log(
+        "{} may have refused our certificate, so all that was sent to it counts as unacknowledged. "
+        "If it never sends data, or runs Mbed TLS, see the TLS option assume_acceptance",
+        peer().to_string());
+  }
   exchange_.log(
       "resetting {}: TLS failed: {}", peer().to_string(),
       core_.tls_failure().empty() ? "the handshake was not completed" : core_.tls_failure());
@@ -265,8 +276,8 @@ void Line::save_tls() {
   if (const std::string& certificate = core_.certificate_to_save(); !certificate.empty()) {
     saved_.extras.try_emplace(kCertificateSection, certificate);
   }
-  if (core_.awaits_verdict()) {
-    saved_.extras[kVerdictSection] = core_.talks_early() ? "\2" : "\1";
+  if (const tls::Verdict verdict = core_.certificate_verdict(); verdict != tls::Verdict::none_due) {
+    saved_.extras[kVerdictSection] = static_cast<char>(verdict);
   } else {
     saved_.extras.erase(kVerdictSection);
   }

@@ -30,8 +30,6 @@ constexpr std::uint64_t kSpareInput = std::uint64_t{1} << 20;
 constexpr std::chrono::seconds kLongestRefusal{30};
 // No socket takes this much for a program that has not begun to read.
 constexpr std::uint64_t kMostUnread = std::uint64_t{16} << 20;
-// A greeting, even in two parts, may cross our data and look like an answer.
-constexpr int kEnoughAnswers = 3;
 // A record with an alert, in any cipher suite.
 constexpr std::size_t kLongestAlert = 128;
 
@@ -78,8 +76,7 @@ Channel::Channel(SavedChannel stored, StreamWindow& input, StreamWindow& output)
     send(stored.unsent);
     return;
   }
-  awaits_verdict_ = stored.awaits_verdict;
-  talks_early_ = stored.talks_early;
+  require_known(stored.verdict <= Verdict::talks);
   finished_may_have_left_ = true;
   loaded_offset_ = take<std::uint64_t>(saved);
   const auto load = [&](Direction& direction, Role sender, std::uint64_t wire) {
@@ -97,6 +94,8 @@ Channel::Channel(SavedChannel stored, StreamWindow& input, StreamWindow& output)
   ending_ = sent_.closed();
   send(stored.unsent);
   receive();
+  // Only now, since it has taken that input into account, whose data may precede a ticket.
+  verdict_ = stored.verdict;
 }
 
 Channel::~Channel() = default;
@@ -135,8 +134,8 @@ bool Channel::is_bloated() const {
 }
 
 bool Channel::may_be_refused(std::uint64_t acknowledged) const {
+  if (verdict_ != Verdict::none_due) return true;
   if (acknowledged > kMostUnread) return false;
-  if (awaits_verdict_) return true;
   // A server that wants no certificate has only our Finished to check, or a time-out to run into.
   if (role_ != Role::client || !established() || received_.clear.end() > 0 ||
       !received_.points.back().state.tls13) {
@@ -147,16 +146,33 @@ bool Channel::may_be_refused(std::uint64_t acknowledged) const {
   return !failure_.empty() || (silent && Clock::now() < began_ + kLongestRefusal);
 }
 
-// A server may send data before it has read our certificate, but no ticket (RFC 8446, sections
-// 4.4.4 and 4.6.1). It refuses with an error alert, and not with close_notify. It answers a
-// KeyUpdate only after it has read all that came before.
-void Channel::look_for_verdict(const Decrypted& found, const State& after) {
-  if (found.has_ticket || after.closed()) awaits_verdict_ = false;
-  if (found.has_key_update && talks_early_ && finished_may_have_left_) awaits_verdict_ = false;
+// Only a server that talks without a ticket is asked, since Mbed TLS ends a session at a KeyUpdate.
+bool Channel::asks_for_proof() const {
+  return wants_proof_ && (verdict_ == Verdict::talks_early || verdict_ == Verdict::talks);
 }
 
+// `from` is where the data of those records begins.
+void Channel::look_for_verdict(const Decrypted& found, std::uint64_t from) {
+  if (verdict_ == Verdict::none_due) return;
+  const bool was_asked = asks_for_proof() && finished_may_have_left_;
+  const std::uint64_t sign_at =
+      std::min(found.ticket_at, was_asked ? found.key_update_at : Decrypted::kNone);
+  if (verdict_ != Verdict::awaits_data && sign_at != Decrypted::kNone) {
+    verdict_ = Verdict::awaits_data;
+    from = sign_at;
+  }
+  if (received_.clear.end() == from) return;
+  if (verdict_ == Verdict::awaits_data) {
+    verdict_ = Verdict::none_due;
+  } else if (verdict_ == Verdict::flight_unread) {
+    verdict_ = finished_may_have_left_ ? Verdict::talks : Verdict::talks_early;
+  }
+}
+
+// A server that answers once and hangs up can be asked nothing. Had it talked without having read
+// our flight, its refusal would be an error alert (RFC 8446, section 4.4.2.4).
 void Channel::note_fin() {
-  if (received_.clear.end() > 0 && !talks_early_) awaits_verdict_ = false;
+  if (verdict_ == Verdict::talks) verdict_ = Verdict::none_due;
 }
 
 void Channel::take_last_records(std::string_view bytes) {
@@ -165,7 +181,7 @@ void Channel::take_last_records(std::string_view bytes) {
     Point last = received_.points.back();
     const std::string records = std::string(input_.from(last.wire)).append(bytes);
     StreamWindow unused;
-    look_for_verdict(tls::decrypt(last.state, records, unused), last.state);
+    tls::decrypt(last.state, records, unused);
   });
 }
 
@@ -190,29 +206,21 @@ void Channel::shake_hands() {
   taken_ = input_.end() - rest.size();
   if (!complete) return;
   certificate_ = handshake_->client_certificate();
-  awaits_verdict_ = handshake_->awaits_verdict();
+  verdict_ = handshake_->verdict();
   received_.points.push_back({.wire = taken_, .state = handshake_->receiving()});
   sent_.points.push_back({.wire = output_.end(), .state = handshake_->sending()});
   handshake_.reset();
 }
 
 void Channel::decrypt() {
-  const std::uint64_t before = received_.clear.end();
   const std::size_t fresh = received_.closed() ? 0 : whole_records(input_.from(taken_));
   taken_ += fresh;
   while (fresh > 0 && decrypt_to_next_point()) {
   }
   // RFC 8446, section 6.1: whatever follows close_notify is ignored.
-  if (received_.closed()) received_.points.back().wire = input_.end();
-  if (!awaits_verdict_ || received_.clear.end() == before) return;
-  talks_early_ |= !finished_may_have_left_;
-  if (talks_early_) return;
-  // A server need never send a ticket. One that keeps answering us, or talks for longer than a
-  // handshake may take, is done. Only what has been confirmed can have reached it.
-  const std::uint64_t said = sent_.points.front().clear;
-  if (std::exchange(answered_, said) < said) ++answers_;
-  if (!first_data_at_) first_data_at_ = Clock::now();
-  awaits_verdict_ = answers_ < kEnoughAnswers && Clock::now() < *first_data_at_ + kLongestRefusal;
+  if (!received_.closed()) return;
+  received_.points.back().wire = input_.end();
+  note_fin();
 }
 
 // True if there may be another.
@@ -220,7 +228,7 @@ bool Channel::decrypt_to_next_point() {
   auto& [points, clear] = received_;
   Point next = points.back();
   const Decrypted found = tls::decrypt(next.state, input_.from(next.wire), clear, kLongStride);
-  look_for_verdict(found, next.state);
+  look_for_verdict(found, next.clear);
   key_updates_ = next.key_updates += found.updates_requested;
   next.wire += found.size;
   next.clear = clear.end();
@@ -250,8 +258,7 @@ bool Channel::seal() {
   if (!established() || (unsealed() == 0 && ending_ == sent_.closed())) return failure_.empty();
   if (!failure_.empty()) return false;
   Point next = sent_.points.back();
-  // Only such a server is asked, since some others reset a session at a KeyUpdate.
-  const bool asks = awaits_verdict_ && talks_early_ && !std::exchange(next.has_asked, true);
+  const bool asks = asks_for_proof() && !std::exchange(next.has_asked, true);
   const Plaintext clear{.bytes = sent_.clear.from(next.clear),
                         .after_key_update = next.key_updates != key_updates_,
                         .asks_for_key_update = asks,

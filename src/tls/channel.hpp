@@ -17,6 +17,7 @@
 #include "holdfast/address.hpp"
 #include "holdfast/tls.hpp"
 #include "tls/state.hpp"
+#include "tls/verdict.hpp"
 
 namespace holdfast::tls {
 
@@ -28,8 +29,7 @@ struct SavedChannel {
   std::string_view state;
   std::string_view certificate;
   std::string_view unsent;
-  bool awaits_verdict = false;
-  bool talks_early = false;
+  Verdict verdict = Verdict::none_due;
 };
 
 class Channel {
@@ -54,16 +54,16 @@ class Channel {
   [[nodiscard]] const std::string& certificate() const { return certificate_; }
   [[nodiscard]] std::optional<ClientCertificate> client_certificate() const;
 
-  // A TLS 1.3 client finishes its handshake first. So a server whose TCP has acknowledged this much
-  // output may still refuse the session, and read none of it. A refusal leaves this true.
+  // A server whose TCP has acknowledged this much output may still refuse the session, and read
+  // none of it. A refusal leaves this true.
   [[nodiscard]] bool may_be_refused(std::uint64_t acknowledged = 0) const;
-  // Nothing shows yet that the server has taken our certificate. Store it beside the saved state.
-  [[nodiscard]] bool awaits_verdict() const { return awaits_verdict_; }
-  // It sent data before our Finished had left, so its data shows nothing. Store that too.
-  [[nodiscard]] bool talks_early() const { return talks_early_; }
-  // The input has ended with no alert. A server that has talked and then does so has not refused.
+  // Store it beside the saved state.
+  [[nodiscard]] Verdict verdict() const { return verdict_; }
+  // The caller keeps no output for the verdict, so the server is asked for no proof.
+  void forgo_proof() { wants_proof_ = false; }
+  // The input has ended with no alert.
   void note_fin();
-  // These bytes follow the input, and came ahead of a reset. Only a verdict is taken from them.
+  // These bytes follow the input, and came ahead of a reset. Only a failure() is taken from them.
   void take_last_records(std::string_view bytes);
 
   // Offsets count the application's bytes, unless they are said to be TCP's.
@@ -133,7 +133,8 @@ class Channel {
   void shake_hands();
   void decrypt();
   bool decrypt_to_next_point();
-  void look_for_verdict(const Decrypted& found, const State& after);
+  [[nodiscard]] bool asks_for_proof() const;
+  void look_for_verdict(const Decrypted& found, std::uint64_t from);
   [[nodiscard]] std::vector<Point>::const_iterator point_before(std::uint64_t consumed) const;
 
   StreamWindow& input_;
@@ -145,12 +146,9 @@ class Channel {
   std::uint64_t loaded_offset_ = 0;
   std::uint32_t key_updates_ = 0;  // Requested by the peer.
   Clock::time_point began_ = Clock::now();
-  std::optional<Clock::time_point> first_data_at_;  // While the verdict is awaited.
-  std::uint64_t answered_ = 0;                      // How much we had said at the last data.
-  int answers_ = 0;
   Role role_ = Role::server;
-  bool awaits_verdict_ = false;
-  bool talks_early_ = false;
+  Verdict verdict_ = Verdict::none_due;
+  bool wants_proof_ = true;
   bool finished_may_have_left_ = false;
   bool ending_ = false;
   std::string certificate_;

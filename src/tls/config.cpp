@@ -79,6 +79,8 @@ Config::Config(Role role, const TlsOptions& options, Files files, std::string re
                  "a server needs a certificate");
   require_option(role == Role::client || options.server_name.empty(),
                  "only a client takes a server's name");
+  require_option(role == Role::client || !options.assume_acceptance,
+                 "only a client can assume that it is accepted");
   restrict_to_what_can_be_saved();
   apply_policy(options.policy);
   if (!options.certificate.empty()) present(options.certificate, options.private_key);

@@ -196,6 +196,12 @@ std::string Handshake::complaint_about_certificate(long verdict) const {
                      X509_verify_cert_error_string(verdict), weak ? kOnlyLegacy : "");
 }
 
+// In TLS 1.2 the server's Finished shows that it has read our flight.
+Verdict Handshake::verdict() const {
+  if (!certificate_requested_ || config_->options().assume_acceptance) return Verdict::none_due;
+  return sending_.tls13 ? Verdict::flight_unread : Verdict::awaits_data;
+}
+
 std::string Handshake::client_certificate() const {
   const X509* const certificate = SSL_get0_peer_certificate(ssl_.get());
   if (config_->role() != Role::server || certificate == nullptr) return {};

@@ -9,6 +9,7 @@
 #include "holdfast/address.hpp"
 #include "tls/config.hpp"
 #include "tls/state.hpp"
+#include "tls/verdict.hpp"
 
 namespace holdfast::tls {
 
@@ -28,8 +29,7 @@ class Handshake {
   [[nodiscard]] const State& sending() const { return sending_; }
   // As Channel::certificate().
   [[nodiscard]] std::string client_certificate() const;
-  // This client has finished, and its server has yet to judge the certificate that it asked for.
-  [[nodiscard]] bool awaits_verdict() const { return certificate_requested_ && sending_.tls13; }
+  [[nodiscard]] Verdict verdict() const;
 
   // For Config. libssl gives the secrets of TLS 1.3 only as the lines of a key log.
   static void take_secret(const SSL* ssl, const char* line);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "tls/record_cipher.hpp"
@@ -50,21 +51,21 @@ bool can_be_ignored(const State& state, std::string_view messages) {
                      : kHelloRequest.starts_with(messages.substr(0, kMessageHeaderSize));
 }
 
-// Removes the whole messages, and notes them in `found`.
+// Removes the whole messages, and notes them in `found`. They follow the data up to `data_end`.
 void take_messages(const State& state, RecordCipher& cipher, std::string& messages,
-                   Decrypted& found) {
+                   std::uint64_t data_end, Decrypted& found) {
   std::string_view rest = messages;
   while (rest.size() >= kMessageHeaderSize && can_be_ignored(state, rest)) {
     const std::size_t size = kMessageHeaderSize + number_in(rest.substr(1, 3));
     if (size > rest.size()) break;
     rest.remove_prefix(size);
-    found.has_ticket = state.tls13;
+    if (state.tls13) found.ticket_at = std::min(found.ticket_at, data_end);
   }
   // RFC 8446, section 5.1: a KeyUpdate ends its record.
   const bool asks = rest == kKeyUpdateThatAsks;
   if (state.tls13 && (asks || rest == kKeyUpdate)) {
     cipher.update_key();
-    found.has_key_update |= !asks;
+    if (!asks) found.key_update_at = std::min(found.key_update_at, data_end);
     rest = ""sv;
   }
   require(
@@ -99,7 +100,7 @@ Decrypted decrypt(State& state, std::string_view records, StreamWindow& clear, s
     at += size;
     if (type == ContentType::handshake) {
       require(!bytes.empty(), "a handshake record is empty");
-      take_messages(ahead, cipher, unfinished.append(bytes), found);
+      take_messages(ahead, cipher, unfinished.append(bytes), clear.end(), found);
     } else if (!unfinished.empty()) {
       throw std::runtime_error("a handshake message is interrupted");
     } else if (type == ContentType::data) {

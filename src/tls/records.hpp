@@ -17,12 +17,15 @@ std::string_view first_record(std::string_view bytes);
 std::size_t whole_records(std::string_view bytes);
 
 struct Decrypted {
+  static constexpr std::uint64_t kNone = UINT64_MAX;
+
   // A state has no room for half a message. So this leaves out the last records, if they have only
   // the beginning of one. Give those again, with the rest.
   std::size_t size = 0;
   std::uint32_t updates_requested = 0;  // The KeyUpdates that asked for one in return.
-  bool has_ticket = false;
-  bool has_key_update = false;  // Of those that ask for none.
+  // How far the data had come at the first ticket, and at the first KeyUpdate that asks for none.
+  std::uint64_t ticket_at = kNone;
+  std::uint64_t key_update_at = kNone;
 };
 
 struct Plaintext {

@@ -55,10 +55,10 @@ class Channels : public testing::TestWithParam<std::tuple<Role, int>> {
     };
     SSL_CTX_set_session_ticket_cb(context_.get(), pad_ticket, nullptr, nullptr);
 
-    const Tls tls =
-        role == Role::server
-            ? Tls::server({identity_.file, identity_.key_file})
-            : Tls::client({.authorities = identity_.file, .server_name = "CN=gateway.example"});
+    const Tls tls = role == Role::server ? Tls::server({identity_.file, identity_.key_file})
+                                         : Tls::client({.authorities = identity_.file,
+                                                        .server_name = "CN=gateway.example",
+                                                        .assume_acceptance = assumes_acceptance_});
     channel_.emplace(tls.config(), Address{}, input_, output_);
     for (int flight = 0; flight < 4; ++flight) {
       advance_peer(flight);
@@ -90,7 +90,8 @@ class Channels : public testing::TestWithParam<std::tuple<Role, int>> {
 
   void crash() {
     release();
-    channel_.emplace(SavedChannel{saved_}, input_, output_);
+    channel_.emplace(SavedChannel{.state = saved_, .verdict = channel_->verdict()}, input_,
+                     output_);
     EXPECT_EQ(channel_->failure(), "");
     EXPECT_EQ(channel_->loaded_offset(), consumed_);
   }
@@ -112,6 +113,7 @@ class Channels : public testing::TestWithParam<std::tuple<Role, int>> {
   std::optional<Channel> channel_;
   std::uint64_t consumed_ = 0;
   std::string saved_;
+  bool assumes_acceptance_ = false;
 };
 
 TEST_P(Channels, EchoExactlyThroughCrashesAndRollbacks) {
@@ -286,28 +288,92 @@ class AskedChannels : public Channels {
   }
 };
 
-TEST_P(AskedChannels, MayBeRefusedAfterAnySilenceButNotAfterALongTalk) {
-  time_now += std::chrono::hours(1);
-  EXPECT_TRUE(channel_->may_be_refused());
-  EXPECT_TRUE(may_be_refused_after_data());
-  time_now += std::chrono::seconds(29);
-  EXPECT_TRUE(may_be_refused_after_data());
-  time_now += std::chrono::seconds(1);
-  EXPECT_FALSE(may_be_refused_after_data());
+// The server never reads what we send.
+TEST_P(AskedChannels, MayBeRefusedWhateverTheServerSaysOrAcknowledgesWithoutATicket) {
+  for (int round = 0; round < 5; ++round) {
+    channel_->send("pay");
+    crash();
+    time_now += std::chrono::hours(1);
+    EXPECT_TRUE(may_be_refused_after_data());
+  }
+  EXPECT_TRUE(channel_->may_be_refused(std::uint64_t{1} << 30));
 }
 
-TEST_P(AskedChannels, AreAcceptedByAServerThatKeepsAnswering) {
-  for (const bool is_in_doubt : {true, true, false}) {
+TEST_P(AskedChannels, AskForAKeyUpdateOnceTheServerHasTalked) {
+  for (const bool is_in_doubt : {true, false}) {
     channel_->send("pay");
-    release();
+    crash();
+    EXPECT_EQ(heard_by_peer(), "pay");
     EXPECT_EQ(may_be_refused_after_data(), is_in_doubt);
   }
+}
+
+TEST_P(AskedChannels, AskNothingIfNoOutputIsKeptForTheVerdict) {
+  constexpr std::size_t kRecordOfOneByte = 23;
+  channel_->forgo_proof();
+  EXPECT_TRUE(may_be_refused_after_data());
+  channel_->send("!");
+  ASSERT_TRUE(channel_->seal());
+  EXPECT_EQ(output_.size(), kRecordOfOneByte);
 }
 
 TEST_P(AskedChannels, AreAcceptedByAFinOnlyIfItFollowsData) {
   channel_->note_fin();
   EXPECT_TRUE(may_be_refused_after_data());
   channel_->note_fin();
+  EXPECT_FALSE(channel_->may_be_refused());
+}
+
+TEST_P(AskedChannels, TakeNoKeyUpdateAsASignUnlessTheyHaveAskedForIt) {
+  ASSERT_EQ(SSL_do_handshake(peer()), 1);
+  ASSERT_EQ(SSL_key_update(peer(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);
+  EXPECT_TRUE(may_be_refused_after_data());
+}
+
+TEST_P(AskedChannels, AreAcceptedOnlyByDataThatFollowsTheTicket) {
+  SSL_write(peer(), "greeting", 8);
+  ASSERT_EQ(SSL_new_session_ticket(peer()), 1);
+  SSL_do_handshake(peer());
+  ASSERT_TRUE(deliver(SIZE_MAX));
+  EXPECT_EQ(channel_->verdict(), Verdict::awaits_data);
+  crash();  // The successor decrypts the greeting again.
+  EXPECT_TRUE(channel_->may_be_refused());
+  EXPECT_FALSE(may_be_refused_after_data());
+}
+
+// It finishes its handshake, tickets and all, and judges the certificate only then, as nginx does.
+class LateJudges : public AskedChannels {
+ protected:
+  LateJudges() { SSL_CTX_set_num_tickets(context_.get(), 2); }
+};
+
+TEST_P(LateJudges, HaveNotAcceptedUsByTicketsSilenceOrCloseNotify) {
+  ASSERT_TRUE(deliver(SIZE_MAX));
+  channel_->send("pay");
+  crash();
+  time_now += std::chrono::hours(1);
+  EXPECT_TRUE(channel_->may_be_refused(std::uint64_t{1} << 30));
+  SSL_shutdown(peer());
+  ASSERT_TRUE(deliver(SIZE_MAX));
+  crash();
+  EXPECT_TRUE(channel_->has_close_notify() && channel_->may_be_refused());
+}
+
+TEST_P(LateJudges, HaveAcceptedUsByTheirFirstData) {
+  ASSERT_TRUE(deliver(SIZE_MAX));
+  crash();
+  EXPECT_FALSE(may_be_refused_after_data());
+  crash();
+  EXPECT_FALSE(channel_->may_be_refused());
+}
+
+class TrustedJudges : public LateJudges {
+ protected:
+  TrustedJudges() { assumes_acceptance_ = true; }
+};
+
+TEST_P(TrustedJudges, HaveAcceptedUsByTheirHandshake) {
+  ASSERT_TRUE(deliver(SIZE_MAX));
   EXPECT_FALSE(channel_->may_be_refused());
 }
 
@@ -365,6 +431,12 @@ INSTANTIATE_TEST_SUITE_P(All, Tls13Channels,
                                           testing::Values(TLS1_3_VERSION)));
 INSTANTIATE_TEST_SUITE_P(All, AskedChannels,
                          testing::Values(std::tuple(Role::client, TLS1_3_VERSION)));
+INSTANTIATE_TEST_SUITE_P(All, LateJudges,
+                         testing::Combine(testing::Values(Role::client),
+                                          testing::Values(TLS1_2_VERSION, TLS1_3_VERSION)));
+INSTANTIATE_TEST_SUITE_P(All, TrustedJudges,
+                         testing::Combine(testing::Values(Role::client),
+                                          testing::Values(TLS1_2_VERSION, TLS1_3_VERSION)));
 INSTANTIATE_TEST_SUITE_P(All, PaddedChannels,
                          testing::Values(std::tuple(Role::server, TLS1_3_VERSION)));
 
