@@ -90,6 +90,13 @@ class WaitingInput {
   // The latest such time of any worker since the host's boot, or Time::min().
   [[nodiscard]] Time overtaken_before() const;
 
+  // A restart or a stall of this owner has kept its peers waiting until then.
+  void note_hold_up(Time ended) const;
+  // Input and deadlines from before this time may be out of order. It is the service's
+  // `doubt_seconds` after the last hold-up by any of its owners or by the daemon, or Time::min().
+  // A plain owner knows no such history, so it gets Time::max().
+  [[nodiscard]] Time doubt_until() const;
+
  private:
   Owner& owner_;  // NOLINT(clang-diagnostic-unused-private-field): the keeper rival has no filter.
 };

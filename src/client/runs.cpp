@@ -66,7 +66,7 @@ void steer(const control::RecordMap& records, int listener) {
   const std::int64_t until = records.word(HeaderWord::runs_until);
   if (until == 0) return;
   const std::int64_t now = now_ms();
-  const auto listeners = static_cast<std::uint32_t>(records.word(HeaderWord::listeners));
+  const std::uint32_t listeners = records.number(control::HeaderNumber::listeners);
   if (now < until && listeners > 1) {
     return attach_program(listener, static_cast<std::uint32_t>(now / kRunMs), listeners);
   }

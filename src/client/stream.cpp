@@ -120,7 +120,10 @@ void Stream::set_order_limit(std::chrono::milliseconds limit) {
   impl_->turn.set_limit(std::min(limit, kLongest));
 }
 
-bool Stream::may_overtake() const { return impl_->turn.may_overtake(); }
+bool Stream::may_overtake() const {
+  const StreamCore& core = impl_->core;
+  return impl_->turn.may_overtake(core, impl_->ages.arrival_of(core.now().consumed));
+}
 
 bool Stream::overtaken() const {
   const StreamCore& core = impl_->core;

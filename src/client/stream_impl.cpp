@@ -107,6 +107,7 @@ void Stream::Impl::judged_as_held(Judged verdict) {
 }
 
 void Stream::Impl::prepare_resume() {
+  client::StreamOrder::note_restart(core);
   turn.attach(core);
   ages.date_loaded_input(core);
   saved_end = input_end();
@@ -184,6 +185,7 @@ void Stream::Impl::receive() {
     // It may follow a gap, which TLS would have refused.
     if (core.error() == Errc::socket_misused && !core.encrypts()) input.truncate(before);
     ages.note_read(core, before);
+    if (input.end() > before) turn.note_read(ages.arrival_of(input_end()));
     if (is_full()) core.pause_input(true);
   }
 }
@@ -253,6 +255,7 @@ void Stream::Impl::forget_confirmed() {
   }
   core.drop_input_before(released = durable.cut.consumed);
   ages.forget_through(released);
+  turn.note_confirmed(core);
 }
 
 void Stream::Impl::withhold_confirmed() {

@@ -70,10 +70,31 @@ void StreamOrder::go_ahead(Shim& shim) {
   note_overtaking(&shim, ahead_at_);
   turn_ = Turn::ahead;
   ask_again_at_.reset();
-  static_cast<void>(may_overtake());  // From now on its socket wants no event for its turn.
+  static_cast<void>(is_ahead());  // From now on its socket wants no event for its turn.
 }
 
-bool StreamOrder::may_overtake() {
+bool StreamOrder::may_overtake(const StreamCore& core, order::Time arrived) {
+  return is_ahead() || (!core.ticket().outbound() && is_in_doubt(core, arrived));
+}
+
+bool StreamOrder::is_in_doubt(const StreamCore& core, order::Time arrived) const {
+  if (!core.ticket().is_protected() || !core.admitted()) return true;
+  if (core.input().empty()) arrived = order::Time::clock::now();
+  return !fork_guard_.forked() && arrived < doubt_until(core.record().impl().shim().get());
+}
+
+void StreamOrder::note_restart(const StreamCore& core) {
+  note_hold_up(core.record().impl().shim().get(), order::Time::clock::now());
+}
+
+void StreamOrder::note_confirmed(const StreamCore& core) {
+  if (unconfirmed_since_ == order::kNever) return;
+  const order::Time now = order::Time::clock::now();
+  if (now - unconfirmed_since_ > order::kAway) note_hold_up(core.record().impl().shim().get(), now);
+  unconfirmed_since_ = core.now().input > core.durable().cut.input ? now : order::kNever;
+}
+
+bool StreamOrder::is_ahead() {
   const auto its = turn_ == Turn::ahead ? shim() : nullptr;
   if (!its) return turn_ == Turn::ahead;
   const StreamTurns::Answer answer = its->stream_turns().ask(name_, -1);
@@ -83,7 +104,9 @@ bool StreamOrder::may_overtake() {
 
 // A row whose session had ended when it was loaded is never attached.
 bool StreamOrder::is_overtaken(const StreamCore& core, order::Time arrived) const {
-  if (core.input().empty() || core.ticket().outbound() || fork_guard_.forked()) return false;
+  if (core.input().empty()) return false;
+  if (is_in_doubt(core, arrived)) return true;
+  if (core.ticket().outbound() || fork_guard_.forked()) return false;
   const auto its = core.record().impl().shim();
   const order::Time before = overtaken_before(its.get());
   if (before == order::Time::min() || before == ahead_at_) return false;

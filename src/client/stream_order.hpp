@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <memory>
@@ -29,12 +30,20 @@ class StreamOrder {
   [[nodiscard]] bool may_read(StreamCore& core);
   // Set while its input waits.
   [[nodiscard]] std::optional<order::Time> ask_again_at() const { return ask_again_at_; }
-  // These three are as those of Stream. The last takes the input's arrival.
+  // These three are as those of Stream. The last two take the input's arrival.
   void set_limit(std::chrono::milliseconds limit) { limit_ = limit; }
-  [[nodiscard]] bool may_overtake();
+  [[nodiscard]] bool may_overtake(const StreamCore& core, order::Time arrived);
   [[nodiscard]] bool is_overtaken(const StreamCore& core, order::Time arrived) const;
   // Call it before the input that is owed is saved or spliced. Repeating it costs nothing.
   void declare(const WaitingInput::Debt& debt);
+  // The library runs no loop for Streams, so it knows a stall by the acknowledgment that it delays.
+  // Call the first for each read, and the second between a confirmation and its commit.
+  void note_read(order::Time arrived) {
+    unconfirmed_since_ = std::min(unconfirmed_since_, arrived);
+  }
+  void note_confirmed(const StreamCore& core);
+  // Call it ahead of a row's splice.
+  static void note_restart(const StreamCore& core);
   // Call it after a commit.
   void let_others_on();
 
@@ -46,6 +55,8 @@ class StreamOrder {
   };
 
   void go_ahead(Shim& shim);
+  [[nodiscard]] bool is_ahead();
+  [[nodiscard]] bool is_in_doubt(const StreamCore& core, order::Time arrived) const;
   // Null in a forked child, and for a session that has no order.
   [[nodiscard]] std::shared_ptr<Shim> shim() const;
 
@@ -55,6 +66,7 @@ class StreamOrder {
   Turn turn_ = Turn::awaited;
   std::chrono::milliseconds limit_{};
   order::Time waits_since_;
+  order::Time unconfirmed_since_ = order::kNever;
   order::Time ahead_at_;  // Its opening, if it has gone ahead in this process.
   std::optional<order::Time> ask_again_at_;
   std::optional<WaitingInput::Debt> declared_;

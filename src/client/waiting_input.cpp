@@ -3,6 +3,7 @@
 #include "client/owner_impl.hpp"
 #include "client/runs.hpp"
 #include "control/convert.hpp"
+#include "control/doubt.hpp"
 #include "protocol/waiting.hpp"
 
 namespace holdfast {
@@ -25,6 +26,12 @@ struct WaitingCall {
 WaitingInput::Time time_of(protocol::Millis time) {
   constexpr protocol::Millis kFarthest = protocol::Millis{1} << 42;
   return WaitingInput::Time(milliseconds(std::clamp(time, -kFarthest, kFarthest)));
+}
+
+template <typename Number>
+void raise(std::atomic_ref<Number> word, Number least) {
+  for (Number seen = word; seen < least && !word.compare_exchange_weak(seen, least);) {
+  }
 }
 
 // The time near the present that has this low half.
@@ -245,10 +252,8 @@ void WaitingInput::declare(std::span<const std::pair<Name, Debt>> debts) const {
 void client::note_overtaking(Shim* shim, WaitingInput::Time opened_at) {
   if (shim == nullptr) return;
   const auto records = shim->link().records();
-  const auto word = records->word(control::HeaderWord::overtaken_before);
   const std::int64_t time = ceil<milliseconds>(opened_at.time_since_epoch()).count();
-  for (std::int64_t seen = word; seen < time && !word.compare_exchange_weak(seen, time);) {
-  }
+  raise(records->word(control::HeaderWord::overtaken_before), time);
 }
 
 WaitingInput::Time client::overtaken_before(Shim* shim) {
@@ -264,6 +269,31 @@ void WaitingInput::note_overtaking(Time opened_at) const {
 
 WaitingInput::Time WaitingInput::overtaken_before() const {
   return client::overtaken_before(owner_.impl().shim.get());
+}
+
+void client::note_hold_up(Shim* shim, WaitingInput::Time ended) {
+  if (shim == nullptr) return;
+  const auto records = shim->link().records();
+  raise(records->number(control::HeaderNumber::held_up_at), control::second_of(ended));
+}
+
+WaitingInput::Time client::doubt_until(Shim* shim) {
+  const auto records = shim != nullptr ? shim->link().records() : nullptr;
+  if (!records) return WaitingInput::Time::max();
+  const std::uint32_t held_up_at = records->number(control::HeaderNumber::held_up_at);
+  const std::uint32_t setting = records->number(control::HeaderNumber::doubt_seconds);
+  if (records->is_ruined()) return WaitingInput::Time::max();
+  const std::int64_t length = setting != 0 ? setting - 1 : control::kDefaultDoubtSeconds;
+  if (held_up_at == 0 || length == 0) return WaitingInput::Time::min();
+  return time_of(1000 * (held_up_at + length));
+}
+
+void WaitingInput::note_hold_up(Time ended) const {
+  client::note_hold_up(owner_.impl().shim.get(), ended);
+}
+
+WaitingInput::Time WaitingInput::doubt_until() const {
+  return client::doubt_until(owner_.impl().shim.get());
 }
 
 }  // namespace holdfast

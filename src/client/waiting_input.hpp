@@ -16,6 +16,8 @@ std::optional<std::vector<WaitingInput::Status>> survey_input(Shim* shim, const 
 void declare_input(Shim* shim, std::span<const Declaration> debts);
 void note_overtaking(Shim* shim, WaitingInput::Time opened_at);
 WaitingInput::Time overtaken_before(Shim* shim);
+void note_hold_up(Shim* shim, WaitingInput::Time ended);
+WaitingInput::Time doubt_until(Shim* shim);
 // Dates a new record back to its connection's opening, which a later table then knows.
 void date_from_opening(Shim& shim, control::Origin& origin);
 

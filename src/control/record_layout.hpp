@@ -133,13 +133,19 @@ enum class HeaderWord : std::uint8_t {
   lapsed_since = 72,
   overtaken_before = 80,  // The owners'. See WaitingInput::note_overtaking().
   runs_until = 88,        // The owners'. See client/runs.hpp.
-  listeners = 96,         // The daemon's: how many owners listen.
   // The daemon's. The peers' addresses that may have input which the table lacks, each as its
   // stray_bit(), and the time until which that holds.
   stray_addresses = 104,
   strays_until = 112,
   // The daemon's, in milliseconds of CLOCK_MONOTONIC: no input from before then is unhandled.
   handled_before = 120,
+};
+
+// The same, of 32 bits.
+enum class HeaderNumber : std::uint8_t {
+  held_up_at = 68,      // Everyone's, in seconds of CLOCK_MONOTONIC. See doubt.hpp.
+  listeners = 96,       // The daemon's: how many owners listen.
+  doubt_seconds = 100,  // The daemon's: one more than that setting, or zero up to release 0.6.0.
 };
 
 // For the daemon. A word that cannot be read is zero, and one that cannot be written stays behind.
@@ -150,6 +156,10 @@ inline std::int64_t header_word(int file, HeaderWord word) {
 
 inline void set_header_word(int file, HeaderWord word, std::int64_t value) {
   std::ignore = pwrite(file, &value, sizeof value, static_cast<off_t>(word));
+}
+
+inline void set_header_number(int file, HeaderNumber number, std::uint32_t value) {
+  std::ignore = pwrite(file, &value, sizeof value, static_cast<off_t>(number));
 }
 
 inline std::uint64_t stray_bit(const protocol::Ip& peer) {

@@ -110,6 +110,9 @@ class RecordMap {
   [[nodiscard]] std::atomic_ref<std::int64_t> word(HeaderWord word) const {
     return std::atomic_ref(*reinterpret_cast<std::int64_t*>(start_ + static_cast<int>(word)));
   }
+  [[nodiscard]] std::atomic_ref<std::uint32_t> number(HeaderNumber number) const {
+    return std::atomic_ref(*reinterpret_cast<std::uint32_t*>(start_ + static_cast<int>(number)));
+  }
 
   // Zero if the store has none.
   [[nodiscard]] std::uint64_t mark(std::uint64_t store_id, Mark kind) const;

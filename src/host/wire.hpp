@@ -74,6 +74,10 @@ class Wire final : public ports::Wire {
     return resumer_.stage() == Resumer::Stage::retrying;
   }
   bool may_have_dropped_input() override;
+  void note_hold_up(Time ended) override { WaitingInput(exchange_.owner).note_hold_up(ended); }
+  [[nodiscard]] Time doubt_until() const override {
+    return WaitingInput(exchange_.owner).doubt_until();
+  }
   void batch_starts() override;
   void batch_is_durable() override;
   void release(std::size_t most_room) override;

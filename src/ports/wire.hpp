@@ -155,6 +155,9 @@ class Wire {
   [[nodiscard]] virtual bool has_presented_all() const = 0;
   // Since the last call, a table that was moved or lost may have dropped any session's input.
   virtual bool may_have_dropped_input() { return false; }
+  // As in WaitingInput. The second may also be called on a step's thread.
+  virtual void note_hold_up(Time ended) = 0;
+  [[nodiscard]] virtual Time doubt_until() const = 0;
 
   // These three come in this order for each batch. The next may start before the release, so that
   // the disk works while the replies go out.

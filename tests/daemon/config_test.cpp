@@ -24,6 +24,7 @@ TEST(Config, TheMinimalFileHasTheDocumentedDefaults) {
   EXPECT_GT(config.sizes.sessions, 250'000U);
   const ServiceConfig& service = config.services.at(0);
   EXPECT_EQ(service.hold_seconds, 60U);
+  EXPECT_EQ(service.doubt_seconds, 30U);
   EXPECT_EQ(service.uid, 0U);
   EXPECT_FALSE(service.drain || service.canary);
   EXPECT_TRUE(service.listens_on(Address::parse("[fd42::1]:7000")));
@@ -68,6 +69,7 @@ TEST(Config, AMistakeIsRefusedWithFileLineAndCause) {
            {"", "hold_seconds = '60'", 5, "without quotes"},
            {"", "hold_seconds = 1.5", 5, "whole number"},
            {"", "hold_seconds = 0", 5, "from 1 to"},
+           {"", "doubt_seconds = -1", 5, "from 0 to"},
            {"", "drain = 'yes'", 5, "true or false"},
            {"", "port = 7001", 5, "port"},
            {"", "user = 'no such user'", 5, "no user"},

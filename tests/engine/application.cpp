@@ -36,6 +36,7 @@ Application::Step Application::begin(const engine::Event& event) {
   Step step{.claim = event,
             .commit = {.event = event.id, .text = std::string(event.bytes), .stale = event.stale},
             .ends = machine::now() + dice_.up_to(longest)};
+  checker_.given(event);
   if (engine_.options().has_steps()) {
     checker_.delivered(event);
   } else if (event.id.kind == Kind::input) {

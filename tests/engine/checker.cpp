@@ -92,6 +92,21 @@ bool Checker::has_outwaited_a_terminal() const {
   });
 }
 
+bool Checker::may_be_in_doubt(Time deadline) const {
+  return network_.doubt_time > 0s &&
+         (deadline < held_up_at_ + network_.doubt_time + 1s || is_stalled());
+}
+
+void Checker::given(const engine::Event& event) const {
+  if (machine::now() >= held_up_at_ + network_.doubt_time) return;
+  const Kind kind = event.id.kind;
+  const bool is_input = kind == Kind::message || kind == Kind::input;
+  const bool may_pass =
+      kind == Kind::timer || kind == Kind::due || (is_input && !event.from_upstream);
+  require((event.may_overtake || !may_pass) && (event.overtaken || !is_input),
+          "no doubt: an event of {} just after a hold-up lacks a mark", event.id.subject.id);
+}
+
 void Checker::check_time_out(const Commit& commit) const {
   if (const auto left = requests_left_.find(commit.text); left != requests_left_.end()) {
     require(machine::now() - left->second >= kPaymentTimeOut - 250ms,
@@ -102,7 +117,7 @@ void Checker::check_time_out(const Commit& commit) const {
       return peer.upstream && peer.sender && peer.sender->may_have_blocked();
     };
     require(options_.order_limit > 0s || !first_crashes_.empty() || !throwers_.empty() ||
-                has_outwaited_a_terminal() ||
+                has_outwaited_a_terminal() || may_be_in_doubt(commit.deadline) ||
                 std::ranges::any_of(network_.connections | std::views::values, may_have_blocked),
             "needless mark: {} could have waited for all input", commit.text);
     // Nothing else ends the wait for an upstream.
@@ -155,7 +170,14 @@ std::uint64_t Checker::sequence_at(std::uint64_t session, std::uint64_t offset) 
                  .size();
 }
 
+void Checker::batch_has_started() {
+  batched_ = history_.size();
+  batch_started_at_ = machine::now();
+}
+
 void Checker::batch_is_released() {
+  if (is_stalled()) held_up_at_ = machine::now();
+  batch_started_at_ = kNever;
   for (; released_ < batched_; ++released_) {
     ever_released_.insert(history_[released_].event);
     requests_left_.emplace(history_[released_].began_payment, machine::now());
@@ -163,6 +185,8 @@ void Checker::batch_is_released() {
 }
 
 void Checker::started(const History& before, const engine::Rows& rows, bool loss_was_accepted) {
+  if (std::exchange(started_at_, machine::now()) != kNever) held_up_at_ = machine::now();
+  batch_started_at_ = kNever;
   batched_ = number_in(rows, kCommitsRow);
   require(batched_ <= before.size(), "invented: the store has commits that were never made");
   require(batched_ >= released_ || loss_was_accepted,

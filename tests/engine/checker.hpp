@@ -56,6 +56,7 @@ class Checker {
   void threw(std::uint64_t session);
   // The process has ended because it takes its release for unfit.
   void gave_up() const;
+  void given(const engine::Event& event) const;
   // These two are for steps alone.
   void delivered(const engine::Event& event);
   void listed(std::uint64_t session, const std::vector<std::string>& unacknowledged) const;
@@ -68,7 +69,7 @@ class Checker {
   }
   void back_end_has(std::string record) { back_end_.insert(std::move(record)); }
 
-  void batch_has_started() { batched_ = history_.size(); }
+  void batch_has_started();
   void batch_is_released();
   // A process has loaded a store, of which that had been committed before.
   void started(const History& before, const engine::Rows& rows, bool loss_was_accepted);
@@ -79,6 +80,8 @@ class Checker {
  private:
   void check_order(const Commit& commit) const;
   void check_redials(const Connection& peer, std::uint64_t end) const;
+  [[nodiscard]] bool is_stalled() const { return batch_started_at_ < machine::now() - 250ms; }
+  [[nodiscard]] bool may_be_in_doubt(Time deadline) const;
   [[nodiscard]] bool has_outwaited_a_terminal() const;
   void check_time_out(const Commit& commit) const;
   [[nodiscard]] bool has_overrun_a_close(const Connection& peer, const engine::Rows& rows) const;
@@ -94,7 +97,10 @@ class Checker {
   History history_;
   std::size_t batched_ = 0;
   std::size_t released_ = 0;
-  std::set<engine::EventId> ever_released_;    // By any copy of the store.
+  Time batch_started_at_ = kNever;           // Of the one in flight.
+  Time started_at_ = kNever;                 // Of the latest process.
+  Time held_up_at_ = Time::min();            // The latest restart, or the end of the latest stall.
+  std::set<engine::EventId> ever_released_;  // By any copy of the store.
   std::map<std::string, Time> requests_left_;  // Those of this process, by payment.
   std::set<std::string> back_end_;
   std::map<engine::EventId, int> crashes_;

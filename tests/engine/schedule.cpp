@@ -27,6 +27,7 @@ struct Host {
 
   Dice dice;
   Network network;
+  Time served_at = kNever;
   Marks marks;
   std::array<engine::BlameNote, 1024> notes{};
   std::array<engine::BlameHistory, 512> histories{};
@@ -54,7 +55,8 @@ struct Process {
       : journal(start, host.marks, host.network, loaded),
         wire(host.network, host.dice),
         engine(host.options, wire, journal,
-               {std::move(loaded), host.notes, host.histories, last_death, machine::now()}),
+               {std::move(loaded), host.notes, host.histories, last_death, machine::now(),
+                std::exchange(host.served_at, machine::now())}),
         application(engine, host.checker, host.habits, host.dice) {
     wire.resume();
     engine.receive(machine::now());
@@ -78,6 +80,7 @@ class Schedule : Host {
   Schedule(std::uint64_t seed, Variant variant, const fs::path& folder, Tally& tally)
       : Host(seed), folder_(folder), tally_(tally) {
     if (variant.has_limit) options.order_limit = 3s;
+    if (variant.has_doubt) network.doubt_time = 3s;
     network.has_senders = variant.has_senders;
     if (!variant.has_senders) return;
     habits.has_bug = false;

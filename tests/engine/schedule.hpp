@@ -14,6 +14,7 @@ struct Variant {
   // The peers have addresses, send buffers and paths, and the application has no bug.
   bool has_senders = false;
   bool has_limit = false;   // On the wait for earlier input.
+  bool has_doubt = false;   // All is marked for a time after a restart or a stall.
   bool has_places = false;  // The faults are those of two disks, and there are no sessions.
 };
 

@@ -16,7 +16,7 @@ def test_lifetimes_threads_arrays_and_errors(rig):
 
 
 def test_steps_have_the_marks_of_a_wait_that_its_limit_ends(rig):
-    rig.start_daemon()
+    rig.start_daemon(service="doubt_seconds = 0")
     server = wait_for(java(rig, "Marks", f"{HOST}:{PORT}", rig.dir), "ready")
     rig.connect().sendall(b"hold\npayment\n")
     wait_for(server, "time-out true false")

@@ -45,10 +45,13 @@ class Caller:
 
 
 class Tills:
-    def __init__(self, rig: Rig, kind: str, service: str = "", **settings: Any):
+    def __init__(self, rig: Rig, kind: str, service: str = "", doubt_seconds: int = 0,
+                 **settings: Any):
+        """With no time of doubt, a mark shows that a wait has ended unfinished."""
         self.rig, self.kind, self.book = rig, kind, rig.dir / "book"
         upstreams = f'upstreams = ["{endpoint(TERMINAL, UPSTREAM_PORT)}"]\n'
-        config = rig.write_config(service=upstreams + service, **settings)
+        doubt = f"doubt_seconds = {doubt_seconds}\n"
+        config = rig.write_config(service=upstreams + doubt + service, **settings)
         config.write_text(config.read_text().replace(f"port = {PORT}",
                                                      f"port = [{PORT}, {PORT + 1}]"))
         self.daemon = rig.start_daemon()

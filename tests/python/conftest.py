@@ -14,9 +14,10 @@ sys.path.insert(0, PACKAGE)
 
 @pytest.fixture
 def host(rig, monkeypatch):
-    """The test itself runs on the rig's host, beside a daemon."""
+    """The test itself runs on the rig's host, beside a daemon. A mark there shows that a wait has
+    ended unfinished, since the service has no time of doubt."""
     rig.env.update(PYTHONPATH=PACKAGE, LD_LIBRARY_PATH=str(LIBRARY.parent))
-    rig.start_daemon(service='upstreams = ["198.18.0.2:9000"]')
+    rig.start_daemon(service='upstreams = ["198.18.0.2:9000"]\ndoubt_seconds = 0')
     monkeypatch.setenv("HOLDFAST_SOCKET", str(rig.socket_path))
     with rig.net.host.entered():
         yield rig

@@ -207,6 +207,8 @@ std::optional<std::vector<WaitingInput::Status>> WaitingInput::survey(
 void WaitingInput::declare(std::span<const std::pair<Name, Debt>> /*debts*/) const {}
 void WaitingInput::note_overtaking(Time /*opened_at*/) const {}
 WaitingInput::Time WaitingInput::overtaken_before() const { return Time::min(); }
+void WaitingInput::note_hold_up(Time /*ended*/) const {}
+WaitingInput::Time WaitingInput::doubt_until() const { return Time::max(); }
 
 std::uint64_t StoreMarks::get(Mark /*kind*/) const {
   return observed_ == 0 ? owner_.store_mark() : 0;

@@ -204,8 +204,9 @@ void refuse_overlap(const Section& section, const ServiceConfig& a, const Servic
 
 ServiceConfig read_service(const toml::table& table, const std::vector<ServiceConfig>& earlier,
                            UnknownUsers users) {
-  const Section section(table, {"name", "port", "address", "user", "hold_seconds", "sack", "drain",
-                                "canary", "unprotectable", "upstreams", "abandoned"});
+  const Section section(
+      table, {"name", "port", "address", "user", "hold_seconds", "doubt_seconds", "sack", "drain",
+              "canary", "unprotectable", "upstreams", "abandoned"});
   ServiceConfig service;
   if (!section.has("name")) section.refuse("name", "every service needs one");
   section.text("name", service.name, parse_name);
@@ -213,6 +214,7 @@ ServiceConfig read_service(const toml::table& table, const std::vector<ServiceCo
   section.ports("port", service.ports);
   read_user(section, service, users);
   section.integer("hold_seconds", service.hold_seconds, 1, kMaxHoldSeconds);
+  section.integer("doubt_seconds", service.doubt_seconds, 0, kMaxHoldSeconds);
   section.flag("sack", service.sack);
   section.flag("drain", service.drain);
   section.text("abandoned", service.abandoned, [](const std::string& choice) {

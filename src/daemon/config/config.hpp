@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "control/doubt.hpp"
 #include "control/messages.hpp"
 #include "daemon/sys/common.hpp"
 #include "daemon/sys/subnet.hpp"
@@ -32,6 +33,7 @@ struct ServiceConfig {
   uid_t uid = 0;
   bool lacks_user = false;  // The host did not know that name when the daemon started.
   u32 hold_seconds = 60;
+  u32 doubt_seconds = control::kDefaultDoubtSeconds;
   // With SACK the peer's blocks speed up downloads under loss, up to twice. It is off because the
   // filter can send no blocks in return, so that each lost segment of input waits for a time-out.
   // Use it for a service whose peers send little and fetch much. See journal/sack.md.

@@ -138,6 +138,10 @@ void Datapath::commit(const Change& change) {
   const Setup& next = *change.setup;
   const Tables& tables = *next.tables;
   const bool first = !programs_;
+  // The first table of a boot has held nobody up. Owners can use any other before it is complete.
+  const bool holds_up =
+      change.replaced || (change.refills && records_.highest_table_count().has_value());
+  if (holds_up) records_.note_hold_up();
   Survey found;
   try {
     found = survey(next.config, first);
@@ -165,6 +169,7 @@ void Datapath::commit(const Change& change) {
   if (first) cover(found, change.replaced ? Tidying::later : Tidying::now);
   if (change.refills) refill(change.starts_empty ? change.replaced.get() : nullptr);
   write_settings(change, false);  // A new table's waits run from when it began to hear the peers.
+  if (holds_up) records_.note_hold_up();
   for (const auto& [index, service] : next.services) {
     if (!before || before->index_of(service.name) == 0)
       records_.inherit_marks(next.config, service);

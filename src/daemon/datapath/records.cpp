@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "base/file.hpp"
 #include "control/copy_marks.hpp"
+#include "control/doubt.hpp"
 #include "daemon/datapath/saved_marks.hpp"
 #include "daemon/sys/files.hpp"
 #include "daemon/sys/log.hpp"
@@ -131,6 +132,7 @@ RecordFile Records::open_or_create(const Config& config, const ServiceConfig& se
   for (auto& [store, lost_at] : debtors) lost_at = now();
   return create(path, config.sizes.sessions, [&](const RecordFile& made) {
     if (saved) made.set_marks(saved->marks);
+    if (existed) control::note_hold_up(made.fd());  // The old file may have told of one.
     set_header_word(made.fd(), control::HeaderWord::lapsed_since, -unlisted_before(debtors));
     write_stamp(made, table_stamp_);
   });
@@ -156,6 +158,8 @@ void Records::replace_if_deleted(const Config& config, const ServiceConfig& serv
         set_header_word(made.fd(), control::HeaderWord::lapsed_since,
                         header_word(old.fd(), control::HeaderWord::lapsed_since));
         write_stamp(made, table_stamp_);
+        control::set_doubt_seconds(made.fd(), service.doubt_seconds);
+        control::note_hold_up(made.fd());  // Owners may still note one in the old file.
         made.copy_from(old, [&](const control::Record& record) {
           return !served_stores.contains(record.origin.store_id);
         });
@@ -205,6 +209,7 @@ std::shared_ptr<const RecordFile> Records::provide(const Config& config,
   try {
     RecordFile file = open_or_create(config, service);
     file.grow(config.sizes.sessions);
+    control::set_doubt_seconds(file.fd(), service.doubt_seconds);
     problems_.erase(service.name);
     return files_[service.name] = std::make_shared<RecordFile>(std::move(file));
   } catch (const std::exception& error) {
@@ -234,6 +239,11 @@ void Records::note_table_count(u16 count) {
   const std::lock_guard lock(mutex_);
   table_stamp_ = u32{count} + 1;
   for (const auto& [service, file] : files_) write_stamp(*file, table_stamp_);
+}
+
+void Records::note_hold_up() const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [service, file] : files_) control::note_hold_up(file->fd());
 }
 
 std::optional<u16> Records::highest_table_count() const {

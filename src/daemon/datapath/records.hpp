@@ -44,6 +44,8 @@ class Records {
   // Each file's header keeps the count of tables too, in room that it has already.
   void note_table_count(u16 count);
   [[nodiscard]] std::optional<u16> highest_table_count() const;
+  // For every service. See control/doubt.hpp.
+  void note_hold_up() const;
   // Why the last provide() for that service failed. Empty if it did not.
   [[nodiscard]] std::string problem_of(const std::string& service) const;
   // If another user has had the service's file, moves the records to a new one.

@@ -39,14 +39,14 @@ bool may_have_record(u64 store_id, Reason reason) {
 }
 
 void publish_listeners(const Setup& setup, const Records& records, const Owners& owners) {
-  std::map<std::string, std::int64_t> counts;
+  std::map<std::string, u32> counts;
   for (const Owners::Summary& each : owners.list()) {
     if (each.record.standing == Standing::active && !each.listeners.empty())
       ++counts[each.record.service];
   }
   for (const auto& [index, service] : setup.services) {
     if (const auto file = records.of(service.name)) {
-      set_header_word(file->fd(), control::HeaderWord::listeners, counts[service.name]);
+      set_header_number(file->fd(), control::HeaderNumber::listeners, counts[service.name]);
     }
   }
 }

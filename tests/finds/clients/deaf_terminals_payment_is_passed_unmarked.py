@@ -3,12 +3,15 @@
 The terminal asks for a download, reads nothing, and sends 200 kB of reports and then a payment.
 It dials again for the reversal, and then reads. CONTROL=1 leaves out the reports.
 """
+import os
 import socket
 import sys
 import time
 sys.dont_write_bytecode = True
 import kit
 import rig
+
+os.environ.setdefault("DOUBT_SECONDS", "0")  # Or a slow turn would mark everything.
 
 APP = r"""
 import select, sys
