@@ -64,6 +64,30 @@ TEST_F(Acknowledgments, AFinMustBeSyncedToo) {
   EXPECT_NE(checker_.see(from_gateway(3, 9)), "");
 }
 
+Sighting from_terminal(Nanos time, std::uint32_t offset, std::uint32_t length, std::uint8_t flags) {
+  return {time, kFlow, {.seq = kPeerIsn + 1 + offset, .flags = flags, .length = length}, false};
+}
+
+TEST_F(Acknowledgments, ADurableCloseCoversALateFinAndNothingMore) {
+  sync({.time = 2, .input_end = 7, .may_close = true});
+  checker_.see(from_terminal(3, 7, 0, kFin | kAck));
+  EXPECT_EQ(checker_.see(from_gateway(4, 8)), "");
+  EXPECT_NE(checker_.see(from_gateway(4, 9)), "");
+}
+
+TEST_F(Acknowledgments, ADurableCloseCoversNoByteOfData) {
+  sync({.time = 2, .input_end = 7, .may_close = true});
+  checker_.see(from_terminal(3, 7, 1, kFin | kAck));
+  EXPECT_NE(checker_.see(from_gateway(4, 8)), "");
+}
+
+TEST_F(Acknowledgments, ACloseThatIsNotYetDurableCoversNoFin) {
+  sync({.time = 2, .input_end = 7});
+  sync({.time = 9, .input_end = 7, .may_close = true});
+  checker_.see(from_terminal(3, 7, 0, kFin | kAck));
+  EXPECT_NE(checker_.see(from_gateway(4, 8)), "");
+}
+
 TEST_F(Acknowledgments, OffsetsGoOnPastFourGigabytes) {
   constexpr std::uint64_t kFar = 0x3'0000'0010;
   sync({.time = 2, .input_end = kFar});

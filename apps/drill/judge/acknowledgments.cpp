@@ -20,8 +20,9 @@ void AckChecker::apply(const Synced& entry) {
   }
   const auto found = flows_.find(id);
   if (found == flows_.end()) return;
-  std::uint64_t& durable = ledgers_[found->second.key()].durable;
-  durable = std::max(durable, entry.input_end + (entry.fin ? 1 : 0));
+  Ledger& ledger = ledgers_[found->second.key()];
+  ledger.durable = std::max(ledger.durable, entry.input_end + (entry.fin ? 1 : 0));
+  ledger.may_close |= entry.may_close;
   if (entry.ended) flows_.erase(found);
 }
 
@@ -36,11 +37,14 @@ std::string AckChecker::see(const Sighting& sighting) {
       ledger.first_seq = segment.seq + 1;
       ledger.opened = true;
     }
+    if ((segment.flags & kFin) != 0) ledger.fin_seq = segment.seq + segment.length;
     return {};
   }
   if (!ledger.opened || (segment.flags & kAck) == 0) return {};
   ++checked_;
-  const auto limit = static_cast<std::uint32_t>(ledger.first_seq + ledger.durable);
+  auto limit = static_cast<std::uint32_t>(ledger.first_seq + ledger.durable);
+  // Inside TLS the input ends with close_notify, and the close commits a FIN that is still to come.
+  if (ledger.may_close && ledger.fin_seq == limit) ++limit;
   const auto excess = static_cast<std::int32_t>(segment.highest_ack - limit);
   if (excess <= 0 || std::exchange(ledger.broken, true)) return {};
   return fmt::format(

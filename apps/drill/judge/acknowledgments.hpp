@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <optional>
 #include <span>
 
 #include "link/delay_line.hpp"
@@ -29,6 +30,8 @@ class AckChecker {
   struct Ledger {
     std::uint64_t durable = 0;  // The FIN counts as one.
     std::uint32_t first_seq = 0;
+    std::optional<std::uint32_t> fin_seq;  // Once the terminal has sent its FIN.
+    bool may_close = false;
     bool opened = false;
     bool stored = false;
     bool broken = false;

@@ -11,6 +11,8 @@ constexpr std::size_t kPeerSize = 18;
 constexpr std::uint64_t kImage = 1;
 constexpr std::uint64_t kEnded = 4;
 constexpr std::uint64_t kInputEnded = 8;
+constexpr std::uint64_t kOutputEnded = 16;
+constexpr std::uint64_t kEndHandled = 32;
 
 template <std::size_t Size>
 std::uint64_t field(std::span<const std::uint8_t> bytes, std::size_t at) {
@@ -31,7 +33,8 @@ void read_batch(std::span<const std::uint8_t> bytes, std::vector<Synced>& entrie
                  .session = field<8>(bytes, at + 8),
                  .input_end = field<8>(bytes, at + 16),
                  .fin = (flags & kInputEnded) != 0,
-                 .ended = (flags & kEnded) != 0};
+                 .ended = (flags & kEnded) != 0,
+                 .may_close = (flags & kOutputEnded) != 0 && (flags & kEndHandled) != 0};
     const std::uint64_t payload = field<8>(bytes, at + 56);
     if ((flags & kImage) != 0 && payload <= bytes.size() - kPeerSize) {
       entry.peer_tail = {bytes[payload + 14], bytes[payload + 15]};

@@ -26,7 +26,8 @@ struct Synced {
   std::uint16_t peer_port = 0;              // Zero if the entry does not name the peer.
   bool fin = false;
   bool ended = false;
-  std::uint16_t unused = 0;
+  bool may_close = false;  // The handler has had the end of the input, and the output has ended.
+  std::uint8_t unused = 0;
 };
 
 // While `keeping_undo` is set, each write first appends this, and then the bytes that it replaces,
