@@ -6,6 +6,8 @@
 
 #include <fstream>
 
+#include "rig/flows.hpp"
+
 namespace drill {
 namespace {
 
@@ -77,6 +79,23 @@ TEST(Scenario, TheMainJobHasItsStatedSize) {
   EXPECT_EQ(load_scenario(SCENARIOS "/steady.toml").sessions(), 60'000U);
   EXPECT_EQ(load_scenario(SCENARIOS "/wan.toml").sessions(), 60'000U);
   EXPECT_EQ(load_scenario(SCENARIOS "/headroom.toml").sessions(), 250'000U);
+}
+
+TEST(Scenario, EveryShippedOneLoads) {
+  for (const char* folder : {SCENARIOS, SCENARIOS "/../bench/scenarios"}) {
+    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+      EXPECT_NO_THROW(Flows{load_scenario(entry.path())}) << entry.path();
+    }
+  }
+}
+
+TEST(Scenario, BorrowedClassesTakeAFactorForTheirRates) {
+  const Scenario job = load_scenario(SCENARIOS "/tollgate.toml");
+  const Scenario five = load_scenario(SCENARIOS "/../bench/scenarios/five-jobs.toml");
+  ASSERT_EQ(five.sessions(), job.sessions());
+  for (std::size_t i = 0; i < job.classes.size(); ++i) {
+    EXPECT_DOUBLE_EQ(five.classes[i].rate, 5 * job.classes[i].rate);
+  }
 }
 
 TEST(Scenario, FittingShrinksOnlyOnASmallMachine) {
