@@ -8,6 +8,12 @@
 
 namespace holdfast::host {
 
+// The limit on open files, less those that the application wants for itself.
+inline std::size_t descriptors_beside(std::size_t reserved) {
+  const std::size_t limit = descriptor_limit();
+  return limit - std::min(limit, reserved);
+}
+
 // How many sessions a worker can have. It leaves its stores the descriptors that they need.
 inline std::size_t most_sockets(std::size_t stores = 1, std::size_t limit = descriptor_limit()) {
   constexpr std::size_t kSpareDescriptors = 64;
@@ -20,6 +26,8 @@ inline std::size_t most_sockets(std::size_t stores = 1, std::size_t limit = desc
 // Counts against that. The limit is the process's, so all of its shards share the counts.
 class Capacity {
  public:
+  explicit Capacity(std::size_t reserved) : limit_(descriptors_beside(reserved)) {}
+
   [[nodiscard]] std::size_t most() const { return most_sockets(stores, limit_); }
   // A session that waits for its socket keeps its place.
   [[nodiscard]] std::size_t room_for_sessions() const { return room(sessions); }
@@ -35,7 +43,7 @@ class Capacity {
     return all - std::min(all, used);
   }
 
-  std::size_t limit_ = descriptor_limit();
+  std::size_t limit_;
 };
 
 }  // namespace holdfast::host

@@ -19,6 +19,10 @@ std::uint64_t progress_of(const store::SavedSession& session) {
          std::popcount(session.flags & (store::kInputEnded | store::kOutputEnded));
 }
 
+std::size_t most_sessions(const ServerOptions& options) {
+  return host::Capacity(options.reserved_descriptors).most();
+}
+
 // Returns how many sessions are out of reach because of this process's limits.
 std::size_t count_store(const ServerOptions& options, Owner& owner, std::uint64_t store_id,
                         DryRun& counts, std::optional<bool> takes_steps = {}) {
@@ -55,7 +59,7 @@ std::size_t count_store(const ServerOptions& options, Owner& owner, std::uint64_
       if (before != refused.end() && before->second < progress_of(session)) ++current;
     }
   }
-  const std::size_t resumable = std::min(current, host::most_sockets());
+  const std::size_t resumable = std::min(current, most_sessions(options));
   counts.resumable += resumable;
   return current - resumable;
 }
@@ -82,7 +86,7 @@ void server::rehearse_store(ServerOptions options, bool takes_steps) {
     throw store::Unusable(fmt::format(
         "this server could not resume {} of the {} sessions in {}: check its limit on open files, "
         "which allows {} sessions",
-        lost, counts.sessions, options.directory.string(), host::most_sockets()));
+        lost, counts.sessions, options.directory.string(), most_sessions(options)));
   }
 }
 
