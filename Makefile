@@ -35,7 +35,7 @@ HAS_heavy = heavy
 HAS_finds = finds
 export JOBS
 
-ifneq ($(filter test demo sanitize asan tsan,$(MAKECMDGOALS)),)
+ifneq ($(filter test demo demo-front sanitize asan tsan,$(MAKECMDGOALS)),)
   unfit := $(shell tools/unfit-host)
   $(if $(unfit),$(error $(unfit)))
 endif
@@ -51,8 +51,8 @@ run_groups = status=0; $(foreach group,$2, \
 CHECKED = -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS='-O1 -g1'
 CLANG = -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
 
-.PHONY: all product test demo package image lint sanitize asan tsan fuzz clean dependencies \
-        releases build build-asan build-tsan build-clang
+.PHONY: all product test demo demo-front package image lint sanitize asan tsan fuzz clean \
+        dependencies releases build build-asan build-tsan build-clang
 
 all: build
 
@@ -82,6 +82,10 @@ releases: dependencies
 
 demo: product
 	build/bin/holdfast-drill run scenarios/tollgate.toml --fit
+
+demo-front: product
+	@tools/install-packages redis-server redis-tools
+	bench/demo-front
 
 ifeq ($(CROSS),)
 PACKAGES = build/packages

@@ -1,0 +1,206 @@
+#include "backend/backend.hpp"
+
+#include <sys/eventfd.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "backend/push_port.hpp"
+#include "base/check.hpp"
+#include "intake.hpp"
+#include "log.hpp"
+#include "ports/undelivered.hpp"
+#include "predecessor.hpp"
+
+namespace holdfast::front {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How soon a loop that has no room for steps notices that the library has stopped.
+constexpr auto kLongestSleep = 100ms;
+// So that replies are not left unread for long.
+constexpr std::size_t kStepsInATurn = 256;
+
+// What the operator has asked for by signals.
+class Wishes {
+ public:
+  Wishes() : bell_(check(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {
+    ringing_ = bell_.get();
+    for (std::size_t index = 0; index < kSignals.size(); ++index) {
+      earlier_.at(index) = std::signal(kSignals.at(index), note);
+    }
+  }
+  Wishes(const Wishes&) = delete;
+  Wishes& operator=(const Wishes&) = delete;
+  ~Wishes() {
+    for (std::size_t index = 0; index < kSignals.size(); ++index) {
+      std::signal(kSignals.at(index), earlier_.at(index));
+    }
+  }
+
+  [[nodiscard]] int bell() const { return bell_.get(); }
+
+  static inline std::atomic<bool> to_stop;
+  static inline std::atomic<bool> to_hold;
+
+ private:
+  static constexpr std::array kSignals{SIGTERM, SIGINT, SIGUSR1, SIGUSR2};
+
+  static void note(int signal) {
+    const int interrupted = errno;
+    (signal == SIGTERM || signal == SIGINT ? to_stop : to_hold) = signal != SIGUSR2;
+    eventfd_write(ringing_, 1);
+    errno = interrupted;
+  }
+
+  static inline std::atomic<int> ringing_;
+  UniqueFd bell_;
+  std::array<void (*)(int), kSignals.size()> earlier_{};
+};
+
+// A standby has the store a moment before it has read it.
+void await_serving(Steps& steps) {
+  for (;; std::this_thread::sleep_for(1ms)) {
+    try {
+      return steps.begin().roll_back();
+    } catch (const std::system_error& error) {
+      if (error.code() != Errc::standing_by) throw;
+    }
+  }
+}
+
+class Loop {
+ public:
+  Loop(Steps& steps, const Config& config)
+      : steps_(steps),
+        settings_(config.backend.value()),
+        predecessor_(config.lock_file),
+        intake_(steps),
+        links_(settings_.server, config.steps.gateway.value()),
+        backend_((settings_.http ? make_http_backend : make_tcp_backend)(steps, links_, config)) {
+    links_.wake_on(intake_.bell());
+    links_.wake_on(wishes_.bell());
+    log("passing messages to {}", settings_.server.to_string());
+  }
+  // The steps that it still has must not be rolled back while the library serves, which would look
+  // like an exception in each.
+  ~Loop() { steps_.stop(); }
+
+  void run() {
+    for (Time look_at;;) {
+      const Time now = Clock::now();
+      if (Wishes::to_stop && stop_by_ == kNever) {
+        stop_by_ = now + settings_.stop_wait;
+        log("stopping once the requests in flight are answered");
+      }
+      const bool is_held = stop_by_ != kNever || Wishes::to_hold;
+      const bool has_more = take_steps(is_held, now);
+      backend_->advance(now, is_held);
+      links_.flush();
+      report(is_held);
+      if (stop_by_ != kNever && (backend_->in_flight() == 0 || now >= stop_by_)) break;
+      if (now >= look_at) {
+        if (steps_.stopped()) break;
+        predecessor_.review(now);
+        look_at = now + kLongestSleep;
+      }
+      // The bell rings only once the steps have run out.
+      const bool goes_on = has_more && backend_->has_room();
+      links_.wait(goes_on ? now : std::min({backend_->due(), look_at, stop_by_}));
+    }
+  }
+
+ private:
+  // Returns whether more may be waiting.
+  bool take_steps(bool is_held, Time now) {
+    if (is_held) {
+      if (Step step = intake_.withdraw()) take(std::move(step), now);
+      return false;
+    }
+    for (std::size_t count = 0; count < kStepsInATurn && backend_->has_room(); ++count) {
+      Step step = intake_.take();
+      if (!step) return false;
+      take(std::move(step), now);
+    }
+    return true;
+  }
+
+  void take(Step step, Time now) {
+    switch (step.kind()) {
+      case Step::Kind::undelivered:
+        keep(step, "output", step.bytes());
+        step.commit();
+        return;
+      case Step::Kind::due:  // A worker put it, before the file had a back end.
+        keep(step, "due", fmt::format("{} {}", step.key(), step.bytes()));
+        step.commit();
+        return;
+      case Step::Kind::closed:
+        if (!step.bytes().empty()) keep(step, "partial", step.bytes());
+        [[fallthrough]];
+      default:
+        backend_->take(std::move(step), now);
+    }
+  }
+
+  void report(bool is_held) {
+    const bool is_absent = backend_->is_server_absent();
+    if (std::exchange(was_absent_, is_absent) != is_absent) {
+      log("the server at {} {}", settings_.server.to_string(),
+          is_absent ? "cannot be reached, so messages wait" : "is back");
+    }
+    if (std::exchange(was_held_, is_held) != is_held && stop_by_ == kNever) {
+      log("{}", is_held ? "holding new requests back until SIGUSR2" : "passing requests on again");
+    }
+    const bool is_quiet = is_held && backend_->in_flight() == 0;
+    if (!std::exchange(was_quiet_, is_quiet) && is_quiet) log("no request is in flight");
+  }
+
+  Steps& steps_;
+  const BackendSettings& settings_;
+  Wishes wishes_;
+  Predecessor predecessor_;
+  Intake intake_;
+  Links links_;
+  std::unique_ptr<Backend> backend_;
+  Time stop_by_ = kNever;
+  bool was_absent_ = false;
+  bool was_held_ = false;
+  bool was_quiet_ = false;
+};
+
+}  // namespace
+
+std::size_t descriptors_for(const BackendSettings& settings, std::size_t limit) {
+  if (!settings.http) return limit / 2;
+  return settings.limits.in_flight + (settings.http->push_listen ? PushPort::kMostClients : 0);
+}
+
+void serve_backend(Steps& steps, const Config& config) try {
+  await_serving(steps);
+  Loop(steps, config).run();
+} catch (const std::system_error& error) {
+  // Steps::next() has the reason why they have stopped.
+  if (error.code() != std::error_code(ESHUTDOWN, std::generic_category())) throw;
+}
+
+// A message's rows have its number in the session, and the others the step's.
+void keep(Step& step, std::string_view what, std::string_view bytes) {
+  const bool is_message = step.kind() == Step::Kind::message;
+  std::string key =
+      fmt::format("{}{}-{}{}", ports::undelivered_prefix(step.connection()), what,
+                  is_message ? "" : "step-", is_message ? step.sequence() : step.number());
+  for (; bytes.size() > Table::kMaxValue; bytes.remove_prefix(Table::kMaxValue), key += '+') {
+    step.put(key, bytes.substr(0, Table::kMaxValue));
+  }
+  step.put(key, bytes);
+}
+
+void send_or_keep(Step& step, std::string_view bytes) {
+  if (!bytes.empty() && !step.send(step.connection(), bytes)) keep(step, "output", bytes);
+}
+
+}  // namespace holdfast::front

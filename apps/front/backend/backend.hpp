@@ -1,0 +1,43 @@
+// The one loop of a front that has a back end, and what it asks of each kind.
+#pragma once
+
+#include <memory>
+
+#include "backend/links.hpp"
+#include "config.hpp"
+
+namespace holdfast::front {
+
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  [[nodiscard]] virtual bool has_room() const = 0;
+  // Requests that the server has been sent, and has not answered.
+  [[nodiscard]] virtual std::size_t in_flight() const = 0;
+  [[nodiscard]] virtual bool is_server_absent() const = 0;
+  [[nodiscard]] virtual Time due() const = 0;
+
+  // An `opened`, a `message` or a `closed` step.
+  virtual void take(Step step, Time now) = 0;
+  // While it is held, it sends no request.
+  virtual void advance(Time now, bool is_held) = 0;
+};
+
+std::unique_ptr<Backend> make_http_backend(Steps& steps, Links& links, const Config& config);
+std::unique_ptr<Backend> make_tcp_backend(Steps& steps, Links& links, const Config& config);
+
+// The files that a back end needs, of a process that may open `limit`.
+std::size_t descriptors_for(const BackendSettings& settings, std::size_t limit);
+
+// The store must be ours. Returns once the steps take no more commits. SIGTERM and SIGINT stop
+// them when the requests in flight are answered. SIGUSR1 holds new requests back until SIGUSR2.
+void serve_backend(Steps& steps, const Config& config);
+
+// Keeps those bytes in a row for the operator, as a part of the step's commit. `what` is the first
+// word of the row's name.
+void keep(Step& step, std::string_view what, std::string_view bytes);
+// Sends to the step's own terminal, and keeps the bytes if that has gone.
+void send_or_keep(Step& step, std::string_view bytes);
+
+}  // namespace holdfast::front

@@ -1,0 +1,150 @@
+// Requests, replies and sign-ons.
+#include "backend/relay.hpp"
+
+#include <utility>
+
+namespace holdfast::front {
+
+Relay::Terminal& Relay::add(Id id, const Framing& framing) {
+  return terminals_.try_emplace(id, Terminal{.id = id, .framing = &framing}).first->second;
+}
+
+void Relay::open(Id id, const Framing& framing) {
+  Terminal& terminal = add(id, framing);
+  terminal.request = Request();
+  ++requests_;
+  want_link(terminal);
+  if (settings_.dialect.greeting == 0) finish(terminal, {});
+}
+
+void Relay::resume(Id id, const Framing& framing, std::string_view sign_ons) {
+  Terminal& terminal = add(id, framing);
+  terminal.sign_ons = sign_ons;
+  want_link(terminal);
+}
+
+void Relay::request(Id id, const Frame& message, bool in_doubt) {
+  Terminal& terminal = terminals_.at(id);
+  terminal.request = {.message = message,
+                      .wants_reply = !settings_.dialect.no_reply.match(message.body),
+                      .is_sign_on = settings_.dialect.sign_on.match(message.body)};
+  ++requests_;
+  if (in_doubt) doubt(terminal);
+  if (!terminal.request) return;
+  if (terminal.stage == Stage::dismissed) return dismiss(terminal);
+  if (terminal.stage == Stage::linked) to_send_.push_back(id);
+  if (terminal.stage != Stage::unlinked) return;
+  set_timer(terminal, kNever);
+  want_link(terminal);
+}
+
+void Relay::leave(Id id) {
+  Terminal* const terminal = find(id);
+  if (terminal == nullptr) return;
+  if (terminal->link != 0) world_.close(terminal->link);
+  unlink(*terminal, Stage::unlinked);
+  terminals_.erase(id);
+}
+
+void Relay::finish(Terminal& terminal, Outcome outcome) {
+  if (terminal.request->is_sent) {
+    --in_flight_;
+    set_timer(terminal, kNever);
+  }
+  // Each new link repeats a sign-on anyway, and it may have a password in it.
+  const bool was_repeated = terminal.request->doubts > 0 && !terminal.request->is_sign_on;
+  if (outcome.kept == Kept::no && was_repeated) outcome.kept = Kept::repeated;
+  terminal.request.reset();
+  --requests_;
+  world_.finish(terminal.id, outcome);
+}
+
+// A server may have had the request, and its reply will never come.
+void Relay::doubt(Terminal& terminal) {
+  Request& request = *terminal.request;
+  if (std::exchange(request.is_sent, false)) --in_flight_;
+  ++request.doubts;
+  if ((settings_.repeats || request.is_sign_on) && request.doubts < settings_.limits.tries) return;
+  finish(terminal,
+         {.output = request.wants_reply ? settings_.dialect.fallback_reply : std::string_view(),
+          .kept = Kept::doubtful});
+}
+
+void Relay::send(Terminal& terminal, Time now) {
+  // A late reply would pass for this request's, and a dead server's link can only put it in doubt.
+  const bool is_outlived =
+      terminal.life != 0 && life_ != terminal.life && life(now) != terminal.life;
+  if (terminal.owes_reply || is_outlived) return redial(terminal);
+  terminal.request->is_sent = true;
+  ++in_flight_;
+  set_timer(terminal, now + settings_.limits.timeout);
+  world_.send_request(terminal.id, terminal.link, !terminal.request->wants_reply);
+}
+
+void Relay::sign_on_next(Terminal& terminal, Time now) {
+  while (const Frame next = terminal.framing->find(
+             std::string_view(terminal.sign_ons).substr(terminal.replayed))) {
+    terminal.replayed += next.message.size();
+    world_.write(terminal.link, next.message);
+    if (!settings_.dialect.no_reply.match(next.body)) return;
+  }
+  set_stage(terminal, Stage::linked);
+  if (!terminal.request) return;
+  if (!terminal.request->message) {
+    const std::string greeting = std::exchange(terminal.greeting, {});
+    return finish(terminal, {.output = greeting});
+  }
+  // Those that have been through two deaths would otherwise all meet again.
+  const unsigned doubts = terminal.request->doubts;
+  doubts < 2 ? to_send_.push_back(terminal.id) : set_timer(terminal, now + pauses_.after(doubts));
+}
+
+// The terminal has heard all of this from an earlier link, unless it still waits for its greeting.
+void Relay::hear_while_signing_on(Terminal& terminal, const Frame& message, Time now) {
+  if (terminal.greetings_left > 0) {
+    if (terminal.request && !terminal.request->message) terminal.greeting += message.message;
+    if (--terminal.greetings_left > 0) return;
+  }
+  sign_on_next(terminal, now);
+}
+
+void Relay::heard(Link link, std::span<const Frame> messages, Time now) {
+  Terminal& terminal = terminals_.at(owners_.at(link));
+  if (terminal.life == 0) terminal.life = life(now);  // A pidfile may follow the listener.
+  std::string output;
+  bool is_answered = false;
+  for (const Frame& message : messages) {
+    const bool is_push =
+        terminal.greetings_left == 0 && settings_.dialect.pushes.match(message.body);
+    if (!is_push && terminal.stage == Stage::signing_on) {
+      hear_while_signing_on(terminal, message, now);
+      continue;
+    }
+    output += message.message;
+    is_answered = is_answered || !is_push;
+  }
+  if (is_answered) terminal.owes_reply = false;
+  const std::optional<Request>& request = terminal.request;
+  if (!is_answered || !request || !request->is_sent || !request->wants_reply) {
+    if (!output.empty()) world_.push(terminal.id, {.output = output});
+    return;
+  }
+  terminal.short_links = 0;
+  settle(terminal, output);
+}
+
+void Relay::flushed(Link link) {
+  Terminal& terminal = terminals_.at(owners_.at(link));
+  const std::optional<Request>& request = terminal.request;
+  if (request && request->is_sent && !request->wants_reply) settle(terminal, {});
+}
+
+void Relay::settle(Terminal& terminal, std::string_view output) {
+  std::string sign_ons = settings_.dialect.sign_ons_after(
+      terminal.sign_ons, terminal.request->message, *terminal.framing);
+  if (sign_ons == terminal.sign_ons) return finish(terminal, {.output = output});
+  terminal.sign_ons = std::move(sign_ons);
+  finish(terminal, {.output = output, .sign_ons = terminal.sign_ons});
+}
+
+}  // namespace holdfast::front

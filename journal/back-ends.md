@@ -1,0 +1,73 @@
+# Back ends for servers that nobody rewrites
+
+[docs/back-ends.md](../docs/back-ends.md) is the manual. `apps/front/backend` has the code.
+
+## The problem
+
+Every route changed the server. Two ports showed what that costs: 264 new lines for a Go ISO 8583 server on PostgreSQL, and
+107 for pymodbus on Redis. Neither lost a request, but the Go library opened its own listener and its sign-on state had to move
+into the database. Most people who ask for this want only that TCP outlive a restart of the process behind a proxy.
+
+## What the prototype showed
+
+A relay of 392 lines on steps forwarded each message and committed its step with the reply. Each row is three runs of 500
+terminals with 21 kills and 12 upgrades, and none dropped a terminal.
+
+| A request that a dead process may have handled was | Replies | Posted twice | Unanswered |
+|---|---|---|---|
+| Repeated, marked as 0201 | 45,564 | 738, all marked | 0 |
+| Never repeated | 38,328 | 0 | 942 |
+| Repeated, to a unique key | 45,810 | 0 | 0 |
+| POSTed with `Idempotency-Key` (four runs) | 51,422 | 0 | 0 |
+
+So TCP never repeats by default: that loses only the replies that a crash loses without Holdfast. Unchanged MQTT brokers kept their
+clients, but a run lost up to 10 of 10,000 messages and repeated up to 102, and a WebSocket server with compression kept no client.
+So only requests and replies are promised. The prototype took 159 to 283 µs of CPU a request, against HAProxy's 68 to 81.
+
+Three of its ideas failed. A silent extra connection could not tell a death from a hang-up, and cost 1,169 of 60,000 terminals.
+Withholding the ACK until the reply cost one retransmission a request with a server of 0.5 s, and three with 2 s. Repeats without
+a limit never stopped for a deadly request.
+
+## Decisions
+
+**The back ends sit directly on steps.** The workers' desk is a second scheduler with its own blame, and the engine's rules did
+not reach it. Here a step is simply held from its request until its reply, and one loop serves all links. Only the rules know
+what a link is: `Posts` and `Relay` do no I/O, and `backend-simulation` runs them against models of a server, with twelve planted bugs.
+
+**Boost.Beast parses HTTP, and nothing more of it is used.** It is headers only, so the packages gain no dependency and the
+one build still runs on four distributions. One file includes it. libcurl would have been a new shared library on every host,
+and it repeats a request on a stale connection by itself, which the count of tries would not see. It was not measured.
+
+**Doubt is a count of deliveries, less a note.** A step that comes a second time may have been sent. That alone would put in doubt
+each request that waited for an absent server when the front died. The prototype took no step while the server was away, which
+needs the silent connection. Now such a step is noted in a file, with its count, and the note is cleared before the write. A lost note
+only makes a doubt. A request that is sent in the turn that took it costs the file nothing.
+
+**A hang-up needs evidence, and a death needs none.** Taking a death for a hang-up drops every terminal, while the reverse gives
+one terminal a new link. So without a pidfile no link's end is passed on. With one, three facts must hold a second later: the file
+names the same process, that has not begun to exit, and a new connection is accepted. The last is for a server that closes
+everything and then takes long to exit. A pidfd was the first idea, but a process closes its sockets before its pidfd is readable.
+
+**A failure counts only beside another request's success.** Otherwise a proxy's 503 during a restart, or a database's outage, would
+use up the tries of every request. A broken connection always counts, since the request may be what kills the server. Those that
+died with it twice are then spread out by chance, from the server's return.
+
+**A new terminal's `opened` step waits for the greeting.** So the commit of that step is the fact that the terminal has been greeted,
+and no flag in its state can race with a request's step.
+
+**A late reply costs its link.** After a time-out nothing says whether the next message answers the old request or the new. Counting
+owed replies would stall a terminal for good after one ignored request. The link is kept for the late reply until the next request comes.
+
+**An unused HTTP connection is closed at once.** A server that serves one connection at a time would wait on it, and starve the
+other parts.
+
+**A dial is given up after four times the last one's length,** and at least 40 ms. A full accept queue drops SYNs, which TCP repeats only after a second.
+
+**The library keeps descriptors back.** It admitted sessions up to the process's limit, which would leave a TCP back end no link for
+any of them. `reserved_descriptors` is for that.
+
+## Wrong guesses
+
+- The simulation's first bound on repeats was `tries` plus one for each crash. Each front counts anew, and the manual now says so.
+- A standby has a high-water mark before it can begin a step, so the first standby with a back end exited as it took over.
+- A sign-on that timed out kept its link, like any request. Had the reply come late, later links would have lacked that sign-on.

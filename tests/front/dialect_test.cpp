@@ -1,0 +1,116 @@
+#include "backend/dialect.hpp"
+
+#include <gtest/gtest.h>
+
+#include "backend/http_reader.hpp"
+
+namespace holdfast::front {
+namespace {
+
+using namespace std::string_literals;
+
+TEST(Patterns, MatchAWholeBodyOfAnyBytes) {
+  const Patterns patterns{{"login *", "a?c", "\\*x*y"}};
+  EXPECT_EQ(patterns.find("LOGIN \0\xff"s), 0);
+  EXPECT_EQ(patterns.find("login "), 0);
+  EXPECT_EQ(patterns.find("a\0c"s), 1);
+  EXPECT_EQ(patterns.find("*xyxy"), 2);
+  for (const char* body : {"", "login", "abcd", "ac", "axy", "*xyx"}) {
+    EXPECT_FALSE(patterns.match(body)) << body;
+  }
+}
+
+TEST(SignOns, AreKeptInOrderAndOneSortDoesNotPushOutAnother) {
+  const Framing lines = Framing::delimiter("\n");
+  const Dialect dialect{.sign_on = {{"user *", "use *"}}, .sign_off = {{"bye"}}};
+  std::string kept;
+  const auto say = [&](const std::string& line) {
+    kept = dialect.sign_ons_after(kept, lines.find(line), lines);
+  };
+  for (const char* line : {"user a\n", "use 1\n", "pay\n", "use 2\n", "use 1\n"}) say(line);
+  EXPECT_EQ(kept, "user a\nuse 2\nuse 1\n");
+  for (int count = 10; count < 99; ++count) say("use " + std::to_string(count) + "\n");
+  EXPECT_TRUE(kept.starts_with("user a\nuse 84\n") && kept.ends_with("use 98\n")) << kept;
+  say("bye\n");
+  EXPECT_EQ(kept, "");
+}
+
+TEST(Presets, Iso8583TellsRequestsFromResponsesAndSignOnsFromEchoTests) {
+  const auto [framing, dialect] = preset_named("iso8583");
+  const std::string message = "\0\0040200"s;
+  EXPECT_EQ(framing.find(message).body, "0200");
+  EXPECT_TRUE(dialect.sign_on.match("0800\x82\0fields001"s));
+  EXPECT_FALSE(dialect.sign_on.match("0800\x82\0fields301"s));
+  EXPECT_FALSE(dialect.sign_on.match("0200fields001"));
+  for (const char* asks : {"0100", "0200", "0420", "1804"}) {
+    EXPECT_TRUE(dialect.pushes.match(asks) && !dialect.no_reply.match(asks)) << asks;
+  }
+  for (const char* answers : {"0110", "0210", "0430", "1814"}) {
+    EXPECT_TRUE(!dialect.pushes.match(answers) && dialect.no_reply.match(answers)) << answers;
+  }
+}
+
+TEST(Presets, AModbusReplyHasItsRequestsTransactionNumber) {
+  const auto [framing, dialect] = preset_named("modbus");
+  const std::string request = "\x12\x34\0\0\0\6\1\3\0\0\0\1"s;
+  EXPECT_EQ(framing.find(request).body, "\1\3\0\0\0\1"s);
+  EXPECT_EQ(dialect.frame_reply(request, "\1\3\2\0\7"s, framing), "\x12\x34\0\0\0\5\1\3\2\0\7"s);
+}
+
+TEST(Presets, ARedisValueEndsWhereItDoesHoweverItArrives) {
+  const auto [framing, dialect] = preset_named("redis");
+  const std::string auth = "*2\r\n$4\r\nauth\r\n$3\r\na\nb\r\n";
+  for (const std::string& value : {auth, "PING\r\n"s, "$-1\r\n"s, "*-1\r\n"s, "*0\r\n"s,
+                                   "%1\r\n+a\r\n*2\r\n:1\r\n_\r\n"s, "|1\r\n+a\r\n+b\r\n:5\r\n"s}) {
+    const std::string input = value + "+next\r\n";
+    EXPECT_EQ(framing.find(input).message, value);
+    for (std::size_t size = 0; size < value.size(); ++size) {
+      const Frame frame = framing.find(std::string_view(value).substr(0, size));
+      EXPECT_TRUE(!frame && !frame.error) << value << size;
+    }
+  }
+  EXPECT_TRUE(dialect.sign_on.match(auth));
+  EXPECT_FALSE(dialect.sign_on.match("*2\r\n$3\r\nGET\r\n$4\r\nauth\r\n"));
+  for (const char* bad : {"$x\r\n", "*\n", "$99999999999\r\n", "$2000000\r\n"}) {
+    EXPECT_TRUE(framing.find(bad).error) << bad;
+  }
+}
+
+// Feeds it a byte at a time, as Links would, and then ends the connection.
+std::optional<HttpMessage> read_response(std::string_view text) {
+  HttpReader reader(HttpReader::Reads::responses, 10);
+  std::string input;
+  for (const char byte : text) {
+    std::string_view rest = input += byte;
+    if (auto message = reader.read(rest)) return message;
+    input.erase(0, input.size() - rest.size());
+  }
+  return reader.read_end();
+}
+
+TEST(HttpReader, ReadsEachWayToEndABody) {
+  for (const char* text :
+       {"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi", "HTTP/1.0 200 OK\r\n\r\nhi",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nh\r\n1\r\ni\r\n0\r\n\r\n",
+        "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nhi"}) {
+    const HttpMessage response = read_response(text).value();
+    EXPECT_EQ(response.status, 200) << text;
+    EXPECT_EQ(response.body, "hi") << text;
+    EXPECT_EQ(response.keeps_alive, text[7] == '1') << text;
+  }
+  EXPECT_EQ(read_response("HTTP/1.1 204 No Content\r\n\r\n").value().status, 204);
+}
+
+TEST(HttpReader, GivesNothingOfAResponseThatIsCutShortOrTooLong) {
+  for (const char* text :
+       {"", "HTTP/1.0 200 OK\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nhi",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n"}) {
+    EXPECT_FALSE(read_response(text)) << text;
+  }
+  EXPECT_THROW(read_response("HTTP/1.1 200 OK\r\nContent-Length: 11\r\n\r\n"), BadHttp);
+  EXPECT_THROW(read_response("HTTP/1.0 200 OK\r\n\r\n12345678901"), BadHttp);
+  EXPECT_THROW(read_response("SSH-2.0-OpenSSH\r\n\r\n"), BadHttp);
+}
+
+}  // namespace
+}  // namespace holdfast::front

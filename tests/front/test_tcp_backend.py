@@ -1,0 +1,118 @@
+"""The front in front of a TCP server. tcp_simulation.cpp has the rules for doubt and links."""
+import resource
+import signal
+import socket
+import subprocess
+
+from backend_bed import TCP, BackendBed, Lines
+from front_bed import ROOT
+from script_bed import wait_acknowledged
+
+SIGNS_ON = TCP + 'greeting = 1\nsign_on = ["login *"]\npidfile = "server.pid"\n'
+
+
+def serve_sign_on(bed):
+    link = Lines(bed.accept())
+    assert link.ask("hello") == "login me"
+    link.say("welcome")
+    return link
+
+
+def signed_on(bed):
+    terminal = bed.connect()
+    terminal.say("login me")
+    link = serve_sign_on(bed)
+    assert (terminal.hear(), terminal.hear()) == ("hello", "welcome")
+    return terminal, link
+
+
+def test_only_a_request_that_was_sent_is_in_doubt_and_it_is_kept(rig):
+    bed = BackendBed(rig, SIGNS_ON)
+    terminal, link = signed_on(bed)
+    terminal.say("pay 1", "pay 2")
+    assert link.hear() == "pay 1"
+    wait_acknowledged(terminal)
+    bed.kill_server()
+    assert bed.kept(1) == [("doubtful", b"pay 1\n")]
+    bed.front.wait_for("cannot be reached")
+    bed.front.kill()
+    bed.start()
+    bed.start_server()
+    link = serve_sign_on(bed)
+    assert link.hear() == "pay 2"
+    bed.front.kill()
+    bed.start()
+    link = serve_sign_on(bed)
+    link.say("news")
+    assert terminal.hear() == "news"
+    terminal.say("pay 3")
+    assert link.hear() == "pay 3"
+    assert bed.kept(2) == [("doubtful", b"pay 1\n"), ("doubtful", b"pay 2\n")]
+
+
+def test_a_request_in_doubt_is_repeated_if_the_file_says_so(rig):
+    bed = BackendBed(rig, TCP + 'in_doubt = "repeat"')
+    terminal = bed.connect()
+    terminal.say("pay")
+    assert Lines(bed.accept()).hear() == "pay"
+    bed.kill_server()
+    bed.start_server()
+    link = Lines(bed.accept())
+    assert link.hear() == "pay"
+    link.say("paid")
+    assert terminal.hear() == "paid"
+    assert bed.kept(1) == [("repeated", b"pay\n")]
+    terminal.socket.close()
+    assert link.hear() is None
+
+
+def test_a_live_servers_hang_up_reaches_the_terminal(rig):
+    bed = BackendBed(rig, SIGNS_ON + "hang_up_ms = 0")
+    terminal, link = signed_on(bed)
+    link.say("bye")
+    link.socket.close()
+    assert (terminal.hear(), terminal.hear()) == ("bye", None)
+
+
+def test_an_upgrade_of_either_side_waits_for_the_replies_in_flight(rig):
+    bed = BackendBed(rig, SIGNS_ON + "stop_wait_ms = 60_000")
+    terminal, link = signed_on(bed)
+    terminal.say("pay 1", "pay 2", "pay 3")
+    assert link.hear() == "pay 1"
+    bed.front.signal_group(signal.SIGUSR1)
+    bed.front.wait_for("holding new requests back")
+    link.say("paid 1")
+    bed.front.wait_for("no request is in flight")
+    bed.kill_server()
+    bed.start_server()
+    link = serve_sign_on(bed)
+    bed.front.signal_group(signal.SIGUSR2)
+    assert link.hear() == "pay 2"
+    bed.spawn("--standby").wait_for("standing by")
+    bed.front.signal_group(signal.SIGTERM)
+    bed.front.wait_for("stopping once")
+    link.say("paid 2")
+    link = serve_sign_on(bed)
+    assert link.hear() == "pay 3"
+    link.say("paid 3")
+    assert [terminal.hear() for _ in range(3)] == ["paid 1", "paid 2", "paid 3"]
+    assert bed.front.wait() == 0
+
+
+def test_terminals_leave_half_of_the_descriptors_to_their_links(rig):
+    def few_files():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (300, 300))
+
+    bed = BackendBed(rig, TCP, preexec_fn=few_files)
+    bed.listener.listen(socket.SOMAXCONN)
+    count = 300 // 2 - 64 - 2  # The store and the gateway have the rest.
+    for _ in range(count):
+        rig.cleanup.enter_context(rig.connect() if bed.links else bed.connect().socket)
+        bed.accept()
+    bed.front.wait_for("the descriptor limit is reached")
+
+
+def test_stock_redis_clients_count_on_through_kills_of_either_side():
+    demo = subprocess.run([ROOT / "bench/demo-front"], capture_output=True, text=True)
+    assert demo.returncode == 0, demo.stdout + demo.stderr
+    assert demo.stdout.count("on the same connections") == 3
