@@ -16,6 +16,8 @@ and any other transaction that sends to the session takes one away. The drain wa
 Two refinements keep busy terminals from staying for ever. If a session has never had a late answer, and none of its messages was passed on to another session or a due row, one prompt answer settles all. And copies of one short message
 that does nothing but set a timer start the wait only once. So do the further requests that one call of `on_input` seems to have taken, to judge by what it has passed on, and a message that is both answered at once and sent to an upstream.
 
+Nor does the input have to be empty: see [GR7](bugs/GR7-trailing-byte-stops-a-drain.md).
+
 A program on Streams has no transactions to count. There the version record notes whether the last confirmed input had output after it.
 
 A request can still cross the FIN. Discarding it, as `close()` does, would acknowledge bytes that nobody handles, which loses a stream's data. So it is

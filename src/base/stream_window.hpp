@@ -11,7 +11,8 @@ namespace holdfast {
 
 enum class Dropped : std::uint8_t { left, zeroed };
 
-// The bytes of a stream in [begin(), end()). It holds no memory once all has been dropped.
+// The bytes of a stream in [begin(), end()). It holds no memory once all has been dropped, and
+// little more than is left once most has been. So any change may move the bytes.
 class StreamWindow {
  public:
   StreamWindow() = default;
@@ -21,6 +22,7 @@ class StreamWindow {
   [[nodiscard]] std::uint64_t begin() const { return end_ - size(); }
   [[nodiscard]] std::uint64_t end() const { return end_; }
   [[nodiscard]] std::size_t size() const { return bytes_.size() - dropped_; }
+  [[nodiscard]] std::size_t capacity() const { return bytes_.capacity(); }
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] std::string_view view() const { return std::string_view(bytes_).substr(dropped_); }
   // What is held of the stream at and after `offset`. REQUIRES: offset <= end().
@@ -51,6 +53,7 @@ class StreamWindow {
     } else if (offset > begin()) {
       wipe(offset - begin());
       dropped_ += offset - begin();
+      if (bytes_.capacity() > kSpareBytes + (kMostWaste * size())) shrink();
     }
   }
 
@@ -61,6 +64,18 @@ class StreamWindow {
   }
 
  private:
+  // Limits on memory count sizes, so these bound what they overlook. A window that drains is
+  // copied for a seventh of its length in all.
+  static constexpr std::size_t kMostWaste = 8;
+  static constexpr std::size_t kSpareBytes = 512;
+
+  void shrink() {
+    std::string rest(view());
+    wipe(size());
+    bytes_.swap(rest);
+    dropped_ = 0;
+  }
+
   // The first `count` bytes that are held.
   void wipe(std::size_t count) {
     if (when_dropped_ == Dropped::zeroed) explicit_bzero(&bytes_[dropped_], count);

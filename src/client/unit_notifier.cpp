@@ -11,7 +11,8 @@
 namespace holdfast::client {
 
 bool unit_asks_for_notices() {
-  const char* const asked = secure_getenv("HOLDFAST_NOTIFY");
+  // As in sd_notify(). secure_getenv() would hide it from a program whose file has a capability.
+  const char* const asked = std::getenv("HOLDFAST_NOTIFY");  // NOLINT(concurrency-mt-unsafe)
   return asked != nullptr && std::string_view(asked) == "1";
 }
 

@@ -5,7 +5,7 @@
 
 #include "client/drain.hpp"
 #include "engine/engine.hpp"
-#include "host/wire.hpp"
+#include "host/clock.hpp"
 
 namespace holdfast::host {
 
@@ -13,7 +13,7 @@ namespace holdfast::host {
 class Drainer {
  public:
   // `rate` is in sessions a second, and zero if there is no drain.
-  void step(double rate, engine::Engine& engine, const Wire& wire, Time now);
+  void step(double rate, engine::Engine& engine, Time now);
   [[nodiscard]] bool is_on() const { return drain_.is_on(); }
   [[nodiscard]] Time due() const { return drain_.due(); }
 

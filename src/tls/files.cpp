@@ -46,6 +46,9 @@ bool Files::renew(const std::filesystem::path& path) {
           file.kept ? bytes_through(file.kept->get(), file.absolute) : std::nullopt) {
     file.contents = std::make_shared<const Credentials>(Credentials::parse(*bytes, file.absolute));
     file.stamp = stamp;
+  } else if (file.stamp && stamp->contents == file.stamp->contents &&
+             eaccess(file.absolute.c_str(), R_OK) != 0) {
+    return false;  // A new owner, mode or label changes the inode too.
   } else {
     file = read(file.absolute);
   }
@@ -71,7 +74,8 @@ std::optional<Files::Stamp> Files::stamp_of(const std::filesystem::path& path) {
   }
   struct stat status{};
   if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
-  return Stamp(status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  return Stamp{{status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec},
+               {status.st_ctim.tv_sec, status.st_ctim.tv_nsec}};
 }
 
 Files::File Files::read(const std::filesystem::path& path) {

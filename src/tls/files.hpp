@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <tuple>
+#include <utility>
 
 #include "holdfast/unique_fd.hpp"
 #include "tls/credentials.hpp"
@@ -25,8 +26,14 @@ class Files {
   void keep_open(const std::filesystem::path& path);
 
  private:
-  // The inode, the size, and the time of the last write in seconds and nanoseconds.
-  using Stamp = std::tuple<std::uint64_t, std::int64_t, std::int64_t, std::int64_t>;
+  struct Stamp {
+    friend bool operator==(const Stamp&, const Stamp&) = default;
+
+    // The inode, the size, and the time of the last write in seconds and nanoseconds.
+    std::tuple<std::uint64_t, std::int64_t, std::int64_t, std::int64_t> contents;
+    // Of the inode's last change, which no copying program can set back.
+    std::pair<std::int64_t, std::int64_t> changed_at;
+  };
   struct File {
     std::filesystem::path absolute;
     std::optional<Stamp> stamp;

@@ -22,7 +22,8 @@ namespace {
 class Notifier {
  public:
   Notifier() {
-    const char* const path = secure_getenv("NOTIFY_SOCKET");
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): sd_notify() reads it in the same way.
+    const char* const path = std::getenv("NOTIFY_SOCKET");
     if (path == nullptr) return;
     length_ = std::string_view(path).copy(address_.sun_path, sizeof address_.sun_path);
     if (*path == '@') address_.sun_path[0] = '\0';

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -11,6 +12,8 @@
 #include <random>
 
 #include "run/certificate.hpp"
+#include "tls/exit_gate.hpp"
+#include "tls/files.hpp"
 
 namespace {
 std::chrono::steady_clock::time_point time_now;
@@ -413,6 +416,26 @@ TEST(Credentials, MayHaveAnyByteInABundlesName) {
   const Identity identity;
   std::ofstream(identity.file, std::ios::app) << "    friendlyName: Bank Zl\5ski\n";
   EXPECT_NO_THROW(Tls::server({identity.file, identity.key_file}));
+}
+
+TEST(Credentials, AreReadAgainAfterACopyThatKeepsTheirSizeAndDate) {
+  const Identity identity;
+  const ExitGate gate;
+  Files files;
+  files.at(identity.file);
+  EXPECT_FALSE(files.renew(identity.file));
+  const auto date = std::filesystem::last_write_time(identity.file);
+  const auto changed_at = [&] {
+    struct stat status{};
+    stat(identity.file.c_str(), &status);
+    return std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  };
+  for (const auto before = changed_at();
+       changed_at() == before;) {  // The kernel's clock is coarse.
+    std::fstream(identity.file) << "-----BEGIN";
+    std::filesystem::last_write_time(identity.file, date);
+  }
+  EXPECT_TRUE(files.renew(identity.file));
 }
 
 TEST_P(Channels, RefuseAStateThatIsCutOrFromALaterRelease) {

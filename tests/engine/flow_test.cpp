@@ -1,0 +1,66 @@
+// When records are offered again, and when a drain may close a session.
+#include "bench.hpp"
+
+namespace holdfast::simulated {
+namespace {
+
+using engine::Event;
+using engine::Kind;
+using engine::Transaction;
+
+using Records = Bench;
+
+TEST_F(Records, AreOfferedAgainAtOnceUnlessTheReaderTookNone) {
+  std::size_t limit = 0;
+  std::size_t calls = 0;
+  std::size_t taken = 0;
+  program = [&](const Event& event, Transaction& transaction) {
+    for (int left = event.id.kind == Kind::opened ? 5000 : 0; left > 0; --left) {
+      transaction.append_record(event.id.subject.id, "record");
+    }
+    if (event.id.kind != Kind::records) return;
+    ++calls;
+    transaction.consume(std::min(limit, event.records.size()));
+    taken += transaction.consumed();
+  };
+  connect();
+  run_for(1s);
+  EXPECT_LE(calls, 200U);
+  limit = 10;
+  run_for(1s);  // A turn takes 1 ms.
+  EXPECT_EQ(taken, 5000U);
+}
+
+class Drains : public Bench {
+ protected:
+  Drains() {
+    options.framing = Framing::delimiter("\x1c\r");
+    program = [](const Event& event, Transaction& transaction) {
+      if (event.id.kind == Kind::message) transaction.send(event.id.subject.id, "ok");
+    };
+  }
+  bool may_close_after(Duration time) {
+    run_for(time);
+    return engine().find(terminal.id)->is_between_messages(machine::now());
+  }
+
+  Connection& terminal = connect();
+};
+
+TEST_F(Drains, DoNotWaitForASpareLineEnd) {
+  terminal.send("pay\x1c\r\n");
+  EXPECT_TRUE(may_close_after(100ms));
+  terminal.send("p");
+  EXPECT_FALSE(may_close_after(100ms));
+}
+
+TEST_F(Drains, WaitForAPartOfAMessageUntilItHasStoodStillForHalfAMinute) {
+  terminal.send("pay\x1c\rp");
+  EXPECT_FALSE(may_close_after(29s));
+  terminal.send("a");
+  EXPECT_FALSE(may_close_after(29s));
+  EXPECT_TRUE(may_close_after(2s));
+}
+
+}  // namespace
+}  // namespace holdfast::simulated
