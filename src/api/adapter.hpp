@@ -38,6 +38,9 @@ class Adapter : public host::Application {
   void note_turn(Time now);
   // The end of the last time for which the whole process may have been stopped.
   [[nodiscard]] Time turning_since() const { return turning_since_; }
+  [[nodiscard]] engine::BlameTrace& trace_of(const engine::Claim& claim) const {
+    return notes_->memory().traces[claim.note];
+  }
 
   // NOLINTBEGIN(*-non-private-member-variables-in-classes)
   Server::Impl& server_;

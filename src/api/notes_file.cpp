@@ -31,12 +31,24 @@ store::Mapping map_notes(int directory, std::size_t size) try {
 }  // namespace
 
 NotesFile::NotesFile(int directory, std::size_t capacity)
-    : mapping_(map_notes(directory, sizeof(Head) + (capacity * sizeof(engine::BlameNote)) +
-                                        (kHistories * sizeof(engine::BlameHistory)))),
-      notes_(reinterpret_cast<engine::BlameNote*>(&head() + 1), capacity) {
-  if (head().boot == host::this_boot().id && head().size == notes_.size_bytes()) return;
-  if (head().boot != 0) std::ranges::fill(std::as_writable_bytes(notes_), std::byte{});
-  head() = {.boot = host::this_boot().id, .size = notes_.size_bytes()};
+    : mapping_(map_notes(directory, size_for(capacity))), memory_(memory_behind(head(), capacity)) {
+  const std::span<std::byte> notes = std::as_writable_bytes(memory_.notes);
+  if (head().boot == host::this_boot().id && head().size == notes.size()) return;
+  if (head().boot != 0) std::ranges::fill(notes, std::byte{});
+  head() = {.boot = host::this_boot().id, .size = notes.size()};
+}
+
+std::size_t NotesFile::size_for(std::size_t capacity) {
+  return sizeof(Head) + (capacity * (sizeof(engine::BlameNote) + sizeof(engine::BlameTrace))) +
+         (kHistories * sizeof(engine::BlameHistory));
+}
+
+engine::BlameMemory NotesFile::memory_behind(Head& head, std::size_t capacity) {
+  auto* const notes = reinterpret_cast<engine::BlameNote*>(&head + 1);
+  auto* const histories = reinterpret_cast<engine::BlameHistory*>(notes + capacity);
+  return {.notes = {notes, capacity},
+          .traces = {reinterpret_cast<engine::BlameTrace*>(histories + kHistories), capacity},
+          .histories = {histories, kHistories}};
 }
 
 bool NotesFile::note_program(std::uint64_t fingerprint, engine::Death last_death) const {

@@ -16,11 +16,7 @@ class NotesFile {
  public:
   NotesFile(int directory, std::size_t capacity);
 
-  [[nodiscard]] std::span<engine::BlameNote> notes() const { return notes_; }
-  // They follow the notes.
-  [[nodiscard]] std::span<engine::BlameHistory> histories() const {
-    return {reinterpret_cast<engine::BlameHistory*>(notes_.data() + notes_.size()), kHistories};
-  }
+  [[nodiscard]] const engine::BlameMemory& memory() const { return memory_; }
   // When the store was last known to be served.
   [[nodiscard]] engine::Time& served_at() const { return head().served_at; }
   // Notes which program serves from now on. True if that is neither the last one, nor one of the
@@ -38,10 +34,14 @@ class NotesFile {
     std::array<std::uint64_t, 2> faulty_programs{};
   };
 
+  // The notes follow the head, then the histories, and then the traces.
+  static std::size_t size_for(std::size_t capacity);
+  static engine::BlameMemory memory_behind(Head& head, std::size_t capacity);
+
   [[nodiscard]] Head& head() const { return *reinterpret_cast<Head*>(mapping_.data()); }
 
   store::Mapping mapping_;
-  std::span<engine::BlameNote> notes_;
+  engine::BlameMemory memory_;
 };
 
 }  // namespace holdfast::api

@@ -20,11 +20,11 @@ namespace {
     "initial-exec")]] thread_local std::optional<std::atomic_ref<std::uint32_t>> charged;
 
 // One for each store that a process may have.
-std::array<std::atomic<CrashSigns*>, 1024> crash_flags;
+std::array<std::atomic<const CrashFlag*>, 1024> crash_flags;
 
-void replace_crash_flag(CrashSigns* old, CrashSigns* with) {
+void replace_crash_flag(const CrashFlag* old, const CrashFlag* with) {
   for (auto& place : crash_flags) {
-    if (auto* expected = old; place.compare_exchange_strong(expected, with)) return;
+    if (const auto* expected = old; place.compare_exchange_strong(expected, with)) return;
   }
 }
 
@@ -85,7 +85,7 @@ void on_fatal_signal(int signal, siginfo_t* info, void* /*context*/) {
   const bool own = info->si_code > 0 || info->si_pid == getpid();
   if (own && charged) *charged += kStrikesForACrash - kStrikesForADeath;
   for (const auto& place : crash_flags) {
-    if (CrashSigns* const signs = place; own && signs != nullptr) signs->faulted = true;
+    if (const CrashFlag* const flag = place; own && flag != nullptr) flag->note_fault(gettid());
   }
   std::signal(signal, SIG_DFL);
   raise(signal);  // It is delivered on return, with its default action.
@@ -95,7 +95,9 @@ std::atomic<std::terminate_handler> programs_terminate = std::abort;
 
 [[noreturn]] void on_terminate() {
   for (const auto& place : crash_flags) {
-    if (CrashSigns* const signs = place) signs->threw = std::current_exception() != nullptr;
+    if (const CrashFlag* const flag = place) {
+      flag->note_exception(std::current_exception() != nullptr);
+    }
   }
   programs_terminate.load()();
   std::abort();
@@ -141,13 +143,20 @@ void charge_crashes_to(std::optional<std::atomic_ref<std::uint32_t>> counter) {
   if (counter) charged.emplace(*counter);
 }
 
-CrashFlag::CrashFlag(CrashSigns& signs) : signs_(signs) {
+CrashFlag::CrashFlag(CrashSigns& signs, std::atomic<std::int32_t>& thread)
+    : signs_(signs), thread_(thread) {
   take_fatal_signals();
   give_thread_a_stack();
-  replace_crash_flag(nullptr, &signs_);
+  replace_crash_flag(nullptr, this);
 }
 
-CrashFlag::~CrashFlag() { replace_crash_flag(&signs_, nullptr); }
+CrashFlag::~CrashFlag() { replace_crash_flag(this, nullptr); }
+
+void CrashFlag::note_fault(std::int32_t thread) const {
+  std::int32_t none = 0;
+  thread_.compare_exchange_strong(none, thread);
+  signs_.faulted = true;
+}
 
 void CrashFlag::give_thread_a_stack() { thread_local const SignalStack stack; }
 

@@ -27,11 +27,12 @@ struct CrashSigns {
   std::atomic<bool> threw;  // The fault was std::terminate(), for an exception that nobody caught.
 };
 
-// While this lives, a crash of any thread sets the signs, which should outlive the process. It
-// takes the fatal signals as above, and gives the calling thread a stack on which to handle them.
+// While this lives, a crash of any thread sets the signs, and the first sets `thread` from zero to
+// its own id. Both should outlive the process. It takes the fatal signals as above, and gives the
+// calling thread a stack on which to handle them.
 class CrashFlag {
  public:
-  explicit CrashFlag(CrashSigns& signs);
+  CrashFlag(CrashSigns& signs, std::atomic<std::int32_t>& thread);
   CrashFlag(const CrashFlag&) = delete;
   CrashFlag& operator=(const CrashFlag&) = delete;
   ~CrashFlag();
@@ -39,8 +40,13 @@ class CrashFlag {
   // Without one, a thread that overflows its stack dies as if it had been killed.
   static void give_thread_a_stack();
 
+  // These are safe in a signal's handler.
+  void note_fault(std::int32_t thread) const;
+  void note_exception(bool is_uncaught) const { signs_.threw = is_uncaught; }
+
  private:
   CrashSigns& signs_;
+  std::atomic<std::int32_t>& thread_;
 };
 
 // Lets the program survive a file of version records that is cut short. Any other SIGBUS goes on to

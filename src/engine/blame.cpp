@@ -56,6 +56,70 @@ bool charge(BlameNote& note, BlameHistory& past, Death death, Time now) {
   return true;
 }
 
+constexpr auto kAnyCompany = BlameTrace::kAnyCompany;
+
+// What a death says about the events that were out.
+class Scene {
+ public:
+  Scene(std::span<const BlameNote> notes, std::span<const BlameTrace> traces, Death death,
+        std::int32_t faulted_thread)
+      : notes_(notes), traces_(traces), is_fault_(death == Death::fault) {
+    std::size_t in_hand = 0;
+    for (std::size_t index = 0; index < notes.size(); ++index) {
+      if (!is_out(notes[index])) continue;
+      ++out_;
+      in_group_ += was_in_group(index) ? 1 : 0;
+      is_repeat_ |= notes[index].strikes >= Blame::kSuspect || traces[index].excuses > 0;
+      points_at_one_ |= notes[index].state == State::alone;
+      if (faulted_thread != 0 && traces[index].thread == faulted_thread && ++in_hand == 1) {
+        in_hand_ = index;
+      }
+    }
+    // A thread with several steps may have gone back to any of them.
+    if (in_hand > 1) in_hand_.reset();
+    points_at_one_ |= in_hand_.has_value();
+  }
+
+  // These go by the note as the death left it.
+  [[nodiscard]] bool excuses(std::size_t index) const {
+    return is_fault_ && points_at_one_ && is_out(notes_[index]) && !points_at(index) &&
+           traces_[index].excuses < Blame::kMostExcuses;
+  }
+  [[nodiscard]] bool was_in_group(std::size_t index) const {
+    const unsigned company = traces_[index].company;
+    return notes_[index].strikes >= Blame::kSuspect && company > 0 && company < kAnyCompany;
+  }
+  // If it is a suspect from now on.
+  [[nodiscard]] std::uint16_t company_for(std::size_t index) const {
+    const std::size_t company = traces_[index].company;
+    // Most faults do not recur, so the first changes nothing about how any event is run.
+    const bool is_first = is_fault_ && notes_[index].strikes < Blame::kSuspect &&
+                          company == kAnyCompany && !(is_repeat_ && points_at(index));
+    if (is_first) return kAnyCompany;
+    if (points_at(index)) return 0;
+    return was_in_group(index) ? std::min(company, in_group_) / 2 : std::min(company, out_ / 2);
+  }
+  [[nodiscard]] bool points_at(std::size_t index) const {
+    return notes_[index].state == State::alone || (is_fault_ && index == in_hand_);
+  }
+  [[nodiscard]] std::size_t out() const { return out_; }
+
+ private:
+  std::span<const BlameNote> notes_;
+  std::span<const BlameTrace> traces_;
+  bool is_fault_;
+  bool is_repeat_ = false;  // One of them was out for an earlier fault.
+  bool points_at_one_ = false;
+  std::optional<std::size_t> in_hand_;  // The only one that the faulting thread had.
+  std::size_t out_ = 0;
+  std::size_t in_group_ = 0;
+};
+
+Treatment treatment_in(unsigned company) {
+  if (company == 0) return Treatment::run_alone;
+  return company == kAnyCompany ? Treatment::run_watched : Treatment::run_in_group;
+}
+
 Time usual_try(const BlameHistory& past) {
   return past.died_at + Blame::kFirstPause + (past.died_at - past.guilty_at);
 }
@@ -67,32 +131,43 @@ Time early_try(const BlameHistory& past, unsigned wrong_signs) {
 
 }  // namespace
 
-Blame::Blame(std::span<BlameNote> notes, std::span<BlameHistory> histories, Death last, Time now,
-             bool may_be_mended)
-    : notes_(notes),
-      used_(std::ranges::find(notes, State::unused, &BlameNote::state) - notes.begin()),
+Blame::Blame(BlameMemory memory, Death last, Time now, bool may_be_mended,
+             std::int32_t faulted_thread)
+    : notes_(memory.notes),
+      traces_(memory.traces),
+      used_(std::ranges::find(notes_, State::unused, &BlameNote::state) - notes_.begin()),
       started_(now),
       was_stopped_(last == Death::orderly),
       may_be_mended_(may_be_mended) {
+  invariant(traces_.size() == notes_.size(), "each note has a trace");
   bool was_operator = last != Death::fault;
-  const std::size_t out = std::ranges::count_if(notes.first(used_), is_out);
-  if (last == Death::fault && out > kMostSuspects) last = Death::killed;
+  bool has_culprit = false;
+  const Scene scene(notes_.first(used_), traces_, last, faulted_thread);
   for (std::uint32_t index = used_; index-- > 0;) {
-    BlameNote& note = notes[index];
-    Known known{.note = index,
-                .has_just_faulted = last == Death::fault && is_out(note),
-                .past = history_of(note, histories, now)};
-    if (charge(note, known.past, last, now)) {
+    BlameNote& note = notes_[index];
+    BlameTrace& trace = traces_[index];
+    Known known{.note = index, .past = history_of(note, memory.histories, now)};
+    const std::uint16_t company = scene.company_for(index);
+    // Beside a group, the others have already had their chance.
+    const bool makes_way = last == Death::fault && is_out(note) && !scene.was_in_group(index);
+    if (scene.excuses(index)) {
+      ++trace.excuses;
+    } else if (charge(note, known.past, last, now)) {
+      if (note.strikes >= kSuspect) trace.company = note.threw ? 0 : company;
+      trace.is_singled_out |= scene.points_at(index);
+      known.has_just_faulted = makes_way && trace.company == 0;
+      has_culprit |= note.strikes >= kGuilty && !note.threw && known.past.was_cause;
       // An operator's kill finds a busy process with many events out, each for the first time. An
       // operator's stop lets them finish.
-      was_operator &= last == Death::killed && note.strikes <= kKillStrikes && out != 1;
+      was_operator &= last == Death::killed && note.strikes <= kKillStrikes && scene.out() != 1;
     }
     note.last_try = false;
-    const bool is_kept = note.state != State::free && known_.size() < notes.size() / 2 &&
+    const bool is_kept = note.state != State::free && known_.size() < notes_.size() / 2 &&
                          known_.emplace(note.event, known).second;
     note.state = State::waiting;
     if (!is_kept) release(index);
   }
+  if (has_culprit) free_the_other_suspects();
   was_stopped_ &= was_operator;
   may_be_mended_ |= was_operator;
   for (auto& [event, known] : known_) {
@@ -100,7 +175,18 @@ Blame::Blame(std::span<BlameNote> notes, std::span<BlameHistory> histories, Deat
     const bool is_hopeful = may_be_mended_ && past.strikes >= kGuilty;
     if (is_hopeful && past.hopeful_starts < kMostDoublings) ++past.hopeful_starts;
   }
-  save(histories);
+  save(memory.histories);
+}
+
+// Those that a death has singled out are not freed. The others keep their traces, so that the
+// search for a second culprit does not begin again.
+void Blame::free_the_other_suspects() {
+  for (auto& [event, known] : known_) {
+    BlameNote& note = notes_[known.note];
+    if (note.strikes < kSuspect || note.strikes >= kGuilty) continue;
+    const BlameTrace& trace = traces_[known.note];
+    if (trace.company > 0 && !trace.is_singled_out) known.past.strikes = note.strikes = 0;
+  }
 }
 
 void Blame::save(std::span<BlameHistory> histories) const {
@@ -108,7 +194,9 @@ void Blame::save(std::span<BlameHistory> histories) const {
   for (const auto& [event, known] : known_) {
     if (known.past.strikes >= kSuspect) suspects.push_back(known.past);
   }
-  std::ranges::stable_sort(suspects, std::greater(), &BlameHistory::strikes);
+  std::ranges::stable_sort(suspects, std::greater(), [](const BlameHistory& each) {
+    return std::pair(each.strikes, each.deaths);
+  });
   suspects.emplace_back();  // One without strikes ends the list.
   for (std::size_t index = 0; index < std::min(histories.size(), suspects.size()); ++index) {
     // A kill leaves none half written.
@@ -128,6 +216,19 @@ Time Blame::next_try(const BlameHistory& past) const {
 unsigned Blame::strikes(const EventId& event) const {
   const auto found = known_.find(event);
   return found == known_.end() ? 0 : notes_[found->second.note].strikes;
+}
+
+// The cause is probably among those with the narrowest company, so their rest is halved again.
+std::size_t Blame::places(const EventId& event) const {
+  const std::size_t own = company(event);
+  std::size_t alike = 0;
+  for (const auto& [other, known] : known_) {
+    if (notes_[known.note].strikes < kSuspect) continue;
+    const std::size_t its = traces_[known.note].company;
+    if (its > 0 && its < own) return own;
+    alike += its == own ? 1 : 0;
+  }
+  return std::min(own, (alike + 1) / 2);
 }
 
 bool Blame::awaits_evidence(const EventId& event) const {
@@ -151,7 +252,8 @@ Treatment Blame::treatment(const EventId& event, bool from_upstream, bool blocks
       kTimeAlone * (1U << std::min<unsigned>(past.deaths, kMostDoublings)) / 4;
   const bool seems_innocent =
       known.returns > 0 && (!past.has_relapsed || known.tried_for > time_alone);
-  const Treatment trial = seems_innocent ? Treatment::run : Treatment::run_alone;
+  const unsigned most = count >= kGuilty ? 0 : company(event);
+  const Treatment trial = seems_innocent ? Treatment::run : treatment_in(most);
   if (known.has_waited || was_stopped_) return trial;
   if (count >= kGuilty && next_try(past) > started_) return Treatment::set_aside;
   return known.has_just_faulted && !may_be_mended_ ? Treatment::put_off : trial;
@@ -189,9 +291,11 @@ void Blame::give(Event& event, bool alone) {
     if (free_.empty()) free_.push_back(used_++);
     event.note = free_.back();
     free_.pop_back();
+    traces_[event.note] = {.company = kAnyCompany};
     notes_[event.note] = {.event = event.id, .earliest = event.earliest, .state = State::free};
   }
   BlameNote& note = notes_[event.note];
+  traces_[event.note].thread = 0;
   event.deliveries = ++note.deliveries;
   event.earliest = std::min(event.earliest, note.earliest);
   // A kill leaves no note half written, and a fault finds this one.

@@ -22,8 +22,10 @@ enum class Death : std::uint8_t {
 
 enum class Treatment : std::uint8_t {
   run,
-  run_alone,  // So that another death shows whether it is the cause.
-  put_off,    // For a moment, so that the others are served between two faults.
+  run_watched,   // The same, but a death convicts it if no other event happens to be out.
+  run_in_group,  // With only some of the other suspects. See Halves.
+  run_alone,     // So that another death shows whether it is the cause.
+  put_off,       // For a moment, so that the others are served before it is alone.
   set_aside,
   give_up,  // It is kept for a person, and never given out again.
 };
@@ -49,6 +51,18 @@ struct BlameNote {
   bool last_try = false;  // Since then, another subject's event of its kind has succeeded.
 };
 
+// What else is known of the note with the same index. The host keeps these apart from the notes,
+// whose layout earlier releases share. They decide in what company an event runs, and nothing else.
+struct BlameTrace {
+  static constexpr std::uint16_t kAnyCompany = UINT16_MAX;
+
+  std::int32_t thread = 0;  // The last that has used it while it was out. The host writes this.
+  // As a suspect, it is out in a group of at most so many. Zero means with no other event at all.
+  std::uint16_t company = 0;
+  std::uint8_t excuses = 0;     // Faults that it was out for, and that pointed at another event.
+  bool is_singled_out = false;  // A death has pointed at this one.
+};
+
 // When a suspect's deaths were. The host keeps these like the notes, but apart from them, because
 // release 0.5.0 shares the notes and knows of no times.
 struct BlameHistory {
@@ -64,11 +78,20 @@ struct BlameHistory {
   bool was_cause = false;           // Of the last death, beyond doubt.
 };
 
+// What one process leaves for the next.
+struct BlameMemory {
+  std::span<BlameNote> notes;
+  std::span<BlameTrace> traces;  // As many as there are notes.
+  // A suspect for which these have no room begins its time again at each start.
+  std::span<BlameHistory> histories;
+};
+
+// journal/finding-the-deadly-step.md has the reasons.
 class Blame {
  public:
   static constexpr unsigned kKillStrikes = 1;
   static constexpr unsigned kFaultStrikes = 6;
-  // From this many strikes on, an event runs alone.
+  // From this many strikes on, an event is kept to the company that its trace gives.
   static constexpr unsigned kSuspect = kFaultStrikes;
   // It is set aside, unless it is an upstream's input, whose link must go on. Only a death while it
   // was alone takes it this far.
@@ -84,17 +107,22 @@ class Blame {
   // After a second death, a suspect that keeps coming back is alone for this long in all, which
   // doubles with each further death.
   static constexpr Duration kTimeAlone = std::chrono::milliseconds(250);
-  // A fault with more events out than this says so little of each that it counts as a kill.
-  static constexpr std::size_t kMostSuspects = 64;
+  // The thread that faults may only be the victim of another step, so its word has a limit.
+  static constexpr unsigned kMostExcuses = 16;
 
-  // A suspect for which `histories` has no room begins its time again at each start.
-  Blame(std::span<BlameNote> notes, std::span<BlameHistory> histories, Death last, Time now,
-        bool may_be_mended = false);
+  // `faulted_thread` is as in BlameTrace, or zero if it is not known.
+  Blame(BlameMemory memory, Death last, Time now, bool may_be_mended = false,
+        std::int32_t faulted_thread = 0);
 
   // An upstream's message that `blocks_alone` is given up for exceptions even without evidence.
   [[nodiscard]] Treatment treatment(const EventId& event, bool from_upstream,
                                     bool blocks_alone = false) const;
   [[nodiscard]] unsigned strikes(const EventId& event) const;
+  [[nodiscard]] unsigned company(const EventId& event) const {
+    return traces_[known_.at(event).note].company;
+  }
+  // The size of a group that begins with this suspect.
+  [[nodiscard]] std::size_t places(const EventId& event) const;
   void put_off(const EventId& event) { known_.at(event).has_just_faulted = false; }
   // Returns until when. After that it is run alone.
   Time set_aside(const EventId& event);
@@ -116,6 +144,7 @@ class Blame {
   // Its note is free at once, or once the next batch is durable.
   void forget(const Claim& claim);
   void forget_when_durable(const Claim& claim);
+  [[nodiscard]] bool has_commits() const { return !committed_.empty() || !syncing_.empty(); }
   void batch_has_started() { syncing_.swap(committed_); }
   void batch_is_durable();
   // The subject is gone.
@@ -135,11 +164,13 @@ class Blame {
     BlameHistory past;
   };
 
+  void free_the_other_suspects();
   void save(std::span<BlameHistory> histories) const;
   [[nodiscard]] Time next_try(const BlameHistory& past) const;
   void release(std::uint32_t note);
 
   std::span<BlameNote> notes_;
+  std::span<BlameTrace> traces_;
   std::uint32_t used_ = 0;
   Time started_;
   bool was_stopped_;    // By an operator, as no event can bring that about.

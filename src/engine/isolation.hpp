@@ -13,7 +13,13 @@ namespace holdfast::engine {
 // shows whether it is the cause, and no other step's can undo its commit.
 class Isolation {
  public:
-  [[nodiscard]] bool is_on() const { return stage_ != Stage::off; }
+  // A step may block, so a suspect waits only so long to be alone, and the others for a suspect.
+  // Both grow with each death, or a slow step could crash the process for ever.
+  static constexpr Duration patience(unsigned deaths) {
+    return std::chrono::seconds(5) * (deaths + 1);
+  }
+
+  [[nodiscard]] bool is_on() const { return stage_ != Stage::off && !is_chance_; }
   // The note of the suspect that is out with no other event.
   [[nodiscard]] std::optional<std::uint32_t> alone() const {
     return stage_ == Stage::out ? std::optional(note_) : std::nullopt;
@@ -22,16 +28,22 @@ class Isolation {
 
   // For a suspect while others are out.
   bool keeps_back(unsigned deaths, Time now) {
-    if (ends_ == kNever) ends_ = now + kLongest * (deaths + 1);
+    if (ends_ == kNever) ends_ = now + patience(deaths);
     return now < ends_;
   }
   void begin(const Claim& suspect, unsigned deaths, Time now) {
     stage_ = Stage::out;
     note_ = suspect.note;
-    ends_ = now + kLongest * (deaths + 1);
+    ends_ = now + patience(deaths);
+  }
+  // It is alone by chance, and keeps no other back.
+  void watch(const Claim& suspect) {
+    stage_ = Stage::out;
+    note_ = suspect.note;
+    is_chance_ = true;
   }
   void end() { *this = {}; }
-  void has_committed() { stage_ = Stage::committed; }
+  void has_committed() { stage_ = is_chance_ ? Stage::off : Stage::committed; }
   void batch_has_started() {
     if (stage_ == Stage::committed) stage_ = Stage::syncing;
   }
@@ -41,15 +53,12 @@ class Isolation {
   }
 
  private:
-  // A step may block, so a suspect waits only so long to be alone, and the others for a suspect.
-  // Both grow with each death, or a slow step could crash the process for ever.
-  static constexpr Duration kLongest = std::chrono::seconds(5);
-
   enum class Stage : std::uint8_t { off, out, committed, syncing };
 
   Stage stage_ = Stage::off;
   std::uint32_t note_ = 0;
   Time ends_ = kNever;
+  bool is_chance_ = false;
 };
 
 }  // namespace holdfast::engine

@@ -41,6 +41,7 @@ struct Pulse {
   // writes the holder's number, since earlier releases have no such thread, and below it a count.
   std::atomic<std::int32_t> ticker;
   std::atomic<std::uint64_t> tick;
+  std::atomic<std::int32_t> faulted_thread;  // Zero if none has, or if that is not known.
 };
 static_assert(sizeof(Pulse) <= 64);
 

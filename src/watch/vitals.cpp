@@ -38,8 +38,9 @@ Vitals::Vitals(const store::Lease& lease, Pulse& own, std::chrono::milliseconds 
       shared_(Pulse::in(lease.pulse())),
       own_(own),
       last_death_(death_of(shared_)),
+      last_faulted_thread_(shared_.faulted_thread),
       longest_sleep_(limit.count() == 0 ? kLongestSleep : std::min(kLongestSleep, limit / 4)),
-      crash_flag_(shared_.crash),
+      crash_flag_(shared_.crash, shared_.faulted_thread),
       beat_(lease.holder() << Pulse::kPhaseBits) {  // So that no two holders have the same beats.
   enter(Phase::unwatched);
   for (Pulse* const pulse : {&own_, &shared_}) {
@@ -49,6 +50,7 @@ Vitals::Vitals(const store::Lease& lease, Pulse& own, std::chrono::milliseconds 
     pulse->thread = gettid();
     pulse->crash.faulted = false;
     pulse->crash.threw = false;
+    pulse->faulted_thread = 0;
     pulse->death = engine::Death::killed;
   }
 }

@@ -42,6 +42,7 @@ class Vitals {
   ~Vitals();
 
   [[nodiscard]] engine::Death last_death() const { return last_death_; }
+  [[nodiscard]] std::int32_t last_faulted_thread() const { return last_faulted_thread_; }
   [[nodiscard]] std::chrono::milliseconds longest_sleep() const { return longest_sleep_; }
   [[nodiscard]] Phase phase() const { return Pulse::phase_of(beat_); }
 
@@ -64,6 +65,7 @@ class Vitals {
   Pulse& shared_;
   Pulse& own_;
   engine::Death last_death_;
+  std::int32_t last_faulted_thread_;
   std::chrono::milliseconds longest_sleep_;
   client::CrashFlag crash_flag_;
   std::uint64_t beat_;

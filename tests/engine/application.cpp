@@ -155,7 +155,7 @@ void Application::end(Step& step) {
       return engine_.fail(claim, "the bug", now);
     }
     checker_.crashed(commit.event);
-    throw Crash();
+    throw Crash(claim);
   }
   if ((engine_.options().has_steps() && dice_.one_in(30)) ||
       (reads_records && now < habits_.back_end_returns)) {

@@ -12,7 +12,11 @@
 
 namespace holdfast::simulated {
 
-class Crash : public std::exception {};
+struct Crash : std::exception {
+  explicit Crash(const engine::Claim& cause) : note(cause.note) {}
+
+  std::uint32_t note;
+};
 
 // What stays the same through a schedule, or changes only between processes.
 struct Habits {

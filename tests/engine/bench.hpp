@@ -103,8 +103,7 @@ class Bench : public testing::Test {
           wire(bench.network, bench.dice_),
           engine(bench.options, wire, journal,
                  {.loaded = std::move(loaded),
-                  .notes = bench.notes_,
-                  .histories = bench.histories_,
+                  .blame = {bench.notes_, bench.traces_, bench.histories_},
                   .last_death = bench.last_death_,
                   .now = machine::now()}) {
       wire.resume();
@@ -132,6 +131,7 @@ class Bench : public testing::Test {
   Dice dice_{1};
   Marks marks_;
   std::array<engine::BlameNote, 64> notes_{};
+  std::array<engine::BlameTrace, 64> traces_{};
   std::array<engine::BlameHistory, 32> histories_{};
   engine::Death last_death_ = engine::Death::blameless;
   std::unique_ptr<Process> process_;

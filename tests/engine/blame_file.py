@@ -2,7 +2,8 @@
 import mmap
 import struct
 
-# The histories of src/engine/blame.hpp end the file.
+# The histories of src/engine/blame.hpp follow the head, which has the size of the notes, and those.
+HEAD, NOTES_SIZE = 64, 8
 COUNT, SIZE, GUILTY_AT, STRIKES = 512, 64, 40, 60
 TIME_FOR_ROLLBACK_NS = 15 * 60 * 10**9
 
@@ -11,7 +12,8 @@ def skip_time_for_rollback(store):
     """For the next process, every suspect has been guilty for that much longer."""
     (path,) = store.rglob("blame")
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
-        used = [at for at in range(len(data) - COUNT * SIZE, len(data), SIZE) if data[at + STRIKES]]
+        first = HEAD + struct.unpack_from("Q", data, NOTES_SIZE)[0]
+        used = [at for at in range(first, first + COUNT * SIZE, SIZE) if data[at + STRIKES]]
         assert used
         for at in used:
             (guilty_at,) = struct.unpack_from("q", data, at + GUILTY_AT)

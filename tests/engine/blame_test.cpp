@@ -22,7 +22,7 @@ class BlameTest : public testing::Test {
     return event;
   }
   void restart(Death death, bool seems_new = false) {
-    blame = Blame(notes, histories, death, now, seems_new);
+    blame = Blame({notes, traces, histories}, death, now, seems_new, faulted_thread);
   }
   void die_in(std::uint64_t session, Death death, int times = 1) {
     for (; times > 0; --times) {
@@ -35,16 +35,17 @@ class BlameTest : public testing::Test {
   }
 
   std::array<BlameNote, 256> notes{};
+  std::array<BlameTrace, 256> traces{};
   std::array<BlameHistory, 4> histories{};
   Time now{1h};
-  Blame blame{notes, histories, Death::blameless, now};
+  std::int32_t faulted_thread = 0;
+  Blame blame{{notes, traces, histories}, Death::blameless, now};
 };
 
 TEST_F(BlameTest, TwoFaultsSetATerminalsMessageAsideAndGiveAnUpstreamsUp) {
   die_in(1, Death::fault);
-  EXPECT_EQ(treatment(1), Treatment::put_off);
-  blame.put_off(message_of(1));
-  EXPECT_EQ(treatment(1), Treatment::run_alone);
+  EXPECT_EQ(treatment(1), Treatment::run_watched);
+  EXPECT_EQ(treatment(1, true), Treatment::run_watched);
   die_in(1, Death::fault);
   EXPECT_EQ(treatment(1), Treatment::set_aside);
   EXPECT_EQ(treatment(1, true), Treatment::give_up);
@@ -90,9 +91,49 @@ TEST_F(BlameTest, DeathsAmongOthersConvictNobody) {
 }
 
 TEST_F(BlameTest, AFaultInACrowdIsolatesNobody) {
-  for (std::uint64_t session = 0; session <= Blame::kMostSuspects; ++session) give(session, false);
+  for (std::uint64_t session = 0; session <= 64; ++session) give(session, false);
   restart(Death::fault);
-  EXPECT_EQ(treatment(1), Treatment::run);
+  EXPECT_EQ(treatment(1), Treatment::run_watched);
+}
+
+TEST_F(BlameTest, TheSecondFaultOfOneStepsThreadPutsOffOnlyThatStep) {
+  faulted_thread = 7;
+  for (const Treatment expected : {Treatment::run_watched, Treatment::put_off}) {
+    traces.at(give(1, false).note).thread = 7;
+    traces.at(give(2, false).note).thread = 8;
+    restart(Death::fault);
+    EXPECT_EQ(treatment(1), expected);
+    EXPECT_EQ(blame.strikes(message_of(2)), 0);
+  }
+  blame.put_off(message_of(1));
+  EXPECT_EQ(treatment(1, true), Treatment::run_alone);
+}
+
+TEST_F(BlameTest, AThreadWithSeveralStepsSinglesNoneOut) {
+  faulted_thread = 7;
+  for (const Treatment expected : {Treatment::run_watched, Treatment::run_in_group}) {
+    for (int session = 0; session < 8; ++session) traces.at(give(session, false).note).thread = 7;
+    restart(Death::fault);
+    for (int session = 0; session < 8; ++session) EXPECT_EQ(treatment(session), expected);
+  }
+  EXPECT_EQ(blame.places(message_of(0)), 4);
+}
+
+TEST_F(BlameTest, AVerdictFreesOnlyThoseThatNoFaultHasPointedAt) {
+  give(2, false);
+  give(3, false);
+  restart(Death::fault);
+  die_in(4, Death::fault);
+  die_in(1, Death::fault, 2);
+  EXPECT_EQ(blame.strikes(message_of(2)), 0);
+  EXPECT_EQ(blame.strikes(message_of(4)), Blame::kFaultStrikes);
+}
+
+TEST_F(BlameTest, ASuspectOfAReleaseThatKeptNoTracesRunsAlone) {
+  die_in(1, Death::fault);
+  traces = {};
+  restart(Death::blameless);
+  EXPECT_EQ(treatment(1), Treatment::run_alone);
 }
 
 TEST_F(BlameTest, OnlyAnOperatorsRestartGivesAnEarlyTry) {

@@ -146,7 +146,9 @@ void Checker::check_time_out(const Commit& commit) const {
 void Checker::crashed(const engine::EventId& cause) {
   first_crashes_.emplace(cause.subject.id, machine::now());
   if (early_tries_.erase(cause) > 0) return;
-  require(++crashes_[cause] <= 6, "crash loop: message {} of {} has ended too many processes",
+  // Two set it aside, and four follow its pauses. A step's first changes nothing about its company.
+  const int most = options_.has_steps() ? 7 : 6;
+  require(++crashes_[cause] <= most, "crash loop: message {} of {} has ended too many processes",
           cause.sequence, cause.subject.id);
 }
 

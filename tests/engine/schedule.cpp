@@ -30,7 +30,9 @@ struct Host {
   Time served_at = kNever;
   Marks marks;
   std::array<engine::BlameNote, 1024> notes{};
+  std::array<engine::BlameTrace, 1024> traces{};
   std::array<engine::BlameHistory, 512> histories{};
+  std::int32_t faulted_thread = 0;
   bool has_steps = !dice.one_in(3);
   engine::Options options{
       .style = has_steps ? engine::Options::Style::steps : engine::Options::Style::callbacks,
@@ -55,8 +57,12 @@ struct Process {
       : journal(start, host.marks, host.network, loaded),
         wire(host.network, host.dice),
         engine(host.options, wire, journal,
-               {std::move(loaded), host.notes, host.histories, last_death, machine::now(),
-                std::exchange(host.served_at, machine::now())}),
+               {.loaded = std::move(loaded),
+                .blame = {host.notes, host.traces, host.histories},
+                .last_death = last_death,
+                .now = machine::now(),
+                .outage_began = std::exchange(host.served_at, machine::now()),
+                .faulted_thread = host.faulted_thread}),
         application(engine, host.checker, host.habits, host.dice) {
     wire.resume();
     engine.receive(machine::now());
@@ -123,6 +129,12 @@ class Schedule : Host {
     die(Death::blameless);
   }
 
+  // Each step has a thread of its own. tests/suspects has the other cases.
+  void die_of(const Crash& crash) {
+    traces.at(crash.note).thread = ++faulted_thread;
+    die(Death::fault);
+  }
+
   void pass_time(Time latest) {
     machine::advance_to(std::max(machine::now() + 10us, std::min(due(), latest)));
   }
@@ -147,10 +159,10 @@ class Schedule : Host {
     const std::size_t before = checker.history().size();
     process_->application.run();
     is_ambushed(before) ? kill(false) : save();
-  } catch (const Crash&) {
+  } catch (const Crash& crash) {
     ++tally_["crashes"];
     habits.has_bug = !dice.one_in(10);  // The operator rolls back.
-    die(Death::fault);
+    die_of(crash);
   } catch (const engine::UnfitRelease&) {
     ++tally_["unfit releases"];
     checker.gave_up();
@@ -233,8 +245,8 @@ class Schedule : Host {
     try {
       process_->application.run();
       save();
-    } catch (const Crash&) {
-      return die(Death::fault);
+    } catch (const Crash& crash) {
+      return die_of(crash);
     } catch (const std::system_error& error) {
       // An erasure has met the doomed disk, which is how the kill shows.
       require(error.code() == std::errc::io_error, "failed: {}", error.what());
