@@ -52,11 +52,19 @@ HOLDFAST_INLINE Millis lag_of_ack(const Session& s, Millis now) {
   return wait >= kLateAckMs ? kNever : kMostRounds * (wait + 2);
 }
 
+// The segment that has ended a backlog is the last of it. That is copied outside the session's
+// lock, if at all, so for a moment it has arrived and nothing else shows it.
+HOLDFAST_INLINE bool is_landing(const Backlog& b, Offset end, Millis now) {
+  return b.signs >= kSignsOfEnd && end < b.sent && now - b.freed_at < kSilentBacklogMs;
+}
+
 // The peer may still have input that it wrote at this time or later. Zero if it has none.
 HOLDFAST_INLINE Millis hidden_since(const Session& s, Millis now) {
   if (s.phase == Phase::ended || s.phase == Phase::unprotected) return 0;
   const Offset end = gapless_end(s);
   if (end >= s.in.fin) return 0;
+  if (is_landing(s.backlog, end, now)) return s.backlog.began_at;
+  merge_paths();
   const bool awaits_us = end > s.in.committed || is_held(s);  // And not a segment that was lost.
   const Millis waited_since = awaits_us && is_ack_late(s, now) ? s.in.waiting_since : 0;
   merge_paths();

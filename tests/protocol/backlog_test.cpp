@@ -457,6 +457,25 @@ TEST_F(BusyUpstream, AStallKeepsItsDateUntilTheMessagesAreAsBefore) {
   EXPECT_GT(hidden_since(s, now), stall + 1000);
 }
 
+TEST_F(BusyUpstream, TheWriteThatEndsOneKeepsItsDateUntilItCanBeRead) {
+  const Millis stall = now + 10;
+  write_and_commit(150);
+  // As under Nagle's rule, each follows the ACK for the last.
+  while (s.backlog.since != 0) {
+    s.in.socket_rcv_nxt = s.in.received;
+    note_late_ack(s, now);
+    s.in.last_ack_sent = s.in.committed = s.in.received;
+    begin_wait(s, now += 60);
+    hear_of_backlog(s, {.length = 13, .flags = kPushed}, s.in.received, 0, false, {.now = now});
+    s.in.received += 13;
+  }
+  EXPECT_NE(hidden_since(s, now), 0);
+  EXPECT_LE(hidden_since(s, now), stall);
+  EXPECT_EQ(hidden_since(s, now + kSilentBacklogMs), 0);  // The socket may have refused it.
+  s.in.socket_rcv_nxt = s.in.received;
+  EXPECT_EQ(hidden_since(s, now), now);
+}
+
 TEST_F(BusyUpstream, WritesThatWereNeverMergedLeaveItInDoubtForATime) {
   const Millis stall = now + 10;
   write_and_commit(500);
