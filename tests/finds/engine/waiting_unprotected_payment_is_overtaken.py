@@ -94,7 +94,7 @@ def case(host):
         raise rig.Unstaged(f"only these were handled: {done()}")
     ahead = sum(place["reverse", number] < place["pay", number] for number in range(COUNT))
     marked = sum(mark == "1" for _, _, mark in done())
-    return ahead == 0 or marked == 2 * COUNT, (
+    return ahead == 0, (  # All unprotected input is marked, so that excuses nothing.
         f"{ahead} of {COUNT} reversals went ahead of their payments, of which {acknowledged} were "
         f"acknowledged, and {marked} messages were marked"
     )
