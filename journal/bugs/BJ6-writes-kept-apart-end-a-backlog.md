@@ -17,3 +17,5 @@ Status: partly fixed
 **Cost.** On a link that is never idle, a backlog ends a few round trips later.
 
 **Since then,** a time-out that passes such an upstream's backlog [is usually marked](BW2-flat-flights-end-a-backlog.md). The script still fails, since it counts the declined payments whatever their marks.
+
+**Since 0.6.0,** every such time-out has [the marks that follow a hold-up](../marks-from-history.md).

@@ -17,3 +17,5 @@ Status: partly fixed
 **What is left.** In one of three runs with the fix, one reversal of 100 still went first with no mark. That run had no capture, and it has not been traced. It showed in one of two later runs, and in none of two since the cure of [BW3](BW3-crash-stops-rows-behind-a-steady-feed.md), which is too few to tell.
 
 **Test.** `Backlogs.ALimitedWindowThatIsUsedUpShowsNothing`. The finder's script is `paced_window_hides_a_payment.py`.
+
+**Since 0.6.0,** such a reversal and its payment have [the marks that follow a hold-up](../marks-from-history.md). The untraced case may have been [GW20](GW20-last-segment-of-a-backlog-loses-its-date.md), which nothing has confirmed.

@@ -1,6 +1,6 @@
 # BP6. A Linux upstream that also writes to another socket has its backlog ended early
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the order of events and of the wait for a peer's backlog, by a model that had not written them.
 
@@ -17,3 +17,5 @@ Status: open
 **Marks.** [Doubting all short writes](BW2-flat-flights-end-a-backlog.md) that follow a stall gave the time-out and the answer their marks, in one run. It also marked deadlines that had passed nothing, which `engine.senders` forbids. The narrower rule that was kept misses this sender.
 
 **Test.** It is an expected failure among the long scripts, which a busy machine can hide. The finder's script is `two_links_end_a_backlog.py`.
+
+**Since 0.6.0,** both have [the marks that follow a hold-up](../marks-from-history.md), which do not depend on the sender. The time-out still goes first, and has no mark if the backlog outlasts `doubt_seconds`. The script must hold with the default of that setting, and is still expected to fail without it.

@@ -17,3 +17,5 @@ It also forgets the backlog that a move began. Such a terminal is adopted at res
 
 **Cost.** While any terminal of the service is silent in this way, a connection that is slow to speak has a survey too, as one that speaks at once always has.
 Every later connection of that terminal's address stays marked for as long as the terminal stays connected and silent, and keeps asking whether it still is. With 4,000 such Streams that asked `may_overtake()` for each message, throughput fell from 8,200 to 6,200 messages a second. With 6,000 idle sessions, a handler's load rose from 0.7% to 4% of a core (one run each). Keep-alives end such a terminal's session.
+
+**Since 0.6.0,** the table loss itself brings [the marks that follow a hold-up](../marks-from-history.md). The redial then loses its mark only if its terminal is still silent after `doubt_seconds`. The script must hold with the default of that setting.

@@ -14,3 +14,5 @@ A roll call asked again after 2.9 s, and the time ran out before the answer coul
 Seed 9920350 without `--senders` also reports a needless mark. It has no filter, so its cause is another, which has not been traced. Neither has that of seed 5530581 with `--senders`.
 
 **Script.** `failing_schedule.py SEED=771542`.
+
+**Since 0.6.0,** a row just after a restart or a stall [is marked in any case](../marks-from-history.md), so this shows only with a short `doubt_seconds`. The simulation runs that seed with none.

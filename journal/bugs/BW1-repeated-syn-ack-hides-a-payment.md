@@ -20,3 +20,5 @@ The payments came after 1.4 to 2.1 s, which is within the 3 s that BT6's account
 **Test.** The finder's script is in `tests/finds`, and held in five runs of five after the fix. There is no test in the gate.
 
 **Cost.** None.
+
+**Since then,** the script let 10 reversals pass unmarked in 1 of 13 runs of 0.6.0, on an overloaded machine. That was not traced. All that follows a resize now has [the marks that follow a hold-up](../marks-from-history.md), so only the order can still be wrong.

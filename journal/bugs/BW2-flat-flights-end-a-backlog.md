@@ -33,3 +33,5 @@ Doubting single writes too, and peers without timestamps, marked [BP6](BP6-two-l
 **Left.** The time-out still goes first. It has no mark if the backlog outlasts that time, if its first writes were long of themselves, if its flights look like single writes or have no timestamps, or if the peer is a terminal. A terminal that is in doubt would stop the other peers of its address from being asked, which turns waits into overtakings.
 
 **Cost.** An upstream that is never idle, and whose backlog was too small to be merged, has deadlines marked for nothing. With 200 bytes every 20 ms over 0.1 s, that was at most one row after a resize, and all of the 12 s that were watched after a table loss. None was later than before.
+
+**Since 0.6.0,** the cases under "Left" have [the marks that follow a hold-up](../marks-from-history.md), unless the backlog outlasts `doubt_seconds`.

@@ -1,6 +1,6 @@
 # BX4. After a kill in a stall of the disk, a time-out runs 1 s after its request has left, with no mark
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the core, by a model that had not written it.
 
@@ -19,3 +19,5 @@ The requests then leave for the first time. All five were declined 1.0 s later, 
 **Script.** `kill_in_a_stall_cuts_a_time_out.py`.
 
 **To try.** Store a deadline's delay until its batch is known to have been released, and let a start count that delay again.
+
+**Since 0.6.0,** the time-out has [the marks that follow a hold-up](../marks-from-history.md), and the script must hold with the default `doubt_seconds`. It still runs too early, also if it is from `put_time_out()`.

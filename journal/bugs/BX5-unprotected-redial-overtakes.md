@@ -1,6 +1,6 @@
 # BX5. With `drain = true`, a redial's reversal overtakes a protected payment, and neither is marked
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the core, by a model that had not written it.
 
@@ -23,4 +23,6 @@ But the kernel acknowledges an unprotected connection's input while it waits. So
 
 **To try.** Such a connection could go ahead at once and be marked. To order it, the worker would have to store its input before the wait, and declare that debt to a filter which does not list unprotected entries by address.
 
-**Test.** Both variants of the script are expected to fail.
+**Test.** `test_unprotected_input_is_always_marked` in `tests/order/test_doubt.py`.
+
+**Since 0.6.0,** [all unprotected input has both marks](../marks-from-history.md), so the script holds with `BOTH=1`. The reversal still goes first. A protected payment that it passes has no mark, so the other variant is still expected to fail.

@@ -9,6 +9,6 @@ Status: open
 **Cause.** The payment reached the host only after the redial had opened. Order covers input that this host has, or that its own late ACK or shut window has kept back. Plain TCP reorders these too.
 
 **What could be done.** If nothing of the payment has arrived, only a probe of each of the address's connections at every dial could show it, and a NAT may answer such a probe with a RST. If a later segment has shown the hole, the redial could be marked. Neither has been tried.
-The example switches keep a reversal that finds no payment, and refuse that payment later, which also covers this case.
+The example switches that take reversals from terminals keep one that finds no payment, and refuse that payment later, which also covers this case. The manual leads with that rule.
 
 **Test.** `lost_segment_lets_reversal_overtake.py` runs the load with seed 88107, and is expected to fail.

@@ -1,0 +1,17 @@
+# Three seeds of the ledger's load
+
+Three fresh seeds of `tests/finds/ledger/load.py` reported breaches on 0.6.0. They were run again on a later build, on four cores of an overloaded machine.
+
+## 754671: is card data left on the disk?
+The checker reported undelivered output, and requests in a store's log after a clean stop. The schedule resets the issuer's link twice, and the program is a handler. What a handler has sent to an upstream that never acknowledged it [is kept as rows](../docs/server.md#upstreams) until someone settles them, and the ledger's switch never does.
+
+| Run | Requests that were left in the stores | Rows of undelivered output |
+|---|---|---|
+| 1 | 6, in one store | 6, in that store |
+| 2 | 64, in three stores | 64. The program listed 32 at its starts, and they were 32 of those requests. The log names 9, 5 and 18 more, which is what was left besides in each store. |
+
+So that data was live, and nothing that should have been erased was left. The checker does not know of those rows, and still reports them.
+
+## 721469 and 858809
+Both showed their late events again, and neither has been traced. In 721469, 290 deadlines were over 6 s late. The worst were due just before a kill, met a slow disk and a second restart, and ran after 21.6 s. That resembles [CF1](bugs/CF1-rows-stop-after-a-table-loss-and-a-crash.md).
+In 858809, 15 replies waited over 3 s with no fault on, and the worst were at a shared address, as in [CF3](bugs/CF3-first-requests-wait-at-a-shared-address.md). Neither run lost anything or gave a wrong answer.
