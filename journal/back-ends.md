@@ -32,16 +32,23 @@ a limit never stopped for a deadly request.
 
 **The back ends sit directly on steps.** The workers' desk is a second scheduler with its own blame, and the engine's rules did
 not reach it. Here a step is simply held from its request until its reply, and one loop serves all links. Only the rules know
-what a link is: `Posts` and `Relay` do no I/O, and `backend-simulation` runs them against models of a server, with twelve planted bugs.
+what a link is: `Posts` and `Relay` do no I/O, and `backend-simulation` runs them against models of a server, with thirteen planted bugs.
 
 **Boost.Beast parses HTTP, and nothing more of it is used.** It is headers only, so the packages gain no dependency and the
 one build still runs on four distributions. One file includes it. libcurl would have been a new shared library on every host,
 and it repeats a request on a stale connection by itself, which the count of tries would not see. It was not measured.
 
-**Doubt is a count of deliveries, less a note.** A step that comes a second time may have been sent. That alone would put in doubt
-each request that waited for an absent server when the front died. The prototype took no step while the server was away, which
-needs the silent connection. Now such a step is noted in a file, with its count, and the note is cleared before the write. A lost note
-only makes a doubt. A request that is sent in the turn that took it costs the file nothing.
+**The front logs what it sends.** The prototype took a step's second delivery as doubt. That puts in doubt each request that waited
+for an absent server when the front died, so the first version here added a note for steps that were taken and not sent. It passed its
+tests, and was wrong: the engine forgets an earlier process's counts after five minutes, and at a reboot. A request that was sent, and then
+waited that long behind 1,024 others, would have been sent again. The counts exist for blame, where a loss is harmless. Now each turn of the loop writes
+its requests to a ring of 65,536 entries before it sends them, in one call and with no sync. The ring knows since when it is complete,
+and a message that arrived before then is in doubt. A table with a slot for each connection was the other way, but nothing tells the front when a
+closed step is durable, and so when a slot is free.
+
+**A transaction is bound to its link.** With only sign-ons restored, a Redis client in `MULTI` would have had the rest of its commands run at once
+by the next server. Such a terminal is closed, as it would be without the front. The simulation then found that giving up the first
+message of a transaction had the same effect.
 
 **A hang-up needs evidence, and a death needs none.** Taking a death for a hang-up drops every terminal, while the reverse gives
 one terminal a new link. So without a pidfile no link's end is passed on. With one, three facts must hold a second later: the file

@@ -69,7 +69,8 @@ TEST(Presets, ARedisValueEndsWhereItDoesHoweverItArrives) {
       EXPECT_TRUE(!frame && !frame.error) << value << size;
     }
   }
-  EXPECT_TRUE(dialect.sign_on.match(auth));
+  EXPECT_TRUE(dialect.sign_on.match(auth) && dialect.sign_on.match("select 2\r\n"));
+  EXPECT_TRUE(dialect.begins.match("*1\r\n$5\r\nMULTI\r\n") && dialect.ends.match("EXEC\n"));
   EXPECT_FALSE(dialect.sign_on.match("*2\r\n$3\r\nGET\r\n$4\r\nauth\r\n"));
   for (const char* bad : {"$x\r\n", "*\n", "$99999999999\r\n", "$2000000\r\n"}) {
     EXPECT_TRUE(framing.find(bad).error) << bad;

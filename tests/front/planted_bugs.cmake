@@ -31,3 +31,4 @@ plant_in_back_end(tcp slow_shutdown "dropped a terminal" relay_links.cpp
   "return to_probe_.push_back(terminal.id)" "return probed_.push_back(terminal.id), pass_verdicts(review_at_)")
 plant_in_back_end(tcp idle_unlinked "no link for pushes" relay_links.cpp
   "to_dial_later_.empty() ||" "true ||")
+plant_in_back_end(tcp unbound "half a transaction" relay.cpp "state.starts_with(kBound)" "false")

@@ -14,7 +14,11 @@ using Id = Relay::Id;
 class TcpWorld final : Schedule, Relay::World {
  public:
   explicit TcpWorld(std::uint64_t seed) : Schedule(seed), has_pidfile_(!one_in(3)) {
-    settings_.dialect = {.sign_on = {{"login *"}}, .no_reply = {{"note *"}}, .pushes = {{"news"}}};
+    settings_.dialect = {.sign_on = {{"login *"}},
+                         .begins = {{"begin *"}},
+                         .ends = {{"end *"}},
+                         .no_reply = {{"note *"}},
+                         .pushes = {{"news"}}};
     settings_.dialect.greeting = below(3);
     if (one_in(2)) settings_.dialect.fallback_reply = "sorry\n";
     settings_.limits = {.in_flight = 2 + below(8), .tries = 4, .timeout = 2s};
@@ -55,12 +59,14 @@ class TcpWorld final : Schedule, Relay::World {
     std::string user;  // As it knows from its last sign-on's reply.
     bool is_open = false;
     bool was_dismissed = false;
+    bool has_begun = false;
     bool is_gone = false;
   };
   struct Socket {
     Relay::Life life = 0;
     Id terminal = 0;
     std::string user;
+    bool has_begun = false;
     Time busy_until;
   };
 
@@ -72,6 +78,10 @@ class TcpWorld final : Schedule, Relay::World {
       const unsigned sort = below(one_in(2) ? 40 : 400);
       terminal.script.push_back((sort < 6 ? rare[sort] : "pay ") + std::to_string(id) + "." +
                                 std::to_string(count) + "\n");
+      if (!one_in(60)) continue;
+      for (const char* const word : {"begin ", "within ", "end "}) {
+        terminal.script.push_back(word + std::to_string(id * 100 + count) + "\n");
+      }
     }
   }
 
@@ -154,7 +164,11 @@ class TcpWorld final : Schedule, Relay::World {
     Socket& socket = sockets_.at(link);
     if (line.starts_with("login")) {
       socket.user = line;
+    } else if (line.starts_with("begin")) {
+      socket.has_begun = true;
     } else {
+      require(!line.starts_with("within") || socket.has_begun, "half a transaction");
+      if (line.starts_with("end")) socket.has_begun = false;
       require(socket.user == terminals_.at(socket.terminal).user ||
                   terminals_.at(socket.terminal).script.empty() ||
                   terminals_.at(socket.terminal).script.front() != line,
@@ -210,7 +224,8 @@ class TcpWorld final : Schedule, Relay::World {
     terminal.script.pop_front();
     terminal.is_taken = false;
     terminal.next_at = now() + up_to(200ms);
-    if (outcome.sign_ons) terminal.state = *outcome.sign_ons;
+    if (outcome.state) terminal.state = *outcome.state;
+    if (outcome.hangs_up && request.starts_with("begin")) terminal.has_begun = true;
     if (outcome.hangs_up) return push(id, outcome), check_kept(terminal, request, outcome);
     if (!std::exchange(terminal.is_open, true)) {
       return require(outcome.output.size() == settings_.dialect.greeting * 6, "wrong greeting");
@@ -227,6 +242,8 @@ class TcpWorld final : Schedule, Relay::World {
     require(outcome.kept != Kept::doubtful || sends > 0, "false doubt");
     require(outcome.kept != Kept::unsent || sends == 0, "false certainty");
     if (request.starts_with("login") && is_answered) return void(terminal.user = request);
+    if (request.starts_with("begin") && is_answered) return void(terminal.has_begun = true);
+    if (request.starts_with("end") && is_answered) terminal.has_begun = false;
     const bool is_done = is_answered || (request.starts_with("note") && sends > 0);
     require((is_done && sends == 1) || outcome.kept != Kept::no, "unlisted");
     if (outcome.output == "sorry\n") apologies_.insert("ok " + request);
@@ -236,7 +253,7 @@ class TcpWorld final : Schedule, Relay::World {
     Terminal& terminal = terminals_.at(id);
     if (outcome.hangs_up) {
       terminal.is_gone = true;
-      return require(terminal.was_dismissed, "dropped a terminal");
+      return require(terminal.was_dismissed || terminal.has_begun, "dropped a terminal");
     }
     require(outcome.output == "news\n" || outcome.output.starts_with("ok slow"), "heard twice");
     require(!apologies_.contains(std::string(outcome.output)), "answered twice");

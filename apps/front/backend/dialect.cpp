@@ -1,5 +1,7 @@
 #include "backend/dialect.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <charconv>
 #include <cstdint>
@@ -56,11 +58,13 @@ std::ptrdiff_t measure_redis(std::string_view input) {
   return static_cast<std::ptrdiff_t>(size);
 }
 
-Patterns redis_commands(std::initializer_list<std::string_view> names) {
+Patterns redis_commands(std::initializer_list<std::string> names) {
   Patterns patterns;
-  for (const std::string_view name : names) {
-    patterns.each.push_back("\\*?\r\n$" + std::to_string(name.size()) + "\r\n" + std::string(name) +
-                            "\r\n*");
+  for (const std::string& name : names) {
+    for (const char* const count : {"?", "??", "???"}) {
+      patterns.each.push_back(fmt::format("\\*{}\r\n${}\r\n{}\r\n*", count, name.size(), name));
+    }
+    for (const char* const rest : {" *", "\r\n", "\n"}) patterns.each.push_back(name + rest);
   }
   return patterns;
 }
@@ -80,7 +84,8 @@ std::string Dialect::sign_ons_after(std::string_view sign_ons, const Frame& mess
   const auto sort = sign_on.find(message.body);
   if (!sort || message.message.size() > kMostSignOnBytes / 2) return std::string(sign_ons);
   std::vector<Frame> kept;
-  for (; const Frame each = framing.find(sign_ons); sign_ons.remove_prefix(each.message.size())) {
+  while (const Frame each = framing.find(sign_ons)) {
+    sign_ons.remove_prefix(each.message.size());
     if (each.message != message.message) kept.push_back(each);
   }
   // The oldest of the same sort makes room, so that one sort cannot push out another.
@@ -122,6 +127,8 @@ Preset preset_named(std::string_view name) {
     return {Framing::function(measure_redis),
             {.sign_on = redis_commands({"AUTH", "HELLO", "SELECT"}),
              .sign_off = redis_commands({"RESET"}),
+             .begins = redis_commands({"MULTI", "WATCH", "SUBSCRIBE", "PSUBSCRIBE", "MONITOR"}),
+             .ends = redis_commands({"EXEC", "DISCARD", "RESET"}),
              .pushes = {{">*"}},
              .fallback_reply = "-INDOUBT the server may or may not have run this command\r\n"}};
   }

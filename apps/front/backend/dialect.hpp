@@ -33,6 +33,9 @@ struct Dialect {
 
   Patterns sign_on;
   Patterns sign_off;
+  // What lies between these two cannot go on over another link.
+  Patterns begins;
+  Patterns ends;
   Patterns no_reply;           // Of a terminal's messages.
   Patterns pushes;             // The server's messages that answer nothing.
   std::size_t greeting = 0;    // How many messages the server says first.

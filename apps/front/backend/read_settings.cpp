@@ -104,6 +104,8 @@ void read_tcp(const Section& section, BackendSettings& settings) {
   dialect.greeting = section.number("greeting", dialect.greeting, 0, 1000);
   read_patterns(section, "sign_on", dialect.sign_on);
   read_patterns(section, "sign_off", dialect.sign_off);
+  read_patterns(section, "begins", dialect.begins);
+  read_patterns(section, "ends", dialect.ends);
   read_patterns(section, "no_reply", dialect.no_reply);
   read_patterns(section, "pushes", dialect.pushes);
 }
@@ -144,8 +146,8 @@ BackendSettings read_backend(const Section& top, Dialect dialect, const ServerOp
       is_http ? Section(node, {"http", "opened", "closed", "push_listen", "in_flight", "tries",
                                "timeout_ms", "stop_wait_ms", "fallback_reply"})
               : Section(node, {"tcp", "pidfile", "in_doubt", "hang_up_ms", "greeting", "sign_on",
-                               "sign_off", "no_reply", "pushes", "in_flight", "tries", "timeout_ms",
-                               "stop_wait_ms", "fallback_reply"});
+                               "sign_off", "begins", "ends", "no_reply", "pushes", "in_flight",
+                               "tries", "timeout_ms", "stop_wait_ms", "fallback_reply"});
   refuse_what_has_no_use(top, is_http, server);
   BackendSettings settings{.dialect = std::move(dialect), .framings = framings_of(server)};
   if (section.has("fallback_reply")) {

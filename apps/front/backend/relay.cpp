@@ -4,6 +4,13 @@
 #include <utility>
 
 namespace holdfast::front {
+namespace {
+
+// A terminal's state is empty, or else one of these and then its sign-ons.
+constexpr char kFree = 'F';
+constexpr char kBound = 'B';
+
+}  // namespace
 
 Relay::Terminal& Relay::add(Id id, const Framing& framing) {
   return terminals_.try_emplace(id, Terminal{.id = id, .framing = &framing}).first->second;
@@ -17,9 +24,10 @@ void Relay::open(Id id, const Framing& framing) {
   if (settings_.dialect.greeting == 0) finish(terminal, {});
 }
 
-void Relay::resume(Id id, const Framing& framing, std::string_view sign_ons) {
+void Relay::resume(Id id, const Framing& framing, std::string_view state) {
   Terminal& terminal = add(id, framing);
-  terminal.sign_ons = sign_ons;
+  terminal.is_bound = state.starts_with(kBound);
+  if (terminal.is_bound || state.starts_with(kFree)) terminal.sign_ons = state.substr(1);
   want_link(terminal);
 }
 
@@ -27,7 +35,8 @@ void Relay::request(Id id, const Frame& message, bool in_doubt) {
   Terminal& terminal = terminals_.at(id);
   terminal.request = {.message = message,
                       .wants_reply = !settings_.dialect.no_reply.match(message.body),
-                      .is_sign_on = settings_.dialect.sign_on.match(message.body)};
+                      .is_sign_on = settings_.dialect.sign_on.match(message.body) ||
+                                    settings_.dialect.begins.match(message.body)};
   ++requests_;
   if (in_doubt) doubt(terminal);
   if (!terminal.request) return;
@@ -65,9 +74,11 @@ void Relay::doubt(Terminal& terminal) {
   if (std::exchange(request.is_sent, false)) --in_flight_;
   ++request.doubts;
   if ((settings_.repeats || request.is_sign_on) && request.doubts < settings_.limits.tries) return;
-  finish(terminal,
-         {.output = request.wants_reply ? settings_.dialect.fallback_reply : std::string_view(),
-          .kept = Kept::doubtful});
+  const Dialect& dialect = settings_.dialect;
+  // What follows the start of a transaction must not run without it.
+  finish(terminal, {.output = request.wants_reply ? dialect.fallback_reply : std::string_view(),
+                    .kept = Kept::doubtful,
+                    .hangs_up = dialect.begins.match(request.message.body)});
 }
 
 void Relay::send(Terminal& terminal, Time now) {
@@ -140,11 +151,18 @@ void Relay::flushed(Link link) {
 }
 
 void Relay::settle(Terminal& terminal, std::string_view output) {
-  std::string sign_ons = settings_.dialect.sign_ons_after(
-      terminal.sign_ons, terminal.request->message, *terminal.framing);
-  if (sign_ons == terminal.sign_ons) return finish(terminal, {.output = output});
+  const Dialect& dialect = settings_.dialect;
+  const Frame& message = terminal.request->message;
+  const bool is_bound =
+      terminal.is_bound ? !dialect.ends.match(message.body) : dialect.begins.match(message.body);
+  std::string sign_ons = dialect.sign_ons_after(terminal.sign_ons, message, *terminal.framing);
+  if (sign_ons == terminal.sign_ons && is_bound == terminal.is_bound) {
+    return finish(terminal, {.output = output});
+  }
+  const std::string state = (is_bound ? kBound : kFree) + sign_ons;
   terminal.sign_ons = std::move(sign_ons);
-  finish(terminal, {.output = output, .sign_ons = terminal.sign_ons});
+  terminal.is_bound = is_bound;
+  finish(terminal, {.output = output, .state = state});
 }
 
 }  // namespace holdfast::front

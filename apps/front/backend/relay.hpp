@@ -24,11 +24,11 @@ class Relay {
     no,
     doubtful,  // The server may have handled it, and no reply came.
     repeated,  // It was answered, but may have been handled more than once.
-    unsent,    // The server had hung up on its terminal.
+    unsent,    // Its terminal was being closed.
   };
   struct Outcome {
     std::string_view output;
-    std::optional<std::string_view> sign_ons;  // If they have changed.
+    std::optional<std::string_view> state;  // For resume(), if it has changed.
     Kept kept = Kept::no;
     bool hangs_up = false;
   };
@@ -65,7 +65,7 @@ class Relay {
   // A new terminal. finish() follows, at once or with the server's greeting.
   void open(Id id, const Framing& framing);
   // One that an earlier front had. It gets a link when those with requests have theirs.
-  void resume(Id id, const Framing& framing, std::string_view sign_ons);
+  void resume(Id id, const Framing& framing, std::string_view state);
   // A terminal has one at a time, and the message's bytes last until finish(). It is `in_doubt` if
   // an earlier front may have sent it.
   void request(Id id, const Frame& message, bool in_doubt);
@@ -89,19 +89,20 @@ class Relay {
     signing_on,  // It waits for the greeting, or for the answer to a sign-on, until its timer.
     linked,      // Its timer is its request's time-out, or its pause before a repeat.
     cut_off,     // A server that seemed alive has ended its link. Its timer asks for a verdict.
-    dismissed,   // The server has hung up on it.
+    dismissed,   // The server has hung up on it, or it has lost the link of its transaction.
   };
   struct Request {
     Frame message;  // Empty while a new terminal waits for its greeting.
     bool wants_reply = false;
-    bool is_sign_on = false;
-    bool is_sent = false;  // On the present link.
-    unsigned doubts = 0;   // How often a server may have had it.
+    bool is_sign_on = false;  // Or it begins a transaction. A new link can have either again.
+    bool is_sent = false;     // On the present link.
+    unsigned doubts = 0;      // How often a server may have had it.
   };
   struct Terminal {
     Id id = 0;
     const Framing* framing = nullptr;
     std::string sign_ons;
+    bool is_bound = false;  // To its link, between the dialect's `begins` and `ends`.
     std::optional<Request> request;
     Stage stage = Stage::unlinked;
     Time timer = kNever;

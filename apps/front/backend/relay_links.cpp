@@ -121,12 +121,13 @@ void Relay::pass_verdicts(Time now) {
     Terminal* const terminal = find(id);
     if (terminal == nullptr || terminal->stage != Stage::cut_off) continue;
     if (terminal->timer != kNever || terminal->life != life(now)) continue;
-    set_stage(*terminal, Stage::dismissed);
-    terminal->request ? dismiss(*terminal) : world_.push(id, {.hangs_up = true});
+    dismiss(*terminal);
   }
 }
 
 void Relay::dismiss(Terminal& terminal) {
+  set_stage(terminal, Stage::dismissed);
+  if (!terminal.request) return world_.push(terminal.id, {.hangs_up = true});
   const Request& request = *terminal.request;
   const Kept kept = request.doubts > 0 ? Kept::doubtful : Kept::unsent;
   finish(terminal, {.kept = request.message ? kept : Kept::no, .hangs_up = true});
@@ -204,7 +205,8 @@ void Relay::advance(Time now) {
   while (dialler_.next_dial() <= now) {
     Terminal* const terminal = next_to_dial(now);
     if (terminal == nullptr) break;
-    dial(*terminal, now);
+    // The rest of a transaction would run without its start.
+    terminal->is_bound ? dismiss(*terminal) : dial(*terminal, now);
   }
 }
 

@@ -1,10 +1,11 @@
 // Passes each message on as it is, and commits its step with the reply. Relay has the rules.
 #include <array>
+#include <fstream>
 
 #include "backend/backend.hpp"
 #include "backend/relay.hpp"
+#include "backend/sent_log.hpp"
 #include "backend/server_life.hpp"
-#include "backend/unsent.hpp"
 #include "base/random.hpp"
 #include "log.hpp"
 
@@ -18,13 +19,21 @@ constexpr std::array kRowNames{"", "doubtful", "repeated", "unsent"};  // By Rel
 constexpr Duration kFirstRollCall = 10ms;
 constexpr Duration kLongestRollCall = 10s;
 
+std::uint64_t boot_id() {
+  std::string text;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+  if (text.empty()) throw std::runtime_error("cannot read /proc/sys/kernel/random/boot_id");
+  std::erase(text, '-');
+  return std::stoull(text.substr(0, 16), nullptr, 16);
+}
+
 class TcpBackend final : public Backend, Links::Owner, Relay::World {
  public:
   TcpBackend(Steps& steps, Links& links, const Config& config)
       : steps_(steps),
         links_(links),
         settings_(config.backend.value()),
-        unsent_(config.lock_file.native() + "-unsent"),
+        sent_(config.lock_file.native() + "-sent", {boot_id(), config.is_new_store, Clock::now()}),
         relay_(*this, settings_, random_id()) {}
 
   [[nodiscard]] bool has_room() const override { return relay_.has_room(); }
@@ -32,47 +41,33 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   [[nodiscard]] bool is_server_absent() const override { return relay_.is_server_absent(); }
   [[nodiscard]] Time due() const override { return std::min(relay_.due(), roll_call_at_); }
 
-  void take(Step step, Time /*now*/) override {
+  void take(Step step, Time now) override {
     const Relay::Id id = step.connection();
     if (step.kind() == Step::Kind::closed) {
       relay_.leave(id);
       step.commit();
       return;
     }
-    Held& held = held_[id] = {std::move(step)};
-    if (held.step.kind() == Step::Kind::opened) {
-      return relay_.open(id, settings_.framing_of(held.step.endpoint()));
+    const Step& held = held_[id] = std::move(step);
+    if (held.kind() == Step::Kind::opened) {
+      return relay_.open(id, settings_.framing_of(held.endpoint()));
     }
-    if (!relay_.knows(id)) resume(held.step);
-    const bool in_doubt = unsent_.may_have_been_sent(held.step);
-    held.needs_note = !in_doubt;
-    taken_.push_back(id);
-    relay_.request(id, {held.step.bytes(), held.step.body()}, in_doubt);
+    if (!relay_.knows(id)) resume(held);
+    const bool in_doubt =
+        held.may_repeat() || sent_.may_have(id, held.sequence(), now - held.age());
+    relay_.request(id, {held.bytes(), held.body()}, in_doubt);
   }
 
   void advance(Time now, bool is_held) override {
     relay_.hold(is_held);
     relay_.advance(now);
-    // Most steps have been sent by now, and cost the file nothing.
-    for (const Relay::Id id : std::exchange(taken_, {})) {
-      const auto found = held_.find(id);
-      if (found == held_.end() || !found->second.needs_note) continue;
-      unsent_.note(found->second.step);
-      found->second.is_noted = true;
-    }
-    // A successor may have read a note before it was cleared. It has then fenced this front, so
-    // this throws, and the request is never flushed.
-    if (std::exchange(has_cleared_, false)) steps_.begin().roll_back();
+    // A successor may have read the log before this write. It has then fenced this front, so
+    // begin() throws, and the requests are never flushed.
+    if (sent_.write()) steps_.begin().roll_back();
     if (now >= roll_call_at_) call_roll(now);
   }
 
  private:
-  struct Held {
-    Step step;
-    bool needs_note = false;
-    bool is_noted = false;
-  };
-
   void resume(const Step& step) {
     relay_.resume(step.connection(), settings_.framing_of(step.endpoint()), step.state());
   }
@@ -95,23 +90,19 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   }
 
   void send_request(Relay::Id id, Link link, bool reports_flush) override {
-    Held& held = held_.at(id);
-    held.needs_note = false;
-    if (std::exchange(held.is_noted, false)) {
-      unsent_.clear(held.step);
-      has_cleared_ = true;
-    }
-    links_.write(link, held.step.bytes(), reports_flush);
+    const Step& step = held_.at(id);
+    sent_.add(id, step.sequence(), Clock::now());
+    links_.write(link, step.bytes(), reports_flush);
   }
 
   void finish(Relay::Id id, const Relay::Outcome& outcome) override {
-    Step step = std::move(held_.extract(id).mapped().step);
+    Step step = std::move(held_.extract(id).mapped());
     if (outcome.kept != Relay::Kept::no) {
       const char* const what = kRowNames.at(static_cast<std::size_t>(outcome.kept));
       keep(step, what, step.bytes());
       log("keeping message {} of connection {} for the operator, as {}", step.sequence(), id, what);
     }
-    if (outcome.sign_ons) step.set_state(*outcome.sign_ons);
+    if (outcome.state) step.set_state(*outcome.state);
     send_or_keep(step, outcome.output);
     if (outcome.hangs_up) step.close(id);
     step.commit();
@@ -147,11 +138,9 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   Steps& steps_;
   Links& links_;
   const BackendSettings& settings_;
-  const Unsent unsent_;
+  SentLog sent_;
   Relay relay_;
-  std::unordered_map<Relay::Id, Held> held_;
-  std::vector<Relay::Id> taken_;  // In this turn.
-  bool has_cleared_ = false;
+  std::unordered_map<Relay::Id, Step> held_;
   std::vector<Frame> frames_;
   Duration roll_call_gap_ = kFirstRollCall;
   Time roll_call_at_;
