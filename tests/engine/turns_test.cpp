@@ -24,6 +24,25 @@ TEST_F(Turns, APartOfARequestIsOfferedOnceWhateverItsCallbackUnpauses) {
   EXPECT_EQ(offers, 2);
 }
 
+TEST_F(Turns, ARequestThatTakesTwoShortReadsDoesNotWaitBehindUploads) {
+  options.framing.reset();
+  for (int i = 0; i < 4; ++i) connect();
+  Connection& terminal = connect();
+  std::size_t offered = 0;
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind != Kind::input) return;
+    if (event.id.subject.id == terminal.id) offered += event.bytes.size();
+    transaction.consume(event.bytes.size());
+  };
+  run_for(1s);
+  for (auto& [id, peer] : network.connections) {
+    peer.send(id == terminal.id ? "headbody" : std::string(1 << 20, 'x'));
+  }
+  terminal.longest_read = 4;
+  turn();
+  EXPECT_EQ(offered, 8);
+}
+
 TEST_F(Turns, ADueRowAndARecordThatKeepFailingShowInTheHealth) {
   bool is_mended = false;
   program = [&](const Event& event, Transaction& transaction) {
