@@ -96,7 +96,7 @@ void StreamCore::attach(Session session, const ResumeRequest& request) {
   read_ = position.input;
   committed_ = {position.input, position.input_ended};
   input_paused_ = request.input_paused;
-  reading_ = session_->carried_input().empty() ? Reading::drained : Reading::until_blocked;
+  reading_ = session_->carried_input().empty() ? Reading::drained : Reading::carried;
   if (position.input_ended) reading_ = Reading::at_end;
   writing_ = Writing::ready;
   const std::uint64_t start = session_->output_start();
@@ -254,6 +254,11 @@ void StreamCore::note_events(std::uint32_t events) {
 
 bool StreamCore::read(std::span<char> buffer) {
   if (!readable()) return false;
+  if (const std::size_t carried = session_->carried_input().size();
+      reading_ == Reading::carried && carried <= buffer.size()) {
+    buffer = buffer.first(carried);
+    reading_ = Reading::drained;
+  }
   const ssize_t count = session_->read(std::as_writable_bytes(buffer));
   if (count == 0) {
     reading_ = Reading::at_end;

@@ -210,7 +210,7 @@ class StreamCore {
 
   // Takes epoll's event bits.
   void note_events(std::uint32_t events);
-  [[nodiscard]] bool readable() const { return reading_ >= Reading::until_short && !reset_at(); }
+  [[nodiscard]] bool readable() const { return reading_ >= Reading::carried && !reset_at(); }
   // The caller has found that the socket has nothing more, not even a FIN.
   void note_drained() { reading_ = std::min(reading_, Reading::drained); }
   [[nodiscard]] std::uint64_t read_end() const { return read_; }
@@ -264,8 +264,9 @@ class StreamCore {
     refused,        // What it has delivered last is forgotten.
     at_end,         // This socket has delivered the FIN.
     drained,        // Until the next event.
+    carried,        // Only the carried input, since no event has shown more in the socket.
     until_short,    // A short read shows that nothing is left.
-    until_blocked,  // It does not, because of a FIN, urgent data or carried input.
+    until_blocked,  // It does not, because of a FIN or urgent data.
   };
   enum class Writing : std::uint8_t { ready, blocked, fin_sent, fin_acknowledged };
 
