@@ -8,6 +8,20 @@ namespace holdfast::filter {
 // Keeps one call under a millisecond.
 constexpr u32 kLinesInACall = 2048;
 
+// The debtor, if a later owner of that store has recovered and named all that the store owes.
+// Otherwise zero. The heir is found alive only after the debt was read, so it cannot be the earlier
+// of the two. See tests/model/debts.pml. What a new table has presumed is left to the daemon.
+HOLDFAST_INLINE u64 replaced_debtor(const Wait& wait, u64 store_id, u8 service) {
+  const u64 debtor = wait.debtor;
+  if (wait.owed_since <= 0 || debtor == store_id) return 0;
+  const u64* latest = kernel::find<u64>(&hf_heirs, store_id);
+  const u64 cookie = latest != nullptr ? *latest : debtor;
+  const Caller* heir = cookie != debtor ? kernel::find<Caller>(&hf_callers, cookie) : nullptr;
+  const bool has_named = heir != nullptr && heir->has_named_debts && heir->store_id == store_id &&
+                         heir->service == service;
+  return has_named ? debtor : 0;
+}
+
 // Fills Scratch::waiting from the entry of Scratch::flow. Zero if the caller's service has none.
 HOLDFAST_STEP int hf_look([[maybe_unused]] Packet* packet) {
   Scratch& x = scratch();
@@ -17,7 +31,16 @@ HOLDFAST_STEP int hf_look([[maybe_unused]] Packet* packet) {
   x.world.abandoned = service_at(x.caller.service).abandoned;
   const u64 debtor = entry->session.wait.debtor;
   x.world.owner_alive = kernel::find<Caller>(&hf_callers, debtor) != nullptr;
+  const Session& seen = entry->session;
+  x.replaced = replaced_debtor(seen.wait, seen.store_id, seen.service);
+  merge_paths();
+  x.replaced_earlier =
+      replaced_debtor(seen.forerunner.wait, seen.forerunner_store_id, seen.service);
+  merge_paths();
   locked(*entry, x, [&](Session& s) __attribute__((always_inline)) {
+    if (x.replaced != 0) forgive(s.wait, x.replaced);
+    if (x.replaced_earlier != 0) forgive(s.forerunner.wait, x.replaced_earlier);
+    merge_paths();
     if (x.call_header.op == Op::forgive) forgive(s, x.call);
     if (s.service != x.caller.service) return;
     if (x.call_header.op == Op::owe) note_owed(s, x.call, x.world);

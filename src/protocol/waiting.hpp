@@ -138,13 +138,15 @@ HOLDFAST_INLINE void note_owed(Session& s, const Call& call, const World& world)
   if (call.id == s.forerunner.id) note_owed(s.forerunner.wait, call, world);
 }
 
+// Its successor may have repeated the debt since it was found to be that owner's.
+HOLDFAST_INLINE void forgive(Wait& wait, u64 debtor) {
+  if (wait.debtor == debtor) wait.owed_since = 0;
+}
+
 HOLDFAST_INLINE void forgive(Wait& wait, const Call& call) {
-  if (wait.debtor != static_cast<u64>(call.input)) return;
-  if (has_flag(call, kLeftToStore)) {
-    wait.term = Term::stored;
-  } else {
-    wait.owed_since = 0;
-  }
+  const auto debtor = static_cast<u64>(call.input);
+  if (!has_flag(call, kLeftToStore)) return forgive(wait, debtor);
+  if (wait.debtor == debtor) wait.term = Term::stored;
 }
 
 // The store has a new owner, which has not found that input in it, or has long had no owner.

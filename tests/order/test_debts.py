@@ -140,6 +140,26 @@ def test_a_redial_from_the_same_port_is_served_if_the_store_has_paid(rig: Rig) -
     reverser.socket.close()
 
 
+@pytest.mark.parametrize("port", ["new_port", "same_port"])
+def test_a_debt_that_the_successor_does_not_repeat_ends_without_a_sweep(rig: Rig,
+                                                                        port: str) -> None:
+    rig.env["ORDER_LIMIT_MS"] = "600000"
+    tills = Tills(rig, "steps", hold_seconds=600)
+    first, _ = tills.start(0), tills.start(1)
+    payer = tills.call(0, 4000)
+    payer.say(f"hold {tills.make_hold()}")
+    payer.wait_acknowledged()
+    payer.reset()
+    if port == "same_port":
+        tills.call(0, 4000)
+    reverser = send_reversal(tills)
+    store = tills.store_of(first)
+    first.kill()
+    rig.start_puppet(listen=None, store_id=store).finish_recovery()
+    tills.daemon.kill()
+    assert reverser.hear()[0] == "reversal"
+
+
 def test_a_store_of_another_service_with_the_same_id_forgives_nothing(rig: Rig) -> None:
     tills = Tills(rig, "steps", '[[service]]\nname = "other"\nport = 7900\nuser = "root"')
     first, _ = tills.start(0), tills.start(1)

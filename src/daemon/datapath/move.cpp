@@ -230,7 +230,7 @@ void move_sessions(const Tables& from, const Tables& to,
       for (const char* name : {"hf_blocks", "hf_callers"}) copy_map(from, to, name, lease);
       half_open = copy_openings(from, to, lease, frozen_at);
       if (from.layout().contains("hf_copies")) copy_map(from, to, "hf_copies", lease);
-      for (const char* name : {"hf_roll", "hf_roll_pages"}) {
+      for (const char* name : {"hf_roll", "hf_roll_pages", "hf_heirs"}) {
         if (from.has(name)) copy_map(from, to, name, lease);
       }
       to.note_chunks(chunks + copy_slots(from, to, lease));

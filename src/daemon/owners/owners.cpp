@@ -265,6 +265,7 @@ void Owners::note_recovered(const Client& client) {
   const std::lock_guard lock(mutex_);
   Owner& owner = owner_of(client);
   if (owner.standing != Standing::active) throw Refusal(Errc::standing_by, "not the active owner");
+  (*datapath_.setup()->tables)["hf_heirs"].put(owner.store_id, owner.cookie);
   if (!std::exchange(owner.recovered, true)) files_.save(owner);
   listeners_.taker_ready();
 }
