@@ -36,14 +36,23 @@ void Attempt::fail(std::error_code why) {
   socket.reset();
 }
 
+void Attempt::redo() {
+  disconnect(socket.get());
+  socket.reset();
+  eviction.reset();
+  is_redone = true;
+  step = Step::planned;
+}
+
 Splicer::Next Splicer::step(std::span<Attempt> attempts) {
   shim_->link().pump();
   const bool opened_v4 = open(attempts, AF_INET);
   const bool opened_v6 = open(attempts, AF_INET6);
   arm(attempts);
   connect(attempts);
-  settle(attempts);
+  const bool redoes = settle(attempts);
   fetch(attempts);
+  if (redoes) return Next::another_step;
   Next next = Next::nothing;
   for (const Attempt& attempt : attempts) {
     if (attempt.is_over()) continue;
@@ -91,6 +100,7 @@ void Splicer::call_each(Op op, std::span<Attempt> attempts, Step step, Handler h
     if (!attempt.is_at(step)) continue;
     due.push_back(&attempt);
     entries.push_back(attempt.entry);
+    if (op == Op::settle && attempt.may_redo()) entries.back().call.flags |= protocol::kMayRedo;
   }
   shim_->calls().call(op, std::span(entries));
   for (std::size_t i = 0; i < due.size(); ++i) handle(*due[i], entries[i]);
@@ -176,8 +186,10 @@ void Splicer::connect(std::span<Attempt> attempts) {
   }
 }
 
-void Splicer::settle(std::span<Attempt> attempts) {
+// True if any has to begin again.
+bool Splicer::settle(std::span<Attempt> attempts) {
   const Clock::time_point now = Clock::now();
+  bool redoes = false;
   call_each(Op::settle, attempts, Step::connecting, [&](Attempt& attempt, const auto& entry) {
     const Status status = entry.call.status;
     if (status == Status::ok) {
@@ -189,12 +201,16 @@ void Splicer::settle(std::span<Attempt> attempts) {
       control::avoid_bbr(attempt.socket.get());
     } else if (status == Status::pending) {
       if (now > attempt.connected_at + manner_.handshake_patience) attempt.fail(Errc::try_again);
+    } else if (status == Status::unfinished) {
+      attempt.redo();
+      redoes = true;
     } else if (status == Status::ended || was_missed(entry.call)) {
       fail_as(attempt, entry.call);
     } else {
       attempt.fail(Errc::try_again);  // The entry that was armed has gone with its table.
     }
   });
+  return redoes;
 }
 
 void Splicer::fetch(std::span<Attempt> attempts) {

@@ -28,11 +28,18 @@ struct Attempt {
   Clock::time_point connected_at;
   protocol::Detail settled{};
   std::vector<std::byte> carried;
+  bool is_redone = false;  // Input has crossed its first handshake.
   std::error_code error;
 
   [[nodiscard]] bool is_over() const { return error || step == Step::done; }
   [[nodiscard]] bool is_at(Step that) const { return !error && step == that; }
   void fail(std::error_code why);
+  // Only once, since a peer that sends without a pause could cross every handshake. A blank session
+  // could go to another owner in between.
+  [[nodiscard]] bool may_redo() const {
+    return !is_redone && !has_flag(entry.call, protocol::kFresh);
+  }
+  void redo();
 };
 
 class Splicer {
@@ -57,7 +64,7 @@ class Splicer {
   void arm(std::span<Attempt> attempts);
   void connect(std::span<Attempt> attempts);
   bool try_connect(Attempt& attempt);
-  void settle(std::span<Attempt> attempts);
+  bool settle(std::span<Attempt> attempts);
   void fetch(std::span<Attempt> attempts);
 
   template <typename Handler>

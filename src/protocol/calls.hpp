@@ -67,7 +67,8 @@ enum class Op : u8 {
   arm,         // Lets one new socket take a held session. A position that cannot be right ends it.
                // In: a position, splice.cookie, kPaused, kVersioned, kFresh, kDryRun.
                // Out: a description.
-  settle,      // After connect(2). Status::pending until the handshake is done. Out: a description.
+  settle,      // After connect(2). Status::pending until the handshake is done. In: kMayRedo.
+               // Out: a description.
   refuse,      // Resets a session that is held and is not to be resumed. If the entry went with an
                // earlier table, as in a reboot, it makes a tombstone that repeats the RST.
                // In: reason, facts, a position, ts_now, ifindex.
@@ -115,6 +116,9 @@ enum CallFlag : u16 {
   kPeerIsDeaf = 1 << 3,
   // From Op::inspect alone: no socket has reached the peer since the table was lost.
   kRefilled = 1 << 4,
+  // For Op::settle alone: if the socket has missed input, hold the session again and answer
+  // Status::unfinished. Filters up to 0.6.0 ignore it.
+  kMayRedo = 1 << 4,
 };
 
 enum class Status : u8 {

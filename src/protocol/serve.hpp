@@ -109,6 +109,11 @@ HOLDFAST_INLINE Status by_owner(Session& s, Op op, const Claimant& who, const Ca
   }
   if (op == Op::settle && s.phase == Phase::armed) local::offer_syn(s, made, world);
   if (s.phase != Phase::live) return op == Op::settle && !is_free ? Status::pending : Status::held;
+  if (op == Op::settle && has_flag(call, kMayRedo) && local::was_crossed(s)) {
+    on(s, PhaseEvent::socket_lost, world);
+    return Status::unfinished;
+  }
+  merge_paths();
   switch (op) {
     case Op::update:
       return update(s, call, world, made);

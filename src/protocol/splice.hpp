@@ -35,6 +35,12 @@ HOLDFAST_INLINE Offset next_input_start(const Session& s) {
   return copied ? min(s.copy.end, s.in.fin) : durable;
 }
 
+// Input has come since the socket's start was fixed, and the socket has acknowledged none of it.
+// A socket in its handshake drops data, and the peer would repeat that only at its time-out.
+HOLDFAST_INLINE bool was_crossed(const Session& s) {
+  return s.in.socket_rcv_nxt == s.splice.input_start && next_input_start(s) > s.splice.input_start;
+}
+
 HOLDFAST_INLINE bool offers_agreed_options(const Session& s, const Segment& syn) {
   const Agreed& agreed = s.facts.agreed;
   return (!agreed.timestamps || syn.has_timestamps) && (!agreed.scaling || syn.has_scale);

@@ -150,6 +150,37 @@ TEST(Splice, ASynAckFromOutsideTheCopyIsRefused) {
   }
 }
 
+// Input has come between the socket's SYN and its SYN-ACK.
+Trace crossed() {
+  Trace t = crashed();
+  t.arm({.input = 6, .output_end = 20});
+  t.set_socket_exists(true);
+  t.new_socket_sends_syn();
+  t.peer_sends({.seq = 13, .length = 5, .ack = 8});
+  t.new_socket_sends_syn_ack(13);
+  return t;
+}
+
+TEST(Splice, OneThatInputHasCrossedIsRedoneAndTheNextCarriesThatInput) {
+  Trace t = crossed();
+  EXPECT_EQ(t.call(Op::settle, 0, kMayRedo), "");
+  EXPECT_EQ(t.status(), Status::unfinished);
+  EXPECT_EQ(t.session().phase, Phase::held);
+  t.resume({.input = 6, .output_end = 20});
+  EXPECT_EQ(t.status(), Status::ok);
+  EXPECT_EQ(t.detail().splice.input_start, 18);
+}
+
+TEST(Splice, ItStandsIfTheSocketHasThatInputOrTheCallerCannotRedoIt) {
+  Trace taken = crossed();
+  taken.socket_sends({.seq = 8, .ack = 18});
+  taken.call(Op::settle, 0, kMayRedo);
+  EXPECT_EQ(taken.status(), Status::ok);
+  Trace last_try = crossed();
+  last_try.call(Op::settle);
+  EXPECT_EQ(last_try.status(), Status::ok);
+}
+
 // The copy has grown from 13 to 18 since the SYN for an earlier socket was made.
 Trace connecting_after_a_late_syn() {
   Trace t = armed_without_syn();

@@ -47,6 +47,7 @@ class Application {
     std::uint64_t owner = 0;
     std::uint64_t table_id = 0;
     int tending_flags = 0;
+    bool is_redone = false;
     std::uint64_t sockets_table_id = 0;  // The table that knows its socket.
     std::uint64_t cookie = 0;
     protocol::Detail link{};

@@ -208,8 +208,14 @@ void Application::connect() {
 }
 
 void Application::settle() {
-  Request settling = request(process_.confirmed.position);
+  const bool may_redo = !process_.is_redone && saved().ticket;
+  Request settling = request(process_.confirmed.position, may_redo ? kMayRedo : 0);
   const Status status = call(Op::settle, settling);
+  if (status == Status::unfinished) {
+    process_.is_redone = true;
+    host_.destroy_socket();
+    return later(0, &Application::arm);
+  }
   // The handshake is still queued, and is over within the millisecond.
   const bool is_connecting =
       socket() != nullptr && !socket()->is_connected() && !socket()->is_gone();
@@ -219,6 +225,7 @@ void Application::settle() {
   process_.sockets_table_id = process_.table_id;
   process_.link = settling.detail;
   process_.tending_flags = 0;
+  process_.is_redone = false;
   if (scenario_.queue_wait != 0) later(protocol::kMeterLifeMs, &Application::tend);
   later(0, &Application::fetch);
 }

@@ -1,6 +1,11 @@
-"""After a splice, a lost reply is sent again when the peer shows that the path works."""
-from harness import pattern
-from support import say
+"""What is lost around a splice does not wait for a time-out. A reply is sent again when the peer
+shows that the path works."""
+import os
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import pattern, wait_until
+from support import carries_on, say
 
 DEFERRAL_S = 4
 
@@ -36,3 +41,33 @@ def test_or_else_after_a_while_even_with_no_daemon(tun, stage):
     stage.daemon.kill()
     peer.listen(0)
     peer.expect(length=5, timeout=60)
+
+
+def test_input_that_the_new_socket_drops_needs_no_retransmission(tun, stage):
+    """A rule stands in for the few microseconds in which the socket's handshake drops data."""
+    rig = stage.rig
+    peer, session = stage.script(tun)
+    say(peer, session, 100)
+    stage.crash()
+    rig.net.host.run("nft", "add table inet loss; add chain inet loss data "
+                     "{ type filter hook input priority 0; }; "
+                     "add rule inet loss data ip length > 150 meta l4proto tcp counter drop")
+    (pause := rig.dir / "pause").touch()
+    library = Path(os.environ["HOLDFAST_BUILD_DIR"], "lib/libpause-after-connect.so").resolve()
+    app = rig.start_puppet(listen=None, env={"LD_PRELOAD": str(library), "PAUSE_FILE": str(pause)})
+    with ThreadPoolExecutor() as pool:
+        resumed = pool.submit(app.resume, session.ticket, input=100)
+        try:
+            app.process.wait_for("connecting")
+            rig.wait_status(live=1)
+            peer.send(pattern(100, 300))
+            wait_until(lambda: "packets 1 " in rig.net.host.run("nft", "list table inet loss"),
+                       "the loss")
+        finally:
+            pause.unlink()
+    session = resumed.result()
+    rig.net.host.run("nft", "delete table inet loss")
+    assert session.read(200) == pattern(100, 300)
+    session.commit(300)
+    peer.expect(ack=300)
+    carries_on(peer, session)
