@@ -11,6 +11,20 @@ namespace holdfast::protocol {
 
 namespace call {
 
+// With output in flight, or no room for a whole segment, a reply might not leave at once.
+// After a higher SEQ, the peer would not take its window.
+HOLDFAST_INLINE bool can_reply_carry_ack(const Session& s) {
+  return s.splice.sent == s.out.sent && s.out.acked == s.out.sent && !is_seq_ahead(s) &&
+         s.out.edge > s.out.sent + s.facts.agreed.peer_mss;
+}
+
+// Whether one segment can reopen the window and acknowledge all the input. See announce() for the
+// peers that need the window first.
+HOLDFAST_INLINE bool takes_window_with_ack(const Session& s) {
+  return (s.kin == Kin::linux_like || ignores_zero_window(s)) && s.persists == 0 &&
+         s.in.received == s.in.committed && s.tables_lost == 0;
+}
+
 // Moves the commit point forward. Returns whether the peer is to be told now.
 HOLDFAST_INLINE bool commit(Session& s, Offset offset, bool reply_follows, Millis now) {
   note_late_ack(s, now);
@@ -21,12 +35,7 @@ HOLDFAST_INLINE bool commit(Session& s, Offset offset, bool reply_follows, Milli
   s.filled_hole =
       s.filled_hole && !is_zero(s.window) && offset < min(s.in.socket_rcv_nxt, s.in.fin);
   if (s.filled_hole) return false;
-  // With output in flight, or no room for a whole segment, the reply might not leave at once.
-  // After a higher SEQ, the peer would not take its window.
-  const bool reply_carries_it = reply_follows && s.splice.sent == s.out.sent &&
-                                s.out.acked == s.out.sent && !is_seq_ahead(s) &&
-                                s.out.edge > s.out.sent + s.facts.agreed.peer_mss;
-  return !reply_carries_it || is_zero(s.window) ||
+  return !(reply_follows && can_reply_carry_ack(s)) || is_zero(s.window) ||
          (s.duplicates != 0 && offset == s.in.socket_rcv_nxt);
 }
 
@@ -53,6 +62,14 @@ HOLDFAST_INLINE Status update(Session& s, const Call& call, const World& world, 
       on(s, QueueEvent::no_reply);
     }
     return Status::ok;
+  }
+  merge_paths();
+  if (s.window == Window::zero && s.in.fin == kNever && s.duplicates == 0 &&
+      takes_window_with_ack(s)) {
+    reopen_window(s);
+    merge_paths();
+    // The timer repeats both if the reply is lost, or never comes.
+    if (has_flag(call, kReplyFollows) && can_reply_carry_ack(s)) return Status::ok;
   }
   merge_paths();
   announce(s, made, world.now);

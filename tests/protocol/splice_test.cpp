@@ -150,6 +150,44 @@ TEST(Splice, ASynAckFromOutsideTheCopyIsRefused) {
   }
 }
 
+// A request has waited through an outage, behind a zero window.
+Trace resumed_with_a_request(Kin kin, Stored stored = {.output_begin = 20, .output_end = 20}) {
+  Trace t({.sack = true, .kin = kin});
+  t.socket_sends({.length = 20});
+  t.kill_application();
+  t.peer_sends({.length = 7, .ack = stored.output_begin, .window = 5000});
+  t.wait(kStallMs);
+  EXPECT_EQ(t.resume(stored), "");
+  return t;
+}
+
+TEST(FirstReply, BringsLinuxTheWindowAndTheAck) {
+  Trace t = resumed_with_a_request(Kin::linux_like);
+  EXPECT_EQ(t.commit(7, kReplyFollows), "");
+  EXPECT_EQ(t.socket_sends({.seq = 20, .length = 5, .ack = 7}), "peer: seq 20+5 ack 7 win 1000");
+  t.peer_sends({.seq = 7, .ack = 25});
+  EXPECT_EQ(t.session().window, Window::open);
+}
+
+TEST(FirstReply, IfItNeverComesTheTimerSendsBoth) {
+  Trace t = resumed_with_a_request(Kin::linux_like);
+  t.commit(7, kReplyFollows);
+  EXPECT_TRUE(t.tick().starts_with("peer: seq 20 ack 7 win 1000"));
+}
+
+TEST(FirstReply, OneAckGoesAheadIfTheReplyMayHaveToWait) {
+  EXPECT_EQ(resumed_with_a_request(Kin::linux_like).commit(7), "peer: seq 20 ack 7 win 1000");
+  Trace behind_output = resumed_with_a_request(Kin::linux_like, {.output_end = 20});
+  EXPECT_EQ(behind_output.commit(7, kReplyFollows), "peer: seq 20 ack 7 win 1000");
+}
+
+TEST(FirstReply, AnyOtherStackGetsTheWindowFirst) {
+  for (const Kin kin : {Kin::unknown, Kin::other}) {
+    EXPECT_EQ(resumed_with_a_request(kin).commit(7, kReplyFollows),
+              "peer: seq 20 ack 1 win 1006; peer: seq 20 ack 7 win 1000");
+  }
+}
+
 // Input has come between the socket's SYN and its SYN-ACK.
 Trace crossed() {
   Trace t = crashed();
