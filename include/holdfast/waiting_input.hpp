@@ -77,7 +77,9 @@ class WaitingInput {
   explicit WaitingInput(Owner& owner) : owner_(owner) {}
 
   [[nodiscard]] std::optional<Status> look(const Name& session) const;
-  // The same for a caller that waits for `hidden_since` to move. It may send the peer a probe.
+  // The same for many, with one system call for each 64. It replaces the contents of `answers`.
+  void look(std::span<const Name> sessions, std::vector<std::optional<Status>>& answers) const;
+  // As look(), for a caller that waits for `hidden_since` to move. It may send the peer a probe.
   [[nodiscard]] std::optional<Status> ask(const Name& session) const;
   // The inbound sessions from that IP address which have uncommitted, owed or hidden input, each
   // as from ask(). It takes time in proportion to the number of the address's sessions.

@@ -149,6 +149,35 @@ std::optional<Status> presumed(client::Shim& shim, const WaitingInput::Name& ses
                 .hidden_since = since};
 }
 
+// What an entry of Op::look says, after a call with that result.
+std::optional<Status> answer_in(WaitingCall& entry, CallStatus result, client::Shim& shim,
+                                const WaitingInput::Name& session, bool asks) {
+  if (result == CallStatus::busy) return std::nullopt;
+  if (is_to_be_repeated(shim, result)) return presumed(shim, session);
+  const auto table = static_cast<std::uint32_t>(std::exchange(entry.call.input, 0));
+  if (entry.call.status != CallStatus::ok) return Status{.table = table};
+  if (asks) note_if_lapsed(shim, entry.waiting);
+  if (entry.waiting.id != session.id) {
+    return entry.waiting.forerunner.id == session.id ? forerunner_of(entry) : Status{};
+  }
+  if (asks && entry.waiting.backlog == BacklogState::unasked) {
+    shim.calls().call(Op::ask, std::span(&entry.call, 1));
+  }
+  Status status = session_of(entry);
+  status.table = table;
+  const auto records = shim.link().records();
+  status.all_handled_before = handled_before(*records);
+  const std::int64_t lapsed =
+      records->is_ruined() ? 0 : records->word(control::HeaderWord::lapsed_since).load();
+  if (lapsed > 0) status.all_handled_before = std::min(status.all_handled_before, time_of(lapsed));
+  status.has_unlisted_debts = lapsed < 0;
+  if (asks && lapsed < 0) {
+    client::note_overtaking(&shim, WaitingInput::Time(-time_of(lapsed).time_since_epoch()));
+  }
+  client::prolong_runs_if_late(*records, status);
+  return status;
+}
+
 }  // namespace
 
 std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name& session,
@@ -156,30 +185,7 @@ std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name
   if (shim == nullptr) return Status{};
   WaitingCall entry{call_for(session)};
   const CallStatus result = shim->calls().call(Op::look, std::span(&entry, 1));
-  if (result == CallStatus::busy) return std::nullopt;
-  if (is_to_be_repeated(*shim, result)) return presumed(*shim, session);
-  const auto table = static_cast<std::uint32_t>(std::exchange(entry.call.input, 0));
-  if (entry.call.status != CallStatus::ok) return Status{.table = table};
-  if (asks) note_if_lapsed(*shim, entry.waiting);
-  if (entry.waiting.id != session.id) {
-    return entry.waiting.forerunner.id == session.id ? forerunner_of(entry) : Status{};
-  }
-  if (asks && entry.waiting.backlog == BacklogState::unasked) {
-    shim->calls().call(Op::ask, std::span(&entry.call, 1));
-  }
-  Status status = session_of(entry);
-  status.table = table;
-  const auto records = shim->link().records();
-  status.all_handled_before = handled_before(*records);
-  const std::int64_t lapsed =
-      records->is_ruined() ? 0 : records->word(control::HeaderWord::lapsed_since).load();
-  if (lapsed > 0) status.all_handled_before = std::min(status.all_handled_before, time_of(lapsed));
-  status.has_unlisted_debts = lapsed < 0;
-  if (asks && lapsed < 0) {
-    note_overtaking(shim, WaitingInput::Time(-time_of(lapsed).time_since_epoch()));
-  }
-  prolong_runs_if_late(*records, status);
-  return status;
+  return answer_in(entry, result, *shim, session, asks);
 }
 
 std::optional<std::vector<Status>> client::survey_input(Shim* shim, const Address& peer) {
@@ -235,6 +241,20 @@ void client::date_from_opening(Shim& shim, control::Origin& origin) {
 
 std::optional<Status> WaitingInput::look(const Name& session) const {
   return client::look_at_input(owner_.impl().shim.get(), session);
+}
+
+void WaitingInput::look(std::span<const Name> sessions,
+                        std::vector<std::optional<Status>>& answers) const {
+  client::Shim* const shim = owner_.impl().shim.get();
+  answers.assign(sessions.size(), Status{});
+  if (shim == nullptr) return;
+  std::vector<WaitingCall> entries;
+  entries.reserve(sessions.size());
+  for (const Name& session : sessions) entries.push_back({call_for(session)});
+  const CallStatus result = shim->calls().call(Op::look, std::span(entries));
+  for (std::size_t i = 0; i < sessions.size(); ++i) {
+    answers[i] = answer_in(entries[i], result, *shim, sessions[i], false);
+  }
 }
 
 std::optional<Status> WaitingInput::ask(const Name& session) const {

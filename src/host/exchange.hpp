@@ -13,6 +13,7 @@
 #include "holdfast/server.hpp"
 #include "host/capacity.hpp"
 #include "host/debts.hpp"
+#include "host/lookups.hpp"
 #include "host/newcomers.hpp"
 #include "host/poller.hpp"
 #include "host/prober.hpp"
@@ -78,6 +79,7 @@ struct Exchange {
   Capacity capacity;
   Agenda agenda;
   ReadBuffer read_buffer;
+  Lookups lookups;
   Newcomers newcomers;
   Debts debts;
   Prober prober;

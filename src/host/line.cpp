@@ -202,6 +202,7 @@ void Line::tell_engine() {
 void Line::prepare_news() {
   if (has_ended()) note_fin();
   flush();
+  expect_lookup();
   listed_ &= ~kNews;
 }
 

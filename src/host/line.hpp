@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 #include <system_error>
+#include <utility>
 
 #include "client/release.hpp"
 #include "client/stream_core.hpp"
@@ -88,10 +89,14 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void set_standing(const Standing& standing) override;
   void owe_records(Time arrived) override;
 
+  // For Lookups. The second takes the line off its list, and is true if it still needs an answer.
+  [[nodiscard]] bool awaits_lookup() const { return (listed_ & kLookup) != 0; }
+  bool join_lookup() { return delist(kLookup) && readable(); }
+
   // It has a socket and no input.
   [[nodiscard]] bool is_quiet() const;
   // When its last input came, if the filter knows and that was before its resume. Otherwise kNever.
-  Time silent_since_before_resume();
+  Time silent_since_before_resume(const WaitingInput::Status& status);
   [[nodiscard]] WaitingInput::Debt debt() const;
   void declare_debt();
   void watch_for_splice();
@@ -124,7 +129,14 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   using Core = client::StreamCore;
 
   // The agenda's lists that have the line, as bits.
-  enum Listed : std::uint8_t { kNews = 1, kReviews = 2, kDebts = 4, kPutOff = 8, kOutOfTime = 16 };
+  enum Listed : std::uint8_t {
+    kNews = 1,
+    kReviews = 2,
+    kDebts = 4,
+    kPutOff = 8,
+    kOutOfTime = 16,
+    kLookup = 32
+  };
   // What is known of a FIN that the socket has not delivered.
   enum class Fin : std::uint8_t {
     none,
@@ -137,6 +149,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   // line.cpp
   void unlist();
   bool enlist(Listed list);
+  bool delist(Listed list) { return (std::exchange(listed_, listed_ & ~list) & list) != 0; }
   void tell_engine();
   void watch_socket();
   void end_if_closed_in_vain();
@@ -151,7 +164,9 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
     return core_.readable() && turn_ >= Turn::ahead && standing_.reads;
   }
   WaitingInput::Status ask_filter();
-  Time date_read(std::uint64_t from);
+  void expect_lookup();
+  Time date_read(std::uint64_t from, bool was_expected);
+  void date_by_filter(std::uint64_t from, const WaitingInput::Status& status, Time seen_at);
   void await_fin(bool drops_abandoned);
   void note_fin();
   void review_wait_for_fin();
@@ -160,7 +175,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void ask_for_turn();
   void line_up();
   // Returns when the input of the last read was first sent, if its peer has had to repeat it.
-  Time date_late_input();
+  Time date_late_input(const WaitingInput::Status& status);
   // Null unless it is an unprotected upstream.
   order::PeerBacklog* estimate();
   // When the latest connection opened that has gone ahead, unless it is this one.

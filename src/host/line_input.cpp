@@ -19,12 +19,12 @@ bool Line::readable() const {
 Time Line::read(std::size_t most) {
   if (!readable()) return kNever;
   const std::uint64_t from = core_.read_end();
+  const bool was_expected = delist(kLookup);
   Time since = kNever;
   const std::span<char> buffer = exchange_.read_buffer.lend(core_, most);
   if (encrypts() ? read_records(buffer) : core_.read(buffer)) {
     is_established_ |= !core_.handshaking() && !has_ended();
-    since = core_.read_end() > from ? date_read(from) : exchange_.now;
-    if (core_.read_end() > from) since = std::min(since, date_late_input());
+    since = core_.read_end() > from ? date_read(from, was_expected) : exchange_.now;
     if (auto* const backlog = estimate())
       backlog->note_read(core_.read_end() - from, exchange_.now);
   }
@@ -88,8 +88,8 @@ bool Line::is_quiet() const {
   return phase() == Phase::open && input().empty() && !core_.readable();
 }
 
-Time Line::silent_since_before_resume() {
-  const WaitingInput::Status status = ask_filter();
+Time Line::silent_since_before_resume(const WaitingInput::Status& status) {
+  if (status.peer_closed) note_fin();
   const Time last = std::max(status.opened_at, status.waits_since);
   return last != order::kLongAgo && last < resumed_at_ ? last : kNever;
 }
@@ -101,30 +101,46 @@ WaitingInput::Status Line::ask_filter() {
   return status;
 }
 
-Time Line::date_read(std::uint64_t from) {
+// It foresees what date_read() is going to need. A wrong guess costs only time.
+void Line::expect_lookup() {
   const Time now = exchange_.now;
-  if (arrivals_.can_date(from, now)) return arrivals_.unread_since();
-  const WaitingInput::Status status = ask_filter();
+  const bool will_ask =
+      now >= ask_if_late_at_ || arrivals_.unread_since() < now - order::Arrivals::kPrecision;
+  if (will_ask && is_protected_ && readable() && enlist(kLookup)) {
+    exchange_.lookups.expect(id(), exchange_);
+  }
+}
+
+Time Line::date_read(std::uint64_t from, bool was_expected) {
+  const bool is_dated = arrivals_.can_date(from, exchange_.now);
+  // The filter gives a peer up only after seconds, so a busy line need not ask at each read.
+  const bool may_be_late = is_protected_ && exchange_.now >= ask_if_late_at_;
+  if (is_dated && !may_be_late) return arrivals_.unread_since();
+  const auto [status, seen_at] =
+      exchange_.lookups.take(name(), core_.read_end(), was_expected, exchange_);
+  if (!is_dated) date_by_filter(from, status.value_or(WaitingInput::Status{}), seen_at);
+  const Time resent_since = may_be_late && status ? date_late_input(*status) : kNever;
+  return std::min(arrivals_.unread_since(), resent_since);
+}
+
+void Line::date_by_filter(std::uint64_t from, const WaitingInput::Status& status, Time seen_at) {
+  const Time now = exchange_.now;
+  if (status.peer_closed) note_fin();
   const bool is_first = arrivals_.unread_since() == kAtOnce;
   Time since = is_first ? status.uncommitted_since : status.waits_since;
   // Without the filter, only an absence shows that the input may have waited.
   if (status.arrived <= from && (is_first || exchange_.returned_at < now)) since = now;
-  arrivals_.note_answer(since, status.arrived, Clock::now());
+  arrivals_.note_answer(since, status.arrived, seen_at);
   if (is_first && status.may_hide_close) await_fin(status.drops_abandoned);
-  return arrivals_.unread_since();
 }
 
-// The filter gives a peer up only after seconds, so a busy line need not ask at each read.
-Time Line::date_late_input() {
-  if (!is_protected_ || exchange_.now < ask_if_late_at_) return kNever;
-  const auto status = WaitingInput(exchange_.owner).look(name());
-  if (!status) return kNever;
-  if (status->backlog_since == kNever) ask_if_late_at_ = exchange_.now + order::kCatchUp;
-  if (status->unheard_since != kNever || (!is_upstream_ && status->backlog_since <= overtaking())) {
+Time Line::date_late_input(const WaitingInput::Status& status) {
+  if (status.backlog_since == kNever) ask_if_late_at_ = exchange_.now + order::kCatchUp;
+  if (status.unheard_since != kNever || (!is_upstream_ && status.backlog_since <= overtaking())) {
     late_until_ = Clock::now();
   }
   // What follows that input in the same read may be new.
-  return core_.read_end() <= status->resent_end ? status->resent_since : kNever;
+  return core_.read_end() <= status.resent_end ? status.resent_since : kNever;
 }
 
 bool Line::peer_closed() const { return fin_ >= Fin::seen || input_ended() || has_ended(); }

@@ -67,6 +67,7 @@ void Prober::step(Exchange& exchange) {
     looks_.pop();
     take(look, exchange);
   }
+  probe_the_overdue(exchange);
   rest_until_ = now + kRest;
 }
 
@@ -79,15 +80,26 @@ void Prober::take(const Look& look, Exchange& exchange) {
   } else if (look.step == Step::probe) {
     probe(look.session, socket, now);
   } else if (look.step == Step::probe_if_overdue) {
-    const Time since = line->silent_since_before_resume();
-    if (since == kNever) return;
-    const Time due = since + std::chrono::seconds(idle_seconds_of(socket));
-    due <= now ? probe(look.session, socket, now) : looks_.push({due, look.session, look.step});
+    resumed_.push_back(line->name());
   } else if (has_unanswered_probe(socket)) {
     looks_.push({now + kBetweenRounds, look.session, look.step});
   } else if (const auto own = lowered_.extract(look.session)) {
     set_idle_seconds(socket, own.mapped());
   }
+}
+
+void Prober::probe_the_overdue(Exchange& exchange) {
+  std::vector<std::optional<WaitingInput::Status>> answers;
+  WaitingInput(exchange.owner).look(resumed_, answers);
+  for (std::size_t i = 0; i < resumed_.size(); ++i) {
+    Line& line = *exchange.find(resumed_[i].id);
+    const Time since = answers[i] ? line.silent_since_before_resume(*answers[i]) : kNever;
+    if (since == kNever || line.socket() < 0) continue;
+    const Time due = since + std::chrono::seconds(idle_seconds_of(line.socket()));
+    due <= exchange.now ? probe(line.id(), line.socket(), exchange.now)
+                        : looks_.push({due, line.id(), Step::probe_if_overdue});
+  }
+  resumed_.clear();
 }
 
 void Prober::probe(std::uint64_t session, int socket, Time now) {

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "holdfast/waiting_input.hpp"
 #include "host/clock.hpp"
 
 namespace holdfast::host {
@@ -36,10 +37,12 @@ class Prober {
   };
 
   void take(const Look& look, Exchange& exchange);
+  void probe_the_overdue(Exchange& exchange);
   void probe(std::uint64_t session, int socket, Time now);
 
   std::priority_queue<Look, std::vector<Look>, std::greater<>> looks_;
   std::unordered_map<std::uint64_t, int> lowered_;  // Each session's own TCP_KEEPIDLE.
+  std::vector<WaitingInput::Name> resumed_;         // A step asks the filter about these at once.
   Time rest_until_ = kAtOnce;
   Time next_round_ = kAtOnce;
   bool is_full_ = false;

@@ -197,6 +197,10 @@ std::uint64_t Owner::store_mark() const { return 0; }
 std::optional<WaitingInput::Status> WaitingInput::look(const Name& /*session*/) const {
   return Status{};
 }
+void WaitingInput::look(std::span<const Name> sessions,
+                        std::vector<std::optional<Status>>& answers) const {
+  answers.assign(sessions.size(), Status{});
+}
 std::optional<WaitingInput::Status> WaitingInput::ask(const Name& session) const {
   return look(session);
 }
