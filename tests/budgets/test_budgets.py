@@ -1,0 +1,123 @@
+"""What a request, a connection and a recovery may cost, in counts that no clock can disturb.
+
+A budget is for each session, and what it does not name may not happen for each session at all.
+Requests and connections come one at a time, so no machine can batch them worse. A change that
+raises a count has to raise it here, with its reason. One that lowers a count should lower it here.
+"""
+import time
+
+import pytest
+from harness import HOST, PORT, wait_until
+from harness.scripted import ScriptedPeer
+from harness.segment import SACK_PERMITTED, TIMESTAMPS
+from harness.terminal import Terminal
+from meter import PATIENCE, MeteredGateway
+
+REQUEST = {"recvfrom": 1, "sendto": 1, "datagram": 1, "filter.look": 1, "allocation": 15}
+CONNECTION = {  # With its first request.
+    "accept4": 3, "getsockname": 1, "getpeername": 2, "getsockopt": 13, "setsockopt": 3, "fcntl": 6,
+    "epoll_ctl": 1, "recvfrom": 1, "sendto": 1, "datagram": 9, "filter.claim": 1, "filter.look": 4,
+    "filter.survey": 2, "filter.owe": 2, "allocation": 56}
+IDLE_RECOVERY = {
+    "socket": 1, "setsockopt": 7, "getsockopt": 4, "bind": 1, "connect": 1, "epoll_ctl": 1,
+    "filter.describe": 3, "filter.owe": 2, "filter.arm": 1, "filter.settle": 1, "filter.look": 1,
+    "allocation": 25}
+WAITING_RECOVERY = IDLE_RECOVERY | {
+    "sendto": 1, "filter.fetch": 1, "filter.owe": 5, "filter.look": 2, "filter.update": 1,
+    "allocation": 38}
+
+ADDRESSES = 250
+# What an idle gateway allocates in a second, at most. A slow run can only be allowed more.
+ALLOCATIONS_IN_A_SECOND = 300
+
+
+def check(gateway, budget, sessions):
+    """Half a count for each session is left for batches, and for what a process does only once."""
+    counts, seconds = gateway.take()
+    counts["allocation"] -= ALLOCATIONS_IN_A_SECOND * seconds
+    costs = {name: round(count / sessions, 2) for name, count in counts.most_common()}
+    print(costs)
+    assert not {name: cost for name, cost in costs.items() if cost > budget.get(name, 0) + 0.5}
+    return costs
+
+
+def connect(rig, count):
+    """From many addresses, since connections from one may have to wait for each other."""
+    rig.net.terminal.ip(*(f"addr add 198.18.0.{3 + each}/24 dev eth0" for each in range(ADDRESSES)))
+    terminals = []
+    for number in range(count):
+        peer = rig.net.terminal.open_socket()
+        peer.settimeout(PATIENCE)
+        peer.bind((f"198.18.0.{3 + number % ADDRESSES}", 0))
+        peer.connect((HOST, PORT))
+        terminals.append(Terminal(peer))
+        terminals[-1].exchange()
+    return terminals
+
+
+def test_a_new_connection_and_a_request(rig):
+    rig.start_daemon()
+    gateway = MeteredGateway(rig)
+    gateway.take()
+    terminals = connect(rig, ADDRESSES)
+    assert check(gateway, CONNECTION, len(terminals))["filter.claim"] == 1
+    for each in terminals:
+        each.exchange()
+    assert check(gateway, REQUEST, len(terminals))["sendto"] > 0.9
+
+
+@pytest.mark.parametrize("waits", [False, True], ids=["idle", "waiting"])
+def test_a_recovery(rig, waits):
+    rig.start_daemon()
+    first = rig.start_gateway(workers=1)
+    terminals = connect(rig, 3 * ADDRESSES)
+    assert first.terminate() == 0  # The store then has no output to send again.
+    for each in terminals if waits else []:
+        each.send()
+    gateway = MeteredGateway(rig)
+    for each in terminals:
+        each.receive_all()
+    # The last that a resume costs is a look at each session, for its keep-alives.
+    wait_until(lambda: gateway.totals()["filter.look"] >= (1 + waits) * len(terminals),
+               "the last looks", PATIENCE)
+    costs = check(gateway, WAITING_RECOVERY if waits else IDLE_RECOVERY, len(terminals))
+    assert costs["filter.settle"] >= 1
+
+
+class Till:
+    """A scripted terminal with Linux's options. It repeats nothing, however slow the machine is."""
+
+    def __init__(self, link, port):
+        self.peer, self.frames = ScriptedPeer(link, port=port), Terminal(None)
+        self.peer.send_syn(more_options={SACK_PERMITTED: b"", TIMESTAMPS: b""})  # In this order.
+        self.peer.expect("S.")
+        self.peer.send()
+
+    def ask(self):
+        self.peer.send(self.frames.frame())
+
+    def packets_to_reply(self):
+        """Since the last call, without the timer's pairs of an ACK and a probe."""
+        wait_until(lambda: len(self.peer.stream) == self.frames.sent, "the reply", PATIENCE)
+        heard = self.peer.listen(0)
+        reply = next(each for each in heard if each.length and each.end == self.frames.sent)
+        before = heard[:heard.index(reply)]
+        return 1 + len(before) - 2 * sum(each.seq < reply.seq for each in before)
+
+
+def test_packets(rig):
+    link = rig.link()
+    rig.start_daemon()
+    gateway = rig.start_gateway(workers=1)
+    waiting, idle = Till(link, 40000), Till(link, 40001)
+    for each in waiting, idle, waiting:
+        each.ask()
+        assert each.packets_to_reply() == 1
+    assert gateway.terminate() == 0
+    waiting.ask()
+    waiting.peer.expect(window=0)
+    time.sleep(0.2)  # At least. A splice tells a newer request's sender of the window at once.
+    rig.start_gateway(workers=1).wait_for("resumed 2")
+    assert waiting.packets_to_reply() == 1
+    idle.ask()
+    assert idle.packets_to_reply() == 1
