@@ -146,7 +146,8 @@ int run(const Options& options) {
 }
 
 int terminals(const Options& options) {
-  const Scenario scenario = prepare(options);
+  Scenario scenario = prepare(options);
+  scenario.hosts = 1;
   Remote remote{.gateway = holdfast::Address::parse(options.connect),
                 .outages = options.outages,
                 .reconnect = options.reconnect};

@@ -62,6 +62,16 @@ TEST_F(Schedule, ADeadLinkAlsoExplainsTheBackedOffTimerOfItsOwnClasses) {
   EXPECT_EQ(unexplained_s(12, 27), 15);
 }
 
+TEST_F(Schedule, AFaultExcusesNothingAtAHostThatItSpared) {
+  strike({.for_s = 20, .hosts = 1, .store = StoreOnReturn::empty});
+  Loss lost = loss(reset, 31);
+  EXPECT_TRUE(Excuses(scenario_, incidents_, &wire_).charge(lost));
+  lost.host = 1;
+  EXPECT_FALSE(Excuses(scenario_, incidents_, &wire_).charge(lost));
+  const Wait wait{.began = 10 * kSecond, .ended = 30 * kSecond, .host = 1};
+  EXPECT_EQ(find_long_waits(scenario_, incidents_, 0, {&wait, 1}).longest, 20 * kSecond);
+}
+
 TEST_F(Schedule, FaultsThatDestroyNothingExcuseNoReset) {
   strike({.for_s = 20, .power_loss = true, .drop_state = true});
   strike({.fork = true});

@@ -53,6 +53,8 @@ TEST(Scenario, MistakesAreRefusedWithFileAndLine) {
       {"[[fault]]\nat_s = 1\nkind = 'kill'\nsignal = 'hup'", "6: signal must be one of"},
       {"[[fault]]\nat_s = 1\nkind = 'upgrade'\nsignal = 'abort'", "6: unknown key"},
       {"[[fault]]\nat_s = 1\nkind = 'kill'\nsignal = 'abort'\nfork = true", "6: signal cannot"},
+      {"[[fault]]\nat_s = 1\nkind = 'kill'\nhosts = 2", "6: hosts must be a whole number"},
+      {"[[fault]]\nat_s = 1\nkind = 'link'\nfor_s = 1\nspread_s = 1", "7: unknown key"},
       {"count = = 1", "3: "}};
   for (const auto& [text, error] : cases)
     EXPECT_THAT(error_of(text), HasSubstr("bad.toml:" + error));
@@ -96,6 +98,32 @@ TEST(Scenario, BorrowedClassesTakeAFactorForTheirRates) {
   for (std::size_t i = 0; i < job.classes.size(); ++i) {
     EXPECT_DOUBLE_EQ(five.classes[i].rate, 5 * job.classes[i].rate);
   }
+}
+
+TEST(Scenario, HostsShareEveryClassAndAllSessionsEvenly) {
+  const Scenario fleet{.hosts = 4, .classes{{.count = 1}, {.count = 6}, {.count = 1}}};
+  std::vector<std::uint32_t> totals(fleet.hosts);
+  for (std::size_t index = 0; index < fleet.classes.size(); ++index) {
+    std::vector<std::uint32_t> dealt(fleet.hosts);
+    for (std::uint32_t rank = 0; rank < fleet.classes[index].count; ++rank) {
+      ++dealt.at(fleet.host_of(index, rank));
+    }
+    for (std::uint32_t host = 0; host < fleet.hosts; ++host) {
+      EXPECT_EQ(fleet.sessions_at(host, index), dealt[host]);
+      totals[host] += dealt[host];
+    }
+  }
+  EXPECT_THAT(totals, testing::Each(2));
+}
+
+TEST(Scenario, ASpreadLengthensAnOutageOrDelaysAHandOver) {
+  const Scenario fleet{.hosts = 5};
+  const Fault kill{.for_s = 20, .spread_s = 4};
+  EXPECT_EQ(part_of(0, kill, fleet).fault.for_s, 20);
+  EXPECT_EQ(part_of(4, kill, fleet).fault.for_s, 24);
+  EXPECT_EQ(part_of(4, kill, fleet).delay_s, 0);
+  EXPECT_EQ(part_of(1, {.hosts = 2, .spread_s = 4}, fleet).fault.for_s, 4);
+  EXPECT_EQ(part_of(3, {.kind = FaultKind::upgrade, .spread_s = 4}, fleet).delay_s, 3);
 }
 
 TEST(Scenario, FittingShrinksOnlyOnASmallMachine) {

@@ -37,6 +37,23 @@ TEST(Verdicts, LeavingExcusesOnlyWhatIsSentAfterwards) {
   EXPECT_EQ(with_reset_at(kSecond)["promises"][2]["violations"], 1);
 }
 
+TEST(Verdicts, TheHostsAreRankedByWhenTheyResumed) {
+  const auto board = map_shared<Board>();
+  Mark& mark = board->begin_mark(kSecond, 10);
+  for (std::uint32_t host = 0; host < 10; ++host) {
+    mark.note_return(host, (2 + host) * kSecond);
+    mark.hosts.at(host).waiting = 1;
+    if (host != 0) mark.hosts.at(host).resume.add((10 - host) * kSecond);
+  }
+  const Scenario fleet{.hosts = 10, .classes{{.name = "card"}}};
+  const Json fault =
+      describe_run({fleet, *board, {}, {{}, {}}, {{.mark = &mark}}, nullptr})["faults"][0];
+  EXPECT_EQ(fault["hosts_half_s"], 5);
+  EXPECT_EQ(fault["hosts_90_s"], 9);
+  EXPECT_TRUE(fault["hosts_last_s"].is_null());
+  EXPECT_EQ(fault["hosts"][9]["outage_s"], 10);
+}
+
 // How many of the exits are left over when these faults all last from 0 to 1 s.
 std::size_t left_over(const std::vector<Exit>& exits, const std::vector<FaultKind>& kinds) {
   static const auto mark = map_shared<Mark>();

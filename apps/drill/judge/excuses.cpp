@@ -19,7 +19,7 @@ std::string_view state_lost_to(const Fault& fault, const Scenario& scenario) {
   if (fault.records != RecordsOnReturn::kept) return "no version records of this boot";
   if (fault.store == StoreOnReturn::empty) return "an empty store";
   if (fault.store == StoreOnReturn::old_copy) return "a stale store";
-  const bool late = !fault.returns || fault.for_s + 1 > scenario.daemon.hold_seconds;
+  const bool late = !fault.returns || fault.longest_s() + 1 > scenario.daemon.hold_seconds;
   return late ? "no gateway within the hold time" : "";
 }
 
@@ -78,7 +78,8 @@ void Excuses::add(Excuse::For kind, std::string_view name, const Incident& incid
                                                            : traffic.tcp.is_impatient());
     if (at_risk && incident.fault.strikes(traffic)) exposed += traffic.count;
   }
-  if (kind == Excuse::For::lost_state && scenario_.relays()) exposed += scenario_.gateway.workers;
+  if (kind == Excuse::For::lost_state && scenario_.relays())
+    exposed += std::int64_t{scenario_.gateway.workers} * scenario_.hosts_struck_by(incident.fault);
   if (exposed == 0) return;
   excuses_.push_back({kind, name, &incident, over, std::min(exposed, incident.fault.most_lost)});
 }
@@ -86,6 +87,7 @@ void Excuses::add(Excuse::For kind, std::string_view name, const Incident& incid
 bool Excuses::charge(const Loss& loss) {
   const auto found = std::ranges::find_if(excuses_, [&](const Excuse& excuse) {
     if (excuse.used == excuse.budget || loss.time < excuse.incident->began) return false;
+    if (loss.host >= excuse.incident->fault.hosts) return false;
     if (excuse.kind == Excuse::For::lost_state) return covers_reset(excuse, loss);
     if (excuse.kind == Excuse::For::handshake) {
       return loss.how == Ending::handshake_reset && loss.opened <= excuse.over;
@@ -116,7 +118,8 @@ bool Excuses::is_unchanged(const Incident& restore, const Loss& loss) const {
   const Fault& fault = restore.fault;
   // An application's timers and its upstream change sessions that the terminal sees as quiet.
   if (fault.store != StoreOnReturn::old_copy || fault.records != RecordsOnReturn::kept ||
-      !fault.returns || fault.for_s + 1 > scenario_.daemon.hold_seconds || scenario_.application) {
+      !fault.returns || fault.longest_s() + 1 > scenario_.daemon.hold_seconds ||
+      scenario_.application) {
     return false;
   }
   Nanos copied = 0;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "terminals/board.hpp"
@@ -20,9 +22,23 @@ struct Incident {
   std::optional<Nanos> all_spliced;
   std::string problem;  // Fails the run, although it breaks no promise.
 
+  // Takes what happened from each host's own incident: the earliest start, and else the worst.
+  void sum_up(std::span<const Incident> parts) {
+    began = std::ranges::min_element(parts, {}, &Incident::began)->began;
+    all_spliced = 0;
+    for (const Incident& part : parts) {
+      if (part.mark != nullptr) mark = part.mark;
+      seamless |= part.seamless;
+      replaced = std::max(replaced, part.replaced);
+      all_spliced =
+          all_spliced && part.all_spliced ? std::max(all_spliced, part.all_spliced) : std::nullopt;
+      if (problem.empty()) problem = part.problem;
+    }
+  }
+
   // The drill's own doing ends the fault, however long the gateway then takes.
   [[nodiscard]] Nanos over() const {
-    return mark != nullptr && mark->back != 0 ? mark->back.load() : ended;
+    return mark != nullptr && mark->back != 0 ? mark->last_back() : ended;
   }
 };
 

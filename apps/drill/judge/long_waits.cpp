@@ -33,6 +33,7 @@ Nanos longest_without_a_fault(const TrafficClass& traffic, const std::deque<Inci
   Nanos longest = 0;
   for (const Incident& incident : incidents) {
     if (incident.began >= wait.ended || !incident.fault.strikes(traffic)) continue;
+    if (wait.host >= incident.fault.hosts) continue;
     longest = std::max(longest, incident.began - since);
     since = std::max(since, explains_until(incident, wait));
   }

@@ -1,13 +1,15 @@
 #include "judge/wire_judge.hpp"
 
+#include <algorithm>
+
 namespace drill {
 
 WireJudge::WireJudge(const Scenario& scenario, const Board& board, DelayLine& line,
-                     Watcher& watcher)
+                     std::vector<Watcher*> watchers)
     : scenario_(scenario),
       board_(board),
       line_(line),
-      watcher_(watcher),
+      watchers_(std::move(watchers)),
       thread_([this](const std::stop_token& stop) {
         run_first();  // The gateway would block on a full pipe.
         for (; !stop.stop_requested(); nap(2 * kMillisecond)) catch_up();
@@ -22,7 +24,9 @@ void WireJudge::finish() {
 // that every sync which could justify one of them is already in the pipe.
 void WireJudge::catch_up() {
   const std::vector<Sighting> sightings = line_.take_sightings();
-  acks_.add_syncs(watcher_.take_syncs());
+  std::vector<Synced> syncs;
+  for (Watcher* watcher : watchers_) std::ranges::copy(watcher->take_syncs(), back_inserter(syncs));
+  acks_.add_syncs(syncs);
   for (const Sighting& sighting : sightings) see(sighting);
   findings_.flows_stored = acks_.flows_stored();
   findings_.segments_checked = acks_.segments_checked();

@@ -33,7 +33,8 @@ struct WireFindings {
 // Feeds the checkers that look at packets, on a thread of its own.
 class WireJudge {
  public:
-  WireJudge(const Scenario& scenario, const Board& board, DelayLine& line, Watcher& watcher);
+  WireJudge(const Scenario& scenario, const Board& board, DelayLine& line,
+            std::vector<Watcher*> watchers);
 
   // Judges what is left. The findings are final afterwards.
   void finish();
@@ -48,7 +49,7 @@ class WireJudge {
   const Scenario& scenario_;
   const Board& board_;
   DelayLine& line_;
-  Watcher& watcher_;
+  std::vector<Watcher*> watchers_;
   AckChecker acks_{line_.flows()};
   SilenceChecker silence_{scenario_.gateway.tls != TlsVersion::none};
   PacketSorter sorter_;

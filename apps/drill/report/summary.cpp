@@ -51,6 +51,9 @@ void print_faults(const Json& faults) {
                     time("resume_p999_s"), time("floor_s"), time("resume_max_s"),
                     time("second_reply_p99_s"), time("backlog_p99_s", "-"),
                     time("all_spliced_s", "-"), time("throughput_90_s", "-")));
+    if (!fault.contains("hosts")) continue;
+    say(fmt::format("    half of the hosts resumed in {}, 90% in {}, and the last in {}",
+                    time("hosts_half_s"), time("hosts_90_s"), time("hosts_last_s")));
   }
 }
 

@@ -29,16 +29,22 @@ struct Flow {
   [[nodiscard]] std::uint32_t key() const { return class_index << 24 | number; }
 };
 
-inline holdfast::Address gateway_address(bool ipv6) {
-  return holdfast::Address::parse(
-      fmt::format("{}:{}", ipv6 ? "[fd42::2]" : "198.18.0.2", kServicePort));
+// A gateway host's own network. The router is 1 there, and the host is 2.
+inline std::string lan_prefix(std::uint32_t host, bool ipv6) {
+  return ipv6 ? fmt::format("fd42:0:0:{:x}::", host) : fmt::format("198.18.{}.", host);
+}
+
+inline holdfast::Address gateway_address(std::uint32_t host, bool ipv6) {
+  const std::string ip = lan_prefix(host, ipv6) + '2';
+  return holdfast::Address::parse(fmt::format("{}:{}", ipv6 ? '[' + ip + ']' : ip, kServicePort));
 }
 
 // Where terminals reach the service.
-inline std::string public_address(const Scenario& scenario) {
+inline std::string public_address(const Scenario& scenario, std::uint32_t host) {
   const auto ipv6 = std::ranges::count(scenario.classes, true, &TrafficClass::ipv6);
   const bool mixed = ipv6 != 0 && ipv6 != std::ssize(scenario.classes);
-  return mixed ? fmt::format("[::]:{}", kServicePort) : gateway_address(ipv6 != 0).to_string();
+  return mixed ? fmt::format("[::]:{}", kServicePort)
+               : gateway_address(host, ipv6 != 0).to_string();
 }
 
 inline std::string class_prefix(std::size_t class_index, bool ipv6) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <set>
 #include <sstream>
 
 #include "read_file.hpp"
@@ -74,12 +75,15 @@ bool group_holds_a_file_lock(pid_t leader) {
   return false;
 }
 
-std::vector<ProcessFacts> list_processes_in(const Namespace& space) {
-  const fs::path identity = fs::read_symlink(space.path());
+std::vector<ProcessFacts> list_processes_in(
+    const std::vector<std::shared_ptr<const Namespace>>& spaces) {
+  std::set<fs::path> identities;
+  for (const auto& space : spaces) identities.insert(fs::read_symlink(space->path()));
   std::vector<ProcessFacts> processes = list_processes();
   std::erase_if(processes, [&](const ProcessFacts& process) {
     std::error_code gone;
-    return fs::read_symlink(fmt::format("/proc/{}/ns/net", process.pid), gone) != identity;
+    return !identities.contains(
+        fs::read_symlink(fmt::format("/proc/{}/ns/net", process.pid), gone));
   });
   return processes;
 }

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,8 @@ struct ProcessFacts {
 
 // By pid, without zombies.
 std::vector<ProcessFacts> list_processes();
-std::vector<ProcessFacts> list_processes_in(const Namespace& space);
+std::vector<ProcessFacts> list_processes_in(
+    const std::vector<std::shared_ptr<const Namespace>>& spaces);
 std::vector<pid_t> list_children(pid_t parent);
 // True if a signal is ending it, or it has gone.
 bool is_dying(pid_t pid);

@@ -39,16 +39,21 @@ ip link set wan up
                      std::min(sessions + kSpareQueueSlots, kMostQueueSlots));
 }
 
+std::string routers_end(std::uint32_t host) {
+  return host == 0 ? "lan" : fmt::format("lan{}", host);
+}
+
 }  // namespace
 
 Network::Network(const Scenario& scenario, CorePlan cores)
     : scenario_(scenario),
       flows_(scenario),
       cores_(std::move(cores)),
-      lanes_(count_lanes(scenario, cores_)) {
+      lanes_(count_lanes(scenario, cores_)),
+      hosts_(scenario.hosts) {
   build_router();
   for (std::size_t index = 0; index < scenario.classes.size(); ++index) build_terminals(index);
-  replace_host();
+  for (std::uint32_t index = 0; index < scenario.hosts; ++index) replace_host(index);
 }
 
 void Network::build_router() {
@@ -79,25 +84,26 @@ void Network::build_terminals(std::size_t class_index) {
             raise_tun(traffic.count) +
                 fmt::format("ip route add local {} dev lo\nip route add {} dev wan",
                             class_prefix(scenario_.addresses != 0 ? 0 : class_index, traffic.ipv6),
-                            traffic.ipv6 ? "fd42::/64" : "198.18.0.0/24"));
+                            traffic.ipv6 ? "fd42::/48" : "198.18.0.0/16"));
 }
 
-void Network::replace_host() {
-  auto host = std::make_shared<const Namespace>(scenario_.sessions());
+void Network::replace_host(std::uint32_t index) {
+  auto host = std::make_shared<const Namespace>(scenario_.sessions() / scenario_.hosts);
   host->set({{"net.core.somaxconn", "65535"}, {"net.ipv4.tcp_max_syn_backlog", "65535"}});
   host->set(scenario_.gateway.sysctls);
   run_shell(router_, fmt::format(R"(
-ip link add lan address 02:00:00:00:00:01 type veth peer eth0 address 02:00:00:00:00:02 netns {}
-ip link set lan addrgenmode none up
-ip address add 198.18.0.1/24 dev lan
-ip address add fd42::1/64 dev lan nodad
-ip neighbour replace 198.18.0.2 lladdr 02:00:00:00:00:02 dev lan
-ip neighbour replace fd42::2 lladdr 02:00:00:00:00:02 dev lan
+ip link add {0} address 02:00:00:00:00:01 type veth peer eth0 address 02:00:00:00:00:02 netns {1}
+ip link set {0} addrgenmode none up
+ip address add {2}1/24 dev {0}
+ip address add {3}1/64 dev {0} nodad
+ip neighbour replace {2}2 lladdr 02:00:00:00:00:02 dev {0}
+ip neighbour replace {3}2 lladdr 02:00:00:00:00:02 dev {0}
 )",
-                                 host->path()));
+                                 routers_end(index), host->path(), lan_prefix(index, false),
+                                 lan_prefix(index, true)));
   run_shell(*host, "ip link set lo up; ip link set eth0 addrgenmode none");
   if (!scenario_.gateway.offload) {
-    run_shell(router_, "ethtool -K lan tx off rx off");
+    run_shell(router_, fmt::format("ethtool -K {} tx off rx off", routers_end(index)));
     run_shell(*host, "ethtool -K eth0 tx off rx off");
   }
   // A veth receives on the sender's core. Steering moves the filter's and the kernel's work on
@@ -110,40 +116,49 @@ for queue in /sys/class/net/eth0/queues/rx-*; do echo {} > $queue/rps_cpus; done
                                  to_mask(receivers)));
   }
   const std::scoped_lock lock(host_mutex_);
-  host_ = std::move(host);
+  hosts_.at(index) = std::move(host);
 }
 
 // The addresses come last: a packet that arrived before the way back exists would draw errors.
-void Network::raise_host_link() const {
-  run_shell(*host(), fmt::format(R"(ip -batch - <<END
+void Network::raise_host_link(std::uint32_t index) const {
+  run_shell(*host(index), fmt::format(R"(ip -batch - <<END
 link set eth0 up
-neighbour replace 198.18.0.1 lladdr 02:00:00:00:00:01 dev eth0
-neighbour replace fd42::1 lladdr 02:00:00:00:00:01 dev eth0
-route add 198.19.0.0/16 via 198.18.0.1 dev eth0 onlink congctl {0}
-route add fd42:1::/64 via fd42::1 dev eth0 onlink congctl {0}
-address add 198.18.0.2/24 dev eth0
-address add fd42::2/64 dev eth0 nodad
+neighbour replace {1}1 lladdr 02:00:00:00:00:01 dev eth0
+neighbour replace {2}1 lladdr 02:00:00:00:00:01 dev eth0
+route add 198.19.0.0/16 via {1}1 dev eth0 onlink congctl {0}
+route add fd42:1::/64 via {2}1 dev eth0 onlink congctl {0}
+address add {1}2/24 dev eth0
+address add {2}2/64 dev eth0 nodad
 END)",
-                                 scenario_.gateway.congestion));
+                                      scenario_.gateway.congestion, lan_prefix(index, false),
+                                      lan_prefix(index, true)));
   // The router's end drops everything until the kernel has noticed its carrier, which takes a
   // second or more on a busy machine.
-  run_shell(router_, "until ip link show lan | grep -q 'state UP'; do sleep 0.005; done");
+  run_shell(router_, fmt::format("until ip link show {} | grep -q 'state UP'; do sleep 0.005; done",
+                                 routers_end(index)));
 }
 
-void Network::unplug_host() { run_shell(router_, "ip link delete lan"); }
+void Network::unplug_host(std::uint32_t index) {
+  run_shell(router_, "ip link delete " + routers_end(index));
+}
 
 const Namespace& Network::terminals(std::size_t class_index) const {
   return terminals_.at(class_index);
 }
 
-std::shared_ptr<const Namespace> Network::host() const {
+std::shared_ptr<const Namespace> Network::host(std::uint32_t index) const {
   const std::scoped_lock lock(host_mutex_);
-  return host_;
+  return hosts_.at(index);
+}
+
+Network::Hosts Network::hosts() const {
+  const std::scoped_lock lock(host_mutex_);
+  return hosts_;
 }
 
 TcpCounters Network::gateway_counters() const {
   TcpCounters totals;
-  add_tcp_counters(*host(), totals);
+  for (const auto& host : hosts()) add_tcp_counters(*host, totals);
   return totals;
 }
 

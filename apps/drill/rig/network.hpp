@@ -22,24 +22,28 @@ struct LaneEnds {
 //   terminals of class 0 [wan] --+
 //   terminals of class 1 [wan] --+-- lanes -- [wan] router [lan] == veth == [eth0] gateway host
 //
-// Each [wan] is a TUN device, and the lanes are the threads of the delay line.
+// Each [wan] is a TUN device, and the lanes are the threads of the delay line. Each further
+// gateway host has a veth of its own to the router.
 class Network {
  public:
+  using Hosts = std::vector<std::shared_ptr<const Namespace>>;
+
   Network(const Scenario& scenario, CorePlan cores);
 
   [[nodiscard]] const Flows& flows() const { return flows_; }
   [[nodiscard]] const Namespace& terminals(std::size_t class_index) const;
   [[nodiscard]] const Namespace& router() const { return router_; }
-  [[nodiscard]] std::shared_ptr<const Namespace> host() const;
+  [[nodiscard]] std::shared_ptr<const Namespace> host(std::uint32_t index) const;
+  [[nodiscard]] Hosts hosts() const;
   [[nodiscard]] const std::vector<LaneEnds>& lanes() const { return lanes_; }
 
   // A new host has its link down, so that the filter can be attached first.
-  void raise_host_link() const;
-  void unplug_host();
+  void raise_host_link(std::uint32_t index) const;
+  void unplug_host(std::uint32_t index);
   // Swaps an unplugged host for one whose kernel knows nothing.
-  void replace_host();
+  void replace_host(std::uint32_t index);
 
-  // The gateway's counters start again when its host is replaced.
+  // A gateway's counters start again when its host is replaced.
   [[nodiscard]] TcpCounters gateway_counters() const;
   [[nodiscard]] TcpCounters terminal_counters() const;
   // Packets that overflowed a queue on their way to the delay line.
@@ -56,7 +60,7 @@ class Network {
   std::vector<Namespace> terminals_;
   std::vector<LaneEnds> lanes_;
   mutable std::mutex host_mutex_;
-  std::shared_ptr<const Namespace> host_;
+  Hosts hosts_;
 };
 
 }  // namespace drill

@@ -17,12 +17,41 @@ Link worsened(const Link& own, const Link& harm) {
           std::max(own.corrupt_percent, harm.corrupt_percent)};
 }
 
+void apply_to_links(const Scenario& scenario, const std::list<Fault>& faults, DelayLine& line) {
+  for (std::size_t index = 0; index < scenario.classes.size(); ++index) {
+    Link link = scenario.classes[index].link;
+    for (const Fault& fault : faults) {
+      if (!fault.strikes(scenario.classes[index])) continue;
+      if (fault.kind == FaultKind::link) link = worsened(link, fault.link);
+      if (fault.kind == FaultKind::blackout) link.loss_percent = 100;
+    }
+    line.set_link(index, link);
+  }
+}
+
+void apply_to_disk(const Scenario& scenario, const std::list<Fault>& faults, DiskState& disk) {
+  const auto has = [&](FaultKind kind) {
+    return std::ranges::count(faults, kind, &Fault::kind) != 0;
+  };
+  disk.stalled = has(FaultKind::disk_stall);
+  disk.failing = has(FaultKind::disk_fail);
+  disk.full = has(FaultKind::disk_full);
+  double sync_ms = scenario.gateway.sync_ms;
+  for (const Fault& fault : faults) {
+    if (fault.kind == FaultKind::disk_slow) sync_ms = std::max(sync_ms, fault.sync_ms);
+  }
+  disk.sync_delay = from_millis(sync_ms);
+}
+
 }  // namespace
 
-Conditions::Conditions(const Scenario& scenario, DelayLine& line, DiskState& disk)
-    : scenario_(scenario), line_(line), disk_(disk) {
-  disk_.bytes_per_s = static_cast<std::int64_t>(scenario.gateway.disk_mb_per_s * 1e6);
-  apply();
+Conditions::Conditions(const Scenario& scenario, DelayLine& line)
+    : apply_([this, &scenario, &line] { apply_to_links(scenario, in_force_, line); }) {}
+
+Conditions::Conditions(const Scenario& scenario, DiskState& disk)
+    : apply_([this, &scenario, &disk] { apply_to_disk(scenario, in_force_, disk); }) {
+  disk.bytes_per_s = static_cast<std::int64_t>(scenario.gateway.disk_mb_per_s * 1e6);
+  apply_();
 }
 
 void Conditions::endure(const Fault& fault) {
@@ -32,39 +61,12 @@ void Conditions::endure(const Fault& fault) {
 void Conditions::during(const Fault& fault, const std::function<void()>& work) {
   std::unique_lock lock(mutex_);
   const auto entry = in_force_.insert(in_force_.end(), fault);
-  apply();
+  apply_();
   lock.unlock();
   work();
   lock.lock();
   in_force_.erase(entry);
-  apply();
-}
-
-void Conditions::apply() {
-  const auto has = [&](FaultKind kind) {
-    return std::ranges::count(in_force_, kind, &Fault::kind) != 0;
-  };
-  disk_.stalled = has(FaultKind::disk_stall);
-  disk_.failing = has(FaultKind::disk_fail);
-  disk_.full = has(FaultKind::disk_full);
-  double sync_ms = scenario_.gateway.sync_ms;
-  for (const Fault& fault : in_force_) {
-    if (fault.kind == FaultKind::disk_slow) sync_ms = std::max(sync_ms, fault.sync_ms);
-  }
-  disk_.sync_delay = from_millis(sync_ms);
-  for (std::size_t index = 0; index < scenario_.classes.size(); ++index) {
-    line_.set_link(index, link_of(scenario_.classes[index]));
-  }
-}
-
-Link Conditions::link_of(const TrafficClass& traffic) const {
-  Link link = traffic.link;
-  for (const Fault& fault : in_force_) {
-    if (!fault.strikes(traffic)) continue;
-    if (fault.kind == FaultKind::link) link = worsened(link, fault.link);
-    if (fault.kind == FaultKind::blackout) link.loss_percent = 100;
-  }
-  return link;
+  apply_();
 }
 
 }  // namespace drill

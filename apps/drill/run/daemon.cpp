@@ -102,7 +102,7 @@ void Daemon::throw_if_dead() const {
 }
 
 Outcome Daemon::ask(const std::string& subcommand, const std::string& flag) const {
-  const auto host = stage_.network.host();
+  const auto host = stage_.space();
   return run_to_end({.argv{stage_.system.daemon, subcommand, flag},
                      .environment{stage_.socket_variable()},
                      .where = host.get()},

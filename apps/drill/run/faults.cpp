@@ -35,35 +35,69 @@ void copy_store(Gateway& gateway) {
 }
 
 // In an outage it strikes at once, although the kill still has the gateway's turn.
-void drop_state(Rig& rig, Incident& incident) {
-  std::unique_lock turn(rig.gateway.turn(), std::defer_lock);
+void drop_state(const Blow& blow) {
+  Host& host = blow.host;
+  std::unique_lock turn(host.gateway.turn(), std::defer_lock);
   const auto drop_if_away = [&] {
-    return !incident.fault.after_return && rig.gateway.if_away([&] { rig.drop_table(); });
+    return !blow.incident.fault.after_return && host.gateway.if_away([&] { host.drop_table(); });
   };
   wait_until(kNever, [&] { return turn.try_lock() || drop_if_away(); }, kMillisecond);
-  if (turn) Outage(rig, incident, std::move(turn)).drop_state();
+  if (turn) Outage(blow, std::move(turn)).drop_state();
 }
 
-void run_command(Rig& rig, Incident& incident) {
+void run_command(Rig& rig, const Host& host, Incident& incident) {
   const Fault& fault = incident.fault;
-  const auto host = rig.network.host();
-  const Namespace* where = fault.where == "router" ? &rig.network.router() : host.get();
+  const auto space = host.stage.space();
+  const Namespace* where = fault.where == "router" ? &rig.network.router() : space.get();
   for (std::size_t index = 0; index < rig.scenario.classes.size(); ++index) {
     if (rig.scenario.classes[index].name == fault.where) where = &rig.network.terminals(index);
   }
   const Outcome outcome = run_to_end(
       {.argv{"sh", "-ec", fault.command},
-       .environment{rig.stage.socket_variable(), "DRILL_STORE=" + rig.gateway.store().string(),
-                    "DRILL_BIN=" + rig.stage.system.bin.string()},
+       .environment{host.stage.socket_variable(), "DRILL_STORE=" + host.gateway.store().string(),
+                    "DRILL_BIN=" + rig.system.bin.string()},
        .where = where});
   if (!outcome.output.empty()) announce(rig.board, outcome.output);
   if (!outcome.succeeded) incident.problem = "the command failed: " + outcome.output;
+}
+
+void deal(const Blow& blow) {
+  const auto& [rig, host, strike, incident] = blow;
+  const Fault& fault = incident.fault;
+  switch (fault.kind) {
+    using enum FaultKind;
+      // clang-format off
+    case kill: return Outage(blow).kill();
+    case kill_worker: return Outage(blow).kill_worker();
+    case freeze: return Outage(blow).freeze();
+    case crash_loop: return Outage(blow).crash_loop();
+    case upgrade: return Outage(blow).upgrade();
+    case take_over: return Outage(blow).take_over();
+    case reboot: return Outage(blow).reboot();
+    case drop_state: return drill::drop_state(blow);
+    case daemon_kill: return stop_daemon(host.daemon, SIGKILL, incident);
+    case daemon_restart: return stop_daemon(host.daemon, SIGTERM, incident);
+    case daemon_freeze: return freeze_daemon(host.daemon, fault);
+    case copy_store: return drill::copy_store(host.gateway);
+    case run: return run_command(rig, host, incident);
+    // clang-format on
+    case disk_slow:
+    case disk_stall:
+    case disk_fail:
+    case disk_full:
+      return host.disk.endure(fault);
+    case link:
+    case blackout:
+      return rig.links.endure(fault);
+  }
 }
 
 std::string describe(const Fault& fault) {
   std::string text(fault.kind == FaultKind::kill ? "kill -9 the gateway" : name_of(fault.kind));
   if (fault.signal == KillSignal::abort) text = "crash the gateway";
   if (fault.for_s > 0) text += fmt::format(", for {:.3g} s", fault.for_s);
+  if (fault.hosts != kMaxHosts) text += fmt::format(", on {} of the hosts", fault.hosts);
+  if (fault.spread_s > 0) text += fmt::format(", spread over {:.3g} s", fault.spread_s);
   if (!fault.returns) text += ", for good";
   if (fault.power_loss) text += ", with a power loss";
   if (fault.standby) text += ", with a standby";
@@ -101,31 +135,19 @@ void Faults::finish() {
 
 void Faults::strike(Incident& incident) {
   const Fault& fault = incident.fault;
-  switch (fault.kind) {
-    using enum FaultKind;
-      // clang-format off
-    case kill: return Outage(rig_, incident).kill();
-    case kill_worker: return Outage(rig_, incident).kill_worker();
-    case freeze: return Outage(rig_, incident).freeze();
-    case crash_loop: return Outage(rig_, incident).crash_loop();
-    case upgrade: return Outage(rig_, incident).upgrade();
-    case take_over: return Outage(rig_, incident).take_over();
-    case reboot: return Outage(rig_, incident).reboot();
-    case drop_state: return drill::drop_state(rig_, incident);
-    case daemon_kill: return stop_daemon(rig_.daemon, SIGKILL, incident);
-    case daemon_restart: return stop_daemon(rig_.daemon, SIGTERM, incident);
-    case daemon_freeze: return freeze_daemon(rig_.daemon, fault);
-    case copy_store: return drill::copy_store(rig_.gateway);
-    case run: return run_command(rig_, incident);
-    // clang-format on
-    case disk_slow:
-    case disk_stall:
-    case disk_fail:
-    case disk_full:
-    case link:
-    case blackout:
-      return rig_.conditions.endure(fault);
-  }
+  const bool is_elsewhere = fault.harms_links() || fault.where != "gateway";
+  const std::uint32_t count = is_elsewhere ? 1 : rig_.scenario.hosts_struck_by(fault);
+  Strike strike(rig_, count);
+  std::vector<Incident> parts(count, incident);
+  rig_.on_hosts(count, error_, [&](Host& host) {
+    const HostsPart part = part_of(host.stage.host, fault, rig_.scenario);
+    Incident& own = parts[host.stage.host];
+    own.fault = part.fault;
+    if (part.delay_s > 0) sleep_for(from_seconds(part.delay_s));
+    deal({rig_, host, strike, own});
+    if (!own.problem.empty()) own.problem = host.about(own.problem);
+  });
+  incident.sum_up(parts);
 }
 
 }  // namespace drill

@@ -68,10 +68,11 @@ Gateway::Gateway(const Stage& stage, const Watcher& watcher)
 
 Command Gateway::command(const std::vector<std::string>& extra_args) const {
   const System& system = stage_.system;
-  Command command{.argv{system.gateway, "--listen",
-                        system.proxied ? kBehindProxy : public_address(stage_.scenario), "--dir",
-                        store_, "--workers", std::to_string(workers_)},
-                  .environment = watcher_.environment()};
+  Command command{
+      .argv{system.gateway, "--listen",
+            system.proxied ? kBehindProxy : public_address(stage_.scenario, stage_.host), "--dir",
+            store_, "--workers", std::to_string(workers_)},
+      .environment = watcher_.environment()};
   for (const auto* args : {&system.gateway_args, &args_, &extra_args}) {
     command.argv.insert(command.argv.end(), args->begin(), args->end());
   }

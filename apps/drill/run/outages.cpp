@@ -18,14 +18,15 @@ constexpr Nanos kStatusPeriod = 20 * kMillisecond;
 
 }  // namespace
 
-Outage::Outage(Rig& rig, Incident& incident)
-    : Outage(rig, incident, std::unique_lock(rig.gateway.turn())) {}
+Outage::Outage(const Blow& blow) : Outage(blow, std::unique_lock(blow.host.gateway.turn())) {}
 
-Outage::Outage(Rig& rig, Incident& incident, std::unique_lock<std::mutex> turn)
-    : rig_(rig),
-      gateway_(rig.gateway),
-      incident_(incident),
-      fault_(incident.fault),
+Outage::Outage(const Blow& blow, std::unique_lock<std::mutex> turn)
+    : rig_(blow.rig),
+      host_(blow.host),
+      strike_(blow.strike),
+      gateway_(host_.gateway),
+      incident_(blow.incident),
+      fault_(incident_.fault),
       turn_(std::move(turn)) {
   if (fault_.workers != 0) gateway_.set_workers(fault_.workers);
   if (gateway_.process() == nullptr && fault_.kind != FaultKind::kill &&
@@ -37,15 +38,20 @@ Outage::Outage(Rig& rig, Incident& incident, std::unique_lock<std::mutex> turn)
 // Terminals that reconnect are told when it is worth trying: the best case for a rival.
 void Outage::begin() {
   incident_.began = now();
-  incident_.mark = mark_ = &rig_.board.begin_mark(incident_.began);
-  if (rig_.stage.system.terminals_reconnect) rig_.board.may_connect = false;
+  incident_.mark = mark_ = &strike_.mark(incident_.began);
+  if (rig_.system.terminals_reconnect) strike_.hold_dials();
+}
+
+void Outage::note_return(Nanos time) {
+  back_ = time;
+  mark_->note_return(host_.stage.host, time);
 }
 
 // A connection that has no stored ticket when both the gateway and the table go can only be reset.
 // So terminals open none just before that, and every session that a scenario has must survive.
 void Outage::let_new_connections_settle() const {
-  if (!fault_.loses_table || rig_.stage.system.terminals_reconnect) return;
-  rig_.board.may_connect = false;
+  if (!fault_.loses_table || rig_.system.terminals_reconnect) return;
+  strike_.hold_dials();
   sleep_for(50 * kMillisecond);  // A terminal may have been about to connect.
   const auto all_stored = [&] {
     return rig_.judge.findings().flows_stored >= rig_.board.total(&ClassTally::connections);
@@ -58,9 +64,9 @@ void Outage::let_new_connections_settle() const {
 // The pauses let each worker make a write that can be undone, and then get stuck in its sync.
 void Outage::cut_power() const {
   if (!fault_.power_loss) return;
-  rig_.watcher.disk().keeping_undo = true;
+  host_.watcher.disk().keeping_undo = true;
   sleep_for(50 * kMillisecond);
-  rig_.watcher.disk().powerless = true;
+  host_.watcher.disk().powerless = true;
   sleep_for(10 * kMillisecond);
 }
 
@@ -70,17 +76,17 @@ void Outage::fork_store() const {
   const ProcessGroup* process = gateway_.process();
   if (process == nullptr) throw std::runtime_error("a fork needs a running gateway");
   // Work piles up behind a stalled sync, so that nearly every session is in that batch.
-  rig_.conditions.during({.kind = FaultKind::disk_stall}, [&] {
+  host_.disk.during({.kind = FaultKind::disk_stall}, [&] {
     sleep_for((50 + rig_.scenario.application.value_or(Application{}).push_ms) * kMillisecond);
     process->signal_all(SIGSTOP);
     sleep_for(50 * kMillisecond);
     gateway_.copy_store();
-    rig_.watcher.disk().powerless = true;
+    host_.watcher.disk().powerless = true;
   });
   process->signal_all(SIGCONT);
   sleep_for(100 * kMillisecond);
   gateway_.kill();
-  rig_.watcher.disk().powerless = false;
+  host_.watcher.disk().powerless = false;
   gateway_.exchange_store_and_copy();
 }
 
@@ -91,31 +97,32 @@ void Outage::kill() {
   cut_power();
   if (fault_.fork) fork_store();
   gateway_.send_kill(fault_.signal);
-  if (fault_.drop_state) rig_.drop_table();
+  if (fault_.drop_state) host_.drop_table();
   gateway_.kill();
   come_back();
 }
 
 void Outage::reboot() {
-  std::unique_lock daemon_turn(rig_.daemon.turn());
+  std::unique_lock daemon_turn(host_.daemon.turn());
   let_new_connections_settle();
   begin();
   cut_power();
-  rig_.network.unplug_host();
-  rig_.daemon.stop(SIGKILL);
-  rig_.proxy.stop();
+  rig_.network.unplug_host(host_.stage.host);
+  host_.daemon.stop(SIGKILL);
+  host_.proxy.stop();
   gateway_.kill();
-  rig_.daemon.clear_for_reboot(fault_.records);
-  rig_.network.replace_host();
+  host_.daemon.clear_for_reboot(fault_.records);
+  rig_.network.replace_host(host_.stage.host);
   sleep_until(incident_.began + from_seconds(fault_.for_s));
-  rig_.boot();
+  host_.boot();
   daemon_turn.unlock();
   come_back();
 }
 
 void Outage::come_back() {
   if (fault_.power_loss) {
-    rig_.watcher.lose_unsynced(gateway_.store(), Random(rig_.scenario.seed, rig_.board.mark_count));
+    host_.watcher.lose_unsynced(gateway_.store(),
+                                Random(rig_.scenario.seed, rig_.board.mark_count));
   }
   gateway_.swap_store(fault_.store);
   if (!fault_.returns) return;
@@ -127,8 +134,8 @@ void Outage::come_back() {
 
 void Outage::restart(const std::vector<std::string>& args) {
   predecessor_ = gateway_.start(args);
-  mark_->back = gateway_.process()->started();
-  announce(rig_.board, "a new gateway starts");
+  note_return(gateway_.process()->started());
+  announce(rig_.board, host_.about("a new gateway starts"));
   if (!gateway_.await_persistently(kServing)) incident_.problem = "the new gateway never served";
 }
 
@@ -148,7 +155,7 @@ void Outage::kill_worker() {
   };
   if (!wait_until(now() + kExitPatience, look, kMillisecond))
     incident_.problem = "the worker was not replaced";
-  mark_->back = not_yet;
+  note_return(not_yet);
   await_sessions();
 }
 
@@ -156,7 +163,7 @@ void Outage::freeze() {
   begin();
   gateway_.process()->signal_all(SIGSTOP);
   sleep_for(from_seconds(fault_.for_s));
-  mark_->back = now();
+  note_return(now());
   gateway_.process()->signal_all(SIGCONT);
   await_sessions();
 }
@@ -178,11 +185,11 @@ void Outage::upgrade() { hand_over(SIGTERM); }
 
 void Outage::hand_over(int signal) {
   if (gateway_.process() == nullptr) throw std::runtime_error("a standby needs a running gateway");
-  const bool has_standby = !rig_.stage.system.daemon.empty();
+  const bool has_standby = !rig_.system.daemon.empty();
   std::optional<OtherStandby> other;
   if (has_standby) {
     if (fault_.other_standby != StandbyMishap::none) {
-      other.emplace(rig_.stage, gateway_, fault_.other_standby);
+      other.emplace(host_.stage, gateway_, fault_.other_standby);
     }
     predecessor_ = gateway_.start({"--standby"});
     if (!gateway_.await(kStandingBy))
@@ -191,7 +198,7 @@ void Outage::hand_over(int signal) {
   ProcessGroup& old = has_standby ? *predecessor_ : *gateway_.process();
   begin();
   incident_.seamless = true;
-  mark_->back = incident_.began;
+  note_return(incident_.began);
   if (signal == SIGKILL) {
     if (fault_.signal == KillSignal::abort) crash_workers(old);
     old.signal_all(signal);
@@ -213,7 +220,7 @@ void Outage::hand_over(int signal) {
 }
 
 void Outage::take_over() {
-  if (rig_.stage.system.name != "holdfast") return kill();
+  if (rig_.system.name != "holdfast") return kill();
   begin();
   incident_.seamless = !fault_.frozen;
   if (fault_.frozen) gateway_.process()->signal_all(SIGSTOP);
@@ -229,34 +236,36 @@ void Outage::take_over() {
 }
 
 void Outage::drop_state() {
-  if (gateway_.process() == nullptr) return rig_.drop_table();
+  if (gateway_.process() == nullptr) return host_.drop_table();
   begin();
   incident_.seamless = true;
-  mark_->back = incident_.began;
-  rig_.drop_table();
+  note_return(incident_.began);
+  host_.drop_table();
   await_sessions();
 }
 
 void Outage::await_sessions() {
   incident_.replaced = now();
-  rig_.board.may_connect = true;
+  strike_.note_return();
   turn_.unlock();
   if (fault_.store != StoreOnReturn::kept || fault_.records != RecordsOnReturn::kept) return;
   const std::size_t marks = rig_.board.mark_count;
+  // Each look starts a program, and all hosts together must not keep the rig's cores busy.
+  const Nanos period = kStatusPeriod * std::max(rig_.scenario.hosts_struck_by(fault_) / 2, 1U);
   const auto overtaken = [&] { return rig_.board.mark_count != marks; };
   if (!wait_until(
-          now() + kSplicePatience, [&] { return overtaken() || has_all_sessions(); },
-          kStatusPeriod) ||
+          now() + kSplicePatience, [&] { return overtaken() || has_all_sessions(); }, period) ||
       overtaken()) {
     return;
   }
-  incident_.all_spliced = now() - mark_->back;
-  announce(rig_.board,
-           fmt::format("every session is back after {:.3f} s", to_seconds(*incident_.all_spliced)));
+  incident_.all_spliced = now() - back_;
+  announce(rig_.board, host_.about(fmt::format("every session is back after {:.3f} s",
+                                               to_seconds(*incident_.all_spliced))));
 }
 
 // Sessions that come and go by themselves cannot be counted on.
 bool Outage::has_all_sessions() const {
+  const std::uint32_t host = host_.stage.host;
   std::int64_t open = 0;
   std::int64_t wanted = 0;
   for (std::size_t index = 0; index < rig_.scenario.classes.size(); ++index) {
@@ -264,12 +273,12 @@ bool Outage::has_all_sessions() const {
     const bool opens_later = rig_.board.start + from_seconds(traffic.opens_at_s) > incident_.began;
     if (traffic.requests_per_session != 0 || opens_later) continue;
     const ClassTally& tally = rig_.board.classes.at(index);
-    open += tally.open;
-    wanted += traffic.count - tally.finished;
+    open += tally.open_at.at(host);
+    wanted += rig_.scenario.sessions_at(host, index) - tally.finished_at.at(host);
   }
   if (open < wanted) return false;
-  if (rig_.stage.system.daemon.empty()) return true;
-  const std::optional<SessionCounts> counts = rig_.daemon.status();
+  if (rig_.system.daemon.empty()) return true;
+  const std::optional<SessionCounts> counts = host_.daemon.status();
   return counts && counts->held == 0 && counts->live >= wanted;
 }
 

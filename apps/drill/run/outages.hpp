@@ -1,17 +1,16 @@
 #pragma once
 
-#include "judge/incident.hpp"
-#include "run/rig.hpp"
+#include "run/strike.hpp"
 
 namespace drill {
 
-// Carries out one fault that interrupts the gateway. Each call returns once the gateway has its
-// sessions again, or it is clear that it will not.
+// Carries out one fault that interrupts a host's gateway. Each call returns once the gateway has
+// its sessions again, or it is clear that it will not.
 class Outage {
  public:
   // Waits for the gateway's turn, unless it is handed over.
-  Outage(Rig& rig, Incident& incident);
-  Outage(Rig& rig, Incident& incident, std::unique_lock<std::mutex> turn);
+  explicit Outage(const Blow& blow);
+  Outage(const Blow& blow, std::unique_lock<std::mutex> turn);
 
   void kill();
   void reboot();
@@ -24,6 +23,7 @@ class Outage {
 
  private:
   void begin();
+  void note_return(Nanos time);
   void let_new_connections_settle() const;
   void cut_power() const;
   void fork_store() const;
@@ -35,11 +35,14 @@ class Outage {
   [[nodiscard]] bool has_all_sessions() const;
 
   Rig& rig_;
+  Host& host_;
+  Strike& strike_;
   Gateway& gateway_;
   Incident& incident_;
   const Fault& fault_;
   std::unique_lock<std::mutex> turn_;
   Mark* mark_ = nullptr;
+  Nanos back_ = 0;
   std::unique_ptr<ProcessGroup> predecessor_;
 };
 

@@ -17,7 +17,7 @@ constexpr std::uint64_t kSessionsPerProcess = 7500;
 constexpr int kMaxConnections = 9500;
 
 std::string configuration(const Stage& stage, std::size_t index, std::size_t threads) {
-  const auto address = holdfast::Address::parse(public_address(stage.scenario));
+  const auto address = holdfast::Address::parse(public_address(stage.scenario, stage.host));
   std::string bind = address.to_string();
   std::erase_if(bind, [](char c) { return c == '[' || c == ']'; });
   return fmt::format(R"(global
@@ -39,7 +39,7 @@ listen gateway
 }
 
 std::size_t count_listeners(const Stage& stage) {
-  const auto host = stage.network.host();
+  const auto host = stage.space();
   const Outcome sockets = run_to_end(
       {.argv{"ss", "-Hltn", fmt::format("sport = {}", kServicePort)}, .where = host.get()});
   return static_cast<std::size_t>(std::ranges::count(sockets.output, '\n'));

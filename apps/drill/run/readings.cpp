@@ -8,12 +8,12 @@ namespace drill {
 
 Reading take_reading(const Rig& rig, Nanos time) {
   sleep_until(time);
-  Reading reading{Sample::of(rig.board), read_core_times(rig.stage.cores.gateway),
-                  read_core_times(rig.stage.cores.rig)};
-  for (const ProcessFacts& process : list_processes_in(*rig.network.host())) {
+  Reading reading{Sample::of(rig.board), read_core_times(rig.cores.gateway),
+                  read_core_times(rig.cores.rig)};
+  for (const ProcessFacts& process : list_processes_in(rig.network.hosts())) {
     reading.process_s += process.cpu_s;
   }
-  reading.disk_bytes = rig.watcher.disk().bytes_written;
+  for (const Host& host : rig.hosts) reading.disk_bytes += host.watcher.disk().bytes_written;
   reading.gateway_tcp = rig.network.gateway_counters();
   reading.terminal_tcp = rig.network.terminal_counters();
   return reading;

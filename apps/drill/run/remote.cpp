@@ -14,7 +14,7 @@ Json run_terminals(const Scenario& scenario, const Remote& remote) {
   const Nanos epoch = now() - now(CLOCK_REALTIME);
   const auto from_unix = [&](double seconds) { return epoch + from_seconds(seconds); };
   Terminals terminals(scenario, [&](Setting& setting) {
-    setting.gateway = remote.gateway;
+    setting.gateways = {remote.gateway};
     setting.reconnect = remote.reconnect;
     setting.source = [&](Flow flow) -> std::optional<holdfast::Address> {
       if (remote.sources.empty()) return {};
@@ -43,7 +43,7 @@ Json run_terminals(const Scenario& scenario, const Remote& remote) {
     announce(board, "the outage is due");
     if (remote.reconnect) board.may_connect = false;
     sleep_until(from_unix(back));
-    mark.back = now();
+    mark.note_return(0, now());
     board.may_connect = true;
     incidents.push_back({.began = mark.began, .ended = mark.back, .mark = &mark});
   }

@@ -1,37 +1,37 @@
 #pragma once
 
+#include <deque>
+#include <mutex>
+
 #include "judge/wire_judge.hpp"
 #include "link/delay_line.hpp"
-#include "run/conditions.hpp"
-#include "run/daemon.hpp"
-#include "run/gateway.hpp"
-#include "run/proxy.hpp"
+#include "run/first_error.hpp"
+#include "run/host.hpp"
 #include "terminals/terminals.hpp"
 
 namespace drill {
 
 // Everything that one run sets up, in the order in which it must be made.
 struct Rig {
-  Rig(const Scenario& plan, const System& system, const CorePlan& cores,
+  Rig(const Scenario& plan, const System& tested, CorePlan divided,
       const std::filesystem::path& directory);
 
-  // Brings a host whose link is down to the point where a gateway can start.
-  void boot();
-  void drop_table();
+  // Calls `work` for the first `count` hosts at once, and returns when all are done.
+  void on_hosts(std::uint32_t count, FirstError& error, const std::function<void(Host&)>& work);
 
   const Scenario& scenario;
+  const System& system;
+  CorePlan cores;
   Network network;
   Terminals terminals;  // Forks, so it comes before anything that has threads.
   Board& board;
-  Stage stage;
-  Watcher watcher;
   DelayLine line;
-  Conditions conditions;
+  Conditions links;
+  std::deque<Host> hosts;
   WireJudge judge;
   std::jthread upstream;
-  Daemon daemon;
-  Proxy proxy;
-  Gateway gateway;
+  std::mutex strikes_mutex;  // Different hosts may be in different faults at once.
+  int strikes_that_hold_dials = 0;
 };
 
 }  // namespace drill

@@ -18,25 +18,49 @@ namespace {
 // The readings at the end of the steady window must be over before the first fault strikes.
 constexpr double kReadingSeconds = 0.05;
 
-void add_mishaps(Json& result, Rig& rig, const std::deque<Incident>& incidents) {
+// A host's programs answer only to the faults that struck it.
+void add_mishaps(Json& result, Host& host, Nanos start, std::deque<Incident> incidents) {
   constexpr std::size_t kMostExamples = 5;
-  const Mishaps::Found found = rig.gateway.mishaps().found();
-  result["gateway_exits"] = std::ranges::count(found.exits, Exit::Of::gateway, &Exit::of);
-  result["worker_exits"] = std::ranges::count(found.exits, Exit::Of::worker, &Exit::of);
+  std::erase_if(incidents,
+                [&](const Incident& each) { return host.stage.host >= each.fault.hosts; });
+  const Mishaps::Found found = host.gateway.mishaps().found();
+  const auto count = [&](const char* key, Exit::Of of) {
+    result[key] = result.value(key, 0) + std::ranges::count(found.exits, of, &Exit::of);
+  };
+  count("gateway_exits", Exit::Of::gateway);
+  count("worker_exits", Exit::Of::worker);
   std::vector<Exit> exits = unexplained(found.exits, incidents);
   exits.resize(std::min(exits.size(), kMostExamples));
+  const auto complain = [&](std::string_view text) {
+    result["problems"].push_back(host.about(text));
+  };
   for (const Exit& exit : exits) {
-    result["problems"].push_back(fmt::format("{} at {:.1f} s, and no fault explains it",
-                                             exit.describe(),
-                                             to_seconds(exit.time - rig.board.start)));
+    complain(fmt::format("{} at {:.1f} s, and no fault explains it", exit.describe(),
+                         to_seconds(exit.time - start)));
   }
-  if (!found.damaged_records.empty()) result["problems"].push_back(found.damaged_records);
+  if (!found.damaged_records.empty()) complain(found.damaged_records);
   const bool restored = std::ranges::any_of(
       incidents, [](const Incident& each) { return each.fault.store == StoreOnReturn::old_copy; });
   if (found.lost_records.size() > (restored ? found.lacked_records : 0)) {
-    result["problems"].push_back(fmt::format("{} records are lost, more than a restore explains",
-                                             found.lost_records.size()));
+    complain(fmt::format("{} records are lost, more than a restore explains",
+                         found.lost_records.size()));
   }
+}
+
+// The logs are those of the first host that had a mishap, or else of the first of all.
+void add_hosts(Json& result, Rig& rig, const std::deque<Incident>& incidents) {
+  const Host* troubled = nullptr;
+  std::string gateway_logs;
+  for (Host& host : rig.hosts) {
+    const std::size_t problems = result["problems"].size();
+    add_mishaps(result, host, rig.board.start, incidents);
+    if (troubled == nullptr && result["problems"].size() > problems) troubled = &host;
+    gateway_logs += host.gateway.log().since(0);
+  }
+  add_workers(result, gateway_logs, rig.board.start);
+  const Host& shown = troubled != nullptr ? *troubled : rig.hosts.front();
+  result["hosts"] = rig.hosts.size();
+  result["logs"] = {{"gateway", shown.gateway.log().tail()}, {"daemon", shown.daemon.log().tail()}};
 }
 
 void add_bottleneck(Json& out, const DelayLine::NarrowLinks& links) {
@@ -52,16 +76,21 @@ void add_bottleneck(Json& out, const DelayLine::NarrowLinks& links) {
   }
 }
 
-void open_for_business(Rig& rig) {
-  rig.boot();
-  rig.gateway.start();
-  if (!rig.gateway.await(kServing)) {
-    throw std::runtime_error("the gateway did not start:\n" + rig.gateway.log().tail());
-  }
+void open_for_business(Rig& rig, FirstError& error) {
+  rig.on_hosts(rig.scenario.hosts, error, [](Host& host) {
+    host.boot();
+    host.gateway.start();
+    if (!host.gateway.await(kServing)) {
+      throw std::runtime_error(
+          host.about("the gateway did not start:\n" + host.gateway.log().tail()));
+    }
+  });
+  error.throw_if_any();
   try {
     rig.terminals.connect();
-  } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format("{}\n{}", error.what(), rig.gateway.log().tail()));
+  } catch (const std::runtime_error& failure) {
+    throw std::runtime_error(
+        fmt::format("{}\n{}", failure.what(), rig.hosts[0].gateway.log().tail()));
   }
 }
 
@@ -97,8 +126,8 @@ Json play(Rig& rig, Faults& faults, FirstError& error) {
                               {from.sample, to.sample},
                               faults.incidents(),
                               &rig.judge.findings()});
-  result["system"] = rig.stage.system.name;
-  add_cpu(result, rig.stage.cores, from, to);
+  result["system"] = rig.system.name;
+  add_cpu(result, rig.cores, from, to);
   add_disk(result, from, to);
   add_tcp(result, rig.network, from, to);
   result["rig"]["packets_dropped"] = rig.network.overflows();
@@ -106,10 +135,8 @@ Json play(Rig& rig, Faults& faults, FirstError& error) {
   for (std::size_t index = 0; index < scenario.classes.size(); ++index) {
     add_bottleneck(result["classes"][scenario.classes[index].name], rig.line.branches(index));
   }
-  add_mishaps(result, rig, faults.incidents());
+  add_hosts(result, rig, faults.incidents());
   add_growth(result, holdings);
-  add_workers(result, rig.gateway.log().since(0), board.start);
-  result["logs"] = {{"gateway", rig.gateway.log().tail()}, {"daemon", rig.daemon.log().tail()}};
   return result;
 }
 
@@ -121,8 +148,8 @@ Json run_scenario(const Scenario& scenario, const System& system,
       CorePlan::divide(usable_cores(), scenario.gateway.spare_cores, scenario.gateway.cores);
   pin_to(cores.rig);
   Rig rig(scenario, system, cores, directory);
-  open_for_business(rig);
   FirstError error;
+  open_for_business(rig, error);
   Faults faults(rig, error);
   try {
     return play(rig, faults, error);

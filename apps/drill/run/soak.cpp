@@ -22,17 +22,19 @@ std::int64_t bytes_under(const std::filesystem::path& directory) {
 
 std::optional<Holdings> read_holdings(const Rig& rig) {
   Holdings holdings;
-  for (const ProcessFacts& process : list_processes_in(*rig.network.host())) {
+  for (const ProcessFacts& process : list_processes_in(rig.network.hosts())) {
     holdings.memory_bytes += process.memory_bytes;
     holdings.descriptors += count_descriptors(process.pid);
   }
-  if (!rig.stage.system.daemon.empty()) {
-    const std::optional<SessionCounts> counts = rig.daemon.status();
-    if (!counts) return {};
-    holdings.table_entries = counts->live + counts->held;
+  for (const Host& host : rig.hosts) {
+    if (!rig.system.daemon.empty()) {
+      const std::optional<SessionCounts> counts = host.daemon.status();
+      if (!counts) return {};
+      holdings.table_entries += counts->live + counts->held;
+    }
+    holdings.disk_bytes +=
+        bytes_under(host.gateway.store()) + bytes_under(host.stage.directory / "state");
   }
-  holdings.disk_bytes =
-      bytes_under(rig.gateway.store()) + bytes_under(rig.stage.directory / "state");
   return holdings;
 }
 

@@ -11,14 +11,16 @@
 
 namespace drill {
 
-// What the programs on the gateway host have in common.
+// What the programs on one gateway host have in common.
 struct Stage {
   const Scenario& scenario;
   const System& system;
   Network& network;
   CorePlan cores;
   std::filesystem::path directory;
+  std::uint32_t host = 0;
 
+  [[nodiscard]] std::shared_ptr<const Namespace> space() const { return network.host(host); }
   // Stands for /run/holdfast, where the version records lie beside the socket.
   [[nodiscard]] std::filesystem::path runtime() const { return directory / "run"; }
   // A tmpfs, as /run is. On a disk, each write to a clean page of the records would wait for it.
@@ -34,8 +36,8 @@ struct Stage {
 
   // Runs on the gateway host and its cores.
   [[nodiscard]] std::unique_ptr<ProcessGroup> launch(Command command, int output_fd) const {
-    const auto host = network.host();
-    command.where = host.get();
+    const auto where = space();
+    command.where = where.get();
     command.cores = cores.working;
     command.environment.push_back(socket_variable());
     return std::make_unique<ProcessGroup>(command, output_fd);

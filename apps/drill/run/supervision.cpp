@@ -16,16 +16,20 @@ void Supervision::finish() {
   look();
 }
 
-// A program whose turn is taken is in a fault's hands.
 void Supervision::look() {
-  Gateway& gateway = rig_.gateway;
+  for (Host& host : rig_.hosts) look_at(host);
+}
+
+// A program whose turn is taken is in a fault's hands.
+void Supervision::look_at(Host& host) {
+  Gateway& gateway = host.gateway;
   gateway.mishaps().read_log();
-  if (const std::unique_lock turn(rig_.daemon.turn(), std::try_to_lock); turn) {
-    rig_.daemon.throw_if_dead();
+  if (const std::unique_lock turn(host.daemon.turn(), std::try_to_lock); turn) {
+    host.daemon.throw_if_dead();
   }
   const std::unique_lock turn(gateway.turn(), std::try_to_lock);
   if (!turn || gateway.process() == nullptr || !gateway.process()->leader_exited()) return;
-  announce(rig_.board, "the gateway exited by itself, and is started again");
+  announce(rig_.board, host.about("the gateway exited by itself, and is started again"));
   gateway.start_again();
 }
 

@@ -18,6 +18,7 @@ class Supervision {
 
  private:
   void look();
+  void look_at(Host& host);
 
   Rig& rig_;
   FirstError& error_;

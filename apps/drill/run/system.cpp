@@ -13,6 +13,7 @@ System System::named(const std::string& name, const std::filesystem::path& bin,
     return {.name = name, .bin = bin, .daemon = program("holdfast"), .gateway = program(gateway)};
   }
   System rival{.name = name, .bin = bin, .proxied = name == "proxy", .terminals_reconnect = true};
+  if (scenario.hosts > 1) throw std::runtime_error(name + " cannot run on several hosts");
   if (scenario.application && name != "plain") {
     throw std::runtime_error(name + " cannot run a scenario that has an [application]");
   }

@@ -15,6 +15,7 @@
 namespace drill {
 
 inline constexpr std::size_t kMaxClasses = 32;
+inline constexpr std::uint32_t kMaxHosts = 64;
 inline constexpr std::size_t kMaxFaults = 1024;
 
 using Sysctls = std::map<std::string, std::string>;
@@ -135,7 +136,9 @@ inline constexpr auto kMishapNames =
 struct Fault {
   FaultKind kind = FaultKind::kill;
   double at_s = 0;
-  double for_s = 0;  // The outage, or how long the condition lasts.
+  double for_s = 0;                 // The outage, or how long the condition lasts.
+  std::uint32_t hosts = kMaxHosts;  // It strikes those with a lower index.
+  double spread_s = 0;              // From the first host's return to the last one's.
   bool returns = true;
   KillSignal signal = KillSignal::kill;
   StoreOnReturn store = StoreOnReturn::kept;
@@ -161,6 +164,10 @@ struct Fault {
 
   [[nodiscard]] bool strikes(const TrafficClass& traffic) const {
     return classes.empty() || std::ranges::count(classes, traffic.name) != 0;
+  }
+  [[nodiscard]] double longest_s() const { return for_s + spread_s; }
+  [[nodiscard]] bool harms_links() const {
+    return kind == FaultKind::link || kind == FaultKind::blackout;
   }
   [[nodiscard]] bool stalls_disk() const {
     return kind >= FaultKind::disk_slow && kind <= FaultKind::disk_full;
@@ -219,6 +226,7 @@ struct Scenario {
   double drain_s = 30;
   double last_requests_per_s = 50'000;
   bool resets_expected = false;
+  std::uint32_t hosts = 1;
   std::uint32_t addresses = 0;  // Unless it is zero, all classes share so many, as behind a NAT.
   GatewaySettings gateway;
   std::optional<Application> application;
@@ -229,6 +237,12 @@ struct Scenario {
   Soak soak;
 
   [[nodiscard]] std::uint64_t sessions() const;
+  // The sessions of all classes are dealt to the hosts in turn.
+  [[nodiscard]] std::uint32_t host_of(std::size_t class_index, std::uint32_t rank) const;
+  [[nodiscard]] std::uint32_t sessions_at(std::uint32_t host, std::size_t class_index) const;
+  [[nodiscard]] std::uint32_t hosts_struck_by(const Fault& fault) const {
+    return std::min(hosts, fault.hosts);
+  }
   [[nodiscard]] bool relays() const { return application && application->relays; }
 };
 
@@ -237,6 +251,14 @@ Scenario load_scenario(const std::filesystem::path& file);
 
 // Marks the faults that lose table and gateway together, alone or with another of these.
 void note_table_losses(std::vector<Fault>& faults);
+
+// One host's part in a fault. Its share of the spread lengthens its outage, or is a delay if the
+// fault has no outage.
+struct HostsPart {
+  Fault fault;
+  double delay_s = 0;
+};
+HostsPart part_of(std::uint32_t host, const Fault& fault, const Scenario& scenario);
 
 // Multiplies each class's count, keeping one session at least, the number of workers, and each
 // bottleneck's rates and queue.

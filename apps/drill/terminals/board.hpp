@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <span>
@@ -64,6 +65,7 @@ struct Loss {
   Nanos time = 0;
   Nanos owed_since = 0;  // When its oldest unanswered request fell due, if it had one.
   Nanos last_progress = 0;
+  std::uint32_t host = 0;
 };
 
 // The longest wait for a reply that is allowed once the gateway is back.
@@ -74,6 +76,7 @@ struct Wait {
   Flow flow;
   Nanos began = 0;
   Nanos ended = 0;
+  std::uint32_t host = 0;
 };
 
 template <typename Entry>
@@ -105,6 +108,8 @@ struct alignas(64) ClassTally {
   Counter open;
   Counter waiting;  // For longer than a healthy gateway takes.
   Counter finished;
+  std::array<Counter, kMaxHosts> open_at;
+  std::array<Counter, kMaxHosts> finished_at;
   Counter last_answers;
   Counter last_reset_at;
   std::array<Examples, kEndingNames.size()> endings;
@@ -121,7 +126,8 @@ struct alignas(64) ClassTally {
 // Stalls count towards a fault for this long after the gateway is back.
 inline constexpr Nanos kStallWindow = 5 * kSecond;
 
-// One interruption of the gateway, and what each class made of it.
+// One interruption of the gateways, and what each class's and each host's terminals made of it. A
+// terminal's times run from its own host's return.
 struct Mark {
   struct Result {
     Counter waiting;         // Sessions that were owed a reply when the gateway came back.
@@ -131,9 +137,25 @@ struct Mark {
     Histogram backlog;       // Until it had the replies to all that was due at the return.
     Histogram first_reply;   // The wait for it, on each new connection.
   };
+  std::atomic<std::uint32_t> struck;  // So many hosts, from the first.
   std::atomic<Nanos> began;
-  std::atomic<Nanos> back;  // Zero until then.
+  std::atomic<Nanos> back;  // The first host's return, and zero until then.
+  std::array<std::atomic<Nanos>, kMaxHosts> back_at;
   std::array<Result, kMaxClasses> classes;
+  std::array<Result, kMaxHosts> hosts;  // Only if there are several.
+  Histogram others_latency;  // At the hosts that were spared, just after the first return.
+
+  void note_return(std::uint32_t host, Nanos time) {
+    back_at.at(host) = time;
+    Nanos none = 0;
+    back.compare_exchange_strong(none, time);
+  }
+
+  [[nodiscard]] Nanos last_back() const {
+    Nanos last = back;
+    for (const Nanos time : back_at) last = std::max(last, time);
+    return last;
+  }
 };
 
 // What the drill and its terminal processes share. Times are zero until they are known.
@@ -177,8 +199,9 @@ struct Board {
     return time >= steady_from && time < steady_until;
   }
 
-  Mark& begin_mark(Nanos time) {
+  Mark& begin_mark(Nanos time, std::uint32_t struck = 1) {
     Mark& mark = marks.at(mark_count++);
+    mark.struck = struck;
     mark.began = time;
     return mark;
   }

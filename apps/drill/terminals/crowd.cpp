@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <queue>
 
 #include "base/check.hpp"
@@ -28,7 +29,8 @@ std::deque<Session> make_sessions(const Setting& setting, Share share) {
   std::deque<Session> sessions;
   for (std::uint32_t rank = share.part; rank < traffic.count; rank += share.parts) {
     const std::uint64_t stream = (setting.class_index + std::uint64_t{1}) << 32 | rank;
-    sessions.emplace_back(setting, traffic.rate * traffic.count * weight(rank) / total,
+    sessions.emplace_back(setting, setting.scenario.host_of(setting.class_index, rank),
+                          traffic.rate * traffic.count * weight(rank) / total,
                           Random(setting.scenario.seed, stream));
   }
   return sessions;
@@ -44,10 +46,15 @@ class Crowd {
         sessions_(make_sessions(setting, share)),
         opening_gap_(from_seconds(setting.scenario.opening_s) /
                      std::max<Nanos>(std::ssize(sessions_), 1)),
-        stopwatch_(setting, sessions_),
         wakes_(sessions_.size(), kNever),
         epoll_(check(epoll_create1(EPOLL_CLOEXEC), "make an epoll set")) {
-    for (std::size_t index = 0; index < sessions_.size(); ++index) to_connect_.push_back(index);
+    for (std::uint32_t host = 0; host < setting.scenario.hosts; ++host) {
+      stopwatches_.emplace_back(setting, host);
+    }
+    for (std::size_t index = 0; index < sessions_.size(); ++index) {
+      timed_as_.push_back(stopwatches_[sessions_[index].host()].add(sessions_[index]));
+      to_connect_.push_back(index);
+    }
   }
 
   void run() {
@@ -57,11 +64,11 @@ class Crowd {
       handle_events();
       fire_timers();
       if (const Nanos time = now(); time >= next_tick_) {
-        stopwatch_.tick(time);
+        for (Stopwatch& stopwatch : stopwatches_) stopwatch.tick(time);
         next_tick_ = time + kTick;
       }
     }
-    stopwatch_.close(now());
+    for (Stopwatch& stopwatch : stopwatches_) stopwatch.close(now());
     for (Session& session : sessions_) session.abandon();
   }
 
@@ -78,12 +85,12 @@ class Crowd {
     }
     if (!stopped_ && board_.stop != 0) {
       stopped_ = true;
-      stopwatch_.end_traffic(now());
+      for (Stopwatch& stopwatch : stopwatches_) stopwatch.end_traffic(now());
       for (std::size_t index = 0; index < sessions_.size(); ++index) {
         const Nanos due =
             board_.stop + farewell_ / std::ssize(sessions_) * static_cast<Nanos>(index);
         sessions_[index].finish(due);
-        stopwatch_.update(index);
+        update_stopwatch(index);
         wake_at(index, due);
       }
     }
@@ -146,7 +153,7 @@ class Crowd {
     Session& session = sessions_[index];
     const Session::State before = session.state();
     wake_at(index, session.advance(now()));
-    stopwatch_.update(index);
+    update_stopwatch(index);
     if (session.state() == before) return;
     if (before == Session::State::connecting) {
       --connecting_;
@@ -155,6 +162,10 @@ class Crowd {
       }
     }
     if (session.state() == Session::State::unconnected) to_connect_.push_back(index);
+  }
+
+  void update_stopwatch(std::size_t index) {
+    stopwatches_[sessions_[index].host()].update(timed_as_[index]);
   }
 
   void wake_at(std::size_t index, Nanos time) {
@@ -168,7 +179,8 @@ class Crowd {
   Nanos farewell_;  // The last requests are spread over this long.
   std::deque<Session> sessions_;
   Nanos opening_gap_;  // Sessions that open together send their keep-alives together.
-  Stopwatch stopwatch_;
+  std::deque<Stopwatch> stopwatches_;  // By host.
+  std::vector<std::size_t> timed_as_;  // Each session's index in its stopwatch.
   std::vector<Nanos> wakes_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   std::deque<std::size_t> to_connect_;

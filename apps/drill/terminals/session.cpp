@@ -22,38 +22,14 @@ constexpr double kLongestGapSeconds = 1e8;
 
 }  // namespace
 
-Nanos Setting::pause_end(Nanos time) const {
-  if (traffic.read_pause_for_s == 0 || board.start == 0) return 0;
-  const Nanos from = board.start + from_seconds(traffic.read_pause_at_s);
-  const Nanos until = from + from_seconds(traffic.read_pause_for_s);
-  return time >= from && time < until ? until : 0;
-}
-
-// What a request waits after the first fault is that fault's doing, and in its figures.
-void Setting::time_requests(Nanos due, Nanos answered, std::uint32_t count) const {
-  if (!board.is_steady(due)) return;
-  Nanos until = answered == kNever ? now() : answered;
-  if (const Nanos fault = board.first_fault; fault != 0) until = std::min(until, fault);
-  tally().latency.add(until - due, count);
-  if (until != answered) tally().cut_short += count;
-}
-
-void Setting::time_first_reply(Nanos since, Nanos answered) const {
-  if (board.mark_count == 0) return;
-  Mark& mark = board.marks.at(board.mark_count - 1);
-  const Nanos back = mark.back;
-  if (back == 0 || answered < back || since > back + kStallWindow) return;
-  mark.classes.at(class_index).first_reply.add(answered - std::max(since, back));
-}
-
-Session::Session(const Setting& setting, double rate, Random random)
-    : setting_(setting), rate_(rate), random_(random) {}
+Session::Session(const Setting& setting, std::uint32_t host, double rate, Random random)
+    : setting_(setting), host_(host), rate_(rate), random_(random) {}
 
 void Session::connect() {
   const auto number = static_cast<std::uint32_t>(setting_.tally().connections++);
   flow_ = setting_.flows.open(setting_.class_index, number);
   source_ = setting_.source(flow_);
-  socket_ = start_connecting(setting_.gateway, source_, setting_.traffic.tcp);
+  socket_ = start_connecting(setting_.gateways.at(host_), source_, setting_.traffic.tcp);
   state_ = State::connecting;
   connect_began_ = now();
   if (first_try_ == 0 && setting_.board.start != 0) first_try_ = connect_began_;
@@ -102,7 +78,7 @@ void Session::abandon() {
   for (const Request& request : requests_.all()) setting_.time_requests(request.due, kNever);
   if (state_ == State::finished) return;
   if (first_try_ != 0 && oldest_due() < now()) {
-    setting_.time_first_reply(std::max(first_try_, oldest_due()), now());
+    setting_.time_first_reply(host_, std::max(first_try_, oldest_due()), now());
   }
   const bool established = state_ == State::open || state_ == State::closing;
   end(established ? Ending::hanging : Ending::unconnected,
@@ -167,6 +143,7 @@ void Session::opened() {
   // A session cannot stall before it exists. One that replaces a lost session inherits its wait.
   if (!std::exchange(interrupted_, false)) last_progress_ = time;
   ++setting_.tally().open;
+  ++setting_.tally().open_at.at(host_);
 }
 
 Nanos Session::read_some(Nanos time) {
@@ -246,8 +223,9 @@ void Session::answered(Nanos time) {
   tally.bytes_in += static_cast<std::int64_t>(request.length());
   if (request.last) ++tally.last_answers;
   setting_.time_requests(request.due, time);
+  setting_.time_bystander(host_, request.due, time);
   if (const Nanos dialled = std::exchange(first_try_, 0); dialled != 0) {
-    setting_.time_first_reply(std::max(dialled, request.due), time);
+    setting_.time_first_reply(host_, std::max(dialled, request.due), time);
   }
   last_progress_ = time;
   requests_.pop();
@@ -314,7 +292,8 @@ Loss Session::as_loss(Ending how) const {
           .opened = connect_began_,
           .time = hung_up_at_ != 0 ? hung_up_at_ : now(),
           .owed_since = requests_.empty() ? 0 : requests_.oldest().due,
-          .last_progress = last_progress_};
+          .last_progress = last_progress_,
+          .host = host_};
 }
 
 void Session::end(Ending how, std::string_view detail) {
@@ -332,7 +311,10 @@ void Session::end(Ending how, std::string_view detail) {
         as_loss(in_handshake() ? Ending::handshake_reset : Ending::reset));
   }
   last_ending_ = how;
-  if (state_ == State::open || state_ == State::closing) --tally.open;
+  if (state_ == State::open || state_ == State::closing) {
+    --tally.open;
+    --tally.open_at.at(host_);
+  }
   socket_.reset();
   readable_ = false;
   interrupted_ = how != Ending::closed;
@@ -340,8 +322,10 @@ void Session::end(Ending how, std::string_view detail) {
   const bool again = has_more && (how == Ending::closed || how == Ending::handshake_reset ||
                                   how == Ending::left || setting_.reconnect);
   state_ = again ? State::unconnected : State::finished;
-  if (!again) ++tally.finished;
-  if (!again && interrupted_) lost_at_ = now();
+  if (again) return;
+  ++tally.finished_at.at(host_);
+  ++tally.finished;
+  if (interrupted_) lost_at_ = now();
 }
 
 Nanos Session::oldest_due() const {

@@ -1,42 +1,15 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string_view>
 
 #include "holdfast/address.hpp"
 #include "holdfast/unique_fd.hpp"
-#include "rig/flows.hpp"
-#include "terminals/board.hpp"
 #include "terminals/requests.hpp"
+#include "terminals/setting.hpp"
 #include "terminals/tls_client.hpp"
 
 namespace drill {
-
-// What the sessions of one terminal process have in common.
-struct Setting {
-  const Scenario& scenario;
-  const TrafficClass& traffic;
-  std::uint32_t class_index = 0;
-  Board& board;
-  holdfast::Address gateway;
-  std::function<std::optional<holdfast::Address>(Flow)> source;
-  Flows flows;
-  bool reconnect = false;  // After a loss, as terminals must without the shim.
-
-  [[nodiscard]] ClassTally& tally() const { return board.classes.at(class_index); }
-  [[nodiscard]] bool reading_paused(Nanos time) const { return time < pause_end(time); }
-  [[nodiscard]] Application application() const {
-    return scenario.application.value_or(Application{});
-  }
-  // The end of the pause in reading that covers `time`, or zero.
-  [[nodiscard]] Nanos pause_end(Nanos time) const;
-  // Counts requests towards the latency, if they fell due in the steady window. `answered` is
-  // kNever if they never were.
-  void time_requests(Nanos due, Nanos answered, std::uint32_t count = 1) const;
-  // Counts a new connection's wait for its first reply towards the latest fault, if that is recent.
-  void time_first_reply(Nanos since, Nanos answered) const;
-};
 
 // One terminal. Its requests fall due on a schedule that no reply moves. Those that the pipeline
 // has no room for exist only as the schedule's position, so an outage costs no memory.
@@ -44,7 +17,7 @@ class Session {
  public:
   enum class State : std::uint8_t { unconnected, connecting, open, closing, finished };
 
-  Session(const Setting& setting, double rate, Random random);
+  Session(const Setting& setting, std::uint32_t host, double rate, Random random);
 
   void connect();
   void start(Nanos time);
@@ -59,6 +32,7 @@ class Session {
   [[nodiscard]] Nanos leaves_at() const;
 
   [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] std::uint32_t host() const { return host_; }
   [[nodiscard]] Flow flow() const { return flow_; }
   [[nodiscard]] int fd() const { return socket_.get(); }
   // When the oldest unanswered request fell, or will fall, due. kNever while the terminal is
@@ -104,6 +78,7 @@ class Session {
   [[nodiscard]] bool in_handshake() const;
 
   const Setting& setting_;
+  std::uint32_t host_;
   double rate_;
   Random random_;
   holdfast::UniqueFd socket_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <list>
 #include <unordered_map>
 #include <vector>
@@ -9,10 +8,13 @@
 
 namespace drill {
 
-// Times one process's sessions through each Mark on the board.
+// Times one process's sessions at one host through each Mark on the board.
 class Stopwatch {
  public:
-  Stopwatch(const Setting& setting, const std::deque<Session>& sessions);
+  Stopwatch(const Setting& setting, std::uint32_t host);
+
+  // Returns the index by which update() knows it. Call it before anything else.
+  std::size_t add(const Session& session);
 
   // Call after anything that may have changed the session.
   void update(std::size_t index);
@@ -44,7 +46,9 @@ class Stopwatch {
     std::unordered_map<std::size_t, Behind> behind;
   };
 
-  [[nodiscard]] Mark::Result& result(const Lap& lap) const;
+  [[nodiscard]] Nanos back(const Lap& lap) const { return lap.mark.back_at.at(host_); }
+  void record(const Lap& lap, Histogram Mark::Result::* times, Nanos time) const;
+  void count(const Lap& lap, std::int64_t waiting) const;
   void progressed(Lap& lap, std::size_t index, Nanos time);
   void catch_up(Lap& lap, std::size_t index, Nanos time);
   void stop_following(Lap& lap, Nanos time);
@@ -54,7 +58,8 @@ class Stopwatch {
   void count_waiting(Nanos time);
 
   const Setting& setting_;
-  const std::deque<Session>& sessions_;
+  std::uint32_t host_;
+  std::vector<const Session*> sessions_;
   std::vector<Nanos> waiting_since_;  // Apart from the sessions, so that a scan is quick.
   std::list<Lap> laps_;
   std::size_t marks_seen_ = 0;
