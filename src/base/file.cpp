@@ -82,7 +82,13 @@ void write_at(int file, std::string_view bytes, std::uint64_t offset) {
   }
 }
 
-void drop_cached_pages(int file) { posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED); }
+// The kernel keeps a folio that begins ahead of the range. None is larger than what one page table
+// maps, and each is aligned to its size.
+void drop_cached_pages(int file, std::uint64_t from) {
+  const auto page = static_cast<std::uint64_t>(getpagesize());
+  const std::uint64_t largest_folio = page * (page / sizeof(std::uint64_t));
+  posix_fadvise(file, static_cast<off_t>(from - (from % largest_folio)), 0, POSIX_FADV_DONTNEED);
+}
 
 void sync_data(int file, std::string_view name) {
   if (fdatasync(file) == 0) return;

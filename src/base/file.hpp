@@ -31,7 +31,8 @@ std::string read_file(int directory, const std::string& name);
 void write_at(int file, std::string_view bytes, std::uint64_t offset);
 // Pages whose write has failed stay in the cache as if the disk had them. On ext4, even a later
 // write through such a page is synced without error, and reads as zeros after a reboot.
-void drop_cached_pages(int file);
+// Those before `from` may stay.
+void drop_cached_pages(int file, std::uint64_t from = 0);
 // fdatasync(), which drops the file's cached pages if it fails.
 void sync_data(int file, std::string_view name);
 // For a file that will be mapped, while it is still empty. Where files are copied on write, each

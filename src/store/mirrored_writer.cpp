@@ -259,8 +259,8 @@ void MirroredWriter::note_sync(const BatchHeader& header) const {
   }
 }
 
-void MirroredWriter::drop_cached_pages(unsigned file) const {
-  for (const Side* side : working_) holdfast::drop_cached_pages(side->writer->fd(file));
+void MirroredWriter::drop_cached_pages(unsigned file, std::uint64_t from) const {
+  for (const Side* side : working_) holdfast::drop_cached_pages(side->writer->fd(file), from);
 }
 
 bool MirroredWriter::disk_full() const {

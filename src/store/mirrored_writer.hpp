@@ -54,7 +54,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   // Whether each copy's last writer was seen to sync that batch.
   [[nodiscard]] bool has_noted(const BatchHeader& header) const;
   void note_sync(const BatchHeader& header) const;
-  void drop_cached_pages(unsigned file) const;
+  void drop_cached_pages(unsigned file, std::uint64_t from) const;
 
   // Readable when poll() may have news.
   [[nodiscard]] int event_fd() const { return event_.get(); }

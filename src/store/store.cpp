@@ -85,7 +85,8 @@ void Store::continue_from(Recovered& found) {
   // The page cache may show a batch that never reached the disk: its writer was killed ahead of
   // the sync, or the sync failed and left the pages clean. Only writing it again settles both.
   const phases::Spell on_disk(phases::Activity::disk);
-  if (!noted) writer_.drop_cached_pages(job_->log);
+  // That sync also carried the eraser's zeros, further on. All before the batch had been synced.
+  if (!noted) writer_.drop_cached_pages(job_->log, job_->offset);
   job_->needed_lengths.fill(UINT64_MAX);
   writer_.start(job_);
   while (!poll_job()) {

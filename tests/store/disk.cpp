@@ -168,7 +168,11 @@ WRAP(int, fsync, int fd) {
 }
 
 WRAP(int, posix_fadvise, int fd, off_t offset, off_t length, int advice) {
-  if (advice == POSIX_FADV_DONTNEED) note("drop", name_of(fd));
+  if (advice == POSIX_FADV_DONTNEED) {
+    note("drop", name_of(fd));
+    disk.dropped_from = offset;
+    disk.dropped_length = length;
+  }
   return real_posix_fadvise(fd, offset, length, advice);
 }
 

@@ -43,6 +43,8 @@ struct Disk {
   static std::vector<std::string> calls();
 
   std::atomic<int> loops_reads = 0;  // By the first thread, where the faults are confined.
+  std::atomic<std::uint64_t> dropped_from = 0;  // The last dropping of cached pages had this range.
+  std::atomic<std::uint64_t> dropped_length = 0;
   std::atomic<int> batch_writes = 0;
   std::atomic<int> syncs = 0;
   std::atomic<std::uint64_t> written = 0;

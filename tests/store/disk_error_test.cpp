@@ -96,6 +96,25 @@ TEST_F(DiskError, ABatchOfUnknownFateIsNotRewrittenThroughItsOldPages) {
               Contains("sync " + log));
 }
 
+// The eraser's zeros beyond the batch were in the same sync, and a folio may begin ahead of it.
+TEST_F(DiskError, OnlyTheFoliosAheadOfABatchOfUnknownFateStayCached) {
+  const std::uint64_t largest_folio = std::uint64_t{1} * getpagesize() * getpagesize() / 8;
+  limits.log_bytes = 32 << 20;
+  open();
+  for (int batch = 0; batch < 50; ++batch) {
+    SavedSession& session = change(77);
+    session.input.drop_before(session.input.end());
+    session.input.append(std::string(100'000, 'i'));
+    commit();
+  }
+  close_before_sync();
+  disk.dropped_from = disk.dropped_length = 1;
+  open();
+  ASSERT_GT(found.last->offset, 4 << 20);
+  EXPECT_EQ(disk.dropped_from, found.last->offset / largest_folio * largest_folio);
+  EXPECT_EQ(disk.dropped_length, 0);  // To the end of the file.
+}
+
 TEST_F(DiskError, AKillDuringASyncOfThePiecesHasTheirPagesDropped) {
   Files killed;
   disk.reset();
