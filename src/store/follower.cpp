@@ -50,6 +50,11 @@ void Follower::catch_up(int directory) try {
   restart();
 }
 
+// A writer may overwrite a batch while it is read. Without one, the replay finds any damage.
+bool Follower::is_as_written(const FoundBatch& batch) const {
+  return writer_has_ended_ || batch.whole();
+}
+
 bool Follower::read_from_start(const Logs& logs, std::uint64_t synced) {
   const std::array heads{header_at(logs[0], 0), header_at(logs[1], 0)};
   std::vector<FoundBatch> firsts = find_batches(store_id_, {heads[0], heads[1]}, cipher_);
@@ -57,7 +62,7 @@ bool Follower::read_from_start(const Logs& logs, std::uint64_t synced) {
   for (; !firsts.empty(); firsts.pop_back()) {
     restart();
     read_batch(logs, firsts.back());
-    if (batches_.back().whole() && read_until(logs, synced) &&
+    if (is_as_written(batches_.back()) && read_until(logs, synced) &&
         batches_.back().header.replay_from >= batches_.front().header.sequence) {
       return true;
     }
@@ -69,7 +74,7 @@ bool Follower::read_until(const Logs& logs, std::uint64_t synced) {
   while (sequence() < synced) {
     const std::uint32_t predecessor = batches_.back().header.checksum;
     if (!read_next(logs) || batches_.back().header.predecessor != predecessor ||
-        !batches_.back().whole()) {
+        !is_as_written(batches_.back())) {
       return false;
     }
   }
@@ -99,6 +104,7 @@ void Follower::read_batch(const Logs& logs, FoundBatch batch) {
 
 std::optional<Recovered> Follower::finish(int directory, const Evidence& evidence) {
   if (evidence.store_id != store_id_) return std::nullopt;
+  writer_has_ended_ = true;
   catch_up(directory);
   if (batches_.empty()) return std::nullopt;
   const Logs logs = open_logs(directory);

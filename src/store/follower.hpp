@@ -35,6 +35,7 @@ class Follower {
   using Logs = std::array<UniqueFd, 2>;
 
   void restart();
+  [[nodiscard]] bool is_as_written(const FoundBatch& batch) const;
   bool read_until(const Logs& logs, std::uint64_t synced);
   bool read_from_start(const Logs& logs, std::uint64_t synced);
   bool read_next(const Logs& logs);
@@ -46,6 +47,7 @@ class Follower {
   std::vector<FoundBatch> batches_;     // In a row, from where the last one's replay begins.
   std::deque<std::string> bytes_;       // Of each of those.
   std::optional<Recovery> recovery_;
+  bool writer_has_ended_ = false;
 };
 
 }  // namespace holdfast::store
