@@ -13,12 +13,6 @@ std::array<UniqueFd, 2> open_logs(int directory) {
   return {open_if_present(directory, kFileNames[0]), open_if_present(directory, kFileNames[1])};
 }
 
-std::string header_at(const UniqueFd& log, std::uint64_t offset) {
-  std::string bytes;
-  if (log) try_to_read(log.get(), {offset, offset + sizeof(BatchHeader)}, bytes);
-  return bytes;
-}
-
 }  // namespace
 
 Follower::Follower(std::uint64_t store_id, const Keys& keys)
@@ -56,7 +50,7 @@ bool Follower::is_as_written(const FoundBatch& batch) const {
 }
 
 bool Follower::read_from_start(const Logs& logs, std::uint64_t synced) {
-  const std::array heads{header_at(logs[0], 0), header_at(logs[1], 0)};
+  const std::array heads{header_at(logs, 0, 0), header_at(logs, 1, 0)};
   std::vector<FoundBatch> firsts = find_batches(store_id_, {heads[0], heads[1]}, cipher_);
   // The older log is needed only while the newer one's checkpoint is incomplete.
   for (; !firsts.empty(); firsts.pop_back()) {
@@ -85,7 +79,7 @@ bool Follower::read_until(const Logs& logs, std::uint64_t synced) {
 bool Follower::read_next(const Logs& logs) {
   const FoundBatch last = batches_.back();
   for (const auto& [log, offset] : PlacedBatch{last.header, last.log, last.offset}.next_places()) {
-    const std::string head = header_at(logs[log], offset);
+    const std::string head = header_at(logs, log, offset);
     // Beside the last batch, so that a clear batch cannot pass for an encrypted one's successor.
     const auto found = find_batches(store_id_, {bytes_of(last.header), head}, cipher_);
     if (found.size() != 2 || found[1].header.sequence != last.header.sequence + 1) continue;
@@ -95,24 +89,54 @@ bool Follower::read_next(const Logs& logs) {
   return false;
 }
 
+std::string Follower::header_at(const Logs& logs, unsigned log, std::uint64_t offset) {
+  const Range range{offset, offset + sizeof(BatchHeader)};
+  if (std::optional<Mapping>& mapping = mapped_[log]) return std::string(mapping->read(range));
+  std::string bytes;
+  if (logs[log]) try_to_read(logs[log].get(), range, bytes);
+  return bytes;
+}
+
 void Follower::read_batch(const Logs& logs, FoundBatch batch) {
-  try_to_read(logs[batch.log].get(), {batch.offset, batch.offset + batch.header.length()},
-              bytes_.emplace_back());
-  batch.bytes = bytes_.back();
+  const Range range{batch.offset, batch.offset + batch.header.length()};
+  std::string& copy = bytes_.emplace_back();
+  if (std::optional<Mapping>& mapping = mapped_[batch.log]) {
+    batch.bytes = mapping->read(range);
+  } else {
+    try_to_read(logs[batch.log].get(), range, copy);
+    batch.bytes = copy;
+  }
   batches_.push_back(batch);
+}
+
+std::optional<Recovered> Follower::read_to_end(int directory, const Logs& logs,
+                                               const Evidence& evidence) {
+  try {
+    for (const unsigned log : {0, 1}) {
+      if (logs[log]) mapped_[log].emplace(logs[log].get(), kFileNames[log], Mapping::ForReading());
+    }
+    catch_up(directory);
+    if (batches_.empty()) return std::nullopt;
+    const FoundBatch& last = batches_.back();
+    if (header_at(logs, last.log, last.offset) != bytes_of(last.header)) return std::nullopt;
+    while (read_next(logs)) {
+    }
+  } catch (const std::system_error&) {
+    return std::nullopt;  // An ordinary recovery tells a bad block from a failing disk.
+  }
+  return recovery_->finish(batches_, evidence);
 }
 
 std::optional<Recovered> Follower::finish(int directory, const Evidence& evidence) {
   if (evidence.store_id != store_id_) return std::nullopt;
   writer_has_ended_ = true;
-  catch_up(directory);
-  if (batches_.empty()) return std::nullopt;
-  const Logs logs = open_logs(directory);
-  const FoundBatch& last = batches_.back();
-  if (header_at(logs[last.log], last.offset) != bytes_of(last.header)) return std::nullopt;
-  while (read_next(logs)) {
+  std::optional<Recovered> found = read_to_end(directory, open_logs(directory), evidence);
+  for (std::optional<Mapping>& mapping : mapped_) {
+    // Bytes may have turned to zeros after they were checked.
+    if (mapping && mapping->is_lost()) found.reset();
+    mapping.reset();  // Pages that are mapped cannot be dropped from the cache.
   }
-  return recovery_->finish(batches_, evidence);
+  return found;
 }
 
 }  // namespace holdfast::store

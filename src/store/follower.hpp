@@ -1,11 +1,13 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "store/mapping.hpp"
 #include "store/recovery.hpp"
 
 namespace holdfast::store {
@@ -40,14 +42,17 @@ class Follower {
   bool read_from_start(const Logs& logs, std::uint64_t synced);
   bool read_next(const Logs& logs);
   void read_batch(const Logs& logs, FoundBatch batch);
+  [[nodiscard]] std::string header_at(const Logs& logs, unsigned log, std::uint64_t offset);
+  std::optional<Recovered> read_to_end(int directory, const Logs& logs, const Evidence& evidence);
 
   std::uint64_t store_id_;
   Cipher cipher_;
   std::optional<std::uint32_t> noted_;  // The checksum of the last note that it has acted on.
   std::vector<FoundBatch> batches_;     // In a row, from where the last one's replay begins.
-  std::deque<std::string> bytes_;       // Of each of those.
+  std::deque<std::string> bytes_;       // Of each of those, unless it is mapped.
   std::optional<Recovery> recovery_;
   bool writer_has_ended_ = false;
+  std::array<std::optional<Mapping>, 2> mapped_;  // From then on, the logs are read in place.
 };
 
 }  // namespace holdfast::store

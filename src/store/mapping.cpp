@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -15,7 +16,7 @@
 namespace holdfast::store {
 namespace {
 
-// For a signal handler, which can take no lock. Each of a process's stores has up to four.
+// For a signal handler, which can take no lock. Each of a process's stores has up to six.
 std::array<std::atomic<Mapping*>, 4096> listed;
 
 void replace_listed(Mapping* old, Mapping* next) {
@@ -37,6 +38,29 @@ Mapping::Mapping(int file, std::string_view name) : size_(file_size(file)) {
   }
   data_ = static_cast<char*>(data);
   replace_listed(nullptr, this);
+}
+
+Mapping::Mapping(int file, std::string_view name, ForReading /*tag*/) : size_(file_size(file)) {
+  if (size_ == 0) return;
+  void* const data = mmap(nullptr, size_, PROT_READ, MAP_SHARED, file, 0);
+  if (data == MAP_FAILED) check(-1, "map {}", name);
+  data_ = static_cast<char*>(data);
+  replace_listed(nullptr, this);
+}
+
+std::string_view Mapping::read(Range range) {
+  constexpr std::uint64_t kAhead = std::uint64_t{256} << 10;
+  range.end = std::min<std::uint64_t>(range.end, size_);
+  if (range.begin >= range.end) return {};
+  if (range.begin < present_.begin || range.end > present_.end) {
+    const Range wanted{range.begin - (range.begin % getpagesize()),
+                       std::min<std::uint64_t>(range.end + kAhead, size_)};
+    if (madvise(data_ + wanted.begin, wanted.size(), MADV_POPULATE_READ) < 0) {
+      throw std::system_error(EIO, std::generic_category(), "read the store");
+    }
+    present_ = wanted;
+  }
+  return {data_ + range.begin, range.size()};
 }
 
 Mapping::~Mapping() {

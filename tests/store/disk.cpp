@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <fstream>
 #include <mutex>
+#include <sstream>
 #include <string>
 
 #include "base/file.hpp"
@@ -176,8 +178,30 @@ WRAP(int, posix_fadvise, int fd, off_t offset, off_t length, int advice) {
   return real_posix_fadvise(fd, offset, length, advice);
 }
 
-// Only leases are mapped here.
+// The file that has that address in a mapping, and the offset there.
+static std::pair<std::filesystem::path, std::uint64_t> mapped_at(const void* place) {
+  const auto address = reinterpret_cast<std::uintptr_t>(place);
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    std::istringstream fields(line);
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+    std::uint64_t offset = 0;
+    char dash = 0;
+    std::string skipped;
+    std::string file;
+    fields >> std::hex >> begin >> dash >> end >> skipped >> offset >> skipped >> skipped >> file;
+    if (begin <= address && address < end) return {file, offset + address - begin};
+  }
+  return {};
+}
+
 WRAP(int, madvise, void* place, size_t length, int advice) {
+  if (disk.unreadable) {
+    const auto [file, begin] = mapped_at(place);
+    const bool is_hit = begin < disk.unreadable->end && disk.unreadable->begin < begin + length;
+    if (is_hit && file.filename() == "log-0") return fail_with(EFAULT);
+  }
   return disk.bad_lease ? fail_with(EFAULT) : real_madvise(place, length, advice);
 }
 

@@ -149,6 +149,63 @@ TEST_F(Following, LeavesDamageToAnOrdinaryRecovery) {
   EXPECT_EQ(found.doubted.size(), 1);
 }
 
+TEST_F(Following, CopiesNoLogAtAColdStart) {
+  limits.log_bytes = 8 << 20;
+  open();
+  for (int i = 0; i < 20; ++i) {
+    change(1).input.append(std::string(50'000, 'i'));
+    commit();
+  }
+  const Contents expected = contents();
+  follower.emplace(store->id(), keys);
+  close();
+  disk.read = disk.checksummed = 0;
+  open(&*follower);
+  EXPECT_TRUE(contents() == expected);
+  EXPECT_LT(disk.read, 3 * kBlock);
+  EXPECT_LT(disk.checksummed, 1'200'000);
+}
+
+TEST_F(Following, LeavesABadBlockToAnOrdinaryRecovery) {
+  begin();
+  for (const int id : {1, 2, 3}) {
+    change(id).input.append("input");
+    commit();
+  }
+  close();
+  disk.unreadable = {kBlock, 2 * kBlock};
+  open(&*follower);
+  EXPECT_FALSE(found.followed);
+  EXPECT_EQ(found.lost_batches, 1);
+}
+
+// A successor that has fenced this reader may shorten the log. Here the first piece's read does.
+TEST_F(Following, GivesNothingIfALogVanishesUnderIt) {
+  begin();
+  change(1).state.assign(std::string(5000, 's'));
+  commit();
+  checkpoint();
+  change(1).input.append("after the piece");
+  commit();
+  close();
+  struct sigaction absorb{};
+  struct sigaction before{};
+  absorb.sa_flags = SA_SIGINFO;
+  absorb.sa_sigaction = [](int, siginfo_t* fault, void*) {
+    if (!Mapping::absorb_fault(fault->si_addr)) std::abort();
+  };
+  sigaction(SIGBUS, &absorb, &before);
+  const auto read_pieces = [&](const Place& place, std::string& out) {
+    out = file("pieces").substr(place.offset, place.length);
+    for (const char* const log : {"log-0", "log-1"}) std::filesystem::resize_file(path / log, 0);
+  };
+  const UniqueFd directory = open_directory(path);
+  EXPECT_FALSE(follower->finish(directory.get(), {.store_id = follower->store_id(),
+                                                  .read_pieces = read_pieces,
+                                                  .note = Lease::read_note(directory.get())}));
+  sigaction(SIGBUS, &before, nullptr);
+}
+
 TEST_F(Following, NeedsTheStoresKey) {
   keys = Keys(key_of('k'), {});
   begin();
