@@ -5,8 +5,8 @@ namespace {
 
 class Builder {
  public:
-  Builder(SavedSession& session, const PieceReader& read_pieces, Cipher& cipher)
-      : session_(session), read_pieces_(read_pieces), cipher_(cipher) {}
+  Builder(SavedSession& session, const Entry& last, const PieceReader& read_pieces, Cipher& cipher)
+      : session_(session), last_(last), read_pieces_(read_pieces), cipher_(cipher) {}
 
   bool apply(const ParsedEntry& parsed) {
     const Entry& entry = parsed.entry;
@@ -14,10 +14,9 @@ class Builder {
     if (image_) {
       session_.image = {parsed.sequence, entry.input_end, entry.output_end, parsed.key};
     }
-    if (entry.input_begin < session_.input.begin() ||
-        entry.output_begin < session_.output.begin()) {
-      return false;
-    }
+    if (entry.input_begin < input_begin_ || entry.output_begin < output_begin_) return false;
+    input_begin_ = entry.input_begin;
+    output_begin_ = entry.output_begin;
     session_.input.drop_before(entry.input_begin);
     session_.output.drop_before(entry.output_begin);
     if ((entry.flags & kHasExtras) != 0) session_.extras.clear();
@@ -63,7 +62,13 @@ class Builder {
     }
     StreamWindow& stream = part == kInput ? session_.input : session_.output;
     if ((part != kInput && part != kOutput) || offset != stream.end()) return false;
-    stream.append(bytes);
+    // Most of a busy session's bytes are dropped by a later entry, and need no copy.
+    const std::uint64_t end = offset + bytes.size();
+    if (end <= (part == kInput ? last_.input_begin : last_.output_begin)) {
+      stream.drop_before(end);
+    } else {
+      stream.append(bytes);
+    }
     return true;
   }
 
@@ -84,9 +89,12 @@ class Builder {
   }
 
   SavedSession& session_;
+  const Entry& last_;
   const PieceReader& read_pieces_;
   Cipher& cipher_;
   bool image_ = false;
+  std::uint64_t input_begin_ = 0;  // As the entry before had them.
+  std::uint64_t output_begin_ = 0;
   std::string state_;
   RangeSet changed_;
 };
@@ -95,7 +103,7 @@ class Builder {
 
 bool rebuild(SavedSession& session, std::span<const ParsedEntry> entries,
              const PieceReader& read_pieces, Cipher& cipher) {
-  Builder builder(session, read_pieces, cipher);
+  Builder builder(session, entries.back().entry, read_pieces, cipher);
   for (const ParsedEntry& entry : entries) {
     if (!builder.apply(entry)) return false;
   }
