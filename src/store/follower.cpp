@@ -130,7 +130,9 @@ std::optional<Recovered> Follower::read_to_end(int directory, const Logs& logs,
 std::optional<Recovered> Follower::finish(int directory, const Evidence& evidence) {
   if (evidence.store_id != store_id_) return std::nullopt;
   writer_has_ended_ = true;
+  const bool stood_by = !batches_.empty();
   std::optional<Recovered> found = read_to_end(directory, open_logs(directory), evidence);
+  if (found) found->stood_by = stood_by;
   for (std::optional<Mapping>& mapping : mapped_) {
     // Bytes may have turned to zeros after they were checked.
     if (mapping && mapping->is_lost()) found.reset();

@@ -49,6 +49,7 @@ struct Recovered {
   std::uint64_t twin_births = 0;  // The same of the store's other copy, if that has as much.
   std::uint64_t folder = 0;       // The directory's own birth time.
   bool followed = false;          // A Follower had read it.
+  bool stood_by = false;          // That had begun while the store's last writer served.
   std::uint64_t lost_batches = 0;
   std::uint64_t damaged_entries = 0;
 };

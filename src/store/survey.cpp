@@ -20,13 +20,13 @@ std::uint64_t damage_in(const Recovered& found) {
   return found.lost_batches + found.damaged_entries + found.doubted.size() + found.vanished.size();
 }
 
-bool have_same_bytes(const Copy& one, const Copy& other, unsigned file, std::uint64_t length) {
+bool have_same_bytes(const Copy& one, const Copy& other, unsigned file, Range part) {
   const std::array files{open_if_present(one.directory.get(), kFileNames[file]),
                          open_if_present(other.directory.get(), kFileNames[file])};
   if (!files[0] || !files[1]) return false;
   std::array<std::string, 2> bytes;
-  for (std::uint64_t at = 0; at < length; at += kCompareStep) {
-    const Range range{at, std::min(length, at + kCompareStep)};
+  for (std::uint64_t at = part.begin; at < part.end; at += kCompareStep) {
+    const Range range{at, std::min(part.end, at + kCompareStep)};
     for (const unsigned i : {0, 1}) {
       bytes[i].clear();
       if (!try_to_read(files[i].get(), range, bytes[i]).empty()) return false;
@@ -47,7 +47,7 @@ bool goes_beyond(const Copy& copy, const PlacedBatch& last) {
   });
 }
 
-// Whether `twin` has the very bytes of every batch that `own` is known to have synced, and nothing
+// Whether `twin` has every batch that `own` is known to have synced, and nothing
 // further that can have been acknowledged.
 bool adds_nothing(const Copy& twin, const Copy& own, const Recovered& found,
                   const Assessor& assess) {
@@ -58,9 +58,16 @@ bool adds_nothing(const Copy& twin, const Copy& own, const Recovered& found,
   std::array ends = found.log_ends;
   // Recovery has checked all of a last batch that was not noted.
   if (own.note.header_checksum != last.header.checksum) ends[last.log] = last.offset;
+  std::array parts{Range{0, ends[0]}, Range{0, ends[1]}};
+  // The notes show that the last writer synced both until now. A standby carries on from there, and
+  // the next checkpoint renews the earlier batches, as it would have under that writer.
+  if (found.stood_by) {
+    parts[1 - last.log] = {};
+    parts[last.log].begin = last.offset;
+  }
   // A kill often leaves the twin a batch ahead. After a power failure that may have been
   // acknowledged.
-  return have_same_bytes(own, twin, 0, ends[0]) && have_same_bytes(own, twin, 1, ends[1]) &&
+  return have_same_bytes(own, twin, 0, parts[0]) && have_same_bytes(own, twin, 1, parts[1]) &&
          (!goes_beyond(twin, last) || (found.followed && assess(found).vouched));
 }
 

@@ -267,6 +267,37 @@ TEST_F(Opening, OfEqualCopiesByAStandbyWritesNothing) {
   EXPECT_THAT(store->take_notices(), testing::IsEmpty());
 }
 
+TEST_F(Opening, ByAStandbyComparesOnlyTheLastBatch) {
+  fill();
+  for (int i = 0; i < 20; ++i) pay("more");
+  Follower follower(store->id(), keys);
+  follower.catch_up(lease->directory());
+  close();
+  disk.read = 0;
+  open(&follower);
+  EXPECT_LT(disk.read, 20 * kBlock);  // Comparing those twenty batches alone takes twice that.
+}
+
+TEST_P(Repair, ComesWithTheNextCheckpointAfterAStandbysTakeover) {
+  fill();
+  Follower follower(store->id(), keys);
+  follower.catch_up(lease->directory());
+  close();
+  spoil(harmed(), "first-in-a-log");
+  open(&follower);
+  EXPECT_TRUE(contents() == acknowledged);
+  checkpoint();
+  expect_everything_in_each_copy();
+}
+
+TEST_P(Repair, ComesAtOnceAtAColdStart) {
+  fill();
+  Follower follower(store->id(), keys);
+  close();
+  spoil(harmed(), "first-in-a-log");
+  expect_everything_in_each_copy(&follower);
+}
+
 TEST_F(Opening, StillReportsWhatBothCopiesHaveLost) {
   fill();
   close();
