@@ -1,13 +1,11 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <deque>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "store/mapping.hpp"
 #include "store/recovery.hpp"
 
 namespace holdfast::store {
@@ -34,16 +32,15 @@ class Follower {
   std::optional<Recovered> finish(int directory, const Evidence& evidence);
 
  private:
-  using Logs = std::array<UniqueFd, 2>;
+  class Logs;
 
   void restart();
-  [[nodiscard]] bool is_as_written(const FoundBatch& batch) const;
-  bool read_until(const Logs& logs, std::uint64_t synced);
-  bool read_from_start(const Logs& logs, std::uint64_t synced);
-  bool read_next(const Logs& logs);
-  void read_batch(const Logs& logs, FoundBatch batch);
-  [[nodiscard]] std::string header_at(const Logs& logs, unsigned log, std::uint64_t offset);
-  std::optional<Recovered> read_to_end(int directory, const Logs& logs, const Evidence& evidence);
+  void advance(Logs& logs, const SyncNote& note);
+  [[nodiscard]] bool may_keep_last(const Logs& logs) const;
+  bool read_until(Logs& logs, std::uint64_t synced);
+  bool read_from_start(Logs& logs, std::uint64_t synced);
+  bool read_next(Logs& logs);
+  void read_batch(Logs& logs, FoundBatch batch);
 
   std::uint64_t store_id_;
   Cipher cipher_;
@@ -51,8 +48,7 @@ class Follower {
   std::vector<FoundBatch> batches_;     // In a row, from where the last one's replay begins.
   std::deque<std::string> bytes_;       // Of each of those, unless it is mapped.
   std::optional<Recovery> recovery_;
-  bool writer_has_ended_ = false;
-  std::array<std::optional<Mapping>, 2> mapped_;  // From then on, the logs are read in place.
+  bool stood_by_ = false;  // It had the first of those while their writer served.
 };
 
 }  // namespace holdfast::store

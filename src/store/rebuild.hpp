@@ -13,7 +13,7 @@ namespace holdfast::store {
 using PieceReader = std::function<void(const Place& place, std::string& out)>;
 
 // Fills a `session` that has only its id and origin from an image and the entries that follow it.
-// False if a piece is damaged, or they do not join up.
+// False if a piece is damaged, or they do not join up. REQUIRES: there is an entry.
 bool rebuild(SavedSession& session, std::span<const ParsedEntry> entries,
              const PieceReader& read_pieces, Cipher& cipher);
 

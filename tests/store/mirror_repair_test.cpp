@@ -290,6 +290,18 @@ TEST_P(Repair, ComesWithTheNextCheckpointAfterAStandbysTakeover) {
   expect_everything_in_each_copy();
 }
 
+TEST_P(Repair, SavesARecordThatWasDamagedBeforeALateStandbyReadIt) {
+  fill();
+  Follower follower(store->id(), keys);
+  follower.catch_up(lease->directory());
+  append("unseen-record");
+  commit();
+  pay("later");
+  close();
+  spoil(harmed(), "unseen-record");
+  expect_everything(&follower);
+}
+
 TEST_P(Repair, ComesAtOnceAtAColdStart) {
   fill();
   Follower follower(store->id(), keys);
