@@ -75,36 +75,53 @@ std::string step_to_accept(const ServerOptions& options) {
 }
 
 // A store's worker judges it again before it writes. So one that has a holder, or cannot be read,
-// is left to its worker, and does not keep the others from serving.
-recovery::Candidate examine(const KnownStore& store, Owner& observer) {
+// is left to its worker, and does not keep the others from serving. True if it has to be read
+// whole.
+bool glance_at(const KnownStore& store, Owner& observer, recovery::Candidate& candidate) {
   const std::filesystem::path& directory = store.options.directory;
   // In this order, since a server of this directory has its lease for as long as it has the store.
   const bool served = StoreMarks(observer, store.id).is_served();
-  recovery::Candidate candidate{.present = store.present};
+  candidate.present = store.present;
   try {
-    if (is_held(directory)) return candidate;
+    if (is_held(directory)) return false;
     candidate.served_elsewhere = served;
-    if (Examiner(store.options, observer, store.id).ends_at_marks(directory)) return candidate;
-    candidate.verdict = Survey(store.options, observer, store.id).verdict;
+    return !Examiner(store.options, observer, store.id).ends_at_marks(directory);
   } catch (const std::runtime_error&) {
-    return candidate;
+    return false;
   }
-  return candidate;
+}
+
+void survey(const KnownStore& store, Owner& observer, recovery::Candidate& candidate) try {
+  candidate.verdict = Survey(store.options, observer, store.id).verdict;
+} catch (const std::runtime_error&) {
+  return;
 }
 
 std::vector<recovery::Candidate> examine_all(std::span<const KnownStore> stores, Owner& observer) {
-  std::vector<std::future<recovery::Candidate>> examinations;
-  for (const KnownStore& store : stores) {
-    examinations.push_back(
-        std::async(std::launch::async, [&store, &observer] { return examine(store, observer); }));
+  std::vector<recovery::Candidate> candidates(stores.size());
+  std::vector<std::future<void>> surveys;
+  for (std::size_t i = 0; i < stores.size(); ++i) {
+    if (!glance_at(stores[i], observer, candidates[i])) continue;
+    surveys.push_back(
+        std::async(std::launch::async, [&, i] { survey(stores[i], observer, candidates[i]); }));
   }
-  std::vector<recovery::Candidate> candidates;
-  candidates.reserve(stores.size());
-  for (auto& each : examinations) candidates.push_back(each.get());
+  for (auto& each : surveys) each.get();
   // Workers would inherit all that was read. Under another allocator this call also sets up the C
   // library's, which is not safe from two threads at once.
   malloc_trim(0);
   return candidates;
+}
+
+std::vector<KnownStore> stores_of(const StoreFamily& family, const ServerOptions& options,
+                                  Owner& observer) {
+  std::vector<KnownStore> stores;
+  for (const auto& [number, id] : family.ids()) {
+    stores.push_back({options_of_store(options, number), id, true, number});
+  }
+  for (const auto& [number, id] : family.missing(options, observer)) {
+    stores.push_back({options_of_store(options, number), id, false, number});
+  }
+  return stores;
 }
 
 // A store that cannot be identified has files all the same, and its worker says what is wrong.
@@ -157,7 +174,10 @@ Clearance judge(const ServerOptions& options, bool of_serve, const std::optional
   Owner observer(waiting);
   // In this order, since a server that starts here meanwhile makes its store before its marks.
   std::vector<std::uint64_t> marked = kept_stores(observer);
-  const std::vector<KnownStore> stores = known_stores(options, of_serve, observer);
+  std::optional<StoreFamily> family;
+  const std::vector<KnownStore> stores = of_serve
+                                             ? stores_of(family.emplace(options), options, observer)
+                                             : known_stores(options, false, observer);
   if (seat) keep_rivals_for(*seat, stores, marked);
   const std::vector<recovery::Candidate> candidates = examine_all(stores, observer);
   const bool takes_over = options.if_taken == IfTaken::take_over;
@@ -186,7 +206,7 @@ Clearance judge(const ServerOptions& options, bool of_serve, const std::optional
   if (takes_a_place) give_up_others(marked, stores, observer);
   if (accepts) remove(acceptance_file(options));
   if (start == Start::admitted && doubt == nullptr) warn_of_needless_option(options, log);
-  if (of_serve) StoreFamily(options).save_aliases(observer);
+  if (family) family->save_aliases(observer);
   Clearance clearance{.accepts_loss = accepts};
   for (std::size_t i = 0; i < stores.size(); ++i) {
     if (!stores[i].present && !candidates[i].served_elsewhere)
@@ -202,19 +222,10 @@ bool has_any_history(const ServerOptions& options, bool of_serve) {
 }  // namespace
 
 std::vector<KnownStore> known_stores(const ServerOptions& options, bool of_serve, Owner& observer) {
-  std::vector<KnownStore> stores;
-  if (of_serve) {
-    const StoreFamily family(options);
-    for (const auto& [number, id] : family.ids()) {
-      stores.push_back({options_of_store(options, number), id, true, number});
-    }
-    for (const auto& [number, id] : family.missing(options, observer)) {
-      stores.push_back({options_of_store(options, number), id, false, number});
-    }
-  } else if (const auto id = store::read_store_id(places_of(options), keys_of(options))) {
-    stores.push_back({options, *id});
-  }
-  return stores;
+  if (of_serve) return stores_of(StoreFamily(options), options, observer);
+  const auto id = store::read_store_id(places_of(options), keys_of(options));
+  if (!id) return {};
+  return {{options, *id}};
 }
 
 bool is_held(const std::filesystem::path& directory) {
@@ -231,8 +242,9 @@ bool operator_accepts_loss(const ServerOptions& options) {
 Clearance preflight(const ServerOptions& options, bool of_serve, const Log& log,
                     const std::function<bool()>& stopped, const std::optional<host::Seat>& seat) {
   Clearance clearance;
-  outwait_daemon_and_rival(log, has_any_history(options, of_serve), stopped,
-                           [&] { clearance = judge(options, of_serve, seat, log); });
+  outwait_daemon_and_rival(
+      log, [&] { return has_any_history(options, of_serve); }, stopped,
+      [&] { clearance = judge(options, of_serve, seat, log); });
   return clearance;
 }
 

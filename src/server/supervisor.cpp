@@ -82,7 +82,7 @@ class Supervisor {
 
   // A standby goes on without the lock.
   bool lock_directory() {
-    check_stores(options_, false);
+    if (is_held(options_.directory)) check_stores(options_, false);  // Or else the preflight does.
     if (!await_rival()) return false;
     const bool was_free = !is_held(options_.directory);
     if (was_free && !pass_preflight()) return false;
@@ -91,8 +91,8 @@ class Supervisor {
     if (options_.if_taken == IfTaken::refuse) throw std::runtime_error(kDirectoryTaken);
     clearance_ = {};
     const auto stopped = [this] { return signals_.stop_asked(); };
-    if (!outwait_daemon_and_rival(log_, has_had_daemon(options_), stopped, [this] { rehearse(); }))
-      return false;
+    const auto had_daemon = [this] { return has_had_daemon(options_); };
+    if (!outwait_daemon_and_rival(log_, had_daemon, stopped, [this] { rehearse(); })) return false;
     while (options_.if_taken == IfTaken::take_over && !lock_) {
       if (signals_.stop_asked()) return false;
       // The old supervisor finds itself fenced before it starts another worker.

@@ -242,8 +242,8 @@ class Acquisition {
   // owner that stays is serving from a copy of this store, and is left alone unless we take over.
   bool await_sessions(bool had_holder) {
     return outwait_daemon_and_rival(
-        log_, has_history(options_.directory), [this] { return mailbox_.stopped(); },
-        [&] { take_sessions(had_holder); });
+        log_, [this] { return has_history(options_.directory); },
+        [this] { return mailbox_.stopped(); }, [&] { take_sessions(had_holder); });
   }
 
   // A worker's supervisor has done this for all stores. False if the mailbox is stopped first.
@@ -305,7 +305,7 @@ bool has_had_daemon(const ServerOptions& options) {
   return access((socket_of(options) + ".owners").c_str(), F_OK) == 0;
 }
 
-bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
+bool outwait_daemon_and_rival(const Log& log, const std::function<bool()>& may_be_sessions,
                               const std::function<bool()>& stopped,
                               const std::function<void()>& attempt) {
   Clock::time_point patience = Clock::now() + kDyingRival;
@@ -318,7 +318,7 @@ bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
         std::this_thread::sleep_for(kLockPoll);
         continue;
       }
-      if (error.code() != Errc::no_daemon || !may_be_sessions) throw;
+      if (error.code() != Errc::no_daemon || (!told && !may_be_sessions())) throw;
       if (!std::exchange(told, true)) log("waiting for the daemon: {}", error.what());
       std::this_thread::sleep_for(kDaemonPoll);
       patience = Clock::now() + kDyingRival;

@@ -43,7 +43,7 @@ bool has_had_daemon(const ServerOptions& options);
 
 // Repeats `attempt` while a rival may be dying, and while the daemon is away if there
 // `may_be_sessions` waiting. False if it is `stopped` first.
-bool outwait_daemon_and_rival(const Log& log, bool may_be_sessions,
+bool outwait_daemon_and_rival(const Log& log, const std::function<bool()>& may_be_sessions,
                               const std::function<bool()>& stopped,
                               const std::function<void()>& attempt);
 
