@@ -9,6 +9,8 @@ namespace holdfast::host {
 namespace {
 
 constexpr std::chrono::milliseconds kResetRetry{250};
+// Their lines and requests stay in the processor's cache from one pass over them to the next.
+constexpr std::size_t kAtATime = 128;
 
 bool shows_stale_store(std::error_code error) {
   return error == Errc::stale_store || error == Errc::input_behind || error == Errc::input_ahead ||
@@ -19,13 +21,20 @@ bool shows_stale_store(std::error_code error) {
 
 Judge::Findings Judge::judge(std::span<const std::uint64_t> ids) {
   Findings findings;
+  for (std::size_t next = 0; next < ids.size(); next += kAtATime) {
+    judge_some(ids.subspan(next, std::min(kAtATime, ids.size() - next)), findings);
+  }
+  return findings;
+}
+
+void Judge::judge_some(std::span<const std::uint64_t> ids, Findings& findings) {
   std::vector<Line*> lines;
   std::vector<ResumeRequest> requests;
   for (const std::uint64_t id : ids) {
     Line* const line = exchange_.find(id);
     if (line != nullptr && line->phase() == Line::Phase::loaded) lines.push_back(line);
   }
-  if (lines.empty()) return findings;
+  if (lines.empty()) return;
   requests.reserve(lines.size());
   for (const Line* line : lines) requests.push_back(line->request());
   std::vector<Judged> verdicts = exchange_.owner.judge(requests);
@@ -41,7 +50,6 @@ Judge::Findings Judge::judge(std::span<const std::uint64_t> ids) {
     if (session_ended(verdict.error)) ++findings.ended[verdict.error.message()];
     lines[i]->judged(std::move(verdict));
   }
-  return findings;
 }
 
 // No start can resume such a session. But the reset of one of this service's needs its address, and

@@ -31,6 +31,7 @@ class Judge {
   void step();
 
  private:
+  void judge_some(std::span<const std::uint64_t> ids, Findings& findings);
   bool keeps_foreign(const Line& line);
   [[nodiscard]] bool hold_has_ended() const;
 
