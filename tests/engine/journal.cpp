@@ -17,7 +17,11 @@ Journal::Journal(const Start& start, Marks& marks, Network& network, ports::Load
       network_(network),
       accepts_loss_(start.accepts_loss),
       lease_(lease_for(start)),
-      real_({.lease = *lease_, .mirror = start.mirror, .steps = start.steps}, *this, loaded) {
+      real_({.lease = *lease_,
+             .follower = start.follower,
+             .mirror = start.mirror,
+             .steps = start.steps},
+            *this, loaded) {
   machine::let_threads_finish();
   for (const auto& session : loaded.sessions) {
     Connection& peer = network_.connections.at(session->streams.id);

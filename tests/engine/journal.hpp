@@ -30,6 +30,7 @@ class Journal final : public ports::Journal, private host::Registry {
     bool steps = true;
     bool takes_over = false;
     bool accepts_loss = false;
+    store::Follower* follower = nullptr;
   };
 
   // Throws Refused, and what the store does.

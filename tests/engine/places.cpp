@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "journal.hpp"
+#include "store/copies.hpp"
 #include "store/directory.hpp"
 
 namespace holdfast::simulated {
@@ -52,8 +53,8 @@ struct Process {
 
 class Places {
  public:
-  Places(std::uint64_t seed, const fs::path& folder, Tally& tally)
-      : dice_(seed), folder_(folder), tally_(tally) {
+  Places(std::uint64_t seed, const fs::path& folder, Tally& tally, bool reads_by_follower)
+      : dice_(seed), folder_(folder), tally_(tally), reads_by_follower_(reads_by_follower) {
     for (const char* const disk : {"disks/one", "disks/two"}) fs::create_directories(folder / disk);
   }
 
@@ -82,13 +83,22 @@ class Places {
     ++tally_[what];
   }
 
+  [[nodiscard]] std::unique_ptr<store::Follower> new_follower() const {
+    const auto id = store::read_store_id({store(), mirror()}, {});
+    return id ? std::make_unique<store::Follower>(*id, Keys()) : nullptr;
+  }
+
   // False if the store is refused.
   bool open(bool accepts_loss) try {
     machine::advance_to(machine::now() + 1s);
-    process_ = std::make_unique<Process>(
-        Journal::Start{
-            .directory = store(), .mirror = mirror(), .steps = false, .accepts_loss = accepts_loss},
-        marks_);
+    // A server has a follower even at a cold start. The store's command and the erasure have none.
+    const std::unique_ptr<store::Follower> follower = reads_by_follower_ ? new_follower() : nullptr;
+    process_ = std::make_unique<Process>(Journal::Start{.directory = store(),
+                                                        .mirror = mirror(),
+                                                        .steps = false,
+                                                        .accepts_loss = accepts_loss,
+                                                        .follower = follower.get()},
+                                         marks_);
     return true;
   } catch (const Refused&) {
     return false;
@@ -349,6 +359,7 @@ class Places {
   Dice dice_;
   fs::path folder_;
   Tally& tally_;
+  bool reads_by_follower_;
   Marks marks_;
   std::unique_ptr<Process> process_;
   const bool keeps_high_water_ = dice_.one_in(3);
@@ -365,7 +376,12 @@ class Places {
 }  // namespace
 
 void run_places(std::uint64_t seed, const fs::path& folder, Tally& tally) {
-  Places(seed, folder, tally).run();
+  Places(seed, folder, tally, false).run();
+  if (seed % 2 == 0) return;
+  trace("again, with a follower");
+  fs::remove_all(folder);
+  machine::reset(seed);
+  Places(seed, folder, tally, true).run();
 }
 
 }  // namespace holdfast::simulated
