@@ -21,4 +21,4 @@ A step whose rows are at its own worker now also counts as away if it sends to a
 
 If a worker's loss is accepted, a letter that has such a return may be doubtful. Its connection is then reset, as any is whose step may have been lost.
 
-**Test.** `gateway-simulation` checks the order of each terminal's debits, and `engine.catches_GW4` plants the bug again.
+**Test.** `gateway-simulation` checks the order of each terminal's debits, and `engine.catches_GW4` plants the bug again. Its schedules caught neither a return that skips the home (300 schedules) nor one that is lost with a worker (3,600), so `tests/engine/workers_test.cpp` has a case and a planted bug for each.

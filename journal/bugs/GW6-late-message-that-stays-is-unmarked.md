@@ -12,4 +12,4 @@ Status: fixed
 Either this store has vouched for a time although input from before it waits, or that input has waited for `order_limit`. It now marks the input in both cases, whether or not a deadline has run.
 The first is saved with the next batch, and the word may leave before that. After a crash in between, all stored input has the marks of a restart, unless `doubt_seconds` is zero.
 
-**Test.** `gateway-simulation` requires the mark on each timely answer that comes after its time-out, and `engine.catches_GW6` leaves out the rule of the limit.
+**Test.** `gateway-simulation` requires the mark on each timely answer that comes after its time-out, and `engine.catches_GW6` leaves out the rule of the limit. `Workers.InputThatItsStoreHasStoppedWaitingForIsLateWithoutMoving` covers the other rule, whose loss 600 schedules did not show.
