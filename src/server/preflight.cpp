@@ -75,37 +75,33 @@ std::string step_to_accept(const ServerOptions& options) {
 }
 
 // A store's worker judges it again before it writes. So one that has a holder, or cannot be read,
-// is left to its worker, and does not keep the others from serving. True if it has to be read
-// whole.
-bool glance_at(const KnownStore& store, Owner& observer, recovery::Candidate& candidate) {
+// is left to its worker, and does not keep the others from serving.
+recovery::Candidate examine(const KnownStore& store, Owner& observer) {
   const std::filesystem::path& directory = store.options.directory;
   // In this order, since a server of this directory has its lease for as long as it has the store.
   const bool served = StoreMarks(observer, store.id).is_served();
-  candidate.present = store.present;
+  recovery::Candidate candidate{.present = store.present};
   try {
-    if (is_held(directory)) return false;
+    if (is_held(directory)) return candidate;
     candidate.served_elsewhere = served;
-    return !Examiner(store.options, observer, store.id).ends_at_marks(directory);
+    if (Examiner(store.options, observer, store.id).ends_at_marks(directory)) return candidate;
+    candidate.verdict = Survey(store.options, observer, store.id).verdict;
   } catch (const std::runtime_error&) {
-    return false;
+    return candidate;
   }
+  return candidate;
 }
 
-void survey(const KnownStore& store, Owner& observer, recovery::Candidate& candidate) try {
-  candidate.verdict = Survey(store.options, observer, store.id).verdict;
-} catch (const std::runtime_error&) {
-  return;
-}
-
+// Even a current store has the headers of a thousand batches read, so each gets a thread.
 std::vector<recovery::Candidate> examine_all(std::span<const KnownStore> stores, Owner& observer) {
-  std::vector<recovery::Candidate> candidates(stores.size());
-  std::vector<std::future<void>> surveys;
-  for (std::size_t i = 0; i < stores.size(); ++i) {
-    if (!glance_at(stores[i], observer, candidates[i])) continue;
-    surveys.push_back(
-        std::async(std::launch::async, [&, i] { survey(stores[i], observer, candidates[i]); }));
+  std::vector<std::future<recovery::Candidate>> examinations;
+  for (const KnownStore& store : stores) {
+    examinations.push_back(
+        std::async(std::launch::async, [&store, &observer] { return examine(store, observer); }));
   }
-  for (auto& each : surveys) each.get();
+  std::vector<recovery::Candidate> candidates;
+  candidates.reserve(stores.size());
+  for (auto& each : examinations) candidates.push_back(each.get());
   // Workers would inherit all that was read. Under another allocator this call also sets up the C
   // library's, which is not safe from two threads at once.
   malloc_trim(0);
