@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "base/file.hpp"
@@ -36,6 +37,32 @@ NotesFile::NotesFile(int directory, std::size_t capacity)
   if (head().boot == host::this_boot().id && head().size == notes.size()) return;
   if (head().boot != 0) std::ranges::fill(notes, std::byte{});
   head() = {.boot = host::this_boot().id, .size = notes.size()};
+}
+
+std::vector<NotesFile::Suspect> NotesFile::read_suspects(int directory) {
+  using engine::BlameNote;
+  if (faccessat(directory, store::kBlameName, F_OK, 0) < 0 && errno == ENOENT) return {};
+  const std::string bytes = read_file(directory, store::kBlameName);
+  Head head;
+  if (bytes.size() < sizeof(Head)) return {};
+  std::memcpy(&head, bytes.data(), sizeof(Head));
+  if (head.boot != host::this_boot().id || head.size > bytes.size()) return {};
+  const std::size_t capacity = head.size / sizeof(BlameNote);
+  // The traces of a file from release 0.6.0 are missing, and so are zeros.
+  std::vector<Head> copy(size_for(capacity) / sizeof(Head) + 1);
+  std::ranges::fill(std::as_writable_bytes(std::span(copy)), std::byte{});
+  std::memcpy(copy.data(), bytes.data(), std::min(bytes.size(), size_for(capacity)));
+  const engine::BlameMemory memory = memory_behind(copy.front(), capacity);
+  std::vector<Suspect> suspects;
+  for (std::size_t index = 0; index < capacity; ++index) {
+    const BlameNote& note = memory.notes[index];
+    if (note.state == BlameNote::State::unused) break;
+    if (note.state == BlameNote::State::free || note.event.kind > engine::Kind::records) continue;
+    if (note.strikes >= engine::Blame::kSuspect || memory.traces[index].is_aside) {
+      suspects.push_back({note, memory.traces[index]});
+    }
+  }
+  return suspects;
 }
 
 std::size_t NotesFile::size_for(std::size_t capacity) {

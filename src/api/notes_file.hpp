@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "engine/blame.hpp"
 #include "store/mapping.hpp"
@@ -14,7 +15,15 @@ namespace holdfast::api {
 // call, and they outlive the process though not the boot.
 class NotesFile {
  public:
+  struct Suspect {
+    engine::BlameNote note;
+    engine::BlameTrace trace;
+  };
+
   NotesFile(int directory, std::size_t capacity);
+
+  // Those that are suspected or set aside. It changes nothing, and a server may be running.
+  static std::vector<Suspect> read_suspects(int directory);
 
   [[nodiscard]] const engine::BlameMemory& memory() const { return memory_; }
   // When the store was last known to be served.

@@ -5,6 +5,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/moment.hpp"
+#include "cli/set_aside_command.hpp"
 #include "cli/store_command.hpp"
 #include "daemon/admin/selection.hpp"
 #include "daemon/daemon.hpp"
@@ -195,6 +196,7 @@ int run(int argc, char** argv) {
   add_readers(app, options);
   add_changers(app, options);
   add_store_command(app);
+  add_set_aside_command(app);
   app.add_subcommand(daemon::kListRulesetCommand)
       ->group("")  // Leaves it out of the help.
       ->callback(daemon::print_ruleset_and_exit);

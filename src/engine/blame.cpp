@@ -154,14 +154,14 @@ Blame::Blame(BlameMemory memory, Death last, Time now, bool may_be_mended,
       ++trace.excuses;
     } else if (charge(note, known.past, last, now)) {
       if (note.strikes >= kSuspect) trace.company = note.threw ? 0 : company;
-      trace.is_singled_out |= scene.points_at(index);
+      if (scene.points_at(index)) trace.is_singled_out = true;
       known.has_just_faulted = makes_way && trace.company == 0;
       has_culprit |= note.strikes >= kGuilty && !note.threw && known.past.was_cause;
       // An operator's kill finds a busy process with many events out, each for the first time. An
       // operator's stop lets them finish.
       was_operator &= last == Death::killed && note.strikes <= kKillStrikes && scene.out() != 1;
     }
-    note.last_try = false;
+    note.last_try = trace.is_aside = false;
     const bool is_kept = note.state != State::free && known_.size() < notes_.size() / 2 &&
                          known_.emplace(note.event, known).second;
     note.state = State::waiting;
@@ -235,7 +235,8 @@ bool Blame::awaits_evidence(const EventId& event) const {
   return strikes(event) >= kGuilty && notes_[known_.at(event).note].threw;
 }
 
-Treatment Blame::treatment(const EventId& event, bool from_upstream, bool blocks_alone) const {
+Treatment Blame::treatment(const EventId& event, bool from_upstream, bool blocks_alone,
+                           bool has_moved) const {
   const unsigned count = strikes(event);
   if (count < kSuspect) return Treatment::run;
   const Known& known = known_.at(event);
@@ -243,7 +244,7 @@ Treatment Blame::treatment(const EventId& event, bool from_upstream, bool blocks
   const bool is_input = event.kind == Kind::message || event.kind == Kind::input;
   const bool blocks_link = from_upstream && is_input && count >= kGuilty + (may_be_mended_ ? 1 : 0);
   const bool is_hopeless = past.died_at - past.guilty_at >= kTimeForRollback &&
-                           event.subject.type == Subject::Type::session &&
+                           (has_moved || event.subject.type == Subject::Type::session) &&
                            event.kind != Kind::closed;
   if (past.was_cause && (blocks_link || is_hopeless)) return Treatment::give_up;
   if (blocks_link && blocks_alone && awaits_evidence(event)) return Treatment::give_up;
@@ -263,6 +264,33 @@ Time Blame::set_aside(const EventId& event) {
   Known& known = known_.at(event);
   known.has_waited = true;
   return next_try(known.past);
+}
+
+void Blame::note_aside(const EventId& event) {
+  if (const auto found = known_.find(event); found != known_.end()) {
+    traces_[found->second.note].is_aside = true;
+  }
+}
+
+std::vector<EventId> Blame::discard(const std::vector<std::uint64_t>& names) {
+  std::vector<EventId> events;
+  if (names.empty()) return events;
+  for (const auto& [event, known] : known_) {
+    BlameNote& note = notes_[known.note];
+    BlameTrace& trace = traces_[known.note];
+    if (note.strikes < kSuspect && !trace.is_aside) continue;
+    if (std::ranges::find(names, event.name()) == names.end()) continue;
+    note.strikes = std::max<unsigned>(note.strikes, kSuspect);
+    trace.is_singled_out = true;
+    trace.discarded = discard_mark(event);
+    events.push_back(event);
+  }
+  return events;
+}
+
+bool Blame::is_discarded(const EventId& event) const {
+  const auto found = known_.find(event);
+  return found != known_.end() && traces_[found->second.note].discarded == discard_mark(event);
 }
 
 Time Blame::allow_last_try(const EventId& event) {
@@ -329,7 +357,12 @@ void Blame::forget_when_durable(const Claim& claim) {
   known_.erase(claim.id);
   notes_[claim.note].state = State::waiting;
   notes_[claim.note].strikes = 0;
+  traces_[claim.note].is_aside = false;
   committed_.push_back(claim.note);
+}
+
+void Blame::give_up(const EventId& event) {
+  committed_.push_back(known_.extract(event).mapped().note);
 }
 
 void Blame::batch_is_durable() {

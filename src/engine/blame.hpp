@@ -52,16 +52,21 @@ struct BlameNote {
 };
 
 // What else is known of the note with the same index. The host keeps these apart from the notes,
-// whose layout earlier releases share. They decide in what company an event runs, and nothing else.
+// whose layout earlier releases share. Such a release leaves them as they were.
 struct BlameTrace {
   static constexpr std::uint16_t kAnyCompany = UINT16_MAX;
 
-  std::int32_t thread = 0;  // The last that has used it while it was out. The host writes this.
+  std::int32_t thread = 0;      // The last that has used it while it was out. The host writes this.
+  std::uint32_t discarded = 0;  // Its discard_mark(), once an operator has asked for that.
   // As a suspect, it is out in a group of at most so many. Zero means with no other event at all.
   std::uint16_t company = 0;
-  std::uint8_t excuses = 0;     // Faults that it was out for, and that pointed at another event.
-  bool is_singled_out = false;  // A death has pointed at this one.
+  std::uint8_t excuses = 0;  // Faults that it was out for, and that pointed at another event.
+  bool is_singled_out : 1 = false;  // A death has pointed at this one.
+  bool is_aside : 1 = false;        // In this process, which it may also be for being rolled back.
 };
+
+// A flag would stay set if an earlier release gave the note to another event.
+constexpr std::uint32_t discard_mark(const EventId& event) { return event.name() >> 32 | 1; }
 
 // When a suspect's deaths were. The host keeps these like the notes, but apart from them, because
 // release 0.5.0 shares the notes and knows of no times.
@@ -115,8 +120,9 @@ class Blame {
         std::int32_t faulted_thread = 0);
 
   // An upstream's message that `blocks_alone` is given up for exceptions even without evidence.
+  // One that `has_moved` here from another store looks like a row's, and counts as a session's.
   [[nodiscard]] Treatment treatment(const EventId& event, bool from_upstream,
-                                    bool blocks_alone = false) const;
+                                    bool blocks_alone = false, bool has_moved = false) const;
   [[nodiscard]] unsigned strikes(const EventId& event) const;
   [[nodiscard]] unsigned company(const EventId& event) const {
     return traces_[known_.at(event).note].company;
@@ -126,6 +132,10 @@ class Blame {
   void put_off(const EventId& event) { known_.at(event).has_just_faulted = false; }
   // Returns until when. After that it is run alone.
   Time set_aside(const EventId& event);
+  void note_aside(const EventId& event);
+  // Marks the suspects and those set aside that have these names, and gives them.
+  std::vector<EventId> discard(const std::vector<std::uint64_t>& names);
+  [[nodiscard]] bool is_discarded(const EventId& event) const;
   // An exception may come from a failure that hits every event, such as a database's. So such an
   // event is given up only if it fails again just after another has succeeded.
   [[nodiscard]] bool awaits_evidence(const EventId& event) const;
@@ -147,6 +157,8 @@ class Blame {
   [[nodiscard]] bool has_commits() const { return !committed_.empty() || !syncing_.empty(); }
   void batch_has_started() { syncing_.swap(committed_); }
   void batch_is_durable();
+  // The same, but the note keeps its strikes until then, in case a crash brings the event back.
+  void give_up(const EventId& event);
   // The subject is gone.
   void forget(Subject subject);
   // Those that no event has claimed, because it was done after all.

@@ -135,7 +135,9 @@ void judge_events(const Evidence& evidence, Verdict& verdict) {
   for (const Event& event : evidence.events) {
     const bool is_long = event.ended() - std::max(event.began, evidence.since) > kLongestStallMs;
     // Any peer can hold back its own address, which is no fault of the release.
-    if (event.is_stall() && event.kind != EventKind::held_back && is_long) {
+    // What is set aside has a rule of its own.
+    const bool is_peers = event.kind == EventKind::held_back || event.kind == EventKind::set_aside;
+    if (event.is_stall() && !is_peers && is_long) {
       verdict.problems.push_back({name_of(event.kind), explain(event), true});
     }
     if (event.kind == EventKind::owner_died) ++deaths[event.store_id];

@@ -20,6 +20,9 @@ constexpr std::array<Wording, static_cast<std::size_t>(EventKind::daemon_started
     {"slow_handling", "messages waited for the application in process {0} for {1}"},
     {"no_commits", "process {0} committed nothing for {1}, although input waited"},
     {"held_back", "new connections in process {0} waited {1} for earlier input of their addresses"},
+    {"set_aside",
+     "process {0} set events aside or tried them apart for {1}, because earlier processes died "
+     "with them"},
     {"owner_started", "process {0} took the store"},
     {"owner_died", "process {0} died, and its sessions were held"},
     {"owner_left", "process {0} gave up the store, and its sessions were held"},

@@ -17,6 +17,7 @@ enum class EventKind : u8 {
   slow_handling,
   no_commits,  // All that can be seen of one that does not publish.
   held_back,
+  set_aside,
   // Moments in the life of a store.
   owner_started,
   owner_died,
@@ -28,7 +29,7 @@ enum class EventKind : u8 {
   drain,
   daemon_started,
 };
-constexpr std::size_t kStallKinds = 5;
+constexpr std::size_t kStallKinds = 6;
 
 const char* name_of(EventKind kind);
 

@@ -174,6 +174,7 @@ ServiceHealth Monitor::health_of(const std::string& service) {
       health.held_back_wait = time - waits.held_back_since;
       health.held_back = each.figures.held_back;
     }
+    if (each.figures.culprit.port != 0) health.culprit = each.figures.culprit;
     health.loop_load = std::max(health.loop_load, each.load);
   }
   return health;

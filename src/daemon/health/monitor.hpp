@@ -28,6 +28,7 @@ struct ServiceHealth {
   Millis sync_wait = 0;
   Millis held_back_wait = 0;
   Address held_back;
+  Address culprit;  // As in Health, of any one owner.
   double loop_load = 0;
   u64 heeding_drain = 0;
 };

@@ -14,6 +14,7 @@ std::vector<Stall> Stalls::update(const Waits& waits, Millis time) {
   follow(EventKind::slow_handling, waits.unhandled_since, seen_at, changes);
   follow(EventKind::no_commits, waits.uncommitted_since, time, changes);
   follow(EventKind::held_back, waits.held_back_since, seen_at, changes);
+  follow(EventKind::set_aside, waits.suspects_since, seen_at, changes);
   return changes;
 }
 
