@@ -108,13 +108,12 @@ class Acquisition {
         told = stand_by();
       }
       const pid_t holder = watch_->process();
+      if (const pid_t thread = watch::Pulse::in(watch_->pulse()).thread) holders_loop_ = thread;
       watch_->wait(kFollowingGap);
       if (mailbox_.stopped()) break;
       timetable_->restart();
       if (!watch_->is_held()) {
-        // A worker ends when it gives its store up. Another program may have more to do.
-        const pid_t ending = role_.on_standing_by ? holder : watch_->dying_process();
-        if (ending != 0) predecessor_ = std::make_unique<Confinement>(ending);
+        confine(holder);
         lease_ = store::Lease::try_acquire(options_.directory);
         if (!lease_) {
           predecessor_.reset();
@@ -127,6 +126,15 @@ class Acquisition {
       if (lease_) return true;
     }
     return false;
+  }
+
+  // A worker ends when it gives its store up. Another program may have more to do.
+  void confine(pid_t holder) {
+    if (const pid_t dead = watch_->dying_process(); dead != 0) {
+      predecessor_ = std::make_unique<Confinement>(dead, std::nullopt);
+    } else if (role_.on_standing_by && holder != 0) {
+      predecessor_ = std::make_unique<Confinement>(holder, holders_loop_);
+    }
   }
 
   // One that hangs would never learn that it is fenced, so it is ended. A frozen one may be thawed.
@@ -266,6 +274,7 @@ class Acquisition {
   std::unique_ptr<store::Follower> follower_;
   std::unique_ptr<store::Lease> lease_;
   SpareHeap spare_heap_;
+  pid_t holders_loop_ = 0;
   std::unique_ptr<Confinement> predecessor_;
   std::optional<Owner> owner_;
   bool accepts_loss_ = false;
