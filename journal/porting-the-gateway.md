@@ -23,6 +23,7 @@ A reading found these after all of the above had passed.
 | Hole | Outcome |
 |---|---|
 | Admission did not know of gateways. | [GW1](bugs/GW1-admission-ignores-gateways.md) |
+| A moved step that kept ending its process was never given up. | [GW2](bugs/GW2-moved-step-is-never-given-up.md) |
 | The front gave up an issuer's message without marking the running deadlines. | [GW3](bugs/GW3-front-gives-up-an-answer-unmarked.md) |
 | Sends to one link from two workers could change places. | [GW4](bugs/GW4-sends-to-a-link-change-places.md) |
 | A message that moves twice escapes the watermarks. | [GW5](bugs/GW5-second-move-escapes-the-watermarks.md), partly fixed |

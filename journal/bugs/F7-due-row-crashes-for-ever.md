@@ -16,4 +16,6 @@ Status: partly fixed
 A failure may pass, as when a database comes back, and only another try can show that. So an event that is never given up must be tried for ever. Giving it up would lose a reversal or a record that a mended release could still handle,
 and a try in a forked child is unsafe in a program with threads.
 
+An operator can end it with `holdfast set-aside discard`, which keeps the row for a person ([US3](US3-culprit-cannot-be-stopped.md)).
+
 **Test of what is left.** [`left/deadly_event_crashes_the_worker_again.py`](../../tests/finds/left/deadly_event_crashes_the_worker_again.py) sees the next death, a minute later, and is expected to fail.

@@ -14,4 +14,6 @@ Status: partly fixed
 
 **What is left.** The worker still dies until the program is mended, after pauses that double. [F7](F7-due-row-crashes-for-ever.md) says why that cannot end sooner.
 
+An operator can end it with `holdfast set-aside discard`, which keeps the record for a person ([US3](US3-culprit-cannot-be-stopped.md)).
+
 **Test of what is left.** [`left/deadly_event_crashes_the_worker_again.py`](../../tests/finds/left/deadly_event_crashes_the_worker_again.py) with `WHAT=record` sees the next death, a minute later, and is expected to fail.
