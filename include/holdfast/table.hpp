@@ -37,6 +37,10 @@ class Table {
   // Replaces the row that has this key, and its due time. With a delay, the row is due after that
   // long. Throws std::length_error past either limit.
   virtual void put(std::string_view key, std::string_view value, Delay due = {}) = 0;
+  // The same, but the delay counts only the time in which this store is served, and is not stalled.
+  // A peer then gets all of that time to deliver an answer that an outage has kept in its buffer.
+  virtual void put_time_out(std::string_view key, std::string_view value,
+                            std::chrono::milliseconds delay) = 0;
   [[nodiscard]] virtual std::optional<std::string> get(std::string_view key) = 0;
   // Gets the row and removes it.
   virtual std::optional<std::string> take(std::string_view key) = 0;

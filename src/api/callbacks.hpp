@@ -25,6 +25,8 @@ class Callbacks final : public Adapter, public Table {
   [[nodiscard]] const Server::Impl& server() const { return server_; }
 
   void put(std::string_view key, std::string_view value, Delay due) override;
+  void put_time_out(std::string_view key, std::string_view value,
+                    std::chrono::milliseconds delay) override;
   [[nodiscard]] std::optional<std::string> get(std::string_view key) override;
   std::optional<std::string> take(std::string_view key) override;
   [[nodiscard]] std::vector<Row> rows(std::string_view prefix) override;

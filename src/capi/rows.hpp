@@ -16,6 +16,10 @@ inline Table::Delay delay_of(std::int64_t due_ms) {
   return due_ms < 0 ? Table::Delay() : std::chrono::milliseconds(due_ms);
 }
 
+inline std::chrono::milliseconds time_out_of(std::uint64_t delay_ms) {
+  return std::chrono::milliseconds(std::min<std::uint64_t>(delay_ms, INT64_MAX));
+}
+
 inline ssize_t lend_value(const std::string* value, const void** out) {
   if (value != nullptr) return lend(*value, out);
   return fail(make_error_code(std::errc::no_such_file_or_directory), "no row has that key");

@@ -26,6 +26,14 @@ int holdfast_server_put(holdfast_server* server, const void* key, size_t key_siz
   });
 }
 
+int holdfast_server_put_time_out(holdfast_server* server, const void* key, size_t key_size,
+                                 const void* value, size_t value_size, uint64_t delay_ms) {
+  return guarded([&] {
+    table_of(server).put_time_out(text_of(key, key_size), text_of(value, value_size),
+                                  time_out_of(delay_ms));
+  });
+}
+
 ssize_t holdfast_server_get(holdfast_server* server, const void* key, size_t key_size,
                             const void** value) {
   return guarded([&] { return lend_copy(table_of(server).get(text_of(key, key_size)), value); });

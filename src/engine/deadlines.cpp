@@ -23,6 +23,15 @@ void Deadlines::cancel(Subject subject) {
   }
 }
 
+bool Deadlines::postpone(Subject subject, Duration by) {
+  const auto found = entries_.find(subject.id);
+  if (found == entries_.end() || found->second.batch != 0) return false;
+  auto& [deadline, place, batch] = found->second;
+  running_.erase({place, subject.id});
+  running_.emplace(place = deadline.due += by, subject.id);
+  return true;
+}
+
 void Deadlines::batch_has_started() {
   syncing_.swap(unbatched_);
   ++next_batch_;

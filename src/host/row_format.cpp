@@ -21,7 +21,8 @@ RowHead head_of(const ports::StoredRow& row) {
           static_cast<std::uint16_t>((row.due != ports::kNever ? RowHead::kHasDueTime : 0) |
                                      (row.stale ? RowHead::kStale : 0) |
                                      (row.may_repeat ? RowHead::kMayRepeat : 0) |
-                                     (row.may_overtake ? RowHead::kMayOvertake : 0))};
+                                     (row.may_overtake ? RowHead::kMayOvertake : 0) |
+                                     (row.stops_in_outages ? RowHead::kStopsInOutages : 0))};
 }
 
 void append_row_head(std::string& out, const ports::StoredRow& row, const Boot& boot) {
@@ -44,7 +45,8 @@ std::optional<ports::StoredRow> take_row(std::string_view& page, const Boot& boo
         .due = is_timed ? boot.time_of(store::load<Moment>(bytes, sizeof head)) : ports::kNever,
         .stale = (head.flags & RowHead::kStale) != 0,
         .may_repeat = (head.flags & RowHead::kMayRepeat) != 0,
-        .may_overtake = (head.flags & RowHead::kMayOvertake) != 0};
+        .may_overtake = (head.flags & RowHead::kMayOvertake) != 0,
+        .stops_in_outages = (head.flags & RowHead::kStopsInOutages) != 0};
   }
   return std::nullopt;
 }
@@ -92,7 +94,7 @@ void for_each_row(const store::SavedSession& saved, const Boot& boot,
     const Moment due{time.boot, time.monotonic_ms, static_cast<std::int64_t>(saved.timer_ms)};
     visit({saved.id, row->key, row->value, due.wall_ms != 0 ? boot.time_of(due) : ports::kNever,
            saved.has(store::kFoundStale), saved.has(store::kMayRepeat),
-           saved.has(store::kMayOvertake)});
+           saved.has(store::kMayOvertake), saved.has(store::kStopsInOutages)});
   }
 }
 
@@ -100,7 +102,8 @@ void describe_single_row(store::SavedSession& saved, const ports::StoredRow& row
                          const Boot& boot) {
   saved.flags = store::kRow | (row.stale ? store::kFoundStale : 0) |
                 (row.may_repeat ? store::kMayRepeat : 0) |
-                (row.may_overtake ? store::kMayOvertake : 0);
+                (row.may_overtake ? store::kMayOvertake : 0) |
+                (row.stops_in_outages ? store::kStopsInOutages : 0);
   if (row.due == ports::kNever) return;
   const Moment due = boot.moment_of(row.due);
   saved.timer_ms = due.wall_ms;

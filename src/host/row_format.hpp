@@ -19,6 +19,7 @@ struct RowHead {
   static constexpr std::uint16_t kStale = 2;
   static constexpr std::uint16_t kMayRepeat = 4;
   static constexpr std::uint16_t kMayOvertake = 8;
+  static constexpr std::uint16_t kStopsInOutages = 16;
 
   [[nodiscard]] std::size_t key_offset() const {
     return sizeof(RowHead) + ((flags & kHasDueTime) != 0 ? sizeof(Moment) : 0);

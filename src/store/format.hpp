@@ -128,6 +128,8 @@ constexpr std::uint32_t kDrained = 1U << 27;
 constexpr std::uint32_t kWasPaused = 1U << 28;
 constexpr std::uint32_t kFinished = 1U << 29;
 constexpr std::uint32_t kOwesMark = 1U << 30;
+// Beside kRow, where no session's flag can be meant. As in ports::StoredRow.
+constexpr std::uint32_t kStopsInOutages = kWasPaused;
 
 struct Entry {
   std::uint32_t checksum = 0;

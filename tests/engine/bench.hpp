@@ -53,6 +53,7 @@ class Bench : public testing::Test {
     die(engine::Death::blameless);
     for (auto& [id, peer] : network.connections) peer.end(Errc::rebooted);
     ++marks_.boot;
+    served_at_ = order::kLongAgo;
     notes_ = {};
   }
 
@@ -62,7 +63,7 @@ class Bench : public testing::Test {
     engine().receive(now);
     handle_all(now);
     while (engine().read(now)) handle_all(now);
-    engine().save(now);
+    engine().save(served_at_ = now);
     process_->wire.resume();
   } catch (const Crash&) {
     ++crashes;
@@ -105,7 +106,8 @@ class Bench : public testing::Test {
                  {.loaded = std::move(loaded),
                   .blame = {bench.notes_, bench.traces_, bench.histories_},
                   .last_death = bench.last_death_,
-                  .now = machine::now()}) {
+                  .now = machine::now(),
+                  .outage_began = bench.served_at_}) {
       wire.resume();
     }
 
@@ -130,6 +132,7 @@ class Bench : public testing::Test {
   std::filesystem::path folder_ = fmt::format("/dev/shm/holdfast-bench-{}", getpid());
   Dice dice_{1};
   Marks marks_;
+  Time served_at_ = order::kLongAgo;
   std::array<engine::BlameNote, 64> notes_{};
   std::array<engine::BlameTrace, 64> traces_{};
   std::array<engine::BlameHistory, 32> histories_{};

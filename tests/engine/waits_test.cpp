@@ -217,6 +217,53 @@ TEST_F(SlowIssuers, SoIsALaterRowUntilItsBacklogHasCome) {
   EXPECT_THAT(book, ElementsAre("time-out ahead", "time-out ahead", "answer late", "time-out"));
 }
 
+// Each has two rows that are due after 10 s, and only the clock of one stops.
+class TimeOuts : public Bench {
+ protected:
+  TimeOuts() {
+    program = [this](const Event& event, Transaction& transaction) {
+      if (event.id.kind == Kind::due)
+        ran_after[std::string(event.key)] = (machine::now() - began) / 1s;
+      if (event.id.kind != Kind::message) return;
+      transaction.put("runs", "", 10s);
+      transaction.put("stops", "", 10s, Transaction::RowClock::stops_in_outages);
+    };
+    connect().send("pay\n");
+    run_for(1s);
+  }
+  void expect_seconds(std::int64_t runs, std::int64_t stops) {
+    run_for(1min);
+    EXPECT_THAT(ran_after, ElementsAre(std::pair("runs", runs), std::pair("stops", stops)));
+  }
+
+  const Time began = machine::now() - 500ms;  // So that times are rounded.
+  std::map<std::string, std::int64_t> ran_after;
+};
+
+TEST_F(TimeOuts, RunAsOtherRowsWithNoFault) { expect_seconds(10, 10); }
+
+TEST_F(TimeOuts, CountNoneOfSeveralOutages) {
+  for (int outages = 0; outages < 2; ++outages) {
+    turn();
+    die(Death::killed);
+    machine::advance_to(machine::now() + 3s);
+    run_for(1s);
+  }
+  expect_seconds(10, 16);
+}
+
+TEST_F(TimeOuts, NorAStallOfTheProcess) {
+  turn();
+  machine::advance_to(machine::now() + 20s);
+  expect_seconds(22, 30);
+}
+
+TEST_F(TimeOuts, ButTheyCountAReboot) {
+  reboot();
+  machine::advance_to(machine::now() + 3s);
+  expect_seconds(10, 10);
+}
+
 TEST_F(Waits, TimersEndThePausesOfTheirOwnSessionsOnTime) {
   open().send("timer\npause\nfirst\n");
   open().send("timer\npause\nsecond\n");

@@ -146,6 +146,23 @@ TEST_F(StoredRows, StayStaleAndKeepTheirIds) {
   EXPECT_EQ(rows->find("filler/4999")->id, id);
 }
 
+TEST_F(StoredRows, KeepTheirKindOfClockAloneAndInPages) {
+  open();
+  rows->put("alone", "", Time(1h), {}, true);
+  fill(5000);
+  rows->put("paged", "", Time(1h), {}, true);
+  rows->put("runs", "", Time(1h));
+  commit();
+  for (const Time due : {Time(2h), Time(3h)}) {
+    open();
+    rows->note_outage(1h);
+    commit();
+    EXPECT_EQ(rows->find("alone")->due, due);
+    EXPECT_EQ(rows->find("paged")->due, due);
+    EXPECT_EQ(rows->find("runs")->due, Time(1h));
+  }
+}
+
 TEST_F(StoredRows, OfADamagedPageAreReportedAndNoOthersAreLost) {
   open();
   fill(5000);

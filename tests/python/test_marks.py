@@ -1,6 +1,8 @@
-"""The limit on waits for earlier input, and the marks, through the C interface."""
+"""The limit on waits, the marks, and time-outs that stop, through the C interface."""
 import sys
+import time
 
+import pytest
 from harness import wait_until
 
 START = """
@@ -34,6 +36,37 @@ for step in steps:
     if body == b"release": held.commit()
     step.commit()
 """
+TIME_OUTS = """
+def put(table):
+    table.put_time_out(b"stops", b"", 2.9)
+    table.put(b"runs", b"", 3)
+    table.put(b"exit", b"", 0)  # All are durable when it is due.
+def due(key):
+    say(key.decode())
+    if key == b"exit" and sys.argv[3] == "first": os._exit(0)
+class Rows(Handler):
+    def on_message(self, connection, frame): put(connection.server)
+    def on_due(self, server, row): due(row.key)
+if sys.argv[2] == "handler": Server(options, Rows()).run()
+for step in Steps(options):
+    if step.kind == StepKind.DUE: due(step.key)
+    if step.kind == StepKind.MESSAGE: put(step)
+    step.commit()
+"""
+
+
+@pytest.mark.parametrize("kind", ["handler", "steps"])
+def test_a_time_out_counts_no_outage(host, kind):
+    def start(run):
+        return host.spawn(sys.executable, "-c", START + TIME_OUTS, host.dir / "store", kind, run)
+
+    server = start("first")
+    wait_until(lambda: host.net.host.run("ss", "-Hltn", "sport = 7000"), "the listener")
+    host.connect().sendall(b"pay\n")
+    assert server.wait(60) == 0
+    time.sleep(1)
+    (server := start("second")).wait_for("stops")
+    assert "runs" in server.output().partition("stops")[0]
 
 
 def check_marks(host, program):

@@ -8,9 +8,29 @@ import rig
 E = os.environ.get
 COUNT, OLD = int(E("COUNT", 2000)), "build/release-0.5.0/build/bin"
 
+# STOPS=1 runs this in place of the example.
+STOPPING = """
+import sys
+from holdfast import Framing, ServerOptions, StepKind, Steps
+steps = Steps(ServerOptions(listen=sys.argv[1], directory=sys.argv[2], upstreams=[sys.argv[3]],
+                            framing=Framing.delimiter(b"\\n")))
+for step in steps:
+    what, _, name = step.body.partition(b" ")
+    if step.kind == StepKind.DUE:
+        step.send_body(int(step.data), b"declined " + step.key)
+    elif what == b"pay":
+        step.send_body(steps.upstream(), b"debit " + name)
+        step.put_time_out(name, b"%d" % step.connection, 5)
+    elif what == b"debited" and (terminal := step.take(name)):
+        step.send_body(int(terminal), b"approved " + name)
+    step.commit()
+"""
+
 
 def case(host):
     def start():
+        if E("STOPS"):
+            return host.start_python(STOPPING, "%s:%d" % kit.ISSUER)
         host.start("app", "example-steps-switch", rig.LISTEN, host.store, "%s:%d" % kit.ISSUER, "5000")
     if E("RTT"):
         kit.delay_link(float(E("RTT")))
