@@ -41,6 +41,15 @@ Each does so before it sends the ACK that could end a peer's backlog. An event i
 A mark cures no wrong order. What the stopped clock did for BJ6 is therefore offered for single rows, as `put_time_out()`. Each outage or stall of the store moves such a row's due time by its length, so the peer has the whole delay to deliver its answer, however it writes.
 It is not the default, because a payment that really has no answer is then declined later by the length of the outage, when its terminal may have given up.
 
+BJ6's issuer writes each answer apart over 600 kbit/s, the time-out is 5 s, and the outage 6 s. These are the declined payments in each run:
+
+| Open payments | `put()` | `put_time_out()` | With no crash |
+|---|---|---|---|
+| 1,500 | 1,127, 1,149 and 1,157 | 0, 0 and 0 | 0 |
+| 2,000 | 1,650, 1,651 and 1,654 | 186, 341 and 368 | 359 and 369 |
+
+None had been expected with 2,000, as under the two losing rules. But that link needs more than the time-out for so many answers, and those rules gave it 3 s more.
+
 The new due time is saved with the next batch. A second crash before that loses the move, and a kill in a stall loses the stall's. Another worker's outage does not stop the clock. The row still waits for that worker, and is marked.
 
 ## How it is tested

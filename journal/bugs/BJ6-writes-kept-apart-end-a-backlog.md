@@ -18,4 +18,4 @@ Status: partly fixed
 
 **Since then,** a time-out that passes such an upstream's backlog [is usually marked](BW2-flat-flights-end-a-backlog.md). The script still fails, since it counts the declined payments whatever their marks.
 
-**Since 0.6.0,** every such time-out has [the marks that follow a hold-up](../marks-from-history.md).
+**Since 0.6.0,** every such time-out has [the marks that follow a hold-up](../marks-from-history.md). A switch that uses `put_time_out()` declines no more than it would with no crash, and the script guards that with `STOPS=1`.

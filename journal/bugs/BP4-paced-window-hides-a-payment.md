@@ -18,4 +18,4 @@ Status: partly fixed
 
 **Test.** `Backlogs.ALimitedWindowThatIsUsedUpShowsNothing`. The finder's script is `paced_window_hides_a_payment.py`.
 
-**Since 0.6.0,** such a reversal and its payment have [the marks that follow a hold-up](../marks-from-history.md). The untraced case may have been [GW20](GW20-last-segment-of-a-backlog-loses-its-date.md), which nothing has confirmed.
+**Since 0.6.0,** such a reversal and its payment have [the marks that follow a hold-up](../marks-from-history.md). The untraced case is not [GW20](GW20-last-segment-of-a-backlog-loses-its-date.md): after that fix, 1 and 3 of 100 reversals still went first in two runs on an overloaded machine.
