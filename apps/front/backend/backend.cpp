@@ -77,10 +77,10 @@ class Loop {
   Loop(Steps& steps, const Config& config)
       : steps_(steps),
         settings_(config.backend.value()),
-        predecessor_(config.lock_file),
         intake_(steps),
         links_(settings_.server, config.steps.gateway.value()),
-        backend_((settings_.http ? make_http_backend : make_tcp_backend)(steps, links_, config)) {
+        backend_((settings_.http ? make_http_backend : make_tcp_backend)(steps, links_, config)),
+        predecessor_(config.lock_file) {
     links_.wake_on(intake_.bell());
     links_.wake_on(wishes_.bell());
     log("passing messages to {}", settings_.server.to_string());
@@ -162,10 +162,10 @@ class Loop {
   Steps& steps_;
   const BackendSettings& settings_;
   Wishes wishes_;
-  Predecessor predecessor_;
   Intake intake_;
   Links links_;
   std::unique_ptr<Backend> backend_;
+  Predecessor predecessor_;  // It goes first, or a successor might kill us while the links close.
   Time stop_by_ = kNever;
   bool was_absent_ = false;
   bool was_held_ = false;
