@@ -73,8 +73,46 @@ other parts.
 **The library keeps descriptors back.** It admitted sessions up to the process's limit, which would leave a TCP back end no link for
 any of them. `reserved_descriptors` is for that.
 
+## Measurements
+
+**Correctness.** [`storm.py`](experiments/back-ends/README.md) ran for a minute in each row, with 30 terminals at a time that pipeline, leave and dial again.
+No reply was wrong, no message had two keys, no key had two messages, and every request in doubt was listed.
+
+| Back end and parts | Kills and upgrades | Payments | Sent again | In doubt | Of those, never handled |
+|---|---|---|---|---|---|
+| HTTP, 1 | 65 | 94,064 | 150 | | |
+| HTTP, 3 | 67 | 88,147 | 47 | | |
+| TCP, 1 | 63 | 70,916 | 0 | 497 | 170 |
+| TCP, 3 | 65 | 53,657 | 0 | 107 | 17 |
+| TCP with TLS, 2 | 59 | 61,523 | 0 | 231 | 52 |
+
+With TLS, 23 of 5,988 terminals were dropped before they had signed on. In a second run of 40 s all 14 such terminals had heard nothing,
+which fits the known reset of a handshake that a crash interrupts.
+
+**CPU for a payment,** in µs, from single runs of `cpu.py` on a crowded machine, with 1,000 terminals and one process.
+
+| Payments a second | HAProxy | HTTP | TCP | Of HTTP's: the back end's threads | The library's loop | The two that sync |
+|---|---|---|---|---|---|---|
+| 5,000 | 41 and 49 | 139 to 148 | 136 | 43 | 75 | 21 |
+| 625 | 71 and 77 | 594 | | 112 | 235 | 247 |
+
+So the target of twice HAProxy is missed, at about three times. The back end alone costs what HAProxy does, and its profile is flat, with
+over half in the kernel. The rest is the store and the filter's calls, which a batch shares. At 625 a second, which is one part's share of the
+switch, nearly every request and every reply has a batch and two syncs of its own. Fewer parts cost less, and the next thing to try is a store that does not sync.
+
+**Stalls,** as p99.9 in seconds, from `bench/switch` with 6,000 terminals, two parts and 1,000 payments a second on the same machine.
+The first run of each pair shared four cores with busy loops.
+
+| Fault | HTTP | TCP |
+|---|---|---|
+| The fronts are killed for 1 s | 0.66, 0.42 | 0.79, 0.53 |
+| A standby takes over | 0.13, 0.06 | 0.29, 0.11 |
+| An upgrade | 0.34, 0.06 | 0.57, 0.15 |
+| The servers are killed for 1 s | 0.17, 0.07 | 0.26, 0.08 |
+
 ## Wrong guesses
 
 - The simulation's first bound on repeats was `tries` plus one for each crash. Each front counts anew, and the manual now says so.
 - A standby has a high-water mark before it can begin a step, so the first standby with a back end exited as it took over.
 - A sign-on that timed out kept its link, like any request. Had the reply come late, later links would have lacked that sign-on.
+- A kill of half the servers seemed to stall terminals for a second. That was the next fault, which began inside the first one's five seconds.
