@@ -17,12 +17,22 @@ constexpr std::size_t kSessionsPerProcess = 15'000;
 constexpr std::size_t kSpareFiles = 512;
 constexpr Nanos kConnectPatience = 20 * kSecond;  // Without a single new session.
 
-std::uint32_t processes_for(const TrafficClass& traffic) {
+// A rough guess at the cores that a class needs to dial, at the worst time. A storm gets a second.
+double cores_for_dials(const TrafficClass& traffic, TlsVersion tls) {
+  const double core_seconds_each = tls == TlsVersion::none ? 50e-6 : 500e-6;
+  double dials_per_s = traffic.opens_at_s != 0 ? 1 : 0;
+  if (traffic.requests_per_session != 0) dials_per_s += traffic.rate / traffic.requests_per_session;
+  if (traffic.patience_s != 0) dials_per_s += 1 / traffic.patience_s;
+  return traffic.count * dials_per_s * core_seconds_each;
+}
+
+std::uint32_t processes_for(const TrafficClass& traffic, TlsVersion tls) {
+  const double cores = estimated_cores(traffic) + cores_for_dials(traffic, tls);
   const std::size_t files = holdfast::descriptor_limit();
   const auto room = std::min(kSessionsPerProcess, std::max(files, 2 * kSpareFiles) - kSpareFiles);
-  const double for_load = std::min({estimated_cores(traffic) / kCoresPerProcess,
-                                    static_cast<double>(usable_cores().size()) / 2,
-                                    static_cast<double>(traffic.count)});
+  const double for_load =
+      std::min({cores / kCoresPerProcess, static_cast<double>(usable_cores().size()) / 2,
+                static_cast<double>(traffic.count)});
   const double for_files = traffic.count / static_cast<double>(room);
   return static_cast<std::uint32_t>(std::ceil(std::max(for_load, for_files)));
 }
@@ -31,7 +41,7 @@ std::uint32_t processes_for(const TrafficClass& traffic) {
 
 Terminals::Terminals(const Scenario& scenario, const Placement& place) : scenario_(scenario) {
   for (std::uint32_t index = 0; index < scenario.classes.size(); ++index) {
-    const std::uint32_t parts = processes_for(scenario.classes[index]);
+    const std::uint32_t parts = processes_for(scenario.classes[index], scenario.gateway.tls);
     for (std::uint32_t part = 0; part < parts; ++part) {
       processes_.emplace_back([&] {
         Setting setting{scenario, scenario.classes[index], index, *board_};
