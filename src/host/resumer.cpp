@@ -89,6 +89,8 @@ void Resumer::step() {
   } else if (is_first_round() && next_ >= ask_again_at_) {
     put_waiting_first();
   }
+  // The last waiting sessions' replies would wait for any idle ones in their step.
+  if (waiting_end_ != kNone) count = std::min(count, waiting_end_ - next_);
   const auto ids = std::span(round_).subspan(next_, std::min(count, round_.size() - next_));
   std::vector<std::uint64_t> again;
   try {
