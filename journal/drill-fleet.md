@@ -49,4 +49,4 @@ It was written again from the experiment that first traced the starvation, witho
 | One of 8 | 1.0 (0.8 to 1.2) | 1.0 (0.8 to 1.2) | 0.54 | 1.0 |
 
 The required 5 s is an expected failure for eight hosts: the test fails once the pacer meets it, and must then be turned round.
-The model has no CPU, so it flatters a fleet's resume by up to a half. A cure that steers receive windows needs the model's terminals to obey them, in `send_what_fits`.
+The model has no CPU, and its resumes are mostly well below those of the real hosts. A cure that steers receive windows needs the model's terminals to obey them, in `send_what_fits`.
