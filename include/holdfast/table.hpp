@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -44,8 +45,12 @@ class Table {
   [[nodiscard]] virtual std::optional<std::string> get(std::string_view key) = 0;
   // Gets the row and removes it.
   virtual std::optional<std::string> take(std::string_view key) = 0;
-  // In the order of their keys.
-  [[nodiscard]] virtual std::vector<Row> rows(std::string_view prefix = {}) = 0;
+  // In the order of their keys: the first `limit` whose keys are not below `start`. The loop waits
+  // while they are copied, so list a large table in pages. The next page starts at the last key
+  // with a zero byte added, and a short page is the last.
+  [[nodiscard]] virtual std::vector<Row> rows(std::string_view prefix = {},
+                                              std::string_view start = {},
+                                              std::size_t limit = SIZE_MAX) = 0;
 
  protected:
   Table() = default;

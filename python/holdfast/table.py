@@ -63,10 +63,12 @@ class Table:
         """Gets the row and removes it."""
         return self._value("take", key)
 
-    def rows(self, prefix: bytes = b"") -> dict[bytes, bytes]:
-        """In the order of their keys."""
-        rows = ctypes.POINTER(ROW)()
-        count = call(f"{self._kind}_rows", self.handle, *native.sized(prefix), ctypes.byref(rows))
+    def rows(self, prefix: bytes = b"", *, start: bytes = b"",
+             limit: int | None = None) -> dict[bytes, bytes]:
+        """In the order of their keys: the first `limit` whose keys are not below `start`."""
+        rows, most = ctypes.POINTER(ROW)(), 2**64 - 1 if limit is None else native.unsigned(limit)
+        count = call(f"{self._kind}_rows_from", self.handle, *native.sized(prefix),
+                     *native.sized(start), most, ctypes.byref(rows))
         return dict(row_of(rows[index]) for index in range(count))
 
     def _value(self, name: str, key: bytes) -> bytes | None:

@@ -29,7 +29,8 @@ class Callbacks final : public Adapter, public Table {
                     std::chrono::milliseconds delay) override;
   [[nodiscard]] std::optional<std::string> get(std::string_view key) override;
   std::optional<std::string> take(std::string_view key) override;
-  [[nodiscard]] std::vector<Row> rows(std::string_view prefix) override;
+  [[nodiscard]] std::vector<Row> rows(std::string_view prefix, std::string_view start,
+                                      std::size_t limit) override;
 
   void prepare(store::Lease& lease, engine::Options& options,
                engine::Engine::Start& start) override;

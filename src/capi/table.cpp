@@ -49,8 +49,15 @@ ssize_t holdfast_server_take(holdfast_server* server, const void* key, size_t ke
 
 ssize_t holdfast_server_rows(holdfast_server* server, const void* prefix, size_t prefix_size,
                              const holdfast_row** rows) {
+  return holdfast_server_rows_from(server, prefix, prefix_size, nullptr, 0, SIZE_MAX, rows);
+}
+
+ssize_t holdfast_server_rows_from(holdfast_server* server, const void* prefix, size_t prefix_size,
+                                  const void* start, size_t start_size, size_t limit,
+                                  const holdfast_row** rows) {
   return guarded([&] {
-    std::vector<Row> found = table_of(server).rows(text_of(prefix, prefix_size));
+    std::vector<Row> found =
+        table_of(server).rows(text_of(prefix, prefix_size), text_of(start, start_size), limit);
     lent_bytes.clear();
     lent_rows = list_rows(std::move(found), lent_bytes);
     need(rows) = lent_rows.data();

@@ -82,14 +82,38 @@ Row* RowIndex::find(std::string_view key) const {
 
 std::vector<Row*> RowIndex::list(std::string_view prefix) const {
   std::vector<Row*> rows;
-  if (blocks_.empty()) return rows;
-  for (auto [number, at] = place_of(prefix); number < std::ssize(blocks_); ++number, at = 0) {
+  visit(prefix, {}, [&](Row& row) {
+    rows.push_back(&row);
+    return true;
+  });
+  return rows;
+}
+
+void RowIndex::visit(std::string_view prefix, std::string_view start,
+                     const std::function<bool(Row&)>& wants_more) const {
+  if (blocks_.empty()) return;
+  for (auto [number, at] = place_of(std::max(prefix, start)); number < std::ssize(blocks_);
+       ++number, at = 0) {
     for (Row* const row : std::span(blocks_[number]).subspan(at)) {
-      if (!row->key.starts_with(prefix)) return rows;
-      rows.push_back(row);
+      if (!row->key.starts_with(prefix) || !wants_more(*row)) return;
     }
   }
-  return rows;
+}
+
+std::size_t RowIndex::count(std::string_view prefix, std::size_t enough) const {
+  if (blocks_.empty()) return 0;
+  const auto has_prefix = [&](const Row* row) { return row->key.starts_with(prefix); };
+  std::size_t count = 0;
+  for (auto [number, at] = place_of(prefix); number < std::ssize(blocks_) && count < enough;
+       ++number, at = 0) {
+    const auto rest = std::span(blocks_[number]).subspan(at);
+    if (rest.empty() || !has_prefix(rest.back())) {
+      count += std::ranges::partition_point(rest, has_prefix) - rest.begin();
+      break;
+    }
+    count += rest.size();
+  }
+  return std::min(count, enough);
 }
 
 void RowIndex::insert(Row& row) {

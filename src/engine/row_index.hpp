@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -22,6 +23,11 @@ class RowIndex {
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] Row* find(std::string_view key) const;
   [[nodiscard]] std::vector<Row*> list(std::string_view prefix) const;
+  // Shows the rows with that prefix in order, from the key `start` on, until `wants_more` says no.
+  void visit(std::string_view prefix, std::string_view start,
+             const std::function<bool(Row&)>& wants_more) const;
+  // Of the rows with that prefix. It costs one look for each block of them, up to `enough`.
+  [[nodiscard]] std::size_t count(std::string_view prefix, std::size_t enough) const;
   // REQUIRES: no row has its key.
   void insert(Row& row);
   // Null if there is none.

@@ -44,10 +44,10 @@ class Issuer(threading.Thread):
                     self.link.say(f"debited {name}")
 
 
-def start_switch(rig, timeout_ms=NEVER_MS, **faults):
+def start_switch(rig, timeout_ms=NEVER_MS, most_open=1000, **faults):
     env = {"FAULT_DIR": str(rig.dir)} | {f"FAULT_{k.upper()}": str(v) for k, v in faults.items()}
     return rig.spawn(program("steps-switch-faulty"), endpoint(HOST), rig.dir / "store", UPSTREAM,
-                     str(timeout_ms), env=env)
+                     str(timeout_ms), str(most_open), env=env)
 
 
 def pay(terminal, *names):
@@ -283,3 +283,41 @@ def test_the_rows_of_approved_payments_have_no_due_time(rig):
     listed = rig.cli("store", "rows", rig.dir / "store", "--json").stdout
     [row] = [each for each in json.loads(listed) if each["key"] == "done kept"]
     assert not row.get("due")
+
+
+def test_payments_beyond_the_limit_are_declined_and_never_reach_the_issuer(rig):
+    issuer, _, [terminal] = open_switch(rig, 1, most_open=5)
+    issuer.answers.clear()
+    terminal.say(*(f"pay {number}" for number in range(40)))
+    assert [terminal.hear().split()[0] for _ in range(35)] == 35 * ["declined"]
+    issuer.answers.set()
+    assert [terminal.hear().split()[0] for _ in range(5)] == 5 * ["approved"]
+    assert pay(terminal, "last") == ["approved last"]
+    assert len(debits_of(issuer)) == 6 and not issuer.seen["reverse"]
+
+
+def test_a_reversal_is_repeated_ever_more_rarely_on_each_link(rig):
+    rig.start_daemon(service=f'upstreams = ["{UPSTREAM}"]')
+    listener = listen_upstream(rig)
+    switch, link = start_switch(rig, timeout_ms=20), accept_lines(listener)
+    Lines(rig.connect()).say("reverse it")
+    assert [link.hear() for _ in range(6)] == 6 * ["reverse it"]
+    link.reset()
+    link = accept_lines(listener)
+    assert [link.hear() for _ in range(6)] == 6 * ["reverse it"]
+    switch.kill()
+    listed = rig.cli("store", "rows", rig.dir / "store", "--json", "--payload").stdout
+    [value] = [each["value_hex"] for each in json.loads(listed) if each["key"] == "undo it"]
+    assert int(bytes.fromhex(value).split()[1]) >= 16  # Time-outs since the first copy
+
+
+def test_old_outcomes_are_swept_page_by_page(rig):
+    issuer, switch, [terminal] = open_switch(rig, 1)
+    names = [f"{number:04}" for number in range(1200)]
+    for first in range(0, len(names), 200):
+        assert all("approved" in each for each in pay(terminal, *names[first:first + 200]))
+    switch.kill()
+    start_switch(rig, hours_ahead=26)
+    wait_until(lambda: not any(each["key"].startswith("done ") for each in json.loads(
+        rig.cli("store", "rows", rig.dir / "store", "--json").stdout)), "the sweep")
+    assert pay(terminal, "last") == ["approved last"]
