@@ -64,6 +64,9 @@ class Connection {
   // The session's one timer, which survives restarts. Setting it replaces the last. It runs late if
   // input from before its deadline is yet to be handled. docs/server.md has the rule.
   virtual void set_timer(std::chrono::milliseconds delay) = 0;
+  // Sets the same timer, but it then waits only for this session's input. Use it for heartbeats and
+  // for a limit on the peer's silence, and never to time out another session's answer.
+  virtual void set_own_timer(std::chrono::milliseconds delay) = 0;
   virtual void cancel_timer() = 0;
 
   // Half-close: a FIN follows the queued output, and input goes on.

@@ -155,6 +155,10 @@ class Connection:
     def set_timer(self, seconds: float) -> None:
         call("conn_set_timer", self.handle, native.unsigned(round(max(seconds, 0) * 1000)))
 
+    def set_own_timer(self, seconds: float) -> None:
+        """The same timer, but it waits only for this session's input, as suits heartbeats."""
+        call("conn_set_own_timer", self.handle, native.unsigned(round(max(seconds, 0) * 1000)))
+
     def cancel_timer(self) -> None:
         call("conn_cancel_timer", self.handle)
 

@@ -35,8 +35,8 @@ def row_of(row: Any) -> tuple[bytes, bytes]:
     return ctypes.string_at(row.key, row.key_size), ctypes.string_at(row.value, row.value_size)
 
 
-def _milliseconds(seconds: float) -> int:
-    return min(round(max(seconds, 0) * 1000), 1 << 62)
+def delay_ms(seconds: float | None) -> int:
+    return -1 if seconds is None else min(round(max(seconds, 0) * 1000), 2**62)
 
 
 class Table:
@@ -48,13 +48,13 @@ class Table:
 
     def put(self, key: bytes, value: bytes, due: float | None = None) -> None:
         """Replaces the row that has this key. It is due after `due` seconds, if that is given."""
-        due_ms = -1 if due is None else _milliseconds(due)
+        due_ms = delay_ms(due)
         call(f"{self._kind}_put", self.handle, *native.sized(key), *native.sized(value), due_ms)
 
     def put_time_out(self, key: bytes, value: bytes, delay: float) -> None:
         """The same, but its `delay` in seconds stops while this store is down or stalled."""
         call(f"{self._kind}_put_time_out", self.handle, *native.sized(key), *native.sized(value),
-             _milliseconds(delay))
+             delay_ms(delay))
 
     def get(self, key: bytes) -> bytes | None:
         return self._value("get", key)

@@ -91,6 +91,10 @@ void CallbackConnection::set_timer(std::chrono::milliseconds delay) {
   call_.writes.set_timer(id(), bounded(delay));
 }
 
+void CallbackConnection::set_own_timer(std::chrono::milliseconds delay) {
+  call_.writes.set_own_timer(id(), bounded(delay));
+}
+
 void CallbackConnection::end_output() {
   call_.writes.end_output(id());
   silenced_ = true;

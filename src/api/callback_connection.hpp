@@ -52,6 +52,7 @@ class CallbackConnection final : public Connection {
   void set_state(std::string_view state) override;
   void append_record(std::string_view bytes) override;
   void set_timer(std::chrono::milliseconds delay) override;
+  void set_own_timer(std::chrono::milliseconds delay) override;
   void cancel_timer() override { call_.writes.set_timer(id(), {}); }
 
   void end_output() override;

@@ -13,6 +13,14 @@ const Connection& of(const holdfast_conn* conn) {
   return need(reinterpret_cast<const Connection*>(conn));
 }
 
+std::chrono::milliseconds timer_of(uint64_t milliseconds) {
+  // Well short of overflowing a clock that counts nanoseconds.
+  constexpr std::chrono::milliseconds kLongest = std::chrono::years(100);
+  if (milliseconds > static_cast<uint64_t>(kLongest.count()))
+    throw std::out_of_range("a timer of over 100 years");
+  return std::chrono::milliseconds(milliseconds);
+}
+
 }  // namespace
 
 uint64_t holdfast_conn_id(const holdfast_conn* conn) { return conn != nullptr ? of(conn).id() : 0; }
@@ -92,13 +100,11 @@ int holdfast_conn_append_record(holdfast_conn* conn, const void* bytes, size_t s
 }
 
 int holdfast_conn_set_timer(holdfast_conn* conn, uint64_t milliseconds) {
-  return guarded([&] {
-    // Well short of overflowing a clock that counts nanoseconds.
-    constexpr std::chrono::milliseconds kLongest = std::chrono::years(100);
-    if (milliseconds > static_cast<uint64_t>(kLongest.count()))
-      throw std::out_of_range("a timer of over 100 years");
-    of(conn).set_timer(std::chrono::milliseconds(milliseconds));
-  });
+  return guarded([&] { of(conn).set_timer(timer_of(milliseconds)); });
+}
+
+int holdfast_conn_set_own_timer(holdfast_conn* conn, uint64_t milliseconds) {
+  return guarded([&] { of(conn).set_own_timer(timer_of(milliseconds)); });
 }
 
 int holdfast_conn_cancel_timer(holdfast_conn* conn) {

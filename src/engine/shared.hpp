@@ -8,6 +8,7 @@
 #include "engine/inbox.hpp"
 #include "engine/options.hpp"
 #include "engine/rows.hpp"
+#include "engine/timers.hpp"
 #include "engine/turns.hpp"
 #include "engine/waits.hpp"
 #include "order/input_horizon.hpp"
@@ -35,7 +36,7 @@ struct Shared {
   order::InputHorizon horizon;
   Waits waits{horizon};
   order::InputHorizon unhandled;  // For the operator. Only input that has been saved.
-  Deadlines timers;
+  Timers timers;
   Deadlines due_rows;
   Rows rows;
   Turns turns;

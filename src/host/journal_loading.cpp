@@ -22,7 +22,7 @@ void require_no_handler(const store::Recovered& found) {
   for (const store::SavedSession& each : found.sessions) {
     const auto key = OwnKey::of(each);
     had_steps |= key && key->space == KeySpace::number;
-    if (each.has(store::kRow) || each.timer_ms == 0) continue;
+    if (each.has(store::kRow) || !has_handlers_timer(each)) continue;
     throw store::Unusable("the store has a handler's timers, which steps would never run");
   }
   // Release 0.5.0 let steps serve from such a store, so they may go on.

@@ -32,6 +32,7 @@ struct SessionFormat {
 
 // Some of its messages have left its input, and are not done.
 bool carries_messages(const store::SavedSession& saved);
+bool has_handlers_timer(const store::SavedSession& saved);
 
 // The newest part of a session's list of sent messages is in the session, and any others are rows.
 std::string_view sent_list_of(const store::SavedSession& saved);

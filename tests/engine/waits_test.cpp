@@ -48,6 +48,7 @@ class Waits : public Bench {
     if (event.id.kind != Kind::message) return;
     if (event.body == "pay") return transaction.put("payment", "", 2s);
     if (event.body == "timer") return transaction.set_timer(id, 2s);
+    if (event.body == "own timer") return transaction.set_own_timer(id, 2s);
     if (event.body == "pause") return transaction.pause_input(id, true);
     if (event.body == "download") return transaction.send(id, std::string(1000, 'x'));
     if (event.body == "answer") {
@@ -101,6 +102,58 @@ TEST_F(Waits, ASlowDownloadHoldsOtherDeadlinesBackOnlyOnce) {
   open().send("timer\n");
   run_for(2100ms);
   EXPECT_THAT(book, ElementsAre("time-out ahead", "timer ahead"));
+}
+
+TEST_F(Waits, AnOwnTimerWaitsForNoOtherSessionsInput) {
+  Connection& slow = open();
+  slow.reads_up_to = 0;
+  open().send("pause\nheartbeat\n");
+  slow.send("download\nheartbeat\n");
+  open().send("timer\n");
+  open().send("own timer\n");
+  run_for(1900ms);
+  ASSERT_THAT(book, IsEmpty());
+  run_for(200ms);
+  EXPECT_THAT(book, ElementsAre("timer"));
+}
+
+TEST_F(Waits, AnOwnTimerWaitsForItsOwnSessionsInput) {
+  for (const bool is_upstream : {false, true}) {
+    Connection& peer = open(is_upstream);
+    peer.send("own timer\n");
+    run_for(1s);
+    takes_events = false;
+    peer.send("heartbeat\n");
+    run_for(10s);
+    takes_events = true;
+    run_for(2s);
+    EXPECT_THAT(std::exchange(book, {}), ElementsAre("heartbeat", "timer"));
+  }
+}
+
+TEST_F(Waits, AnOwnTimerWaitsForItsHeartbeatsBehindADownload) {
+  Connection& terminal = open();
+  terminal.reads_up_to = 0;
+  terminal.send("own timer\ndownload\nheartbeat\n");
+  run_for(20s);
+  terminal.reads_up_to = 1000;
+  run_for(1s);
+  EXPECT_THAT(book, ElementsAre("heartbeat", "timer"));
+}
+
+TEST_F(Waits, AnOwnTimerStaysOneAcrossARestartUntilItIsReplaced) {
+  Connection& slow = open();
+  Connection& replaced = open();
+  slow.reads_up_to = 0;
+  slow.send("download\nheartbeat\n");
+  replaced.send("own timer\ntimer\n");
+  open().send("own timer\n");
+  run_for(100ms);
+  die(Death::killed);
+  run_for(3s);
+  EXPECT_EQ(book.size(), 1U);
+  run_for(10s);
+  EXPECT_EQ(book.size(), 2U);
 }
 
 TEST_F(Waits, ASessionThatCannotBeResumedHoldsOtherDeadlinesBackForSeconds) {

@@ -21,6 +21,7 @@ class Teller(Handler):
     def on_message(self, connection, frame):
         word = frame.message.strip()
         if word == b"timer": connection.set_timer(600)
+        if word == b"own timer": connection.set_own_timer(600)
         if word == b"record": connection.append_record(word)
         if word == b"long": connection.send(b"x" * 20_000_000)
         connection.send(frame.message)
@@ -32,6 +33,8 @@ if sys.argv[2] == "handler":
     Server(options, Teller()).run()
 else:
     for step in Steps(options):
+        if step.data == b"own timer\\n": step.set_own_timer(2)
+        if step.kind == StepKind.TIMER: step.send(step.connection, b"rang\\n")
         step.reply(step.data) if step.kind == StepKind.MESSAGE else step.commit()
 """
 
@@ -88,6 +91,22 @@ def test_steps_are_refused_a_store_with_work_for_a_handler(host, what):
     assert successor.wait(60) == 1 and f"{what}s" in successor.output().splitlines()[-1]
     spawn(host, "handler")
     assert ask(peer, b"hello\n") == b"hello\n"
+
+
+def test_steps_are_refused_a_handlers_own_timer_too(host):
+    server, peer = start(host)
+    assert ask(peer, b"own timer\n") == b"own timer\n"
+    server.kill()
+    refused = spawn(host, "steps")
+    assert refused.wait(60) == 1 and "timers" in refused.output()
+
+
+def test_a_timer_of_steps_outlasts_their_process(host):
+    server, peer = start(host, "steps")
+    assert ask(peer, b"own timer\n") == b"own timer\n"
+    server.kill()
+    spawn(host, "steps")
+    assert peer.recv(5, socket.MSG_WAITALL) == b"rang\n"
 
 
 def test_a_standby_replaces_a_loop_whose_framing_blocks(host):
