@@ -93,8 +93,6 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   [[nodiscard]] bool awaits_lookup() const { return (listed_ & kLookup) != 0; }
   bool join_lookup() { return delist(kLookup) && readable(); }
 
-  // It has a socket and no input.
-  [[nodiscard]] bool is_quiet() const;
   // When its last input came, if the filter knows and that was before its resume. Otherwise kNever.
   Time silent_since_before_resume(const WaitingInput::Status& status);
   [[nodiscard]] WaitingInput::Debt debt() const;

@@ -84,10 +84,6 @@ Time Line::backlog_until() const {
   return peer_waited_ && phase() == Phase::open ? resumed_at_ + order::kCatchUp : order::kLongAgo;
 }
 
-bool Line::is_quiet() const {
-  return phase() == Phase::open && input().empty() && !core_.readable();
-}
-
 Time Line::silent_since_before_resume(const WaitingInput::Status& status) {
   if (status.peer_closed) note_fin();
   const Time last = std::max(status.opened_at, status.waits_since);
