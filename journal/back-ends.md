@@ -110,6 +110,31 @@ The first run of each pair shared four cores with busy loops.
 | An upgrade | 0.34, 0.06 | 0.57, 0.15 |
 | The servers are killed for 1 s | 0.17, 0.07 | 0.26, 0.08 |
 
+**At full size,** with 60,000 terminals, eight parts and 5,000 payments a second on 32 quiet cores, one run of each lost no session and got every payment right.
+
+| Fault | Target | HTTP | TCP |
+|---|---|---|---|
+| The servers are killed for 1 s | 0.1 | 0.077 | 0.135 |
+| The fronts are killed for 20 s | 1.09 | 1.207 | 1.716 |
+| A standby takes over | 0.23 | 0.169 | 1.439 |
+| An upgrade | 0.23 | 0.194 | 0.322 |
+| The fronts' cores | | 4.4 | 4.7 |
+
+That is 890 µs a payment. It is not the back end's: one part with 7,500 terminals and 625 a second took 0.57 cores on the route `steps`, 0.57 on `tcp` and 0.66 on `http`
+under a profiler. `fdatasync` had 29% of the samples, and waking threads most of the rest, with 24% in `finish_task_switch` alone.
+
+What holds a recovery up is CPU. While one part's 5,500 waiting terminals resumed over TCP, the library's loop was about 70% busy and so was the back end's, with
+over half of that in `sendto` on loopback. Larger windows did not help. These are three kills each, at 2,500 payments a second on the crowded machine.
+
+| Dials at once, steps in a turn, requests in flight | HTTP | TCP |
+|---|---|---|
+| 64, 256, the default | 1.49, 1.53, 1.43 | 2.02, 2.37, 2.69 |
+| 512, 1,024, the default | 1.57, 1.53, 1.40 | 1.84, 1.97, 2.18 |
+| 512, 4,096, four times the default | 1.42, 1.37, 1.21 | 8.98, 9.39, 5.07, which is not explained |
+
+The standby's 1.4 s over TCP is not explained either. One part alone stalled for 0.10 and 0.11 s. A suspect is `connect()`, since 12,000 links from 127.0.0.1 and as many
+in TIME-WAIT fill the half of the ports that it tries first. The other addresses now start at 4,000 links, which made no difference to one part.
+
 ## Wrong guesses
 
 - The simulation's first bound on repeats was `tries` plus one for each crash. Each front counts anew, and the manual now says so.

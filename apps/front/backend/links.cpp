@@ -16,8 +16,8 @@ constexpr Link kBell = 0;
 constexpr Link kListener = 1;
 constexpr std::size_t kReadBytes = std::size_t{64} << 10;
 // One source address has 28,232 ports for one server by default, and connect() slows down once
-// half of them are taken.
-constexpr std::size_t kLinksFromOneAddress = 12'000;
+// half of them are taken. The links of the last two fronts may still have theirs, in TIME-WAIT.
+constexpr std::size_t kLinksFromOneAddress = 4'000;
 
 void turn_on(int socket, int level, int option) {
   const int on = 1;
