@@ -32,6 +32,28 @@ The counts come from `tests/budgets`, with 750 sessions. Each change is a commit
 
 A single call to the filter is two system calls, so apart from batches a waiting session now costs the loop 16 where it cost 24.
 
+## What the main job gained
+
+The six changes were timed only together, at full size on 32 cores, in one run of each case. The baseline is [the first table](where-the-time-goes.md), from another machine of the same kind.
+
+| Resume p99.9 of each fault, in ms | Before | After |
+|---|---|---|
+| After 20 s | 550, 547 | 512, 572 |
+| A kill with no outage | 389, 370, 353, 373, 378 | 325, 313, 286, 416, 488 |
+| A crash with a standby | 177, 215, 328, 235, 246 | 239, 178, 147, 250, 169 |
+
+**After a long outage that is no gain beyond the noise.** The median worker took 307 ms from judging to its last waiting splice, against 333, and that is still about 140 µs for each
+session. The medians of the other two cases fell by 13% and 24%, but two kills were slower than any before. In a later run of nine crashes, one still had only new connections late, at 592 ms.
+So a dead owner's debt was not their only cause, and the other has not been traced.
+
+A profile of the waiting splices, with 7,200 sessions on four overloaded cores, shows what stands in the way. No function has over 3.5% of the samples.
+
+| The library and the server | Calls to the filter | `connect` | `send` | The socket's other calls | The rest |
+|---|---|---|---|---|---|
+| 40% | 20% | 16% | 12% | 9% | 3% |
+
+The first share is spread thinly over functions that do little but touch one of a session's five objects for the first time. That calls for one record for each session, and for a reply that needs no socket.
+
 ## The order's questions
 
 A read has to know when its input came, whether the peer has closed, and whether it is part of a backlog. That took two calls of `Op::look`, one straight after
@@ -79,8 +101,7 @@ The study proposed merging six batched calls into two, for an estimated 8 µs. U
 | 1.3 to 2.5 µs | 1.1 | 1.8 to 1.9 | 1.5 to 1.8 | 3.3 | 2.0 | 2.3 to 3.1 |
 
 Only two pairs have nothing between them that the library must do: `owe` and `arm`, and `settle` and `fetch`. Merging both would save less than those entries' 4.4 µs, since
-the input has to be copied anyway. It would need a second call format beside the one that a library of 0.6.0 uses during an upgrade. What stands in the way of the limit is the socket
-itself, at 44 µs.
+the input has to be copied anyway. It would need a second call format beside the one that a library of 0.6.0 uses during an upgrade.
 
 ## Budgets
 
