@@ -68,7 +68,6 @@ Confinement::Confinement(pid_t process, std::optional<pid_t> loop) : process_(pr
   sched_getaffinity(process, sizeof before_, &before_);
   one_ = before_;
   for (int each = 0; CPU_COUNT(&one_) > 1; ++each) CPU_CLR(each, &one_);
-  step_off(one_);  // A policy counts for nothing against another control group's weight.
   for (const pid_t thread : threads_of(process)) {
     if (loop.value_or(thread) == thread && could_be_raised(thread) &&
         change_policy(thread, SCHED_OTHER, SCHED_IDLE)) {
@@ -76,6 +75,8 @@ Confinement::Confinement(pid_t process, std::optional<pid_t> loop) : process_(pr
     }
     move_thread(thread, before_, one_);
   }
+  // Without SCHED_IDLE there, this was measured to lengthen the stall.
+  if (!lowered_.empty()) step_off(one_);
 }
 
 Confinement::~Confinement() {
