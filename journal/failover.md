@@ -95,7 +95,7 @@ The first build followed the store, and asked the filter about all unspliced ses
 `SCHED_IDLE` lost although it was as fast: without a privilege it cannot be undone, and on a saturated
 host a killed gateway was still there after 10 s. Our first confinement was never undone either, and 16
 workers with 1 GiB each then took 9 to 17 s to end on one processor. Now it lasts until the successor has
-spliced its sessions.
+spliced its sessions. [It has since got `SCHED_IDLE` too](dying-predecessor.md), where that can be undone.
 
 I had expected splices to be the cost. But 63 ms passed before the first one, in work that every session
 needs. A profile gave these microseconds for each of a worker's 3,750 sessions.
