@@ -43,6 +43,8 @@ With one planted bug each, the first failing schedule took 3.1 s where 0.75 s is
 - **Running every group at once, and charging only the narrowest.** I dropped it on paper. With a second culprit in a wider group, the sound members of the narrow one end up alone, one by one.
 - **Convicting by the thread alone.** It would need no isolation. But a step that damages shared memory makes its neighbour fault, and the same neighbour in each life. `engine.catches_trusted_thread` plants a verdict among others.
 - **A random victim is not the worst case.** The simulation first had the deadly step make any other fault, and missed a planted bug that removed the limit on excuses. A victim that waits to be alone keeps those behind it back, which halves the queue by accident. The newest step as the victim does not.
+- **A thread shows only through calls.** Python and Java copy a step's fields, so a thread that only read its message left no trace. A Python gateway with a thread for each step then fell back to halves, and took 5.2 and 7.0 s on a crowded machine.
+  Reading the message now tells the library, and it took 1.2 and 1.7 s (one run each, for a fault at once and after 0.25 s).
 - **Keeping the new facts in the notes.** Their 48 bytes are full, and releases 0.5.0 and 0.6.0 share them. So the traces follow the histories in the file, and a stale trace can change only an event's company.
 
 ## What is left

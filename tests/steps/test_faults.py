@@ -1,8 +1,11 @@
 """A fault costs the steps that were out no more than a kill does, even if a message causes it."""
+import json
 import signal
+import sys
 
-from harness import wait_until
-from script_bed import Gate, ScriptBed, wait_acknowledged
+from harness import HOST, wait_until
+from harness.network import endpoint
+from script_bed import PYTHON, Gate, Lines, ScriptBed, wait_acknowledged
 
 COUNT = 20
 
@@ -54,3 +57,46 @@ def test_a_deadly_message_is_found_in_three_faults_and_no_other_is_tried_alone(r
     bed.process.wait_for("keeps taking the process down")
     assert all(deliveries(client) <= 3 for client in waiting)
     assert bed.process.output().count("keeps taking the process down") == 1
+
+
+POOL = """
+import os, resource, sys, threading
+from holdfast import Framing, ServerOptions, StepKind, Steps
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+def handle(step):
+    if step.body == b"crash":
+        os.abort()
+    print("awaiting", flush=True)
+    threading.Event().wait()
+steps = Steps(ServerOptions(listen=sys.argv[1], directory=sys.argv[2],
+                            framing=Framing.delimiter(b"\\n")))
+print("ready", flush=True)
+for step in steps:
+    if step.kind == StepKind.MESSAGE:
+        threading.Thread(target=handle, args=[step]).start()
+    else:
+        step.send_body(step.connection, b"hello")
+        step.commit()
+"""
+
+
+def test_a_python_thread_that_has_only_read_its_step_is_known_to_have_it(rig):
+    def spawn():
+        return rig.spawn(sys.executable, "-c", POOL, endpoint(HOST), store, env=PYTHON)
+
+    def suspects():
+        return json.loads(rig.cli("set-aside", "list", store, "--json").stdout)
+
+    store = rig.dir / "store"
+    rig.start_daemon()
+    process = spawn()
+    process.wait_for("ready")
+    deadly, *waiting = (Lines(rig.connect()) for _ in range(4))
+    assert [client.hear() for client in (deadly, *waiting)] == ["hello"] * 4
+    for client in waiting:
+        client.say("wait")
+    wait_until(lambda: process.output().count("awaiting") == 3, "all steps to be out")
+    deadly.say("crash")
+    assert process.wait(20) == -signal.SIGABRT
+    assert spawn().wait(20) == -signal.SIGABRT
+    assert [each["peer"] for each in suspects()] == [endpoint(*deadly.socket.getsockname())]
