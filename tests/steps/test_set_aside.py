@@ -29,6 +29,9 @@ for step in steps:
         os.abort()
     if verb == b"crash" and step.get(key):
         os.abort()
+    if verb == b"link":
+        step.make_upstream(step.connection, 0)
+        step.send_body(step.connection, b"done")
     if verb == b"put":
         step.put(key, b"here")
         step.send_body(step.connection, b"done")
@@ -132,8 +135,8 @@ def test_a_deadly_close_is_discarded(rig):
     assert other.ask("put y") == "done"
 
 
-@pytest.mark.parametrize("by", ["time", "operator"])
-def test_a_deadly_step_that_has_moved_is_given_up_and_frees_its_address(rig, by):
+@pytest.mark.parametrize("by, is_link", [("time", False), ("operator", False), ("time", True)])
+def test_a_deadly_step_that_has_moved_is_given_up_and_frees_its_address(rig, by, is_link):
     rig.start_daemon()
     start_worker(rig, 0, 2)
     guilty = Lines(rig.connect())
@@ -141,6 +144,7 @@ def test_a_deadly_step_that_has_moved_is_given_up_and_frees_its_address(rig, by)
     assert guilty.ask(f"put {here}") == "done"
     home = start_worker(rig, 1, 2)
     assert guilty.ask(f"put {there}") == "done"
+    assert not is_link or guilty.ask("link") == "done"
     guilty.say(f"crash {there}")
     crash_twice(home, lambda: start_worker(rig, 1, 2))
     home = start_worker(rig, 1, 2)
@@ -153,9 +157,12 @@ def test_a_deadly_step_that_has_moved_is_given_up_and_frees_its_address(rig, by)
         assert start_worker(rig, 1, 2).wait(20) == -signal.SIGABRT
         skip_time_for_rollback(rig.dir / "store-1")
         start_worker(rig, 1, 2)
+    (kept,) = wait_until(lambda: ask(rig, "store", "undelivered", rig.dir, "--payload"), "the row")
+    assert bytes.fromhex(kept["value_hex"]).decode() == f"crash {there}\n"
+    if is_link:
+        assert guilty.ask(f"put {there}") == "done"
+        return
     expect_reset(guilty.socket)
     assert Lines(rig.connect()).ask(f"put {here}") == "done"
-    (kept,) = ask(rig, "store", "undelivered", rig.dir, "--payload")
-    assert bytes.fromhex(kept["value_hex"]).decode() == f"crash {there}\n"
     wait_until(lambda: [each["reason"] for each in ask(rig, "resets")] == ["crashes_application"],
                "the reason")
