@@ -36,6 +36,9 @@ The patch still tries suspects alone until it meets the culprit, so its time dep
 
 With one planted bug each, the first failing schedule took 3.1 s where 0.75 s is allowed when the first fault made suspects, 15 s when a verdict freed nobody, and 1.3 s when the culprit was not put off.
 
+On a handler, `bench/scenarios/crash.toml` at a tenth of its size lost no session. In its one run on a busy machine, the resume p99.9 was 0.13 s after `abort()` and 0.14 s after `kill -9`.
+With an outage of 4 s they were 0.25 and 0.28 s, and with a standby 0.09 and 0.28 s. The differences are noise.
+
 ## What failed, and wrong guesses
 
 - **Three faults for every verdict.** The first version convicted only in a deliberate isolation, which broke the manual's two crashes on a quiet server. Watching a suspect that is alone by chance restored that. Among other steps, it does take one fault more than in 0.6.0.

@@ -4,8 +4,8 @@ The manual says that a step may block, and that one which keeps crashing the pro
 for a minute while all others are served. This gateway gives each step a thread, and is restarted
 at once. Twice a second some terminal asks for a report, which takes 8 s. One terminal sends a
 request that crashes the process. Another pays whenever it has its last answer. The run lasts 100
-s, in which the manual allows five crashes: two that make suspects, one that halves them, one alone
-and one after the pause. With CONTROL=1 a report takes 0.3 s.
+s, in which the manual allows four crashes: two among others, one alone, and one after the
+pause. With CONTROL=1 a report takes 0.3 s.
 """
 import time
 import kit
@@ -54,7 +54,7 @@ def case(host):
     stalled, aside = sum(each for each in waits if each > 3), host.log("app").count(
         "keeps taking the process down"
     )
-    return len(deaths) <= 5 and stalled < 50, (
+    return len(deaths) <= 4 and stalled < 50, (
         f"crashes at {deaths} s; times set aside: {aside}; the other terminal had {len(waits) - 1} "
         f"answers, and spent {stalled:.0f} of 100 s in waits over 3 s, the longest {max(waits):.0f} s"
     )
