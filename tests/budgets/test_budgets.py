@@ -98,9 +98,14 @@ class Till:
 
     def packets_to_reply(self):
         """Since the last call, without the timer's pairs of an ACK and a probe."""
-        wait_until(lambda: len(self.peer.stream) == self.frames.sent, "the reply", PATIENCE)
-        heard = self.peer.listen(0)
-        reply = next(each for each in heard if each.length and each.end == self.frames.sent)
+        heard = []
+
+        def find_reply():
+            heard.extend(self.peer.listen(0))
+            return next((each for each in heard if each.length and each.end == self.frames.sent),
+                        None)
+
+        reply = wait_until(find_reply, "the reply", PATIENCE)
         before = heard[:heard.index(reply)]
         return 1 + len(before) - 2 * sum(each.seq < reply.seq for each in before)
 

@@ -4,8 +4,9 @@ import select
 import time
 
 import pytest
-from harness import PORT, wait_until
+from harness import HOST, PORT, wait_until
 from harness.hooks import INGRESS, Hook
+from harness.network import endpoint
 from harness.rig import Rig
 from test_connections import send_reversal
 from tills_and_book import QUIET_SECONDS, Caller, Tills
@@ -155,7 +156,9 @@ def test_a_debt_that_the_successor_does_not_repeat_ends_without_a_sweep(rig: Rig
     reverser = send_reversal(tills)
     store = tills.store_of(first)
     first.kill()
-    rig.start_puppet(listen=None, store_id=store).finish_recovery()
+    successor = rig.start_puppet(listen=None, store_id=store)
+    successor.finish_recovery()
+    successor.listen(endpoint(HOST))  # Unlike that call, it waits for the daemon.
     tills.daemon.kill()
     assert reverser.hear()[0] == "reversal"
 
