@@ -48,3 +48,16 @@ These are single runs on four cores of a crowded machine, before any cure for sh
 | `storm.toml` | 0.1 | The storm's p99 was 6.7 s. |
 | `crash.toml` | 0.1 | Crashes resumed in 0.38, 0.28 and 0.61 s, and kills in 0.41, 0.58 and 0.68 s. The reference gateway has no steps out, so this shows only that a crash costs it no more. |
 | `idle-writes.toml` | 0.1 | 126 bytes a second were written for each session. |
+
+These are at full size, on 32 cores whose host stole some of their time, at bdb8c84c and one run each. The last requests got only 4 or 5 s, so a session that was merely behind then counts as unfinished.
+
+| Scenario | Result | Target |
+|---|---|---|
+| `dials-four-addresses.toml` | The dials' p99 was 7.3 s or more, since 14,689 were cut short. 1,042 sessions were unfinished. | 25 ms |
+| `storm.toml` | The storm's p99 was 9.1 s or more, and 51,812 sessions were unfinished. | 1.5 s |
+| `kill-one-address.toml` | The resume p99.9 was 3.4 s, and new connections' p99 4.6 s. None was lost. | 1.5 times that of many addresses |
+| `redial.toml` | None of the 30,000 busy terminals was answered again ([DR2](bugs/DR2-left-connections-fill-the-table.md)), and 1,888 other sessions were unfinished. | 1.09 s |
+| `redial-tls.toml` | 20,855 of 22,603 waiting terminals had no answer 20 s after the return. | As fast as the cores can sign |
+| `dials-in-a-hand-over.toml` | New connections' p99 was 0.09 s, in the upgrade and in the kill. | 0.2 s and two round trips |
+
+An earlier trial had seen new connections wait 1.1 to 4.3 s in a hand-over. The last scenario does not show that, nor does it behind four addresses (0.14 s, at a scale of 0.3), so it is no proof of a cure.

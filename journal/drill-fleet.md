@@ -35,6 +35,9 @@ A test plants a gateway that commits ahead of its sync on the last of three host
 One run of `fleet-40-spread.toml` at a tenth of its size, on four crowded cores, lost no session and kept all four promises. Its resume p99.9 was 1.92 s, and its second reply's p99 5.2 s.
 Half of the hosts had resumed after 0.51 s, 90% after 0.97 s and the last after 1.92 s. In `fleet-one-of-8.toml` at that size, the others' p99 rose from 108 to 266 ms.
 
+At full size on 32 cores, whose host stole some of their time, one run of `fleet-8.toml` at bdb8c84c lost no session. Against a floor of 0.60 s, its resume p99.9 was 1.97 s, the second reply's p99 6.7 s and the backlog's 8.1 s.
+Half of the hosts had resumed after 1.11 s, and the last after 1.39 s.
+
 ## The model
 
 `tests/fleet` runs the real pacer of each host against a model of its filter, its terminals and the link. A run takes 0.3 s, and its seed fixes it.
