@@ -89,16 +89,20 @@ No reply was wrong, no message had two keys, no key had two messages, and every 
 With TLS, 23 of 5,988 terminals were dropped before they had signed on. In a second run of 40 s all 14 such terminals had heard nothing,
 which fits the known reset of a handshake that a crash interrupts.
 
-**CPU for a payment,** in µs, from single runs of `cpu.py` on a crowded machine, with 1,000 terminals and one process.
+**CPU for a payment,** in µs, from single runs of `cpu.py` with 1,000 terminals and one process.
 
-| Payments a second | HAProxy | HTTP | TCP | Of HTTP's: the back end's threads | The library's loop | The two that sync |
+| Machine and payments a second | HAProxy | HTTP | TCP | Of HTTP's: the back end's threads | The library's loop | The two that sync |
 |---|---|---|---|---|---|---|
-| 5,000 | 41 and 49 | 139 to 148 | 136 | 43 | 75 | 21 |
-| 625 | 71 and 77 | 594 | | 112 | 235 | 247 |
+| Quiet, 5,000 | 51 | 262 | 255 | 71 | 120 | 71 |
+| The same, with the store on tmpfs | | 229 | | 73 | 125 | 31 |
+| Quiet, 625 | 102 | 675 | | 117 | 254 | 304 |
+| Crowded, 5,000 | 41 and 49 | 139 to 148 | 136 | 43 | 75 | 21 |
+| Crowded, 625 | 71 and 77 | 594 | | 112 | 235 | 247 |
 
-So the target of twice HAProxy is missed, at about three times. The back end alone costs what HAProxy does, and its profile is flat, with
-over half in the kernel. The rest is the store and the filter's calls, which a batch shares. At 625 a second, which is one part's share of the
-switch, nearly every request and every reply has a batch and two syncs of its own. Fewer parts cost less, and the next thing to try is a store that does not sync.
+So the target of twice HAProxy is missed, at five times. The back end's own threads cost 1.4 times HAProxy, and their profile is flat, with
+over half in the kernel. The rest is the store and the filter's calls, which a batch shares. A crowded machine flatters the front, presumably because its batches are larger.
+At 625 a second, which is one part's share of the switch, nearly every request and every reply has a batch and two syncs of its own.
+A store on tmpfs saves only an eighth, so the next thing to try is fewer batches and fewer wakings of threads, and not a faster disk.
 
 **Stalls,** as p99.9 in seconds, from `bench/switch` with 6,000 terminals, two parts and 1,000 payments a second on the same machine.
 The first run of each pair shared four cores with busy loops.
