@@ -20,7 +20,8 @@ COUNT = 2000 if ROUND_TRIP else 6000
 def case(host):
     def start():
         host.start(
-            "app", "example-steps-switch", rig.LISTEN, host.store, "%s:%d" % kit.ISSUER, "10000"
+            "app", "example-steps-switch", rig.LISTEN, host.store, "%s:%d" % kit.ISSUER, "10000",
+            str(2 * COUNT),
         )
 
     if ROUND_TRIP:

@@ -31,7 +31,7 @@ def case(host):
     def start():
         if E("STOPS"):
             return host.start_python(STOPPING, "%s:%d" % kit.ISSUER)
-        host.start("app", "example-steps-switch", rig.LISTEN, host.store, "%s:%d" % kit.ISSUER, "5000")
+        host.start("app", "example-steps-switch", rig.LISTEN, host.store, "%s:%d" % kit.ISSUER, "5000", str(2 * COUNT))
     if E("RTT"):
         kit.delay_link(float(E("RTT")))
     if E("NOTS"):
