@@ -45,12 +45,13 @@ class Caller:
 
 
 class Tills:
-    def __init__(self, rig: Rig, kind: str, service: str = "", doubt_seconds: int = 0,
+    def __init__(self, rig: Rig, kind: str, service: str = "", doubt_seconds: int | None = 0,
                  **settings: Any):
-        """With no time of doubt, a mark shows that a wait has ended unfinished."""
+        """With no time of doubt, a mark shows that a wait has ended unfinished. None leaves the
+        key out, for a daemon that does not know it."""
         self.rig, self.kind, self.book = rig, kind, rig.dir / "book"
         upstreams = f'upstreams = ["{endpoint(TERMINAL, UPSTREAM_PORT)}"]\n'
-        doubt = f"doubt_seconds = {doubt_seconds}\n"
+        doubt = "" if doubt_seconds is None else f"doubt_seconds = {doubt_seconds}\n"
         config = rig.write_config(service=upstreams + doubt + service, **settings)
         config.write_text(config.read_text().replace(f"port = {PORT}",
                                                      f"port = [{PORT}, {PORT + 1}]"))

@@ -25,7 +25,7 @@ def go_up_and_back(rig, old, up, down):
         if part in running:
             running[part].kill()
         with pytest.MonkeyPatch.context() as patch:
-            patch.setenv("HoldFAST_BUILD_DIR", str(build))
+            patch.setenv("HOLDFAST_BUILD_DIR", str(build))
             running[part] = (rig.start_daemon() if part == "daemon" else
                              rig.start_gateway("--mirror", str(rig.dir / "mirror")))
 

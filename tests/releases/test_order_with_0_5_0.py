@@ -59,7 +59,7 @@ def test_the_daemon_goes_up_and_back_while_requests_wait_for_an_old_gateway(rig:
 
 def test_a_new_program_keeps_order_and_deadlines_under_the_old_daemon(rig: Rig) -> None:
     with old_programs():
-        tills = Tills(rig, "handler")
+        tills = Tills(rig, "handler", doubt_seconds=None)
     first, issuer = tills.start_with_issuer()
     tills.start(1)
     payer = tills.call(0)

@@ -7,6 +7,8 @@ import kit
 import rig
 E = os.environ.get
 COUNT, OLD = int(E("COUNT", 2000)), "build/release-0.5.0/build/bin"
+if "upgrade" in E("FAULT", ""):
+    del os.environ["DOUBT_SECONDS"]  # The older daemon does not know that key.
 
 # STOPS=1 runs this in place of the example.
 STOPPING = """

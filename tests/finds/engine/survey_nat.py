@@ -5,6 +5,8 @@ import time
 import kit
 import rig
 FAULTS = os.environ.get("FAULTS", "drop,resize").split(",")
+if "upgrade" in FAULTS:
+    del os.environ["DOUBT_SECONDS"]  # The older daemon does not know that key.
 
 
 def case(host):
