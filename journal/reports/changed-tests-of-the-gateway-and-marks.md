@@ -4,7 +4,7 @@ This is a reading by a model that had not written the changes. It covers each ch
 
 ## Mistakes
 
-Both still stood when the reading ended, and were reported then.
+Both were mended in e16218a0. The three tests then passed against the real 0.5.0 and 0.6.0.
 
 | File | Change | Verdict |
 |---|---|---|
