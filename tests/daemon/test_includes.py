@@ -6,7 +6,7 @@ SOURCE = Path(__file__).parents[2] / "src"
 # Each may include itself and those before it.
 ORDER = ["base", "protocol", "order", "control", "daemon/sys", "filter", "daemon/config",
          "daemon/health", "daemon/datapath", "daemon/owners", "daemon/sessions", "daemon/admin",
-         "daemon", "store", "ports", "host", "cli"]
+         "daemon", "store", "ports", "engine", "host", "api", "cli"]
 
 
 def test_includes_point_one_way():
