@@ -64,3 +64,71 @@ The code that lets [several workers act as one gateway](../docs/workers.md) did 
 | Crash with a standby | 298, 188, 154 | 356, 158, 213 |
 | Upgrade | 242, 147, 161 | 141, 160, 173 |
 | CPU seconds for each Gbit | 6.13, 6.18, 6.09 | 6.24, 6.22, 5.60 |
+
+## After taking back what was lost
+This is 0f35db87, which has the cures of the start and of a waiting session's cost, but neither early replies nor the seal. It ran three times in turn with 0.6.0 (349d3e26), under the same drill.
+No run of either version lost a session or broke a promise. The table is the first run, which was the median one for the kill and for the standby.
+
+| | Kill, no outage | 20 s outage | Crash with a standby | Upgrade |
+|---|---|---|---|---|
+| **Resume p99.9** | **228** | **444** | **139** | **140** |
+| Each fault | 187, 217, 228, 236, 228 | 438, 450 | 131, 837, 139, 145, 129 | 135, 139, 140, 207, 148 |
+| **Limit** | **49** | **119** | **32** | **32** |
+| Waiting sessions for each core | 304 | 2,200 | | |
+| Second reply, p50 / p99 | 33 / 221 | 469 / 696 | 34 / 60 | 34 / 89 |
+| Backlog p99 | 418 | 3,850 | 455 | 631 |
+| A request before any fault, p50 / p99 | 4.5 / 36.9 | 4.4 / 36.9 | 4.4 / 36.9 | 4.7 / 37.4 |
+| Exec, or holder gone | 7 / 7 / 7 | 6 / 6 / 6 | 1 / 2 / 6 | 365 / 720 / 770 |
+| Worker started | 30 / 37 / 38 | 27 / 33 / 34 | | |
+| Lease | 33 / 42 / 45 | 32 / 39 / 40 | 6 / 12 / 13 | 1 / 4 / 6 |
+| Store read | 46 / 59 / 64 | 43 / 53 / 59 | 9 / 16 / 18 | 6 / 11 / 16 |
+| Mirror compared | 50 / 63 / 68 | 47 / 58 / 64 | 9 / 16 / 18 | 6 / 12 / 16 |
+| Last batch rewritten | 57 / 71 / 76 | 54 / 67 / 72 | 19 / 26 / 28 | 7 / 14 / 17 |
+| Loaded | 65 / 82 / 94 | 62 / 78 / 82 | 25 / 32 / 35 | 12 / 26 / 32 |
+| Judged | 90 / 111 / 149 | 82 / 99 / 106 | 43 / 56 / 65 | 30 / 52 / 54 |
+| First commit | 126 / 154 / 182 | 113 / 132 / 144 | 76 / 102 / 110 | 58 / 88 / 108 |
+| Waiting sessions spliced | 138 / 172 / 196 | 345 / 393 / 410 | 60 / 76 / 89 | 44 / 69 / 78 |
+| All spliced | 517 / 589 / 623 | 544 / 595 / 686 | 1,214 / 1,341 / 1,369 | 1,180 / 1,251 / 1,310 |
+| Until the waiting are spliced: computing, sending, on disk | 66, 0, 1 | 68, 12, 1 | 77, 0, 3 | 77, 0, 0 |
+| And waiting for a core, its start, peers, anything else | 7, 24, 0, 2 | 8, 8, 0, 2 | 10, 0, 0, 10 | 18, 0, 0, 5 |
+| CPU until judged, µs for each stored session | 13.7 | 12.9 | 8.8 | 7.3 |
+| The last worker's extra wait for a core, in the median and the worst fault | 46, 36 | 70, 70 | 28, 23 | 19, 67 |
+| The last class | `card-far` | `card-far` | `card-far` | `nagle` |
+
+### Against 0.6.0 and the targets
+**The resume takes 21 to 31% less time than in 0.6.0, and no target is met yet.** Each figure is the median of the three runs, with their range. A target's ratio is issue 61's target over that issue's figure for 0.6.0.
+
+| ms | 0.6.0 | 0f35db87 | Ratio | Target's ratio | Target |
+|---|---|---|---|---|---|
+| Resume p99.9, kill with no outage | 331 (330 to 336) | 228 (221 to 234) | 0.69 | 0.27 | 120 |
+| Resume p99.9, 20 s outage | 567 (564 to 886) | 445 (444 to 486) | 0.78 | 0.43 | 240 |
+| Resume p99.9, crash with a standby | 201 (174 to 240) | 139 (128 to 176) | 0.69 | 0.36 | 90 |
+| The worst of those 15 crashes | 553 | 837 | 1.51 | 0.24 | 200 |
+| Resume p99.9, upgrade | 184 (170 to 193) | 145 (140 to 147) | 0.79 | 0.38 | 80 |
+| Backlog p99, 20 s outage | 4,194 (3,817 to 4,325) | 3,850 (3,506 to 4,063) | 0.92 | 0.49 | 2,000 |
+| Second reply p99, kill with no outage | 254 (238 to 262) | 221 (209 to 229) | 0.87 | 0.5 | |
+| Second reply p99, 20 s outage | 791 (766 to 811) | 696 (692 to 741) | 0.88 | 0.5 | |
+| Second reply p99, crash with a standby | 66 (66 to 69) | 60 (57 to 65) | 0.91 | 0.5 | |
+| Second reply p99, upgrade | 106 (93 to 106) | 89 (86 to 98) | 0.84 | 0.5 | |
+
+The backlog's new median lies within the range of 0.6.0, so it does not count as a gain. These are all the faults, in the order in which they ran, with the processor time that the host took from each run.
+
+| Resume p99.9 of each fault | Taken, s | Kill, no outage | 20 s outage | Crash with a standby | Upgrade |
+|---|---|---|---|---|---|
+| 0.6.0, first run | 17 | 456, 286, 336, 319, 358 | 572, 557 | 174, 166, 170, 193, 290 | 150, 203, 139, 170, 195 |
+| 0f35db87, first run | 18 | 187, 217, 228, 236, 228 | 438, 450 | 131, 837, 139, 145, 129 | 135, 139, 140, 207, 148 |
+| 0.6.0, second run | 22 | 540, 310, 331, 329, 338 | 573, 562 | 168, 240, 207, 240, 270 | 201, 139, 193, 201, 142 |
+| 0f35db87, second run | 57 | 237, 212, 228, 241, 234 | 489, 482 | 176, 197, 166, 160, 186 | 164, 145, 147, 128, 187 |
+| 0.6.0, third run | 17 | 463, 330, 316, 345, 287 | 946, 826 | 219, 553, 180, 201, 178 | 158, 150, 196, 184, 213 |
+| 0f35db87, third run | 6 | 207, 243, 195, 221, 486 | 433, 457 | 121, 118, 141, 128, 169 | 152, 123, 145, 141, 173 |
+
+### What stands in the way
+The workers still compute for 66 to 77% of the time until the waiting sessions are spliced, and wait for the disk for at most 3%.
+
+- With no outage, the last worker has judged its store at 149 ms, which is already past the target of 120. The median worker is started at 30 ms and spends the next 60 on every stored session, though only a tenth of them wait.
+  The resume now ends 32 ms after the last waiting session's splice, where `nagle` made that 137.
+- After a long outage the splices and replies take 263 ms from the end of judging, which is 120 µs for each waiting session against 150 before and the kernel's 37. That alone exceeds the target of 240 ms.
+- In a hand-over, the last worker's first commit comes at about 110 ms, and the farthest terminals' round trip of 30 ms accounts for the rest. The median worker needs 30 to 43 ms to judge its store, and about 30 more to reach that commit.
+- The backlog after a long outage takes 3.9 s, although every session is spliced by 0.7 s. The phases do not show where that time goes.
+- Two faults were far slower than the others: a crash with a standby took 837 ms, and a kill took 486 in the quietest run. In both the last class was `churn`, whose terminals keep opening new connections,
+  and the last worker had waited only 23 and 51 ms longer for a core than the median one. Their cause has not been traced.
