@@ -132,3 +132,30 @@ The workers still compute for 66 to 77% of the time until the waiting sessions a
 - The backlog after a long outage takes 3.9 s, although every session is spliced by 0.7 s. The phases do not show where that time goes.
 - Two faults were far slower than the others: a crash with a standby took 837 ms, and a kill took 486 in the quietest run. In both the last class was `churn`, whose terminals keep opening new connections,
   and the last worker had waited only 23 and 51 ms longer for a core than the median one. Their cause has not been traced.
+
+### Behind narrow links
+Issue 61 also requires that `scenarios/wan.toml` and `bench/scenarios/estate.toml` get no worse. The same two commits ran both three times in turn, each under its own drill, with `holdfast-drill run FILE --json RESULTS`.
+No run lost a session, broke a promise or reported a problem. The host was crowded, and unevenly so: it took 250, 40 and 18 s of processor time from the runs of 0.6.0, and 273, 148 and 322 s from those of 0f35db87.
+Each cell has the three runs in their order, and the ratio is that of their medians.
+
+| Scenario and outage | Figure, ms | 0.6.0 | 0f35db87 | Ratio |
+|---|---|---|---|---|
+| `wan.toml`, 4 s | Resume p99.9 | 1,049; 1,019; 926 | 906; 947; 938 | 0.92 |
+| | Slowest resume | 1,063; 1,040; 1,103 | 1,010; 965; 1,117 | 0.95 |
+| | Second reply p99 | 1,556; 1,491; 1,442 | 1,573; 1,507; 1,704 | 1.05 |
+| | Backlog p99 | 3,703; 3,604; 3,473 | 3,572; 3,604; 3,703 | 1.00 |
+| `wan.toml`, 20 s | Resume p99.9 | 1,360; 1,311; 1,212 | 1,269; 1,298; 1,338 | 0.99 |
+| | Slowest resume | 1,479; 1,427; 1,224 | 1,310; 1,318; 1,378 | 0.92 |
+| | Second reply p99 | 3,637; 3,506; 3,375 | 3,703; 3,310; 3,375 | 0.96 |
+| | Backlog p99 | 7,930; 8,323; 8,061 | 8,126; 8,061; 8,061 | 1.00 |
+| `estate.toml`, 4 s | Resume p99.9 | 632; 549; 694 | 588; 644; 632 | 1.00 |
+| | Slowest resume | 632; 550; 694 | 588; 644; 632 | 1.00 |
+| | Second reply p99 | 664; 582; 655 | 573; 639; 516 | 0.87 |
+| | Backlog p99 | 1,229; 1,081; 1,163 | 1,024; 1,147; 1,032 | 0.89 |
+| `estate.toml`, 20 s | Resume p99.9 | 667; 678; 647 | 684; 676; 660 | 1.01 |
+| | Slowest resume | 667; 678; 647 | 684; 676; 660 | 1.01 |
+| | Second reply p99 | 1,311; 1,409; 1,409 | 1,360; 1,524; 1,409 | 1.00 |
+| | Backlog p99 | 4,194; 4,391; 4,129 | 4,456; 4,260; 4,129 | 1.02 |
+
+**Neither scenario resumes measurably faster or slower.** Every new median of the resume lies within the range of 0.6.0. The only median above that range is the second reply of `wan.toml` after 4 s, by 17 ms,
+which three runs on this host cannot tell from noise. After 20 s, `wan.toml` still misses the required 1.09 s in every run of both versions.
