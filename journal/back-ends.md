@@ -139,6 +139,9 @@ over half of that in `sendto` on loopback. Larger windows did not help. These ar
 The standby's 1.4 s over TCP is not explained either. One part alone stalled for 0.10 and 0.11 s. A suspect is `connect()`, since 12,000 links from 127.0.0.1 and as many
 in TIME-WAIT fill the half of the ports that it tries first. The other addresses now start at 4,000 links, which made no difference to one part.
 
+With that change (e71fd1bd), three quiet runs at full size did not repeat the stall of 1.4 s, though one run before it is too few to prove the cause. Six takeovers by a standby had a p99.9 of 0.274, 0.217, 0.222,
+0.231, 0.235 and 0.257 s. Three upgrades had 0.394, 0.330 and 0.369 s, and in the first the slowest terminal waited 1.79 s, which has not been traced. No session was lost, and every payment was right.
+
 ## Wrong guesses
 
 - The simulation's first bound on repeats was `tries` plus one for each crash. Each front counts anew, and the manual now says so.

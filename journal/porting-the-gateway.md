@@ -47,6 +47,22 @@ These are single runs on crowded cores, so only the ratios count.
 - Behind the front, worker 0 lent each answer to a process only to learn its home, and its loop shared one lock with its RESP thread.
 - On Netty, a cold JVM built a pipeline for each waiting terminal. Its first reply came at 0.9 s, against 0.4 s.
 
+## What closing the holes cost
+`bench/switch steps --gap-s 5 --steady-s 2 --faults standby upgrade kill:20` ran three times in turn on the port (6771313f) and on e71fd1bd, with 60,000 terminals on a quiet 32-core machine. The later commit
+closes the holes, and also has the first cures of recovery. No run lost a session, and every payment was right.
+
+| Each run | The port | e71fd1bd | Target |
+|---|---|---|---|
+| A payment, p50, ms | 15.0, 16.7, 16.2 | 19.8, 18.7, 17.0 | |
+| A payment, p99, ms | 27.3, 27.3, 28.0 | 34.2, 31.5, 31.7 | |
+| A crash with a standby, p99.9, s | 0.43, 0.43, 0.36 | 0.38, 0.41, 0.37 | 0.23 |
+| An upgrade, p99.9, s | 0.33, 0.37, 0.32 | 0.34, 0.36, 0.31 | 0.23 |
+| After 20 s, p99.9, s | 2.00, 2.20, 2.19 | 2.14, 2.27, 2.00 | 1.09 |
+| Its backlog, p99, s | 2.98, 3.37, 3.27 | 3.23, 3.34, 3.09 | 5 |
+
+A payment has become 2 to 4 ms slower. The order of sends to a link is the suspect, since it can add a sync, but it was not timed by itself. The cures of recovery gained the switch nothing, which fits a limit of throughput.
+**In the port's third upgrade the slowest terminal waited 20.2 s,** against under 0.4 s in the other five. That has not been traced, and three runs do not show that the later code is free of it.
+
 ## Verdict on the design
 **The gateway's core is sound.** Letters are rows, so they need no new storage, and the rule of one home avoids two-phase commit.
 **It is not as simple as it could be.** A foreign row first looks missing, so seven answers in eight run twice, and every program must tolerate a false miss. Every deadline waits for every store, and the number of workers is fixed for good.
