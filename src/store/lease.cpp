@@ -326,7 +326,7 @@ void Lease::note_sync(const BatchHeader& header) const {
                 header.records_end, header.records_released, header.checksum};
   note.checksum = checksum_of(note);
   await_thaw();
-  page().note = note;
+  if (!fenced()) page().note = note;
 }
 
 SyncNote Lease::read_note(int directory) {

@@ -116,7 +116,7 @@ void LogWriter::run() try {
     const bool ends = !job && stopping_;
     const bool has_discards = !discards_.empty();
     lock.unlock();
-    if (synced && !lease_.fenced()) lease_.note_sync(*synced);
+    if (synced) lease_.note_sync(*synced);
     if (ends) return;
     tick();
     if (level) level();

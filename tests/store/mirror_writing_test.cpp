@@ -138,6 +138,21 @@ TEST_F(Mirror, IsOutOfReachOfAWriteThatAFrozenHolderHadBegun) {
   EXPECT_THROW(Lease::take_for(*lease, mirror), Fenced);
 }
 
+TEST_F(Mirror, NeitherCopyTakesTheSyncNoteOfAHolderThatWakesAfterATakeover) {
+  fill();
+  store.reset();
+  const auto frozen_mirror = Lease::take_for(*lease, mirror);
+  const auto successor = Lease::take_over(path, [] {});
+  const auto successors_mirror = Lease::take_for(*successor, mirror);
+  for (const Lease* each : {successor.get(), successors_mirror.get()}) {
+    each->note_sync({.sequence = 27});
+  }
+  for (const Lease* each : {lease.get(), frozen_mirror.get()}) {
+    each->note_sync({.sequence = 15});
+    EXPECT_EQ(Lease::read_note(each->directory()).sequence, 27U);
+  }
+}
+
 TEST_F(Mirror, NeverHasClearTextUnderAKey) {
   keys = Keys(key_of('k'));
   fill();
