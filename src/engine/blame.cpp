@@ -38,7 +38,9 @@ unsigned strikes_after(const BlameNote& note, Death death) {
   const unsigned sum = note.strikes + (is_fault ? Blame::kFaultStrikes : Blame::kKillStrikes);
   // Exceptions set it aside one death sooner, so that the last is the try that has evidence.
   if (note.threw) return sum >= Blame::kGuilty - 1 ? Blame::kGuilty : sum;
-  const unsigned most = note.state == State::alone ? Blame::kGuilty : Blame::kSuspect;
+  // The kills that narrow the search count too, so that it seldom adds to their number.
+  const unsigned among_others = is_fault ? Blame::kSuspect : Blame::kGuilty - 1;
+  const unsigned most = note.state == State::alone ? Blame::kGuilty : among_others;
   return std::max<unsigned>(note.strikes, std::min(most, sum));
 }
 

@@ -69,6 +69,26 @@ TEST_F(BlameTest, ItTakesTwelveKills) {
   EXPECT_EQ(treatment(1), Treatment::set_aside);
 }
 
+TEST_F(BlameTest, KillsAmongOthersAreAmongTheTwelveButNeverTheLast) {
+  const auto kill_both = [this](int times) {
+    for (; times > 0; --times) {
+      give(1, false);
+      give(2, false);
+      restart(Death::killed);
+    }
+  };
+  kill_both(6);
+  EXPECT_EQ(treatment(1), Treatment::run_in_group);
+  kill_both(1);
+  die_in(1, Death::killed, 4);
+  EXPECT_EQ(treatment(1), Treatment::run_alone);
+  kill_both(20);
+  EXPECT_EQ(treatment(1), Treatment::run_alone);
+  EXPECT_EQ(treatment(2), Treatment::run_alone);
+  die_in(1, Death::killed);
+  EXPECT_EQ(treatment(1), Treatment::set_aside);
+}
+
 TEST_F(BlameTest, ThePausesDoubleUntilItIsGivenUp) {
   die_in(1, Death::fault, 2);
   for (const auto pause : {1min, 2min, 4min, 8min}) {
