@@ -29,6 +29,8 @@ enum class Mark : std::uint64_t {
   alias = 0x4846'414c'4941'5345,
   // What `change` was when another directory took the store's place. An observer sets it.
   given_up = 0x4846'4749'5645'5550,
+  // Not zero for a volatile store: the file_id() of the boot with which it ends.
+  ends_with = 0x4846'454e'4453'5749,
 };
 
 // For a plain owner, each call does nothing and gives zero. Only is_served() waits.
@@ -40,6 +42,8 @@ class StoreMarks {
 
   [[nodiscard]] std::uint64_t get(Mark kind) const;
   void set(Mark kind, std::uint64_t value) const;
+  // Frees the places of all of the observed store's marks.
+  void erase() const;
   // Whether the daemon says that the observed store has a live owner. Before 0.5.0 it never does.
   [[nodiscard]] bool is_served() const;
   // The ids of the server layer's stores for which the service has marks.

@@ -20,6 +20,16 @@ void StoreMarks::set(Mark kind, std::uint64_t value) const {
               : shim->set_mark(kind, value);
 }
 
+void StoreMarks::erase() const {
+  const auto& shim = owner_.impl().shim;
+  if (!shim) return;
+  // Without the second, what is left of them no longer counts as a store's.
+  for (const Mark kind : {Mark::application, Mark::change, Mark::backlog, Mark::opening,
+                          Mark::copies, Mark::given_up, Mark::ends_with}) {
+    shim->link().records()->erase_mark(observed_, kind);
+  }
+}
+
 bool StoreMarks::is_served() const {
   const auto& shim = owner_.impl().shim;
   if (!shim) return false;

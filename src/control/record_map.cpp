@@ -204,6 +204,13 @@ void RecordMap::set_mark(std::uint64_t store_id, Mark kind, std::uint64_t value)
   }
 }
 
+void RecordMap::erase_mark(std::uint64_t store_id, Mark kind) const {
+  const std::uint64_t key = store_id ^ static_cast<std::uint64_t>(kind);
+  while (Cell* const cell = find_mark(key, key)) {
+    if (const Cell seen = load(*cell); seen.low == key) compare_and_swap(*cell, seen, {});
+  }
+}
+
 // A key does not say what kind it is, but only the backlog of such a pair has its top bit set.
 std::vector<std::uint64_t> RecordMap::marked_stores() const {
   std::vector<std::uint64_t> ids;

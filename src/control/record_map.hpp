@@ -117,6 +117,7 @@ class RecordMap {
   // Zero if the store has none.
   [[nodiscard]] std::uint64_t mark(std::uint64_t store_id, Mark kind) const;
   void set_mark(std::uint64_t store_id, Mark kind, std::uint64_t value) const;
+  void erase_mark(std::uint64_t store_id, Mark kind) const;
   // The ids of the stores that have a Mark::change and a Mark::backlog.
   [[nodiscard]] std::vector<std::uint64_t> marked_stores() const;
 

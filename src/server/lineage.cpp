@@ -33,6 +33,9 @@ Lineage::Admitted Lineage::admit(const store::Recovered& found) {
     log_("accepting the loss for good: {}", recovery::describe(verdict));
   }
   owner_.keep_held(true);  // Ahead of the first write, which may stall or fail.
+  const StoreMarks own(owner_);
+  const std::uint64_t boot = options_.volatile_store ? own.file_id() : 0;
+  if (own.get(Mark::ends_with) != boot) own.set(Mark::ends_with, boot);
   found_at_ = copy.position();
   admitted_ = copy;
   return {examiner_->admission(), copy, former_.has_value()};

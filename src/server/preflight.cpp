@@ -162,12 +162,22 @@ void give_up_others(std::vector<std::uint64_t> marked, std::span<const KnownStor
   }
 }
 
+// Their loss was declared beforehand. Their marks would otherwise crowd out those of real stores.
+void forget_volatile_stores_of_earlier_boots(Owner& observer) {
+  for (const std::uint64_t id : StoreMarks(observer).stores()) {
+    const StoreMarks marks(observer, id);
+    const std::uint64_t boot = marks.get(Mark::ends_with);
+    if (boot != 0 && boot != marks.file_id() && !marks.is_served()) marks.erase();
+  }
+}
+
 Clearance judge(const ServerOptions& options, bool of_serve, const std::optional<host::Seat>& seat,
                 const Log& log) {
   // Unlike a mere observer, it has the filter hold the sessions while it waits for the daemon.
   OwnerOptions waiting = owner_options(options, random_id(), IfTaken::stand_by);
   waiting.passive = true;
   Owner observer(waiting);
+  forget_volatile_stores_of_earlier_boots(observer);
   // In this order, since a server that starts here meanwhile makes its store before its marks.
   std::vector<std::uint64_t> marked = kept_stores(observer);
   std::optional<StoreFamily> family;

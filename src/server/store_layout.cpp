@@ -79,7 +79,7 @@ Keys keys_of(const ServerOptions& options) {
 }
 
 store::Places places_of(const ServerOptions& options) {
-  if (options.no_mirror) return {options.directory};
+  if (options.no_mirror || options.volatile_store) return {options.directory};
   return {options.directory,
           options.mirror.empty() ? options.directory / store::kInnerMirror : options.mirror};
 }

@@ -5,7 +5,6 @@
 #include <array>
 #include <atomic>
 #include <csignal>
-#include <thread>
 
 #include "backend/push_port.hpp"
 #include "base/check.hpp"
@@ -13,6 +12,7 @@
 #include "log.hpp"
 #include "ports/undelivered.hpp"
 #include "predecessor.hpp"
+#include "supervisor.hpp"
 
 namespace holdfast::front {
 namespace {
@@ -44,14 +44,13 @@ class Wishes {
   [[nodiscard]] int bell() const { return bell_.get(); }
 
   static inline std::atomic<bool> to_stop;
-  static inline std::atomic<bool> to_hold;
 
  private:
   static constexpr std::array kSignals{SIGTERM, SIGINT, SIGUSR1, SIGUSR2};
 
   static void note(int signal) {
     const int interrupted = errno;
-    (signal == SIGTERM || signal == SIGINT ? to_stop : to_hold) = signal != SIGUSR2;
+    (signal == SIGTERM || signal == SIGINT ? to_stop : requests_are_held) = signal != SIGUSR2;
     eventfd_write(ringing_, 1);
     errno = interrupted;
   }
@@ -60,17 +59,6 @@ class Wishes {
   UniqueFd bell_;
   std::array<void (*)(int), kSignals.size()> earlier_{};
 };
-
-// A standby has the store a moment before it has read it.
-void await_serving(Steps& steps) {
-  for (;; std::this_thread::sleep_for(1ms)) {
-    try {
-      return steps.begin().roll_back();
-    } catch (const std::system_error& error) {
-      if (error.code() != Errc::standing_by) throw;
-    }
-  }
-}
 
 class Loop {
  public:
@@ -96,7 +84,7 @@ class Loop {
         stop_by_ = now + settings_.stop_wait;
         log("stopping once the requests in flight are answered");
       }
-      const bool is_held = stop_by_ != kNever || Wishes::to_hold;
+      const bool is_held = stop_by_ != kNever || requests_are_held;
       const bool has_more = take_steps(is_held, now);
       backend_->advance(now, is_held);
       links_.flush();
@@ -180,7 +168,6 @@ std::size_t descriptors_for(const BackendSettings& settings, std::size_t limit) 
 }
 
 void serve_backend(Steps& steps, const Config& config) try {
-  await_serving(steps);
   Loop(steps, config).run();
 } catch (const std::system_error& error) {
   // Steps::next() has the reason why they have stopped.

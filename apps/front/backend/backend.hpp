@@ -30,7 +30,7 @@ std::unique_ptr<Backend> make_tcp_backend(Steps& steps, Links& links, const Conf
 // The files that a back end needs, of a process that may open `limit`.
 std::size_t descriptors_for(const BackendSettings& settings, std::size_t limit);
 
-// The store must be ours. Returns once the steps take no more commits. SIGTERM and SIGINT stop
+// The steps must be serving. Returns once the steps take no more commits. SIGTERM and SIGINT stop
 // them when the requests in flight are answered. SIGUSR1 holds new requests back until SIGUSR2.
 void serve_backend(Steps& steps, const Config& config);
 
