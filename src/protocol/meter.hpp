@@ -20,6 +20,7 @@ struct Meter {
   // The filter counts the first replies of queued sessions.
   i64 replied;
   i64 acknowledged;
+  i64 wide;  // See is_wide().
 };
 
 constexpr i64 kNsPerMs = 1'000'000;
@@ -36,6 +37,12 @@ HOLDFAST_INLINE i64 credit_ns(const Meter& meter, Millis now) {
 HOLDFAST_INLINE Credit credit_of(const Meter& meter, Millis now) {
   if (now >= meter.until) return Credit::unlimited;
   return credit_ns(meter, now) > 0 ? Credit::available : Credit::spent;
+}
+
+// A recovery is paced, but its link can carry the first replies about as fast as a gateway makes
+// them. The daemon knows that before the first is due, and takes it back if a queue forms.
+HOLDFAST_INLINE bool is_wide(const Meter& meter, Millis now) {
+  return now < meter.until && meter.wide != 0;
 }
 
 // It may run into debt. A race can only forget a few packets, while there is credit to spare.

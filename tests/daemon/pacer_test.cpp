@@ -322,6 +322,91 @@ TEST(Pacer, PushesDoNotKeepTheWindowsShut) {
   EXPECT_EQ(reopened, kPushed);
 }
 
+// A host of 6,000 sessions whose peers answer probes after 30 ms and the link's queue.
+class Host {
+ public:
+  void serve(u32 packets_per_s, Millis duration) {
+    for (const Millis end = now_ + duration; now_ < end; ++now_) {
+      packets_ += packets_per_s / 1000;
+      while (!answers_.empty() && answers_.begin()->first <= now_) {
+        answers_.extract(answers_.begin()).mapped()();
+      }
+      pacer_.watch_traffic([&] { return packets_; }, now_);
+      pacer_.run(meter_, now_);
+    }
+  }
+
+  void crash(u32 waiting) {
+    Pacer::Survey outage;
+    outage.services[0] = {6000, waiting, waiting};
+    for (u32 id = 0; id < Panel::kSize; ++id) outage.services[0].sample.push_back({.id = id});
+    pacer_.take(outage, now_);
+    serve(0, 20'000);
+  }
+
+  void come_back(u32 waiting, Millis queue) {
+    queue_ = queue;
+    for (u32 id = 0; id < waiting; ++id) pacer_.add({.id = id}, Rank::reply, kWeight, now_);
+  }
+
+  void settle() { pacer_.take({}, now_); }
+  [[nodiscard]] bool is_wide() const { return protocol::is_wide(meter_, now_); }
+
+ private:
+  Millis now_ = kCrash;
+  Millis queue_ = 0;
+  protocol::u64 packets_ = 0;
+  protocol::Meter meter_{};
+  std::multimap<Millis, std::function<void()>> answers_;
+  Pacer pacer_{[this](Op op, std::span<Call> calls) {
+    for (Call& call : calls) {
+      call.status = protocol::Status::ok;
+      if (op != Op::probe) continue;
+      answers_.emplace(now_ + 30 + queue_,
+                       [this, id = call.id, at = now_] { pacer_.answered(id, now_ - at); });
+    }
+  }};
+};
+
+TEST(Pacer, ALinkIsKnownToBeWideBeforeTheFirstReplyByWhatItUsuallyCarries) {
+  const auto is_wide = [](u32 packets_per_s, u32 waiting) {
+    Host host;
+    host.serve(packets_per_s, 3000);
+    host.crash(waiting);
+    return host.is_wide();
+  };
+  EXPECT_TRUE(is_wide(5000, 3100));  // The main job.
+  EXPECT_FALSE(is_wide(5000, 6000));
+  EXPECT_FALSE(is_wide(2000, 3100));  // wan.toml.
+  EXPECT_FALSE(is_wide(2000, 100));
+  EXPECT_FALSE(is_wide(0, 100));
+}
+
+TEST(Pacer, NeitherAnOutageNorABurstChangesWhatIsKnownOfTheLink) {
+  for (const u32 usual : {2000, 5000}) {
+    Host host;
+    host.serve(usual, 6000);
+    host.crash(3100);
+    host.come_back(3100, 0);
+    host.serve(50'000, 10'000);
+    host.settle();
+    host.serve(50'000, 3000);
+    host.crash(3100);
+    EXPECT_EQ(host.is_wide(), usual == 5000);
+  }
+}
+
+TEST(Pacer, ALinkWithAQueueIsNotWide) {
+  for (const Millis queue : {0, 40}) {
+    Host host;
+    host.serve(5000, 3000);
+    host.crash(3100);
+    host.come_back(3100, queue);
+    host.serve(5000, 150);
+    EXPECT_EQ(host.is_wide(), queue == 0);
+  }
+}
+
 TEST(Pacer, TheMeterStaysOnWhileTicksWaitForIt) {
   Pacer pacer([](Op, std::span<Call>) {});
   protocol::Meter meter{};

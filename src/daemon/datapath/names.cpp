@@ -41,6 +41,7 @@ const char* name_of(filter::Counter counter) {
                                      "adopted",
                                      "acks_withheld",
                                      "commits_with_reply",
+                                     "segments_passed",
                                      "segments_made",
                                      "chunks_taken",
                                      "chunks_freed",

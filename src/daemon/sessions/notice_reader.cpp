@@ -106,6 +106,8 @@ void NoticeReader::round() {
   }
   pacer_.set_ticks_waiting(are_ticks_waiting_);
   const bool turns_on = survey && pacer_.take(*survey, time);
+  constexpr auto kPackets = static_cast<std::size_t>(filter::Counter::segments_passed);
+  pacer_.watch_traffic([&] { return setup_->tables->counters().at(kPackets); }, time);
   pacer_.run(*meter_, time);
   if (turns_on) {
     log("{} sessions have input waiting, so their recovery will be paced",

@@ -30,6 +30,9 @@ constexpr Millis kRepeatsFirstMs = 1000;
 // A spliced socket has timed only the filter's handshake, so it repeats its output after 200 ms
 // on any path. Less a delayed ACK and a margin, that covers this much of the real round trip.
 constexpr Millis kCoveredMs = 140;
+// A link is wide if the host's usual traffic has as many packets in this time as there are first
+// replies. Half of the sessions are taken to wait, or a short outage would make any link seem wide.
+constexpr double kWideSeconds = 0.8;
 // A little more than the time between two runs.
 constexpr Millis kLeadMs = 2;
 // Only a wide link gives credit for so many at once. One thread could not keep it busy.
@@ -70,6 +73,9 @@ bool Pacer::take(const Survey& survey, Millis time) {
   pace_ = {survey.total(&Survey::Service::waiting), 0};
   const bool was_on =
       std::exchange(is_on_, survey.total(&Survey::Service::backlogged) >= kLargeRecovery);
+  is_wide_ = usual_traffic_.rate() * kWideSeconds >=
+             std::max(survey.total(&Survey::Service::waiting),
+                      survey.total(&Survey::Service::held) / 2);
   const bool is_likely_large = survey.total(&Survey::Service::waiting) >= kLikelyLarge;
   std::erase_if(panels_, [&](const auto& each) {
     const auto service = surveyed_.find(each.first);
@@ -85,6 +91,14 @@ bool Pacer::take(const Survey& survey, Millis time) {
   return is_on_ && !was_on;
 }
 
+void Pacer::watch_traffic(const std::function<protocol::u64()>& count_packets, Millis time) {
+  if (usual_traffic_.is_due(time)) usual_traffic_.read(count_packets(), time);
+  if (is_on_ || !panels_.empty() || is_recovering()) usual_traffic_.disturb();
+}
+
+// On a wide link the first rate is twice as high.
+void Pacer::expect(u32 waiting) { pace_.expect(is_wide_ ? 2 * waiting : waiting); }
+
 void Pacer::recover(protocol::u8 service) {
   if (recovering_.empty()) {
     const auto panel = panels_.find(service);
@@ -97,7 +111,7 @@ void Pacer::recover(protocol::u8 service) {
   }
   recovering_.insert(service);
   waiting_ += surveyed_[service].waiting;
-  pace_.expect(waiting_);
+  expect(waiting_);
 }
 
 void Pacer::add(const SessionRef& session, Rank rank, protocol::u16 weight, Millis time) {
@@ -105,7 +119,7 @@ void Pacer::add(const SessionRef& session, Rank rank, protocol::u16 weight, Mill
   if (!recovering_.contains(session.service)) recover(session.service);
   if (weight != 0) {
     reopenings_[weight].push_back(session);
-    pace_.expect(++joined_);
+    expect(++joined_);
   }
   if (rank == Rank::request) requests_.push_back(session);
   if (rank == Rank::reply) replies_.push_back(session);
@@ -178,6 +192,7 @@ void Pacer::run(Meter& meter, Millis time) {
   if (flight_) flight_->read(pace_, heard_up_to(), time);
   meter.packet_ns = static_cast<i64>(1e9 / pace_.rate());
   meter.until = is_on_ ? time + protocol::kMeterLifeMs : 0;
+  meter.wide = is_wide_ && pace_.room() >= 0 ? 1 : 0;
   give_turns(meter, time);
   // Another thread gives the ticks their turns, and may itself be what holds them back.
   const bool is_in_use = credit_ns(meter, time) < protocol::kBurstMs * protocol::kNsPerMs;

@@ -10,6 +10,7 @@
 #include "daemon/sessions/flight.hpp"
 #include "daemon/sessions/panel.hpp"
 #include "daemon/sessions/stragglers.hpp"
+#include "daemon/sessions/usual_traffic.hpp"
 #include "protocol/queue.hpp"
 
 namespace holdfast::daemon {
@@ -49,6 +50,8 @@ class Pacer {
   void answered(protocol::u64 id, Millis round_trip);
   // Whether the filter has put ticks off for want of credit. They get what the queue leaves over.
   void set_ticks_waiting(bool are_waiting) { are_ticks_waiting_ = are_waiting; }
+  // Asks for the count of all packets that sockets have sent their peers, about once a second.
+  void watch_traffic(const std::function<protocol::u64()>& count_packets, Millis time);
   void run(protocol::Meter& meter, Millis time);
 
   // Whether run() is due again within a millisecond.
@@ -76,6 +79,7 @@ class Pacer {
   [[nodiscard]] bool may_reopen(Millis time) const;
   [[nodiscard]] bool is_wanted(Millis time) const;
   [[nodiscard]] protocol::i64 credit(const protocol::Meter& meter, Millis time) const;
+  void expect(protocol::u32 waiting);
   void recover(protocol::u8 service);
   void probe(Millis time);
   void give_turns(protocol::Meter& meter, Millis time);
@@ -89,11 +93,13 @@ class Pacer {
   std::set<protocol::u8>
       recovering_;             // Those whose sessions have joined the queue since the survey.
   bool is_on_ = false;         // The meter.
+  bool is_wide_ = false;       // The link, as far as was known before the recovery.
   bool is_held_back_ = false;  // The last run left sessions waiting, and no credit.
   bool are_ticks_waiting_ = false;
   bool has_repeated_ = false;  // Repeats had the last batch.
   bool has_reopened_ = false;  // From then on the ACKs of first replies are too few to measure by.
   protocol::Pace pace_{0, 0};
+  UsualTraffic usual_traffic_;
   AckClock ack_clock_;
   std::optional<Flight> flight_;  // None if the probes can tell it nothing.
   Stragglers stragglers_{{}, 0};

@@ -169,6 +169,6 @@ class Hook:
     @contextlib.contextmanager
     def meter_exhausted(self) -> Iterator[None]:
         """The meter is on and has no credit. The daemon must not run meanwhile."""
-        assert self._overwrite(b"hf_meter", struct.pack("5q", 1 << 62, 1, 1 << 62, 0, 0))
+        assert self._overwrite(b"hf_meter", struct.pack("3q24x", 1 << 62, 1, 1 << 62))
         yield
-        self._overwrite(b"hf_meter", bytes(40))
+        self._overwrite(b"hf_meter", bytes(48))
