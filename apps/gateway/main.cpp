@@ -53,6 +53,8 @@ int main(int argc, char** argv) try {
       ->type_name("MS");
   app.add_option("--order-limit", options.order_limit, "Wait so long for earlier input, or 0")
       ->type_name("MS");
+  app.add_option("--balancer", options.balancers, "Read PROXY headers from this address or subnet")
+      ->type_name("SUBNET");
   auto* key = app.add_option("--store-key", store_key, "Encrypt the store with these 32 raw bytes")
                   ->type_name("FILE");
   app.add_option("--old-store-key", old_store_keys, "Move the store from this key to --store-key")

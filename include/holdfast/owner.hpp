@@ -50,6 +50,9 @@ struct OwnerOptions {
   // Lets bare Sessions commit, write and resume with no confirmed version. An old copy of the store
   // that covers the same offsets is then resumed with the wrong contents, and nothing can tell.
   bool without_versions = false;
+  // Addresses and subnets, such as "10.0.0.0/24", whose connections begin with a header of the
+  // PROXY protocol. They can pass for any terminal, and no other peer's header is read.
+  std::vector<std::string> balancers;
 };
 
 struct ResumeRequest {

@@ -135,6 +135,7 @@ class Stream {
   // What resume() would present, for Owner::dry_run().
   [[nodiscard]] ResumeRequest resume_request() const;
 
+  // Behind a balancer, its peer() is the terminal once handshaking() is over.
   [[nodiscard]] const Ticket& ticket() const;
   // Null until resumed, and once there is an error().
   [[nodiscard]] const Socket* session() const;
@@ -152,7 +153,8 @@ class Stream {
   // session broke but did not end (Errc::try_again), resume() takes this Stream again.
   [[nodiscard]] std::error_code error() const;
 
-  // True until a TLS handshake is complete. Nothing limits how long that takes, but your abort().
+  // True until a balancer's PROXY header has come, and a TLS handshake is complete. Nothing limits
+  // how long that takes, but your abort().
   [[nodiscard]] bool handshaking() const;
   // Empty until a session inside TLS has ended. Then it is what was sent and never encrypted, so it
   // has not left this host. A crash ends a handshake, and all that waited for it is then here. Send

@@ -10,7 +10,8 @@
 namespace holdfast {
 
 // What cannot be relearned about a session: a checksummed, versioned blob that never changes.
-// Store it once, with or before the session's first commit or send.
+// Store it once, with or before the session's first commit or send. The one exception is that
+// of a Stream from a balancer, which gains the terminal's address: store it with every snapshot.
 class Ticket {
  public:
   static constexpr std::size_t kSize = 128;
@@ -22,12 +23,22 @@ class Ticket {
   // Names the session, across crashes. Never zero.
   [[nodiscard]] std::uint64_t id() const;
   [[nodiscard]] Address local() const;
+  // The terminal. Behind one of OwnerOptions::balancers, that is what the PROXY header names.
   [[nodiscard]] Address peer() const;
+  // The other end of the TCP connection, which may be a balancer.
+  [[nodiscard]] Address wire_peer() const;
   // True if the application opened the session, false if it accepted it.
   [[nodiscard]] bool outbound() const;
   // False for a session that is plain TCP (drain mode, outside the canary, or a plain owner).
   // Every call works on it, but it does not survive a crash.
   [[nodiscard]] bool is_protected() const;
+
+  // The input begins with a PROXY header, and this ticket does not have what that says.
+  [[nodiscard]] bool awaits_header() const;
+  // The size of the header that it has, or zero.
+  [[nodiscard]] std::size_t header_size() const;
+  // The same ticket, once the header has been read.
+  [[nodiscard]] Ticket with_header(std::size_t size, const Address& terminal) const;
 
   friend bool operator==(const Ticket&, const Ticket&) = default;
 

@@ -19,7 +19,9 @@ class WaitingInput {
   using Time = std::chrono::steady_clock::time_point;
 
   struct Name {
-    static Name of(const Ticket& ticket) { return {ticket.id(), ticket.local(), ticket.peer()}; }
+    static Name of(const Ticket& ticket) {
+      return {ticket.id(), ticket.local(), ticket.wire_peer()};
+    }
 
     std::uint64_t id = 0;
     Address local;

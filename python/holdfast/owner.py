@@ -162,12 +162,13 @@ class Owner(Handle):
     def __init__(self, service: str = "", store_id: int = 0, *, port: int = 0,
                  if_taken: IfTaken = IfTaken.REFUSE, socket_path: str = "",
                  plain: bool = False, observer: bool = False,
-                 without_versions: bool = False) -> None:
+                 without_versions: bool = False, balancers: Sequence[str] = ()) -> None:
         with native.options_of([
                 (Option.SERVICE, service), (Option.STORE_ID, store_id), (Option.PORT, port),
                 (Option.IF_TAKEN, if_taken), (Option.SOCKET_PATH, socket_path),
                 (Option.PLAIN, plain), (Option.OBSERVER, observer),
-                (Option.WITHOUT_VERSIONS, without_versions)]) as options:
+                (Option.WITHOUT_VERSIONS, without_versions),
+                *((Option.BALANCER, each) for each in balancers)]) as options:
             super().__init__("owner", native.create("owner_open", options))
 
     @property

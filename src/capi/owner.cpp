@@ -48,7 +48,8 @@ int holdfast_owner_open(const holdfast_options* options, holdfast_owner** out) {
                        .socket_path = given.socket_path,
                        .plain = given.plain,
                        .observer = options->observer,
-                       .without_versions = options->without_versions}));
+                       .without_versions = options->without_versions,
+                       .balancers = given.balancers}));
   });
 }
 

@@ -132,7 +132,7 @@ class Judge {
       const ResumeRequest& request = *each.request;
       each.held = map_->find(request.ticket.id());
       if (each.held && (control::local_of(each.held->origin().flow) != request.ticket.local() ||
-                        control::peer_of(each.held->origin().flow) != request.ticket.peer())) {
+                        control::peer_of(each.held->origin().flow) != request.ticket.wire_peer())) {
         each.held.reset();
       }
       if (each.held) {

@@ -79,7 +79,7 @@ Events Owner::process_events(std::size_t room) {
   impl_->shim->stream_alarms().advance();
   for (Session& session : impl_->retries->advance(room)) {
     (session.ticket().outbound() ? events.connected : events.accepted)
-        .push_back(std::move(session));
+        .push_back(impl_->welcome(std::move(session)));
   }
   return events;
 }

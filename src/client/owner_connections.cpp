@@ -8,6 +8,7 @@
 #include "client/claim.hpp"
 #include "client/owner_impl.hpp"
 #include "client/runs.hpp"
+#include "client/session_impl.hpp"
 #include "control/convert.hpp"
 
 namespace holdfast {
@@ -85,6 +86,15 @@ std::vector<UniqueFd> accept_sockets(const Owner::Impl& owner, int listener, std
 
 }  // namespace
 
+Session Owner::Impl::welcome(Session session) const {
+  const Ticket& ticket = session.ticket();
+  const auto has_it = [&](const Subnet& each) { return each.contains(ticket.wire_peer()); };
+  if (!ticket.outbound() && std::ranges::any_of(balancers, has_it)) {
+    Session::Impl::of(session).await_header();
+  }
+  return session;
+}
+
 UniqueFd Owner::listen(const Address& address) {
   impl_->require_active("listen");
   if (impl_->shim) {
@@ -134,7 +144,7 @@ std::vector<Session> Owner::accept(int listener, std::size_t limit) {
     std::vector<UniqueFd> sockets = accept_sockets(*impl_, listener, limit);
     if (sockets.empty()) break;
     for (Resumed& each : claim_all(*impl_, std::move(sockets))) {
-      if (each.session) sessions.push_back(std::move(*each.session));
+      if (each.session) sessions.push_back(impl_->welcome(std::move(*each.session)));
     }
   }
   return sessions;
@@ -171,7 +181,7 @@ Session Owner::claim(UniqueFd socket) {
   one.push_back(std::move(socket));
   Resumed claimed = std::move(claim_all(*impl_, std::move(one))[0]);
   if (!claimed.session) throw std::system_error(claimed.error, "claim a socket");
-  return std::move(*claimed.session);
+  return impl_->welcome(std::move(*claimed.session));
 }
 
 }  // namespace holdfast

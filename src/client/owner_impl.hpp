@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/descriptors.hpp"
+#include "base/subnet.hpp"
 #include "client/crash_watch.hpp"
 #include "client/failure.hpp"
 #include "client/fork_guard.hpp"
@@ -19,6 +20,7 @@ class Owner::Impl {
   explicit Impl(const OwnerOptions& options)
       : notifies_unit(options.notifies_unit && !options.observer &&
                       client::unit_asks_for_notices()) {
+    for (const std::string& each : options.balancers) balancers.push_back(Subnet::parse(each));
     plug_standard_descriptors();
     if (options.plain) {
       no_events.reset(check(eventfd(0, EFD_CLOEXEC), "open an owner"));
@@ -62,6 +64,10 @@ class Owner::Impl {
     return results;
   }
 
+  // For each new session, before the application gets it.
+  [[nodiscard]] Session welcome(Session session) const;
+
+  std::vector<Subnet> balancers;
   const client::ForkGuard fork_guard;
   const bool notifies_unit;
   std::atomic<bool> has_recovered = false;

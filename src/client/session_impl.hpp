@@ -43,6 +43,7 @@ class Session::Impl {
   std::error_code conclude_commit(const protocol::Call& call);
   [[nodiscard]] client::Shim* shim() const { return shim_.get(); }
   [[nodiscard]] const client::SessionState& state() const { return state_; }
+  void await_header() { ticket_ = client::awaiting_header(ticket_); }
   [[nodiscard]] static Impl& of(const Session& session) { return *session.impl_; }
 
  private:
@@ -88,7 +89,7 @@ class Session::Impl {
   void let_go(std::error_code why, bool reset);
 
   const client::ForkGuard fork_guard_;
-  const Ticket ticket_;
+  Ticket ticket_;
   const std::shared_ptr<client::Shim> shim_;
   client::SessionState state_;
 

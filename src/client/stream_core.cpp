@@ -34,6 +34,8 @@ StreamCore::StreamCore(const Ticket& ticket, Contents contents, Observer* observ
       consumed_(tls_ ? tls_->loaded_offset() : input_.begin()),
       input_ended_(contents.input_ended),
       output_ended_(contents.output_ended),
+      // A row that has kept only its first ticket is past the header all the same.
+      awaits_header_(ticket.awaits_header() && input_.begin() == 0 && !input_ended_),
       written_(output_.begin()),
       durable_{contents.version, now()},
       observer_(observer),
@@ -179,7 +181,7 @@ void StreamCore::stop(Phase phase, std::error_code why, ResetCause cause) {
 }
 
 void StreamCore::roll_back(const Cut& cut) {
-  consumed_ = cut.consumed;
+  consumed_ = std::max<std::uint64_t>(cut.consumed, tls_ ? 0 : ticket_.header_size());
   tls_ ? tls_->roll_back(cut.sent) : output_.truncate(cut.output);
   output_ended_ = tls_ ? tls_->sealed_close_notify() : cut.output_ended;
 }
@@ -197,6 +199,11 @@ std::uint64_t StreamCore::seal() {
     output_ended_ = tls_->sealed_close_notify();
   }
   return unsealed() > 0 ? kNowhere : output_.end();
+}
+
+void StreamCore::take_input() {
+  if (awaits_header_) return take_header();
+  if (tls_) receive_records();
 }
 
 void StreamCore::receive_records() {
@@ -254,6 +261,7 @@ void StreamCore::note_events(std::uint32_t events) {
 
 bool StreamCore::read(std::span<char> buffer) {
   if (!readable()) return false;
+  if (awaits_header_) buffer = buffer.first(measure_header(buffer));
   if (const std::size_t carried = session_->carried_input().size();
       reading_ == Reading::carried && carried <= buffer.size()) {
     buffer = buffer.first(carried);
@@ -263,7 +271,7 @@ bool StreamCore::read(std::span<char> buffer) {
   if (count == 0) {
     reading_ = Reading::at_end;
     if (std::exchange(input_ended_, true)) return false;
-    if (tls_) receive_records();
+    take_input();
     return true;
   }
   if (count < 0) {
@@ -277,12 +285,12 @@ bool StreamCore::read(std::span<char> buffer) {
   const std::uint64_t repeated = std::min<std::uint64_t>(input_.end() - read_, bytes.size());
   read_ += bytes.size();
   bytes.remove_prefix(repeated);
-  if (input_.empty() && !tls_) {
+  if (input_.empty() && !tls_ && !awaits_header_) {
     fresh_ = bytes;
   } else {
     input_.append(bytes);
   }
-  if (tls_) receive_records();
+  take_input();
   return !bytes.empty();
 }
 

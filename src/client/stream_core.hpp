@@ -122,6 +122,7 @@ class StreamCore {
   }
   // The same, even if nothing has shown that the store is current.
   [[nodiscard]] std::string_view stored_input() const {
+    if (awaits_header_) return {};
     if (!fresh_.empty()) return fresh_;
     return tls_ ? tls_->input(consumed_) : input_.from(consumed_);
   }
@@ -143,11 +144,24 @@ class StreamCore {
   void end_output();
   [[nodiscard]] std::uint64_t unwritten() const { return output_.end() - written_ + unsealed(); }
 
+  // A balancer's PROXY header. It is no part of input(), and ticket() changes once it is whole.
+
+  // Until then, read() takes nothing beyond the header.
+  [[nodiscard]] bool awaits_header() const { return awaits_header_; }
+  // Why the header has ended the session, or null.
+  [[nodiscard]] const char* header_fault() const { return header_fault_; }
+  // Some of the terminal's own bytes have been read.
+  [[nodiscard]] bool has_had_input() const {
+    return !awaits_header_ && input_.end() > ticket_.header_size();
+  }
+
   // TLS. The caller's two buffers then hold records, and the calls above deal in clear text.
 
   [[nodiscard]] bool encrypts() const { return tls_ != nullptr; }
-  // Also for good, if the session ended first.
-  [[nodiscard]] bool handshaking() const { return tls_ && !tls_->established(); }
+  // It covers the wait for a PROXY header too. Also for good, if the session ended first.
+  [[nodiscard]] bool handshaking() const {
+    return awaits_header_ || (tls_ && !tls_->established());
+  }
   [[nodiscard]] std::optional<ClientCertificate> client_certificate() const {
     return tls_ ? tls_->client_certificate() : std::nullopt;
   }
@@ -281,6 +295,9 @@ class StreamCore {
   void with_socket(Step step);
   void attach(Session session, const ResumeRequest& request);
   void drop_output_before(std::uint64_t offset);
+  std::size_t measure_header(std::span<char> buffer);
+  void take_input();
+  void take_header();
   void receive_records();
   std::error_code tls_verdict(std::error_code reason);
   bool finds_refusal();
@@ -295,6 +312,8 @@ class StreamCore {
   std::uint64_t consumed_;
   bool input_ended_;
   bool output_ended_;
+  bool awaits_header_;
+  const char* header_fault_ = nullptr;
   Phase phase_ = Phase::loaded;
 
   // Of the present socket.

@@ -179,6 +179,7 @@ void Stream::Impl::receive() {
   if (!may_read) return core.note_drained();
   while (core.readable()) {
     const std::uint64_t before = input.end();
+    const bool is_header = core.awaits_header();
     if (!core.read(chunk)) continue;
     core.keep_input();
     if (client::audit_input(core)) core.note_drained();
@@ -187,6 +188,9 @@ void Stream::Impl::receive() {
     ages.note_read(core, before);
     if (input.end() > before) turn.note_read(ages.arrival_of(input_end()));
     if (is_full()) core.pause_input(true);
+    if (!is_header || core.awaits_header()) continue;
+    turn.attach(core);
+    if (!turn.may_read(core)) core.note_drained();
   }
 }
 

@@ -31,13 +31,13 @@ void StreamOrder::attach(StreamCore& core) {
   shim_ = core.record().impl().shim();
   name_ = WaitingInput::Name::of(core.ticket());
   declared_.reset();
-  if (turn_ != Turn::awaited || core.now().input == 0) return;
+  if (turn_ != Turn::awaited || !core.has_had_input()) return;
   // A row does not say whether it went ahead, so it may have if any connection has.
   turn_ = overtaken_before(shim().get()) == order::Time::min() ? Turn::granted : Turn::ahead;
 }
 
 bool StreamOrder::may_read(StreamCore& core) {
-  const auto its = turn_ == Turn::awaited ? shim() : nullptr;
+  const auto its = turn_ == Turn::awaited && !core.awaits_header() ? shim() : nullptr;
   if (!its) return true;
   if (core.session() == nullptr) {
     if (std::exchange(ask_again_at_, std::nullopt)) its->stream_turns().forget(name_);

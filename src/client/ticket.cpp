@@ -43,6 +43,11 @@ constexpr Field<u32> kLocalIsn{80};
 constexpr Field<u32> kPeerIsn{84};
 constexpr Field<u32> kTimestamp{88};
 constexpr Field<u32> kScope{92};
+// Release 0.6.0 passes over these, and would refuse a new flag.
+constexpr std::size_t kTerminalIp = 96;
+constexpr Field<u16> kTerminalPort{112};
+constexpr Field<u8> kAwaitsHeader{114};
+constexpr Field<u32> kHeaderSize{116};
 
 enum Flag : u8 { kProtected = 1, kOutbound = 2, kScaling = 4, kSack = 8, kTimestamps = 16 };
 constexpr u8 kKnownFlags = 31;
@@ -79,9 +84,36 @@ Ticket Ticket::parse(std::span<const std::byte> bytes) {
 
 std::uint64_t Ticket::id() const { return kId.get(bytes_); }
 Address Ticket::local() const { return control::local_of(client::decode(*this).flow); }
-Address Ticket::peer() const { return control::peer_of(client::decode(*this).flow); }
+Address Ticket::wire_peer() const { return control::peer_of(client::decode(*this).flow); }
 bool Ticket::outbound() const { return (kFlags.get(bytes_) & kOutbound) != 0; }
 bool Ticket::is_protected() const { return (kFlags.get(bytes_) & kProtected) != 0; }
+bool Ticket::awaits_header() const { return kAwaitsHeader.get(bytes_) != 0; }
+std::size_t Ticket::header_size() const { return kHeaderSize.get(bytes_); }
+
+Address Ticket::peer() const {
+  if (header_size() == 0) return wire_peer();
+  Address terminal{.port = kTerminalPort.get(bytes_)};
+  std::memcpy(terminal.ip.data(), &bytes_[kTerminalIp], terminal.ip.size());
+  return terminal;
+}
+
+Ticket Ticket::with_header(std::size_t size, const Address& terminal) const {
+  Ticket ticket = *this;
+  std::memcpy(&ticket.bytes_[kTerminalIp], terminal.ip.data(), terminal.ip.size());
+  kTerminalPort.set(ticket.bytes_, terminal.port);
+  kAwaitsHeader.set(ticket.bytes_, 0);
+  kHeaderSize.set(ticket.bytes_, static_cast<u32>(size));
+  client::seal(ticket.bytes_);
+  return ticket;
+}
+
+Ticket client::awaiting_header(const Ticket& ticket) {
+  std::array<std::byte, Ticket::kSize> bytes{};
+  std::ranges::copy(ticket.bytes(), bytes.begin());
+  kAwaitsHeader.set(bytes, 1);
+  seal(bytes);
+  return Ticket::parse(bytes);
+}
 
 Ticket client::encode(const TicketContents& contents) {
   const auto& [flow, facts] = std::tie(contents.flow, contents.facts);

@@ -21,6 +21,7 @@ struct TicketContents {
 
 Ticket encode(const TicketContents& contents);
 TicketContents decode(const Ticket& ticket);
+Ticket awaiting_header(const Ticket& ticket);
 
 std::uint64_t wall_clock_ms();
 

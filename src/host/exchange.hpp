@@ -90,6 +90,7 @@ struct Exchange {
   Time polled_at;    // Whatever the poller reports next has happened since.
   Time left_at;      // The last stall of the process or its disk began then,
   Time returned_at;  // and ended then.
+  std::function<bool(const Address&)> admits;  // Whether a terminal may have a new session.
   Time next_tls_complaint;
   Clock::duration tls_time{};  // Spent on input in this turn.
 };

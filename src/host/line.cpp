@@ -59,7 +59,7 @@ Line::Line(Exchange& exchange, store::SavedSession& saved, const Ticket& ticket)
       is_protected_(ticket.is_protected()),
       is_established_(!core_.handshaking()),
       input_is_over_(saved.has(store::kEndDelivered | store::kDiscardsInput)) {
-  if (!is_upstream_ && is_protected_ && saved.input.end() == 0) turn_ = Turn::unasked;
+  if (!is_upstream_ && is_protected_ && !core_.has_had_input()) turn_ = Turn::unasked;
   if (saved.has(store::kWentAhead)) turn_ = Turn::ahead;
   if (saved.has(store::kCameLate)) late_until_ = exchange_.now;
   exchange_.lines[id()] = this;
@@ -87,9 +87,6 @@ void Line::open(Session session, const Tls* tls) {
   core_.open(std::move(session), tls, true);
   is_established_ = !core_.handshaking();
   watch_socket();
-  if (is_established()) return;
-  const Time deadline = exchange_.now + exchange_.options.tls_handshake_timeout;
-  exchange_.agenda.handshakes.emplace_back(deadline, id());
 }
 
 void Line::judged(Judged verdict) {
@@ -133,6 +130,25 @@ void Line::watch_socket() {
   exchange_.poller.add(fd, EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
   ask_for_turn();
   tell_engine();
+  if (is_established()) return;
+  const Time deadline = exchange_.now + exchange_.options.tls_handshake_timeout;
+  exchange_.agenda.handshakes.emplace_back(deadline, id());
+}
+
+void Line::end_handshake() {
+  abort(core_.awaits_header() ? Errc::timed_out : Errc::tls_unfinished, {});
+}
+
+// The peer is the terminal from now on.
+void Line::take_header() {
+  const Address terminal = ticket().peer();
+  saved_.origin.peer_ip = terminal.ip;
+  saved_.origin.peer_port = terminal.port;
+  std::ranges::copy(ticket().bytes(), saved_.origin.ticket.begin());
+  saved_.origin_changed = true;
+  if (exchange_.admits && !exchange_.admits(terminal)) return abort(Errc::aborted, {});
+  ask_for_turn();
+  tell_engine();
 }
 
 void Line::on_closing(int fd) {
@@ -157,18 +173,26 @@ void Line::abort(std::error_code reason, std::optional<ResetCause> cause) {
 }
 
 void Line::forget() {
-  log_tls_failure();
+  core_.awaits_header() ? log_missing_header() : log_tls_failure();
   declare({.ended = true});
   unlist();
 }
 
 void Line::unlist() { Capacity::sessions -= exchange_.lines.erase(id()); }
 
+void Line::log_missing_header() {
+  const char* const fault = error() == Errc::timed_out ? "it did not come" : core_.header_fault();
+  if (fault == nullptr || exchange_.now < exchange_.next_tls_complaint) return;
+  exchange_.next_tls_complaint = exchange_.now + kBetweenTlsComplaints;
+  exchange_.log("resetting {}: a balancer must send a PROXY header, but {}", peer().to_string(),
+                fault);
+}
+
 void Line::log_tls_failure() {
   const bool has_failed = error() == Errc::tls_failed || error() == Errc::tls_unfinished;
   if (!has_failed && core_.certificate_verdict() == tls::Verdict::none_due) return;
   // A balancer's health check connects and says nothing.
-  const bool silent = !is_upstream_ && saved_.input.end() == 0;
+  const bool silent = !is_upstream_ && !core_.has_had_input();
   if (silent || exchange_.now < exchange_.next_tls_complaint) return;
   exchange_.next_tls_complaint = exchange_.now + kBetweenTlsComplaints;
   if (!has_failed) {

@@ -58,6 +58,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void resumed(const ResumeRequest& request, Resumed result);
   void abort(std::error_code reason, std::optional<ResetCause> cause) override;
   void forget() override;
+  // Its time to be established is over.
+  void end_handshake();
 
   void on_events(std::uint32_t events) override;
   // The Wire calls each of these as it takes the line off that list of the agenda.
@@ -155,12 +157,16 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void on_closed() override;
   bool read_records(std::span<char> buffer);
   void save_tls();
+  void take_header();
+  void log_missing_header();
   void log_tls_failure();
 
   // line_input.cpp
   [[nodiscard]] bool will_be_read() const {
-    return core_.readable() && turn_ >= Turn::ahead && standing_.reads;
+    return core_.readable() && has_turn() && standing_.reads;
   }
+  // A header needs none, since it says whose turn to wait for.
+  [[nodiscard]] bool has_turn() const { return turn_ >= Turn::ahead || core_.awaits_header(); }
   WaitingInput::Status ask_filter();
   void expect_lookup();
   Time date_read(std::uint64_t from, bool was_expected);

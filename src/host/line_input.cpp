@@ -13,7 +13,7 @@ constexpr std::uint64_t kShortReply = 4096;  // It leaves in one flight (RFC 339
 }  // namespace
 
 bool Line::readable() const {
-  return core_.readable() && turn_ >= Turn::ahead && (listed_ & (kPutOff | kOutOfTime)) == 0;
+  return core_.readable() && has_turn() && (listed_ & (kPutOff | kOutOfTime)) == 0;
 }
 
 Time Line::read(std::size_t most) {
@@ -22,7 +22,9 @@ Time Line::read(std::size_t most) {
   const bool was_expected = delist(kLookup);
   Time since = kNever;
   const std::span<char> buffer = exchange_.read_buffer.lend(core_, most);
-  if (encrypts() ? read_records(buffer) : core_.read(buffer)) {
+  const bool is_header = core_.awaits_header();
+  if (encrypts() && !is_header ? read_records(buffer) : core_.read(buffer)) {
+    if (is_header && !core_.awaits_header()) take_header();
     is_established_ |= !core_.handshaking() && !has_ended();
     since = core_.read_end() > from ? date_read(from, was_expected) : exchange_.now;
     if (auto* const backlog = estimate())
@@ -217,7 +219,7 @@ void Line::watch_for_splice() {
 }
 
 void Line::ask_for_turn() {
-  if (turn_ != Turn::unasked || !core_.readable()) return;
+  if (turn_ != Turn::unasked || !core_.readable() || core_.awaits_header()) return;
   turn_ = Turn::waiting;
   line_up();
 }

@@ -59,7 +59,9 @@ class Wire final : public ports::Wire {
   [[nodiscard]] const Syncs& syncs() const { return syncs_; }
   // The length of all stalls of the process and its disk, or nothing during one.
   [[nodiscard]] std::optional<Clock::duration> stalled_for(Time now) const;
-  void set_admission(std::function<bool(const Address&)> admits) { admits_ = std::move(admits); }
+  void set_admission(std::function<bool(const Address&)> admits) {
+    exchange_.admits = std::move(admits);
+  }
   // Every stored session has been presented, and the hold times run again.
   void start_serving();
   [[nodiscard]] bool is_serving() const { return stage_ == Stage::serving; }
@@ -103,7 +105,6 @@ class Wire final : public ports::Wire {
   Stage stage_ = Stage::recovering;
   std::uint32_t table_ = 0;
   ReadyFlag owner_ready_;
-  std::function<bool(const Address&)> admits_;
   Clock::duration stalled_for_{};
   Syncs syncs_;
 

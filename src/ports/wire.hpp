@@ -64,7 +64,8 @@ class Line {
   [[nodiscard]] virtual std::error_code error() const = 0;
   // It is new, or its version record has shown the stored state to be current.
   [[nodiscard]] virtual bool was_admitted() const = 0;
-  // False during a TLS handshake, and for good if the session ends first.
+  // False until a PROXY header and a TLS handshake are over, and for good if the session ends
+  // first.
   [[nodiscard]] virtual bool is_established() const = 0;
   [[nodiscard]] virtual bool is_upstream() const = 0;
   [[nodiscard]] virtual bool is_protected() const = 0;

@@ -290,7 +290,8 @@ OwnerOptions owner_options(const ServerOptions& options, std::uint64_t store_id,
           .socket_path = options.socket_path,
           .plain = options.plain,
           .notifies_unit = false,
-          .address = options.listen};
+          .address = options.listen,
+          .balancers = options.balancers};
 }
 
 Owner observe(const ServerOptions& options, std::uint64_t store_id) {

@@ -147,7 +147,8 @@ struct Entry {
 };
 static_assert(sizeof(Entry) == 80);
 
-// What never changes about a session. It leads the payload of an image, and is never encrypted.
+// What never changes about a session, once any PROXY header is read. It leads the payload of an
+// image, and is never encrypted.
 struct Origin {
   std::array<std::uint8_t, 16> peer_ip{};
   std::uint16_t peer_port = 0;

@@ -54,6 +54,7 @@ struct SavedSession {
   } image;
 
   Origin origin;
+  bool origin_changed = false;  // Only an image holds the origin, so the next entry will be one.
 };
 
 }  // namespace holdfast::store

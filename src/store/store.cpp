@@ -271,7 +271,9 @@ std::size_t Store::encode_changes() {
     // Large images wait for their slice, or all would land in the checkpoint's first batch.
     const bool small =
         session->input.size() + session->output.size() + session->state.size() <= kSmallSession;
-    bytes += encode(*session, session->image.sequence == 0 || (small && needs_image(*session)));
+    const bool lacks_origin =
+        std::exchange(session->origin_changed, false) || session->image.sequence == 0;
+    bytes += encode(*session, lacks_origin || (small && needs_image(*session)));
     in_flight_.push_back({session->id, session->input.end(), session->output.end(), session->flags,
                           session->version});
   }

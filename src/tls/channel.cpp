@@ -199,7 +199,8 @@ bool Channel::only_close_notify_from(std::uint64_t offset) const {
 void Channel::shake_hands() {
   std::string_view rest = input_.from(taken_);
   // libssl would wait for a whole header, and then give a less helpful reason.
-  if (taken_ == 0 && !rest.empty() && !may_begin_tls(static_cast<std::uint8_t>(rest.front()))) {
+  if (taken_ == first_at_ && !rest.empty() &&
+      !may_begin_tls(static_cast<std::uint8_t>(rest.front()))) {
     throw std::runtime_error("the peer does not speak TLS");
   }
   const bool complete = handshake_->advance(rest, output_);

@@ -68,6 +68,8 @@ class Channel {
 
   // Offsets count the application's bytes, unless they are said to be TCP's.
 
+  // The first record lies at this TCP offset. REQUIRES: no input has been received.
+  void begin_at(std::uint64_t offset) { taken_ = first_at_ = offset; }
   // Goes on with what has been added to the input.
   bool receive();
   [[nodiscard]] std::string_view input(std::uint64_t from) const {
@@ -143,6 +145,7 @@ class Channel {
   Direction sent_;
   std::unique_ptr<Handshake> handshake_;
   std::uint64_t taken_ = 0;  // The TCP offset up to which the input has been looked at.
+  std::uint64_t first_at_ = 0;
   std::uint64_t loaded_offset_ = 0;
   std::uint32_t key_updates_ = 0;  // Requested by the peer.
   Clock::time_point began_ = Clock::now();

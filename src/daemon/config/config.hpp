@@ -9,10 +9,10 @@
 #include <string>
 #include <vector>
 
+#include "base/subnet.hpp"
 #include "control/doubt.hpp"
 #include "control/messages.hpp"
 #include "daemon/sys/common.hpp"
-#include "daemon/sys/subnet.hpp"
 #include "filter/tables.hpp"
 
 namespace holdfast::daemon {

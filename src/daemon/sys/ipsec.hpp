@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/subnet.hpp"
 #include "daemon/sys/common.hpp"
-#include "daemon/sys/subnet.hpp"
 
 namespace holdfast::daemon {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/subnet.hpp"
 #include "daemon/sys/netlink.hpp"
-#include "daemon/sys/subnet.hpp"
 
 namespace holdfast::daemon {
 

@@ -1,11 +1,11 @@
-#include "daemon/sys/subnet.hpp"
+#include "base/subnet.hpp"
 
 #include <fmt/format.h>
 
 #include <charconv>
 #include <stdexcept>
 
-namespace holdfast::daemon {
+namespace holdfast {
 namespace {
 
 constexpr unsigned kBits = 128;
@@ -66,4 +66,4 @@ std::string Subnet::to_string() const {
 
 bool Subnet::contains(const Address& address) const { return masked(address, bits) == base; }
 
-}  // namespace holdfast::daemon
+}  // namespace holdfast

@@ -5,7 +5,7 @@
 
 #include "holdfast/address.hpp"
 
-namespace holdfast::daemon {
+namespace holdfast {
 
 // Takes "192.0.2.1" or "2001:db8::1". The port is zero. Throws std::invalid_argument.
 Address parse_ip(std::string_view text);
@@ -24,4 +24,4 @@ struct Subnet {
   friend auto operator<=>(const Subnet&, const Subnet&) = default;
 };
 
-}  // namespace holdfast::daemon
+}  // namespace holdfast
