@@ -52,8 +52,8 @@ class Notices {
   };
 
   Notices()
-      : socket_(check(socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                      "make a socket")) {
+      : socket_(
+            check(socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "make a socket")) {
     const int on = 1;
     check(setsockopt(fd(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on), "ask for credentials");
     sockaddr_un address{.sun_family = AF_UNIX};

@@ -23,12 +23,17 @@ TEST(Patterns, MatchAWholeBodyOfAnyBytes) {
 TEST(SignOns, AreKeptInOrderAndOneSortDoesNotPushOutAnother) {
   const Framing lines = Framing::delimiter("\n");
   const Dialect dialect{.sign_on = {{"user *", "use *"}}, .sign_off = {{"bye"}}};
-  std::string kept;
+  Standing standing;
+  const std::string& kept = standing.sign_ons;
   const auto say = [&](const std::string& line) {
-    kept = dialect.sign_ons_after(kept, lines.find(line), lines);
+    dialect.update(standing, lines.find(line), "ok", lines);
   };
   for (const char* line : {"user a\n", "use 1\n", "pay\n", "use 2\n", "use 1\n"}) say(line);
-  EXPECT_EQ(kept, "user a\nuse 2\nuse 1\n");
+  EXPECT_EQ(kept, "user a\nuse 1\nuse 2\nuse 1\n");
+  for (const char* line : {"use 1\n", "user a\n", "use 1\n"}) say(line);
+  EXPECT_EQ(kept, "user a\nuse 1\nuse 2\nuser a\nuse 1\n");
+  say("bye\n");
+  say("user a\n");
   for (int count = 10; count < 99; ++count) say("use " + std::to_string(count) + "\n");
   EXPECT_TRUE(kept.starts_with("user a\nuse 84\n") && kept.ends_with("use 98\n")) << kept;
   say("bye\n");
@@ -69,11 +74,81 @@ TEST(Presets, ARedisValueEndsWhereItDoesHoweverItArrives) {
       EXPECT_TRUE(!frame && !frame.error) << value << size;
     }
   }
-  EXPECT_TRUE(dialect.sign_on.match(auth) && dialect.sign_on.match("select 2\r\n"));
-  EXPECT_TRUE(dialect.begins.match("*1\r\n$5\r\nMULTI\r\n") && dialect.ends.match("EXEC\n"));
-  EXPECT_FALSE(dialect.sign_on.match("*2\r\n$3\r\nGET\r\n$4\r\nauth\r\n"));
+  for (const std::string& command : {auth, "select 2\r\n"s, " \t\"select\"  2\n"s}) {
+    EXPECT_TRUE(dialect.sort_of(command).signs_on) << command;
+  }
+  EXPECT_TRUE(dialect.sort_of("*1\r\n$5\r\nMULTI\r\n").binds);
+  EXPECT_FALSE(dialect.sort_of("*2\r\n$3\r\nGET\r\n$4\r\nauth\r\n").signs_on);
   for (const char* bad : {"$x\r\n", "*\n", "$99999999999\r\n", "$2000000\r\n"}) {
     EXPECT_TRUE(framing.find(bad).error) << bad;
+  }
+}
+
+// Each command is followed by the server's reply.
+Standing redis_after(std::initializer_list<std::pair<std::string, std::string>> exchanges) {
+  const auto [framing, dialect] = preset_named("redis");
+  Standing standing;
+  for (const auto& [command, reply] : exchanges) {
+    const std::string line = command + "\r\n";
+    EXPECT_EQ(dialect.sort_of(line, standing.bonds).wants_reply, !reply.empty()) << command;
+    EXPECT_FALSE(dialect.is_push(reply)) << reply;
+    dialect.update(standing, framing.find(line), reply.empty() ? "" : reply + "\r\n", framing);
+  }
+  return standing;
+}
+
+TEST(Redis, OnlyASignOnThatTookEffectIsRepeated) {
+  const Standing standing = redis_after({{"SELECT 1", "-NOAUTH"},
+                                         {"AUTH a", "+OK"},
+                                         {"MULTI", "+OK"},
+                                         {"SELECT 2", "+QUEUED"},
+                                         {"DISCARD", "+OK"}});
+  EXPECT_EQ(standing.sign_ons, "AUTH a\r\n");
+  EXPECT_EQ(standing.bonds, 0);
+  EXPECT_NE(redis_after({{"MULTI", "+OK"}, {"SELECT 2", "+QUEUED"}, {"EXEC", "*1\r\n+OK"}}).bonds,
+            0);
+}
+
+TEST(Redis, SomeCommandsHaveNoReply) {
+  const Standing standing = redis_after({{"", ""},
+                                         {"  ", ""},
+                                         {"*0", ""},
+                                         {"*-1", ""},
+                                         {"\"\"", "-ERR"},
+                                         {"client reply skip", ""},
+                                         {"GET a", ""},
+                                         {"GET a", "$-1"},
+                                         {"CLIENT REPLY OFF", ""},
+                                         {"GET a", ""},
+                                         {"GET a", ""},
+                                         {"CLIENT REPLY ON", "+OK"},
+                                         {"GET a", "$-1"}});
+  EXPECT_EQ(standing.bonds, 0);
+}
+
+TEST(Redis, ATerminalIsBoundForAsLongAsTheServerKnowsMoreThanItsSignOns) {
+  const auto left = [](const std::string& name, int count) {
+    return ">3\r\n$" + std::to_string(name.size()) + "\r\n" + name +
+           "\r\n$1\r\nc\r\n:" + std::to_string(count);
+  };
+  const std::pair<std::string, std::string> watch{"WATCH k", "+OK"};
+  const std::pair<std::string, std::string> subscribe{"SUBSCRIBE c", left("subscribe", 1)};
+  for (const Standing& bound :
+       {redis_after({watch, {"DISCARD", "-ERR DISCARD without MULTI"}}), redis_after({subscribe}),
+        redis_after({watch, {"MULTI", "+OK"}, {"UNWATCH", "+QUEUED"}}),
+        redis_after({subscribe, {"UNSUBSCRIBE d", left("unsubscribe", 1)}}),
+        redis_after(
+            {{"SSUBSCRIBE c", left("ssubscribe", 1)}, {"UNSUBSCRIBE", left("unsubscribe", 0)}}),
+        redis_after({{"CLIENT TRACKING on", "+OK"}})}) {
+    EXPECT_NE(bound.bonds, 0);
+  }
+  for (const Standing& free :
+       {redis_after({watch, {"UNWATCH", "+OK"}}), redis_after({{"MULTI", "-NOAUTH"}}),
+        redis_after({watch, {"MULTI", "+OK"}, {"EXEC", "*-1"}}),
+        redis_after({{"MULTI", "+OK"}, {"EXEC x", "-EXECABORT"}}),
+        redis_after({subscribe, {"UNSUBSCRIBE", left("unsubscribe", 0)}}),
+        redis_after({{"MONITOR", "+OK"}, {"RESET", "+RESET"}})}) {
+    EXPECT_EQ(free.bonds, 0);
   }
 }
 

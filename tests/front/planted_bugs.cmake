@@ -31,4 +31,6 @@ plant_in_back_end(tcp slow_shutdown "dropped a terminal" relay_links.cpp
   "return to_probe_.push_back(terminal.id)" "return probed_.push_back(terminal.id), pass_verdicts(review_at_)")
 plant_in_back_end(tcp idle_unlinked "no link for pushes" relay_links.cpp
   "to_dial_later_.empty() ||" "true ||")
-plant_in_back_end(tcp unbound "half a transaction" relay.cpp "state.starts_with(kBound)" "false")
+plant_in_back_end(tcp unbound "half a transaction" relay.cpp "byte(0) << 8 | byte(1)" "0")
+plant_in_back_end(tcp TA1 "not signed on" relay.cpp
+  "settings_.dialect.refusals.match(message.body)" "false")

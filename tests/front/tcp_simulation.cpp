@@ -18,7 +18,8 @@ class TcpWorld final : Schedule, Relay::World {
                          .begins = {{"begin *"}},
                          .ends = {{"end *"}},
                          .no_reply = {{"note *"}},
-                         .pushes = {{"news"}}};
+                         .pushes = {{"news"}},
+                         .refusals = {{"no"}}};
     settings_.dialect.greeting = below(3);
     if (one_in(2)) settings_.dialect.fallback_reply = "sorry\n";
     settings_.limits = {.in_flight = 2 + below(8), .tries = 4, .timeout = 2s};
@@ -59,6 +60,7 @@ class TcpWorld final : Schedule, Relay::World {
     std::string user;  // As it knows from its last sign-on's reply.
     bool is_open = false;
     bool was_dismissed = false;
+    bool was_refused = false;
     bool has_begun = false;
     bool is_gone = false;
   };
@@ -162,6 +164,10 @@ class TcpWorld final : Schedule, Relay::World {
 
   void handle(Link link, const std::string& line) {
     Socket& socket = sockets_.at(link);
+    if (line.starts_with("login") && socket.terminal == 0 && one_in(50)) {
+      terminals_.at(std::stoull(line.substr(6))).was_refused = true;
+      return in_turn(link, up_to(30ms), [=, this] { say(link, "no\n"); });
+    }
     if (line.starts_with("login")) {
       socket.user = line;
     } else if (line.starts_with("begin")) {
@@ -253,7 +259,8 @@ class TcpWorld final : Schedule, Relay::World {
     Terminal& terminal = terminals_.at(id);
     if (outcome.hangs_up) {
       terminal.is_gone = true;
-      return require(terminal.was_dismissed || terminal.has_begun, "dropped a terminal");
+      return require(terminal.was_dismissed || terminal.has_begun || terminal.was_refused,
+                     "dropped a terminal");
     }
     require(outcome.output == "news\n" || outcome.output.starts_with("ok slow"), "heard twice");
     require(!apologies_.contains(std::string(outcome.output)), "answered twice");

@@ -116,3 +116,24 @@ def test_stock_redis_clients_count_on_through_kills_of_either_side():
     demo = subprocess.run([ROOT / "bench/demo-front"], capture_output=True, text=True)
     assert demo.returncode == 0, demo.stdout + demo.stderr
     assert demo.stdout.count("on the same connections") == 3
+
+
+def test_a_redis_client_finds_its_link_as_it_left_it(rig):
+    bed = BackendBed(rig, TCP, top='protocol = "redis"', listens=False)
+    rig.spawn("redis-server", "--bind", "127.0.0.1", "--port", "8000", "--dir", rig.dir,
+              "--save", "", "--requirepass", "pw").wait_for("Ready to accept")
+    terminal = bed.connect()
+
+    def ask(*commands):
+        terminal.say(*commands)
+        return [terminal.hear().strip() for command in commands if command]
+
+    assert ask("AUTH pw", " select 1", "INCR n", "AUTH pw") == ["+OK", "+OK", ":1", "+OK"]
+    assert ask("MULTI", "SELECT 2", "DISCARD") == ["+OK", "+QUEUED", "+OK"]
+    assert ask("WATCH n", "UNWATCH", "", "INCR n") == ["+OK", "+OK", ":2"]
+    bed.front.kill()
+    bed.start()
+    assert ask("INCR n", "CONFIG SET requirepass other") == [":3", "+OK"]
+    bed.front.kill()
+    bed.start()
+    assert terminal.hear() is None

@@ -1,9 +1,6 @@
 #include "backend/dialect.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <charconv>
 #include <cstdint>
 #include <stdexcept>
 
@@ -11,6 +8,20 @@ namespace holdfast::front {
 namespace {
 
 char folded(char byte) { return byte >= 'a' && byte <= 'z' ? byte - 'a' + 'A' : byte; }
+
+constexpr Bonds kBegun = 1;
+
+// The oldest of the same sort makes room, so that one sort cannot push out another. It is best if
+// no other sort has followed it, since that may have needed it.
+std::size_t to_drop(const std::vector<std::optional<std::size_t>>& sorts) {
+  for (std::size_t index = 0; index + 1 < sorts.size(); ++index) {
+    if (sorts[index] == sorts.back() && sorts[index + 1] == sorts.back()) return index;
+  }
+  const std::size_t oldest = std::ranges::find(sorts, sorts.back()) - sorts.begin();
+  return oldest + 1 < sorts.size() ? oldest : 0;
+}
+
+}  // namespace
 
 // fnmatch(3) would stop at a body's first zero byte.
 bool matches(std::string_view pattern, std::string_view body) {
@@ -35,42 +46,6 @@ bool matches(std::string_view pattern, std::string_view body) {
   return pattern.find_first_not_of('*', place) == std::string_view::npos;
 }
 
-// One value of Redis's protocol, in its version 2 or 3, or an inline command.
-std::ptrdiff_t measure_redis(std::string_view input) {
-  std::size_t size = 0;
-  for (std::int64_t values = 1; values > 0; --values) {
-    const std::size_t line_end = input.find('\n', size);
-    if (line_end == std::string_view::npos) return 0;
-    const char type = input[size];
-    const bool is_text = std::string_view("$=!").find(type) != std::string_view::npos;
-    const bool is_list = std::string_view("*~>%|").find(type) != std::string_view::npos;
-    std::int32_t count = 0;
-    if ((is_text || is_list) &&
-        std::from_chars(&input[size] + 1, &input[line_end], count).ec != std::errc()) {
-      return -1;
-    }
-    size = line_end + 1;
-    if (count < 0) continue;
-    if (is_text) size += count + std::size_t{2};
-    if (is_list) values += std::int64_t{count} * (type == '%' || type == '|' ? 2 : 1);
-    if (type == '|') ++values;  // Attributes come ahead of the value that they describe.
-  }
-  return static_cast<std::ptrdiff_t>(size);
-}
-
-Patterns redis_commands(std::initializer_list<std::string> names) {
-  Patterns patterns;
-  for (const std::string& name : names) {
-    for (const char* const count : {"?", "??", "???"}) {
-      patterns.each.push_back(fmt::format("\\*{}\r\n${}\r\n{}\r\n*", count, name.size(), name));
-    }
-    for (const char* const rest : {" *", "\r\n", "\n"}) patterns.each.push_back(name + rest);
-  }
-  return patterns;
-}
-
-}  // namespace
-
 std::optional<std::size_t> Patterns::find(std::string_view body) const {
   for (std::size_t index = 0; index < each.size(); ++index) {
     if (matches(each[index], body)) return index;
@@ -78,25 +53,58 @@ std::optional<std::size_t> Patterns::find(std::string_view body) const {
   return std::nullopt;
 }
 
-std::string Dialect::sign_ons_after(std::string_view sign_ons, const Frame& message,
-                                    const Framing& framing) const {
-  if (sign_off.match(message.body)) return {};
-  const auto sort = sign_on.find(message.body);
-  if (!sort || message.message.size() > kMostSignOnBytes / 2) return std::string(sign_ons);
+std::string_view Dialect::text_of(std::string_view body, std::string& room) const {
+  return is_redis ? room = redis::words_of(body) : body;
+}
+
+Dialect::Sort Dialect::sort_of(std::string_view body, Bonds bonds) const {
+  std::string room;
+  const std::string_view text = text_of(body, room);
+  return {.wants_reply = !no_reply.match(text) && (!is_redis || redis::is_answered(text, bonds)),
+          .signs_on = sign_on.match(text),
+          .binds = begins.match(text) || (is_redis && redis::bonds_after(text, {}, 0, false) != 0)};
+}
+
+bool Dialect::is_push(std::string_view body) const {
+  return pushes.match(body) && !(is_redis && redis::is_confirmation(body));
+}
+
+bool Dialect::update(Standing& standing, const Frame& message, std::string_view reply,
+                     const Framing& framing) const {
+  std::string room;
+  const std::string_view text = text_of(message.body, room);
+  const Bonds before = standing.bonds;
+  const bool is_begun = (before & kBegun) != 0 ? !ends.match(text) : begins.match(text);
+  const bool signs_on = sign_on.match(text);
+  const Bonds others = is_redis ? redis::bonds_after(text, reply, before, signs_on) : 0;
+  standing.bonds = (others & ~kBegun) | (is_begun ? kBegun : 0);
+  const bool signs_off = sign_off.match(text);
+  if ((!signs_on && !signs_off) || (!reply.empty() && refusals.match(reply))) {
+    return standing.bonds != before;
+  }
+  standing.sign_ons = signs_off ? "" : sign_ons_with(standing.sign_ons, message, framing);
+  return true;
+}
+
+// Of equal ones the first stays, since others may have needed it, and the last, which counts.
+std::string Dialect::sign_ons_with(std::string_view sign_ons, const Frame& message,
+                                   const Framing& framing) const {
+  if (message.message.size() > kMostSignOnBytes / 2) return std::string(sign_ons);
   std::vector<Frame> kept;
+  std::size_t equals = 0;
   while (const Frame each = framing.find(sign_ons)) {
     sign_ons.remove_prefix(each.message.size());
-    if (each.message != message.message) kept.push_back(each);
+    if (each.message != message.message || ++equals == 1) kept.push_back(each);
   }
-  // The oldest of the same sort makes room, so that one sort cannot push out another.
-  for (;;) {
+  if (kept.empty() || kept.back().message != message.message) kept.push_back(message);
+  for (std::string room;;) {
     std::string all;
     for (const Frame& each : kept) all += each.message;
-    all += message.message;
-    if (kept.size() < kMostSignOns && all.size() <= kMostSignOnBytes) return all;
-    const auto like =
-        std::ranges::find(kept, sort, [&](auto& it) { return sign_on.find(it.body); });
-    kept.erase(like != kept.end() ? like : kept.begin());
+    if (kept.size() <= kMostSignOns && all.size() <= kMostSignOnBytes) return all;
+    std::vector<std::optional<std::size_t>> sorts;
+    sorts.reserve(kept.size());
+    for (const Frame& each : kept) sorts.push_back(sign_on.find(text_of(each.body, room)));
+    kept.erase(kept.begin() + static_cast<std::ptrdiff_t>(to_drop(sorts)));
   }
 }
 
@@ -124,13 +132,13 @@ Preset preset_named(std::string_view name) {
     return {Framing::length({.width = 2, .offset = 4, .reserved = true}, 260), {.echoed = 4}};
   }
   if (name == "redis") {
-    return {Framing::function(measure_redis),
-            {.sign_on = redis_commands({"AUTH", "HELLO", "SELECT"}),
-             .sign_off = redis_commands({"RESET"}),
-             .begins = redis_commands({"MULTI", "WATCH", "SUBSCRIBE", "PSUBSCRIBE", "MONITOR"}),
-             .ends = redis_commands({"EXEC", "DISCARD", "RESET"}),
+    return {Framing::function(redis::measure),
+            {.sign_on = {{"AUTH *", "HELLO *", "SELECT *"}},
+             .sign_off = {{"RESET"}},
              .pushes = {{">*"}},
-             .fallback_reply = "-INDOUBT the server may or may not have run this command\r\n"}};
+             .refusals = {{"-*", "+QUEUED\r\n"}},
+             .fallback_reply = "-INDOUBT the server may or may not have run this command\r\n",
+             .is_redis = true}};
   }
   throw std::invalid_argument("the protocols are iso8583, lines, modbus and redis");
 }

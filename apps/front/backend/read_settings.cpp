@@ -108,6 +108,7 @@ void read_tcp(const Section& section, BackendSettings& settings) {
   read_patterns(section, "ends", dialect.ends);
   read_patterns(section, "no_reply", dialect.no_reply);
   read_patterns(section, "pushes", dialect.pushes);
+  read_patterns(section, "refusals", dialect.refusals);
 }
 
 std::vector<Framing> framings_of(const ServerOptions& server) {
@@ -143,11 +144,12 @@ BackendSettings read_backend(const Section& top, Dialect dialect, const ServerOp
     top.refuse("backend", "give either http or tcp");
   }
   const Section section =
-      is_http ? Section(node, {"http", "opened", "closed", "push_listen", "in_flight", "tries",
-                               "timeout_ms", "stop_wait_ms", "fallback_reply"})
-              : Section(node, {"tcp", "pidfile", "in_doubt", "hang_up_ms", "greeting", "sign_on",
-                               "sign_off", "begins", "ends", "no_reply", "pushes", "in_flight",
-                               "tries", "timeout_ms", "stop_wait_ms", "fallback_reply"});
+      is_http
+          ? Section(node, {"http", "opened", "closed", "push_listen", "in_flight", "tries",
+                           "timeout_ms", "stop_wait_ms", "fallback_reply"})
+          : Section(node, {"tcp", "pidfile", "in_doubt", "hang_up_ms", "greeting", "sign_on",
+                           "sign_off", "begins", "ends", "no_reply", "pushes", "refusals",
+                           "in_flight", "tries", "timeout_ms", "stop_wait_ms", "fallback_reply"});
   refuse_what_has_no_use(top, is_http, server);
   BackendSettings settings{.dialect = std::move(dialect), .framings = framings_of(server)};
   if (section.has("fallback_reply")) {

@@ -6,9 +6,17 @@
 namespace holdfast::front {
 namespace {
 
-// A terminal's state is empty, or else one of these and then its sign-ons.
-constexpr char kFree = 'F';
-constexpr char kBound = 'B';
+// A terminal's state is empty, or else has its bonds in two bytes, and then its sign-ons.
+std::string state_of(const Standing& standing) {
+  return std::string{static_cast<char>(standing.bonds >> 8), static_cast<char>(standing.bonds)} +
+         standing.sign_ons;
+}
+
+Standing standing_in(std::string_view state) {
+  if (state.size() < 2) return {};
+  const auto byte = [&](std::size_t at) { return static_cast<unsigned char>(state[at]); };
+  return {std::string(state.substr(2)), static_cast<Bonds>(byte(0) << 8 | byte(1))};
+}
 
 }  // namespace
 
@@ -26,17 +34,17 @@ void Relay::open(Id id, const Framing& framing) {
 
 void Relay::resume(Id id, const Framing& framing, std::string_view state) {
   Terminal& terminal = add(id, framing);
-  terminal.is_bound = state.starts_with(kBound);
-  if (terminal.is_bound || state.starts_with(kFree)) terminal.sign_ons = state.substr(1);
+  terminal.standing = standing_in(state);
   want_link(terminal);
 }
 
 void Relay::request(Id id, const Frame& message, bool in_doubt) {
   Terminal& terminal = terminals_.at(id);
+  const Dialect::Sort sort = settings_.dialect.sort_of(message.body, terminal.standing.bonds);
   terminal.request = {.message = message,
-                      .wants_reply = !settings_.dialect.no_reply.match(message.body),
-                      .is_sign_on = settings_.dialect.sign_on.match(message.body) ||
-                                    settings_.dialect.begins.match(message.body)};
+                      .wants_reply = sort.wants_reply,
+                      .binds = sort.binds,
+                      .is_sign_on = sort.signs_on || sort.binds};
   ++requests_;
   if (in_doubt) doubt(terminal);
   if (!terminal.request) return;
@@ -78,7 +86,7 @@ void Relay::doubt(Terminal& terminal) {
   // What follows the start of a transaction must not run without it.
   finish(terminal, {.output = request.wants_reply ? dialect.fallback_reply : std::string_view(),
                     .kept = Kept::doubtful,
-                    .hangs_up = dialect.begins.match(request.message.body)});
+                    .hangs_up = request.binds});
 }
 
 void Relay::send(Terminal& terminal, Time now) {
@@ -94,10 +102,10 @@ void Relay::send(Terminal& terminal, Time now) {
 
 void Relay::sign_on_next(Terminal& terminal, Time now) {
   while (const Frame next = terminal.framing->find(
-             std::string_view(terminal.sign_ons).substr(terminal.replayed))) {
+             std::string_view(terminal.standing.sign_ons).substr(terminal.replayed))) {
     terminal.replayed += next.message.size();
     world_.write(terminal.link, next.message);
-    if (!settings_.dialect.no_reply.match(next.body)) return;
+    if (settings_.dialect.sort_of(next.body).wants_reply) return;
   }
   set_stage(terminal, Stage::linked);
   if (!terminal.request) return;
@@ -115,6 +123,9 @@ void Relay::hear_while_signing_on(Terminal& terminal, const Frame& message, Time
   if (terminal.greetings_left > 0) {
     if (terminal.request && !terminal.request->message) terminal.greeting += message.message;
     if (--terminal.greetings_left > 0) return;
+  } else if (terminal.is_refused || settings_.dialect.refusals.match(message.body)) {
+    terminal.is_refused = true;  // Its requests would run as someone else, or in another place.
+    return set_timer(terminal, now);
   }
   sign_on_next(terminal, now);
 }
@@ -123,15 +134,16 @@ void Relay::heard(Link link, std::span<const Frame> messages, Time now) {
   Terminal& terminal = terminals_.at(owners_.at(link));
   if (terminal.life == 0) terminal.life = life(now);  // A pidfile may follow the listener.
   std::string output;
+  std::string_view reply;
   bool is_answered = false;
   for (const Frame& message : messages) {
-    const bool is_push =
-        terminal.greetings_left == 0 && settings_.dialect.pushes.match(message.body);
+    const bool is_push = terminal.greetings_left == 0 && settings_.dialect.is_push(message.body);
     if (!is_push && terminal.stage == Stage::signing_on) {
       hear_while_signing_on(terminal, message, now);
       continue;
     }
     output += message.message;
+    if (!is_push) reply = message.body;
     is_answered = is_answered || !is_push;
   }
   if (is_answered) terminal.owes_reply = false;
@@ -141,27 +153,21 @@ void Relay::heard(Link link, std::span<const Frame> messages, Time now) {
     return;
   }
   terminal.short_links = 0;
-  settle(terminal, output);
+  settle(terminal, output, reply);
 }
 
 void Relay::flushed(Link link) {
   Terminal& terminal = terminals_.at(owners_.at(link));
   const std::optional<Request>& request = terminal.request;
-  if (request && request->is_sent && !request->wants_reply) settle(terminal, {});
+  if (request && request->is_sent && !request->wants_reply) settle(terminal, {}, {});
 }
 
-void Relay::settle(Terminal& terminal, std::string_view output) {
-  const Dialect& dialect = settings_.dialect;
+void Relay::settle(Terminal& terminal, std::string_view output, std::string_view reply) {
   const Frame& message = terminal.request->message;
-  const bool is_bound =
-      terminal.is_bound ? !dialect.ends.match(message.body) : dialect.begins.match(message.body);
-  std::string sign_ons = dialect.sign_ons_after(terminal.sign_ons, message, *terminal.framing);
-  if (sign_ons == terminal.sign_ons && is_bound == terminal.is_bound) {
+  if (!settings_.dialect.update(terminal.standing, message, reply, *terminal.framing)) {
     return finish(terminal, {.output = output});
   }
-  const std::string state = (is_bound ? kBound : kFree) + sign_ons;
-  terminal.sign_ons = std::move(sign_ons);
-  terminal.is_bound = is_bound;
+  const std::string state = state_of(terminal.standing);
   finish(terminal, {.output = output, .state = state});
 }
 

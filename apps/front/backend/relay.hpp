@@ -89,20 +89,20 @@ class Relay {
     signing_on,  // It waits for the greeting, or for the answer to a sign-on, until its timer.
     linked,      // Its timer is its request's time-out, or its pause before a repeat.
     cut_off,     // A server that seemed alive has ended its link. Its timer asks for a verdict.
-    dismissed,   // The server has hung up on it, or it has lost the link of its transaction.
+    dismissed,   // The server has hung up on it, or no new link can be as its last one was.
   };
   struct Request {
     Frame message;  // Empty while a new terminal waits for its greeting.
     bool wants_reply = false;
-    bool is_sign_on = false;  // Or it begins a transaction. A new link can have either again.
+    bool binds = false;
+    bool is_sign_on = false;  // Or it binds. A new link can have either again.
     bool is_sent = false;     // On the present link.
     unsigned doubts = 0;      // How often a server may have had it.
   };
   struct Terminal {
     Id id = 0;
     const Framing* framing = nullptr;
-    std::string sign_ons;
-    bool is_bound = false;  // To its link, between the dialect's `begins` and `ends`.
+    Standing standing;
     std::optional<Request> request;
     Stage stage = Stage::unlinked;
     Time timer = kNever;
@@ -114,6 +114,7 @@ class Relay {
     std::size_t greetings_left = 0;
     std::string greeting;      // So far, if it is for the terminal.
     std::size_t replayed = 0;  // Bytes of sign_ons.
+    bool is_refused = false;   // One of those has been.
     bool owes_reply = false;   // To a request that has timed out.
   };
 
@@ -121,7 +122,7 @@ class Relay {
   void set_timer(Terminal& terminal, Time time);
   void set_stage(Terminal& terminal, Stage stage);
   void finish(Terminal& terminal, Outcome outcome);
-  void settle(Terminal& terminal, std::string_view output);
+  void settle(Terminal& terminal, std::string_view output, std::string_view reply);
   void doubt(Terminal& terminal);
   void sign_on_next(Terminal& terminal, Time now);
   void hear_while_signing_on(Terminal& terminal, const Frame& message, Time now);

@@ -64,7 +64,7 @@ void Relay::dial(Terminal& terminal, Time now) {
   terminal.greetings_left = settings_.dialect.greeting;
   terminal.greeting.clear();
   terminal.replayed = 0;
-  terminal.owes_reply = false;
+  terminal.owes_reply = terminal.is_refused = false;
   terminal.link = dialler_.dial(now);
   owners_[terminal.link] = terminal.id;
 }
@@ -136,7 +136,12 @@ void Relay::dismiss(Terminal& terminal) {
 void Relay::on_timer(Terminal& terminal) {
   set_timer(terminal, kNever);
   if (terminal.stage == Stage::unlinked) return want_link(terminal);
-  if (terminal.stage == Stage::signing_on) return redial(terminal);
+  if (terminal.stage == Stage::signing_on) {
+    if (!terminal.is_refused) return redial(terminal);
+    world_.close(terminal.link);
+    unlink(terminal, Stage::dismissed);
+    return dismiss(terminal);
+  }
   if (terminal.stage == Stage::cut_off) return to_probe_.push_back(terminal.id);
   if (!terminal.request->is_sent) return to_send_.push_back(terminal.id);
   // A sign-on that a late reply accepted would be missing from the later links.
@@ -206,7 +211,7 @@ void Relay::advance(Time now) {
     Terminal* const terminal = next_to_dial(now);
     if (terminal == nullptr) break;
     // The rest of a transaction would run without its start.
-    terminal->is_bound ? dismiss(*terminal) : dial(*terminal, now);
+    terminal->standing.bonds != 0 ? dismiss(*terminal) : dial(*terminal, now);
   }
 }
 
