@@ -34,8 +34,8 @@ Each is one run on a busy machine, with 6,000 terminals and 4 workers of 2,000 f
 | Three workers are added to one that is nearly full, and 400 terminals connect | None was reset. |
 
 ## What lost, and what went wrong
-- **Waiting 2 s for workers that are starting** evened the shares, but three of six runs still lost 43 to 95 terminals, and it delays every large recovery. Shares now stay
-  uneven after such an outage.
+- **Waiting 2 s for workers that are starting** evened the shares, but three of six runs still lost 43 to 95 terminals, and it delays every large recovery. The first worker is now
+  given [only its share](bugs/GR10-one-worker-takes-an-outage.md) at once.
 - **Dropping an excess session so that it is held** does not work. It has been claimed by then, and is offered only to a later owner of the same store.
 - **Probing before the worker is full** would send packets to every terminal of a fleet that is merely large, and many pay for each one.
 - **Resetting the sessions that have been silent longest** needs no answer, but would end live ones.

@@ -1,6 +1,6 @@
-# DR2. Terminals that dial again fill the table in an outage, and are then reset
+# DR2. Terminals that dialled again filled the table in an outage, and were then reset
 
-Status: open
+Status: fixed
 
 **Found by** the first full-size run of `bench/scenarios/redial.toml`, at bdb8c84c.
 
@@ -10,6 +10,8 @@ Status: open
 A connection that its terminal has left keeps its entry until a gateway has dealt with it, and a full table resets new connections. So the dead connections shut out the live ones.
 At a scale of 0.01, a table of 2,600 had all 300 busy terminals reset during the outage. With the default table, that scale lost none.
 
-**What helps.** A larger `max_sessions` should stop the resets, but not [the overload](../drill-crowds.md#first-runs) that follows the return.
+**Fix.** The filter has [a listen queue](../listen-queue.md) of limited length, and leaves later SYNs unanswered until the listeners are back. It also answers no SYN in an outage once the table is nearly full.
 
-**Test.** The scenario fails for it. No test marks it as an expected failure.
+**Test.** `tests/daemon/test_listen_queue.py`. Before the fix, its 20 dials at a table of 16 were all answered, and so were 8,192 dials of one terminal.
+
+**Cost.** Beyond the queue, a terminal's `connect()` lasts as long as the outage.

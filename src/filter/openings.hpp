@@ -47,6 +47,9 @@ HOLDFAST_STEP int hf_note_syn(Packet* packet, u32 service, int outbound) {
   const bool repeated = known != nullptr && !opening.outbound && !known->outbound &&
                         known->theirs.seq == x.segment.seq &&
                         (known->ours_at != 0 || known->diverted);
+  if (known != nullptr && is_kept(*known) && known->theirs.seq == x.segment.seq) {
+    go_on_keeping(opening, *known);
+  }
   if (repeated) opening.protect = known->protect && !known->diverted;
   opening.shifted = repeated ? known->shifted : opening.protect;
   return repeated || kernel::put(&hf_openings, x.flow, &opening, BPF_ANY) ? 1 : 0;

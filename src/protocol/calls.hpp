@@ -30,7 +30,7 @@ enum class Op : u8 {
   inspect,     // Reports status and reason. Takes any session of the caller's service.
   // For the daemon alone.
   tick,  // Runs the session's timer, notices a dead owner or socket, ends a hold that is over, and
-         // forgets a tombstone. With an id of zero, repeats the SYN-ACK of a handshake instead.
+         // forgets a tombstone. With an id of zero, repeats a kept SYN or a SYN-ACK instead.
          // Out, with Status::pending: delay_ms. Status::unfinished if it has to wait for the meter.
   reset,   // Resets the peer. An unprotected session is only forgotten. In: reason. With `finished`
            // or `reset_by_peer`, a refilled session becomes a tombstone that sends no RST.

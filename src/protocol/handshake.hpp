@@ -12,6 +12,8 @@ struct Opening {
   Millis ours_at;  // Zero until seen.
   Millis theirs_at;
   Millis moved_at;  // When a frozen table may have dropped its first input, or zero.
+  // When their SYN first went unanswered for lack of room, or zero. See filter/listen_queue.hpp.
+  Millis kept_since;
   Path path;
   u32 ifindex;
   u32 arrives_by;  // The interface of their SYN.
@@ -27,6 +29,11 @@ struct Opening {
 constexpr u32 kProtectedSyn = 0x4846'5031;
 // Its urgent pointer, likewise, if its number is shifted.
 constexpr u16 kShiftedSyn = 0x4853;
+
+// Their SYN waits for a listener, and the peer has had no answer.
+HOLDFAST_INLINE bool is_kept(const Opening& opening) {
+  return opening.kept_since != 0 && opening.ours_at == 0;
+}
 
 // Leaves a SYN with only what a splice can carry. The header is written again from the Segment,
 // which drops Fast Open, MPTCP and unknown options. Without Fast Open, data on a SYN is ignored.

@@ -18,6 +18,7 @@ void add(Tally& tally, const Session& session, State state, Millis since, Millis
   ++tally.by_state.at(static_cast<u8>(state));
   const bool is_served = state == State::live || (state == State::held && session.store_id != 0);
   if (is_served && !session.facts.agreed.outbound) ++tally.awaited;
+  if (state == State::held && !is_served && !session.facts.agreed.outbound) ++tally.queued;
   if (state == State::unprotected && !session.facts.agreed.outbound) ++tally.unprotected_inbound;
   if (state != State::live && state != State::held) return;
   const u64 waiting = uncommitted_bytes(session);
@@ -77,6 +78,18 @@ ServiceSet find_starting(const Setup& setup) {
     starting[index] = (*setup.tables)["hf_starting"].find<Millis>(u32{index}) > now();
   }
   return starting;
+}
+
+// The connections that the filter may accept in an outage: as many as a listener's queue has by
+// default (net.core.somaxconn). They are all spliced before their terminals' later ones are served.
+constexpr u64 kListenQueue = 4096;
+
+// The handshakes that are under way when the limit is reached still need their entries.
+void limit_listen_queue(filter::Prospect& prospect, const Tally& tally, u64 free_entries) {
+  const u64 room = free_entries + tally.queued;
+  const u64 usable = room - (room / 8);
+  prospect.queue_full_at = static_cast<u32>(tally.awaited + std::min(usable, kListenQueue));
+  prospect.table_full_at = static_cast<u32>(tally.awaited + usable);
 }
 
 }  // namespace
@@ -142,6 +155,7 @@ void write_prospects(const Setup& setup, const Census& census, const ServiceSet&
   const ServiceSet starting = find_starting(setup);  // First, since a listener ends that.
   const std::vector<SocketInfo> listeners = Sockets().listeners();
   const ServiceSet drained = drained_services(setup);
+  const u64 capacity = setup.config.sizes.sessions;
   for (const auto& [index, service] : setup.services) {
     const Map& prospects = (*setup.tables)["hf_prospects"];
     const auto last = prospects.find<filter::Prospect>(u32{index}).value_or(filter::Prospect{});
@@ -149,13 +163,15 @@ void write_prospects(const Setup& setup, const Census& census, const ServiceSet&
     const bool may_open = listened.test(index) || starting.test(index) ||
                           is_listening(service, listeners, setup.settings.mark);
     const bool awaited = census.services.at(index).awaited != 0;
-    const filter::Prospect next{.vacant = !awaited && (last.vacant || !may_open),
-                                .few_options = !sysctls_off.empty(),
-                                .swept = true,
-                                .has_fallback = has_fallback(setup, index, listeners),
-                                .no_timestamps = no_timestamps,
-                                .draining = drained[index],
-                                .awaited = awaited};
+    filter::Prospect next{.vacant = !awaited && (last.vacant || !may_open),
+                          .few_options = !sysctls_off.empty(),
+                          .swept = true,
+                          .has_fallback = has_fallback(setup, index, listeners),
+                          .no_timestamps = no_timestamps,
+                          .draining = drained[index],
+                          .awaited = awaited};
+    limit_listen_queue(next, census.services.at(index),
+                       capacity - std::min(capacity, census.entries));
     if (std::memcmp(&next, &last, sizeof next) != 0) prospects.put(u32{index}, next);
   }
 }

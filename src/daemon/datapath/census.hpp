@@ -26,6 +26,7 @@ struct Tally {
   u64 provisional = 0;  // Held since a refill.
   // Inbound, and live or held for an application that has had it, unlike a health check's.
   u64 awaited = 0;
+  u64 queued = 0;  // The inbound ones that are held, and that no store has claimed.
   u64 unprotected_inbound = 0;
   u64 uncommitted_bytes = 0;
   Millis commit_lag = 0;                     // The longest wait for a commit, among live sessions.

@@ -96,6 +96,7 @@ std::map<std::string, u32> entries_for(const Sizes& sizes) {
           {"hf_leftovers", sizes.sessions},
           {"hf_roll", sizes.sessions},
           {"hf_openings", sizes.handshakes},
+          {"hf_askers", std::max(sizes.sessions / 4, 1U << 14)},
           {"hf_chunks", chunks + reserve},
           // A small map of this kind loses entries early, since each CPU sets some aside.
           {"hf_copies", std::max(std::min(sizes.sessions, chunks), 1U << 14)},

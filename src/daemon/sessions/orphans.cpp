@@ -1,6 +1,7 @@
 #include "daemon/sessions/orphans.hpp"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "control/convert.hpp"
 #include "protocol/waiting.hpp"
@@ -11,15 +12,17 @@ namespace {
 struct Taker {
   Owners::Summary owner;
   std::vector<control::Ref> refs;
+  std::size_t room = SIZE_MAX;  // For connections that any worker may have.
 };
 
-bool may_take(const Owners::Summary& taker, const Orphan& orphan, bool outbound) {
-  const OwnerRecord& owner = taker.record;
+bool may_take(const Taker& taker, const Orphan& orphan, bool outbound) {
+  const OwnerRecord& owner = taker.owner.record;
   if (orphan.store_id == 0) {
     const auto accepts = [&](const ListenerId& each) {
       return control::accepts(each.address, control::local_of(orphan.ref.flow));
     };
-    return outbound ? owner.recovered : std::ranges::any_of(taker.listeners, accepts);
+    return outbound ? owner.recovered
+                    : taker.room > 0 && std::ranges::any_of(taker.owner.listeners, accepts);
   }
   return owner.recovered && owner.store_id == orphan.store_id && owner.cookie != orphan.last_owner;
 }
@@ -27,7 +30,7 @@ bool may_take(const Owners::Summary& taker, const Orphan& orphan, bool outbound)
 Taker* choose(std::vector<Taker>& takers, const Orphan& orphan, bool outbound, std::size_t& turn) {
   for (std::size_t tried = 0; tried < takers.size(); ++tried) {
     Taker& taker = takers[turn++ % takers.size()];
-    if (may_take(taker.owner, orphan, outbound)) return &taker;
+    if (may_take(taker, orphan, outbound)) return &taker;
   }
   return nullptr;
 }
@@ -43,7 +46,9 @@ struct Offer {
 std::map<Address, std::vector<Offer>> by_address(const std::vector<Orphan>& orphans,
                                                  const Tables& tables, const Owners& owners) {
   std::map<Address, std::vector<Offer>> offers;
+  std::unordered_set<u64> seen;  // A notice and a sweep may both have found one.
   for (const Orphan& orphan : orphans) {
+    if (!seen.insert(orphan.ref.id).second) continue;
     // Most have been resumed from their tickets by now.
     const auto s = tables.find(orphan.ref.flow, orphan.ref.id);
     if (!s || !protocol::is_on_offer(*s)) continue;
@@ -56,6 +61,15 @@ std::map<Address, std::vector<Offer>> by_address(const std::vector<Orphan>& orph
                       [](const Offer& each) { return std::pair(each.opened_at, each.place); });
   }
   return offers;
+}
+
+std::size_t count_of(u8 service, const std::map<Address, std::vector<Offer>>& addresses) {
+  std::size_t count = 0;
+  for (const auto& [address, offers] : addresses) {
+    count +=
+        std::ranges::count(offers, service, [](const Offer& each) { return each.orphan.service; });
+  }
+  return count;
 }
 
 }  // namespace
@@ -79,7 +93,7 @@ void Orphans::report_socketless() {
   socketless_.clear();
 }
 
-bool Orphans::offer() {
+bool Orphans::offer(Musters& musters) {
   if (fresh_.empty()) return false;
   const auto setup = datapath_.setup();
   std::map<u8, std::vector<Taker>> takers;
@@ -99,11 +113,19 @@ bool Orphans::offer() {
     waiting_[orphan.ref.id] = orphan;
     return true;
   });
+  std::erase_if(fresh_, [&](const Orphan& orphan) {
+    return musters.at(orphan.service).has_dealt(orphan.ref.id);
+  });
+  const auto addresses = by_address(std::exchange(fresh_, {}), *setup->tables, owners_);
+  for (auto& [service, its] : takers) {
+    const std::size_t undealt = count_of(service, addresses);
+    for (Taker& taker : its)
+      taker.room = musters.at(service).room_of(taker.owner.record.cookie, undealt);
+  }
   bool has_offered = false;
   // A connection waits for a sync if the one before it is another worker's. So an address's are
   // shared out in runs.
-  for (const auto& [address, offers] :
-       by_address(std::exchange(fresh_, {}), *setup->tables, owners_)) {
+  for (const auto& [address, offers] : addresses) {
     std::size_t in_run = 0;
     for (const Offer& offer : offers) {
       const control::Ref& ref = offer.orphan.ref;
@@ -113,7 +135,16 @@ bool Orphans::offer() {
         continue;
       }
       std::size_t next_turn = turn_;
-      taker_for(offer.orphan, next_turn)->refs.push_back(ref);
+      Taker* const taker = taker_for(offer.orphan, next_turn);
+      if (taker == nullptr) {
+        waiting_[ref.id] = offer.orphan;
+        continue;
+      }
+      taker->refs.push_back(ref);
+      if (offer.orphan.store_id == 0 && taker->room > 0) {
+        musters.at(offer.orphan.service).deal(ref.id, taker->owner.record.cookie);
+        --taker->room;
+      }
       has_offered = true;
       if (++in_run * takers[offer.orphan.service].size() < offers.size() &&
           &offer != &offers.back())

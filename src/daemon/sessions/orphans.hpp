@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "daemon/owners/owners.hpp"
+#include "daemon/sessions/muster.hpp"
 
 namespace holdfast::daemon {
 
@@ -25,9 +26,9 @@ class Orphans {
   // For a sweep, which adds them all again.
   void forget_waiting() { waiting_.clear(); }
 
-  // Offers what has been added, sharing it out among the owners that may take it. True if any was
-  // sent.
-  bool offer();
+  // Offers what has been added, sharing it out among the owners that may take it. The shares of
+  // workers that are still expected wait. True if any was sent.
+  bool offer(Musters& musters);
 
   // A session whose socket has gone although its owner lives, which may have closed it by mistake.
   void add_socketless(u64 owner, const control::Ref& ref);

@@ -38,11 +38,25 @@ bool may_have_record(u64 store_id, Reason reason) {
   return store_id != 0 && reason != Reason::rebooted;
 }
 
+bool is_listening(const Owners::Summary& owner) {
+  return owner.record.standing == Standing::active && !owner.listeners.empty();
+}
+
+Millis first_end_of(const Musters& musters) {
+  return std::ranges::min(musters, {}, &Muster::ends_at).ends_at();
+}
+
+ServiceSet complete_among(const Musters& musters) {
+  ServiceSet complete;
+  for (u32 index = 0; index < musters.size(); ++index)
+    complete[index] = musters.at(index).is_complete();
+  return complete;
+}
+
 void publish_listeners(const Setup& setup, const Records& records, const Owners& owners) {
   std::map<std::string, u32> counts;
   for (const Owners::Summary& each : owners.list()) {
-    if (each.record.standing == Standing::active && !each.listeners.empty())
-      ++counts[each.record.service];
+    if (is_listening(each)) ++counts[each.record.service];
   }
   for (const auto& [index, service] : setup.services) {
     if (const auto file = records.of(service.name)) {
@@ -100,21 +114,35 @@ void Sweeper::round() {
   missed_.answer();
   ticker_.run_due();
   reader_.set_ticks_waiting(ticker_.waits_for_credit());
-  if (nudges_.offer_.exchange(false)) {
-    orphans_.retry_waiting();
-    has_new_taker_ = nudges_.sweep_;
-  }
+  const bool has_new_taker = nudges_.offer_.exchange(false);
+  const bool deals_anew = has_new_taker || now() >= first_end_of(musters_);
+  if (deals_anew || nudges_.sweep_) count_workers();
+  if (deals_anew) orphans_.retry_waiting();
+  if (has_new_taker) has_new_taker_ = nudges_.sweep_;
   // A table that is being refilled would seem to have lost its sessions.
   if (sweep_is_due() && setup_->tables->settings().refilling == 0) sweep();
-  unsettled_ |= orphans_.offer();  // A worker that is full declines, and says nothing.
+  unsettled_ |= orphans_.offer(musters_);  // A worker that is full declines, and says nothing.
+  if (deals_anew) kept_syns_.find(complete_among(musters_));
+  kept_syns_.deliver_some();
   if (setup_ == datapath_.setup()) strays_.review(*setup_, datapath_.records(), sockets_);
 }
 
+void Sweeper::count_workers() {
+  std::array<std::size_t, filter::kMaxServices> counts{};
+  for (const Owners::Summary& each : owners_.list()) {
+    if (is_listening(each)) ++counts.at(setup_->index_of(each.record.service));
+  }
+  for (u32 index = 0; index < counts.size(); ++index)
+    musters_.at(index).note(counts.at(index), now());
+}
+
 void Sweeper::wait() {
+  if (!kept_syns_.empty()) return;
   std::this_thread::sleep_for(std::chrono::milliseconds(kRestMs));
   const Millis longest = nudges_.sweep_ || !missed_.empty() ? kNudged.gap : kLongestWaitMs;
   pollfd nudged{nudges_.event_.get(), POLLIN, 0};
-  poll(&nudged, 1, static_cast<int>(std::clamp<Millis>(ticker_.next_due() - now(), 0, longest)));
+  const Millis due = std::min(ticker_.next_due(), first_end_of(musters_));
+  poll(&nudged, 1, static_cast<int>(std::clamp<Millis>(due - now(), 0, longest)));
   eventfd_t ignored = 0;
   eventfd_read(nudges_.event_.get(), &ignored);
 }

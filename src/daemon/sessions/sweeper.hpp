@@ -9,6 +9,7 @@
 #include "daemon/sessions/ended_outages.hpp"
 #include "daemon/sessions/expiring_holds.hpp"
 #include "daemon/sessions/handled_marks.hpp"
+#include "daemon/sessions/kept_syns.hpp"
 #include "daemon/sessions/lapsed_debts.hpp"
 #include "daemon/sessions/missed_segments.hpp"
 #include "daemon/sessions/notice_reader.hpp"
@@ -41,6 +42,7 @@ class Sweeper {
   void on_reset(const filter::Notice& ended);
   [[nodiscard]] bool sweep_is_due();
   [[nodiscard]] std::map<u8, ListenAddresses::Found> find_listeners() const;
+  void count_workers();
   void sweep();
 
   Datapath& datapath_;
@@ -61,6 +63,8 @@ class Sweeper {
   Sockets sockets_;
   std::vector<Reset> resets_;
   Orphans orphans_{datapath_, owners_};
+  Musters musters_;
+  KeptSyns kept_syns_{datapath_};
 
   Millis swept_at_ = 0;
   Millis sweep_cost_ = 0;

@@ -1,0 +1,44 @@
+# A listen queue for the outage
+
+## The problem
+
+A terminal that waits 2 s for its reply, closes and dials again leaves one connection with a request for every 2 s of an outage. The filter accepted them all.
+With 30,000 busy terminals and 18 s, that made 330,000 connections, which [filled the table](bugs/DR2-left-connections-fill-the-table.md).
+Each one then cost a splice, a version record, a place in a batch, a reply and a RST, or 0.3 to 0.9 ms, and the order of connections put all of an address's ahead of the one whose terminal still waited.
+Terminals left connections faster than the workers served them, so [the overload never ended](bugs/GR2-redials-are-never-served.md).
+
+The filter cannot tell which connections have been left. Linux keeps its FIN behind the request that we have not acknowledged, and behind a NAT a later connection may be a neighbour's.
+
+A plain server has no such trouble, and was back within 1 s in the same trial. It accepts nothing while it is away, so its terminals' requests are never sent.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A larger table | It ends the resets, and leaves the overload. |
+| Shorter turns, and an address's connections to one worker in runs of 32 | The trial's patch. With 3,000 terminals, the last failure came 9 to 12 s after the return. |
+| Give a left connection's request to the application with no socket | Not built. The 19,000 requests of each worker would still be stored and handled first, so each could take 50 µs in all. The table, the input copy and the back end would still fill, in proportion to the outage. |
+| Reset the oldest unclaimed connections | A patient terminal's is among them, and it would lose its session. |
+| Answer the SYN with a zero window | Not built. A closed Linux socket keeps its unsent request, and delivers it when the window opens, so the work only comes later. |
+| Leave later SYNs unanswered, and wait for their repeats | A repeat comes up to 1 s after the return, and up to 16 s from a terminal that has dialled all through the outage. |
+| **Keep later SYNs, and deliver them at the return** | Built. A terminal that has given up answers the SYN-ACK with a RST, which costs two packets and no request. The others have an ordinary handshake, need no splice, and are spread over the workers by the kernel. |
+
+## How it works
+
+The filter already noted every SYN among the half-open connections, and counted each service's inbound sessions. At each sweep the daemon tells it the count at which the queue is full: the sessions that stores have, and 4,096.
+That is the length of a listener's queue by default, so up to there nothing has changed. The main job's 400 terminals that come and go never reach it. The limit stands while the daemon is away.
+
+**A health check must still pass,** or a balancer would take the host's sessions elsewhere. So a full queue keeps only the SYNs of addresses whose input has waited in a held session.
+They are an exact set. A bit for each of the roll's 65,536 pages would have taken a balancer for one of 30,000 busy terminals in more than a third of all outages.
+With seven eighths of the table's room used, every SYN is kept, since the handshake would end in a RST.
+
+**The daemon delivers the kept SYNs once the workers [are all back](bugs/GR10-one-worker-takes-an-outage.md).** Each comes in on its interface again, and meets the filter and the host's rules like the original.
+The latest go first. One whose repeat is overdue has probably been given up, and only the latest 1,024 of those are delivered. That guess decides nothing but a wait, since a repeat is answered when it comes.
+
+## The cost
+
+- Beyond the queue, a terminal whose `connect()` has a short time-out sees it fail. It would with a plain server too.
+- The SYN-ACK echoes the timestamp of the last SYN, so that terminal's first sample of the round trip includes the wait since then.
+- A proxy whose health checks come from the address of its other connections fails them once the queue is full.
+- Terminals that leave without having sent anything, from addresses that never have, are limited only by the table.
+- The deliveries are not paced. They bring forward what the terminals' own repeats would bring within a few seconds.
