@@ -50,14 +50,14 @@ class HttpWorld final : Schedule, Posts::World {
   }
 
   Time turn() {
-    for (; !waiting_.empty() && posts_.has_room(); waiting_.pop_front()) {
+    for (; !waiting_.empty() && posts_.room() > 0; waiting_.pop_front()) {
       const auto is_new = [](const auto& each) { return each.second.tries == 0; };
       require(!posts_.is_server_absent() || std::ranges::none_of(jobs_, is_new), "hoarded");
       jobs_[++last_job_] = {waiting_.front()};
       posts_.add(last_job_);
     }
     posts_.advance(now());
-    return !waiting_.empty() && posts_.has_room() ? now() : posts_.due();
+    return !waiting_.empty() && posts_.room() > 0 ? now() : posts_.due();
   }
 
   void start_spell() {

@@ -47,7 +47,7 @@ class TcpWorld final : Schedule, Relay::World {
       require(!terminal.was_dismissed || terminal.is_gone || !has_pidfile_ || faults_ > 0,
               "hang-up not passed on");
     }
-    require(relay_->in_flight() == 0 && relay_->has_room(), "miscount");
+    require(relay_->in_flight() == 0 && relay_->room() > 0, "miscount");
   }
 
  private:
@@ -91,14 +91,14 @@ class TcpWorld final : Schedule, Relay::World {
     Time due = kNever;
     for (auto& [id, terminal] : terminals_) {
       if (terminal.is_gone || terminal.is_taken || terminal.script.empty()) continue;
-      if (terminal.next_at <= now() && relay_->has_room()) take(id, terminal);
+      if (terminal.next_at <= now() && relay_->room() > 0) take(id, terminal);
     }
     relay_->hold(is_held_);
     relay_->advance(now());
     for (const auto& [id, terminal] : terminals_) {
       if (terminal.is_gone && relay_->knows(id) && !terminal.is_taken) relay_->leave(id);
       if (terminal.is_gone || terminal.is_taken || terminal.script.empty()) continue;
-      if (relay_->has_room()) due = std::min(due, terminal.next_at);
+      if (relay_->room() > 0) due = std::min(due, terminal.next_at);
     }
     return std::min(due, relay_->due());
   }

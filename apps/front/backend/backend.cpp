@@ -8,7 +8,6 @@
 
 #include "backend/push_port.hpp"
 #include "base/check.hpp"
-#include "intake.hpp"
 #include "log.hpp"
 #include "ports/undelivered.hpp"
 #include "predecessor.hpp"
@@ -65,11 +64,10 @@ class Loop {
   Loop(Steps& steps, const Config& config)
       : steps_(steps),
         settings_(config.backend.value()),
-        intake_(steps),
         links_(settings_.server, config.steps.gateway.value()),
         backend_((settings_.http ? make_http_backend : make_tcp_backend)(steps, links_, config)),
         predecessor_(config.lock_file) {
-    links_.wake_on(intake_.bell());
+    links_.wake_on(steps.descriptor());
     links_.wake_on(wishes_.bell());
     log("passing messages to {}", settings_.server.to_string());
   }
@@ -84,10 +82,12 @@ class Loop {
         stop_by_ = now + settings_.stop_wait;
         log("stopping once the requests in flight are answered");
       }
+      backend_->commit_finished();
       const bool is_held = stop_by_ != kNever || requests_are_held;
-      const bool has_more = take_steps(is_held, now);
+      const bool has_more = !is_held && take_steps(now);
       backend_->advance(now, is_held);
       links_.flush();
+      backend_->commit_finished();
       report(is_held);
       if (stop_by_ != kNever && (backend_->in_flight() == 0 || now >= stop_by_)) break;
       if (now >= look_at) {
@@ -95,25 +95,19 @@ class Loop {
         predecessor_.review(now);
         look_at = now + kLongestSleep;
       }
-      // The bell rings only once the steps have run out.
-      const bool goes_on = has_more && backend_->has_room();
+      // The descriptor has an edge only once the steps have run out.
+      const bool goes_on = has_more && backend_->room() > 0;
       links_.wait(goes_on ? now : std::min({backend_->due(), look_at, stop_by_}));
     }
   }
 
  private:
   // Returns whether more may be waiting.
-  bool take_steps(bool is_held, Time now) {
-    if (is_held) {
-      if (Step step = intake_.withdraw()) take(std::move(step), now);
-      return false;
-    }
-    for (std::size_t count = 0; count < kStepsInATurn && backend_->has_room(); ++count) {
-      Step step = intake_.take();
-      if (!step) return false;
-      take(std::move(step), now);
-    }
-    return true;
+  bool take_steps(Time now) {
+    const auto room = std::span(taken_).first(std::min(backend_->room(), taken_.size()));
+    const std::size_t count = room.empty() ? 0 : steps_.next(room, 0ms);
+    for (Step& step : room.first(count)) take(std::move(step), now);
+    return count == room.size();
   }
 
   void take(Step step, Time now) {
@@ -150,10 +144,10 @@ class Loop {
   Steps& steps_;
   const BackendSettings& settings_;
   Wishes wishes_;
-  Intake intake_;
   Links links_;
   std::unique_ptr<Backend> backend_;
   Predecessor predecessor_;  // It goes first, or a successor might kill us while the links close.
+  std::array<Step, kStepsInATurn> taken_;
   Time stop_by_ = kNever;
   bool was_absent_ = false;
   bool was_held_ = false;

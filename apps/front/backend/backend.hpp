@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "backend/links.hpp"
 #include "config.hpp"
@@ -10,9 +11,11 @@ namespace holdfast::front {
 
 class Backend {
  public:
+  explicit Backend(Steps& steps) : steps_(steps) {}
   virtual ~Backend() = default;
 
-  [[nodiscard]] virtual bool has_room() const = 0;
+  // For so many more steps.
+  [[nodiscard]] virtual std::size_t room() const = 0;
   // Requests that the server has been sent, and has not answered.
   [[nodiscard]] virtual std::size_t in_flight() const = 0;
   [[nodiscard]] virtual bool is_server_absent() const = 0;
@@ -22,6 +25,20 @@ class Backend {
   virtual void take(Step step, Time now) = 0;
   // While it is held, it sends no request.
   virtual void advance(Time now, bool is_held) = 0;
+
+  // The library is then woken once for all the replies of a turn, and syncs them together.
+  void commit_finished() {
+    steps_.commit(finished_);
+    finished_.clear();
+  }
+
+ protected:
+  [[nodiscard]] Steps& steps() const { return steps_; }
+  void commit_soon(Step step) { finished_.push_back(std::move(step)); }
+
+ private:
+  Steps& steps_;
+  std::vector<Step> finished_;
 };
 
 std::unique_ptr<Backend> make_http_backend(Steps& steps, Links& links, const Config& config);

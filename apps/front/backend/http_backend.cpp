@@ -14,25 +14,25 @@ namespace {
 class HttpBackend final : public Backend, Links::Owner, Posts::World {
  public:
   HttpBackend(Steps& steps, Links& links, const BackendSettings& settings)
-      : steps_(steps),
+      : Backend(steps),
         links_(links),
         settings_(settings),
         http_(settings.http.value()),
         store_(steps.high_water().store),
         posts_(*this, settings.limits, random_id()) {
-    if (http_.push_listen) push_port_.emplace(steps, links, *http_.push_listen);
+    if (http_.push_listen) push_port_.emplace(steps, *this, links, *http_.push_listen);
   }
 
-  [[nodiscard]] bool has_room() const override { return posts_.has_room(); }
+  [[nodiscard]] std::size_t room() const override { return posts_.room(); }
   [[nodiscard]] std::size_t in_flight() const override { return posts_.in_flight(); }
   [[nodiscard]] bool is_server_absent() const override { return posts_.is_server_absent(); }
   [[nodiscard]] Time due() const override { return posts_.due(); }
 
   void take(Step step, Time now) override {
-    if (target_of(step).empty()) return void(step.commit());
+    if (target_of(step).empty()) return commit_soon(std::move(step));
     const Posts::Job job = step.number();
     const Time arrived = now - step.age();
-    const std::optional<Address> peer = steps_.peer(step.connection());
+    const std::optional<Address> peer = steps().peer(step.connection());
     jobs_.emplace(job, Job{std::move(step), arrived, peer});
     posts_.add(job);
   }
@@ -89,7 +89,7 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
     log("keeping {} for the operator: {}", key_of(step),
         status == 0 ? "the server did not answer" : fmt::format("the server said {}", status));
     keep_request(step, "failed");
-    step.commit();
+    commit_soon(std::move(step));
   }
 
   void keep_request(Step& step, std::string_view what) const {
@@ -148,10 +148,9 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
       keep(step, "unfit-reply", response.body);
       keep_request(step, "handled");
     }
-    step.commit();
+    commit_soon(std::move(step));
   }
 
-  Steps& steps_;
   Links& links_;
   const BackendSettings& settings_;
   const HttpSettings& http_;

@@ -35,7 +35,7 @@ class Posts {
   Posts(World& world, Limits limits, std::uint64_t seed)
       : world_(world), limits_(limits), dialler_(world), pauses_(seed) {}
 
-  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] std::size_t room() const;
   [[nodiscard]] std::size_t in_flight() const { return posted_.size(); }
   [[nodiscard]] bool is_server_absent() const { return dialler_.is_absent(); }
   [[nodiscard]] bool awaits_response(Link link) const { return posted_.contains(link); }

@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "backend/backend.hpp"
 #include "backend/http_reader.hpp"
 #include "backend/links.hpp"
 #include "holdfast/steps.hpp"
@@ -13,7 +14,7 @@ class PushPort final : Links::Owner {
  public:
   static constexpr std::size_t kMostClients = 256;
 
-  PushPort(Steps& steps, Links& links, const Address& address);
+  PushPort(Steps& steps, Backend& backend, Links& links, const Address& address);
 
  private:
   void on_connected(Link link, Time now) override;
@@ -25,6 +26,7 @@ class PushPort final : Links::Owner {
   void respond(Link link, std::string_view status, bool keeps_alive);
 
   Steps& steps_;
+  Backend& backend_;
   Links& links_;
   std::unordered_map<Link, HttpReader> readers_;  // Of those that are not about to be closed.
 };

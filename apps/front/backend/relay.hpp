@@ -51,7 +51,9 @@ class Relay {
   Relay(World& world, const BackendSettings& settings, std::uint64_t seed)
       : world_(world), settings_(settings), dialler_(world), pauses_(seed) {}
 
-  [[nodiscard]] bool has_room() const { return requests_ < settings_.limits.in_flight; }
+  [[nodiscard]] std::size_t room() const {
+    return settings_.limits.in_flight - std::min(requests_, settings_.limits.in_flight);
+  }
   [[nodiscard]] std::size_t in_flight() const { return in_flight_; }
   [[nodiscard]] bool is_server_absent() const { return dialler_.is_absent(); }
   [[nodiscard]] bool knows(Id id) const { return terminals_.contains(id); }

@@ -30,13 +30,13 @@ std::uint64_t boot_id() {
 class TcpBackend final : public Backend, Links::Owner, Relay::World {
  public:
   TcpBackend(Steps& steps, Links& links, const Config& config)
-      : steps_(steps),
+      : Backend(steps),
         links_(links),
         settings_(config.backend.value()),
         sent_(config.lock_file.native() + "-sent", {boot_id(), config.is_new_store, Clock::now()}),
         relay_(*this, settings_, random_id()) {}
 
-  [[nodiscard]] bool has_room() const override { return relay_.has_room(); }
+  [[nodiscard]] std::size_t room() const override { return relay_.room(); }
   [[nodiscard]] std::size_t in_flight() const override { return relay_.in_flight(); }
   [[nodiscard]] bool is_server_absent() const override { return relay_.is_server_absent(); }
   [[nodiscard]] Time due() const override { return std::min(relay_.due(), roll_call_at_); }
@@ -45,7 +45,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     const Relay::Id id = step.connection();
     if (step.kind() == Step::Kind::closed) {
       relay_.leave(id);
-      step.commit();
+      commit_soon(std::move(step));
       return;
     }
     const Step& held = held_[id] = std::move(step);
@@ -63,7 +63,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     relay_.advance(now);
     // A successor may have read the log before this write. It has then fenced this front, so
     // begin() throws, and the requests are never flushed.
-    if (sent_.write()) steps_.begin().roll_back();
+    if (sent_.write()) steps().begin().roll_back();
     if (now >= roll_call_at_) call_roll(now);
   }
 
@@ -74,8 +74,9 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
 
   // An idle terminal has no step, and still needs a link for the server's pushes.
   void call_roll(Time now) {
-    for (const Relay::Id id : steps_.connections()) {
-      if (!relay_.knows(id)) resume(steps_.begin(id));
+    commit_finished();  // A terminal that has left must not be listed.
+    for (const Relay::Id id : steps().connections()) {
+      if (!relay_.knows(id)) resume(steps().begin(id));
     }
     roll_call_gap_ = std::min(2 * roll_call_gap_, kLongestRollCall);
     roll_call_at_ = now + roll_call_gap_;
@@ -105,13 +106,13 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     if (outcome.state) step.set_state(*outcome.state);
     send_or_keep(step, outcome.output);
     if (outcome.hangs_up) step.close(id);
-    step.commit();
+    commit_soon(std::move(step));
   }
 
   void push(Relay::Id id, const Relay::Outcome& outcome) override {
-    Step step = steps_.begin();
+    Step step = steps().begin();
     outcome.hangs_up ? step.close(id) : void(step.send(id, outcome.output));
-    step.commit();
+    commit_soon(std::move(step));
   }
 
   void on_connected(Link link, Time now) override { relay_.connected(link, now); }
@@ -135,7 +136,6 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     return input.size() - rest.size();
   }
 
-  Steps& steps_;
   Links& links_;
   const BackendSettings& settings_;
   SentLog sent_;

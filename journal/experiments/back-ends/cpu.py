@@ -1,4 +1,4 @@
-"""Usage: cpu.py RATE haproxy|http|tcp...
+"""Usage: cpu.py RATE haproxy|http|tcp|volatile...
 
 Prints the CPU time that one proxy takes for a payment, with bench/switch's terminals and server.
 """
@@ -6,6 +6,7 @@ import contextlib
 import os
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -26,9 +27,13 @@ def start_proxy(rig, kind):
                         f" bind {HOST}:{PORT}\n server one 127.0.0.1:8000\n")
         return rig.spawn("haproxy", "-db", "-f", file)
     rig.start_daemon()
-    file.write_text(f'listen = "{HOST}:{PORT}"\nprotocol = "lines"\nstore.directory = "store"\n'
+    store = 'store.directory = "store"'
+    if kind == "volatile":
+        memory = rig.cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+        store, kind = f'store = {{ directory = "{memory}/store", volatile = true }}', "tcp"
+    file.write_text(f'listen = "{HOST}:{PORT}"\nprotocol = "lines"\n{store}\n'
                     f"backend.{BACK_ENDS[kind]}")
-    return rig.spawn(program("holdfast-front"), "--config", file)
+    return rig.spawn(program("holdfast-front"), "--config", file, "--part", "0")
 
 
 def thread_times(pid):
