@@ -10,7 +10,7 @@
     </module>
     <!-- The channel checks, saves and sets back the fields of handlers. -->
     <module name="SuppressionXpathSingleFilter">
-      <property name="files" value="netty/(Aliases|Captures|Closures|Copy|Fields|Fingerprint|KeyHolders|Layout|Origins|PipedChannel|References|SerialForm|SharedParts|Slot|Snapshot)\.java$"/>
+      <property name="files" value="/(Copy|Fields|Fingerprint|Forms|KeyHolders|Layout|Migration|Slot|Values)\.java$"/>
       <property name="message" value="Illegal import - java\.lang\.reflect\."/>
     </module>
     <module name="AvoidStarImport"/>

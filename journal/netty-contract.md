@@ -36,7 +36,7 @@ What a channel keeps belongs to one step at a time (`Turn`). No thread blocks fo
 If a payment took the issuer link's turn at its first write, a slow payment would stop all others. So a write waits in front of an encoder that has state until the rest of
 its step is done. Output is then in the order of commits, and no committed write waits in a row. `EarlierRelease` still sends the rows that 0.4.0 left.
 
-An undone step sets objects back in place (`Snapshot`). Loading a new copy would be less code, but a timer that has the old list would keep it ([Y40](bugs/Y40-reload-splits-an-object.md)).
+Until [kept fields became values](netty-values.md), an undone step set objects back in place (`Snapshot`). Loading a new copy would have been less code, but a timer that had the old list would have kept it ([Y40](bugs/Y40-reload-splits-an-object.md)).
 The same snapshot shows whether anything has changed, so an unchanged channel is not serialized, and a change outside any step is found.
 
 ## An exception that a handler takes

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** The rule `sound-classes` in `tests/java/test_netty_stored.py`.
 
 **Cost.** Such a class is serialized once more for each save. If it writes something that cannot be set back, such as a `StringBuffer`, undoing a change of that resets the session.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** The rule `copies` in `tests/java/test_netty_stored.py`.
 
 **Cost.** A service in such a field whose plain fields change during the step resets the session too.
+
+**Since then.** A message that cannot be copied whole is now refused. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** The rule `copies` in `tests/java/test_netty_stored.py`.
 
 **Cost.** Such a class must override `replace()`.
+
+**Since then.** A message that cannot be copied whole is now refused. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -17,3 +17,5 @@ With the JDK's collections open, that would take in another session's task in a 
 **Test.** The rules `origins` and `wrapped`, and `test_a_captured_object_that_a_restart_could_not_tell_from_another_is_refused`, in `tests/java/test_netty_stored.py`. The last two were seen to fail without the fix, and the finder's script now holds.
 
 **Cost.** The first session of a restart may spend some milliseconds in the services that its handlers refer to. A captured key of a `Set.of()` with three or more members stops the restart, with the sessions held.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

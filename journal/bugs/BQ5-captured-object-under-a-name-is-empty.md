@@ -14,3 +14,5 @@ The same goes for several that are added to an existing list, since a replay tha
 **Test.** The rule `origins` in `tests/java/test_netty_stored.py`. The finder's script has all nine ways in one program, so the two ways that are now refused are left out of it.
 
 **Cost.** A program that captures one of several members under fixed numbers, or always adds the same two to a list, is refused too, although it would have worked.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

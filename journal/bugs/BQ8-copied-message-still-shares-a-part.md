@@ -1,6 +1,6 @@
 # BQ8. In Netty, a copied message shared some transient parts with its writer, unwatched
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the clients and connectors, by a model that had not written them.
 
@@ -17,3 +17,5 @@ Status: partly fixed
 **Test.** The rule `copies` in `tests/java/test_netty_stored.py`, seen to fail without the fix. `copied_message_still_shares_a_part.py` shows what is left.
 
 **Cost.** None.
+
+**Since then.** A message that cannot be copied whole is now refused. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** The rule `origins` in `tests/java/test_netty_stored.py`. It was written with the fix, and later seen to fail with that one line taken out.
 
 **Cost.** None.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

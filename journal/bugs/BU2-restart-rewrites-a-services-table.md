@@ -1,6 +1,6 @@
 # BU2. In Netty, a restart wrote a session's stored object into the program's table of settings
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the fixes to the clients, by a model that had not written them.
 
@@ -15,3 +15,5 @@ Status: partly fixed
 **Test.** The rule `wrapped` in `tests/java/test_netty_stored.py`. It was written with the fix, and later seen to fail with the check for the program's own classes taken out.
 
 **Cost.** None.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

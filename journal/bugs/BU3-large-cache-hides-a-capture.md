@@ -13,3 +13,5 @@ Status: fixed
 **Test.** The rule `wrapped` in `tests/java/test_netty_stored.py`. It was written with the fix, and later seen to fail without the limit on arrays. It still passed with one allowance for handlers and listeners, so it has gained a case that does not.
 
 **Cost.** None.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

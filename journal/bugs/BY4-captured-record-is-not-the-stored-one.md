@@ -22,3 +22,5 @@ Only such variables are changed. A constant may be shared, so replacing it insid
 **Test.** `test_a_listeners_variables_are_those_of_the_opening_whatever_a_replay_computes` in `tests/java/test_netty_stored.py`, seen to fail without the fix, and `captured_record_is_not_the_stored_one.py`.
 
 **Cost.** One more name in the store for each such field. A captured text or other value of the JDK stays stored while the session has that field.
+
+**Since then.** A listener must now read the field, and a captured record is again the replay's. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -1,6 +1,6 @@
 # BY5. In Netty, a restart closes signed-on terminals whose time-out has captured an object that is no longer kept
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients and connectors, by a model that had not written them.
 
@@ -18,3 +18,5 @@ Status: open
 and one that put a future into it was reset ([CC4](CC4-released-object-is-still-stored.md)). So it was undone. The manual now says that a time-out must read the field.
 
 **Test.** `restart_revives_a_sign_on_time_out.py` is the expected failure.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -19,3 +19,5 @@ Status: fixed
 **Test.** `test_the_captures_of_a_handler_that_a_message_adds_are_checked_too` in `tests/java/test_netty_stored.py`, seen to fail without the fix. `added_handlers_capture_is_not_refused.py` now meets the refusal, and takes that for a pass.
 
 **Cost.** Such a session is reset at the message that adds the handler, with the field's name in the log.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

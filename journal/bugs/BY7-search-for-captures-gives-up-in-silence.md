@@ -1,6 +1,6 @@
 # BY7. In Netty, a captured object is empty after a restart if it is in a long array or a shared map
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the clients and connectors, by a model that had not written them.
 
@@ -21,3 +21,5 @@ Status: partly fixed
 **Test.** The rule `wrapped` in `tests/java/test_netty_stored.py`, seen to fail without the fix. `search_for_captures_gives_up_in_silence.py` with `KIND=shared` is an expected failure.
 
 **Cost.** None.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -21,3 +21,5 @@ Status: fixed
 **Test.** `test_a_listeners_variables_are_those_of_the_opening_whatever_a_replay_computes` in `tests/java/test_netty_stored.py`, seen to fail without the fix, and `replay_captures_the_next_stored_object.py`.
 
 **Cost.** None beyond BY4's.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

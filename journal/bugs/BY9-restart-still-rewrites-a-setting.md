@@ -1,6 +1,6 @@
 # BY9. In Netty, a restart still writes a session's stored object into the program's settings, if they are of its own class
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the clients and connectors, by a model that had not written them.
 
@@ -24,3 +24,5 @@ Giving the handler a new record in place of the shared one cured the rest, and w
 **Test.** The rule `aliases` in `tests/java/test_netty_stored.py`, seen to fail without the fix, and `restart_still_rewrites_a_setting.py`.
 
 **Cost.** A helper of an ordinary class in a transient field, which a constructor has given a kept object, has the new object after a restart and not the stored one. That is as in 0.5.0, whose manual requires such a field to be `@Kept`.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

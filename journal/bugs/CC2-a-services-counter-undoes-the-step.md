@@ -22,3 +22,5 @@ In a survey, a `loop.begin()` from such a step also sent its message twice. By r
 **Test.** `counter_in_a_service_reverses_payments.py` and `counter_in_a_service_resets_a_sign_on.py`.
 
 **Cost.** The rest of BQ8 is open again.
+
+**Since then.** A message that cannot be copied whole is now refused. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -18,3 +18,5 @@ The list then reports a sum of 0 for 500. After the five have hung up it still h
 **Test.** The rule `aliases` in `tests/java/test_netty_stored.py`, and `restart_leaves_a_closed_terminal_listed.py`.
 
 **Cost.** [BY9](BY9-restart-still-rewrites-a-setting.md) remains for settings that are a record.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -18,3 +18,5 @@ The log says "held till.pending must be Serializable", which names a field that 
 **Test.** `released_object_is_still_stored.py`.
 
 **Cost.** BY5 is open again.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

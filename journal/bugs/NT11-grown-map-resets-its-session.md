@@ -14,3 +14,5 @@ Status: fixed
 without the fix.
 
 **Cost.** One more snapshot for each undone step.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

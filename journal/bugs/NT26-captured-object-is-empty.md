@@ -20,3 +20,5 @@ What 0.5.0 stored has no such notes, so its objects are taken to be where they w
 **Test.** `test_listeners_and_timers_get_the_stored_objects_for_those_that_they_captured` in `tests/java/test_netty_stored.py`.
 
 **Cost.** A name in the store for each such object, and a short search for each stored session at a start.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -17,3 +17,5 @@ and that message is now refused.
 **Test.** The rule `copies` in `tests/java/test_netty_stored.py`.
 
 **Cost.** None.
+
+**Since then.** A message that cannot be copied whole is now refused. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -22,3 +22,5 @@ not through its transient fields.
 fix.
 
 **Cost.** Some classes that were accepted are now refused, with stored sessions held. The stored form is unchanged.
+
+**Since then.** A kept field now holds only an immutable value. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).

@@ -13,9 +13,7 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutorGroup;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
@@ -25,7 +23,7 @@ final class Attempts extends SimpleChannelInboundHandler<String> {
   private static List<String> variants;
 
   @Kept private int unsettled;
-  @Kept private final Map<Integer, Integer> sales = new HashMap<>();
+  @Kept private List<Integer> sales = List.of();
   private transient Future<?> timer;
 
   static void addTo(ChannelPipeline pipeline, EventExecutorGroup group, List<String> chosen) {
@@ -74,7 +72,7 @@ final class Attempts extends SimpleChannelInboundHandler<String> {
       throws InterruptedException {
     for (String command : line.split(",")) {
       switch (command) {
-        case "sell" -> sales.put(7 * ++unsettled, 0);
+        case "sell" -> sales = Totals.plus(sales, 7 * ++unsettled);
         case "sales" -> context.write("sales " + sales.size() + "\n");
         case "key" -> context.write(context.pipeline().get(Keyed.class).key + "\n");
         case "sync" -> context.writeAndFlush("booked\n").sync();

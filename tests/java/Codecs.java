@@ -259,7 +259,7 @@ final class Codecs {
   /** A line that ends with a comma goes on in the next. */
   private static final class Batches extends MessageToMessageDecoder<String> {
     private static ChannelHandlerContext lastToGather;
-    @Kept private final List<String> lines = new ArrayList<>();
+    @Kept private List<String> lines = List.of();
 
     @Override
     protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
@@ -272,7 +272,7 @@ final class Codecs {
         return;
       }
       if (line.endsWith("ack,")) context.writeAndFlush("ack\n");
-      lines.add(line.replace("ack,", ""));
+      lines = Totals.plus(lines, line.replace("ack,", ""));
       if (line.endsWith(",")) {
         lastToGather = context;
         System.out.println("gathered " + lines.size());
@@ -283,7 +283,7 @@ final class Codecs {
 
     private String finish() {
       String batch = String.join("", lines);
-      lines.clear();
+      lines = List.of();
       return batch;
     }
   }

@@ -18,11 +18,10 @@ import io.netty.util.AttributeKey;
 import java.io.Serializable;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -30,7 +29,6 @@ import java.util.function.Supplier;
  * comma goes on in the next.
  */
 final class Keepers {
-  static final List<String> SHARED = new ArrayList<>();
   private static final Map<String, Supplier<ChannelHandler>> BY_VARIANT = new HashMap<>();
 
   static {
@@ -41,7 +39,10 @@ final class Keepers {
     BY_VARIANT.put("undeclared", Undeclared::new);
     BY_VARIANT.put("unstorable", Unstorable::new);
     BY_VARIANT.put("zlib", JdkZlibEncoder::new);
-    BY_VARIANT.put("shares", Shares::new);
+    BY_VARIANT.put("mutable-at-first", MutableAtFirst::new);
+    BY_VARIANT.put("mutable-when-active", MutableWhenActive::new);
+    BY_VARIANT.put("mutable-later", MutableLater::new);
+    BY_VARIANT.put("exposed", Exposed::new);
     BY_VARIANT.put("lags", Lags::new);
     BY_VARIANT.put("reports", Reports::new);
     BY_VARIANT.put("numbering", Numbering::new);
@@ -51,6 +52,8 @@ final class Keepers {
 
   private Keepers() {}
 
+  static void meddle() { Exposed.last.line = null; }
+
   /** These take the bytes of whole lines. */
   static void addDecodersOfBytesTo(ChannelPipeline pipeline, List<String> variants) {
     if (variants.contains("sums")) pipeline.addLast(new Sums());
@@ -59,6 +62,7 @@ final class Keepers {
 
   static void addTo(ChannelPipeline pipeline, List<String> variants) {
     if (variants.contains("drops-string")) Declare.dropped("Keepers$InString.batch");
+    Ledgers.addTo(pipeline, variants);
     for (String variant : variants) {
       if (BY_VARIANT.containsKey(variant)) pipeline.addLast(BY_VARIANT.get(variant).get());
     }
@@ -146,40 +150,57 @@ final class Keepers {
   }
 
   private static final class Unstorable extends InString {
-    @Kept private final StringWriter writer = new StringWriter();
+    @Kept private StringWriter writer;
   }
 
-  /** Finished batches stay in its list, and the open one is reached in two ways. */
-  private static final class InObject extends Gatherer {
-    private static final class Batch implements Serializable {
-      private static final long serialVersionUID = 1;
-      private final StringBuilder text = new StringBuilder();
-    }
+  private static final class MutableAtFirst extends InString {
+    @Kept private List<String> lines = new ArrayList<>();
+  }
 
-    @Kept private Batch open = new Batch();
-    @Kept private final List<Batch> all = new ArrayList<>(List.of(open));
+  private static final class MutableWhenActive extends InString {
+    @Kept private List<String> lines;
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      lines = new ArrayList<>();
+      context.fireChannelActive();
+    }
+  }
+
+  private static final class MutableLater extends MessageToMessageDecoder<String> {
+    @Kept private List<String> lines;
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      if (line.equals("say mutable")) lines = Collections.unmodifiableList(new ArrayList<>());
+      out.add(line);
+    }
+  }
+
+  /** Finished batches stay in its list, and the last is the open one. */
+  private static final class InObject extends Gatherer {
+    private record Batch(String text) implements Serializable {}
+
+    @Kept private List<Batch> all = List.of(new Batch(""));
 
     @Override
     String swap(ChannelHandlerContext context, String text) {
-      String earlier = all.get(all.size() - 1).text.toString();
-      if (text == null) {
-        open = new Batch();
-        all.add(open);
-      } else {
-        open.text.append(text);
-      }
+      String earlier = all.get(all.size() - 1).text;
+      all = Totals.plus(all, new Batch(text == null ? "" : text));
       return earlier;
     }
   }
 
-  /** Every channel's handler claims the same list as its own. */
-  private static final class Shares extends MessageToMessageDecoder<String> {
-    @Kept private final List<String> lines = SHARED;
+  /** Any thread can reach its field. */
+  private static final class Exposed extends MessageToMessageDecoder<String> {
+    private static volatile Exposed last;
+    @Kept private volatile String line;
 
     @Override
-    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
-      lines.add(line);
-      out.add(line);
+    protected void decode(ChannelHandlerContext context, String next, List<Object> out) {
+      last = this;
+      line = next;
+      out.add(next);
     }
   }
 
@@ -194,21 +215,22 @@ final class Keepers {
     }
   }
 
-  /** It drops a repeated line. Its timer has the set of lines itself, and not the field. */
+  /** It drops a repeated line. Its timer reads the field. */
   private static final class Reports extends MessageToMessageDecoder<String> {
-    @Kept private final Set<String> lines = new HashSet<>();
+    @Kept private List<String> lines = List.of();
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      Set<String> captured = lines;
       context.executor().scheduleWithFixedDelay(
-          () -> System.out.println("reports " + captured.size()), 50, 50, MILLISECONDS);
+          () -> System.out.println("reports " + lines.size()), 50, 50, MILLISECONDS);
       context.fireChannelActive();
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
-      if (lines.add(line)) out.add(line);
+      if (lines.contains(line)) return;
+      lines = Totals.plus(lines, line);
+      out.add(line);
     }
   }
 

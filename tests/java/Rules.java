@@ -33,24 +33,15 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.handler.timeout.WriteTimeoutHandler;
 import io.netty.handler.traffic.ChannelTrafficShapingHandler;
-import java.io.IOException;
-import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -67,8 +58,6 @@ public final class Rules {
       case "snapshots" -> snapshots();
       case "fingerprints" -> fingerprints();
       case "turns" -> turns();
-      case "bases" -> bases();
-      case "serial-forms" -> assertSetBack(new WritesItself(), each -> each.sum++);
       default -> Forms.check(arguments[0]);
     }
     System.out.println("passed");
@@ -123,26 +112,14 @@ public final class Rules {
   }
 
   private static void snapshots() {
-    assertSetBack(new int[] {1}, array -> array[0]++);
-    assertSetBack(new StringBuilder("a"), text -> text.append('b'));
-    assertSetBack(new AtomicLong(), AtomicLong::incrementAndGet);
-    assertSetBack(new AtomicReference<>(new Cell()), cell -> cell.get().count++);
-    assertSetBack(Arrays.asList(1, 2), list -> list.set(0, 3));
-    assertSetBack(new BitSet(), bits -> bits.set(99));
-    assertSetBack(new Date(), date -> date.setTime(0));
-    assertSetBack(new ArrayDeque<>(List.of(1, 2)), queue -> queue.add(queue.poll()));
-    assertSetBack(new TreeMap<>(Map.of(1, new Cell())), map -> map.remove(1).count++);
-    assertSetBack(new Pair("a", new Cell()), pair -> ((Cell) pair.value).next = pair);
-
-    Cell shared = new Cell();
-    Map<String, Object> read = Stored.read(Stored.write(Map.of("a", shared, "b", shared)));
-    assert read.get("a") == read.get("b") && read.get("a") != shared;
-  }
-
-  private static void bases() {
-    Function<Object, Runnable> keep = value -> () -> snapshotOf(value);
-    assertRefuses(keep.apply(new OnTotals()), "sum is in holdfast.netty.Rules$Totals");
-    assertRefuses(keep.apply(new OnNamed()), "Rules$Named needs a constructor");
+    Keeps handler = new Keeps(new Alike(1));
+    Object first = handler.value;
+    Snapshot snapshot = new Snapshot().add(fieldsOf(handler).kept());
+    assert snapshot.change() == null;
+    handler.value = new Alike(2);
+    assert "it.value".equals(snapshot.change()) : "equals() must not hide a change";
+    snapshot.setBack();
+    assert handler.value == first;
   }
 
   private static void fingerprints() {
@@ -188,7 +165,7 @@ public final class Rules {
     return new Fields("it", handler, List.of());
   }
 
-  private static void assertRefused(ChannelHandler handler, String field) {
+  static void assertRefused(ChannelHandler handler, String field) {
     assertRefuses(() -> fieldsOf(handler), field);
   }
 
@@ -201,20 +178,20 @@ public final class Rules {
     }
   }
 
-  static List<Slot> slotsOf(Object value) { return fieldsOf(new Keeps(value)).kept(); }
+  static Snapshot snapshotOf(Object value) {
+    return new Snapshot().add(fieldsOf(new Keeps(value)).kept());
+  }
 
-  static Snapshot snapshotOf(Object value) { return new Snapshot().add(slotsOf(value)); }
+  private record Alike(int count) implements Serializable {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Alike;
+    }
 
-  static <T> void assertSetBack(T value, Consumer<T> change) {
-    Keeps handler = new Keeps(value);
-    byte[] before = Stored.write(Map.of("", value));
-    Snapshot snapshot = new Snapshot().add(fieldsOf(handler).kept());
-    assert snapshot.change() == null;
-    change.accept(value);
-    assert "it.value".equals(snapshot.change()) : value;
-    handler.value = null;
-    snapshot.setBack();
-    assert handler.value == value && Arrays.equals(before, Stored.write(Map.of("", value))) : value;
+    @Override
+    public int hashCode() {
+      return 0;
+    }
   }
 
   private record Pair(String name, Object value) implements Serializable {}
@@ -223,31 +200,6 @@ public final class Rules {
     private static final long serialVersionUID = 1;
     private int count;
     private Object next;
-  }
-
-  private static class Totals {
-    private long sum;
-  }
-
-  private static final class OnTotals extends Totals implements Serializable {
-    private static final long serialVersionUID = 1;
-  }
-
-  private static class Named {
-    Named(String name) {}
-  }
-
-  private static final class OnNamed extends Named implements Serializable {
-    private static final long serialVersionUID = 1;
-
-    OnNamed() { super("till"); }
-  }
-
-  private static final class WritesItself implements Serializable {
-    private static final long serialVersionUID = 1;
-    private transient long sum;
-
-    private void writeObject(ObjectOutputStream out) throws IOException { out.writeLong(sum); }
   }
 
   private static final class Final extends ChannelInboundHandlerAdapter {

@@ -77,7 +77,7 @@ final class Tasks {
 
   private static void meddle() {
     Tills.waitAt("meddle");
-    Keepers.SHARED.clear();
+    Keepers.meddle();
     System.out.println("meddled");
   }
 

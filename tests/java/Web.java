@@ -32,7 +32,7 @@ import java.nio.file.Path;
 
 /** Answers GET and HEAD requests, and echoes short WebSocket messages. Usage: HOST PORT STORE. */
 public final class Web extends SimpleChannelInboundHandler<Object> {
-  @Kept private final StringBuilder fragments = new StringBuilder();
+  @Kept private String fragments = "";
 
   private Web() {}
 
@@ -63,9 +63,9 @@ public final class Web extends SimpleChannelInboundHandler<Object> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, Object message) {
     if (message instanceof WebSocketFrame frame) {
-      fragments.append(frame.content().toString(UTF_8));
-      context.writeAndFlush(new TextWebSocketFrame(fragments.toString()));
-      if (frame.isFinalFragment()) fragments.setLength(0);
+      fragments += frame.content().toString(UTF_8);
+      context.writeAndFlush(new TextWebSocketFrame(fragments));
+      if (frame.isFinalFragment()) fragments = "";
     } else if (message instanceof FullHttpRequest request && request.uri().equals("/socket")) {
       CurrentStep.get().setState(new byte[1]);
       new WebSocketServerHandshaker13("/socket", null, false, 125)

@@ -10,8 +10,7 @@ from tills import Tills, expect, lose_a_race, read_line, send
 places = pytest.mark.parametrize("place", ["string", "batches", "object", "attribute", "saves"])
 
 
-@pytest.mark.parametrize("rule", ["stock", "declarations", "snapshots", "fingerprints", "turns",
-                                  "bases", "serial-forms"])
+@pytest.mark.parametrize("rule", ["stock", "declarations", "snapshots", "fingerprints", "turns"])
 def test_the_rules_that_need_no_store(rig, rule):
     wait_for(java(rig, "holdfast.netty.Rules", rule, native=False), "passed")
 
@@ -77,7 +76,7 @@ def test_a_field_may_be_larger_than_a_row_and_then_shrink(rig):
     expect(peer, *texts, "end", "notes 2")
 
 
-def test_a_timer_that_has_the_object_itself_sees_it_set_back(rig):
+def test_a_timer_sees_a_field_set_back(rig):
     site = Tills(rig, "group", "reports")
     loser = lose_a_race(site, "count,wait gate", "say a", "say b")
     expect(loser, "count 2", "a", "b")
@@ -143,7 +142,9 @@ def test_contended_payments_are_numbered_without_a_gap_or_a_repeat_through_kills
 
 @pytest.mark.parametrize("variant, message", [
     ("undeclared", "Keepers$Undeclared.forgotten"), ("zlib", "JdkZlibEncoder.deflater"),
-    ("unstorable", "Keepers$Unstorable.writer cannot be kept")])
+    ("unstorable", "Keepers$Unstorable.writer cannot be kept"),
+    ("mutable-at-first", "Keepers$MutableAtFirst.lines cannot be kept"),
+    ("mutable-when-active", "Keepers$MutableWhenActive.lines cannot be kept")])
 def test_a_release_with_a_refused_handler_stops_and_the_sessions_stay_held(rig, variant, message):
     site = Tills(rig)
     peer = site.connect()
@@ -171,16 +172,16 @@ def test_an_undeclared_attribute_is_refused_even_if_a_handler_takes_the_exceptio
     site.wait("the attribute batch is refused")
 
 
-def test_a_kept_object_that_channels_share_is_refused(rig):
-    site = Tills(rig, "shares")
-    site.connect()
-    with pytest.raises(ConnectionResetError):
-        rig.connect(timeout=60).recv(1)
-    site.wait("Keepers$Shares.lines holds a java.util.ArrayList that another channel keeps")
+def test_a_step_that_keeps_a_mutable_object_commits_nothing(rig):
+    site = Tills(rig, "mutable-later")
+    peer = site.connect()
+    send(peer, "say mutable")
+    assert expect_reset(peer) == b""
+    site.wait("Keepers$MutableLater.lines cannot be kept, since a java.util.Collections$Unmod")
 
 
 def test_a_change_that_no_step_has_made_resets_its_session(rig):
-    site = Tills(rig, "shares")
+    site = Tills(rig, "exposed")
     peer = site.connect()
     send(peer, "meddle,say one")
     expect(peer, "one")
@@ -188,7 +189,7 @@ def test_a_change_that_no_step_has_made_resets_its_session(rig):
     site.wait("meddled")
     send(peer, "say two")
     assert expect_reset(peer) == b""
-    site.wait("Keepers$Shares.lines was changed outside")
+    site.wait("Keepers$Exposed.line was changed outside")
 
 
 def test_a_release_may_discard_a_stored_field_only_if_it_says_so(rig):

@@ -8,9 +8,9 @@ from jvm import java, wait_for
 from tills import Tills, expect, read_line, send
 
 
-@pytest.mark.parametrize("rule", ["sound-classes", "copies", "captures", "wrapped", "origins",
-                                  "aliases", "dropped"])
-def test_the_rules_for_classes_with_a_serial_form_of_their_own(rig, rule):
+@pytest.mark.parametrize("rule", ["values", "types", "migrations", "copies", "declarers",
+                                  "dropped"])
+def test_the_rules_for_what_is_stored_or_copied(rig, rule):
     wait_for(java(rig, "holdfast.netty.Rules", rule), "passed")
 
 
@@ -19,44 +19,17 @@ def sell(peer, total):
     expect(peer, f"total {total}")
 
 
-def test_listeners_and_timers_get_the_stored_objects_for_those_that_they_captured(rig):
-    site = Tills(rig, "captures")
+def test_listeners_and_timers_read_the_stored_values_and_a_shared_table_is_left_alone(rig):
+    site = Tills(rig, "shared-terms")
     peer = site.connect()
     for total in 1, 2:
         sell(peer, total)
-        site.crash()
+        site.crash("-Dprice=50")
         site.wait("sees ")
         assert "sees 0" not in site.server.output()
     sell(peer, 3)
     peer.close()
-    site.wait("settled ")
-    assert "settled 3 3 false" in site.server.output()
-
-
-def test_a_listeners_variables_are_those_of_the_opening_whatever_a_replay_computes(rig):
-    site = Tills(rig, "variables")
-    peer = site.connect()
-    for total in 1, 2:
-        sell(peer, total)
-        site.crash()
-    sell(peer, 3)
-    peer.close()
-    site.wait("settled ")
-    assert "settled 3 1" in site.server.output()
-
-
-def test_the_captures_of_a_handler_that_a_message_adds_are_checked_too(rig):
-    site = Tills(rig, "adds-set", "-Dcaptures=true")
-    send(site.connect(), "add")
-    site.wait("batches has a Totals$Batch that is captured")
-
-
-def test_a_captured_object_that_a_restart_could_not_tell_from_another_is_refused(rig):
-    site = Tills(rig, "one-set")
-    site.connect()
-    site.crash("-Dcaptures=true")
-    rig.connect(timeout=60)
-    site.wait("Totals$InOneSet.batches has a Totals$Batch that is captured")
+    site.wait("settled 3, and now Terms[price=50]")
 
 
 @pytest.mark.parametrize("variant", ["lazy-key", "late-key"])

@@ -2,67 +2,45 @@ package holdfast.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufHolder;
-import io.netty.buffer.Unpooled;
-import io.netty.util.ReferenceCounted;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.NotSerializableException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
 import java.io.Serializable;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Copies a message that waits for an encoder, since its writer may use the object again. Java's
- * serialization does the work, and the fields that it leaves out follow in the same stream.
+ * Copies a message that waits for an encoder, since its writer may use the object again. The copy
+ * is whole, and shares only what can never change. Any other message is refused.
  */
 final class Copy {
-  /** Stands in the stream for an object that the copy shares with the original. */
+  /** Stands in the stream for an immutable object. */
   private record Shared(int index) implements Serializable {}
 
-  private final Object message;
-  private final SharedParts parts;
   private final List<Object> shared = new ArrayList<>(0);
-  /** The objects that have fields which serialization leaves out. */
-  private final List<Object> partial = new ArrayList<>(0);
   private final Map<String, Class<?>> classes = new HashMap<>();
-  private boolean isAtOmitted;
 
-  private Copy(Object message, SharedParts parts) {
-    this.message = message;
-    this.parts = parts;
-  }
+  private Copy() {}
 
-  /** Whether the message cannot change, or has nothing that a copy could take apart from it. */
-  static boolean isNeedless(Object message) {
-    return Layout.isValue(message)
-        || Fields.isConstant(message)
-        && !(message instanceof Serializable && !SerialForm.of(message).omitted.isEmpty());
-  }
-
-  /**
-   * The parts that the copy has to share with the message are given to {@code parts}.
-   *
-   * @throws Refusal if it cannot be copied whole
-   */
-  static Object of(Object message, SharedParts parts) {
+  /** @throws Refusal if it cannot be copied whole */
+  static Object of(Object message) {
     if (message instanceof ByteBuf bytes) return bytes.copy();
     if (message instanceof ByteBufHolder holder) return ofHolder(holder);
     boolean isHttp = message.getClass().getName().startsWith("io.netty.handler.codec.http.");
     Object head = isHttp ? Http.copyHead(message) : null;
     if (head != null) return head;
     try {
-      return new Copy(message, parts).make();
+      return new Copy().make(message);
     } catch (IOException | ClassNotFoundException unfit) {
-      throw new Refusal("a mutable message for an encoder that has @Kept fields must be"
-              + " Serializable",
+      throw new Refusal("a message for an encoder that has @Kept fields must be immutable, or"
+              + " Serializable in all its parts, unlike " + unfit.getMessage(),
           unfit);
     }
   }
@@ -72,73 +50,30 @@ final class Copy {
     ByteBufHolder copy = holder.copy();
     Class<?> type = holder.getClass();
     if (copy.getClass() == type || type.getName().startsWith("io.netty.")) return copy;
-    Object whole = copy.getClass().isInstance(holder) ? withItsClass(holder, copy) : null;
-    if (whole != null) return whole;
     copy.release();
     throw new Refusal("a message for an encoder that has @Kept fields would change its class,"
         + " since copy() does not give a " + type.getName() + ". Override replace()");
   }
 
-  /** Null if the subclass adds anything that can change. */
-  private static Object withItsClass(Object original, Object base) {
-    Object whole = References.allocate(original.getClass());
-    for (Class<?> type = original.getClass(); type != null; type = type.getSuperclass()) {
-      for (Field field : type.getDeclaredFields()) {
-        if (Modifier.isStatic(field.getModifiers())) continue;
-        if (!field.trySetAccessible()) return null;
-        Object value = Slot.read(type.isInstance(base) ? base : original, field);
-        if (!type.isInstance(base) && !Fields.isConstant(value)) return null;
-        new Slot(field.getName(), whole, field).set(value);
+  /** The JDK's classes write what their transient fields have. Another class's word is no proof. */
+  private static void requireWhole(Object object) throws NotSerializableException {
+    for (Field field : Layout.of(object).all) {
+      if (field.getDeclaringClass().getClassLoader() != null && Values.isOmitted(field)) {
+        throw new NotSerializableException(
+            field.getDeclaringClass().getName() + "." + field.getName());
       }
     }
-    return whole;
   }
 
-  private Object make() throws IOException, ClassNotFoundException {
+  private Object make(Object message) throws IOException, ClassNotFoundException {
+    requireWhole(message);  // The writer sees only the stand-in of one that has writeReplace().
     var bytes = new ByteArrayOutputStream();
     try (var out = new Writer(bytes)) {
       out.writeObject(message);
-      // The writer sees only the stand-in of an object that has writeReplace().
-      if (partial.isEmpty() || partial.get(0) != message) notePartial(message);
-      isAtOmitted = true;
-      for (int i = 0; i < partial.size(); i++) {
-        Object original = partial.get(i);
-        out.writeObject(original);
-        for (Field field : SerialForm.of(original).omitted)
-          out.writeObject(Slot.read(original, field));
-      }
     }
     try (var in = new Reader(bytes.toByteArray())) {
-      Object copy = in.readObject();
-      for (Object original : partial) mend(original, in);
-      return copy;
+      return in.readObject();
     }
-  }
-
-  private void mend(Object original, Reader in) throws IOException, ClassNotFoundException {
-    Object copy = in.readObject();
-    for (Field field : SerialForm.of(original).omitted) {
-      Object value = in.readObject();
-      if (copy != original && original.getClass().isInstance(copy))
-        new Slot(field.getName(), copy, field).set(value);
-    }
-  }
-
-  /** For what cannot be serialized. */
-  private Object copyOrShare(Object object) {
-    if (object instanceof ByteBuffer bytes) {
-      ByteBuffer copy = ByteBuffer.allocate(bytes.capacity()).put(bytes.duplicate().clear());
-      return copy.order(bytes.order()).limit(bytes.limit()).position(bytes.position());
-    }
-    // The original is about to be released, with its buffers.
-    if (object instanceof ByteBuf bytes && message instanceof ReferenceCounted)
-      return Unpooled.copiedBuffer(bytes);
-    parts.add(object);
-    return object;
-  }
-
-  private void notePartial(Object object) {
-    if (!Layout.isValue(object) && !SerialForm.of(object).omitted.isEmpty()) partial.add(object);
   }
 
   private final class Writer extends ObjectOutputStream {
@@ -153,13 +88,13 @@ final class Copy {
     }
 
     @Override
-    protected Object replaceObject(Object object) {
-      if (object instanceof Serializable) {
-        notePartial(object);
+    protected Object replaceObject(Object object) throws NotSerializableException {
+      if (Layout.isValue(object)) return object;
+      if (!Values.isImmutable(object)) {
+        requireWhole(object);
         return object;
       }
-      if (!isAtOmitted && !Fields.isConstant(object)) return object;
-      shared.add(copyOrShare(object));
+      shared.add(object);
       return new Shared(shared.size() - 1);
     }
   }

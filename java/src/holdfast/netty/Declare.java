@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Says what becomes of state that no field's declaration covers. It holds for the whole JVM. */
 public final class Declare {
@@ -16,6 +17,7 @@ public final class Declare {
   /** The stored attributes that have drawn a warning. */
   private static final Set<String> DOUBTED = ConcurrentHashMap.newKeySet();
   private static final Set<String> DROPPED = ConcurrentHashMap.newKeySet();
+  private static final Map<String, UnaryOperator<Object>> MIGRATIONS = new ConcurrentHashMap<>();
   private static final String DROPPED_PROPERTY = "holdfast.dropped";
   private static volatile boolean keepsAttributes;
 
@@ -42,6 +44,17 @@ public final class Declare {
    * operator can give such names, with commas between them, in the property holdfast.dropped.
    */
   public static void dropped(String field) { DROPPED.add(field); }
+
+  /**
+   * Says how a mutable object, which a release up to 0.6.0 has stored for that field or attribute,
+   * becomes a value. Call it before bind(). docs/java.md lists the objects that need no function.
+   */
+  public static void migration(String field, UnaryOperator<Object> toValue) {
+    MIGRATIONS.put(field, toValue);
+  }
+
+  /** Null if it has none. */
+  static UnaryOperator<Object> migrationOf(String field) { return MIGRATIONS.get(field); }
 
   /** Null if it has not been declared. */
   static Boolean isKept(AttributeKey<?> key) { return IS_KEPT.get(key.name()); }

@@ -10,9 +10,10 @@ import java.lang.annotation.Target;
  * Marks a handler's field as part of its session. A step saves the field when it commits, an undone
  * step sets it back, and a restart loads it before handlerAdded.
  *
- * <p>It may hold numbers, text, times, enums, arrays, the JDK's collections, and Serializable
- * classes of your own that hold the same. It is stored under the handler's name in the pipeline, or
- * else the name of its class, followed by a dot and the field's name.
+ * <p>It holds an immutable value, and each change assigns a new one: a number, text, time or enum,
+ * a collection from List.of(), Map.copyOf() and their kin, or a Serializable record of those. It is
+ * stored under the handler's name in the pipeline, or else the name of its class, followed by a dot
+ * and the field's name.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -1,10 +1,7 @@
 package holdfast.netty;
 
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 
@@ -15,19 +12,6 @@ import java.util.Queue;
 record Slot(String name, Object owner, Field field) {
   static Object read(Object owner, Field field) {
     return new Slot(field.getName(), owner, field).get();
-  }
-
-  /** By name. Each attribute counts as a field. */
-  static Map<String, Object> valuesOf(List<Slot> slots) {
-    Map<String, Object> values = new HashMap<>();
-    for (Slot slot : slots) {
-      if (slot.owner instanceof Attributes) {
-        ((Map<?, ?>) slot.get()).forEach((name, value) -> values.put("[" + name + "]", value));
-      } else {
-        values.put(slot.name, slot.get());
-      }
-    }
-    return values;
   }
 
   /** What changes in them until the result is run is undone with that step, if there is one. */
@@ -43,7 +27,22 @@ record Slot(String name, Object owner, Field field) {
     };
   }
 
-  boolean isFinal() { return Modifier.isFinal(field.getModifiers()); }
+  /** @throws Refusal if it has something that cannot be kept */
+  void requireValue() {
+    if (owner instanceof Attributes attributes) {
+      attributes.requireValues();
+    } else {
+      Values.require(name, get());
+    }
+  }
+
+  /** Gives it what was stored. Returns true if that had to be migrated. */
+  boolean load(Object stored) {
+    if (owner instanceof Attributes attributes) return attributes.load(stored);
+    Object value = Migration.toValue(name, stored, field.getGenericType());
+    set(value);
+    return value != stored;
+  }
 
   boolean isHttpQueue() {
     return field.getType() == Queue.class

@@ -16,8 +16,8 @@ import java.util.Map;
 
 /**
  * The stored form of named values: one stream of Java's serialization, with their number and then
- * each name and value. Values that share an object still do when they are read. Remarks follow in
- * the same form. Release 0.5.0 neither writes nor reads those.
+ * each name and value. Remarks on the attributes follow in the same form, and 0.6.0 had others.
+ * Release 0.5.0 neither writes nor reads those.
  *
  * @param remarks null if release 0.5.0 wrote the values
  */
