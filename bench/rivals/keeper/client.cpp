@@ -218,6 +218,7 @@ std::uint64_t StoreMarks::get(Mark /*kind*/) const {
   return observed_ == 0 ? owner_.store_mark() : 0;
 }
 void StoreMarks::set(Mark /*kind*/, std::uint64_t /*value*/) const {}
+void StoreMarks::erase() const {}
 bool StoreMarks::is_served() const { return false; }
 std::vector<std::uint64_t> StoreMarks::stores() const { return {}; }
 std::uint64_t StoreMarks::file_id() const { return 0; }
