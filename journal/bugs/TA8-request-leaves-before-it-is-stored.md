@@ -1,0 +1,11 @@
+# TA8. The server handled a request of which the front kept no trace
+
+Status: open
+
+**Found by** [an independent test](../reports/back-ends-and-the-gateway.md). No release had this bug.
+
+**How it shows.** In one random run over HTTP with TLS, three terminals were reset by a kill while syncs were slow. The server had handled their first requests, and was never told of their close. Staged with a stalled sync, that happens with both back ends, and leaves no row. It also happens in clear text if the terminal gives up during the outage: over TCP on any connection, and over HTTP on a new one.
+
+**Cause.** The front passes a request on before the store has it, or even its connection. If the session does not go on, nothing brings the request back.
+
+**Test.** `tests/finds/front/unstored_request_is_not_kept.py`.

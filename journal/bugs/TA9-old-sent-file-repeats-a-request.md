@@ -1,0 +1,11 @@
+# TA9. An older copy of the file of sent requests had a payment sent twice
+
+Status: open
+
+**Found by** [an independent test](../reports/back-ends-and-the-gateway.md). No release had this bug.
+
+**How it shows.** The front was killed while the TCP server had a payment, and `front-0-sent` was overwritten with an older copy. The server got the payment again, and no row was kept. Deleting the file before the copy was put there did the same in one run of two. A file that was missing, zeroed or cut short gave the promised doubt. A request was also repeated after the configuration had gone from TCP to HTTP and back while it was in flight.
+
+**Cause.** The front takes a file for complete that lacks the last requests. The code was not read.
+
+**Test.** `tests/finds/front/old_sent_file_repeats_a_payment.py`.
