@@ -13,6 +13,7 @@
 #include "holdfast/server.hpp"
 #include "host/capacity.hpp"
 #include "host/debts.hpp"
+#include "host/hellos.hpp"
 #include "host/lookups.hpp"
 #include "host/newcomers.hpp"
 #include "host/poller.hpp"
@@ -50,7 +51,7 @@ struct Agenda {
   // sends a whole outage's backlog next, which would hold up the others' first replies.
   bool first_replies_only = false;
   std::vector<std::uint64_t> put_off;
-  // The last turn had no time left for their TLS, so they go first in the next.
+  // The last turn had no time left for their TLS records, so they go first in the next.
   std::vector<std::uint64_t> out_of_time;
 };
 
@@ -81,6 +82,7 @@ struct Exchange {
   ReadBuffer read_buffer;
   Lookups lookups;
   Newcomers newcomers;
+  Hellos hellos;
   Debts debts;
   Prober prober;
   std::size_t most_room = std::size_t{1} << 20;  // See ports::Wire::release().

@@ -266,16 +266,33 @@ void Line::give_time() {
 
 // A hello or a KeyUpdate costs far more than its size shows, so the clock has to limit a turn.
 bool Line::read_records(std::span<char> buffer) {
-  const bool is_hello = saved_.output.end() == 0;
-  if (exchange_.tls_time >= (is_hello ? kTimeForHellos : kTimeForRecords)) {
-    if (enlist(kOutOfTime)) exchange_.agenda.out_of_time.push_back(id());
+  if (exchange_.tls_time >= (awaits_hello() ? kTimeForHellos : kTimeForRecords)) {
+    if (enlist(kOutOfTime))
+      awaits_hello() ? put_hello_off() : exchange_.agenda.out_of_time.push_back(id());
     return false;
+  }
+  if (std::exchange(hello_waits_, false)) {
+    // Its terminal has closed meanwhile, and can never finish.
+    if (peer_closed()) {
+      abort(Errc::tls_unfinished, {});
+      return false;
+    }
+    list_debt();  // The batch with our flight, which the request has to follow, declares that.
   }
   const Time began = Clock::now();
   const bool has_read = core_.read(buffer);
   exchange_.tls_time += Clock::now() - began;
   if (has_read) core_.drop_input_before(consumed());  // Records with no data are never consumed.
   return has_read;
+}
+
+// It has no request in it, so it holds no later connection back.
+void Line::put_hello_off() {
+  if (!std::exchange(hello_waits_, true)) {
+    if (is_protected_) opened_at_ = ask_filter().opened_at;
+    list_debt();
+  }
+  exchange_.hellos.put_off(id(), opened_at_);
 }
 
 void Line::save() {

@@ -156,6 +156,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   void on_closing(int fd) override;
   void on_closed() override;
   bool read_records(std::span<char> buffer);
+  void put_hello_off();
   void save_tls();
   void take_header();
   void log_missing_header();
@@ -165,8 +166,10 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   [[nodiscard]] bool will_be_read() const {
     return core_.readable() && has_turn() && standing_.reads;
   }
-  // A header needs none, since it says whose turn to wait for.
-  [[nodiscard]] bool has_turn() const { return turn_ >= Turn::ahead || core_.awaits_header(); }
+  [[nodiscard]] bool awaits_hello() const { return encrypts() && saved_.output.end() == 0; }
+  // A header says whose turn to wait for, and no request can come before our answer to a hello.
+  [[nodiscard]] bool needs_turn() const { return !core_.awaits_header() && !awaits_hello(); }
+  [[nodiscard]] bool has_turn() const { return turn_ >= Turn::ahead || !needs_turn(); }
   WaitingInput::Status ask_filter();
   void expect_lookup();
   Time date_read(std::uint64_t from, bool was_expected);
@@ -224,7 +227,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   // What judging has found.
   bool peer_waited_ = false;
   bool filter_has_input_ = false;
-  bool was_polled_ = false;  // Before that, an empty socket shows nothing.
+  bool hello_waits_ = false;  // It has been put off, and has yet to be read.
+  bool was_polled_ = false;   // Before that, an empty socket shows nothing.
 };
 
 }  // namespace holdfast::host

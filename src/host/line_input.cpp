@@ -30,6 +30,7 @@ Time Line::read(std::size_t most) {
     if (auto* const backlog = estimate())
       backlog->note_read(core_.read_end() - from, exchange_.now);
   }
+  ask_for_turn();
   // The socket may have repeated input that became durable since its predecessor broke.
   core_.commit();
   if (core_.fin_sent() || core_.reset_at()) tell_engine();
@@ -189,6 +190,7 @@ void Line::owe_records(Time arrived) {
 }
 
 WaitingInput::Debt Line::debt() const {
+  if (hello_waits_ && !has_ended()) return {.set_aside = true};
   const bool is_unread =
       core_.reset_at() || core_.refuses_input() || (core_.readable() && !will_be_read());
   const bool is_aside = standing_.set_aside || core_.reset_at();
@@ -219,7 +221,7 @@ void Line::watch_for_splice() {
 }
 
 void Line::ask_for_turn() {
-  if (turn_ != Turn::unasked || !core_.readable() || core_.awaits_header()) return;
+  if (turn_ != Turn::unasked || !core_.readable() || !needs_turn()) return;
   turn_ = Turn::waiting;
   line_up();
 }

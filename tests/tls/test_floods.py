@@ -1,12 +1,17 @@
 """A client that sends much and says little costs only itself."""
 import contextlib
 import itertools
+import socket
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import HOST
+from harness import HOST, expect_reset, wait_until
 from peers import Peer
 from wire import DATA, seal, secret_in
+
+CLIENT = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+CLIENT.set_ecdh_curve("secp384r1")
 
 
 def padder(site):
@@ -53,15 +58,18 @@ def test_a_client_that_pads_and_reads_no_replies_finds_its_window_shut(site):
             peer.tcp.sendall(padded(request))
 
 
+def costly_hello():
+    flight = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        CLIENT.wrap_bio(ssl.MemoryBIO(), flight, server_hostname=HOST).do_handshake()
+    return flight.read()
+
+
 def test_a_request_does_not_wait_for_a_burst_of_hellos(site):
     site.identity = site.authority.issue(HOST, kind="rsa")
     testbed = site.start_testbed(handshake_ms=600_000)
-    context, flight = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.MemoryBIO()
-    context.set_ecdh_curve("secp384r1")
-    with pytest.raises(ssl.SSLWantReadError):
-        context.wrap_bio(ssl.MemoryBIO(), flight, server_hostname=HOST).do_handshake()
-    hello, crowd = flight.read(), [Peer(site.rig.connect(), context) for _ in range(300)]
-    # A connection's first input waits for a turn anyway, so that is got out of the way.
+    hello, crowd = costly_hello(), [Peer(site.rig.connect(), CLIENT) for _ in range(300)]
+    # So that all of them are sessions which the server polls.
     for each in crowd:
         each.tcp.sendall(hello[:1])
     for each in crowd:
@@ -76,3 +84,43 @@ def test_a_request_does_not_wait_for_a_burst_of_hellos(site):
     handled = int(old.hear())
     assert all(each.tcp.recv(1) for each in crowd)
     assert 0 <= handled - began < int(old.ask("processor-time")) - handled
+
+
+def test_the_newest_hello_is_answered_first_and_one_that_has_left_not_at_all(site):
+    site.identity = site.authority.issue(HOST, kind="rsa")
+    testbed = site.start_testbed(handshake_ms=600_000)
+    hello, crowd = costly_hello(), [Peer(site.rig.connect(), CLIENT) for _ in range(250)]
+    for each in crowd:
+        each.tcp.sendall(hello[:1])
+    for each in crowd:
+        each.wait_acknowledged()
+    capture = site.rig.capture()
+    testbed.freeze()
+    for each in crowd:
+        each.tcp.sendall(hello[1:])
+    leaver = crowd.pop(150)
+    leaver.tcp.shutdown(socket.SHUT_WR)
+    testbed.thaw()
+    assert all(each.tcp.recv(1) for each in crowd)
+    assert expect_reset(leaver.tcp) == b""
+    answered = [each.destination[1] for each in capture.segments() if each.length]
+    newest, middle = (answered.index(crowd[at].tcp.getsockname()[1]) for at in (-1, 125))
+    assert newest < middle
+
+
+@pytest.mark.parametrize("version", ["1.2", "1.3"])
+def test_a_hello_needs_no_turn_but_the_request_behind_it_does(site, version):
+    site.start_testbed(handshake_ms=600_000)
+    operator, earlier = (site.peer(version).shake_hands() for _ in range(2))
+    name = earlier.ask("id")
+    assert operator.ask("echo here") == "here"
+    earlier.sendall(b"pause\nprocessor-time\n")
+    earlier.wait_acknowledged()
+    later = site.peer(version)
+    later.hello()
+    assert later.tcp.recv(1, socket.MSG_PEEK)
+    with ThreadPoolExecutor() as pool:
+        second = pool.submit(lambda: later.shake_hands().ask("processor-time"))
+        wait_until(lambda: second.done() or site.rig.status()["uncommitted_bytes"], "its next flight")
+        operator.say(f"unpause {name}")
+        assert int(earlier.hear()) < int(second.result())
