@@ -131,7 +131,7 @@ The workers still compute for 66 to 77% of the time until the waiting sessions a
 - In a hand-over, the last worker's first commit comes at about 110 ms, and the farthest terminals' round trip of 30 ms accounts for the rest. The median worker needs 30 to 43 ms to judge its store, and about 30 more to reach that commit.
 - The backlog after a long outage takes 3.9 s, although every session is spliced by 0.7 s. The phases do not show where that time goes.
 - Two faults were far slower than the others: a crash with a standby took 837 ms, and a kill took 486 in the quietest run. In both the last class was `churn`, whose terminals keep opening new connections,
-  and the last worker had waited only 23 and 51 ms longer for a core than the median one. Their cause has not been traced.
+  and the last worker had waited only 23 and 51 ms longer for a core than the median one. [DR3](bugs/DR3-new-connections-wait-for-idle-splices.md) has their likely cause.
 
 ### Behind narrow links
 Issue 61 also requires that `scenarios/wan.toml` and `bench/scenarios/estate.toml` get no worse. The same two commits ran both three times in turn, each under its own drill, with `holdfast-drill run FILE --json RESULTS`.

@@ -8,7 +8,7 @@ namespace holdfast::client {
 
 MarkedSockets::Taken MarkedSockets::take(const Need& need) {
   const std::scoped_lock lock(mutex_);
-  Stock& stock = stocks_[{need.purpose, need.family}];
+  Stock& stock = stocks_[{need.purpose, need.family, need.wakes}];
   std::error_code error = collect(stock);
   Taken taken;
   for (; taken.sockets.size() < need.now && !stock.ready.empty(); stock.ready.pop_back()) {

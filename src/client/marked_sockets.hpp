@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <tuple>
 #include <vector>
 
 #include "client/daemon_link.hpp"
@@ -50,7 +51,9 @@ class MarkedSockets {
 
   DaemonLink& link_;
   std::mutex mutex_;
-  std::map<std::pair<control::Purpose, int>, Stock> stocks_;
+  // Those who come back when they are woken have stocks of their own. Whoever waits on the spot
+  // would otherwise take all that they had asked for, again and again.
+  std::map<std::tuple<control::Purpose, int, bool>, Stock> stocks_;
 };
 
 }  // namespace holdfast::client

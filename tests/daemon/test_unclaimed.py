@@ -7,6 +7,7 @@ import pytest
 
 from harness import (HOST, LEGACY, Offer, ScriptedPeer, Stage, expect_reset, pattern, receive,
                      wait_until)
+from harness.network import endpoint
 from operating import SMALL, ask, reload
 
 
@@ -183,3 +184,23 @@ def test_a_silent_peer_whose_final_ack_was_lost_is_found_after_a_crash(rig, link
     session.write(pattern(0, 100))
     peer.expect_stream(pattern(0, 100))
     assert len({each.seq for each in peer.trace().to_peer if "S" in each.flags}) == 1
+
+
+def test_an_offer_is_taken_between_the_resumes_of_other_sessions(rig, stage):
+    talk = stage.open()
+    talk.exchange()
+    stage.crash()
+    connect(stage, 1)
+    stage.app = rig.start_puppet(listen=None)
+    stage.app.call("take_turn")
+    talk.resume(stage.app)
+    stage.app.finish_recovery()
+    stage.app.listen(endpoint(stage.address))
+
+    def turn():
+        stage.app.call("take_turn")
+        talk.session.drop()
+        talk.resume(stage.app)
+        return stage.app.try_accept()
+
+    assert wait_until(turn, "the connection from the outage").read(1000) == pattern(0, 1000)

@@ -215,7 +215,7 @@ class Puppet {
     for (;;) {
       bool moved = false;
       std::vector<pollfd> fds = {{STDIN_FILENO, POLLIN},
-                                 {owner_ ? owner_->event_fd() : -1, POLLIN}};
+                                 {owner_ && !takes_turns_ ? owner_->event_fd() : -1, POLLIN}};
       for (auto& [handle, stream] : streams_) {
         moved |= stream.pump();
         if (const short events = stream.wanted_events())
@@ -257,6 +257,9 @@ class Puppet {
       owner().abandon(resume_request(command).ticket);
     } else if (op == "finish_recovery") {
       owner().finish_recovery();
+    } else if (op == "take_turn") {
+      takes_turns_ = true;
+      process_events();
     } else if (op == "take_over") {
       owner().take_over();
     } else if (op == "release") {
@@ -352,6 +355,7 @@ class Puppet {
   int last_handle_ = 0;
   bool versions_ = true;
   bool fenced_ = false;
+  bool takes_turns_ = false;  // It processes its events only when it is told to.
 };
 
 }  // namespace

@@ -122,6 +122,19 @@ void visit_sessions(const Tables& tables, const SessionVisitor& visit) {
   });
 }
 
+void visit_outbound_sessions(const Tables& tables, const SessionVisitor& visit) {
+  if (!tables.has("hf_outbound")) {  // An earlier release's filter is still in use.
+    return visit_sessions(tables, [&](const filter::Entry& entry, bool owner_alive) {
+      if (entry.session.facts.agreed.outbound) visit(entry, owner_alive);
+    });
+  }
+  tables["hf_outbound"].for_each<u64, Flow>([&](u64 id, const Flow& flow) {
+    if (const auto session = tables.find(flow, id)) {
+      visit({.flow = flow, .session = *session}, tables.is_active_owner(session->owner));
+    }
+  });
+}
+
 Census take_census(const Tables& tables, const ByService& since, const SessionVisitor& visit) {
   Census census{.began_at = now()};
   visit_sessions(tables, [&](const filter::Entry& entry, bool owner_alive) {

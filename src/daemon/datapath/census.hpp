@@ -55,6 +55,8 @@ using SessionVisitor = std::function<void(const filter::Entry&, bool owner_alive
 
 // Calls `visit` for every entry of the table.
 void visit_sessions(const Tables& tables, const SessionVisitor& visit);
+// The same for the sessions with upstreams, or at least those that have not ended.
+void visit_outbound_sessions(const Tables& tables, const SessionVisitor& visit);
 
 // `since` is when each service's present recovery began, or zero.
 Census take_census(const Tables& tables, const ByService& since, const SessionVisitor& visit = {});

@@ -151,7 +151,10 @@ void copy_sessions(const Tables& from, const Tables& to, Lease& lease, Millis fr
       if (filter::is_leftover(s.phase)) continue;
       protocol::convert_rest(s);
       protocol::note_move(s, frozen_at, time);
-      if (s.facts.agreed.outbound) continue;
+      if (s.facts.agreed.outbound) {
+        to["hf_outbound"].put(s.facts.id, entry.flow);
+        continue;
+      }
       ++inbound[s.service];
       if (roll) roll->add(entry);
     }

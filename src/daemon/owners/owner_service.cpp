@@ -172,12 +172,12 @@ void OwnerService::recovered() {
   const auto service = setup->services.find(setup->index_of(owner.service));
   if (service == setup->services.end() || service->second.upstreams.empty()) return;
   std::vector<control::Ref> offers;
-  visit_sessions(*setup->tables, [&](const filter::Entry& entry, bool owner_alive) {
+  visit_outbound_sessions(*setup->tables, [&](const filter::Entry& entry, bool owner_alive) {
     const protocol::Session& s = entry.session;
     // One that its dialler never claimed has no store.
     const bool may_be_its = s.store_id == owner.store_id || s.store_id == 0;
-    if (s.facts.agreed.outbound && s.service == service->first && may_be_its &&
-        s.owner != owner.cookie && is_orphan(s, owner_alive) && !owners_.is_out_of_reach(s)) {
+    if (s.service == service->first && may_be_its && s.owner != owner.cookie &&
+        is_orphan(s, owner_alive) && !owners_.is_out_of_reach(s)) {
       offers.push_back({entry.flow, 0, s.facts.id});
     }
   });

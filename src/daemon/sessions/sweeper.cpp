@@ -108,23 +108,48 @@ void Sweeper::run(const std::stop_token& stop) {
 
 void Sweeper::round() {
   follow_tables();
-  const Millis timer_lag = reader_.pacing().timer_lag;
-  for (const filter::Notice& notice : reader_.take_notices()) on_notice(notice, timer_lag);
-  history_.record(std::exchange(resets_, {}));
+  take_notices();
   missed_.answer();
   ticker_.run_due();
   reader_.set_ticks_waiting(ticker_.waits_for_credit());
+  count_takers();
+  // A table that is being refilled would seem to have lost its sessions.
+  const bool sweeps = sweep_is_due() && setup_->tables->settings().refilling == 0;
+  sweeps ? sweep() : offer_connections();
+  if (setup_ == datapath_.setup()) strays_.review(*setup_, datapath_.records(), sockets_);
+}
+
+void Sweeper::take_notices() {
+  const Millis timer_lag = reader_.pacing().timer_lag;
+  for (const filter::Notice& notice : reader_.take_notices()) on_notice(notice, timer_lag);
+  history_.record(std::exchange(resets_, {}));
+}
+
+void Sweeper::count_takers() {
   const bool has_new_taker = nudges_.offer_.exchange(false);
   const bool deals_anew = has_new_taker || now() >= first_end_of(musters_);
   if (deals_anew || nudges_.sweep_) count_workers();
   if (deals_anew) orphans_.retry_waiting();
   if (has_new_taker) has_new_taker_ = nudges_.sweep_;
-  // A table that is being refilled would seem to have lost its sessions.
-  if (sweep_is_due() && setup_->tables->settings().refilling == 0) sweep();
-  unsettled_ |= orphans_.offer(musters_);  // A worker that is full declines, and says nothing.
   if (deals_anew) kept_syns_.find(complete_among(musters_));
+}
+
+void Sweeper::offer_connections() {
+  unsettled_ |= orphans_.offer(musters_);  // A worker that is full declines, and says nothing.
   kept_syns_.deliver_some();
-  if (setup_ == datapath_.setup()) strays_.review(*setup_, datapath_.records(), sockets_);
+}
+
+// After a crash every session is due, and the terminals of orphans wait for nothing else.
+void Sweeper::tick_between_offers(std::span<Call> due) {
+  constexpr std::size_t kAtOnce = 2048;
+  do {
+    const std::span<Call> part = due.first(std::min(due.size(), kAtOnce));
+    due = due.subspan(part.size());
+    ticker_.tick(part);
+    take_notices();
+    count_takers();
+    offer_connections();
+  } while (!due.empty());
 }
 
 void Sweeper::count_workers() {
@@ -229,6 +254,7 @@ void Sweeper::sweep() {
   const Millis time = now();
   const Millis cpu_time = thread_cpu_time();
   std::vector<Call> due;
+  std::vector<Call> due_orphans;
   std::vector<std::pair<u8, u64>> spent;  // The tombstones that this sweep removes.
   Pacer::Survey survey;
   lapsed_.begin(setup_, time);
@@ -238,7 +264,9 @@ void Sweeper::sweep() {
   auto prospects_lock = datapath_.lock_prospects();
   const Census census = take_census(*setup_->tables, since, [&](const auto& entry, bool alive) {
     const protocol::Session& s = entry.session;
-    if (protocol::tick_due(s, alive, time)) due.push_back({.flow = entry.flow, .id = s.facts.id});
+    if (protocol::tick_due(s, alive, time)) {
+      (is_orphan(s, alive) ? due_orphans : due).push_back({.flow = entry.flow, .id = s.facts.id});
+    }
     expiring_.add(entry, time);
     if (protocol::has_timer(s) && !ticker_.follows(s.facts.id))
       ticker_.follow(entry.flow, s.facts.id);
@@ -278,7 +306,10 @@ void Sweeper::sweep() {
   prospects_lock.unlock();
   reader_.pass_on(std::move(survey));
   expiring_.prolong(owners_.hold_rule(), datapath_);
-  ticker_.tick(due);
+  ticker_.tick(due_orphans);  // Only a session that is held can be offered.
+  count_takers();
+  offer_connections();
+  tick_between_offers(due);
   std::vector<Call> unwanted =
       ended_outages_.take_resets(census, listened, drained_services(*setup_));
   datapath_.call_widely(protocol::Op::reset, unwanted);

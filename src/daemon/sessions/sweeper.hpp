@@ -36,6 +36,10 @@ class Sweeper {
  private:
   void run(const std::stop_token& stop);
   void round();
+  void take_notices();
+  void count_takers();
+  void offer_connections();
+  void tick_between_offers(std::span<protocol::Call> due);
   void wait();
   void follow_tables();
   void on_notice(const filter::Notice& notice, Millis timer_lag);
