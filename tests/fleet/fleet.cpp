@@ -23,7 +23,6 @@ constexpr auto kClasses = std::to_array<TrafficClass>({
 });
 constexpr double kFullSize = 60'000;
 constexpr double kPacketsPerMs = 55;
-constexpr double kQueue = 2000;
 constexpr double kLossChance = 0.001;
 
 // In seconds. Of `total` times, those that are missing never ended.
@@ -41,9 +40,9 @@ double quantile(std::vector<int> times, double share, std::size_t total = 0) {
 
 Figures simulate(const Plan& plan) { return Fleet(plan).run(); }
 
-Fleet::Fleet(const Plan& plan) : plan_(plan), dice_(plan.seed) {
+Fleet::Fleet(const Plan& plan) : plan_(plan), one_way_(plan.round_trip_ms / 2), dice_(plan.seed) {
   const double share = plan.hosts * plan.sessions_each / kFullSize * plan.width;
-  inbound_ = outbound_ = {kPacketsPerMs * share, kQueue * share};
+  inbound_ = outbound_ = {kPacketsPerMs * share, kPacketsPerMs * share * plan.queue_ms};
   for (int index = 0; index < plan.hosts; ++index) add_host(index);
   for (Id id = 0; id < sessions_.size(); ++id) {
     plan_request(id);
@@ -100,10 +99,11 @@ void Fleet::carry_packets() {
     const auto& [event, outbound] = leaving_[i];
     const double offset = static_cast<double>(i) / static_cast<double>(leaving_.size());
     const std::optional<double> wait = (outbound ? outbound_ : inbound_).admit(now_ + offset);
+    if (!wait) ++dropped_;
     if (!wait || unit() < kLossChance) {
       note_loss(event);
     } else if (event.kind != Kind::filler) {
-      after(std::round(offset + *wait + kOneWay), event);
+      after(std::round(offset + *wait + one_way_), event);
     }
   }
   leaving_.clear();
@@ -154,10 +154,14 @@ Figures Fleet::figures() const {
     waiting += host.waiting;
     last_s = std::max(last_s, quantile(host.resumes, 0.99, host.waiting));
   }
-  return {.floor_s = (static_cast<double>(waiting) / outbound_.packets_per_ms + 2 * kOneWay) / 1000,
+  return {.floor_s = (static_cast<double>(waiting) / outbound_.packets_per_ms + 2 * one_way_) / 1000,
           .resume_p999_s = quantile(resumes, 0.999, waiting),
           .second_reply_p99_s = quantile(second_replies_, 0.99),
           .backlog_p99_s = quantile(backlogs_, 0.99, waiting),
+          .longest_shut_s = std::ranges::any_of(sessions_, &Session::shut)
+                                ? INFINITY
+                                : longest_shut_ / 1000.0,
+          .dropped_each = static_cast<double>(dropped_) / static_cast<double>(waiting),
           .hosts_last_s = last_s,
           .others_latency_p99_s = quantile(others_latencies_, 0.99)};
 }

@@ -133,7 +133,6 @@ class Fleet {
 
  private:
   static constexpr int kCrashAt = 3000;
-  static constexpr int kOneWay = 15;
   static constexpr int kWheelSlots = 1 << 16;
 
   struct Packet {
@@ -158,6 +157,7 @@ class Fleet {
   void survey(Host& host);
   void come_back(Host& host);
   bool serve(protocol::Op op, Id id);
+  protocol::u16 weigh(const Session& s);
   void splice(Id id);
   void send_first_reply(Id id, bool paid);
   void open_window(Id id);
@@ -175,6 +175,7 @@ class Fleet {
   void at_terminal(const Event& event);
 
   Plan plan_;
+  int one_way_;
   std::mt19937_64 dice_;
   int now_ = 0;
   std::vector<std::vector<Event>> wheel_{kWheelSlots};
@@ -183,6 +184,8 @@ class Fleet {
   std::deque<Host> hosts_;
   Way inbound_;
   Way outbound_;
+  std::size_t dropped_ = 0;
+  int longest_shut_ = 0;
   std::vector<int> second_replies_;
   std::vector<int> backlogs_;
   std::vector<int> others_latencies_;

@@ -70,6 +70,17 @@ void Fleet::come_back(Host& host) {
   }
 }
 
+// By the filter's own rule, from what chance has let the session exchange before the crash.
+protocol::u16 Fleet::weigh(const Session& s) {
+  const int requests = 1 + static_cast<int>(s.rate * plan_.history_s * (0.5 + unit()) + unit());
+  protocol::Session entry{};
+  entry.in.received = static_cast<protocol::Offset>(requests * s.of->bytes);
+  entry.in.waiting_since = s.waiting_since;
+  entry.wait.opened_at = kCrashAt - static_cast<int>(1000 * plan_.history_s);
+  entry.held_at = kCrashAt;
+  return protocol::weight_of(entry, now_);
+}
+
 void Fleet::splice(Id id) {
   Session& s = sessions_[id];
   Host& host = hosts_[s.host];
@@ -77,9 +88,7 @@ void Fleet::splice(Id id) {
     s.phase = Phase::live;
     return;
   }
-  const int waited = std::min((now_ - s.waiting_since) / 4500, 4);
-  const auto weight =
-      static_cast<protocol::u16>(std::min(2 + waited + s.rate * s.of->bytes / 4000, 48.0));
+  const protocol::u16 weight = weigh(s);
   const bool is_paced = host.meter.until > now_;
   const bool has_reply = s.of->type != Type::split && s.of->type != Type::upload;
   s.phase = has_reply ? Phase::has_output : Phase::wants_request;
@@ -183,7 +192,7 @@ void Fleet::at_gateway(const Event& event) {
       if (is_held) return;
       if (std::exchange(s.sent_half, false)) {  // Nagle's rule keeps the rest until this ACK.
         out({id, Kind::filler});
-        return after(3 * kOneWay, {id, Kind::exchange_lost, event.count});
+        return after(3 * one_way_, {id, Kind::exchange_lost, event.count});
       }
       if (s.phase == Phase::limited && s.tries == 0) {
         s.tries = 1;

@@ -16,6 +16,9 @@ struct Plan {
   double spread_s = 0;              // From the first return to the last.
   double after_s = 20;              // The run goes on for this long after that.
   double width = 1;                 // Of the link, against wan.toml's for as many sessions.
+  int round_trip_ms = 30;
+  double queue_ms = 36;             // That the link can hold.
+  double history_s = 6;             // For which the sessions have been open at the crash.
   double first_hosts_slowness = 1;  // A factor for the time that its gateway needs.
 };
 
@@ -25,6 +28,8 @@ struct Figures {
   double resume_p999_s = 0;
   double second_reply_p99_s = 0;  // Of those that got one.
   double backlog_p99_s = 0;
+  double longest_shut_s = 0;  // From a host's return until its last window is open.
+  double dropped_each = 0;    // Packets that the queues dropped, for each waiting session.
   double hosts_last_s = 0;
   double others_latency_p99_s = 0;  // At the hosts that were spared, for 2 s after the return.
 

@@ -51,7 +51,7 @@ void Fleet::send_what_fits(Id id) {
 
 // As CUBIC does, once for the losses of one flight.
 void Fleet::cut_window(Session& s) const {
-  if (now_ - s.cut_at < 4 * kOneWay) return;
+  if (now_ - s.cut_at < 4 * one_way_) return;
   s.cut_at = now_;
   s.window = s.threshold = std::max(s.window * 0.7F, 2.0F);
 }
@@ -70,7 +70,7 @@ void Fleet::note_loss(const Event& event) {
   } else if (event.kind == Kind::bulk_data) {
     after(is_short ? kRto : 60, {event.session, Kind::bulk_lost});
   } else if (event.kind == Kind::bulk_ack) {
-    after(2 * kOneWay, event);  // The next one covers it.
+    after(2 * one_way_, event);  // The next one covers it.
   }
 }
 
@@ -96,7 +96,7 @@ void Fleet::move_bulk(const Event& event) {
   if (s.phase == Phase::held) return;
   if (event.kind == Kind::bulk_data) {
     const bool shares_an_ack = unit() < (is_upload ? 0.7 : 0.2);
-    if (shares_an_ack) return after(kOneWay + 3, {id, Kind::bulk_ack});
+    if (shares_an_ack) return after(one_way_ + 3, {id, Kind::bulk_ack});
     return is_upload ? out({id, Kind::bulk_ack}) : in({id, Kind::bulk_ack});
   }
   if (s.in_flight == 0) return;
@@ -141,6 +141,7 @@ void Fleet::at_terminal(const Event& event) {
     case Kind::ack_due:
       return in({id, Kind::first_ack});
     case Kind::opening:
+      if (s.shut) longest_shut_ = std::max(longest_shut_, now_ - hosts_[s.host].back_at);
       s.shut = s.waiting = false;
       s.window = std::min(s.window, 4.0F);
       return send_what_fits(id);
