@@ -1,5 +1,9 @@
 // The control law for a recovery's rate. It knows nothing of the link, and steers by how much
 // longer than usual the peers take to answer probes. The daemon runs it, and sets the meter.
+//
+// Hosts that share a link know nothing of each other, but they see the same queue. The one that
+// aims for a longer queue takes rate from the others. So each aims for a queue in proportion to the
+// time that its waiting sessions still need, and all hosts come to finish together.
 #pragma once
 
 #include "protocol/words.hpp"
@@ -35,7 +39,7 @@ class Pace {
   [[nodiscard]] double longest_target() const { return max(round_trip_, kShortestSpanMs) / 2; }
 
   // One with no queue, zero at the queue that it aims for, and minus one at twice that.
-  [[nodiscard]] double room() const { return max(1 - queue() / target_, -1.0); }
+  [[nodiscard]] double room() const { return max(1 - queue() / aim(), -1.0); }
 
   // Probes are going unanswered.
   [[nodiscard]] bool is_in_the_dark() const { return silence_ != 0 || is_missing(); }
@@ -99,6 +103,21 @@ class Pace {
   // overrules the probes, which also measure the way back, where the peers' retries queue.
   void set_proven_rate(double rate) { proven_ = rate; }
 
+  // How many sessions wait for nothing but their reopening, or zero for the usual target.
+  void set_unopened(u64 sessions) { unopened_ = static_cast<double>(sessions); }
+
+  // Whether the rate is being saved up for busy sessions. Their load shows late and lasts long, so
+  // on a link that has had a queue they get a slow start. The earlier rate then comes back.
+  void set_saving(bool is_saving) {
+    if (is_saving && rate_before_saving_ == 0) {
+      rate_before_saving_ = rate_;
+      if (has_met_queue_) rate_ = least();
+    } else if (!is_saving) {
+      raise(rate_, rate_before_saving_);
+      rate_before_saving_ = 0;
+    }
+  }
+
   // `wanted` is whether sessions have been waiting for the meter in those milliseconds.
   void pass_time(Millis elapsed, bool wanted) {
     if (silence_ != 0) return;
@@ -144,6 +163,10 @@ class Pace {
   static constexpr double kTargetGain = 0.01;
   static constexpr double kLeastRoom = 0.25;
   static constexpr double kSteadyRounds = 6;
+  // It aims at the target itself if the rate has this many packets a second for each session.
+  static constexpr double kRateEachUnopened = 8;
+  static constexpr double kLeastShare = 0.2;
+  static constexpr double kMostShare = 1.25;  // A longer queue overflows more often.
 
   // How long a change of the rate takes to show: a round trip, or half of the samples.
   [[nodiscard]] double round() const {
@@ -151,6 +174,11 @@ class Pace {
   }
   [[nodiscard]] double span() const { return max(round(), kShortestSpanMs); }
   [[nodiscard]] double queue() const { return delay() - detour_; }
+  [[nodiscard]] double aim() const {
+    if (unopened_ == 0) return target_;
+    const double share = min(max(kRateEachUnopened * unopened_ / rate_, kLeastShare), kMostShare);
+    return max(share * target_, kLeastDelayMs);
+  }
 
   // Of the last 12 probes. Only some losses are confirmed, so those count among the last 24.
   [[nodiscard]] int misses() const { return __builtin_popcount(missed_ & 0xfff); }
@@ -204,6 +232,8 @@ class Pace {
   double rate_ = kLeastFirstRate;
   double first_ = kLeastFirstRate;
   double proven_ = 0;
+  double unopened_ = 0;
+  double rate_before_saving_ = 0;
   double round_trip_;                 // The peers' median.
   double target_ = longest_target();  // For the queue.
   double detour_ = 0;                 // The part of the delay that no lower rate would remove.

@@ -109,9 +109,9 @@ HOLDFAST_INLINE constexpr Offset first_request_bytes(const Session& s) {
   return max(kFirstWindowBytes, Offset{4} * s.facts.agreed.peer_mss);
 }
 
-// The order in which the daemon serves the sessions that wait.
+// The lines in which sessions wait for the daemon.
 enum class Rank : u8 {
-  request,  // These need one more round trip than the others.
+  request,  // Its window lets a backlog out, so it follows the replies.
   reply,
   repeat,  // Any output after the first. A dead peer's thus holds up no first reply.
   reopening,
@@ -131,21 +131,23 @@ HOLDFAST_INLINE bool has_queued_anew(const Session& s, Queue was) {
   return s.queue != was && (was == Queue::none || rank_of(s) != Rank::reopening);
 }
 
-// The packets that a reopening is taken to set off: a few replies, and more for a session that is
-// busy or has waited for long. The lightest sessions go first, since nothing restrains one whose
-// window is open.
+// The packets that a reopening is taken to set off: a few replies, more after a long wait, and
+// whatever the session would have exchanged at its usual rate since it was held.
 HOLDFAST_INLINE constexpr u16 weight_of(const Session& s, Millis now) {
   constexpr u64 kLightest = 2;
-  constexpr u64 kHeaviest = 48;
+  constexpr u64 kHeaviest = 2000;
   constexpr u64 kMsForOneMore = 4500;
   constexpr u64 kMostForWaiting = 4;
+  constexpr u64 kPacketBytes = 1448;
+  constexpr Millis kShortestPastMs = 5000;  // A session's first bytes say little of its rate.
   const u64 bytes = static_cast<u64>(s.in.received + s.out.sent);
   // The offsets count from the opening, and Session::born_at only from the last table loss.
-  const u64 age = static_cast<u64>(max<Millis>(now - s.wait.opened_at, 1));
+  const u64 past = static_cast<u64>(max(s.held_at - s.wait.opened_at, kShortestPastMs));
+  const u64 away = static_cast<u64>(max<Millis>(now - s.held_at, 0));
   const u64 waited =
       s.in.received > s.in.last_ack_sent ? max<Millis>(now - s.in.waiting_since, 0) : 0;
-  const u64 backlog = min(waited / kMsForOneMore, kMostForWaiting);
-  return static_cast<u16>(min(kLightest + backlog + bytes / age, kHeaviest));
+  const u64 replies = kLightest + min(waited / kMsForOneMore, kMostForWaiting);
+  return static_cast<u16>(min(replies + bytes / kPacketBytes * away / past, kHeaviest));
 }
 
 }  // namespace holdfast::protocol

@@ -35,6 +35,8 @@ struct Path {
   u32 slow_in_five = 0;
   // The way back has a queue too, which the peers' retries fill by so much in each millisecond.
   double inbound_growth = 0;
+  // The gateway is slow: it splices a tenth of the sessions at once, and the rest so much later.
+  Millis second_splice = 0;
   // Each reopening sets off a backlog that takes the way back for so long. Its queue holds 100 ms.
   Millis backlog_ms = 0;
   bool refuses_probes = false;  // From the return on, as when output is always in flight.
@@ -81,11 +83,8 @@ class Recovery {
 
   Outcome run() {
     for (; now_ < 20'000; ++now_) {
-      if (now_ == kReturn) {
-        for (u32 id = 0; id < path_.sessions; ++id) {
-          pacer_.add({.id = id}, Rank::reply, kWeight, now_);
-        }
-      }
+      if (now_ == kReturn) splice(0, path_.sessions / 10);
+      if (now_ == kReturn + path_.second_splice) splice(path_.sessions / 10, path_.sessions);
       while (!events_.empty() && events_.begin()->first <= now_) {
         events_.extract(events_.begin()).mapped()();
       }
@@ -97,6 +96,10 @@ class Recovery {
   }
 
  private:
+  void splice(u32 first, u32 end) {
+    for (u32 id = first; id < end; ++id) pacer_.add({.id = id}, Rank::reply, kWeight, now_);
+  }
+
   [[nodiscard]] bool is_dead(protocol::u64 id) const {
     return (id >= kSessions || id % 3 < path_.dead_in_three) && now_ > kReturn - 500;
   }
@@ -245,6 +248,14 @@ TEST(Pacer, AQueueOnTheWayBackDoesNotHoldUpFirstReplies) {
   EXPECT_LT(Recovery(path).run().resumed_after, goal(path));
 }
 
+TEST(Pacer, NorThoseThatASlowGatewayMakesAfterTheFirstReopening) {
+  const Path path{.inbound_growth = 0.05, .second_splice = 600};
+  const Outcome outcome = Recovery(path).run();
+  EXPECT_GT(outcome.early_reopenings, 0);
+  // The ACKs overrule the probes once replies have waited for a round trip and a measurement.
+  EXPECT_LT(outcome.resumed_after, path.second_splice + 250 + goal(path));
+}
+
 // Peers that lose their backlog together retry together, and impatient ones then give up.
 TEST(Pacer, ReopeningsDoNotOverrunTheWayBackAtTheRateOfFirstReplies) {
   for (const Millis backlog_ms : {4, 8, 13}) {
@@ -349,18 +360,27 @@ class Host {
     for (u32 id = 0; id < waiting; ++id) pacer_.add({.id = id}, Rank::reply, kWeight, now_);
   }
 
+  void add_busy(u32 first, u32 end) {
+    for (u32 id = first; id < end; ++id) pacer_.add({.id = id}, Rank::reopening, 2000, now_);
+  }
+
+  void set_queue(Millis queue) { queue_ = queue; }
+  void set_ticks_waiting(bool are_waiting) { pacer_.set_ticks_waiting(are_waiting); }
+  [[nodiscard]] u32 reopened() const { return reopened_; }
   void settle() { pacer_.take({}, now_); }
   [[nodiscard]] bool is_wide() const { return protocol::is_wide(meter_, now_); }
 
  private:
   Millis now_ = kCrash;
   Millis queue_ = 0;
+  u32 reopened_ = 0;
   protocol::u64 packets_ = 0;
   protocol::Meter meter_{};
   std::multimap<Millis, std::function<void()>> answers_;
   Pacer pacer_{[this](Op op, std::span<Call> calls) {
     for (Call& call : calls) {
       call.status = protocol::Status::ok;
+      if (op == Op::reopen) ++reopened_;
       if (op != Op::probe) continue;
       answers_.emplace(now_ + 30 + queue_,
                        [this, id = call.id, at = now_] { pacer_.answered(id, now_ - at); });
@@ -405,6 +425,44 @@ TEST(Pacer, ALinkWithAQueueIsNotWide) {
     host.serve(5000, 150);
     EXPECT_EQ(host.is_wide(), queue == 0);
   }
+}
+
+TEST(Pacer, BusySessionsSaveForTheirBacklogsUnlessTheLinkIsWide) {
+  for (const u32 usual : {2000, 5000}) {
+    Host host;
+    host.serve(usual, 3000);
+    host.crash(100);
+    host.add_busy(0, 100);
+    host.serve(0, 800);
+    EXPECT_EQ(host.reopened() > 50, usual == 5000) << host.reopened();
+    host.serve(0, 3000);
+    EXPECT_EQ(host.reopened(), 100);
+  }
+}
+
+TEST(Pacer, ALastingQueueEndsTheWideLinksPrivilege) {
+  Host host;
+  host.serve(5000, 3000);
+  host.crash(3100);
+  host.come_back(3100, 0);
+  host.serve(0, 100);
+  ASSERT_TRUE(host.is_wide());
+  host.set_queue(40);
+  host.serve(0, 600);
+  host.set_queue(0);
+  host.serve(0, 300);
+  EXPECT_FALSE(host.is_wide());
+}
+
+TEST(Pacer, TicksGoBeforeSavingsButKeepNoWindowShutForLong) {
+  Host host;
+  host.crash(100);
+  host.add_busy(0, 100);
+  host.set_ticks_waiting(true);
+  host.serve(0, 7000);
+  EXPECT_EQ(host.reopened(), 0);
+  host.serve(0, 5000);
+  EXPECT_EQ(host.reopened(), 100);
 }
 
 TEST(Pacer, TheMeterStaysOnWhileTicksWaitForIt) {

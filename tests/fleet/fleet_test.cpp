@@ -9,15 +9,18 @@ namespace holdfast::fleet {
 namespace {
 
 constexpr double kRequiredResumeS = 1.09;
+constexpr double kFleetsResumeS = 1.2;
 constexpr double kRequiredSecondReplyS = 5;
+// Busy sessions give way for 8 s after an outage of 20 s.
+constexpr double kLongestShutS = 11;
 
 Figures report(const Plan& plan) {
   const Figures seen = simulate(plan);
   fmt::print(
       "floor {:.2f}, resume {:.2f}, last host {:.2f}, second reply {:.2f}, backlog {:.2f}, "
-      "others {:.2f}\n",
+      "last window {:.2f}, others {:.2f}\n",
       seen.floor_s, seen.resume_p999_s, seen.hosts_last_s, seen.second_reply_p99_s,
-      seen.backlog_p99_s, seen.others_latency_p99_s);
+      seen.backlog_p99_s, seen.longest_shut_s, seen.others_latency_p99_s);
   return seen;
 }
 
@@ -32,19 +35,51 @@ TEST(FleetModel, TheSeedFixesTheRun) {
 class OneLink : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, OneLink, testing::Values(1, 2, 3));
 
-TEST_P(OneLink, ALoneHostGivesSecondRepliesInTime) {
+void expect_in_time(Plan plan, double second_reply_s = kRequiredSecondReplyS) {
+  plan.after_s = kLongestShutS + 1;
+  const Figures seen = report(plan);
+  EXPECT_LT(seen.resume_p999_s, kFleetsResumeS);
+  EXPECT_LT(seen.second_reply_p99_s, second_reply_s);
+  EXPECT_LT(seen.longest_shut_s, kLongestShutS);
+  EXPECT_TRUE(std::isfinite(seen.backlog_p99_s));
+}
+
+TEST_P(OneLink, ALoneHostGivesFirstAndSecondRepliesInTime) {
   const Figures seen = report({.seed = GetParam(), .hosts = 1, .sessions_each = 30'000});
   EXPECT_GT(seen.resume_p999_s, seen.floor_s);
+  EXPECT_LT(seen.resume_p999_s, kRequiredResumeS);
+  EXPECT_LT(seen.second_reply_p99_s, 3.7);
+  EXPECT_LT(seen.longest_shut_s, 8.5);
+  EXPECT_TRUE(std::isfinite(seen.backlog_p99_s));
+}
+
+TEST_P(OneLink, AfterAShortOutageNoWindowStaysShutForLong) {
+  const Figures seen = report(
+      {.seed = GetParam(), .hosts = 1, .sessions_each = 30'000, .outage_s = 4, .after_s = 4});
+  EXPECT_LT(seen.longest_shut_s, 2.5);
+}
+
+TEST_P(OneLink, HostsThatReturnTogetherStarveNobody) {
+  expect_in_time({.seed = GetParam(), .hosts = 8});
+  expect_in_time({.seed = GetParam(), .hosts = 40, .sessions_each = 1500});
+}
+
+TEST_P(OneLink, NorDoTheFirstOfEightStarveTheLast) {
+  const Figures seen = report({.seed = GetParam(), .hosts = 8, .spread_s = 1, .after_s = 12});
+  EXPECT_LT(seen.resume_p999_s, kRequiredResumeS);
   EXPECT_LT(seen.second_reply_p99_s, kRequiredSecondReplyS);
   EXPECT_TRUE(std::isfinite(seen.backlog_p99_s));
 }
 
-// A known miss, which must go on showing until the pacer is mended. Then turn the comparison round.
-TEST_P(OneLink, EightHostsResumeInTimeButStillStarveSecondReplies) {
-  const Figures seen = report({.seed = GetParam(), .hosts = 8, .spread_s = 1});
-  EXPECT_LT(seen.resume_p999_s, kRequiredResumeS);
-  EXPECT_TRUE(std::isfinite(seen.backlog_p99_s));
-  EXPECT_GT(seen.second_reply_p99_s, kRequiredSecondReplyS) << "this expected failure has passed";
+TEST_P(OneLink, NorDoHostsThatReturnOverFiveSeconds) {
+  expect_in_time({.seed = GetParam(), .hosts = 8, .spread_s = 5}, 4);
+  expect_in_time({.seed = GetParam(), .hosts = 40, .sessions_each = 1500, .spread_s = 5}, 4);
+}
+
+TEST_P(OneLink, NorDoHostsBehindAShortQueueOrOnALongPath) {
+  // So short a queue leaves little room between the hosts' targets, and may miss the 5 s.
+  expect_in_time({.seed = GetParam(), .spread_s = 1, .round_trip_ms = 20, .queue_ms = 5}, 6.5);
+  expect_in_time({.seed = GetParam(), .spread_s = 1, .round_trip_ms = 80, .queue_ms = 100});
 }
 
 TEST_P(OneLink, OneHostOfEightRecoversBesideTheOthers) {

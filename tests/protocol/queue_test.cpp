@@ -295,6 +295,21 @@ TEST(Queue, AReopeningWeighsMoreAfterALongWait) {
   EXPECT_EQ(weight_of(t.session(), t.now() + 50'000), 6);
 }
 
+TEST(Queue, ABusySessionsReopeningWeighsItsWholeBacklog) {
+  const Trace t = resumed(Credit::spent);
+  Session s = t.session();
+  s.held_at = t.now();
+  s.in.last_ack_sent = s.in.received;
+  s.wait.opened_at = s.held_at - 100'000;
+  s.out.sent = 100 * 50 * 1448;  // Fifty packets a second.
+  EXPECT_EQ(weight_of(s, t.now() + 4000), 2 + 200);
+  EXPECT_EQ(weight_of(s, t.now() + 400'000), 2000);
+  // What a new session has exchanged in its first moments is no rate yet.
+  s.wait.opened_at = s.held_at - 1;
+  s.out.sent = 5 * 1448;
+  EXPECT_EQ(weight_of(s, t.now() + 4000), 2 + 4);
+}
+
 TEST(Queue, OneSegmentReopensTheWindowOfAPeerThatRetries) {
   EXPECT_EQ(replied_after_retries().call(Op::reopen), "peer: seq 25 ack 7 win 60000");
 }

@@ -25,7 +25,7 @@ constexpr Millis kBacklogWaitMs = 400;
 // Until most of the waiting sessions have joined the queue, spare credit does not show that the
 // first replies are through. Some may never join it.
 constexpr Millis kHeadStartMs = 500;
-// For so long the repeats are mostly of first replies that were lost, and go before any reopening.
+// For so long the repeats are mostly of first replies that were lost, and go before any window opens.
 constexpr Millis kRepeatsFirstMs = 1000;
 // A spliced socket has timed only the filter's handshake, so it repeats its output after 200 ms
 // on any path. Less a delayed ACK and a margin, that covers this much of the real round trip.
@@ -33,6 +33,8 @@ constexpr Millis kCoveredMs = 140;
 // A link is wide if the host's usual traffic has as many packets in this time as there are first
 // replies. Half of the sessions are taken to wait, or a short outage would make any link seem wide.
 constexpr double kWideSeconds = 0.8;
+// Nor is it wide once its queue has been over the target for this long. A stall is shorter.
+constexpr Millis kLongestWideQueueMs = 300;
 // A little more than the time between two runs.
 constexpr Millis kLeadMs = 2;
 // Only a wide link gives credit for so many at once. One thread could not keep it busy.
@@ -88,6 +90,7 @@ bool Pacer::take(const Survey& survey, Millis time) {
   recovering_.clear();
   // Their notices were lost, or went to an earlier daemon.
   for (const auto& [session, rank, weight] : survey.queued) add(session, rank, weight, time);
+  if (!was_on) on_at_ = time;
   return is_on_ && !was_on;
 }
 
@@ -108,6 +111,7 @@ void Pacer::recover(protocol::u8 service) {
     if (panel != panels_.end() && panel->second.round_trip() != 0) flight_.emplace();
     has_reopened_ = false;
     waiting_ = joined_ = 0;
+    queued_for_ = 0;
   }
   recovering_.insert(service);
   waiting_ += surveyed_[service].waiting;
@@ -118,7 +122,7 @@ void Pacer::add(const SessionRef& session, Rank rank, protocol::u16 weight, Mill
   if (recovering_.empty()) began_at_ = time;
   if (!recovering_.contains(session.service)) recover(session.service);
   if (weight != 0) {
-    reopenings_[weight].push_back(session);
+    reopenings_.add(session, weight);
     expect(++joined_);
   }
   if (rank == Rank::request) requests_.push_back(session);
@@ -157,9 +161,19 @@ Millis Pacer::heard_up_to() const {
   return time;
 }
 
+// Other hosts' backlogs take a time that grows with the outage. Busy sessions give way for two
+// fifths of its length, and so leave most of the time for which the filter lets them wait.
+bool Pacer::is_saving(Millis time) const {
+  const Millis longest = std::min(began_at_ - on_at_, protocol::kLongestPacingMs) * 2 / 5;
+  return is_on_ && !is_wide_ && !is_pressed() && reopenings_.is_busy_next() &&
+         time - began_at_ < longest;
+}
+
 bool Pacer::may_reopen(Millis time) const {
   const bool have_joined = joined_ >= waiting_ - waiting_ / 8 || time - began_at_ >= kHeadStartMs;
   const bool has_room = !is_on_ || !flight_ || flight_->room() > 0;
+  // Some of those ticks repeat a reopening that was lost.
+  if (are_ticks_waiting_ && is_saving(time)) return false;
   return have_joined && has_room && !stragglers_.are_many() && !reopenings_.empty();
 }
 
@@ -177,19 +191,30 @@ i64 Pacer::credit(const Meter& meter, Millis time) const {
   return credit_ns(meter, time) + (is_pressed() ? kLeadMs * protocol::kNsPerMs : 0);
 }
 
+void Pacer::steer(const Meter& meter, Millis time) {
+  const Millis elapsed = time - std::exchange(ran_at_, time);
+  if (!has_queue()) stragglers_ = {meter, time};
+  stragglers_.read(meter, pace_.usual_round_trip(), time);
+  pace_.set_all_reachable(has_reopened_ && stragglers_.are_few());
+  ack_clock_.read(meter.acknowledged, is_pressed(), time);
+  // A slow gateway still has first replies after its first reopening.
+  const bool is_replying = !has_reopened_ || is_pressed();
+  pace_.set_proven_rate(is_replying ? ack_clock_.rate(pace_.usual_round_trip()) : 0);
+  if (is_recovering() && pace_.room() < 0) queued_for_ += elapsed;
+  if (is_recovering() && queued_for_ > kLongestWideQueueMs) is_wide_ = false;
+  pace_.set_unopened(is_replying || is_wide_ ? 0 : reopenings_.size());
+  pace_.set_saving(has_reopened_ && is_saving(time));
+  pace_.pass_time(elapsed, is_held_back_);
+  if (flight_) flight_->read(pace_, heard_up_to(), time);
+}
+
 void Pacer::run(Meter& meter, Millis time) {
   const Millis lag = is_on_ ? std::min(pace_.round_trip() - kCoveredMs, protocol::kMeterLifeMs) : 0;
   for (; !unconfirmed_.empty() && time >= unconfirmed_.front().second + lag;
        unconfirmed_.pop_front()) {
     repeats_.push_back(unconfirmed_.front().first);
   }
-  if (!has_queue()) stragglers_ = {meter, time};
-  stragglers_.read(meter, pace_.usual_round_trip(), time);
-  pace_.set_all_reachable(has_reopened_ && stragglers_.are_few());
-  ack_clock_.read(meter.acknowledged, is_pressed(), time);
-  pace_.set_proven_rate(has_reopened_ ? 0 : ack_clock_.rate(pace_.usual_round_trip()));
-  pace_.pass_time(time - std::exchange(ran_at_, time), is_held_back_);
-  if (flight_) flight_->read(pace_, heard_up_to(), time);
+  steer(meter, time);
   meter.packet_ns = static_cast<i64>(1e9 / pace_.rate());
   meter.until = is_on_ ? time + protocol::kMeterLifeMs : 0;
   meter.wide = is_wide_ && pace_.room() >= 0 ? 1 : 0;
@@ -202,38 +227,68 @@ void Pacer::run(Meter& meter, Millis time) {
 }
 
 void Pacer::give_turns(Meter& meter, Millis time) {
-  if (!requests_.empty()) return serve(requests_, Op::release, 1, meter, time);
-  if (!replies_.empty()) return serve(replies_, Op::release, 1, meter, time);
+  if (!replies_.empty()) return release(replies_, meter, time);
+  const bool repeats_go_first = !repeats_.empty() && time - began_at_ < kRepeatsFirstMs;
+  if (!requests_.empty() && !repeats_go_first) return release(requests_, meter, time);
   // A server that pushes refills the line of repeats for ever, so reopenings get every other batch.
-  const bool yields = has_repeated_ && may_reopen(time) && time - began_at_ >= kRepeatsFirstMs;
+  const bool yields = has_repeated_ && may_reopen(time) && !repeats_go_first;
   if (credit(meter, time) > 0) has_repeated_ = !yields;
-  if (!repeats_.empty() && !yields) return serve(repeats_, Op::release, 1, meter, time);
-  if (!may_reopen(time)) return;
-  has_reopened_ = true;
-  auto& [weight, line] = *reopenings_.begin();
-  serve(line, Op::reopen, weight, meter, time);
-  if (line.empty()) reopenings_.erase(reopenings_.begin());
+  if (!repeats_.empty() && !yields) return release(repeats_, meter, time);
+  if (may_reopen(time)) reopen(meter, time);
+}
+
+void Pacer::excuse(const SessionRef& session) {
+  const auto panel = panels_.find(session.service);
+  if (panel != panels_.end()) panel->second.excuse(session.id);
 }
 
 // One batch. Many sessions turn out to have sent meanwhile, and those cost nothing. The filter
 // charges the meter for the segments that it makes, and this for the output that a turn sets off.
-void Pacer::serve(Line& line, Op op, i64 packets_set_off, Meter& meter, Millis time) {
-  i64 left = is_on_ ? credit(meter, time) : INT64_MAX;
-  const bool flies = is_on_ && flight_ && op == Op::reopen;
-  if (flies) left = std::min(left, static_cast<i64>(std::ceil(flight_->room())) * meter.packet_ns);
-  const bool opens = op == Op::reopen || &line == &requests_;
+void Pacer::release(Line& line, Meter& meter, Millis time) {
+  const bool opens = &line == &requests_;
   std::vector<protocol::Call> calls;
-  for (; left > 0 && !line.empty() && calls.size() < kLargestBatch; line.pop_front()) {
+  for (i64 left = is_on_ ? credit(meter, time) : INT64_MAX;
+       left > 0 && !line.empty() && calls.size() < kLargestBatch; line.pop_front()) {
     calls.push_back({.flow = line.front().flow, .id = line.front().id});
-    left -= (packets_set_off + (opens ? 1 : 0)) * meter.packet_ns;
-    const auto panel = panels_.find(line.front().service);
-    if (opens && panel != panels_.end()) panel->second.excuse(line.front().id);
+    left -= (opens ? 2 : 1) * meter.packet_ns;
+    if (opens) excuse(line.front());
   }
   if (calls.empty()) return;
-  call_filter_(op, calls);
+  call_filter_(Op::release, calls);
   const i64 sent = std::ranges::count(calls, protocol::Status::ok, &protocol::Call::status);
-  if (is_on_) charge(meter, sent * packets_set_off, time);
-  if (flies) flight_->add(static_cast<double>(sent * (packets_set_off + 1)), time);
+  if (is_on_) charge(meter, sent, time);
+}
+
+// The same for reopenings.
+void Pacer::reopen(Meter& meter, Millis time) {
+  has_reopened_ = true;
+  const bool flies = is_on_ && flight_;
+  i64 left = is_on_ ? (credit(meter, time) + meter.packet_ns - 1) / meter.packet_ns : INT64_MAX;
+  if (flies) left = std::min(left, static_cast<i64>(std::ceil(flight_->room())));
+  std::vector<protocol::Call> calls;
+  std::vector<i64> prices;
+  while (left > 0 && !reopenings_.empty() && calls.size() < kLargestBatch) {
+    auto& [session, packets, unsaved] = reopenings_.next();
+    if (unsaved != 0 && is_saving(time)) {
+      const i64 saved = std::min(unsaved, left);
+      charge(meter, saved, time);
+      unsaved -= saved;
+      left -= saved;
+      continue;
+    }
+    calls.push_back({.flow = session.flow, .id = session.id});
+    prices.push_back(packets);
+    left -= packets + 1;
+    excuse(session);
+    reopenings_.pop();
+  }
+  if (calls.empty()) return;
+  call_filter_(Op::reopen, calls);
+  for (std::size_t i = 0; i < calls.size() && is_on_; ++i) {
+    if (calls[i].status != protocol::Status::ok) continue;
+    charge(meter, prices[i], time);
+    if (flies) flight_->add(static_cast<double>(prices[i] + 1), time);
+  }
 }
 
 }  // namespace holdfast::daemon

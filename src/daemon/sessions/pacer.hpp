@@ -9,6 +9,7 @@
 #include "daemon/sessions/ack_clock.hpp"
 #include "daemon/sessions/flight.hpp"
 #include "daemon/sessions/panel.hpp"
+#include "daemon/sessions/reopenings.hpp"
 #include "daemon/sessions/stragglers.hpp"
 #include "daemon/sessions/usual_traffic.hpp"
 #include "protocol/queue.hpp"
@@ -76,15 +77,18 @@ class Pacer {
   }
   [[nodiscard]] bool is_recovering() const { return has_queue() || are_ticks_waiting_; }
   [[nodiscard]] Millis heard_up_to() const;
+  [[nodiscard]] bool is_saving(Millis time) const;
   [[nodiscard]] bool may_reopen(Millis time) const;
   [[nodiscard]] bool is_wanted(Millis time) const;
   [[nodiscard]] protocol::i64 credit(const protocol::Meter& meter, Millis time) const;
   void expect(protocol::u32 waiting);
   void recover(protocol::u8 service);
+  void steer(const protocol::Meter& meter, Millis time);
   void probe(Millis time);
   void give_turns(protocol::Meter& meter, Millis time);
-  void serve(Line& line, protocol::Op op, protocol::i64 packets_set_off, protocol::Meter& meter,
-             Millis time);
+  void release(Line& line, protocol::Meter& meter, Millis time);
+  void reopen(protocol::Meter& meter, Millis time);
+  void excuse(const SessionRef& session);
 
   CallFilter call_filter_;
   // Services come back one by one, and the peers of one that stays away say nothing of the others'.
@@ -93,11 +97,11 @@ class Pacer {
   std::set<protocol::u8>
       recovering_;             // Those whose sessions have joined the queue since the survey.
   bool is_on_ = false;         // The meter.
-  bool is_wide_ = false;       // The link, as far as was known before the recovery.
+  bool is_wide_ = false;       // The link, until the recovery shows otherwise.
   bool is_held_back_ = false;  // The last run left sessions waiting, and no credit.
   bool are_ticks_waiting_ = false;
   bool has_repeated_ = false;  // Repeats had the last batch.
-  bool has_reopened_ = false;  // From then on the ACKs of first replies are too few to measure by.
+  bool has_reopened_ = false;
   protocol::Pace pace_{0, 0};
   UsualTraffic usual_traffic_;
   AckClock ack_clock_;
@@ -107,11 +111,13 @@ class Pacer {
   Line requests_;
   Line replies_;
   Line repeats_;
-  std::map<protocol::u16, Line> reopenings_;  // By weight.
+  Reopenings reopenings_;
   // Repeats whose first copy may still be on its way, each with when the socket asked to send it.
   std::deque<std::pair<SessionRef, Millis>> unconfirmed_;
   protocol::u32 waiting_ = 0;  // Among the services that are recovering.
   protocol::u32 joined_ = 0;
+  Millis queued_for_ = 0;  // How long the link's queue has been over the target in this recovery.
+  Millis on_at_ = 0;
   Millis began_at_ = 0;  // When the queue last ceased to be empty.
   Millis ran_at_ = 0;
 };
