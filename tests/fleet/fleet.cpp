@@ -154,16 +154,16 @@ Figures Fleet::figures() const {
     waiting += host.waiting;
     last_s = std::max(last_s, quantile(host.resumes, 0.99, host.waiting));
   }
-  return {.floor_s = (static_cast<double>(waiting) / outbound_.packets_per_ms + 2 * one_way_) / 1000,
-          .resume_p999_s = quantile(resumes, 0.999, waiting),
-          .second_reply_p99_s = quantile(second_replies_, 0.99),
-          .backlog_p99_s = quantile(backlogs_, 0.99, waiting),
-          .longest_shut_s = std::ranges::any_of(sessions_, &Session::shut)
-                                ? INFINITY
-                                : longest_shut_ / 1000.0,
-          .dropped_each = static_cast<double>(dropped_) / static_cast<double>(waiting),
-          .hosts_last_s = last_s,
-          .others_latency_p99_s = quantile(others_latencies_, 0.99)};
+  return {
+      .floor_s = (static_cast<double>(waiting) / outbound_.packets_per_ms + 2 * one_way_) / 1000,
+      .resume_p999_s = quantile(resumes, 0.999, waiting),
+      .second_reply_p99_s = quantile(second_replies_, 0.99),
+      .backlog_p99_s = quantile(backlogs_, 0.99, waiting),
+      .longest_shut_s =
+          std::ranges::any_of(sessions_, &Session::shut) ? INFINITY : longest_shut_ / 1000.0,
+      .dropped_each = static_cast<double>(dropped_) / static_cast<double>(waiting),
+      .hosts_last_s = last_s,
+      .others_latency_p99_s = quantile(others_latencies_, 0.99)};
 }
 
 }  // namespace holdfast::fleet

@@ -13,9 +13,9 @@ struct Plan {
   int struck = hosts;  // So many crash, from the first.
   int sessions_each = 3750;
   double outage_s = 20;
-  double spread_s = 0;              // From the first return to the last.
-  double after_s = 20;              // The run goes on for this long after that.
-  double width = 1;                 // Of the link, against wan.toml's for as many sessions.
+  double spread_s = 0;  // From the first return to the last.
+  double after_s = 20;  // The run goes on for this long after that.
+  double width = 1;     // Of the link, against wan.toml's for as many sessions.
   int round_trip_ms = 30;
   double queue_ms = 36;             // That the link can hold.
   double history_s = 6;             // For which the sessions have been open at the crash.

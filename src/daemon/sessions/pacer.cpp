@@ -25,7 +25,8 @@ constexpr Millis kBacklogWaitMs = 400;
 // Until most of the waiting sessions have joined the queue, spare credit does not show that the
 // first replies are through. Some may never join it.
 constexpr Millis kHeadStartMs = 500;
-// For so long the repeats are mostly of first replies that were lost, and go before any window opens.
+// For so long the repeats are mostly of first replies that were lost, and go before any window
+// opens.
 constexpr Millis kRepeatsFirstMs = 1000;
 // A spliced socket has timed only the filter's handshake, so it repeats its output after 200 ms
 // on any path. Less a delayed ACK and a margin, that covers this much of the real round trip.
@@ -75,9 +76,9 @@ bool Pacer::take(const Survey& survey, Millis time) {
   pace_ = {survey.total(&Survey::Service::waiting), 0};
   const bool was_on =
       std::exchange(is_on_, survey.total(&Survey::Service::backlogged) >= kLargeRecovery);
-  is_wide_ = usual_traffic_.rate() * kWideSeconds >=
-             std::max(survey.total(&Survey::Service::waiting),
-                      survey.total(&Survey::Service::held) / 2);
+  is_wide_ =
+      usual_traffic_.rate() * kWideSeconds >=
+      std::max(survey.total(&Survey::Service::waiting), survey.total(&Survey::Service::held) / 2);
   const bool is_likely_large = survey.total(&Survey::Service::waiting) >= kLikelyLarge;
   std::erase_if(panels_, [&](const auto& each) {
     const auto service = surveyed_.find(each.first);
