@@ -51,5 +51,5 @@ It was written again from the experiment that first traced the starvation, witho
 | 40 of 1,500, together | 13.0 (9.0 to 16.3) | 13.0 (11.1 to 15.2) | 1.31 | 11.1 |
 | One of 8 | 1.0 (0.8 to 1.2) | 1.0 (0.8 to 1.2) | 0.54 | 1.0 |
 
-The required 5 s is an expected failure for eight hosts: the test fails once the pacer meets it, and must then be turned round.
+Those are the figures of the pacer before [the cure](sharing-a-link.md), which the tests now hold.
 The model has no CPU, and its resumes are mostly well below those of the real hosts. A cure that steers receive windows needs the model's terminals to obey them, in `send_what_fits`.
