@@ -83,8 +83,9 @@ class WaitingInput {
   void look(std::span<const Name> sessions, std::vector<std::optional<Status>>& answers) const;
   // As look(), for a caller that waits for `hidden_since` to move. It may send the peer a probe.
   [[nodiscard]] std::optional<Status> ask(const Name& session) const;
+  void ask(std::span<const Name> sessions, std::vector<std::optional<Status>>& answers) const;
   // The inbound sessions from that IP address which have uncommitted, owed or hidden input, each
-  // as from ask(). It takes time in proportion to the number of the address's sessions.
+  // as from ask(). Its time follows the number that have been active since the last survey.
   [[nodiscard]] std::optional<std::vector<Status>> survey(const Address& peer) const;
   // What the filter cannot take now is kept, and goes ahead of this owner's next commit.
   void declare(std::span<const std::pair<Name, Debt>> debts) const;

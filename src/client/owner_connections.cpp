@@ -136,12 +136,12 @@ std::vector<Session> Owner::accept(int listener, std::size_t limit) {
         "accept on a listener that this Owner did not make: call listen(), and use no socket "
         "unit or descriptor store, since Holdfast itself answers while the application is away");
   }
-  if (impl_->shim) client::steer(*impl_->shim->link().records(), listener);
   if (impl_->shim && impl_->retries->lacks_files()) throw_if(Errc::too_few_files, "accept");
   std::vector<Session> sessions;
   // The caller takes an empty list to mean that nothing is queued.
   while (sessions.empty()) {
     std::vector<UniqueFd> sockets = accept_sockets(*impl_, listener, limit);
+    if (impl_->shim) client::steer(*impl_->shim->link().records(), listener, sockets.size());
     if (sockets.empty()) break;
     for (Resumed& each : claim_all(*impl_, std::move(sockets))) {
       if (each.session) sessions.push_back(impl_->welcome(std::move(*each.session)));

@@ -12,11 +12,11 @@
 namespace holdfast::client {
 
 // The workers agree through a word in the file of records. A survey begins the runs if it finds a
-// crowd, and they last for as long as any new connection is seen to have waited long.
+// crowd, and they last while new connections are seen to queue.
 void begin_runs_if_crowded(const control::RecordMap& records,
                            std::span<const WaitingInput::Status> survey);
 void prolong_runs_if_late(const control::RecordMap& records, const WaitingInput::Status& seen);
-// Call it before accepting. It passes the run on to the next worker, or ends the runs.
-void steer(const control::RecordMap& records, int listener);
+// Call it after accepting. It passes the run on to the next worker, or ends the runs.
+void steer(const control::RecordMap& records, int listener, std::size_t accepted);
 
 }  // namespace holdfast::client

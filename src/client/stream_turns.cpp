@@ -52,6 +52,13 @@ std::optional<WaitingInput::Status> StreamTurns::look(const WaitingInput::Name& 
   return look_at_input(&shim_, session, true);
 }
 
+std::vector<std::optional<WaitingInput::Status>> StreamTurns::look_at_all(
+    std::span<const WaitingInput::Name> all) {
+  std::vector<std::optional<WaitingInput::Status>> answers;
+  look_at_input(&shim_, all, answers, true);
+  return answers;
+}
+
 std::optional<std::vector<WaitingInput::Status>> StreamTurns::survey(const Address& peer) {
   return survey_input(&shim_, peer);
 }

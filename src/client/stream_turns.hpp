@@ -40,6 +40,8 @@ class StreamTurns final : order::Turnstile::Host {
 
   order::Time now() override { return order::Time::clock::now(); }
   std::optional<WaitingInput::Status> look(const WaitingInput::Name& session) override;
+  std::vector<std::optional<WaitingInput::Status>> look_at_all(
+      std::span<const WaitingInput::Name> all) override;
   std::optional<std::vector<WaitingInput::Status>> survey(const Address& peer) override;
   void grant(std::uint64_t id) override;
   void grant_in_doubt(std::uint64_t id) override;

@@ -160,9 +160,6 @@ std::optional<Status> answer_in(WaitingCall& entry, CallStatus result, client::S
   if (entry.waiting.id != session.id) {
     return entry.waiting.forerunner.id == session.id ? forerunner_of(entry) : Status{};
   }
-  if (asks && entry.waiting.backlog == BacklogState::unasked) {
-    shim.calls().call(Op::ask, std::span(&entry.call, 1));
-  }
   Status status = session_of(entry);
   status.table = table;
   const auto records = shim.link().records();
@@ -178,6 +175,37 @@ std::optional<Status> answer_in(WaitingCall& entry, CallStatus result, client::S
   return status;
 }
 
+// For an entry of Op::look.
+bool is_unasked(const WaitingCall& entry) {
+  return entry.call.status == CallStatus::ok && entry.waiting.id == entry.call.id &&
+         entry.waiting.backlog == BacklogState::unasked;
+}
+
+// Visits each session of that address that has input. False if the filter cannot answer now.
+bool walk_shortlist(client::Shim& shim, const Address& peer, const auto& visit) {
+  constexpr std::size_t kGrowth = 8;
+  WaitingCall next{call_for({.peer = peer})};
+  std::vector<WaitingCall> entries;
+  // Most addresses have only the session that asks, and it takes another entry to show the end.
+  for (std::size_t count = 2;;) {
+    entries.assign(count, next);
+    if (is_to_be_repeated(shim, shim.calls().call(Op::survey, std::span(entries)))) return false;
+    for (const WaitingCall& entry : entries) {
+      const bool is_shortlisted = has_flag(entry.call, protocol::kShortlisted);
+      const std::uint32_t table = is_shortlisted ? entry.call.table : 0;
+      if (std::exchange(next.call.table, table) != table && next.call.input != 0) return false;
+      const bool is_found = entry.call.status == CallStatus::ok;
+      if (!is_found && entry.call.status != CallStatus::unfinished) return true;
+      // Each part of a datagram that had to be split starts from the same place.
+      if (entry.call.input <= next.call.input) continue;
+      next.call.input = entry.call.input;
+      if (is_found) visit(entry);
+    }
+    count =
+        next.call.table != 0 ? std::min<std::size_t>(kGrowth * count, protocol::kMaxEntries) : 1;
+  }
+}
+
 }  // namespace
 
 std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name& session,
@@ -185,17 +213,33 @@ std::optional<Status> client::look_at_input(Shim* shim, const WaitingInput::Name
   if (shim == nullptr) return Status{};
   WaitingCall entry{call_for(session)};
   const CallStatus result = shim->calls().call(Op::look, std::span(&entry, 1));
-  return answer_in(entry, result, *shim, session, asks);
+  const std::optional<Status> answer = answer_in(entry, result, *shim, session, asks);
+  if (asks && is_unasked(entry)) shim->calls().call(Op::ask, std::span(&entry.call, 1));
+  return answer;
+}
+
+void client::look_at_input(Shim* shim, std::span<const WaitingInput::Name> sessions,
+                           std::vector<std::optional<Status>>& answers, bool asks) {
+  answers.assign(sessions.size(), Status{});
+  if (shim == nullptr) return;
+  std::vector<WaitingCall> entries;
+  entries.reserve(sessions.size());
+  for (const WaitingInput::Name& session : sessions) entries.push_back({call_for(session)});
+  const CallStatus result = shim->calls().call(Op::look, std::span(entries));
+  std::vector<protocol::Call> unasked;
+  for (std::size_t i = 0; i < sessions.size(); ++i) {
+    answers[i] = answer_in(entries[i], result, *shim, sessions[i], asks);
+    if (asks && is_unasked(entries[i])) unasked.push_back(entries[i].call);
+  }
+  shim->calls().call(Op::ask, std::span(unasked));
 }
 
 std::optional<std::vector<Status>> client::survey_input(Shim* shim, const Address& peer) {
-  if (shim != nullptr && may_have_strays(*shim, peer)) return {};
+  if (shim == nullptr) return std::vector<Status>();
+  if (may_have_strays(*shim, peer)) return {};
   std::vector<Status> found;
   std::vector<protocol::Call> unasked;
-  for (WaitingCall entry{call_for({.peer = peer})}; shim != nullptr;) {
-    if (is_to_be_repeated(*shim, shim->calls().call(Op::survey, std::span(&entry, 1)))) return {};
-    if (entry.call.status == CallStatus::unfinished) continue;
-    if (entry.call.status != CallStatus::ok) break;
+  const auto add = [&](const WaitingCall& entry) {
     found.push_back(session_of(entry));
     if (entry.waiting.backlog == BacklogState::unasked) {
       unasked.push_back(call_for(found.back().session));
@@ -204,9 +248,9 @@ std::optional<std::vector<Status>> client::survey_input(Shim* shim, const Addres
     const Wait& earlier = entry.waiting.forerunner.wait;
     if (earlier.owed_since > 0 || earlier.term == Term::lapsed)
       found.push_back(forerunner_of(entry));
-  }
-  if (shim == nullptr) return found;
-  if (!unasked.empty()) shim->calls().call(Op::ask, std::span(unasked));
+  };
+  if (!walk_shortlist(*shim, peer, add)) return {};
+  shim->calls().call(Op::ask, std::span(unasked));
   begin_runs_if_crowded(*shim->link().records(), found);
   return found;
 }
@@ -245,16 +289,12 @@ std::optional<Status> WaitingInput::look(const Name& session) const {
 
 void WaitingInput::look(std::span<const Name> sessions,
                         std::vector<std::optional<Status>>& answers) const {
-  client::Shim* const shim = owner_.impl().shim.get();
-  answers.assign(sessions.size(), Status{});
-  if (shim == nullptr) return;
-  std::vector<WaitingCall> entries;
-  entries.reserve(sessions.size());
-  for (const Name& session : sessions) entries.push_back({call_for(session)});
-  const CallStatus result = shim->calls().call(Op::look, std::span(entries));
-  for (std::size_t i = 0; i < sessions.size(); ++i) {
-    answers[i] = answer_in(entries[i], result, *shim, sessions[i], false);
-  }
+  client::look_at_input(owner_.impl().shim.get(), sessions, answers, false);
+}
+
+void WaitingInput::ask(std::span<const Name> sessions,
+                       std::vector<std::optional<Status>>& answers) const {
+  client::look_at_input(owner_.impl().shim.get(), sessions, answers, true);
 }
 
 std::optional<Status> WaitingInput::ask(const Name& session) const {

@@ -12,6 +12,8 @@ using Declaration = std::pair<WaitingInput::Name, WaitingInput::Debt>;
 // As the calls of WaitingInput. `shim` is null for a plain owner.
 std::optional<WaitingInput::Status> look_at_input(Shim* shim, const WaitingInput::Name& session,
                                                   bool asks = false);
+void look_at_input(Shim* shim, std::span<const WaitingInput::Name> sessions,
+                   std::vector<std::optional<WaitingInput::Status>>& answers, bool asks);
 std::optional<std::vector<WaitingInput::Status>> survey_input(Shim* shim, const Address& peer);
 void declare_input(Shim* shim, std::span<const Declaration> debts);
 void note_overtaking(Shim* shim, WaitingInput::Time opened_at);

@@ -1,39 +1,35 @@
-// Keeps the roll, which lists the inbound sessions by their peers' addresses. See tables.hpp.
+// Keeps the roll and the shortlist, which find inbound sessions by their peers' addresses. See
+// tables.hpp and journal/shortlist.md.
 #pragma once
 
 #include "filter/maps.hpp"
 
 namespace holdfast::filter {
 
-// Each other CPU can take one number between our reading of the page and our write.
-constexpr u32 kMostRivals = 1024;
-
-HOLDFAST_INLINE RollPage& page_at(u64 page) {
-  return element<RollPage>(&hf_roll_pages, static_cast<u32>(page % kRollPages));
+HOLDFAST_INLINE ShortPage& short_page(u64 page) {
+  return element<ShortPage>(&hf_short_pages, static_cast<u32>(page % kRollPages));
 }
 
-HOLDFAST_LOOP(hf_try_line) {
-  Scratch& x = scratch();
-  ++x.line_key.number;
-  x.enrolled = kernel::put(&hf_roll, x.line_key, &x.line, BPF_NOEXIST);
-  return x.enrolled ? 1 : 0;
-}
-
-// Gives Scratch::flow a line, and returns its number, or zero. The line is written before the page
-// counts it, so a survey takes no line for struck that is only on its way.
-HOLDFAST_INLINE u64 enrol(Packet* packet, Scratch& x) {
-  x.line_key.page = page_of(x.flow.peer);
-  RollPage& page = page_at(x.line_key.page);
-  x.line_key.number = page.last;
+// Gives Scratch::flow the line after `last`, and returns its number, or zero.
+HOLDFAST_INLINE u64 write_line(void* lines, u64& last, Scratch& x) {
+  const LineKey key{page_of(x.flow.peer), __sync_fetch_and_add(&last, 1) + 1};
   x.line = {.flow = x.flow};
-  kernel::repeat(hf_try_line, packet, kMostRivals);
-  if (!x.enrolled) return 0;
-  __sync_fetch_and_add(&page.last, 1);
-  return x.line_key.number;
+  return kernel::put(lines, key, &x.line, BPF_NOEXIST) ? key.number : 0;
 }
 
-HOLDFAST_INLINE void strike(const Flow& flow, u64 number) {
-  if (number != 0) kernel::erase(&hf_roll, LineKey{page_of(flow.peer), number});
+HOLDFAST_INLINE u64 write_on_roll(Scratch& x) {
+  return write_line(&hf_roll, element<RollPage>(&hf_roll_pages, page_of(x.flow.peer)).last, x);
+}
+
+HOLDFAST_INLINE u64 write_on_shortlist(Scratch& x) {
+  ShortPage& page = short_page(page_of(x.flow.peer));
+  const u64 number = write_line(&hf_shortlist, page.last, x);
+  __sync_fetch_and_add(&page.written, 1);
+  return number;
+}
+
+HOLDFAST_INLINE void strike(void* lines, const Flow& flow, u64 number) {
+  if (number != 0) kernel::erase(lines, LineKey{page_of(flow.peer), number});
 }
 
 }  // namespace holdfast::filter

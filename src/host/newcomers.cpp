@@ -19,6 +19,11 @@ class Lines final : public order::Turnstile::Host {
   std::optional<Status> look(const WaitingInput::Name& session) override {
     return WaitingInput(exchange_.owner).ask(session);
   }
+  std::vector<std::optional<Status>> look_at_all(std::span<const WaitingInput::Name> all) override {
+    std::vector<std::optional<Status>> answers;
+    WaitingInput(exchange_.owner).ask(all, answers);
+    return answers;
+  }
   std::optional<std::vector<Status>> survey(const Address& peer) override {
     return WaitingInput(exchange_.owner).survey(peer);
   }
@@ -62,14 +67,14 @@ void Newcomers::add(const WaitingInput::Name& session, const Exchange& exchange)
   ++added_;
 }
 
-void Newcomers::step(Exchange& exchange) {
-  if (exchange.now < due()) return;
+bool Newcomers::step(Exchange& exchange) {
+  if (exchange.now < due()) return false;
   for (; first_of(in_doubt_).until <= exchange.now; in_doubt_.pop_front()) {
     const WaitingInput::Name& session = in_doubt_.front().session;
     if (exchange.find(session.id) != nullptr) turnstile_.add(session);
   }
   Lines lines(exchange, in_doubt_);
-  turnstile_.step(lines);
+  const bool has_granted = turnstile_.step(lines);
   // Only the first has been waiting all along. Those behind it may have had their turns long ago.
   const Line* const oldest = exchange.find(first().session.id);
   if (oldest != nullptr && oldest->turn() == Line::Turn::granted) moved_at_ = exchange.now;
@@ -88,6 +93,7 @@ void Newcomers::step(Exchange& exchange) {
   }
   exchange.debts.send(exchange.owner);
   drop_the_gone(exchange);
+  return has_granted;
 }
 
 // The other addresses would be refused. A crowd that is only passing through keeps its order.

@@ -24,7 +24,8 @@ class Newcomers {
     return std::min({turnstile_.due(), first().until, first_of(in_doubt_).until});
   }
   // Calls Line::grant_turn() for those that may go on, and Line::go_ahead() at the limit.
-  void step(Exchange& exchange);
+  // Returns as Turnstile::step() does.
+  bool step(Exchange& exchange);
   // The one that has waited longest, as of the last step.
   [[nodiscard]] Waiter first() const { return first_of(waiters_); }
 

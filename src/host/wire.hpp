@@ -47,8 +47,9 @@ class Wire final : public ports::Wire {
   void begin_turn(Time now, bool was_away);
   // Gathers the engine's news and new lines.
   void receive();
-  // Lets in the new connections for which the engine has handled all earlier input.
-  void grant_turns();
+  // Lets in the new connections for which the engine has handled all earlier input. False if
+  // there were none.
+  bool grant_turns();
   // Splices a few lines, which blocks.
   void resume();
   [[nodiscard]] Time due() const;

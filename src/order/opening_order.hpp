@@ -4,6 +4,8 @@
 #include <compare>
 #include <cstdint>
 #include <functional>
+#include <span>
+#include <unordered_set>
 #include <vector>
 
 #include "order/time.hpp"
@@ -50,45 +52,59 @@ class OpeningOrder {
     Opening opening;
     Time::duration opened_by{};  // After `opening.at`, which is coarse.
   };
-  // Gives a connection's present standing, which is all defaults if it is gone.
-  using Look = std::function<Standing(std::uint64_t id)>;
+  // Gives those connections' present standings. One that is gone has all defaults.
+  using Look = std::function<std::vector<Standing>(std::span<const std::uint64_t> ids)>;
+  static constexpr std::size_t kMostInALook = 64;
 
   // REQUIRES: `waiting` has each of the address's connections that had unhandled input at some time
   // after all the newcomers had opened.
   OpeningOrder(const std::vector<Standing>& waiting, std::vector<Newcomer> newcomers);
   // It replaces that one, and does not wait again for the peers that it has passed over.
   void follow(const OpeningOrder& last);
+  // Takes more, which have been slower to speak. REQUIRES: they opened in that order, before
+  // first().
+  void admit(std::span<const Newcomer> more);
 
-  // Gives the newcomers whose input may now be handled, each once. It looks only at connections
-  // that hold back a newcomer whom no earlier one does, so a long chain costs one look.
+  // Gives the newcomers whose input may now be handled, each once. Its time follows the number of
+  // connections that have been handled meanwhile, so a link of a long chain costs two looks.
   std::vector<std::uint64_t> advance(const Look& look);
   [[nodiscard]] bool done() const { return newcomers_.empty(); }
   // Whether one that was given goes ahead of input that an earlier peer may still have.
   [[nodiscard]] bool may_overtake(Opening opening) const { return unheard_since_ <= opening.at; }
   // Of the earliest that still waits. REQUIRES: !done().
-  [[nodiscard]] Opening first() const { return newcomers_.front().opening; }
+  [[nodiscard]] Opening first() const { return newcomers_.back().opening; }
   // How many earlier connections are not yet known to be handled.
   [[nodiscard]] std::size_t ahead() const { return earlier_.size(); }
+  // How many of those were unread, and hold the first newcomer back. REQUIRES: !done().
+  [[nodiscard]] std::size_t queued_ahead() const;
 
  private:
   struct Earlier {
     std::uint64_t id;
     Opening opening;
     Time waits_since;
+    Opening holds_from;  // It holds back the newcomers that opened then or later.
     std::uint64_t end;
     bool was_unread;
+    bool had_backlog;
     bool ends_backlog = false;  // `end` takes in what its peer had been keeping.
     Time taken_by = kNever;     // When it was first seen to have taken its input up to `end`.
     bool handled = false;
   };
 
-  bool is_handled(Earlier& earlier, const Standing& standing, Time last_opening);
+  void rank();
+  bool is_handled(Earlier& earlier, const Standing& standing);
+  std::size_t review(std::span<Earlier* const> some, const Look& look);
+  std::size_t review_first(std::size_t most, const Look& look);
+  void review_ahead(std::size_t reviewed, const Look& look);
+  void drop_handled(std::vector<Earlier>::iterator from);
 
-  // Both are in the order of opening.
-  std::vector<Earlier> earlier_;
-  std::vector<Newcomer> newcomers_;
+  // Both are served from the back.
+  std::vector<Earlier> earlier_;     // In falling order of `holds_from`.
+  std::vector<Newcomer> newcomers_;  // The same, of their openings.
   Time unheard_since_ = kNever;
-  std::vector<std::uint64_t> passed_over_;  // Those that were unread when a peer fell silent.
+  std::unordered_set<std::uint64_t>
+      passed_over_;           // Those that were unread when a peer fell silent.
   bool asks_in_turn_ = true;  // The peers of connections that were unread are waited for too.
 };
 

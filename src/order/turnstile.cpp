@@ -1,6 +1,7 @@
 #include "order/turnstile.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace holdfast::order {
@@ -8,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// An address with many sessions gets no more than this part of the time for its surveys.
+// An address with much input gets no more than this part of the time for its surveys.
 constexpr int kRestAfterWork = 8;
 // A survey that was slow because the process was held up says nothing of the next.
 constexpr Time::duration kLongestRest = 100ms;
@@ -18,6 +19,8 @@ constexpr Time::duration kRestOwed = 200ms;
 constexpr Time::duration kShortestGap = 50us;
 constexpr Time::duration kLongestGap = 50ms;
 constexpr int kGapsInAWait = 4;
+// No worker serves a connection in less, so one that is far back in a queue can sleep.
+constexpr Time::duration kShortestTurn = 10us;
 constexpr Time::duration kGapWithoutFilter = 10ms;
 // Linux answers only one probe in this time.
 constexpr Time::duration kBetweenProbes = 500ms;
@@ -52,6 +55,30 @@ Standing Turnstile::Host::standing_of(const Status& status) {
           .unheard_since = status.unheard_since};
 }
 
+std::vector<std::optional<Turnstile::Status>> Turnstile::Host::look_at_all(
+    std::span<const Name> all) {
+  std::vector<std::optional<Status>> answers;
+  for (const Name& session : all) answers.push_back(look(session));
+  return answers;
+}
+
+// The last survey serves for those that opened before the one that now waits first.
+bool Turnstile::Queue::admit_earlier() {
+  if (waiting.empty() || has_lost_one) return false;
+  const auto end = behind.lower_bound(order.first());
+  std::vector<OpeningOrder::Newcomer> admitted;
+  for (const auto& [opening, seen] : std::ranges::subrange(behind.begin(), end)) {
+    if (waiting.emplace(seen.name.id, seen).second) {
+      admitted.push_back({seen.name.id, opening, seen.opened_by});
+    }
+  }
+  behind.erase(behind.begin(), end);
+  if (admitted.empty()) return false;
+  order.admit(admitted);
+  look_at = kLongAgo;
+  return true;
+}
+
 void Turnstile::add(const Name& session) {
   Queue& queue = queues_[{session.peer.ip}];
   queue.arrived.push_back(session);
@@ -64,7 +91,7 @@ void Turnstile::forget(const Name& session) {
   if (queue == queues_.end()) return;
   std::erase_if(queue->second.arrived, [&](const Name& each) { return each.id == session.id; });
   std::erase_if(queue->second.behind,
-                [&](const auto& each) { return each.second.id == session.id; });
+                [&](const auto& each) { return each.second.name.id == session.id; });
 }
 
 void Turnstile::hurry() {
@@ -75,14 +102,15 @@ void Turnstile::hurry() {
   }
 }
 
-void Turnstile::step(Host& host) {
-  if (due_ == kNever) return;
+bool Turnstile::step(Host& host) {
+  if (due_ == kNever) return false;
   const Time now = host.now();
-  if (now < due_) return;
+  if (now < due_) return false;
   due_ = kNever;
   for (auto& [address, queue] : queues_) {
     advance(host, address, queue, now);
     if (queue.survey_at <= now) line_up(host, address, queue);
+    if (queue.admit_earlier()) advance(host, address, queue, now);
     if (queue.survey_at <= now && queue.needs_survey()) {
       reorder(host, address, queue);
       advance(host, address, queue, now);
@@ -96,19 +124,25 @@ void Turnstile::step(Host& host) {
            queue.survey_at <= now;
   });
   hurry_at_ = now + rest_after(host.now() - now);
+  return std::exchange(has_granted_, false);
 }
 
-void Turnstile::grant(Host& host, std::uint64_t id, bool may_overtake) const {
+void Turnstile::grant(Host& host, std::uint64_t id, bool may_overtake) {
+  has_granted_ = true;
   may_overtake || has_unlisted_debts_ ? host.grant_in_doubt(id) : host.grant(id);
 }
 
-// A survey costs as much as the address has sessions, so those that have long been silent do
+// A survey costs as much as the address has active sessions, so those that have long been silent do
 // without.
 void Turnstile::line_up(Host& host, const Address& address, Queue& queue) {
   const auto handled = handled_before_.find(address);
   const Time handled_before = handled != handled_before_.end() ? handled->second : kLongAgo;
-  for (const Name& session : std::exchange(queue.arrived, {})) {
-    const auto own = queue.arrived.empty() ? host.look(session) : std::nullopt;
+  if (queue.arrived.empty()) return;
+  const std::vector<Name> arrived = std::exchange(queue.arrived, {});
+  const auto answers = host.look_at_all(arrived);
+  for (std::size_t i = 0; i < arrived.size(); ++i) {
+    const Name& session = arrived[i];
+    const auto own = queue.arrived.empty() ? answers[i] : std::nullopt;
     if (own) has_unlisted_debts_ = own->has_unlisted_debts;
     if (!own) {
       queue.arrived.push_back(session);
@@ -116,7 +150,7 @@ void Turnstile::line_up(Host& host, const Address& address, Queue& queue) {
     } else if (own->opened_at < std::max(handled_before, own->all_handled_before)) {
       grant(host, session.id, false);
     } else {
-      queue.behind.emplace(opening_of(*own), session);
+      queue.behind.emplace(opening_of(*own), Seen{session, opening_of(*own), own->opened_by});
     }
   }
 }
@@ -133,8 +167,8 @@ void Turnstile::reorder(Host& host, const Address& address, Queue& queue) {
     standings.push_back(host.standing_of(status));
     queue.earlier[status.session.id] = {status.session, opening_of(status), status.opened_by};
   }
-  for (const auto& [opening, name] : std::exchange(queue.behind, {})) {
-    queue.waiting[name.id] = {name, opening};
+  for (const auto& [opening, own] : std::exchange(queue.behind, {})) {
+    queue.waiting[own.name.id] = {own.name, opening};
   }
   std::vector<OpeningOrder::Newcomer> newcomers;
   for (const auto& [id, own] : queue.waiting) {
@@ -175,19 +209,29 @@ void Turnstile::advance(Host& host, const Address& address, Queue& queue, Time n
   const std::size_t ahead = queue.order.ahead();
   bool is_renumbered = false;
   bool awaits_peer = false;
-  const auto released = queue.order.advance([&](std::uint64_t id) {
-    const Seen& seen = queue.earlier.at(id);
-    const auto status = host.look(seen.name);
+  const auto standing_from = [&](std::uint64_t id, const std::optional<Status>& status) {
     if (!status) {
       return Standing{.seen_at = kNever, .arrived = Standing::kUnknown, .owed_since = kLongAgo};
     }
     queue.has_lost_one = queue.has_lost_one || status->session.id != id;
     // Its worker can outlive its entry, if its steps take long enough.
     if (status->session.id != id) return host.standing_of({{id}});
-    is_renumbered = is_renumbered || opening_of(*status) != seen.opening;
+    is_renumbered = is_renumbered || opening_of(*status) != queue.earlier.at(id).opening;
     awaits_peer = awaits_peer || status->hidden_since != kNever;
     return host.standing_of(*status);
+  };
+  const Time began = host.now();
+  const auto released = queue.order.advance([&](std::span<const std::uint64_t> ids) {
+    std::vector<Name> names;
+    for (const std::uint64_t id : ids) names.push_back(queue.earlier.at(id).name);
+    const auto answers = host.look_at_all(names);
+    std::vector<Standing> standings;
+    for (std::size_t i = 0; i < ids.size(); ++i) {
+      standings.push_back(standing_from(ids[i], answers[i]));
+    }
+    return standings;
   });
+  const Time::duration looked_for = host.now() - began;
   for (const std::uint64_t id : released) {
     const Seen& own = queue.waiting.at(id);
     if (queue.has_lost_one) {
@@ -209,7 +253,11 @@ void Turnstile::advance(Host& host, const Address& address, Queue& queue, Time n
       now - std::max(queue.moved_at, queue.surveyed_at) >= kBetweenProbes) {
     survey(host, address, queue);
   }
-  const Time::duration gap = (now - queue.moved_at) / kGapsInAWait;
+  queue.look_at = kLongAgo;
+  if (!released.empty()) return;
+  const auto queued = static_cast<int>(queue.order.queued_ahead());
+  const Time::duration gap = std::max(
+      {(now - queue.moved_at) / kGapsInAWait, queued * kShortestTurn, rest_after(looked_for)});
   queue.look_at = now + std::clamp(gap, kShortestGap, kLongestGap);
 }
 

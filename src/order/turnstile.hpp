@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -24,6 +25,7 @@ class Turnstile {
     [[nodiscard]] virtual Time now() = 0;
     // As WaitingInput's ask() and survey().
     [[nodiscard]] virtual std::optional<Status> look(const Name& session) = 0;
+    [[nodiscard]] virtual std::vector<std::optional<Status>> look_at_all(std::span<const Name> all);
     [[nodiscard]] virtual std::optional<std::vector<Status>> survey(const Address& peer) = 0;
     // The filter's word on a session. A host that knows better of its own sessions overrides it.
     [[nodiscard]] virtual Standing standing_of(const Status& status);
@@ -40,7 +42,8 @@ class Turnstile {
   // It needs no turn any more, although it may still be granted one.
   void forget(const Name& session);
   [[nodiscard]] Time due() const { return due_; }
-  void step(Host& host);
+  // True if it has given a turn. Once that input has been handled, the next may follow at once.
+  bool step(Host& host);
   // Some input has been handled, so the next step is due as soon as it can be afforded.
   void hurry();
 
@@ -55,7 +58,7 @@ class Turnstile {
     std::vector<Name> arrived;
     // They have had no survey. What holds a connection back holds all later ones too, so they need
     // none for as long as an earlier one waits.
-    std::multimap<Opening, Name> behind;
+    std::multimap<Opening, Seen> behind;
     Time survey_at = kLongAgo;
     Time surveyed_at = kLongAgo;
     // These three are from the last survey.
@@ -67,6 +70,7 @@ class Turnstile {
     Time moved_at;
     Time look_at;
 
+    bool admit_earlier();
     [[nodiscard]] bool needs_survey() const {
       return !behind.empty() && (waiting.empty() || behind.begin()->first <= order.first());
     }
@@ -76,7 +80,7 @@ class Turnstile {
   void reorder(Host& host, const Address& address, Queue& queue);
   std::optional<std::vector<Status>> survey(Host& host, const Address& address, Queue& queue);
   void advance(Host& host, const Address& address, Queue& queue, Time now);
-  void grant(Host& host, std::uint64_t id, bool may_overtake) const;
+  void grant(Host& host, std::uint64_t id, bool may_overtake);
 
   std::map<Address, Queue> queues_;
   // A survey of that address has shown that all input from before this time is handled.
@@ -84,6 +88,7 @@ class Turnstile {
   Time rested_at_ = kLongAgo;  // When the surveys so far have all had their rest.
   Time hurry_at_ = kLongAgo;
   Time due_ = kNever;
+  bool has_granted_ = false;         // In this step.
   bool has_unlisted_debts_ = false;  // By the latest look at a newcomer.
 };
 

@@ -84,8 +84,9 @@ enum class Op : u8 {
   // Entries are a Call and a Waiting. These take any session of the caller's service.
   look = 48,  // Describes the session that has the flow, whatever its id.
   survey,     // Describes the next inbound session from that peer's address that has input waiting.
-              // In and out: input, which is the place in the roll and starts at zero. Out: flow.
-              // Status::unfinished if it has found none yet, and `not_found` at the end.
+              // In and out: input, which is its place, and table. Both start at zero, and it starts
+              // again in another table. Out: flow and kShortlisted. Status::unfinished if it has
+              // found none yet, and `not_found` at the end.
 
   // Entries are a Call and kFetchBytes of room.
   fetch = 64,  // Copies what follows `input` in the input copy, as far as splice.input_start.
@@ -119,6 +120,8 @@ enum CallFlag : u16 {
   // For Op::settle alone: if the socket has missed input, hold the session again and answer
   // Status::unfinished. Filters up to 0.6.0 ignore it.
   kMayRedo = 1 << 4,
+  // From Op::survey alone: each entry of a datagram goes on from the last. Up to 0.6.0 none does.
+  kShortlisted = 1 << 4,
 };
 
 enum class Status : u8 {
@@ -180,6 +183,7 @@ struct Call {
     u32 delay_ms;   // From now until the next tick, or the deadline.
     u32 age_ms;     // Of a connection that is adopted before it was claimed.
     u32 length;     // Of a deposit.
+    u32 table;      // The generation in which a survey has its place.
     u16 seq_bands;  // As in Detail.
     u32 window;     // One more than a missed segment's field, or zero if that had no ACK.
   };

@@ -112,6 +112,7 @@ HOLDFAST_INLINE void presume_wait(Session& s, const Call& call, const Detail& de
 // `s` is about to replace `last`, whose messages a store may have and not yet have handled.
 HOLDFAST_INLINE void follow(Session& s, const Session& last) {
   s.line = last.line;
+  s.listed_as = last.listed_as;
   s.forerunner = last.forerunner;
   s.forerunner_store_id = last.forerunner_store_id;
   // Its owner may have read input, and have had no chance yet to declare it.
@@ -222,5 +223,26 @@ HOLDFAST_INLINE bool has_input(const Waiting& waiting) {
          waiting.backlog >= BacklogState::hidden || waiting.is_unheard ||
          waiting.wait.term == Term::lapsed || waiting.forerunner.wait.term == Term::lapsed;
 }
+
+// It has no input, and neither time nor its owner's death can give it any. So surveys may pass it
+// over until its entry next changes.
+HOLDFAST_INLINE bool is_quiet(const Session& s, Millis now) {
+  if (s.wait.owed_since > 0 || s.forerunner.wait.owed_since > 0 || s.queue != Queue::none) {
+    return false;
+  }
+  const bool is_read = s.phase == Phase::ended ? s.wait.watched : s.phase != Phase::unprotected;
+  if (is_read && min(s.in.received, s.in.fin) > s.in.committed) return false;
+  if (s.phase == Phase::ended) return true;
+  merge_paths();
+  const bool ack_may_be_late = is_held(s) && s.in.received > s.in.last_ack_sent;
+  if (ack_may_be_late || hides_input(s, now)) return false;
+  merge_paths();
+  if (has_backlog(s, now) || is_landing(s.backlog, gapless_end(s), now)) return false;
+  merge_paths();
+  return !is_given_up(s, now) && !is_date_kept(s, now);
+}
+
+// A session on the roll that a survey has struck from the shortlist.
+HOLDFAST_INLINE bool is_unlisted(const Session& s) { return s.line != 0 && s.listed_as == 0; }
 
 }  // namespace holdfast::protocol

@@ -8,6 +8,8 @@ import time
 
 import pytest
 from harness import HOST, PORT, wait_until
+from harness.network import endpoint
+from harness.rig import program
 from harness.scripted import ScriptedPeer
 from harness.segment import SACK_PERMITTED, TIMESTAMPS
 from harness.terminal import Terminal
@@ -16,7 +18,7 @@ from meter import PATIENCE, MeteredGateway
 REQUEST = {"recvfrom": 1, "sendto": 1, "datagram": 1, "filter.look": 1, "allocation": 15}
 CONNECTION = {  # With its first request.
     "accept4": 3, "getsockname": 1, "getpeername": 2, "getsockopt": 13, "setsockopt": 3, "fcntl": 6,
-    "epoll_ctl": 1, "recvfrom": 1, "sendto": 1, "datagram": 9, "filter.claim": 1, "filter.look": 4,
+    "epoll_ctl": 1, "recvfrom": 1, "sendto": 1, "datagram": 8, "filter.claim": 1, "filter.look": 4,
     "filter.survey": 2, "filter.owe": 2, "allocation": 56}
 IDLE_RECOVERY = {
     "socket": 1, "setsockopt": 7, "getsockopt": 4, "bind": 1, "connect": 1, "epoll_ctl": 1,
@@ -64,6 +66,24 @@ def test_a_new_connection_and_a_request(rig):
     for each in terminals:
         each.exchange()
     assert check(gateway, REQUEST, len(terminals))["sendto"] > 0.9
+
+
+def test_a_new_connection_costs_no_more_at_a_crowded_address(rig):
+    """The idle sessions are another worker's, on the service's second port. A survey reads 2,048
+    lines in a call, so one that still read theirs would make three calls."""
+    config = rig.write_config()
+    config.write_text(config.read_text().replace(f"port = {PORT}", f"port = [{PORT}, {PORT + 1}]"))
+    rig.start_daemon()
+    rig.spawn(program("holdfast-gateway"), "--listen", endpoint(HOST, PORT + 1), "--dir",
+              rig.dir / "other", "--workers", "1").wait_for("serving with")
+    for _ in range(4200):
+        rig.connect(port=PORT + 1, timeout=PATIENCE)
+    gateway = MeteredGateway(rig)
+    rig.terminal().exchange()
+    gateway.take()
+    for _ in range(100):
+        rig.terminal().exchange()
+    assert check(gateway, CONNECTION, 100)["filter.claim"] == 1
 
 
 @pytest.mark.parametrize("waits", [False, True], ids=["idle", "waiting"])

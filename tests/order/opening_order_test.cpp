@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
+#include <random>
+#include <ranges>
 
 #include "times.hpp"
 
@@ -29,10 +32,14 @@ class Openings : public testing::Test {
   }
 
   Ids advance(OpeningOrder& order, int now) {
-    return order.advance([&](std::uint64_t id) {
-      ++looks;
-      all[id].seen_at = at(now);
-      return all[id];
+    return order.advance([&](std::span<const std::uint64_t> ids) {
+      std::vector<Standing> standings;
+      for (const std::uint64_t id : ids) {
+        ++looks;
+        all[id].seen_at = at(now);
+        standings.push_back(all[id]);
+      }
+      return standings;
     });
   }
 
@@ -143,6 +150,54 @@ TEST_F(Openings, AChainWithinOneMillisecondGoesOneByOneAtTwoLooksEach) {
     all[id].taken = 10;
   }
   EXPECT_LE(looks, 200);
+}
+
+TEST_F(Openings, TheEndsOfManyBacklogsAreNotWaitedForInTurn) {
+  Ids ids;
+  for (int id = 1; id <= 50; ++id) {
+    Standing& busy = open(id, 0, 10 * id);
+    busy.taken = 10;
+    busy.backlog_since = at(10 * id);
+    ids.push_back(open(100 + id, 10 * id + 5, 5000).id);
+  }
+  OpeningOrder order = survey(ids);
+  // Whenever one is looked at, it has input that came after the last look.
+  for (const int now : {6000, 6001}) {
+    for (int id = 1; id <= 50; ++id) all[id].taken = std::exchange(all[id].arrived, now);
+    EXPECT_EQ(advance(order, now), now == 6000 ? Ids{} : ids);
+  }
+}
+
+TEST_F(Openings, ANewcomerGoesExactlyWhenNoEarlierInputIsLeft) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  const auto below = [&](int end) { return static_cast<int>(random() % end); };
+  for (int round = 0; round < 50; ++round) {
+    all.clear();
+    Ids ours;
+    Ids handled;
+    for (std::uint64_t id = 1; id <= 200; ++id) {
+      const int opened = below(100);
+      open(id, opened, opened + below(1 + round)).taken = below(2);
+      handled.push_back(id);
+      if (below(4) == 0) ours.push_back(id);
+    }
+    std::ranges::shuffle(handled, random);
+    OpeningOrder order = survey(ours);
+    for (const std::uint64_t next : handled) {
+      all[next].taken = 10;
+      const auto is_held = [&](std::uint64_t id) {
+        return std::ranges::any_of(all | std::views::values, [&](const Standing& each) {
+          return each.taken < 10 && each.opening < all[id].opening &&
+                 each.waits_since <= all[id].opening.at;
+        });
+      };
+      const auto free = std::ranges::partition(ours, is_held);
+      Ids expected(free.begin(), free.end());
+      ours.erase(free.begin(), free.end());
+      std::ranges::sort(expected, {}, [&](std::uint64_t id) { return all[id].opening; });
+      ASSERT_EQ(advance(order, 1000), expected);
+    }
+  }
 }
 
 TEST_F(Openings, InputThatALostTableMayHaveHadHoldsUntilItsEndIsKnown) {

@@ -65,6 +65,17 @@ TEST_F(Turns, ACrowdOfFreshRequestsGoesStrictlyInOrderAndWithoutPauses) {
   EXPECT_EQ(surveys, 2);
 }
 
+TEST_F(Turns, AChainOfOneWorkerNeedsNoTimeToPass) {
+  for (std::uint64_t id = 1; id <= 100; ++id) arrive(id);
+  for (std::uint64_t id = 1; id <= 100; ++id) {
+    ASSERT_TRUE(turnstile.step(*this));
+    ASSERT_EQ(std::exchange(granted, {}), Ids{id});
+    all[id].committed = 10;
+  }
+  EXPECT_FALSE(turnstile.step(*this));
+  EXPECT_EQ(surveys, 1);
+}
+
 TEST_F(Turns, ThePeersBehindASilentOneAreAskedWhileItIsWaitedFor) {
   open(1).hidden_since = at(1);
   open(2).hidden_since = at(2);

@@ -11,6 +11,7 @@
 #include "protocol/handshake.hpp"
 #include "protocol/invariants.hpp"
 #include "protocol/serve.hpp"
+#include "protocol/waiting.hpp"
 
 namespace holdfast::simulation {
 
@@ -182,12 +183,22 @@ void Filter::free_chunks(const ChunkRange& range) {
   chunks.erase(chunks.lower_bound(range.first), chunks.lower_bound(u64{range.first} + range.count));
 }
 
+// Surveys pass it over until its next event, however long that takes.
+static void require_no_input(const Session& s, Millis now) {
+  for (const Millis later : {Millis{0}, kLateAckMs, kSilentBacklogMs, kLongestBacklogMs}) {
+    Waiting waiting{};
+    describe_wait(s, waiting, {.now = now + later, .owner_alive = true});
+    if (has_input(waiting)) throw Violation("order: a quiet session has input after {} ms", later);
+  }
+}
+
 void Filter::conclude(const char* event, int result) {
   const Session& s = *table_->session;
   if (scheduler_.tracing()) scheduler_.trace("    {} = {}: {}", event, result, describe(s));
   if (const char* rule = kChecksItself ? check_invariants(s) : nullptr) {
     throw Violation("invariant: {}", rule);
   }
+  if (is_quiet(s, scheduler_.now())) require_no_input(s, scheduler_.now());
   const bool is_newly_held =
       std::exchange(table_->was, s.phase) != s.phase && s.phase == Phase::held;
   if (is_newly_held && is_worth_listing(s)) table_->listed = s.copy;

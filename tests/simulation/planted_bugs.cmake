@@ -80,3 +80,7 @@ plant(rest_assumed "liveness" protocol/restore.hpp
 plant(timeout_not_seen "promise 3: the peer gave up" protocol/hole.hpp "!s.hole.timed_out" "true")
 plant(reset_not_repeated "liveness" protocol/phase.hpp "on(s, TimerEvent::reset)" "(void)0")
 plant(fin_storm "storm" protocol/stand_in.hpp "kFinAnswerGapMs = 250" "kFinAnswerGapMs = 0")
+
+# The sessions that surveys pass over.
+plant(quiet_with_backlog "order" protocol/waiting.hpp "(has_backlog(s, now) || is_landing" "(is_landing")
+plant(quiet_with_input "order" protocol/waiting.hpp "(is_read && min(" "(false && min(")

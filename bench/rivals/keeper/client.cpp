@@ -204,6 +204,10 @@ void WaitingInput::look(std::span<const Name> sessions,
 std::optional<WaitingInput::Status> WaitingInput::ask(const Name& session) const {
   return look(session);
 }
+void WaitingInput::ask(std::span<const Name> sessions,
+                       std::vector<std::optional<Status>>& answers) const {
+  look(sessions, answers);
+}
 std::optional<std::vector<WaitingInput::Status>> WaitingInput::survey(
     const Address& /*peer*/) const {
   return std::vector<Status>();

@@ -106,26 +106,27 @@ u32 copy_map(const Tables& from, const Tables& to, const std::string& name, Leas
   return copied;
 }
 
-// Tables from before release 0.5.0 have no roll.
-class NewRoll {
+// Fills an empty roll or shortlist.
+template <typename Page>
+class NewLines {
  public:
-  void add(filter::Entry& entry) {
-    protocol::Session& s = entry.session;
-    const u32 page = filter::page_of(entry.flow.peer);
-    s.wait = {.opened_at = s.born_at, .began_at = s.in.waiting_since};
-    s.line = ++pages_[page].last;
-    keys_.push_back({page, s.line});
-    lines_.push_back({.flow = entry.flow});
+  // Returns the line's number.
+  u64 add(const Flow& flow) {
+    const u32 page = filter::page_of(flow.peer);
+    keys_.push_back({page, ++pages_[page].last});
+    if constexpr (requires { Page::written; }) ++pages_[page].written;
+    lines_.push_back({.flow = flow});
+    return keys_.back().number;
   }
 
-  void write_lines(const Tables& to) {
-    write(to["hf_roll"], std::exchange(keys_, {}), std::exchange(lines_, {}));
+  void write_lines(const Map& map) {
+    write(map, std::exchange(keys_, {}), std::exchange(lines_, {}));
   }
 
-  void write_pages(const Tables& to) const {
+  void write_pages(const Map& map) const {
     std::vector<u32> indexes(pages_.size());
     std::iota(indexes.begin(), indexes.end(), 0);
-    write(to["hf_roll_pages"], indexes, pages_);
+    write(map, indexes, pages_);
   }
 
  private:
@@ -135,19 +136,22 @@ class NewRoll {
                     keys.size());
   }
 
-  std::vector<filter::RollPage> pages_{filter::kRollPages};
+  std::vector<Page> pages_{filter::kRollPages};
   std::vector<filter::LineKey> keys_;
   std::vector<filter::Line> lines_;
 };
 
 void copy_sessions(const Tables& from, const Tables& to, Lease& lease, Millis frozen_at) {
   std::map<u32, protocol::i64> inbound;
-  std::optional<NewRoll> roll;
+  // A move can leave any peer a backlog, so no session stays quiet.
+  NewLines<filter::ShortPage> shortlist;
+  std::optional<NewLines<filter::RollPage>> roll;  // Tables from before release 0.5.0 have none.
   if (!from.has("hf_roll")) roll.emplace();
   copy_map(from, to, "hf_sessions", lease, [&](std::byte* values, u32 count) {
     const Millis time = now() - kClockTickMs;
     for (auto& entry : std::span(reinterpret_cast<filter::Entry*>(values), count)) {
       protocol::Session& s = entry.session;
+      s.listed_as = s.line != 0 ? shortlist.add(entry.flow) : 0;
       if (filter::is_leftover(s.phase)) continue;
       protocol::convert_rest(s);
       protocol::note_move(s, frozen_at, time);
@@ -156,11 +160,16 @@ void copy_sessions(const Tables& from, const Tables& to, Lease& lease, Millis fr
         continue;
       }
       ++inbound[s.service];
-      if (roll) roll->add(entry);
+      if (!roll) continue;
+      s.wait = {.opened_at = s.born_at, .began_at = s.in.waiting_since};
+      s.line = roll->add(entry.flow);
+      s.listed_as = shortlist.add(entry.flow);
     }
-    if (roll) roll->write_lines(to);
+    shortlist.write_lines(to["hf_shortlist"]);
+    if (roll) roll->write_lines(to["hf_roll"]);
   });
-  if (roll) roll->write_pages(to);
+  shortlist.write_pages(to["hf_short_pages"]);
+  if (roll) roll->write_pages(to["hf_roll_pages"]);
   for (const auto& [service, count] : inbound) to["hf_inbound"].put(service, count);
 }
 

@@ -96,6 +96,7 @@ std::map<std::string, u32> entries_for(const Sizes& sizes) {
           {"hf_leftovers", sizes.sessions},
           {"hf_roll", sizes.sessions},
           {"hf_outbound", sizes.sessions},
+          {"hf_shortlist", sizes.sessions + filter::kSpareLines},
           {"hf_openings", sizes.handshakes},
           {"hf_askers", std::max(sizes.sessions / 4, 1U << 14)},
           {"hf_chunks", chunks + reserve},
