@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // An address with much input gets no more than this part of the time for its surveys.
-constexpr int kRestAfterWork = 8;
+constexpr int kRestAfterWork = 3;
 // A survey that was slow because the process was held up says nothing of the next.
 constexpr Time::duration kLongestRest = 100ms;
 // Surveys follow each other at once until they are owed this much rest.
@@ -22,6 +22,8 @@ constexpr int kGapsInAWait = 4;
 // No worker serves a connection in less, so one that is far back in a queue can sleep.
 constexpr Time::duration kShortestTurn = 10us;
 constexpr Time::duration kGapWithoutFilter = 10ms;
+// The filter's clock can be this far behind ours.
+constexpr Time::duration kClockTick = 20ms;
 // Linux answers only one probe in this time.
 constexpr Time::duration kBetweenProbes = 500ms;
 constexpr std::size_t kMostRememberedSurveys = 16'384;
@@ -82,7 +84,7 @@ bool Turnstile::Queue::admit_earlier() {
 void Turnstile::add(const Name& session) {
   Queue& queue = queues_[{session.peer.ip}];
   queue.arrived.push_back(session);
-  due_ = std::min(due_, queue.survey_at);
+  due_ = std::min(due_, queue.line_up_at);
 }
 
 // Those that have had their survey stay, since no more join them while they wait.
@@ -109,13 +111,14 @@ bool Turnstile::step(Host& host) {
   due_ = kNever;
   for (auto& [address, queue] : queues_) {
     advance(host, address, queue, now);
-    if (queue.survey_at <= now) line_up(host, address, queue);
+    if (queue.line_up_at <= now) line_up(host, address, queue);
     if (queue.admit_earlier()) advance(host, address, queue, now);
     if (queue.survey_at <= now && queue.needs_survey()) {
       reorder(host, address, queue);
       advance(host, address, queue, now);
     }
-    if (!queue.arrived.empty() || queue.needs_survey()) due_ = std::min(due_, queue.survey_at);
+    if (!queue.arrived.empty()) due_ = std::min(due_, queue.line_up_at);
+    if (queue.needs_survey()) due_ = std::min(due_, queue.survey_at);
     if (!queue.waiting.empty()) due_ = std::min(due_, queue.look_at);
   }
   std::erase_if(queues_, [&](const auto& each) {
@@ -146,7 +149,7 @@ void Turnstile::line_up(Host& host, const Address& address, Queue& queue) {
     if (own) has_unlisted_debts_ = own->has_unlisted_debts;
     if (!own) {
       queue.arrived.push_back(session);
-      queue.survey_at = host.now() + kGapWithoutFilter;
+      queue.line_up_at = queue.survey_at = host.now() + kGapWithoutFilter;
     } else if (own->opened_at < std::max(handled_before, own->all_handled_before)) {
       grant(host, session.id, false);
     } else {
@@ -194,12 +197,16 @@ std::optional<std::vector<Turnstile::Status>> Turnstile::survey(Host& host, cons
     queue.survey_at = ended + rest_after(ended - began);
   }
   if (!found) return found;
-  Time oldest = began - kAway;  // The filter's clock is coarser than ours.
+  Time oldest = began - kClockTick;
   for (const Status& status : *found)
     oldest = std::min({oldest, status.waits_since, status.backlog_since});
-  if (handled_before_.size() >= kMostRememberedSurveys) handled_before_.clear();
-  handled_before_[address] = oldest;
+  note_handled(address, oldest);
   return found;
+}
+
+void Turnstile::note_handled(const Address& address, Time before) {
+  if (handled_before_.size() >= kMostRememberedSurveys) handled_before_.clear();
+  handled_before_[address] = before;
 }
 
 // A queue moves only as fast as it notices that it may, so it looks often while anything ahead
@@ -237,7 +244,11 @@ void Turnstile::advance(Host& host, const Address& address, Queue& queue, Time n
     if (queue.has_lost_one) {
       queue.arrived.push_back(own.name);
     } else {
-      grant(host, id, queue.order.may_overtake(own.opening));
+      const bool may_overtake = queue.order.may_overtake(own.opening);
+      if (!may_overtake && own.opening.at > handled_before_[address]) {
+        note_handled(address, own.opening.at);
+      }
+      grant(host, id, may_overtake);
     }
     queue.waiting.erase(id);
   }

@@ -59,6 +59,7 @@ class Turnstile {
     // They have had no survey. What holds a connection back holds all later ones too, so they need
     // none for as long as an earlier one waits.
     std::multimap<Opening, Seen> behind;
+    Time line_up_at = kLongAgo;
     Time survey_at = kLongAgo;
     Time surveyed_at = kLongAgo;
     // These three are from the last survey.
@@ -79,11 +80,12 @@ class Turnstile {
   void line_up(Host& host, const Address& address, Queue& queue);
   void reorder(Host& host, const Address& address, Queue& queue);
   std::optional<std::vector<Status>> survey(Host& host, const Address& address, Queue& queue);
+  void note_handled(const Address& address, Time before);
   void advance(Host& host, const Address& address, Queue& queue, Time now);
   void grant(Host& host, std::uint64_t id, bool may_overtake);
 
   std::map<Address, Queue> queues_;
-  // A survey of that address has shown that all input from before this time is handled.
+  // No connection from that address that opened before this time has anything to wait for.
   std::map<Address, Time> handled_before_;
   Time rested_at_ = kLongAgo;  // When the surveys so far have all had their rest.
   Time hurry_at_ = kLongAgo;
