@@ -31,6 +31,22 @@ TEST_F(Records, AreOfferedAgainAtOnceUnlessTheReaderTookNone) {
   EXPECT_EQ(taken, 5000U);
 }
 
+TEST_F(Records, HoldNoOtherWorkerBackForAsLongAsTheLoopIsBusy) {
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind == Kind::message) transaction.append_record(event.id.subject.id, "record");
+    if (event.id.kind == Kind::records) transaction.consume(event.records.size());
+  };
+  Connection& peer = connect();
+  run_for(1s);
+  network.readers_rests = 0;
+  for (int left = 20; left > 0; --left) {
+    peer.send("pay\n");
+    machine::advance_to(machine::now() + 100ms);  // So that each turn finishes a batch.
+    turn();
+  }
+  EXPECT_GE(network.readers_rests, 20);
+}
+
 class Drains : public Bench {
  protected:
   Drains() {

@@ -119,6 +119,23 @@ TEST_F(Turns, AConnectionFromBeforeAllWaitingInputNeedsNoSurvey) {
   EXPECT_EQ(surveys, 0);
 }
 
+TEST_F(Turns, OneThatSpeaksLateWaitsOnlyForWhatCameBeforeItAndNeedsNoSurvey) {
+  open(1);
+  open(3);
+  arrive(5);
+  ASSERT_EQ(run(), Ids{});
+  arrive(2);
+  ASSERT_EQ(run(), Ids{});
+  all[1].committed = 10;
+  ASSERT_EQ(run(), Ids{2});
+  all[2].committed = all[3].committed = 10;
+  ASSERT_EQ(run(), Ids{5});
+  arrive(4);
+  all[4].waits_since = time;
+  EXPECT_EQ(run(), Ids{4});
+  EXPECT_EQ(surveys, 1);
+}
+
 TEST_F(Turns, OneThatIsForgottenIsNotKeptWhileItsAddressWaits) {
   open(1);
   arrive(2);
