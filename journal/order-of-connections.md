@@ -17,7 +17,7 @@ first. A reversal can thus overtake its payment. With what follows, none had (on
 Only the last was built. An eBPF program cannot lock two entries, so the list is not linked. Lines are
 numbered, a removed entry's line is just deleted, and a survey notes the gaps that it finds. A wrong or
 missing note costs only time. A survey visits every session of the address, so new connections
-share one, and an address gets about a ninth of the loop's time for them. Entries grew by about 100 bytes, and a line takes about 110.
+share one, and an address gets about a ninth of the loop's time for them. That collapsed behind a NAT, and surveys now read [a shortlist](shortlist.md). Entries grew by about 100 bytes, and a line takes about 110.
 
 The waiting connection is simply not read. So it needs no stored state: after a second crash it still
 has no input, and waits again. Steps acknowledge input before they handle it, so their worker declares

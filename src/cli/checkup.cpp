@@ -92,10 +92,10 @@ std::string check_firewall(const Config& config) {
 // A control group is charged for the tables, and for the version records on their tmpfs.
 std::string check_memory(const Config& config) {
   const Sizes& sizes = config.sizes;
-  const u64 tables =
-      sizes.sessions * (sizeof(filter::Entry) + sizeof(filter::Line) + 2 * kEntryOverheadBytes) +
-      sizes.handshakes * 2 * kEntryOverheadBytes + sizes.input_copy_mib * kMiB * 3 / 2 +
-      sizes.reserved_copy_bytes() * 9 / 8;
+  const u64 tables = sizes.sessions * (sizeof(filter::Entry) + 2 * sizeof(filter::Line) +
+                                       3 * kEntryOverheadBytes) +
+                     sizes.handshakes * 2 * kEntryOverheadBytes +
+                     sizes.input_copy_mib * kMiB * 3 / 2 + sizes.reserved_copy_bytes() * 9 / 8;
   const u64 needed = tables + config.services.size() * sizes.sessions * kRecordBytes + kDaemonBytes;
   const u64 available = number_in("/proc/meminfo", "MemAvailable:") * 1024;
   const u64 limit = memory_limit();
