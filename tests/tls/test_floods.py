@@ -121,6 +121,6 @@ def test_a_hello_needs_no_turn_but_the_request_behind_it_does(site, version):
     assert later.tcp.recv(1, socket.MSG_PEEK)
     with ThreadPoolExecutor() as pool:
         second = pool.submit(lambda: later.shake_hands().ask("processor-time"))
-        wait_until(lambda: second.done() or site.rig.status()["uncommitted_bytes"], "its next flight")
+        wait_until(lambda: second.done() or site.rig.status()["uncommitted_bytes"], "its flight")
         operator.say(f"unpause {name}")
         assert int(earlier.hear()) < int(second.result())

@@ -139,17 +139,24 @@ void Sweeper::offer_connections() {
   kept_syns_.deliver_some();
 }
 
-// After a crash every session is due, and the terminals of orphans wait for nothing else.
-void Sweeper::tick_between_offers(std::span<Call> due) {
+void Sweeper::Due::add(const filter::Entry& entry, bool owner_alive) {
+  (is_orphan(entry.session, owner_alive) ? orphans : others)
+      .push_back({.flow = entry.flow, .id = entry.session.facts.id});
+}
+
+// After a crash every session is due. An orphan can be offered as soon as its tick has held it.
+void Sweeper::tick_between_offers(Due& due) {
   constexpr std::size_t kAtOnce = 2048;
+  std::span<Call> part = due.orphans;
+  std::span<Call> rest = due.others;
   do {
-    const std::span<Call> part = due.first(std::min(due.size(), kAtOnce));
-    due = due.subspan(part.size());
     ticker_.tick(part);
     take_notices();
     count_takers();
     offer_connections();
-  } while (!due.empty());
+    part = rest.first(std::min(rest.size(), kAtOnce));
+    rest = rest.subspan(part.size());
+  } while (!part.empty());
 }
 
 void Sweeper::count_workers() {
@@ -253,8 +260,7 @@ void Sweeper::sweep() {
   counters_at_sweep_ = setup_->tables->counters();
   const Millis time = now();
   const Millis cpu_time = thread_cpu_time();
-  std::vector<Call> due;
-  std::vector<Call> due_orphans;
+  Due due;
   std::vector<std::pair<u8, u64>> spent;  // The tombstones that this sweep removes.
   Pacer::Survey survey;
   lapsed_.begin(setup_, time);
@@ -264,9 +270,7 @@ void Sweeper::sweep() {
   auto prospects_lock = datapath_.lock_prospects();
   const Census census = take_census(*setup_->tables, since, [&](const auto& entry, bool alive) {
     const protocol::Session& s = entry.session;
-    if (protocol::tick_due(s, alive, time)) {
-      (is_orphan(s, alive) ? due_orphans : due).push_back({.flow = entry.flow, .id = s.facts.id});
-    }
+    if (protocol::tick_due(s, alive, time)) due.add(entry, alive);
     expiring_.add(entry, time);
     if (protocol::has_timer(s) && !ticker_.follows(s.facts.id))
       ticker_.follow(entry.flow, s.facts.id);
@@ -306,9 +310,6 @@ void Sweeper::sweep() {
   prospects_lock.unlock();
   reader_.pass_on(std::move(survey));
   expiring_.prolong(owners_.hold_rule(), datapath_);
-  ticker_.tick(due_orphans);  // Only a session that is held can be offered.
-  count_takers();
-  offer_connections();
   tick_between_offers(due);
   std::vector<Call> unwanted =
       ended_outages_.take_resets(census, listened, drained_services(*setup_));

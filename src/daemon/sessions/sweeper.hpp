@@ -34,12 +34,20 @@ class Sweeper {
   [[nodiscard]] bool is_pacing() const { return reader_.pacing().is_pressed; }
 
  private:
+  // The ticks that a sweep has found to be due.
+  struct Due {
+    void add(const filter::Entry& entry, bool owner_alive);
+
+    std::vector<protocol::Call> orphans;
+    std::vector<protocol::Call> others;
+  };
+
   void run(const std::stop_token& stop);
   void round();
   void take_notices();
   void count_takers();
   void offer_connections();
-  void tick_between_offers(std::span<protocol::Call> due);
+  void tick_between_offers(Due& due);
   void wait();
   void follow_tables();
   void on_notice(const filter::Notice& notice, Millis timer_lag);
