@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "holdfast/health.hpp"
+#include "holdfast/proxy_header.hpp"
 #include "holdfast/ticket.hpp"
 #include "holdfast/version_record.hpp"
 
@@ -46,6 +47,9 @@ class Session {
   // The same number without that check's system calls, for code that only ever polls it.
   [[nodiscard]] int fd_for_polling() const;
   [[nodiscard]] const Ticket& ticket() const;
+  // While ticket().awaits_header(), the input begins with a balancer's header. Give it here once it
+  // is whole, and store the new ticket(), whose peer is the terminal. Offsets count its bytes too.
+  void take_header(const ProxyHeader& header);
   // Confirm a version before each commit and write. Otherwise they fail, with Errc::unconfirmed and
   // -EPERM, unless the Owner was opened `without_versions`.
   [[nodiscard]] VersionRecord record() const;

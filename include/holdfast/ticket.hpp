@@ -11,7 +11,7 @@ namespace holdfast {
 
 // What cannot be relearned about a session: a checksummed, versioned blob that never changes.
 // Store it once, with or before the session's first commit or send. The one exception is that
-// of a Stream from a balancer, which gains the terminal's address: store it with every snapshot.
+// of a session from a balancer, which gains the terminal's address when its header is read.
 class Ticket {
  public:
   static constexpr std::size_t kSize = 128;
@@ -37,8 +37,6 @@ class Ticket {
   [[nodiscard]] bool awaits_header() const;
   // The size of the header that it has, or zero.
   [[nodiscard]] std::size_t header_size() const;
-  // The same ticket, once the header has been read.
-  [[nodiscard]] Ticket with_header(std::size_t size, const Address& terminal) const;
 
   friend bool operator==(const Ticket&, const Ticket&) = default;
 

@@ -99,6 +99,13 @@ class Session(Handle):
         ended = call("session_acknowledged", self.handle, ctypes.byref(offset))
         return offset.value, bool(ended)
 
+    def take_header(self, data: bytes) -> int:
+        """While ticket.awaits_header, give it all the input so far. Returns zero for part of a PROXY
+        header, and otherwise its size. `ticket` then has the terminal, and is to be stored anew."""
+        size = call("session_take_header", self.handle, *native.sized(data))
+        self.ticket = ticket_from("session_ticket", self.handle)
+        return size
+
     def pause_input(self, paused: bool) -> None:
         call("session_pause_input", self.handle, paused)
 

@@ -119,13 +119,11 @@ class Stream(Handle):
             handle = native.create("stream_load", *native.sized(source), *limits)
         super().__init__("stream", handle)
         self._ticket = ticket_from("stream_ticket", handle)
-        self._may_gain_terminal = self.handshaking
 
     @property
     def ticket(self) -> Ticket:
         """Behind a balancer, its peer is the terminal once `handshaking` is over."""
-        if self._may_gain_terminal and self.handle:
-            self._may_gain_terminal = self.handshaking
+        if self._ticket.awaits_header and self.handle:
             self._ticket = ticket_from("stream_ticket", self.handle)
         return self._ticket
 

@@ -19,6 +19,7 @@ class Ticket(bytes):
         self.peer = peer.value.decode()
         self.outbound = bool(flags & 1)
         self.protected = bool(flags & 2)
+        self.awaits_header = bool(flags & 4)
 
 
 def ticket_from(function: str, handle: int | None) -> Ticket:

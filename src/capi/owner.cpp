@@ -33,7 +33,8 @@ int holdfast_ticket_describe(const void* ticket, size_t size, uint64_t* id, char
     give(local, parsed.local());
     give(peer, parsed.peer());
     return (parsed.outbound() ? HOLDFAST_TICKET_OUTBOUND : 0) |
-           (parsed.is_protected() ? HOLDFAST_TICKET_PROTECTED : 0);
+           (parsed.is_protected() ? HOLDFAST_TICKET_PROTECTED : 0) |
+           (parsed.awaits_header() ? HOLDFAST_TICKET_AWAITS_HEADER : 0);
   });
 }
 

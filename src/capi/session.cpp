@@ -73,6 +73,17 @@ int holdfast_session_acknowledged(holdfast_session* session, uint64_t* offset) {
   });
 }
 
+ssize_t holdfast_session_take_header(holdfast_session* session, const void* input, size_t size) {
+  return guarded([&] {
+    Session& its = need(session).session;
+    const auto bytes = need(static_cast<const char*>(input), size);
+    const ProxyHeader header = ProxyHeader::parse({bytes.data(), bytes.size()});
+    if (header.fault != nullptr) throw std::system_error(Errc::bad_message, header.fault);
+    if (header.size != 0) its.take_header(header);
+    return static_cast<ssize_t>(header.size);
+  });
+}
+
 int holdfast_session_pause_input(holdfast_session* session, int paused) {
   return guarded([&] { need(session).session.pause_input(paused != 0); });
 }

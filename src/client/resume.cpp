@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/judge.hpp"
+#include "client/session_impl.hpp"
 #include "client/splice.hpp"
 
 namespace holdfast::client {
@@ -67,7 +68,14 @@ std::vector<Resumed> resume(const std::shared_ptr<Shim>& shim,
   drive(*shim, splicer, attempts);
   std::vector<Resumed> results;
   results.reserve(attempts.size());
-  for (Attempt& attempt : attempts) results.push_back(splicer.finish(attempt));
+  std::vector<const SessionState*> named;
+  for (Attempt& attempt : attempts) {
+    const auto& session = results.emplace_back(splicer.finish(attempt)).session;
+    if (session && session->ticket().header_size() != 0) {
+      named.push_back(&Session::Impl::of(*session).state());
+    }
+  }
+  shim->repeat_names(named);
   return results;
 }
 

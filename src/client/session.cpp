@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <stdexcept>
 
 #include "base/check.hpp"
 #include "client/failure.hpp"
 #include "client/session_impl.hpp"
 #include "client/socket_options.hpp"
+#include "control/convert.hpp"
 
 namespace holdfast {
 
@@ -29,6 +31,7 @@ Session::Impl::Impl(Start start, std::shared_ptr<client::Shim> shim)
   state_.fd = start.socket.get();
   state_.flow = contents.flow;
   state_.facts = contents.facts;
+  if (ticket_.header_size() != 0) state_.terminal = control::terminal_at(ticket_.peer());
   state_.splice = start.splice;
   state_.record = std::move(start.record);
   state_.sent_bound = start.sent_bound;
@@ -143,6 +146,16 @@ int Session::fd() const {
 int Session::fd_for_polling() const { return impl_->state_.fd; }
 const Ticket& Session::ticket() const { return impl_->ticket_; }
 VersionRecord Session::record() const { return impl_->state_.record; }
+
+void Session::take_header(const ProxyHeader& header) {
+  Impl& self = *impl_;
+  throw_if(self.unusable(), "take a PROXY header");
+  if (!ticket().awaits_header() || header.fault != nullptr) {
+    throw std::invalid_argument("the session awaits no PROXY header, or that one is not sound");
+  }
+  self.ticket_ = client::with_header(ticket(), header);
+  if (self.shim_) self.shim_->name(self.state_, control::terminal_at(ticket().peer()));
+}
 
 void Session::set_option(int level, int name, int value) {
   Impl& self = *impl_;

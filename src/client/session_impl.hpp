@@ -43,7 +43,7 @@ class Session::Impl {
   std::error_code conclude_commit(const protocol::Call& call);
   [[nodiscard]] client::Shim* shim() const { return shim_.get(); }
   [[nodiscard]] const client::SessionState& state() const { return state_; }
-  void await_header() { ticket_ = client::awaiting_header(ticket_); }
+  void await_header() { ticket_ = client::with_header(ticket_, std::nullopt); }
   [[nodiscard]] static Impl& of(const Session& session) { return *session.impl_; }
 
  private:

@@ -40,6 +40,7 @@ struct SessionState {
   // Input past the first of these takes our SEQ ahead of the output, as far as the second.
   std::atomic<std::uint64_t> adopted_input = 0;
   std::atomic<std::uint64_t> seq_band_end = 0;
+  protocol::Terminal terminal{};  // Changed only under the Shim's lock.
   bool fin_waits = false;  // For the filter to hear of kShutDown. Guarded by the Shim's lock.
 
   void note_waiting_peer() { peer_waited_at = std::chrono::steady_clock::now(); }

@@ -164,6 +164,20 @@ void Shim::remember(SessionState& session, std::uint64_t rounds_before) {
   if (sessions_.size() == 1) link_.wake_after({});  // For catch_up() to ask for spare sockets.
 }
 
+void Shim::name(SessionState& session, const protocol::Terminal& terminal) {
+  const std::scoped_lock lock(mutex_);
+  session.terminal = terminal;
+  repeat_names(std::array<const SessionState*, 1>{&session});
+}
+
+void Shim::repeat_names(std::span<const SessionState* const> sessions) {
+  std::vector<control::DetailedCall> names;
+  for (const SessionState* const each : sessions) {
+    if (each->terminal.is_named) names.push_back({each->call(), {.terminal = each->terminal}});
+  }
+  if (!names.empty()) calls_.call(Op::name, std::span(names));
+}
+
 void Shim::forget(SessionState& session) {
   const std::scoped_lock lock(mutex_);
   sessions_.erase(&session);
@@ -312,6 +326,7 @@ bool Shim::adopt(std::span<SessionState* const> sessions, std::span<Call> result
   for (const control::DetailedCall& adoption : adoptions) tender_.add(adoption.call);
   if (!answered) return false;
   owed_input_.repeat_for(adoptions);
+  if (!adoptions.empty()) repeat_names(sessions);
   for (const std::size_t i : concerned) {
     // Such a connection needs no entry, and its owner may still be working through its input.
     if (results[i].status == Status::not_found && sessions[i]->has_closed_in_order()) {

@@ -63,6 +63,12 @@ class Shim : public std::enable_shared_from_this<Shim> {
   // How long a call may wait for the daemon. It is short while that would stall sessions.
   [[nodiscard]] Clock::duration patience();
 
+  // Tells the filter whom a balancer's session is for. One that it misses stays unnamed, and then
+  // holds back the new connections of all the balancer's terminals while it has input.
+  void name(SessionState& session, const protocol::Terminal& terminal);
+  // For a table that may be new to them.
+  void repeat_names(std::span<const SessionState* const> sessions);
+
   // Hears what the daemon has to say, and sends the sessions' states again if they are in doubt.
   void catch_up();
 

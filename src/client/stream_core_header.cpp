@@ -41,7 +41,8 @@ void StreamCore::take_header() {
   if (header_fault_ != nullptr) return abort(Errc::bad_message);
   // A health check may close with no header, and is then served as any empty connection is.
   if (header.size == 0 && !input_ended_) return;
-  ticket_ = ticket_.with_header(header.size, header.source.value_or(ticket_.wire_peer()));
+  session_->take_header(header);
+  ticket_ = session_->ticket();
   awaits_header_ = false;
   input_.drop_before(header.size);
   if (!tls_) {

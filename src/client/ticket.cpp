@@ -97,20 +97,16 @@ Address Ticket::peer() const {
   return terminal;
 }
 
-Ticket Ticket::with_header(std::size_t size, const Address& terminal) const {
-  Ticket ticket = *this;
-  std::memcpy(&ticket.bytes_[kTerminalIp], terminal.ip.data(), terminal.ip.size());
-  kTerminalPort.set(ticket.bytes_, terminal.port);
-  kAwaitsHeader.set(ticket.bytes_, 0);
-  kHeaderSize.set(ticket.bytes_, static_cast<u32>(size));
-  client::seal(ticket.bytes_);
-  return ticket;
-}
-
-Ticket client::awaiting_header(const Ticket& ticket) {
+Ticket client::with_header(const Ticket& ticket, const std::optional<ProxyHeader>& header) {
   std::array<std::byte, Ticket::kSize> bytes{};
   std::ranges::copy(ticket.bytes(), bytes.begin());
-  kAwaitsHeader.set(bytes, 1);
+  kAwaitsHeader.set(bytes, header ? 0 : 1);
+  if (header) {
+    const Address terminal = header->source.value_or(ticket.wire_peer());
+    std::memcpy(&bytes[kTerminalIp], terminal.ip.data(), terminal.ip.size());
+    kTerminalPort.set(bytes, terminal.port);
+    kHeaderSize.set(bytes, static_cast<u32>(header->size));
+  }
   seal(bytes);
   return Ticket::parse(bytes);
 }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "holdfast/proxy_header.hpp"
 #include "holdfast/ticket.hpp"
 #include "protocol/facts.hpp"
 
@@ -21,7 +22,8 @@ struct TicketContents {
 
 Ticket encode(const TicketContents& contents);
 TicketContents decode(const Ticket& ticket);
-Ticket awaiting_header(const Ticket& ticket);
+// Without a header, the ticket awaits one.
+Ticket with_header(const Ticket& ticket, const std::optional<ProxyHeader>& header);
 
 std::uint64_t wall_clock_ms();
 

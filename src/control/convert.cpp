@@ -17,6 +17,14 @@ protocol::Flow flow_of(const Address& local, const Address& peer) {
 Address local_of(const protocol::Flow& flow) { return address_of(flow.local, flow.local_port); }
 Address peer_of(const protocol::Flow& flow) { return address_of(flow.peer, flow.peer_port); }
 
+protocol::Terminal terminal_at(const Address& address) {
+  return {ip_of(address), address.port, true};
+}
+
+Address peer_of(const protocol::Flow& flow, const protocol::Terminal& terminal) {
+  return terminal.is_named ? address_of(terminal.ip, terminal.port) : peer_of(flow);
+}
+
 bool is_link_local(const protocol::Flow& flow) {
   const auto has_prefix = [](const Address& end) {
     return end.ip[0] == 0xfe && end.ip[1] >> 6 == 2;

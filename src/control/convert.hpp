@@ -16,6 +16,9 @@ Address address_of(const protocol::Ip& ip, std::uint16_t port);
 protocol::Flow flow_of(const Address& local, const Address& peer);
 Address local_of(const protocol::Flow& flow);
 Address peer_of(const protocol::Flow& flow);
+protocol::Terminal terminal_at(const Address& address);
+// The terminal if it is named, and otherwise the flow's peer.
+Address peer_of(const protocol::Flow& flow, const protocol::Terminal& terminal);
 bool is_link_local(const protocol::Flow& flow);
 // Whether a listener that is bound there takes connections to `local`. [::] takes both families.
 bool accepts(const Address& bound, const Address& local);

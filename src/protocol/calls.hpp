@@ -80,6 +80,8 @@ enum class Op : u8 {
                // has one. In: facts, input, output_end, kInputEnded, kOutputEnded, ts_now,
                // store_id, ifindex, mark, seq_bands, hop_limit, kFresh, kVersioned, past, and
                // a reason if the peer has reset it.
+  name,        // Says which terminal a balancer's session is for. In: terminal. Filters up to 0.6.0
+               // refuse it. Takes any session of the caller's service.
 
   // Entries are a Call and a Waiting. These take any session of the caller's service.
   look = 48,  // Describes the session that has the flow, whatever its id.
@@ -234,6 +236,7 @@ struct Detail {
   union {
     Link splice;
     Past past;
+    Terminal terminal;
   };
 };
 

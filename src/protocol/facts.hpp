@@ -16,6 +16,20 @@ struct Flow {
   u16 peer_port;
 };
 
+// Whom a balancer's connection is for, by its PROXY header. All zero until an owner has said so.
+struct Terminal {
+  Ip ip;
+  u16 port;
+  bool is_named;
+};
+
+// Zero for one that is not named. Addresses that share a tag only wait for each other.
+HOLDFAST_INLINE constexpr u32 tag_of(const Terminal& terminal) {
+  u32 hash = 0;
+  for (const u32 word : terminal.ip.words) hash = (hash ^ word ^ word >> 16) * 0x9e37'79b1;
+  return terminal.is_named ? hash | 1 : 0;
+}
+
 // The options agreed on the wire.
 struct Agreed {
   u16 peer_mss;    // Zero if the peer named none.

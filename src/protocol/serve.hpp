@@ -332,6 +332,10 @@ HOLDFAST_INLINE Status dispatch(Session& s, Op op, const Claimant& who, Call& ca
                                 const World& world, Made& made) {
   if (op != Op::claim && call.id != s.facts.id) return Status::not_found;
   if (!is_daemons(op) && who.service != s.service) return Status::not_yours;
+  if (op == Op::name) {
+    s.terminal = detail.terminal;
+    return Status::ok;
+  }
   notice_lost_owner(s, world);
   if (s.phase == Phase::unprotected && op != Op::claim) return call::unprotected(s, op, world);
   if (op == Op::answer) note_missed_input(s, call, world.now);

@@ -290,6 +290,10 @@ Acknowledged Session::acknowledged() {
   return {std::min(acked, impl_->written), impl_->output_ended && acked > impl_->written};
 }
 
+void Session::take_header(const ProxyHeader& header) {
+  impl_->ticket = client::with_header(impl_->ticket, header);
+}
+
 void Session::pause_input(bool paused) {
   if (std::exchange(impl_->paused, paused) && !paused) client::signal_input(fd());
 }

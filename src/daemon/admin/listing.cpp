@@ -21,9 +21,12 @@ std::string describe(const Selected& selected, const Setup& setup, Sockets& sock
   const protocol::Session& s = selected.session;
   std::string line =
       fmt::format(R"({{"service":"{}","peer":"{}","local":"{}","state":"{}")",
-                  setup.name_at(s.service), control::peer_of(selected.flow).to_string(),
+                  setup.name_at(s.service), control::peer_of(selected.flow, s.terminal).to_string(),
                   control::local_of(selected.flow).to_string(), name_of(selected.state));
   auto out = std::back_inserter(line);
+  if (s.terminal.is_named) {
+    fmt::format_to(out, R"(,"balancer":"{}")", control::peer_of(selected.flow).to_string());
+  }
   if (selected.state != State::unprotected) {
     const auto sent = std::min(s.out.sent, s.out.fin);
     fmt::format_to(out,

@@ -59,7 +59,8 @@ bool Selection::matches(const Reset& reset) const {
 void Selection::for_each(const std::function<void(const Selected&)>& visit) const {
   const auto offer = [&](const Flow& flow, State state, const protocol::Session& session) {
     if (services_.at(session.service) && (state_ ? state == *state_ : state != State::ended) &&
-        matches(control::peer_of(flow), session.facts.id)) {
+        (matches(control::peer_of(flow), session.facts.id) ||
+         matches(control::peer_of(flow, session.terminal), session.facts.id))) {
       visit({flow, state, session});
     }
   };

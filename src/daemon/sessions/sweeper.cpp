@@ -206,10 +206,12 @@ void Sweeper::on_reset(const filter::Notice& ended) {
   if (may_have_record(ended.store_id, ended.reason)) {
     datapath_.records().end(service, ended.id, ended.reason);
   }
-  resets_.push_back({wall_clock() - (now() - ended.at), service, control::peer_of(ended.flow),
+  const auto session = setup_->tables->find(ended.flow, ended.id);
+  const Address peer =
+      control::peer_of(ended.flow, session ? session->terminal : protocol::Terminal{});
+  resets_.push_back({wall_clock() - (now() - ended.at), service, peer,
                      control::local_of(ended.flow), ended.id, name_of(ended.reason)});
   if (ended.cookie == 0) return;
-  const auto session = setup_->tables->find(ended.flow, ended.id);
   // So that its owner finds out.
   sockets_.destroy(ended.flow, session ? session->splice.ifindex : 0, ended.cookie);
 }
