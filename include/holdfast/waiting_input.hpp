@@ -19,13 +19,13 @@ class WaitingInput {
   using Time = std::chrono::steady_clock::time_point;
 
   struct Name {
-    static Name of(const Ticket& ticket) {
-      return {ticket.id(), ticket.local(), ticket.wire_peer()};
-    }
+    static Name of(const Ticket& ticket);
 
     std::uint64_t id = 0;
     Address local;
     Address peer;
+    // If that is a balancer, a hash of the address in its PROXY header. Otherwise zero.
+    std::uint32_t terminal_tag = 0;
   };
 
   // An owner's word on its own session. It outlasts that owner, the session and the table.
@@ -74,6 +74,7 @@ class WaitingInput {
     // In a backlog: the input below that offset had been sent by that time, if it came only later.
     std::uint64_t resent_end = 0;
     Time resent_since = Time::max();
+    std::uint32_t terminal_tag = 0;  // As in Name. Zero until its owner has told the filter.
   };
 
   explicit WaitingInput(Owner& owner) : owner_(owner) {}
@@ -87,6 +88,8 @@ class WaitingInput {
   // The inbound sessions from that IP address which have uncommitted, owed or hidden input, each
   // as from ask(). Its time follows the number that have been active since the last survey.
   [[nodiscard]] std::optional<std::vector<Status>> survey(const Address& peer) const;
+  // Those of OwnerOptions::balancers that are single addresses.
+  [[nodiscard]] std::span<const Address> balancers() const;
   // What the filter cannot take now is kept, and goes ahead of this owner's next commit.
   void declare(std::span<const std::pair<Name, Debt>> debts) const;
 

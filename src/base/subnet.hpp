@@ -19,6 +19,7 @@ struct Subnet {
   static Subnet parse(std::string_view text);
   static Subnet around(const Address& address, unsigned bits);
   [[nodiscard]] bool contains(const Address& address) const;
+  [[nodiscard]] bool is_one_address() const { return bits == 8 * base.ip.size(); }
   [[nodiscard]] std::string to_string() const;
 
   friend auto operator<=>(const Subnet&, const Subnet&) = default;

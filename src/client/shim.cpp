@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/subnet.hpp"
 #include "client/lost_entry.hpp"
 #include "control/convert.hpp"
 
@@ -59,7 +60,12 @@ bool was_missed(const Call& call) {
 Shim::Shim(const OwnerOptions& options)
     : calls_(kPatienceWhileServing, [this] { doubt(); }),
       link_(options, calls_.fd()),
-      without_versions_(options.without_versions) {}
+      without_versions_(options.without_versions) {
+  for (const std::string& each : options.balancers) {
+    const Subnet subnet = Subnet::parse(each);
+    if (subnet.is_one_address()) balancers_.push_back(subnet.base);
+  }
+}
 
 std::error_code Shim::refusal() const {
   const Role role = link_.role();

@@ -51,6 +51,8 @@ class Shim : public std::enable_shared_from_this<Shim> {
   Place& recovery() { return recovery_; }
   // Whether this owner has a socket for every session of its store that has not ended.
   [[nodiscard]] bool serves_whole_store();
+  // As in WaitingInput.
+  [[nodiscard]] std::span<const Address> balancers() const { return balancers_; }
   // OwnerOptions::without_versions.
   [[nodiscard]] bool without_versions() const { return without_versions_; }
 
@@ -134,6 +136,7 @@ class Shim : public std::enable_shared_from_this<Shim> {
   StreamTurns stream_turns_{*this};
   SpareDescriptor spare_descriptor_;
   const bool without_versions_;
+  std::vector<Address> balancers_;
   Place recovery_{Sequence::make(), this};
   std::atomic<bool> in_doubt_ = false;
   std::atomic<std::uint64_t> rounds_ = 0;

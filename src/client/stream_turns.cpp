@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/shim.hpp"
 #include "client/stand_in.hpp"
 #include "client/tcp_socket.hpp"
 #include "client/waiting_input.hpp"
@@ -62,6 +63,8 @@ std::vector<std::optional<WaitingInput::Status>> StreamTurns::look_at_all(
 std::optional<std::vector<WaitingInput::Status>> StreamTurns::survey(const Address& peer) {
   return survey_input(&shim_, peer);
 }
+
+std::span<const Address> StreamTurns::balancers() { return shim_.balancers(); }
 
 void StreamTurns::grant(std::uint64_t id) {
   const auto asker = askers_.find(id);

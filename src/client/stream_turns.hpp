@@ -43,6 +43,7 @@ class StreamTurns final : order::Turnstile::Host {
   std::vector<std::optional<WaitingInput::Status>> look_at_all(
       std::span<const WaitingInput::Name> all) override;
   std::optional<std::vector<WaitingInput::Status>> survey(const Address& peer) override;
+  std::span<const Address> balancers() override;
   void grant(std::uint64_t id) override;
   void grant_in_doubt(std::uint64_t id) override;
 

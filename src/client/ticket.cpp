@@ -10,6 +10,7 @@
 #include "client/ticket_contents.hpp"
 #include "control/convert.hpp"
 #include "holdfast/error.hpp"
+#include "holdfast/waiting_input.hpp"
 #include "protocol/segment.hpp"
 
 namespace holdfast {
@@ -95,6 +96,12 @@ Address Ticket::peer() const {
   Address terminal{.port = kTerminalPort.get(bytes_)};
   std::memcpy(terminal.ip.data(), &bytes_[kTerminalIp], terminal.ip.size());
   return terminal;
+}
+
+WaitingInput::Name WaitingInput::Name::of(const Ticket& ticket) {
+  const bool is_named = ticket.header_size() != 0;
+  return {ticket.id(), ticket.local(), ticket.wire_peer(),
+          is_named ? tag_of(control::terminal_at(ticket.peer())) : 0};
 }
 
 Ticket client::with_header(const Ticket& ticket, const std::optional<ProxyHeader>& header) {

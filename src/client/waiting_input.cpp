@@ -86,6 +86,7 @@ Status session_of(const WaitingCall& entry) {
     status.debt.since = status.hidden_since = WaitingInput::Time::max();
     status.arrived = status.committed;
   }
+  status.terminal_tag = entry.call.terminal_tag;
   status.had_outage = waiting.had_outage;
   status.drops_abandoned = waiting.abandoned == protocol::Abandoned::drop;
   status.is_ours = waiting.is_callers;
@@ -251,7 +252,10 @@ std::optional<std::vector<Status>> client::survey_input(Shim* shim, const Addres
   };
   if (!walk_shortlist(*shim, peer, add)) return {};
   shim->calls().call(Op::ask, std::span(unasked));
-  begin_runs_if_crowded(*shim->link().records(), found);
+  // A balancer's crowd is no chain, since its terminals do not wait for each other.
+  if (std::ranges::none_of(found, &Status::terminal_tag)) {
+    begin_runs_if_crowded(*shim->link().records(), found);
+  }
   return found;
 }
 
@@ -303,6 +307,11 @@ std::optional<Status> WaitingInput::ask(const Name& session) const {
 
 std::optional<std::vector<Status>> WaitingInput::survey(const Address& peer) const {
   return client::survey_input(owner_.impl().shim.get(), peer);
+}
+
+std::span<const Address> WaitingInput::balancers() const {
+  const auto& shim = owner_.impl().shim;
+  return shim ? shim->balancers() : std::span<const Address>();
 }
 
 void WaitingInput::declare(std::span<const std::pair<Name, Debt>> debts) const {

@@ -49,6 +49,7 @@ HOLDFAST_STEP int hf_look(Packet* packet) {
     if (x.call_header.op == Op::owe) note_owed(s, x.call, x.world);
     merge_paths();
     x.waiting.is_callers = s.store_id == x.caller.store_id;
+    x.call.terminal_tag = tag_of(s.terminal);
     describe_wait(s, x.waiting, x.world);
   });
   if (x.call_header.op == Op::owe && is_unlisted(entry->session)) hf_list(packet, 0);

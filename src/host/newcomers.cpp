@@ -27,6 +27,9 @@ class Lines final : public order::Turnstile::Host {
   std::optional<std::vector<Status>> survey(const Address& peer) override {
     return WaitingInput(exchange_.owner).survey(peer);
   }
+  std::span<const Address> balancers() override {
+    return WaitingInput(exchange_.owner).balancers();
+  }
   // A session of this store need not be durable first, since its batches are in order.
   order::Standing standing_of(const Status& status) override {
     const Line* const line = exchange_.find(status.session.id);

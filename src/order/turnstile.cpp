@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <utility>
 
 namespace holdfast::order {
@@ -82,22 +83,24 @@ bool Turnstile::Queue::admit_earlier() {
 }
 
 void Turnstile::add(const Name& session) {
-  Queue& queue = queues_[{session.peer.ip}];
+  Queue& queue = queues_[Source::first_of(session)];
   queue.arrived.push_back(session);
   due_ = std::min(due_, queue.line_up_at);
 }
 
 // Those that have had their survey stay, since no more join them while they wait.
 void Turnstile::forget(const Name& session) {
-  const auto queue = queues_.find({session.peer.ip});
-  if (queue == queues_.end()) return;
-  std::erase_if(queue->second.arrived, [&](const Name& each) { return each.id == session.id; });
-  std::erase_if(queue->second.behind,
-                [&](const auto& each) { return each.second.name.id == session.id; });
+  for (const Source& source : {Source::first_of(session), Source::last_of(session)}) {
+    const auto queue = queues_.find(source);
+    if (queue == queues_.end()) continue;
+    std::erase_if(queue->second.arrived, [&](const Name& each) { return each.id == session.id; });
+    std::erase_if(queue->second.behind,
+                  [&](const auto& each) { return each.second.name.id == session.id; });
+  }
 }
 
 void Turnstile::hurry() {
-  for (auto& [address, queue] : queues_) {
+  for (auto& [source, queue] : queues_) {
     if (queue.waiting.empty()) continue;
     queue.look_at = std::min(queue.look_at, hurry_at_);
     due_ = std::min(due_, queue.look_at);
@@ -109,13 +112,13 @@ bool Turnstile::step(Host& host) {
   const Time now = host.now();
   if (now < due_) return false;
   due_ = kNever;
-  for (auto& [address, queue] : queues_) {
-    advance(host, address, queue, now);
-    if (queue.line_up_at <= now) line_up(host, address, queue);
-    if (queue.admit_earlier()) advance(host, address, queue, now);
+  for (auto& [source, queue] : queues_) {
+    advance(host, source, queue, now);
+    if (queue.line_up_at <= now) line_up(host, source, queue);
+    if (queue.admit_earlier()) advance(host, source, queue, now);
     if (queue.survey_at <= now && queue.needs_survey()) {
-      reorder(host, address, queue);
-      advance(host, address, queue, now);
+      reorder(host, source, queue);
+      advance(host, source, queue, now);
     }
     if (!queue.arrived.empty()) due_ = std::min(due_, queue.line_up_at);
     if (queue.needs_survey()) due_ = std::min(due_, queue.survey_at);
@@ -126,6 +129,7 @@ bool Turnstile::step(Host& host) {
     return queue.arrived.empty() && queue.behind.empty() && queue.waiting.empty() &&
            queue.survey_at <= now;
   });
+  balancers_.clear();
   hurry_at_ = now + rest_after(host.now() - now);
   return std::exchange(has_granted_, false);
 }
@@ -137,8 +141,9 @@ void Turnstile::grant(Host& host, std::uint64_t id, bool may_overtake) {
 
 // A survey costs as much as the address has active sessions, so those that have long been silent do
 // without.
-void Turnstile::line_up(Host& host, const Address& address, Queue& queue) {
-  const auto handled = handled_before_.find(address);
+void Turnstile::line_up(Host& host, const Source& source, Queue& queue) {
+  const auto handled =
+      source.is_balancer ? handled_before_.end() : handled_before_.find(source.address);
   const Time handled_before = handled != handled_before_.end() ? handled->second : kLongAgo;
   if (queue.arrived.empty()) return;
   const std::vector<Name> arrived = std::exchange(queue.arrived, {});
@@ -158,8 +163,8 @@ void Turnstile::line_up(Host& host, const Address& address, Queue& queue) {
   }
 }
 
-void Turnstile::reorder(Host& host, const Address& address, Queue& queue) {
-  const auto found = survey(host, address, queue);
+void Turnstile::reorder(Host& host, const Source& source, Queue& queue) {
+  const auto found = survey(host, source, queue);
   if (!found) {
     queue.survey_at = host.now() + kGapWithoutFilter;
     return;
@@ -186,21 +191,40 @@ void Turnstile::reorder(Host& host, const Address& address, Queue& queue) {
   queue.look_at = kLongAgo;
 }
 
-std::optional<std::vector<Turnstile::Status>> Turnstile::survey(Host& host, const Address& address,
+std::optional<std::vector<Turnstile::Status>> Turnstile::survey(Host& host, const Source& source,
                                                                 Queue& queue) {
   const Time began = host.now();
-  auto found = host.survey(address);
+  auto found =
+      source.is_balancer ? survey_balancers(host, source, queue) : host.survey(source.address);
   const Time ended = queue.surveyed_at = host.now();
   rested_at_ = std::max(rested_at_, ended) + rest_after(ended - began);
   if (rested_at_ > ended + kRestOwed) {
     rested_at_ = ended + kRestOwed;
     queue.survey_at = ended + rest_after(ended - began);
   }
-  if (!found) return found;
+  if (!found || source.is_balancer) return found;
   Time oldest = began - kClockTick;
   for (const Status& status : *found)
     oldest = std::min({oldest, status.waits_since, status.backlog_since});
-  note_handled(address, oldest);
+  note_handled(source.address, oldest);
+  return found;
+}
+
+// A terminal that dials again may be given to another balancer.
+std::optional<std::vector<Turnstile::Status>> Turnstile::survey_balancers(Host& host,
+                                                                          const Source& source,
+                                                                          const Queue& queue) {
+  Time opened_by = queue.behind.empty() ? kLongAgo : queue.behind.rbegin()->first.at;
+  for (const auto& [id, own] : queue.waiting) opened_by = std::max(opened_by, own.opening.at);
+  std::set<Address> addresses{source.address};
+  for (const Address& each : host.balancers()) addresses.insert(each);
+  std::vector<Status> found;
+  for (const Address& address : addresses) {
+    const auto [known, is_new] = balancers_.try_emplace(address);
+    if (const auto all = is_new ? host.survey(address) : std::nullopt) known->second.emplace(*all);
+    if (!known->second) return std::nullopt;
+    known->second->select(source.terminal_tag, opened_by, found);
+  }
   return found;
 }
 
@@ -211,7 +235,7 @@ void Turnstile::note_handled(const Address& address, Time before) {
 
 // A queue moves only as fast as it notices that it may, so it looks often while anything ahead
 // moves.
-void Turnstile::advance(Host& host, const Address& address, Queue& queue, Time now) {
+void Turnstile::advance(Host& host, const Source& source, Queue& queue, Time now) {
   if (queue.waiting.empty() || now < queue.look_at) return;
   const std::size_t ahead = queue.order.ahead();
   bool is_renumbered = false;
@@ -223,6 +247,11 @@ void Turnstile::advance(Host& host, const Address& address, Queue& queue, Time n
     queue.has_lost_one = queue.has_lost_one || status->session.id != id;
     // Its worker can outlive its entry, if its steps take long enough.
     if (status->session.id != id) return host.standing_of({{id}});
+    if (source.is_balancer && status->terminal_tag != 0 &&
+        status->terminal_tag != source.terminal_tag) {
+      balancers_.clear();  // They would have each later queue look at it again.
+      return Standing{.id = id};
+    }
     is_renumbered = is_renumbered || opening_of(*status) != queue.earlier.at(id).opening;
     awaits_peer = awaits_peer || status->hidden_since != kNever;
     return host.standing_of(*status);
@@ -243,10 +272,13 @@ void Turnstile::advance(Host& host, const Address& address, Queue& queue, Time n
     const Seen& own = queue.waiting.at(id);
     if (queue.has_lost_one) {
       queue.arrived.push_back(own.name);
+    } else if (const Source last = Source::last_of(own.name); last != source) {
+      queues_[last].behind.emplace(own.opening, own);  // It comes later in this step.
     } else {
       const bool may_overtake = queue.order.may_overtake(own.opening);
-      if (!may_overtake && own.opening.at > handled_before_[address]) {
-        note_handled(address, own.opening.at);
+      if (!may_overtake && !source.is_balancer &&
+          own.opening.at > handled_before_[source.address]) {
+        note_handled(source.address, own.opening.at);
       }
       grant(host, id, may_overtake);
     }
@@ -262,7 +294,7 @@ void Turnstile::advance(Host& host, const Address& address, Queue& queue, Time n
   // waited for in turn.
   if (awaits_peer && queue.order.ahead() > 1 && queue.survey_at <= now &&
       now - std::max(queue.moved_at, queue.surveyed_at) >= kBetweenProbes) {
-    survey(host, address, queue);
+    survey(host, source, queue);
   }
   queue.look_at = kLongAgo;
   if (!released.empty()) return;

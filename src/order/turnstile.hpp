@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "holdfast/waiting_input.hpp"
+#include "order/balancer_survey.hpp"
 #include "order/opening_order.hpp"
 
 namespace holdfast::order {
@@ -27,6 +28,8 @@ class Turnstile {
     [[nodiscard]] virtual std::optional<Status> look(const Name& session) = 0;
     [[nodiscard]] virtual std::vector<std::optional<Status>> look_at_all(std::span<const Name> all);
     [[nodiscard]] virtual std::optional<std::vector<Status>> survey(const Address& peer) = 0;
+    // As in WaitingInput.
+    [[nodiscard]] virtual std::span<const Address> balancers() { return {}; }
     // The filter's word on a session. A host that knows better of its own sessions overrides it.
     [[nodiscard]] virtual Standing standing_of(const Status& status);
     // That session's input may be read.
@@ -53,7 +56,22 @@ class Turnstile {
     Opening opening;
     Time::duration opened_by = Status().opened_by;
   };
-  // Those of one address.
+  // A balancer's connections first wait together, for the earlier ones that are still unnamed, and
+  // then each in its terminal's queue. The second wait alone would be right, but slow in a crowd.
+  struct Source {
+    Address address;  // The wire's.
+    bool is_balancer = false;
+    std::uint32_t terminal_tag = 0;  // Zero for the first of those waits.
+
+    static Source first_of(const Name& session) {
+      return {{session.peer.ip}, session.terminal_tag != 0};
+    }
+    static Source last_of(const Name& session) {
+      return {{session.peer.ip}, session.terminal_tag != 0, session.terminal_tag};
+    }
+    friend auto operator<=>(const Source&, const Source&) = default;
+  };
+  // Those of one source.
   struct Queue {
     std::vector<Name> arrived;
     // They have had no survey. What holds a connection back holds all later ones too, so they need
@@ -77,14 +95,17 @@ class Turnstile {
     }
   };
 
-  void line_up(Host& host, const Address& address, Queue& queue);
-  void reorder(Host& host, const Address& address, Queue& queue);
-  std::optional<std::vector<Status>> survey(Host& host, const Address& address, Queue& queue);
+  void line_up(Host& host, const Source& source, Queue& queue);
+  void reorder(Host& host, const Source& source, Queue& queue);
+  std::optional<std::vector<Status>> survey(Host& host, const Source& source, Queue& queue);
   void note_handled(const Address& address, Time before);
-  void advance(Host& host, const Address& address, Queue& queue, Time now);
+  void advance(Host& host, const Source& source, Queue& queue, Time now);
+  std::optional<std::vector<Status>> survey_balancers(Host& host, const Source& source,
+                                                      const Queue& queue);
   void grant(Host& host, std::uint64_t id, bool may_overtake);
 
-  std::map<Address, Queue> queues_;
+  std::map<Source, Queue> queues_;
+  std::map<Address, std::optional<BalancerSurvey>> balancers_;  // Those of this step.
   // No connection from that address that opened before this time has anything to wait for.
   std::map<Address, Time> handled_before_;
   Time rested_at_ = kLongAgo;  // When the surveys so far have all had their rest.

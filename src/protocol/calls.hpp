@@ -180,7 +180,10 @@ struct Call {
     Offset input;  // The end of the input that the caller has, without a FIN.
     Missed missed;
   };
-  u32 ifindex;  // The interface of a link-local peer, whom no route can find. Otherwise zero.
+  union {
+    u32 ifindex;  // The interface of a link-local peer, whom no route can find. Otherwise zero.
+    u32 terminal_tag;  // From look and survey: tag_of() the session that is described.
+  };
   union {
     u32 delay_ms;   // From now until the next tick, or the deadline.
     u32 age_ms;     // Of a connection that is adopted before it was claimed.

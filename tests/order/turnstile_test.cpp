@@ -18,6 +18,15 @@ class Turns : public testing::Test, public Turnstile::Host {
     return all[id] = {.session = {id}, .opened_at = opened, .waits_since = opened, .arrived = 10};
   }
   void arrive(std::uint64_t id) { turnstile.add(open(id).session); }
+  // Its header has been read.
+  Status& name(std::uint64_t id, std::uint32_t tag) {
+    all[id].session.terminal_tag = all[id].terminal_tag = tag;
+    return all[id];
+  }
+  void arrive_for(std::uint64_t id, std::uint32_t tag) {
+    open(id);
+    turnstile.add(name(id, tag).session);
+  }
   // Gives those that were let through in that time.
   Ids run_for(std::chrono::microseconds span) {
     for (const Time end = time + span; (time = std::clamp(turnstile.due(), time, end)) < end;) {
@@ -29,16 +38,18 @@ class Turns : public testing::Test, public Turnstile::Host {
 
   Time now() override { return time; }
   std::optional<Status> look(const Turnstile::Name& session) override {
+    ++looks;
     return answers ? std::optional(all[session.id]) : std::nullopt;
   }
-  std::optional<std::vector<Status>> survey(const Address& /*peer*/) override {
+  std::optional<std::vector<Status>> survey(const Address& peer) override {
     ++surveys;
     std::vector<Status> found;
     for (const auto& [id, status] : all) {
-      if (status.arrived > status.committed) found.push_back(status);
+      if (status.arrived > status.committed && status.session.peer == peer) found.push_back(status);
     }
     return found;
   }
+  std::span<const Address> balancers() override { return listed; }
   void grant(std::uint64_t id) override { granted.push_back(id); }
 
   Turnstile turnstile;
@@ -46,6 +57,8 @@ class Turns : public testing::Test, public Turnstile::Host {
   Time time = at(10'000);
   bool answers = true;
   int surveys = 0;
+  int looks = 0;
+  std::vector<Address> listed;
   Ids granted;
 };
 
@@ -87,6 +100,63 @@ TEST_F(Turns, ThePeersBehindASilentOneAreAskedWhileItIsWaitedFor) {
   all[1].hidden_since = all[2].hidden_since = kNever;
   ASSERT_EQ(run(), Ids{});
   EXPECT_EQ(surveys, 3);
+}
+
+TEST_F(Turns, ABalancersTerminalsWaitOnlyForThemselves) {
+  for (std::uint64_t id = 1; id <= 6; ++id) arrive_for(id, 1 + (id % 3));
+  Ids first = run();
+  std::ranges::sort(first);
+  EXPECT_EQ(first, (Ids{1, 2, 3}));
+  EXPECT_EQ(surveys, 1);
+  all[2].committed = 10;
+  EXPECT_EQ(run(), Ids{5});
+}
+
+TEST_F(Turns, AnUnnamedConnectionMayBeAnyTerminals) {
+  open(1);
+  arrive_for(2, 7);
+  arrive_for(3, 8);
+  open(4);
+  ASSERT_EQ(run(), Ids{});
+  name(1, 7);
+  EXPECT_EQ(run(), Ids{3});
+  all[1].committed = 10;
+  EXPECT_EQ(run(), Ids{2});
+}
+
+TEST_F(Turns, OneThatLosesItsNameWithTheTableIsStillWaitedFor) {
+  open(1);
+  open(2);
+  name(2, 7);
+  arrive_for(3, 7);
+  ASSERT_EQ(run(), Ids{});
+  name(1, 8);
+  name(2, 0);
+  EXPECT_EQ(run(), Ids{});
+  all[2].committed = 10;
+  EXPECT_EQ(run(), Ids{3});
+}
+
+TEST_F(Turns, ATerminalIsOrderedAcrossTheListedBalancers) {
+  listed = {Address{{1}}, Address{}};
+  open(1).session.peer = listed[0];
+  name(1, 7);
+  arrive_for(2, 7);
+  arrive_for(3, 8);
+  EXPECT_EQ(run(), Ids{3});
+  all[1].committed = 10;
+  EXPECT_EQ(run(), Ids{2});
+}
+
+TEST_F(Turns, ACrowdBehindUnnamedConnectionsCostsAFewLooksForEach) {
+  constexpr std::uint32_t kHalf = 1000;
+  for (std::uint32_t id = 1; id <= kHalf; ++id) open(id);
+  for (std::uint32_t id = kHalf + 1; id <= 2 * kHalf; ++id) arrive_for(id, id);
+  turnstile.step(*this);
+  for (std::uint32_t id = 1; id <= kHalf; ++id) name(id, id);
+  EXPECT_EQ(run().size(), kHalf);
+  EXPECT_LE(looks, 3 * kHalf);
+  EXPECT_EQ(surveys, 2);
 }
 
 TEST_F(Turns, NobodyPassesWhileTheFilterDoesNotAnswer) {

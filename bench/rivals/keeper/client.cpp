@@ -212,6 +212,7 @@ std::optional<std::vector<WaitingInput::Status>> WaitingInput::survey(
     const Address& /*peer*/) const {
   return std::vector<Status>();
 }
+std::span<const Address> WaitingInput::balancers() const { return {}; }
 void WaitingInput::declare(std::span<const std::pair<Name, Debt>> /*debts*/) const {}
 void WaitingInput::note_overtaking(Time /*opened_at*/) const {}
 WaitingInput::Time WaitingInput::overtaken_before() const { return Time::min(); }
