@@ -53,8 +53,7 @@ def ask(peer, line):
 
 
 def sessions(rig, *selection):
-    listing = rig.cli("sessions", "--json", *selection).stdout
-    return [json.loads(line) for line in listing.splitlines()]
+    return json.loads(rig.cli("sessions", "--json", *selection).stdout)
 
 
 class Mirror:
