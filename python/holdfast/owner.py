@@ -100,8 +100,8 @@ class Session(Handle):
         return offset.value, bool(ended)
 
     def take_header(self, data: bytes) -> int:
-        """While ticket.awaits_header, give it all the input so far. Returns zero for part of a PROXY
-        header, and otherwise its size. `ticket` then has the terminal, and is to be stored anew."""
+        """While ticket.awaits_header, give it all the input so far. Returns zero for part of a
+        PROXY header, or else its size. `ticket` then has the terminal, and must be stored anew."""
         size = call("session_take_header", self.handle, *native.sized(data))
         self.ticket = ticket_from("session_ticket", self.handle)
         return size

@@ -23,7 +23,8 @@ def accept():
 PROGRAMS = {
     "steps": """
 steps = holdfast.Steps(holdfast.ServerOptions(
-    listen=ADDRESS, directory="store", balancers=BALANCERS, framing=holdfast.Framing.delimiter(b"\\n")))
+    listen=ADDRESS, directory="store", balancers=BALANCERS,
+    framing=holdfast.Framing.delimiter(b"\\n")))
 step = steps.next()
 print(steps.peer(step.connection))
 """,

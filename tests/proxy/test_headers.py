@@ -18,7 +18,8 @@ def test_the_application_sees_the_terminal_also_after_a_crash(rig, interface):
     peers = {mirror.connect(header + b"pay\n"): named for header, named in [
         (text_header(TILL), NAMED), (binary_header(TILL, 2), f"{TILL}:2"),
         (text_header("fd42::9"), "[fd42::9]:40001"), (binary_header("fd42::9", 2), "[fd42::9]:2"),
-        (binary_header(TILL, 3, padding), f"{TILL}:3"), (LOCAL, None), (b"PROXY UNKNOWN\r\n", None)]}
+        (binary_header(TILL, 3, padding), f"{TILL}:3"), (LOCAL, None),
+        (b"PROXY UNKNOWN\r\n", None)]}
     peers = {peer: named or own_address(peer) for peer, named in peers.items()}
     for peer, named in peers.items():
         assert [hear(peer), hear(peer)] == [f"{named} hello", f"{named} pay"]
