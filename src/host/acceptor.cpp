@@ -48,6 +48,9 @@ void Acceptor::review() {
     close_listeners();
     state_ = State::full;
     complain("the descriptor limit is reached");
+  } else if (is_aside_) {
+    stop();
+    state_ = State::aside;
   } else if (state_ != State::listening) {
     // A worker whose sessions come and go at its limit would otherwise listen anew for each.
     accept_at_ = state_ == State::full ? exchange_.now + kAcceptRetry : kAtOnce;

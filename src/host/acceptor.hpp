@@ -10,7 +10,7 @@ namespace holdfast::host {
 
 // Listens on the options' addresses, and queues the connections for the engine. It does not
 // listen while the process has no room, so that the kernel and the daemon give new connections to
-// other workers. Nor does it while the host is drained.
+// other workers. Nor does it while the host is drained, or while it stands aside.
 class Acceptor {
  public:
   explicit Acceptor(Exchange& exchange) : exchange_(exchange) {}
@@ -21,13 +21,17 @@ class Acceptor {
   void stop();
   void close_listeners();
 
+  // From the next step on, it leaves new connections to the other workers.
+  void stand_aside(bool aside) { is_aside_ = aside; }
+  [[nodiscard]] bool is_listening() const { return !listeners_.empty(); }
+
   [[nodiscard]] Time due() const { return accept_at_; }
   void step();
   // How many more sessions the process can take.
   [[nodiscard]] std::size_t room() const;
 
  private:
-  enum class State : std::uint8_t { stopped, starting, listening, full, drained };
+  enum class State : std::uint8_t { stopped, starting, listening, full, drained, aside };
 
   void accept();
   void review();
@@ -38,6 +42,7 @@ class Acceptor {
 
   Exchange& exchange_;
   State state_ = State::stopped;
+  bool is_aside_ = false;
   std::map<Address, Listener> listeners_;
   ReadyFlag ready_;
   Time accept_at_ = kNever;

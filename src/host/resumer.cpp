@@ -25,7 +25,7 @@ constexpr std::size_t kSilentInAStep = 16;
 constexpr Clock::duration kPause = 30ms;
 // The pause goes on while another worker is behind, for at most so many times what this one took.
 constexpr int kPatienceForSiblings = 4;
-constexpr Clock::duration kLongestPriority = 500ms;
+constexpr Clock::duration kLongestPriority = 1s;
 // A splice can fail from a moment's delay, and the next round comes only after every idle session.
 constexpr int kTriesInPlace = 3;
 constexpr Clock::duration kFirstRetry = 10ms;

@@ -56,6 +56,7 @@ class Wire final : public ports::Wire {
 
   [[nodiscard]] Line* find(std::uint64_t id) const { return exchange_.find(id); }
   [[nodiscard]] const Newcomers& newcomers() const { return exchange_.newcomers; }
+  [[nodiscard]] Acceptor& acceptor() { return acceptor_; }
   [[nodiscard]] const Upstreams& upstreams() const { return upstreams_; }
   [[nodiscard]] const Syncs& syncs() const { return syncs_; }
   // The length of all stalls of the process and its disk, or nothing during one.
