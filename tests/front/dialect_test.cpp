@@ -47,6 +47,7 @@ TEST(Presets, Iso8583TellsRequestsFromResponsesAndSignOnsFromEchoTests) {
   EXPECT_TRUE(dialect.sign_on.match("0800\x82\0fields001"s));
   EXPECT_FALSE(dialect.sign_on.match("0800\x82\0fields301"s));
   EXPECT_FALSE(dialect.sign_on.match("0200fields001"));
+  EXPECT_TRUE(dialect.is_push("") && !dialect.sort_of("").wants_reply);
   for (const char* asks : {"0100", "0200", "0420", "1804"}) {
     EXPECT_TRUE(dialect.pushes.match(asks) && !dialect.no_reply.match(asks)) << asks;
   }

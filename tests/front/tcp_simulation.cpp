@@ -209,6 +209,8 @@ class TcpWorld final : Schedule, Relay::World {
 
   void close(Link link) override { require(sockets_.erase(link) == 1, "closed twice"); }
 
+  void let_go(Link link) override { close(link); }
+
   void write(Link link, std::string_view bytes) override {
     in_turn(link, up_to(1ms), [=, this, line = std::string(bytes)] { handle(link, line); });
   }

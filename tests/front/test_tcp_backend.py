@@ -4,8 +4,10 @@ import signal
 import socket
 import subprocess
 
+import pytest
 from backend_bed import TCP, BackendBed, Lines
 from front_bed import ROOT
+from harness import wait_until
 from script_bed import wait_acknowledged
 
 SIGNS_ON = TCP + 'greeting = 1\nsign_on = ["login *"]\npidfile = "server.pid"\n'
@@ -137,3 +139,61 @@ def test_a_redis_client_finds_its_link_as_it_left_it(rig):
     bed.front.kill()
     bed.start()
     assert terminal.hear() is None
+
+
+ASKS = TCP + 'no_reply = ["tell *"]\npushes = ["ask *"]\nsign_on = ["login *"]\n'
+
+
+def test_a_server_may_ask_the_terminal_before_it_replies(rig):
+    bed = BackendBed(rig, ASKS)
+    terminal = bed.connect()
+    terminal.say("login a", "login b", "pay 1")
+    link = Lines(bed.accept())
+    assert [link.hear(), link.ask("in"), link.ask("in")] == ["login a", "login b", "pay 1"]
+    link.say("ask pin")
+    assert [terminal.hear() for _ in range(3)] == ["in", "in", "ask pin"]
+    terminal.say("tell 1234", "pay 2")
+    assert [link.hear(), link.ask("paid 1")] == ["tell 1234", "pay 2"]
+    terminal.say("pay 3")
+    assert terminal.hear() == "paid 1"
+    wait_acknowledged(terminal)
+    bed.front.kill()
+    bed.start()
+    link = Lines(bed.accept())
+    assert [link.hear(), link.ask("in"), link.ask("in")] == ["login a", "login b", "pay 3"]
+    assert bed.kept(1) == [("doubtful", b"pay 2\n")]
+
+
+def test_a_push_does_not_cut_off_the_last_messages_of_a_terminal_that_has_gone(rig):
+    bed = BackendBed(rig, ASKS)
+    bed.listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+    terminal = bed.connect()
+    link = Lines(bed.accept())
+    lines = [f"tell {number:0100}" for number in range(50)]
+    terminal.say(*lines)
+    terminal.socket.shutdown(socket.SHUT_WR)
+    assert terminal.hear() is None
+    wait_until(lambda: rig.net.host.run("ss", "-Htn", "state", "fin-wait-1", "dport = 8000"))
+    link.say("ask anything")
+    assert list(iter(link.hear, None)) == lines
+
+
+def test_a_terminal_that_does_not_read_closes_the_servers_window(rig):
+    bed = BackendBed(rig, TCP)
+    terminal, link = bed.connect(), bed.accept()
+    line, count = b"x" * 65_535 + b"\n", 0
+    link.settimeout(1)
+    with pytest.raises(TimeoutError):
+        while count < 100 << 20:
+            count += link.send(line[count % len(line):])
+    for _ in range(count // len(line)):
+        assert len(terminal.hear()) == len(line) - 1
+
+
+def test_a_binary_fallback_has_its_requests_transaction_number(rig):
+    bed = BackendBed(rig, TCP + 'fallback_hex = "0000 0000 0003 01 83 0b"', 'protocol = "modbus"')
+    terminal, request = bed.connect().socket, bytes.fromhex("1234 0000 0006 01 03 0000 0001")
+    terminal.sendall(request)
+    assert bed.accept().recv(100) == request
+    bed.kill_server()
+    assert terminal.recv(100) == bytes.fromhex("1234 0000 0003 01 83 0b")

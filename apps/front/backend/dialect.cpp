@@ -108,6 +108,12 @@ std::string Dialect::sign_ons_with(std::string_view sign_ons, const Frame& messa
   }
 }
 
+std::string Dialect::fallback_for(std::string_view request) const {
+  std::string reply = fallback_reply;
+  request.copy(reply.data(), std::min(echoed, reply.size()));
+  return reply;
+}
+
 std::string Dialect::frame_reply(std::string_view request, std::string_view body,
                                  const Framing& framing) const {
   std::string reply;
@@ -119,13 +125,14 @@ std::string Dialect::frame_reply(std::string_view request, std::string_view body
 Preset preset_named(std::string_view name) {
   if (name == "lines") return {Framing::delimiter("\n"), {}};
   // The third digit of a message's type is even in a request or an advice, and odd in a response.
-  // Field 70, which usually ends a network management request, says what that is for.
+  // Field 70, which usually ends a network management request, says what that is for. An empty
+  // message is a keep-alive, from either side.
   if (name == "iso8583") {
     return {Framing::length({.width = 2}),
             {.sign_on = {{"?80?*001"}},
              .sign_off = {{"?80?*002"}},
-             .no_reply = {{"??1*", "??3*", "??5*"}},
-             .pushes = {{"??0*", "??2*", "??4*"}}}};
+             .no_reply = {{"??1*", "??3*", "??5*", ""}},
+             .pushes = {{"??0*", "??2*", "??4*", ""}}}};
   }
   // The MBAP header has a transaction's number and the protocol's, and then the length.
   if (name == "modbus") {

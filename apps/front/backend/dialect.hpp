@@ -40,11 +40,14 @@ struct Dialect {
   };
 
   [[nodiscard]] Sort sort_of(std::string_view body, Bonds bonds = 0) const;
+  // Whether a terminal may have to answer the server while it waits for a reply.
+  [[nodiscard]] bool has_prompts() const { return !pushes.each.empty() && !no_reply.each.empty(); }
   [[nodiscard]] bool is_push(std::string_view body) const;
   // For when the server has had `message`. `reply` is the body of the last message that has
   // answered it, or is empty. False if nothing has changed.
   bool update(Standing& standing, const Frame& message, std::string_view reply,
               const Framing& framing) const;
+  [[nodiscard]] std::string fallback_for(std::string_view request) const;
   // Throws std::invalid_argument if the body does not fit the framing.
   [[nodiscard]] std::string frame_reply(std::string_view request, std::string_view body,
                                         const Framing& framing) const;

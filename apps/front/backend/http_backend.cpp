@@ -97,7 +97,7 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
       return keep(step, what, step.kind() == Step::Kind::opened ? "opened" : "closed");
     }
     keep(step, what, step.bytes());
-    send_or_keep(step, settings_.dialect.fallback_reply);
+    send_or_keep(step, settings_.dialect.fallback_for(step.bytes()));
   }
 
   void on_connected(Link link, Time now) override {

@@ -100,6 +100,26 @@ void Links::close(Link link) {
   if (closed && closed.mapped().is_accepted) ++room_to_accept_;
 }
 
+void Links::finish(Link link, Time by) {
+  set_reading(link, true);
+  Socket& socket = sockets_.at(link);
+  socket.owner = nullptr;
+  socket.reports_flush = false;
+  send(link, socket);
+  finishing_.emplace_back(by, link);
+}
+
+void Links::set_reading(Link link, bool reads) {
+  const auto found = sockets_.find(link);
+  if (found == sockets_.end() || std::exchange(found->second.reads, reads) == reads) return;
+  rewatch(link, found->second);
+}
+
+void Links::rewatch(Link link, const Socket& socket) {
+  watch(EPOLL_CTL_MOD, socket.descriptor.get(), link,
+        (socket.reads ? EPOLLIN : 0U) | (socket.awaits_room ? EPOLLOUT : 0U));
+}
+
 void Links::flush() {
   for (const Link link : written_) {
     if (const auto found = sockets_.find(link); found != sockets_.end()) send(link, found->second);
@@ -112,10 +132,9 @@ void Links::send(Link link, Socket& socket) {
   std::string& output = socket.output;
   const ssize_t sent = ::send(socket.descriptor.get(), output.data(), output.size(), MSG_NOSIGNAL);
   if (sent > 0) output.erase(0, sent);
+  if (output.empty() && socket.owner == nullptr) shutdown(socket.descriptor.get(), SHUT_WR);
   if (output.empty() && std::exchange(socket.reports_flush, false)) flushed_.push_back(link);
-  if (std::exchange(socket.awaits_room, !output.empty()) == !output.empty()) return;
-  watch(EPOLL_CTL_MOD, socket.descriptor.get(), link,
-        output.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
+  if (std::exchange(socket.awaits_room, !output.empty()) != !output.empty()) rewatch(link, socket);
 }
 
 void Links::wait(Time until) {
@@ -127,6 +146,9 @@ void Links::wait(Time until) {
   if (count < 0 && errno == EINTR) count = 0;
   check(count, "wait for the server");
   now = Clock::now();
+  for (; !finishing_.empty() && finishing_.front().first <= now; finishing_.pop_front()) {
+    close(finishing_.front().second);
+  }
   for (const Link link : std::exchange(flushed_, {})) {
     const auto found = sockets_.find(link);
     if (found != sockets_.end()) found->second.owner->on_flushed(link, now);
@@ -178,6 +200,7 @@ void Links::receive(Link link, Socket& socket, Time now) {
   const ssize_t got = recv(socket.descriptor.get(), buffer_.data(), buffer_.size(), 0);
   if (got < 0 && errno == EAGAIN) return;
   if (got <= 0) return end(link, got == 0, now);
+  if (socket.owner == nullptr) return;
   // The owner may close the link.
   std::string kept = std::exchange(socket.input, {});
   std::string_view input(buffer_.data(), got);
@@ -192,9 +215,9 @@ void Links::receive(Link link, Socket& socket, Time now) {
 void Links::end(Link link, bool is_orderly, Time now) {
   const auto found = sockets_.find(link);
   if (found == sockets_.end()) return;
-  Owner& owner = *found->second.owner;
+  Owner* const owner = found->second.owner;
   close(link);
-  owner.on_end(link, is_orderly, now);
+  if (owner != nullptr) owner->on_end(link, is_orderly, now);
 }
 
 }  // namespace holdfast::front

@@ -1,6 +1,7 @@
 // The back ends' sockets, and the one epoll set on which their loop waits.
 #pragma once
 
+#include <deque>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -41,6 +42,11 @@ class Links {
   // Nothing leaves before flush().
   void write(Link link, std::string_view bytes, bool reports_flush = false);
   void close(Link link);
+  // Sends a FIN, and closes at the peer's end or at that time. Input is dropped meanwhile, where a
+  // closed socket would answer it with a RST and give up its output.
+  void finish(Link link, Time by);
+  // While it is not read, the peer's window closes.
+  void set_reading(Link link, bool reads);
 
   void flush();
   // Reports what happens, and returns as soon as something has.
@@ -49,16 +55,18 @@ class Links {
  private:
   struct Socket {
     UniqueFd descriptor;
-    Owner* owner = nullptr;
+    Owner* owner = nullptr;  // Null after finish().
     bool is_dialling = false;
     bool is_accepted = false;
     bool awaits_room = false;
     bool reports_flush = false;
+    bool reads = true;
     std::string input;
     std::string output;
   };
 
   void watch(int operation, int descriptor, Link link, std::uint32_t events);
+  void rewatch(Link link, const Socket& socket);
   bool connect(int socket);
   void accept(Time now);
   void handle(Link link, std::uint32_t events, Time now);
@@ -78,6 +86,7 @@ class Links {
   std::vector<Link> written_;
   std::vector<Link> flushed_;  // These two wait to be reported.
   std::vector<Link> failed_;
+  std::deque<std::pair<Time, Link>> finishing_;
   std::vector<char> buffer_;
 };
 

@@ -124,6 +124,34 @@ std::vector<Framing> framings_of(const ServerOptions& server) {
   return framings;
 }
 
+// TOML's strings are UTF-8, so they cannot hold every byte.
+std::string read_hex(const Section& section, std::string_view key) {
+  std::string digits = section.text(key);
+  std::erase(digits, ' ');
+  if (digits.size() % 2 != 0 ||
+      digits.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos) {
+    section.refuse(key, "expected two hexadecimal digits for each byte");
+  }
+  std::string bytes;
+  for (std::size_t at = 0; at < digits.size(); at += 2) {
+    bytes += static_cast<char>(std::stoi(digits.substr(at, 2), nullptr, 16));
+  }
+  return bytes;
+}
+
+void read_fallback(const Section& section, BackendSettings& settings) {
+  const bool is_hex = section.has("fallback_hex");
+  if (!is_hex && !section.has("fallback_reply")) return;
+  const char* const key = is_hex ? "fallback_hex" : "fallback_reply";
+  if (is_hex && section.has("fallback_reply")) section.refuse(key, "give this or fallback_reply");
+  const std::string reply = is_hex ? read_hex(section, key) : section.text(key);
+  for (const Framing& framing : settings.framings) {
+    if (framing.find(reply).message == reply) continue;
+    section.refuse(key, "expected one whole message, with its framing");
+  }
+  settings.dialect.fallback_reply = reply;
+}
+
 void refuse_what_has_no_use(const Section& top, bool is_http, const ServerOptions& server) {
   for (const char* key : {"workers", "upstream", "upstream_framing", "half_close", "records"}) {
     if (top.has(key)) top.refuse(key, "this cannot be combined with [backend]");
@@ -144,21 +172,15 @@ BackendSettings read_backend(const Section& top, Dialect dialect, const ServerOp
     top.refuse("backend", "give either http or tcp");
   }
   const Section section =
-      is_http
-          ? Section(node, {"http", "opened", "closed", "push_listen", "in_flight", "tries",
-                           "timeout_ms", "stop_wait_ms", "fallback_reply"})
-          : Section(node, {"tcp", "pidfile", "in_doubt", "hang_up_ms", "greeting", "sign_on",
-                           "sign_off", "begins", "ends", "no_reply", "pushes", "refusals",
-                           "in_flight", "tries", "timeout_ms", "stop_wait_ms", "fallback_reply"});
+      is_http ? Section(node, {"http", "opened", "closed", "push_listen", "in_flight", "tries",
+                               "timeout_ms", "stop_wait_ms", "fallback_reply", "fallback_hex"})
+              : Section(node, {"tcp", "pidfile", "in_doubt", "hang_up_ms", "greeting", "sign_on",
+                               "sign_off", "begins", "ends", "no_reply", "pushes", "refusals",
+                               "in_flight", "tries", "timeout_ms", "stop_wait_ms", "fallback_reply",
+                               "fallback_hex"});
   refuse_what_has_no_use(top, is_http, server);
   BackendSettings settings{.dialect = std::move(dialect), .framings = framings_of(server)};
-  if (section.has("fallback_reply")) {
-    const std::string& reply = settings.dialect.fallback_reply = section.text("fallback_reply");
-    for (const Framing& framing : settings.framings) {
-      if (framing.find(reply).message == reply) continue;
-      section.refuse("fallback_reply", "expected one whole message, with its framing");
-    }
-  }
+  read_fallback(section, settings);
   Limits& limits = settings.limits;
   limits.in_flight = section.number("in_flight", is_http ? 256 : 1024, 1, 16'384);
   limits.tries = section.number("tries", is_http ? 8 : 4, 1, 1'000'000);

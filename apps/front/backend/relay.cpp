@@ -55,10 +55,28 @@ void Relay::request(Id id, const Frame& message, bool in_doubt) {
   want_link(terminal);
 }
 
+bool Relay::pass_answer(Id id, const Frame& message) {
+  Terminal& terminal = terminals_.at(id);
+  const std::optional<Request>& open = terminal.request;
+  if (terminal.pushes == 0 || !open || !open->is_sent || !open->wants_reply) return false;
+  const Dialect& dialect = settings_.dialect;
+  Standing after = terminal.standing;
+  if (dialect.sort_of(message.body, after.bonds).wants_reply ||
+      dialect.update(after, message, {}, *terminal.framing)) {
+    return false;
+  }
+  --terminal.pushes;
+  terminal.is_unconfirmed = true;
+  world_.write(terminal.link, message.message);
+  return true;
+}
+
 void Relay::leave(Id id) {
   Terminal* const terminal = find(id);
   if (terminal == nullptr) return;
-  if (terminal->link != 0) world_.close(terminal->link);
+  if (terminal->link != 0) {
+    terminal->is_unconfirmed ? world_.let_go(terminal->link) : world_.close(terminal->link);
+  }
   unlink(*terminal, Stage::unlinked);
   terminals_.erase(id);
 }
@@ -95,6 +113,8 @@ void Relay::send(Terminal& terminal, Time now) {
       terminal.life != 0 && life_ != terminal.life && life(now) != terminal.life;
   if (terminal.owes_reply || is_outlived) return redial(terminal);
   terminal.request->is_sent = true;
+  terminal.is_unconfirmed = !terminal.request->wants_reply;
+  if (terminal.is_unconfirmed && terminal.pushes > 0) --terminal.pushes;
   ++in_flight_;
   set_timer(terminal, now + settings_.limits.timeout);
   world_.send_request(terminal.id, terminal.link, !terminal.request->wants_reply);
@@ -143,7 +163,7 @@ void Relay::heard(Link link, std::span<const Frame> messages, Time now) {
       continue;
     }
     output += message.message;
-    if (!is_push) reply = message.body;
+    is_push ? void(++terminal.pushes) : void(reply = message.body);
     is_answered = is_answered || !is_push;
   }
   if (is_answered) terminal.owes_reply = false;

@@ -42,6 +42,8 @@ class Relay {
     virtual void finish(Id id, const Outcome& outcome) = 0;
     // For what happens apart from those. `outcome` has only output, or a hang-up.
     virtual void push(Id id, const Outcome& outcome) = 0;
+    // In place of close(), if the server may not have read all that was written.
+    virtual void let_go(Link link) = 0;
     virtual Life server_life() = 0;
 
    protected:
@@ -56,6 +58,7 @@ class Relay {
   }
   [[nodiscard]] std::size_t in_flight() const { return in_flight_; }
   [[nodiscard]] bool is_server_absent() const { return dialler_.is_absent(); }
+  [[nodiscard]] Id owner_of(Link link) const { return owners_.at(link); }
   [[nodiscard]] bool knows(Id id) const { return terminals_.contains(id); }
   [[nodiscard]] const Framing& framing_of(Link link) const {
     return *terminals_.at(owners_.at(link)).framing;
@@ -71,6 +74,9 @@ class Relay {
   // A terminal has one at a time, and the message's bytes last until finish(). It is `in_doubt` if
   // an earlier front may have sent it.
   void request(Id id, const Frame& message, bool in_doubt);
+  // For the message that follows a terminal's open request. True if it has been written, since it
+  // may answer a push, and the server may be waiting for that before it replies.
+  bool pass_answer(Id id, const Frame& message);
   void leave(Id id);
   // While it is held, no request is sent.
   void hold(bool held) { is_held_ = held; }
@@ -114,10 +120,12 @@ class Relay {
     Life life = 0;  // Of the server that its link leads to.
     Time dialled_at;
     std::size_t greetings_left = 0;
-    std::string greeting;      // So far, if it is for the terminal.
-    std::size_t replayed = 0;  // Bytes of sign_ons.
-    bool is_refused = false;   // One of those has been.
-    bool owes_reply = false;   // To a request that has timed out.
+    std::string greeting;         // So far, if it is for the terminal.
+    std::size_t replayed = 0;     // Bytes of sign_ons.
+    unsigned pushes = 0;          // Less the messages without a reply that have followed them.
+    bool is_unconfirmed = false;  // Such a message was the last on its link.
+    bool is_refused = false;      // One of those has been.
+    bool owes_reply = false;      // To a request that has timed out.
   };
 
   Terminal& add(Id id, const Framing& framing);

@@ -64,7 +64,8 @@ void Relay::dial(Terminal& terminal, Time now) {
   terminal.greetings_left = settings_.dialect.greeting;
   terminal.greeting.clear();
   terminal.replayed = 0;
-  terminal.owes_reply = terminal.is_refused = false;
+  terminal.pushes = 0;
+  terminal.owes_reply = terminal.is_refused = terminal.is_unconfirmed = false;
   terminal.link = dialler_.dial(now);
   owners_[terminal.link] = terminal.id;
 }

@@ -1,6 +1,8 @@
 // Passes each message on as it is, and commits its step with the reply. Relay has the rules.
 #include <array>
+#include <deque>
 #include <fstream>
+#include <map>
 
 #include "backend/backend.hpp"
 #include "backend/relay.hpp"
@@ -18,6 +20,10 @@ constexpr std::array kRowNames{"", "doubtful", "repeated", "unsent"};  // By Rel
 // The library lists a stored connection only once it has found that one's state current.
 constexpr Duration kFirstRollCall = 10ms;
 constexpr Duration kLongestRollCall = 10s;
+// The library is asked whether a terminal keeps up after so many bytes from its link, and then so
+// often until it does.
+constexpr std::size_t kBytesBetweenLooks = std::size_t{64} << 10;
+constexpr Duration kLookForRoom = 5ms;
 
 std::uint64_t boot_id() {
   std::string text;
@@ -39,28 +45,37 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   [[nodiscard]] std::size_t room() const override { return relay_.room(); }
   [[nodiscard]] std::size_t in_flight() const override { return relay_.in_flight(); }
   [[nodiscard]] bool is_server_absent() const override { return relay_.is_server_absent(); }
-  [[nodiscard]] Time due() const override { return std::min(relay_.due(), roll_call_at_); }
+  [[nodiscard]] Time due() const override {
+    return std::min({relay_.due(), roll_call_at_, unread_.empty() ? kNever : look_for_room_at_});
+  }
 
   void take(Step step, Time now) override {
     const Relay::Id id = step.connection();
     if (step.kind() == Step::Kind::closed) {
       relay_.leave(id);
+      unlooked_.erase(id);
       commit_soon(std::move(step));
       return;
     }
-    const Step& held = held_[id] = std::move(step);
-    if (held.kind() == Step::Kind::opened) {
+    if (step.kind() == Step::Kind::opened) {
+      const Step& held = held_[id] = std::move(step);
       return relay_.open(id, settings_.framing_of(held.endpoint()));
     }
-    if (!relay_.knows(id)) resume(held);
+    if (!relay_.knows(id)) resume(step);
     const bool in_doubt =
-        held.may_repeat() || sent_.may_have(id, held.sequence(), now - held.age());
-    relay_.request(id, {held.bytes(), held.body()}, in_doubt);
+        step.may_repeat() || sent_.may_have(id, step.sequence(), now - step.age());
+    if (!held_.contains(id) && !queued_.contains(id)) return offer({std::move(step), in_doubt});
+    queued_[id].push_back({std::move(step), in_doubt});
+    to_review_.push_back(id);
   }
 
   void advance(Time now, bool is_held) override {
     relay_.hold(is_held);
-    relay_.advance(now);
+    do {
+      for (const Relay::Id id : std::exchange(to_review_, {})) review_queue(id);
+      relay_.advance(now);
+    } while (!to_review_.empty());
+    if (now >= look_for_room_at_) read_on_if_there_is_room(now);
     // A successor may have read the log before this write. It has then fenced this front, so
     // begin() throws, and the requests are never flushed.
     if (sent_.write()) steps().begin().roll_back();
@@ -68,6 +83,64 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   }
 
  private:
+  struct Message {
+    Step step;
+    bool in_doubt = false;
+  };
+
+  void offer(Message message) {
+    const Relay::Id id = message.step.connection();
+    const Step& held = held_[id] = std::move(message.step);
+    relay_.request(id, {held.bytes(), held.body()}, message.in_doubt);
+  }
+
+  void review_later(Relay::Id id) {
+    if (queued_.contains(id)) to_review_.push_back(id);
+  }
+
+  void review_queue(Relay::Id id) {
+    const auto queue = queued_.find(id);
+    if (queue == queued_.end()) return;
+    const bool is_next = !held_.contains(id);
+    const auto& [step, in_doubt] = queue->second.front();
+    if (!is_next && (in_doubt || !relay_.pass_answer(id, {step.bytes(), step.body()}))) return;
+    Message message = std::move(queue->second.front());
+    queue->second.pop_front();
+    if (queue->second.empty()) queued_.erase(queue);
+    if (is_next) return offer(std::move(message));
+    sent_.add(id, message.step.sequence(), Clock::now());
+    commit_soon(std::move(message.step));
+  }
+
+  void keep_queued(Relay::Id id) {
+    auto queue = queued_.extract(id);
+    if (!queue) return;
+    for (auto& [step, in_doubt] : queue.mapped()) {
+      keep(step, in_doubt ? "doubtful" : "unsent", step.bytes());
+      commit_soon(std::move(step));
+    }
+  }
+
+  // A terminal that does not read must close the server's window, and not fill the store.
+  void note_input(Link link, std::size_t bytes) {
+    const Relay::Id id = relay_.owner_of(link);
+    if ((unlooked_[id] += bytes) < kBytesBetweenLooks) return;
+    unlooked_.erase(id);
+    commit_finished();
+    if (steps().has_room(id)) return;
+    links_.set_reading(link, false);
+    unread_[link] = id;
+  }
+
+  void read_on_if_there_is_room(Time now) {
+    look_for_room_at_ = now + kLookForRoom;
+    std::erase_if(unread_, [this](const auto& each) {
+      const bool has_room = steps().has_room(each.second);
+      if (has_room) links_.set_reading(each.first, true);
+      return has_room;
+    });
+  }
+
   void resume(const Step& step) {
     relay_.resume(step.connection(), settings_.framing_of(step.endpoint()), step.state());
   }
@@ -84,6 +157,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
 
   Link dial() override { return links_.dial(*this); }
   void close(Link link) override { links_.close(link); }
+  void let_go(Link link) override { links_.finish(link, Clock::now() + settings_.limits.timeout); }
   void write(Link link, std::string_view bytes) override { links_.write(link, bytes); }
 
   Relay::Life server_life() override {
@@ -94,6 +168,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     const Step& step = held_.at(id);
     sent_.add(id, step.sequence(), Clock::now());
     links_.write(link, step.bytes(), reports_flush);
+    review_later(id);
   }
 
   void finish(Relay::Id id, const Relay::Outcome& outcome) override {
@@ -103,16 +178,27 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
       keep(step, what, step.bytes());
       log("keeping message {} of connection {} for the operator, as {}", step.sequence(), id, what);
     }
-    if (outcome.state) step.set_state(*outcome.state);
-    send_or_keep(step, outcome.output);
+    const bool falls_back = outcome.kept == Relay::Kept::doubtful && !outcome.output.empty();
+    falls_back ? send_or_keep(step, settings_.dialect.fallback_for(step.bytes()))
+               : send_or_keep(step, outcome.output);
     if (outcome.hangs_up) step.close(id);
+    // This step may have been given out before the last change, which would fail its commit.
+    Step change;
+    if (outcome.state) {
+      commit_finished();
+      change = steps().begin(id);
+      change.set_state(*outcome.state);
+    }
     commit_soon(std::move(step));
+    if (change) commit_soon(std::move(change));
+    outcome.hangs_up ? keep_queued(id) : review_later(id);
   }
 
   void push(Relay::Id id, const Relay::Outcome& outcome) override {
     Step step = steps().begin();
     outcome.hangs_up ? step.close(id) : void(step.send(id, outcome.output));
     commit_soon(std::move(step));
+    review_later(id);
   }
 
   void on_connected(Link link, Time now) override { relay_.connected(link, now); }
@@ -128,6 +214,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
       frames_.push_back(frame);
     }
     relay_.heard(link, frames_, now);
+    note_input(link, input.size() - rest.size());
     if (frame.error) {
       log("closing a link on which the server broke the framing: {}", frame.error.message());
       links_.close(link);
@@ -141,6 +228,11 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   SentLog sent_;
   Relay relay_;
   std::unordered_map<Relay::Id, Step> held_;
+  std::unordered_map<Relay::Id, std::deque<Message>> queued_;  // Behind those. None is empty.
+  std::vector<Relay::Id> to_review_;
+  std::unordered_map<Relay::Id, std::size_t> unlooked_;
+  std::map<Link, Relay::Id> unread_;
+  Time look_for_room_at_;
   std::vector<Frame> frames_;
   Duration roll_call_gap_ = kFirstRollCall;
   Time roll_call_at_;
