@@ -1,4 +1,5 @@
-// When records are offered again, and when a drain may close a session.
+// When records are offered again, when a step waits for the disk, and when a drain may close a
+// session.
 #include "bench.hpp"
 
 namespace holdfast::simulated {
@@ -45,6 +46,28 @@ TEST_F(Records, HoldNoOtherWorkerBackForAsLongAsTheLoopIsBusy) {
     turn();
   }
   EXPECT_GE(network.readers_rests, 20);
+}
+
+using StoreFirst = Bench;
+
+TEST_F(StoreFirst, AStepThatWasGivenOutComesAgainEvenIfItsConnectionEndsInTheCrash) {
+  options.style = engine::Options::Style::steps;
+  options.store_first = true;
+  Connection& terminal = connect();
+  std::vector<std::string> seen;
+  program = [&](const Event& event, Transaction&) {
+    const bool is_new = std::ranges::count(seen, event.bytes) == 0;
+    if (event.id.kind == Kind::message) seen.emplace_back(event.bytes);
+    if (event.bytes != "pay\n" || !is_new) return;
+    terminal.end(std::make_error_code(std::errc::connection_reset));
+    throw Crash();
+  };
+  crash_as = engine::Death::killed;
+  terminal.send("hello\n");
+  run_for(1s);
+  terminal.send("pay\n");
+  run_for(1s);
+  EXPECT_EQ(seen, (std::vector<std::string>{"hello\n", "pay\n", "pay\n"}));
 }
 
 class Drains : public Bench {

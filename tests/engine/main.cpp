@@ -22,6 +22,7 @@ int main(int count, char** arguments) {
                "Give the peers addresses, send buffers and paths");
   app.add_flag("--limit", variant.has_limit, "Limit the wait for earlier input to 3 s");
   app.add_flag("--doubt", variant.has_doubt, "Mark all for 3 s after a restart or a stall");
+  app.add_flag("--store-first", variant.stores_first, "Give out only the steps that are durable");
   app.add_flag("--places", variant.has_places, "Run the store alone, on two disks that misbehave");
   app.add_flag("--trace", holdfast::simulated::traces, "Print each commit, batch and death");
   CLI11_PARSE(app, count, arguments);

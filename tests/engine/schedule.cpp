@@ -86,6 +86,7 @@ class Schedule : Host {
   Schedule(std::uint64_t seed, Variant variant, const fs::path& folder, Tally& tally)
       : Host(seed), folder_(folder), tally_(tally) {
     if (variant.has_limit) options.order_limit = 3s;
+    options.store_first = variant.stores_first && options.has_steps();
     if (variant.has_doubt) network.doubt_time = 3s;
     network.has_senders = variant.has_senders;
     if (!variant.has_senders) return;
