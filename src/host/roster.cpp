@@ -27,12 +27,17 @@ std::string agree(const std::filesystem::path& link, const std::string& value) {
 
 }  // namespace
 
+void require_workers(const std::filesystem::path& gateway, std::size_t workers) {
+  std::error_code absent;
+  const std::string agreed = read_symlink(gateway / "workers", absent);
+  if (absent || agreed == std::to_string(workers)) return;
+  throw std::runtime_error(fmt::format(
+      "the gateway has {} workers, and not {}. Their number cannot change", agreed, workers));
+}
+
 void take_seat(const Seat& seat, std::size_t workers, std::uint64_t store, bool replace) {
-  const std::string count = std::to_string(workers);
-  if (const std::string agreed = agree(seat.gateway / "workers", count); agreed != count) {
-    throw std::runtime_error(fmt::format(
-        "the gateway has {} workers, and not {}. Their number cannot change", agreed, count));
-  }
+  agree(seat.gateway / "workers", std::to_string(workers));
+  require_workers(seat.gateway, workers);
   const std::string id = fmt::format("{:016x}", store);
   if (replace) remove(link_of(seat));
   if (agree(link_of(seat), id) == id) return;

@@ -14,6 +14,9 @@ struct Seat {
   unsigned worker = 0;
 };
 
+// Throws std::runtime_error if the gateway exists with another number of workers.
+void require_workers(const std::filesystem::path& gateway, std::size_t workers);
+
 // A store does this before its first batch, and so before it has marks. Throws std::runtime_error
 // if the gateway has another number of workers, or another store there that this may not `replace`.
 void take_seat(const Seat& seat, std::size_t workers, std::uint64_t store, bool replace);

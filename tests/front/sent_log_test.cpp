@@ -20,8 +20,8 @@ class SentLogTest : public testing::Test {
     log_.emplace(file_, SentLog::Start{boot, is_new_store, now_ += 1s, 8});
   }
   void send(std::uint64_t connection, std::uint64_t sequence) {
-    log_->add(connection, sequence, now_ += 1s);
-    log_->write();
+    log_->add(connection, sequence);
+    log_->write(now_ += 1s);
   }
 
   const std::filesystem::path file_ = testing::TempDir() + std::to_string(random_id());
@@ -35,7 +35,7 @@ TEST_F(SentLogTest, OnlyWhatWasWrittenIsInDoubtHoweverManyRestartsLater) {
   EXPECT_FALSE(log_->may_have(7, 1, early_));
   send(7, 1);
   send(7, 2);
-  log_->add(9, 1, now_);
+  log_->add(9, 1);
   for (int count = 0; count < 3; ++count, now_ += 24h) {
     restart();
     EXPECT_TRUE(log_->may_have(7, 1, early_) && log_->may_have(7, 2, early_));
@@ -76,9 +76,9 @@ TEST_F(SentLogTest, NothingThatWasSentIsEverClearedWhileTheRingGoesRound) {
       for (auto count = random() % 5; count > 0; --count) {
         const std::size_t id = random() % connections.size();
         connections.at(id).arrivals.push_back(now_ += 1s);
-        log_->add(id, connections.at(id).arrivals.size(), now_);
+        log_->add(id, connections.at(id).arrivals.size());
       }
-      log_->write();
+      log_->write(now_);
       restart();
       for (std::size_t id = 0; const Connection& each : connections) {
         for (std::size_t sequence = 0; const Time arrived : each.arrivals) {
@@ -87,6 +87,18 @@ TEST_F(SentLogTest, NothingThatWasSentIsEverClearedWhileTheRingGoesRound) {
         ASSERT_FALSE(log_->may_have(id++, each.arrivals.size() + 1, now_)) << seed;
       }
     }
+  }
+}
+
+TEST_F(SentLogTest, AFileThatHasChangedSinceItsLastEntryMayBeAnOldCopy) {
+  now_ = Clock::now() + 1h;
+  restart(1, true);
+  send(7, 1);
+  const Time written = now_;
+  for (const bool was_replaced : {false, true}) {
+    const Time changed = was_replaced ? written + 1s : written;
+    log_.emplace(file_, SentLog::Start{1, false, now_ += 2s, 8, changed});
+    EXPECT_EQ(log_->may_have(7, 2, written), was_replaced);
   }
 }
 

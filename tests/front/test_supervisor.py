@@ -1,5 +1,6 @@
 """One command for all of a front's parts, and a store that ends with the boot."""
 import os
+import re
 import shutil
 import signal
 import sys
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from backend_bed import TCP, BackendBed
-from front_bed import EXAMPLES, Lines
+from front_bed import EXAMPLES, FrontBed, Lines
 from harness import HOST, PORT, wait_until
 from harness.rig import program
 
@@ -105,6 +106,15 @@ def test_a_refused_part_does_not_stop_the_others_and_is_tried_again(rig):
     plant.count_on()
 
 
+def test_a_successor_with_another_number_of_parts_fails_at_once(rig):
+    plant = Plant(rig)
+    plant.start()
+    plant.config.write_text(plant.config.read_text().replace(f"parts = {PARTS}", ""))
+    successor = plant.spawn()
+    assert successor.wait() == 1
+    assert "Their number cannot change" in successor.output()
+
+
 def test_a_part_that_starts_while_requests_are_held_holds_them_too(rig):
     bed = BackendBed(rig, TCP)
     bed.front.wait_for(READY)
@@ -167,3 +177,20 @@ def test_declaring_a_store_volatile_after_its_loss_accepts_nothing(memory, rig):
     front = plant.spawn()
     assert front.wait() == 1
     assert "it has no store, although this service has had one" in front.output()
+
+
+def test_the_part_that_has_the_link_leaves_terminals_to_the_others(rig):
+    def listeners():
+        lines = rig.net.host.run("ss", "-Hltnp", f"sport = {PORT}")
+        return sorted(map(int, re.findall(r"pid=(\d+)", lines)))
+
+    bed = FrontBed(rig, parts=4, issuer=True)
+    bed.accept_link()
+    bed.connect()
+    for _ in range(300):
+        rig.cleanup.enter_context(rig.connect())
+    rig.wait_status(live=302)
+    others = [bed.spawn("--part", part) for part in "123"]
+    wait_until(lambda: listeners() == sorted(each.pid for each in others), "part 0 to stand aside")
+    others.pop().kill()
+    wait_until(lambda: bed.front.pid in listeners(), "part 0 to listen again")

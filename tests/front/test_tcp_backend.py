@@ -5,7 +5,7 @@ import socket
 import subprocess
 
 import pytest
-from backend_bed import TCP, BackendBed, Lines
+from backend_bed import HTTP, TCP, BackendBed, Lines
 from front_bed import ROOT
 from harness import wait_until
 from script_bed import wait_acknowledged
@@ -188,6 +188,23 @@ def test_a_terminal_that_does_not_read_closes_the_servers_window(rig):
             count += link.send(line[count % len(line):])
     for _ in range(count // len(line)):
         assert len(terminal.hear()) == len(line) - 1
+
+
+def test_a_request_that_went_to_another_kind_of_back_end_is_in_doubt(rig):
+    bed = BackendBed(rig, TCP)
+    terminal, file = bed.connect(), bed.config.read_text()
+    link = Lines(bed.accept())
+    terminal.say("hello")
+    assert (link.hear(), link.say("welcome"), terminal.hear()) == ("hello", None, "welcome")
+    bed.front.kill()
+    bed.config.write_text(file.replace(TCP, HTTP))
+    bed.start()
+    terminal.say("pay")
+    assert bed.exchange().body == b"pay"
+    bed.front.kill()
+    bed.config.write_text(file)
+    bed.start()
+    assert bed.kept(1) == [("doubtful", b"pay\n")]
 
 
 def test_a_binary_fallback_has_its_requests_transaction_number(rig):

@@ -19,7 +19,10 @@ class SentLog {
     bool is_new_store = false;  // So no earlier front has had any of its messages.
     Time now;
     std::size_t capacity = std::size_t{1} << 16;
+    Time changed_at = Time::min();  // The file's ctime, if there is one.
   };
+
+  static Time changed_at(const std::filesystem::path& file);
 
   // Earlier fronts must have been fenced.
   SentLog(const std::filesystem::path& file, const Start& start);
@@ -27,16 +30,16 @@ class SentLog {
   // Whether an earlier front may have sent that message, which reached the host by then.
   [[nodiscard]] bool may_have(std::uint64_t connection, std::uint64_t sequence, Time arrived) const;
   // A connection's messages are sent in order.
-  void add(std::uint64_t connection, std::uint64_t sequence, Time now);
+  void add(std::uint64_t connection, std::uint64_t sequence);
   // Before what has been added is sent. Returns whether there was any, and throws if it fails.
-  bool write();
+  bool write(Time now);
 
  private:
   // Neither of these crosses a page, so a kill leaves each whole.
   struct Head {
     std::uint64_t boot = 0;
     std::uint64_t inode = 0;  // A copy of the file may be an old one.
-    std::uint64_t capacity = 0;
+    Time made_at;
     Time known_since;
   };
   struct Entry {
@@ -47,9 +50,10 @@ class SentLog {
   };
 
   void write_at(std::size_t place, const void* data, std::size_t size) const;
-  bool load();
+  bool load(Time changed_at);
 
   UniqueFd file_;
+  std::size_t capacity_;
   Head head_;
   Time forgotten_until_ = Time::min();  // Entries up to then have been overwritten.
   std::unordered_map<std::uint64_t, std::uint64_t> earlier_;  // Each connection's last sequence.

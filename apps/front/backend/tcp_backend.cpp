@@ -39,7 +39,10 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
       : Backend(steps),
         links_(links),
         settings_(config.backend.value()),
-        sent_(config.lock_file.native() + "-sent", {boot_id(), config.is_new_store, Clock::now()}),
+        sent_(config.sent_log, {.boot = boot_id(),
+                                .is_new_store = config.is_new_store,
+                                .now = Clock::now(),
+                                .changed_at = SentLog::changed_at(config.sent_log)}),
         relay_(*this, settings_, random_id()) {}
 
   [[nodiscard]] std::size_t room() const override { return relay_.room(); }
@@ -78,7 +81,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     if (now >= look_for_room_at_) read_on_if_there_is_room(now);
     // A successor may have read the log before this write. It has then fenced this front, so
     // begin() throws, and the requests are never flushed.
-    if (sent_.write()) steps().begin().roll_back();
+    if (sent_.write(Clock::now())) steps().begin().roll_back();
     if (now >= roll_call_at_) call_roll(now);
   }
 
@@ -108,7 +111,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     queue->second.pop_front();
     if (queue->second.empty()) queued_.erase(queue);
     if (is_next) return offer(std::move(message));
-    sent_.add(id, message.step.sequence(), Clock::now());
+    sent_.add(id, message.step.sequence());
     commit_soon(std::move(message.step));
   }
 
@@ -166,7 +169,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
 
   void send_request(Relay::Id id, Link link, bool reports_flush) override {
     const Step& step = held_.at(id);
-    sent_.add(id, step.sequence(), Clock::now());
+    sent_.add(id, step.sequence());
     links_.write(link, step.bytes(), reports_flush);
     review_later(id);
   }
