@@ -1,6 +1,6 @@
 # TA10. A front with fewer parts said that it was ready, and refused the store at the takeover
 
-Status: open
+Status: fixed
 
 **Found by** [an independent test](../reports/back-ends-and-the-gateway.md). No release had this bug.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** A standby's number of parts is compared with its store's only when it takes that store.
 
-**Test.** `tests/finds/front/fewer_parts_stand_by.py`.
+**Fix.** Steps that would stand by or take over compare their number of workers with the gateway's directory before anything else.
+
+**Test.** `test_a_successor_with_another_number_of_parts_fails_at_once`, and `tests/finds/front/fewer_parts_stand_by.py`.

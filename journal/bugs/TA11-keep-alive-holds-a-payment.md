@@ -1,6 +1,6 @@
 # TA11. An ISO 8583 keep-alive held the next payment back
 
-Status: open
+Status: fixed
 
 **Found by** [an independent test](../reports/back-ends-and-the-gateway.md). No release had this bug.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** The preset takes an empty message for a request.
 
-**Test.** `tests/finds/front/keep_alive_holds_a_payment.py`.
+**Fix.** In the preset, an empty message from a terminal has no reply, and one from the server is a push.
+
+**Test.** `Presets.Iso8583TellsRequestsFromResponsesAndSignOnsFromEchoTests`, and `tests/finds/front/keep_alive_holds_a_payment.py`.

@@ -1,6 +1,6 @@
 # TA6. A TCP server's output to a terminal that did not read was taken without limit
 
-Status: open
+Status: fixed
 
 **Found by** [an independent test](../reports/back-ends-and-the-gateway.md). No release had this bug.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** The front goes on reading a link whose terminal has no room.
 
-**Test.** `tests/finds/front/pushes_have_no_back_pressure.py`.
+**Fix.** After each 64 KiB from a link, the front asks `Steps::has_room()`, and stops reading the link until that is true again. The same flood then ended after 4 of its 400 lines, and another terminal was answered at once.
+
+**Test.** `test_a_terminal_that_does_not_read_closes_the_servers_window`, and `tests/finds/front/pushes_have_no_back_pressure.py`.

@@ -1,6 +1,6 @@
 # TA7. No fallback could be written for Modbus
 
-Status: open
+Status: fixed
 
 **Found by** [an independent test](../reports/back-ends-and-the-gateway.md). No release had this bug.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** TOML's strings are UTF-8, so the escape of such a byte gives two. A fixed reply also cannot have its request's transaction number.
 
-**Test.** `tests/finds/front/binary_fallback_is_refused.py`.
+**Fix.** `fallback_hex` takes any bytes, and with `modbus` the fallback gets its request's transaction number.
+
+**Test.** `test_a_binary_fallback_has_its_requests_transaction_number`, and `tests/finds/front/binary_fallback_is_refused.py`.

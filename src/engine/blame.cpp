@@ -341,6 +341,16 @@ unsigned Blame::take_back(const Claim& claim, bool left, Duration out_for) {
   return ++known.returns;
 }
 
+// One failure may be an upgrade or an operator's kill. From the second, 1 s doubles up to 64 s.
+Blame::Loss Blame::lose_helper(const Claim& claim, std::uint64_t successes) {
+  take_back(claim, false);
+  BlameTrace& trace = traces_[claim.note];
+  const unsigned failures = trace.helpers_lost;
+  if (failures < kMostHelpersLost) ++trace.helpers_lost;
+  return {failures, std::chrono::seconds(failures < 2 ? 0 : 1U << std::min(failures - 2, 6U)),
+          std::exchange(known_.at(claim.id).successes_seen, successes) != successes};
+}
+
 void Blame::thread_went_on(const EventId& event) {
   const auto found = known_.find(event);
   if (found == known_.end()) return;

@@ -63,6 +63,7 @@ struct BlameTrace {
   std::uint8_t excuses = 0;  // Faults that it was out for, and that pointed at another event.
   bool is_singled_out : 1 = false;  // A death has pointed at this one.
   bool is_aside : 1 = false;        // In this process, which it may also be for being rolled back.
+  std::uint8_t helpers_lost : 6 = 0;  // See Blame::lose_helper().
 };
 
 // A flag would stay set if an earlier release gave the note to another event.
@@ -114,6 +115,7 @@ class Blame {
   static constexpr Duration kTimeAlone = std::chrono::milliseconds(250);
   // The thread that faults may only be the victim of another step, so its word has a limit.
   static constexpr unsigned kMostExcuses = 16;
+  static constexpr unsigned kMostHelpersLost = 63;
 
   // `faulted_thread` is as in BlameTrace, or zero if it is not known.
   Blame(BlameMemory memory, Death last, Time now, bool may_be_mended = false,
@@ -151,6 +153,14 @@ class Blame {
   // Returns how often this process has had it back.
   unsigned take_back(const Claim& claim, bool left, Duration out_for = {});
   void thread_went_on(const EventId& event);
+  // Takes back an event with which another process has died or hung. Only the first such helper
+  // may have had other events too. `successes` counts those of events that run the same code.
+  struct Loss {
+    unsigned failures = 0;  // With no other event.
+    std::chrono::seconds pause{};
+    bool others_succeed = false;  // Since its last loss.
+  };
+  Loss lose_helper(const Claim& claim, std::uint64_t successes);
   // Its note is free at once, or once the next batch is durable.
   void forget(const Claim& claim);
   void forget_when_durable(const Claim& claim);
@@ -171,6 +181,7 @@ class Blame {
     std::uint32_t note = 0;
     bool has_just_faulted = false;
     unsigned returns = 0;
+    std::uint64_t successes_seen = 0;
     Duration tried_for{};
     bool has_waited = false;
     BlameHistory past;

@@ -1,7 +1,9 @@
 // Steps with no daemon and no connection.
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <filesystem>
 #include <holdfast/steps.hpp>
@@ -56,6 +58,32 @@ TEST_F(Queue, BegunStepsOfDifferentProcessesHaveDifferentSequences) {
     EXPECT_TRUE(sequences.insert(Steps(options_).begin().sequence()).second);
     std::filesystem::remove_all(options_.directory);  // As if nothing had become durable.
   }
+}
+
+TEST_F(Queue, AnEventLoopTakesAndCommitsStepsInBatches) {
+  Steps steps(options_);
+  const auto is_readable = [&](int patience_ms) {
+    pollfd news{steps.descriptor(), POLLIN};
+    return poll(&news, 1, patience_ms) == 1;
+  };
+  std::array<Step, 3> batch;
+  ASSERT_EQ(steps.next(batch, 0ms), 0U);
+  ASSERT_TRUE(is_readable(0));
+  ASSERT_EQ(steps.next(batch, 0ms), 0U);
+  EXPECT_FALSE(is_readable(0));
+  Step putting = steps.begin();
+  for (const char* key : {"a", "b", "c", "d", "e"}) putting.put(key, "", 0ms);
+  ASSERT_TRUE(putting.commit());
+  for (std::size_t left = 5; left > 0;) {
+    ASSERT_TRUE(is_readable(20'000));
+    const std::size_t count = steps.next(batch, 0ms);
+    ASSERT_EQ(steps.commit(std::span(batch).first(count)), count);
+    left -= count;
+  }
+  EXPECT_TRUE(steps.begin().rows().empty());
+  steps.next(batch, 0ms);
+  steps.stop();
+  while (!steps.stopped()) ASSERT_TRUE(is_readable(20'000));
 }
 
 TEST_F(Queue, TheLogMayCallSteps) {

@@ -20,10 +20,9 @@ def exception(number):
 def case(rig):
     start_server(rig, lambda *_: None)
     rig.start_daemon()
-    text = "".join(f"\\u{byte:04x}" for byte in exception(0))
     (rig.dir / "front.toml").write_text(
         f'listen = "{endpoint(HOST)}"\nprotocol = "modbus"\nstore.directory = "store"\n'
-        f'[backend]\n{TCP}timeout_ms = 200\nfallback_reply = "{text}"\n')
+        f'[backend]\n{TCP}timeout_ms = 200\nfallback_hex = "{exception(0).hex()}"\n')
     front = rig.spawn(program("holdfast-front"), "--config", rig.dir / "front.toml")
     assert comes_true(lambda: not front.running() or "passing messages" in front.output(), 20)
     if not front.running():
