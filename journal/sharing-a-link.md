@@ -61,7 +61,19 @@ Each rule was then taken out by itself, as a planted bug. Each of these fails a 
 
 ## On the kernel
 
-These are single runs on four cores of a machine at a load of 35 to 55, so only the large differences count. Splices alone took up to 2.3 s, which decides the resume times.
+These are three runs at full size on 32 cores with nothing else, whose host was a little noisy in the first two. None lost a session. The old pacer was not run in turn with them, and its figures are earlier ones.
+
+| | Before | Resume p99.9 | Target | Of card terminals | Second reply p99, before | After | Backlog p99 |
+|---|---|---|---|---|---|---|---|
+| `wan.toml` after 4 s | | 0.99, 1.00, 1.06 | 0.65 | 0.75 to 0.87 | | 1.3, 1.4, 1.5 | 3.5 |
+| `wan.toml` after 20 s | 1.30 | 1.25, 1.29, 1.21 | 0.85 | 1.08 to 1.11 | 3.8 | 3.7, 3.8, 3.8 | 7.9 to 8.1 |
+| `fleet-8.toml` | 1.97 | 1.39, 1.50, 1.36 | 1.2 | 1.08 to 1.18 | 6.7 | 3.96, 3.96, 3.93 | 7.9 to 8.8 |
+
+**So the second reply meets its 4 s, and every resume misses its target.** The worst class is now that of split requests or of uploads, which the model does not judge by itself. The link loses 0.1% of packets, and such a
+session needs three after its turn. So about six of 1,900 wait 0.2 s for a timer, and the class's p99.9 is the last turn plus that. To serve them earlier costs everybody else as much, unless their backlog is held back.
+The last splice came after 0.65 to 0.82 s.
+
+The next are single runs on four cores of a machine at a load of 35 to 55, so only the large differences count. Splices alone took up to 2.3 s, which decides the resume times.
 
 | Scenario and size | Resume p99.9, before | After | Second reply p99, before | After | Lost, before | After |
 |---|---|---|---|---|---|---|
@@ -89,10 +101,26 @@ On the short queue, the times of over 3 s are those of split requests, and the o
 
 We first guessed that the slow start could be left to the scaled target. But the rate falls by only 7% in a round trip, and forty small hosts open their eight busy sessions sooner than that.
 
+## The question for separate machines
+
+**With 40 hosts of 60,000 sessions, each on cores of its own, does the second reply's p99 stay at 4 s when they return together or over 5 s, and do the hosts finish together?**
+One machine cannot answer that. Its fleets have 1,500 or 3,750 sessions a host, so a busy session's backlog is a large step for each, and their probes are few. It also gives all hosts the same stalls, which look like a queue.
+
+That run has not been made, and no script for it is in `bench/`. `holdfast-drill terminals` drives one host and has no delay line. A run needs the drill's router cut in two, with each terminal machine holding a part of every host's sessions behind one bottleneck.
+
+An earlier rig did that for four hosts, and left 86 sessions of fourteen runs unfinished 18 s after the end. It took no capture, and its results name 33 of them.
+
+| Sessions | Their state | Reading |
+|---|---|---|
+| 21 without timestamps | One request of 175 to 600 bytes was written and not acknowledged. | It fits [K33](bugs/K33-backed-off-timer-stays.md): the request was lost, and the timer was still backed off from two outages. Nothing else that is known picks out that class. |
+| 5 downloads | All their requests were acknowledged, and two replies were under way. | They were still working off their backlog, or our socket had backed off. |
+| 2 uploads | 26 and 158 kB were not acknowledged. | The same, on the peer's side. |
+| 4 idle, 1 upload | Everything was answered, and only the FIN was not acknowledged. | Not traced. |
+
 ## What is left
 
 - One host's 0.85 s is missed in the model too. Its gateway starts after 0.125 s, the first replies need 0.57 s of the link and the last flight 0.03 s. Answers to retries, pulses and keep-alive guards take a
   fifth to a quarter of the link meanwhile, and the answers may not be withheld (CW1).
-- Hosts that return together take just over 4 s for the second reply. Each reopened session sends its whole backlog, and that keeps the way back full for so long.
+- In the model, hosts that return together take just over 4 s for the second reply. Each reopened session sends its whole backlog, and that keeps the way back full for so long.
 - A host that comes back more than 8 s after the others meets their busy sessions, and can still starve.
 - Forty hosts of 300 sessions overfill their link with their least first rates of 400.
