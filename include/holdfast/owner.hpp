@@ -18,6 +18,10 @@
 
 namespace holdfast {
 
+namespace control {
+class CallSocket;
+}
+
 // What to do when a live owner already has the store id.
 enum class IfTaken {
   refuse,     // Throw Errc::store_taken.
@@ -191,6 +195,7 @@ class Owner {
 
   // For the library's own use.
   [[nodiscard]] Impl& impl() const { return *impl_; }
+  [[nodiscard]] control::CallSocket* calls() const;  // Null if there is no filter to call.
 
  private:
   std::shared_ptr<Impl> impl_;

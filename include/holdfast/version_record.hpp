@@ -56,6 +56,11 @@ class VersionRecord {
   // gives those of the clear text, at the last call and now.
   [[nodiscard]] std::error_code confirm(const Position& position, const Position& clear_before,
                                         const Position& clear_after) noexcept;
+  // For the library, before it sends output with no socket. False unless a later table could tell
+  // from the record what may have been sent.
+  [[nodiscard]] bool cover_output(const Position& stored) const;
+  // For the library. After a table loss, the peer takes no window from the SEQs of these bands.
+  void keep_seq_bands(std::uint16_t bands) const;
   [[nodiscard]] Impl& impl() const { return *impl_; }
 
  private:

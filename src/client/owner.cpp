@@ -66,6 +66,8 @@ void Owner::release() noexcept { impl_->release(); }
 
 int Owner::event_fd() const { return impl_->event_fd(); }
 
+control::CallSocket* Owner::calls() const { return impl_->shim ? &impl_->shim->calls() : nullptr; }
+
 Events Owner::process_events() { return process_events(SIZE_MAX); }
 
 Events Owner::process_events(std::size_t room) {

@@ -39,7 +39,7 @@ Session::Impl::Impl(Start start, std::shared_ptr<client::Shim> shim)
   state_.sent_syn = start.spliced || contents.facts.agreed.outbound;
   state_.committed = start.input;
   state_.flags = start.flags;
-  if (start.seq_bands != 0) keep_seq_bands(start.seq_bands);
+  state_.record.keep_seq_bands(start.seq_bands);
   if (shim_) shim_->remember(state_, start.shim_rounds);
   start.socket.release();
 }

@@ -69,15 +69,8 @@ std::error_code Session::Impl::prepare_commit(std::uint64_t offset, CommitOption
   return {};
 }
 
-// After a table loss, the peer takes no window from below the SEQs that this table has used.
-void Session::Impl::keep_seq_bands(std::uint16_t bands) {
-  if (const control::HeldRecord* const held = record().held()) {
-    held->seq_bands() = std::max(held->seq_bands().load(), bands);
-  }
-}
-
 std::error_code Session::Impl::conclude_commit(const protocol::Call& call) {
-  if (protocol::has_flag(call, protocol::kSeqAhead)) keep_seq_bands(call.seq_bands);
+  if (protocol::has_flag(call, protocol::kSeqAhead)) state_.record.keep_seq_bands(call.seq_bands);
   const std::error_code error = explain(shim_->conclude(state_, call));
   state_.commit_untold = false;
   if (error == Errc::past_read) {

@@ -81,7 +81,6 @@ class Session::Impl {
   std::error_code check_read(std::uint64_t offset, bool input_ended);
   ssize_t at_end();
   ssize_t failed(int cause);
-  void keep_seq_bands(std::uint16_t bands);
   void fit_window_to(std::uint64_t committed);
   void tell_filter(protocol::Op op) noexcept;
   std::error_code update();

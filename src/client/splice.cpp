@@ -122,7 +122,7 @@ void Splicer::arm(std::span<Attempt> attempts) {
     const int fd = attempt.socket.get();
     control::HeldRecord& held = *attempt.record.impl().held();
     // Arming commits the stored input, so the peer may be left with none to show its SND.WL1 by.
-    held.seq_bands() = std::max(held.seq_bands().load(), entry.detail.seq_bands);
+    attempt.record.keep_seq_bands(entry.detail.seq_bands);
     if (!held.options()) {
       const auto options = shim_->listeners().options_for(control::local_of(entry.call.flow));
       if (options) held.set_options(*options);

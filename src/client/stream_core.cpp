@@ -62,17 +62,19 @@ void StreamCore::open(Session session, const Tls* tls, bool keeps_until_accepted
   receive_records();
 }
 
-ResumeRequest StreamCore::request(bool input_paused) const {
+Position StreamCore::position() const {
   const Cut& cut = durable_.cut;
-  return {.ticket = ticket_,
-          .position = {.input = cut.input,
-                       .output_begin = output_.begin(),
-                       .output_end = cut.output,
-                       .input_ended = cut.input_ended,
-                       .output_ended = cut.output_ended,
-                       .version = durable_.version},
-          .input_paused = input_paused,
-          .record = record_};
+  return {.input = cut.input,
+          .output_begin = output_.begin(),
+          .output_end = cut.output,
+          .input_ended = cut.input_ended,
+          .output_ended = cut.output_ended,
+          .version = durable_.version};
+}
+
+ResumeRequest StreamCore::request(bool input_paused) const {
+  return {
+      .ticket = ticket_, .position = position(), .input_paused = input_paused, .record = record_};
 }
 
 void StreamCore::judged(Judged verdict) {
@@ -86,6 +88,7 @@ void StreamCore::judged(Judged verdict) {
 }
 
 void StreamCore::resumed(const ResumeRequest& request, Resumed result) {
+  end_early();
   if (!result.session) return fail(result.error);
   attach(std::move(*result.session), request);
 }
@@ -167,6 +170,7 @@ std::uint64_t StreamCore::last_acknowledged() {
 }
 
 void StreamCore::stop(Phase phase, std::error_code why, ResetCause cause) {
+  end_early();
   phase_ = phase;
   error_ = why;
   reading_ = Reading::drained;
@@ -259,15 +263,19 @@ void StreamCore::note_events(std::uint32_t events) {
   });
 }
 
-bool StreamCore::read(std::span<char> buffer) {
-  if (!readable()) return false;
+ssize_t StreamCore::read_socket(std::span<char>& buffer) {
   if (awaits_header_) buffer = buffer.first(measure_header(buffer));
   if (const std::size_t carried = session_->carried_input().size();
       reading_ == Reading::carried && carried <= buffer.size()) {
     buffer = buffer.first(carried);
     reading_ = Reading::drained;
   }
-  const ssize_t count = session_->read(std::as_writable_bytes(buffer));
+  return session_->read(std::as_writable_bytes(buffer));
+}
+
+bool StreamCore::read(std::span<char> buffer) {
+  if (!readable()) return false;
+  const ssize_t count = early_ ? read_fed(buffer) : read_socket(buffer);
   if (count == 0) {
     reading_ = Reading::at_end;
     if (std::exchange(input_ended_, true)) return false;
@@ -326,7 +334,7 @@ void StreamCore::commit() {
 
 StreamCore::Wrote StreamCore::write() {
   if (!wants_write()) return Wrote::nothing;
-  const std::string_view due = output_.from(written_).substr(0, writable());
+  const std::string_view due = due_output();
   if (!due.empty()) {
     const ssize_t count = session_->write(std::as_bytes(std::span(due)));
     if (count < 0 && count != -EAGAIN) {

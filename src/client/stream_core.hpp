@@ -9,12 +9,14 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <system_error>
 #include <vector>
 
 #include "base/stream_window.hpp"
 #include "holdfast/owner.hpp"
+#include "protocol/facts.hpp"
 #include "tls/channel.hpp"
 
 namespace holdfast::client {
@@ -101,6 +103,7 @@ class StreamCore {
   // For a session that was just accepted or connected. With `tls`, a handshake begins.
   // The last argument says that the observer keeps the output while may_be_refused().
   void open(Session session, const Tls* tls = nullptr, bool keeps_until_accepted = false);
+  [[nodiscard]] Position position() const;
   // For Owner::judge(), and later for Owner::resume().
   [[nodiscard]] ResumeRequest request(bool input_paused = false) const;
   // If it ends a session that it admits, the caller must have the Owner abandon that.
@@ -220,6 +223,32 @@ class StreamCore {
   // A transaction with several sessions must go through Release instead.
   void confirm(const Saved& saved);
 
+  // Early replies. While the phase is `held`, EarlyCalls can stand in for the socket.
+
+  struct Early {
+    protocol::Flow flow;
+    std::uint16_t segment_bytes;
+    bool has_replied = false;
+    std::uint64_t acknowledged = 0;
+    std::string fed;  // For read().
+  };
+  [[nodiscard]] Early* early() const { return early_.get(); }
+  // The filter has committed the durable input, and the peer has all the output that was sent.
+  void begin_early(Early early, std::uint64_t sent);
+  // The next socket starts at the durable input, and repeats the rest.
+  void end_early();
+  [[nodiscard]] std::uint64_t fed_end() const { return read_ + early_->fed.size(); }
+  // The input that follows fed_end().
+  void feed(std::string_view bytes);
+  [[nodiscard]] std::uint64_t due_commit() const { return std::min(read_, durable_.cut.input); }
+  [[nodiscard]] bool has_due_commit() const { return due_commit() > committed_.first; }
+  [[nodiscard]] std::string_view due_output() const {
+    return output_.from(written_).substr(0, writable());
+  }
+  // These two do nothing unless it is early.
+  void note_replied(std::uint64_t committed, std::uint64_t sent);
+  void note_acknowledged(std::uint64_t offset);
+
   // The socket's side. Each call does nothing unless the phase is `open`.
 
   // Takes epoll's event bits.
@@ -298,6 +327,8 @@ class StreamCore {
   std::size_t measure_header(std::span<char> buffer);
   void take_input();
   void take_header();
+  ssize_t read_socket(std::span<char>& buffer);
+  ssize_t read_fed(std::span<char> buffer);
   void receive_records();
   std::error_code tls_verdict(std::error_code reason);
   bool finds_refusal();
@@ -324,6 +355,7 @@ class StreamCore {
   std::uint64_t written_;
   Reach committed_;
   std::optional<Session> session_;
+  std::unique_ptr<Early> early_;
 
   Saved durable_;
   std::uint64_t withheld_from_ = kNowhere;

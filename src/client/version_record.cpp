@@ -258,6 +258,18 @@ std::error_code VersionRecord::Impl::confirm(const Position& position,
   return why ? why : Errc::no_record;
 }
 
+bool VersionRecord::cover_output(const Position& stored) const {
+  const bool is_covered = impl_->to_present(stored).output_end == stored.output_end;
+  const control::HeldRecord* const held = impl_->held();
+  return is_covered && held != nullptr && held->state().versioned;
+}
+
+void VersionRecord::keep_seq_bands(std::uint16_t bands) const {
+  if (const control::HeldRecord* const held = bands != 0 ? impl_->held() : nullptr) {
+    held->seq_bands() = std::max(held->seq_bands().load(), bands);
+  }
+}
+
 void VersionRecord::promise_versions() noexcept {
   const control::HeldRecord* const held = impl_->held();
   if (held == nullptr || impl_->fork_guard_.forked() || held->progress() != Progress{}) return;

@@ -27,6 +27,7 @@ constexpr std::chrono::milliseconds kRetryPause{1};
 constexpr int kReplyWaitMs = 100;
 
 std::size_t datagram_bytes(Op op) {
+  if (op == Op::reply) return protocol::kMaxReplies * protocol::stride(op);
   const std::size_t entries = op >= Op::fetch ? protocol::kMaxFetches : protocol::kMaxEntries;
   return entries * protocol::stride(op);
 }
@@ -64,7 +65,7 @@ CallSocket::CallSocket(std::chrono::milliseconds patience, std::function<void()>
       on_missed_(std::move(on_missed)),
       socket_(check(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                     "open the call socket")),
-      reply_(sizeof(CallHeader) + datagram_bytes(Op::fetch)) {
+      reply_(sizeof(CallHeader) + datagram_bytes(Op::peek)) {
   enable(fd(), SOL_SOCKET, SO_NO_CHECK);
   enable(fd(), IPPROTO_IP, IP_RECVERR);
   const int whole = IP_PMTUDISC_DO;  // The filter takes no fragments.

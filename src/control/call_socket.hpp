@@ -26,6 +26,12 @@ struct FetchCall {
   std::array<std::byte, protocol::kFetchBytes> bytes;
 };
 
+struct ErrandCall {
+  protocol::Call call;
+  protocol::Errand errand;
+  std::array<char, protocol::kFetchBytes> room;
+};
+
 // SO_COOKIE: the number by which the filter knows a socket. Throws std::system_error.
 std::uint64_t cookie_of(int socket);
 // Tells the filter that an application is there, and waits for the daemon.

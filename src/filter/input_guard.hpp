@@ -25,7 +25,17 @@ HOLDFAST_INLINE bool has_same_flow(Packet* packet) {
   return packet->priority == kSeenPriority + fold(sum);
 }
 
+// It has passed all that a splice's SYN would have to. See protocol/early.hpp.
+HOLDFAST_INLINE int note_witness(Packet* packet) {
+  u32 number = 0;
+  kernel::load(packet, kAckAt, &number, sizeof number);
+  number = swap(number);
+  if (u32* slot = kernel::find<u32>(&hf_witnesses, number % kWitnesses)) *slot = number;
+  return kKeepNothing;
+}
+
 HOLDFAST_INLINE int guard_input(Packet* packet) {
+  if (is_witness(packet)) return note_witness(packet);
   const u32 priority = packet->priority;
   if (priority == kSeenPriority) return kKeepAll;
   // A rule of the host's may have set the priority, and a classifier may have set the other stamp.

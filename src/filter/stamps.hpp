@@ -25,6 +25,10 @@ HOLDFAST_INLINE constexpr bool is_seen(u32 priority) {
 constexpr u16 kOwnSegment = 0x4866;    // One of Holdfast's sockets has sent it.
 constexpr u16 kPlainSegment = 0x4867;  // The same, on a connection that cannot be protected.
 
+// hf_witnesses: an array of u32, by a witness's number modulo this, with the latest number that has
+// reached a socket filter. One more element counts the numbers. It is shared as hf_guard is.
+constexpr u32 kWitnesses = 1 << 15;
+
 // hf_guard: an array of u64, by GuardSlot. New tables share it with those that they replace, and
 // with the socket filter on each of Holdfast's sockets.
 enum class GuardSlot : u32 {

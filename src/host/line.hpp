@@ -125,6 +125,21 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   // Writes what is durable, and closes the socket if that was the last.
   void flush();
 
+  // line_early.cpp: for EarlyReplies.
+
+  enum class EarlyStage : std::uint8_t { quiet, listed, over };
+  EarlyStage early_stage = EarlyStage::quiet;
+
+  [[nodiscard]] client::StreamCore& core() { return core_; }
+  [[nodiscard]] bool is_early() const { return core_.early() != nullptr; }
+  [[nodiscard]] bool may_be_early() const;
+  [[nodiscard]] bool is_put_off() const { return (listed_ & kPutOff) != 0; }
+  // It has durable output, or a FIN, that it was not loaded with.
+  [[nodiscard]] bool has_new_output() const;
+  void began_early();
+  void peeked();
+  void end_early();
+
  private:
   using Core = client::StreamCore;
 
@@ -145,6 +160,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
     seen,
     dropped_input,
   };
+
+  [[nodiscard]] bool is_served() const { return phase() == Phase::open || is_early(); }
 
   // line.cpp
   void unlist();

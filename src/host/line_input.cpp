@@ -84,7 +84,7 @@ Line::Unread Line::ask_unread(bool waits) {
 }
 
 Time Line::backlog_until() const {
-  return peer_waited_ && phase() == Phase::open ? resumed_at_ + order::kCatchUp : order::kLongAgo;
+  return peer_waited_ && is_served() ? resumed_at_ + order::kCatchUp : order::kLongAgo;
 }
 
 Time Line::silent_since_before_resume(const WaitingInput::Status& status) {
@@ -179,7 +179,7 @@ void Line::set_standing(const Standing& standing) {
   if (auto* const backlog = estimate()) backlog->note_window(standing.shuts_window, exchange_.now);
   const WaitingInput::Debt owed = debt();
   // What a predecessor declared can stand until the session is served again.
-  const bool has_had_socket = declared_ || phase() == Phase::open || has_ended();
+  const bool has_had_socket = declared_ || is_served() || has_ended();
   if (declared_ != owed && (has_had_socket || owed.since != kNever)) list_debt();
 }
 

@@ -20,6 +20,8 @@ constexpr std::size_t kStep = 256;
 // After a hand-over, these take about a millisecond each.
 constexpr std::size_t kAskedInAStep = 768;
 constexpr std::size_t kSilentInAStep = 16;
+// Beside early replies, which each such step holds up for about 2 ms.
+constexpr std::size_t kBackgroundStep = 32;
 // A pause after the last waiting session's splice. It is time for one more exchange, which a peer
 // needs if a shut window or Nagle's algorithm kept back part of its request.
 constexpr Clock::duration kPause = 30ms;
@@ -45,7 +47,8 @@ Resumer::Resumer(Exchange& exchange, Judge& judge, Start start)
     : exchange_(exchange),
       judge_(judge),
       start_(std::move(start)),
-      silent_in_a_step_(kSilentInAStep) {}
+      silent_in_a_step_(kSilentInAStep),
+      needy_in_a_step_(kBackgroundStep) {}
 
 void Resumer::begin() {
   std::vector<std::tuple<bool, std::uint64_t, std::uint64_t>> order;
@@ -54,10 +57,21 @@ void Resumer::begin() {
   std::ranges::sort(order, std::greater{});
   round_.reserve(order.size());
   for (const auto& [has_work, activity, id] : order) round_.push_back(id);
+  // One step gives so few their sockets in less time than the store takes to open.
+  if (round_.size() > kStep) early_.begin();
   Judge::Findings findings = judge(round_);
   // The last holder may have been frozen, or the daemon away, for as long as an outage.
   if (findings.unanswered.size() > std::max(kStep, round_.size() / 4)) start_.handed_over = false;
-  first_ = std::move(start_.handed_over ? findings.unanswered : findings.waiting);
+  if (!early_.is_on()) {
+    first_ = std::move(start_.handed_over ? findings.unanswered : findings.waiting);
+    return;
+  }
+  for (const std::uint64_t id : findings.unanswered) early_.attend(id);
+  for (const std::uint64_t id : findings.waiting) early_.attend(id);
+  waiting_end_ = findings.waiting.size();
+  exchange_.agenda.first_replies_only = !start_.handed_over;
+  // The least active have no reply in flight, which a new socket would send again.
+  std::ranges::reverse(round_);
 }
 
 Judge::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
@@ -66,7 +80,10 @@ Judge::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
   return findings;
 }
 
-Time Resumer::due() const { return std::min(step_due(), priority_until_); }
+Time Resumer::due() const {
+  const Time needy_due = early_.is_behind() ? needy_at_ : kNever;
+  return std::min({step_due(), priority_until_, early_.due(), needy_due});
+}
 
 Time Resumer::step_due() const {
   return (round_.empty() || !is_first_round()) && !exchange_.agenda.detached.empty() ? kAtOnce
@@ -75,6 +92,7 @@ Time Resumer::step_due() const {
 
 void Resumer::step() {
   if (exchange_.now >= priority_until_) end_priority();
+  if (early_.is_on()) return step_early();
   if (!is_first_round() && !round_.empty()) resume_detached();
   if (exchange_.now < step_due()) return;
   if (exchange_.now < pause_until_ && start_.siblings.any_behind()) {
@@ -106,12 +124,59 @@ void Resumer::step() {
   std::ranges::copy(again, ids.last(again.size()).begin());
   next_ += ids.size() - again.size();
   if (next_ >= waiting_end_) finish_waiting();
-  if (waiting_end_ == kNone && stage_ == Stage::waiting) {
-    stage_ = Stage::idle;
-    phases::reach(phases::Phase::waiting, next_);
-    start_.siblings.set_behind(false);
-  }
+  if (waiting_end_ == kNone && stage_ == Stage::waiting) begin_idle(next_);
   if (next_ == round_.size()) end_round();
+}
+
+void Resumer::begin_idle(std::size_t waiting) {
+  stage_ = Stage::idle;
+  phases::reach(phases::Phase::waiting, waiting);
+  start_.siblings.set_behind(false);
+}
+
+void Resumer::step_early() {
+  const Time now = exchange_.now;
+  if (exchange_.agenda.first_replies_only) {
+    priority_until_ = std::min(priority_until_, now + kLongestPriority);
+  }
+  early_.step();
+  for (const auto id : std::exchange(exchange_.agenda.detached, {})) early_.need_socket(id, true);
+  const bool waits_for_siblings = now < pause_until_ && start_.siblings.any_behind();
+  if (stage_ == Stage::idle && waits_for_siblings) {
+    round_at_ = now + kPause;
+  } else if (stage_ == Stage::idle) {
+    pause_until_ = kAtOnce;
+    end_priority();
+    const bool has_time = now >= round_at_ && !early_.is_behind();
+    for (std::size_t left = has_time ? needy_in_a_step_ : 0; left > 0 && next_ < round_.size();
+         --left) {
+      early_.need_socket(round_[next_++]);
+    }
+  }
+  if (now >= needy_at_) splice_needy();
+  if (early_.is_behind()) return;
+  if (stage_ == Stage::waiting) {
+    begin_idle(waiting_end_);
+    finish_waiting();
+  }
+  if (next_ < round_.size()) return;
+  early_.end();
+  end_round();
+}
+
+void Resumer::splice_needy() {
+  std::vector<std::uint64_t> ids = early_.take_needy(needy_in_a_step_);
+  if (ids.empty()) return;
+  try {
+    ids = splice(ids);
+    // A step with an unreachable peer blocks for long whatever its size.
+    needy_in_a_step_ = std::clamp(ids.empty() ? needy_in_a_step_ / 2 : 4 * needy_in_a_step_,
+                                  kBackgroundStep, kStep);
+  } catch (const std::system_error& error) {
+    if (error.code() != Errc::no_daemon) throw;
+    round_at_ = needy_at_ = exchange_.now + kFirstRetry;
+  }
+  for (const std::uint64_t id : ids) early_.need_socket(id, true);
 }
 
 // They do not wait for the next round of those that have failed before.

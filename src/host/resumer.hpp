@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "host/early_replies.hpp"
 #include "host/exchange.hpp"
 #include "host/judge.hpp"
 #include "server/siblings.hpp"
@@ -15,6 +16,9 @@ namespace holdfast::host {
 // Gives a store's sessions their sockets a few at a time, those whose peers are waiting first, so
 // that they are served while the rest wait. The engine serves a line with or without a socket, so
 // the order and the pace are this class's alone. Only splice() blocks.
+//
+// Where early replies are on, they serve the waiting peers. The first sockets then go to the lines
+// that cannot do without, and the others follow in the background.
 class Resumer {
  public:
   enum class Stage : std::uint8_t {
@@ -37,6 +41,7 @@ class Resumer {
   [[nodiscard]] Time due() const;
   void step();
   [[nodiscard]] Stage stage() const { return stage_; }
+  [[nodiscard]] EarlyReplies& early() { return early_; }
 
  private:
   static constexpr std::size_t kNone = SIZE_MAX;
@@ -48,7 +53,10 @@ class Resumer {
   void move_up(std::span<const std::uint64_t> ids);
   std::size_t put_speakers_first();
   void put_waiting_first();
+  void step_early();
+  void splice_needy();
   void finish_waiting();
+  void begin_idle(std::size_t waiting);
   void end_priority();
   // Gives those that have failed, and keep their place in the round.
   std::vector<std::uint64_t> splice(std::span<const std::uint64_t> ids);
@@ -60,6 +68,8 @@ class Resumer {
   Judge& judge_;
   Start start_;
   Stage stage_ = Stage::waiting;
+  EarlyReplies early_{exchange_};
+  Time needy_at_ = kAtOnce;  // Later while the daemon is away.
 
   std::vector<std::uint64_t> round_;
   std::size_t next_ = 0;
@@ -75,6 +85,7 @@ class Resumer {
   std::size_t ask_again_at_ = 0;
   std::size_t asked_up_to_ = 0;
   std::size_t silent_in_a_step_;
+  std::size_t needy_in_a_step_;
   std::map<std::uint64_t, int> failures_;  // By session.
 
   // For the summary.

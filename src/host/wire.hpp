@@ -91,6 +91,7 @@ class Wire final : public ports::Wire {
  private:
   enum class Stage : std::uint8_t { recovering, accepting, serving };
 
+  void listen_for_witnesses();
   void start_accepting();
   void process_owner_events();
   void run_reviews();

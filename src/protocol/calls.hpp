@@ -15,6 +15,8 @@ constexpr u32 kCallMagic = 0x4846'4331;
 constexpr u16 kCallVersion = 2;
 constexpr u32 kMaxEntries = 64;
 constexpr u32 kMaxFetches = 32;
+// Each segment that a call makes costs a copy of its datagram.
+constexpr u32 kMaxReplies = 8;
 constexpr u32 kFetchBytes = 1024;
 // A process that waits for the daemon makes an empty call this often. See is_abandoned().
 constexpr Millis kHeartbeatGapMs = 200;
@@ -55,6 +57,7 @@ enum class Op : u8 {
             // kLeftToStore, it only changes the Term.
   ask,     // Has the peer show whether it has a backlog. Takes any session of the caller's service.
   let_go,  // For the owner: holds a live session, if `input` is still its socket's cookie.
+  vouch,   // For the owner: sends a held session's witness through the host's input rules.
 
   // Entries are a Call and a Detail. A position is input, output_begin, output_end, kInputEnded
   // and kOutputEnded. A description is id, facts, sent_bound, received, acked, promised_window,
@@ -94,6 +97,15 @@ enum class Op : u8 {
   fetch = 64,  // Copies what follows `input` in the input copy, as far as splice.input_start.
   deposit,     // For the daemon alone: gives a refilled session input that a lost table had copied.
                // In: input, length, and that many bytes of the room, which it erases.
+
+  // Entries are a Call, an Errand and kFetchBytes of room. These and `vouch` are for early replies
+  // (early.hpp). Status::held says that the session needs a socket.
+  peek = 80,  // Copies what follows `input` into the room. Status::unfinished if there is more.
+              // With kFresh it first takes the session. In: input, and then the stored output.
+  reply,      // Commits `input`, and sends the room's bytes as that output. In: kFresh, at first.
+  speakers,   // Names no session. Fills the room with the ids of the store's sessions whose peers
+              // have spoken to no socket since `input`, and moves that on. Status::unfinished if
+              // there are more. With kFresh it only sets `input`, unless early replies are off.
 };
 
 enum CallFlag : u16 {
@@ -243,16 +255,31 @@ struct Detail {
   };
 };
 
+struct Errand {
+  Offset output_begin;
+  Offset output_end;
+  // The rest are results.
+  Offset acked;       // SND.UNA.
+  u16 length;         // Of what the filter has put in the room.
+  u16 segment_bytes;  // The most that one reply may carry.
+  u16 seq_bands;      // As in Detail. Keep it in the record before the next reply.
+  u16 unused;
+};
+
+HOLDFAST_INLINE constexpr bool has_errand(Op op) { return op >= Op::peek; }
+
 HOLDFAST_INLINE constexpr bool has_flag(const Call& call, u16 flags) {
   return (call.flags & flags) != 0;
 }
 
 HOLDFAST_INLINE constexpr u32 stride(Op op) {
+  if (has_errand(op)) return sizeof(Call) + sizeof(Errand) + kFetchBytes;
   if (op >= Op::fetch) return sizeof(Call) + kFetchBytes;
   return op >= Op::claim ? sizeof(Call) + sizeof(Detail) : sizeof(Call);
 }
 
-static_assert(sizeof(CallHeader) == 128 && sizeof(Call) == 64 && sizeof(Detail) == 152,
+static_assert(sizeof(CallHeader) == 128 && sizeof(Call) == 64 && sizeof(Detail) == 152 &&
+                  sizeof(Errand) == 32,
               "a changed layout needs a new kCallVersion");
 
 }  // namespace holdfast::protocol

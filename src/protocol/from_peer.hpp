@@ -13,6 +13,7 @@ struct Arrival {
   CopyJob copy;
   ChunkRange freed;
   Millis asked_at;    // If the segment answers a lone probe: when that left. Otherwise zero.
+  bool rings;         // The store's owner is to be told, once the input is copied.
   Segment answer;     // For the peer, with Verdict::pass_and_answer.
   Incoming incoming;  // Working memory.
 };
@@ -217,11 +218,29 @@ HOLDFAST_INLINE void stop_retries(Session& s, const Incoming& in, Offset stop, M
   }
 }
 
+// As with a socket, the ACK for an early session's input waits for its commit, unless that has
+// stalled.
+HOLDFAST_INLINE Verdict answer_for_owner(Session& s, const Segment& segment, const Incoming& in,
+                                         Millis now) {
+  const Offset stop = in.start + segment.span();
+  const bool may_wait = stop > s.in.repeated || now - s.in.waiting_since < kStallMs;
+  if (in.trusted && segment.length != 0 && !segment.has(kFin) && !has_probe_byte(segment) &&
+      stop > s.in.committed && !is_zero(s.window) && may_wait) {
+    return Verdict::absorb;
+  }
+  merge_paths();
+  if (needs_plain_ack(s, segment, in.start) && is_open_and_heard(s.window)) reopen_window(s);
+  merge_paths();
+  return in.frees_ack ? Verdict::acknowledge : stand_in(s, segment, in.start, in.acks_more, now);
+}
+
 // Returns `pass` if it is for the socket to answer.
 HOLDFAST_INLINE Verdict choose_answerer(Session& s, const Segment& segment, const Incoming& in,
                                         const World& world) {
   // A socket has to hear of it too, since its output may be waiting for room or for any ACK.
   if (in.owes_window && !in.finds_socket) return Verdict::acknowledge;
+  if (s.phase == Phase::early) return answer_for_owner(s, segment, in, world.now);
+  merge_paths();
   // If its first time-out meets a zero window, Linux lowers its slow-start threshold again at each
   // later one, and would then fill the hole at two segments a round trip.
   if (!in.finds_socket && in.in_window && segment.length > 1 && is_yet_to_time_out(s) &&
@@ -418,6 +437,12 @@ HOLDFAST_INLINE Verdict decide(Session& s, Segment& segment, const World& world,
   return receive(s, segment, world, arrival);
 }
 
+// It has no socket to show its owner that the peer waits for something.
+HOLDFAST_INLINE bool wants_owner(const Session& s) {
+  if (s.phase == Phase::early) return s.in.received > s.in.socket_rcv_nxt || s.reset_checks != 0;
+  return s.phase == Phase::held && (s.in.received > s.in.committed || is_zero(s.window));
+}
+
 }  // namespace peer
 
 HOLDFAST_INLINE void from_peer(Session& s, Segment& segment, const World& world, Arrival& arrival) {
@@ -443,6 +468,8 @@ HOLDFAST_INLINE void from_peer(Session& s, Segment& segment, const World& world,
   if (arrival.verdict == Verdict::pass || arrival.verdict == Verdict::pass_and_answer) {
     segment.seq = segment.seq - peer_shift(s);
   }
+  merge_paths();
+  if (!s.early.has_rung && peer::wants_owner(s)) arrival.rings = s.early.has_rung = true;
   merge_paths();
   if (arrival.freed.count == 0) arrival.freed = release_chunks(s);
 }

@@ -30,9 +30,11 @@ inline const char* check_invariants(const Session& s) {
        "a refilled session has no owner, and a zero window"},
       {!ended || !is_zero(s.window), "a tombstone has room for a FIN"},
       {s.timer == Timer::none || (s.timer == Timer::keep_alive && s.phase == Phase::held) ||
-           (s.timer == Timer::reset ? ended
-                                    : s.phase == Phase::live || s.reason == Reason::finished),
-       "the timer repeats a RST for a tombstone, and an ACK for a live, held or finished session"},
+           (s.timer == Timer::reset ? ended : is_served(s) || s.reason == Reason::finished),
+       "the timer repeats a RST for a tombstone, and an ACK for a served, held or finished "
+       "session"},
+      {s.phase != Phase::early || (s.owner != 0 && s.early.until != 0 && s.tables_lost == 0),
+       "an early session has an owner, a bound and its first table"},
       {s.queue == Queue::none || was_resumed(s), "only a resumed session has a place in the queue"},
       {!is_queued(s) || is_zero(s.window), "a queued session's window is zero"},
       {s.tables_lost != 0 || s.updates.lost_wl1 == 0, "only a lost table leaves SND.WL1 unknown"},

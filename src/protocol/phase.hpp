@@ -19,6 +19,7 @@ enum class PhaseEvent : u8 {
   adopt,        // The socket has outlived the table, and its owner has described it.
   adopt_plain,  // The same, for a socket that is not protected.
   end,          // Both FINs are through, either end has reset it, or its hold is over.
+  take,         // An owner is going to serve it until it has a socket.
 };
 
 // The table in docs/architecture.md.
@@ -26,7 +27,7 @@ HOLDFAST_INLINE constexpr Phase next(Phase phase, PhaseEvent event) {
   if (phase == Phase::ended || (phase == Phase::unprotected && event != PhaseEvent::end)) {
     return phase;
   }
-  const bool refilled = phase >= Phase::refilled;
+  const bool refilled = is_refilled(phase);
   switch (event) {
     case PhaseEvent::socket_lost:
       return refilled ? phase : Phase::held;
@@ -42,6 +43,8 @@ HOLDFAST_INLINE constexpr Phase next(Phase phase, PhaseEvent event) {
       return refilled ? Phase::unprotected : phase;
     case PhaseEvent::end:
       return Phase::ended;
+    case PhaseEvent::take:
+      return phase == Phase::held ? Phase::early : phase;
   }
   return phase;
 }
@@ -49,14 +52,16 @@ HOLDFAST_INLINE constexpr Phase next(Phase phase, PhaseEvent event) {
 HOLDFAST_INLINE void on(Session& s, PhaseEvent event, const World& world) {
   const Phase phase = next(s.phase, event);
   if (phase == s.phase) return;
-  // Only a session that was live starts a new hold, so attempts that keep failing do not prolong
+  // Only a session that was served starts a new hold, so attempts that keep failing do not prolong
   // it, but see prolong_if_cut_off(). A deadline that the daemon has extended stands.
-  if (s.phase == Phase::live) {
+  if (is_served(s)) {
     s.held_at = world.now;
     raise(s.deadline, world.now + world.hold_ms);
   }
   if (phase == Phase::ended) s.deadline = world.now + world.hold_ms;
   if (phase == Phase::held && s.store_id == 0) s.owner = 0;  // Any owner may have it.
+  if (s.phase == Phase::live) s.early.until = 0;
+  s.early.has_rung = false;
   s.phase = phase;
   s.changed_at = world.now;
   note_use_of_shift(s);
@@ -94,12 +99,20 @@ HOLDFAST_INLINE bool is_abandoned(const Session& s, const World& world) {
 }
 
 HOLDFAST_INLINE bool has_lost_owner(const Session& s, bool owner_alive) {
-  return (has_socket(s) || s.phase == Phase::armed) && s.owner != 0 && !owner_alive;
+  return (has_socket(s) || s.phase == Phase::armed || s.phase == Phase::early) && s.owner != 0 &&
+         !owner_alive;
 }
 
-// Nothing tells an entry that its owner has gone, so every event starts with this.
+HOLDFAST_INLINE bool has_outstayed(const Session& s, Millis now) {
+  return s.phase == Phase::early && now >= s.early.until;
+}
+
+// Nothing tells an entry that its owner has gone, or is late with a socket, so every event starts
+// with this.
 HOLDFAST_INLINE void notice_lost_owner(Session& s, const World& world) {
-  if (has_lost_owner(s, world.owner_alive)) on(s, PhaseEvent::socket_lost, world);
+  if (has_lost_owner(s, world.owner_alive) || has_outstayed(s, world.now)) {
+    on(s, PhaseEvent::socket_lost, world);
+  }
 }
 
 HOLDFAST_INLINE bool is_output_finished(const Session& s) { return s.out.acked > s.out.fin; }

@@ -61,7 +61,8 @@ HOLDFAST_INLINE constexpr bool is_offset(Offset offset) {
   return offset >= 0 && offset < Offset{1} << 62;
 }
 
-HOLDFAST_INLINE bool is_position(const Call& call, const Detail& stored) {
+// `stored` is a Detail or an Errand.
+HOLDFAST_INLINE bool is_position(const Call& call, const auto& stored) {
   return is_offset(call.input) && is_offset(stored.output_begin) && is_offset(stored.output_end) &&
          stored.output_begin <= stored.output_end;
 }
@@ -80,7 +81,7 @@ HOLDFAST_INLINE Offset stored_input(const Session& s, const Call& call) {
 
 // Why the session cannot go on from what the store has, if it cannot. Offsets can only refute a
 // store. It is the version record that admits one, and after a table loss nothing else can.
-HOLDFAST_INLINE Reason objection(const Session& s, const Call& call, const Detail& stored) {
+HOLDFAST_INLINE Reason objection(const Session& s, const Call& call, const auto& stored) {
   const bool refilled = is_refilled(s);
   // Across 2^31 bytes, the peer's 32-bit ACK would name two offsets.
   if (refilled && (!has_flag(call, kVersioned | kFresh) ||
@@ -111,6 +112,7 @@ HOLDFAST_INLINE bool may_arm(const Session& s, const Claimant& who, const Call& 
   if (s.phase == Phase::armed || s.phase == Phase::connecting) {
     return s.owner == world.cookie && (!has_flag(call, kFresh) || is_blank(s));
   }
+  if (s.phase == Phase::early) return s.owner == world.cookie && !has_flag(call, kFresh);
   if (!has_flag(call, kFresh)) return is_held(s);
   const bool is_free = s.store_id == 0 || (s.store_id == who.store_id && s.owner != world.cookie);
   return is_on_offer(s) && is_free;
@@ -187,7 +189,7 @@ HOLDFAST_INLINE bool awaits_peers_window(const Session& s) {
   return s.out.edge <= s.out.acked && s.out.acked < s.out.sent_bound;
 }
 
-// The session has a socket again. Wakes the peer, if it may be waiting for anything.
+// The session is served again. Wakes the peer, if it may be waiting for anything.
 HOLDFAST_INLINE void wake_peer(Session& s, const World& world, Made& made) {
   const Millis now = world.now;
   // A peer that has been retrying for long gives up at its first timeout behind an open window,
@@ -214,8 +216,8 @@ HOLDFAST_INLINE void wake_peer(Session& s, const World& world, Made& made) {
     return;
   }
   // The old socket's own window may have been full, or paused.
-  const bool cramped =
-      was_resumed(s) && !s.paused && s.in.offered - s.in.last_ack_sent < kTightWindow;
+  const bool cramped = (was_resumed(s) || s.phase == Phase::early) && !s.paused &&
+                       s.in.offered - s.in.last_ack_sent < kTightWindow;
   if (cramped && s.window == Window::open) on(s, WindowEvent::reopen);
   const bool has_news = s.window != Window::open || s.in.committed > s.in.last_ack_sent;
   if (has_news || s.in.received > s.in.last_ack_sent || has_output_on_its_way(s) ||

@@ -71,6 +71,7 @@ struct World {
   Credit credit;       // Unlimited, unless is_metered().
   u16 piece_bytes;     // Of each segment on the wire, if the peer's packet stands for several.
   u16 micro;           // Which microsecond of `now` it is, from 1, or zero if unknown.
+  u32 witness;  // For Op::vouch a new number, and for Op::peek one that has passed the rules.
 };
 
 // Segments for the peer that a call has made. The last one goes out `1 + repeats` times.
@@ -81,6 +82,7 @@ struct Made {
   Segment second;
   Segment third;
   Segment prompt;  // If `prompts`: for the socket, to draw its SYN-ACK or its deferred output.
+  Segment output;  // From Op::reply alone, if it has a length: for the peer, after the others.
   u8 count;
   u8 repeats;
   bool prompts;

@@ -234,7 +234,7 @@ HOLDFAST_INLINE Status ask(Session& s, const World& world, Made& made) {
   // ACK has had a copy already.
   const bool may_repeat =
       (s.backlog.asks <= 2 && !is_seq_ahead(s)) || world.now - s.backlog.asked_at >= kLongestTripMs;
-  if (s.phase == Phase::live && s.in.received <= s.in.last_ack_sent && !has_flight && may_repeat) {
+  if (is_served(s) && s.in.received <= s.in.last_ack_sent && !has_flight && may_repeat) {
     make_ack(s, made.add(), s.in.last_ack_sent, world.now);
   }
   merge_paths();

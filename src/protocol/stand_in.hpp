@@ -52,8 +52,12 @@ HOLDFAST_INLINE Verdict answer(Session& s, Segment& segment, const Offset& start
   merge_paths();
   // Before a large recovery a keep-alive leaves the window open, which spares a reopening. Most
   // frequent ones come before the daemon can tell whether the recovery will be large.
-  const bool stays_open = segment.span() == 0 &&
-                          (world.credit != Credit::unlimited || needs_acks_unasked(s, world.now));
+  bool stays_open = segment.span() == 0 &&
+                    (world.credit != Credit::unlimited || needs_acks_unasked(s, world.now));
+  merge_paths();
+  // An owner that serves it reopens only by a commit.
+  if (s.phase == Phase::early)
+    stays_open = segment.span() == 0 || start + segment.span() <= s.in.committed;
   merge_paths();
   if (is_held(s) && !has_socket(s) && !stays_open) {
     // An ACK for all of it needs no new SEQ, and no commit would follow to put that on record.

@@ -34,7 +34,7 @@ HOLDFAST_INLINE bool is_spent(const Session& s, const World& world) {
 
 // Whether a tick could change the session's phase, or forget it.
 HOLDFAST_INLINE bool tick_due(const Session& s, bool owner_alive, Millis now) {
-  return has_lost_owner(s, owner_alive) || is_overdue(s, now) ||
+  return has_lost_owner(s, owner_alive) || has_outstayed(s, now) || is_overdue(s, now) ||
          is_unattended(s, owner_alive, now) || (s.phase == Phase::ended && now >= s.deadline);
 }
 

@@ -123,7 +123,7 @@ HOLDFAST_INLINE void pulse_window(Session& s, Made& made, Millis now) {
 // The next segment for the peer carries the room, and the timer repeats it.
 HOLDFAST_INLINE void reopen_window(Session& s) {
   on(s, WindowEvent::reopen);
-  if (s.phase == Phase::live) on(s, TimerEvent::wake);  // Otherwise the end of the splice does.
+  if (is_served(s)) on(s, TimerEvent::wake);  // Otherwise the end of the splice does.
 }
 
 // RFC 9293 section 3.10.7.4 lets a peer put aside a segment beyond its RCV.NXT, with its ACK and

@@ -14,18 +14,20 @@ PATIENCE = 120
 SYSTEM_CALL = re.compile(r"\w+(?=\()")
 # The start of a protocol::CallHeader as strace shows it, with its op and its count's low byte.
 CALL_HEADER = re.compile(r'"\\x31\\x43\\x46\\x48(?:\\x..){2}\\x(..)(?:\\x..){5}\\x(..)')
-OPS = {1: "update", 11: "tend", 14: "owe", 32: "claim", 33: "describe", 34: "arm", 35: "settle",
-       48: "look", 49: "survey", 64: "fetch"}
+OPS = {1: "update", 11: "tend", 14: "owe", 18: "vouch", 32: "claim", 33: "describe", 34: "arm",
+       35: "settle", 48: "look", 49: "survey", 64: "fetch", 80: "peek", 81: "reply",
+       82: "speakers"}
 # How often the loop sleeps, wakes the log's writers and runs its timers is up to the scheduler.
+# In a recovery it also reads its own times at each sleep.
 OF_THE_CLOCK = {"epoll_pwait2", "futex", "read", "recvmsg", "timerfd_settime", "ppoll", "poll",
-                "clock_nanosleep", "tend"}
+                "clock_nanosleep", "tend", "speakers", "pread64", "clock_gettime"}
 
 
 class MeteredGateway:
     """Counts the allocations of all its threads, and each system call of the loop by its name. A
     call to the filter counts as one `datagram` instead, and each of its entries as `filter.OP`."""
 
-    def __init__(self, rig):
+    def __init__(self, rig, name="holdfast-gateway", **env):
         self._folder = rig.dir / f"meter-{len(rig.processes)}"
         self._folder.mkdir()
         self._allocations = self._folder / "allocations"
@@ -35,8 +37,8 @@ class MeteredGateway:
         self.process = rig.spawn(
             "strace", "-ff", "-xx", "-s", "16", "-o", self._folder / "calls",
             "-E", f"LD_PRELOAD={library}", "-E", f"ALLOCATIONS={self._allocations}",
-            program("holdfast-gateway"), "--listen", endpoint(HOST), "--dir", rig.dir / "store",
-            "--workers", "1")
+            program(name), "--listen", endpoint(HOST), "--dir", rig.dir / "store",
+            "--workers", "1", env=env)
         self._log = wait_until(self._log_of_loop, "the worker's listener", PATIENCE)
 
     def _log_of_loop(self):

@@ -4,6 +4,7 @@ A budget is for each session, and what it does not name may not happen for each 
 Requests and connections come one at a time, so no machine can batch them worse. A change that
 raises a count has to raise it here, with its reason. One that lowers a count should lower it here.
 """
+import math
 import time
 
 import pytest
@@ -23,10 +24,16 @@ CONNECTION = {  # With its first request.
 IDLE_RECOVERY = {
     "socket": 1, "setsockopt": 7, "getsockopt": 4, "bind": 1, "connect": 1, "epoll_ctl": 1,
     "filter.describe": 3, "filter.owe": 2, "filter.arm": 1, "filter.settle": 1, "filter.look": 1,
-    "allocation": 25}
+    "allocation": 26}
 WAITING_RECOVERY = IDLE_RECOVERY | {
     "sendto": 1, "filter.fetch": 1, "filter.owe": 5, "filter.look": 2, "filter.update": 1,
-    "allocation": 38}
+    "allocation": 38,
+    # In place of those, if the pacer allows early replies. A second peek sees the reply's ACK.
+    "filter.vouch": 1, "filter.peek": 2, "filter.reply": 1, "datagram": 1}
+EARLY_REQUEST = {  # A session's first, while it has no socket.
+    "filter.vouch": 1, "filter.peek": 1, "filter.reply": 1, "filter.owe": 2, "filter.look": 1,
+    "datagram": 6}
+OF_THE_TEST = dict.fromkeys(["access", "allocation"], math.inf)  # Its halted clock and faults.
 
 ADDRESSES = 250
 # What an idle gateway allocates in a second, at most. A slow run can only be allowed more.
@@ -102,6 +109,20 @@ def test_a_recovery(rig, waits):
                "the last looks", PATIENCE)
     costs = check(gateway, WAITING_RECOVERY if waits else IDLE_RECOVERY, len(terminals))
     assert costs["filter.settle"] >= 1
+
+
+def test_an_early_reply(rig):
+    rig.start_daemon()
+    first = rig.start_gateway(workers=1)
+    terminals = connect(rig, 2 * ADDRESSES)[:ADDRESSES]
+    assert first.terminate() == 0
+    (rig.dir / "halt").touch()  # No socket is made in the background while the clock stands still.
+    gateway = MeteredGateway(rig, "holdfast-gateway-halting", HALTED_CLOCK=str(rig.dir / "halt"))
+    terminals.pop().exchange()
+    gateway.take()
+    for each in terminals:
+        each.exchange()
+    assert check(gateway, EARLY_REQUEST | OF_THE_TEST, len(terminals))["filter.reply"] > 0.9
 
 
 class Till:

@@ -10,7 +10,7 @@ TEST(Layout, DescribesTheStructsAsTheHostCompilerLaysThemOut) {
   EXPECT_EQ(entry.at("session.in.committed"),
             (Field{offsetof(filter::Entry, session.in.committed), 8, true}));
   EXPECT_EQ(entry.at("flow.peer.words"), (Field{offsetof(filter::Entry, flow.peer), 16, false}));
-  EXPECT_EQ(entry.at("session.phase"), (Field{offsetof(filter::Entry, session.phase), 1, false}));
+  EXPECT_EQ(entry.at("session.phase"), (Field{offsetof(filter::Entry, session.phase), 2, false}));
 }
 
 TEST(Layout, HasOnlyFieldsThatDoNotOverlap) {

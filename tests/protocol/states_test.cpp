@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <fstream>
 #include <map>
 #include <sstream>
@@ -29,7 +30,12 @@ std::vector<Row> table_named(const std::string& title) {
 
 // The names are in the order of the enumerations. An empty cell means no change.
 template <typename State, typename Event>
-void walk(const std::string& title, const Row& states, const Row& events) {
+void walk(const std::string& title, const Row& states, const Row& events,
+          const std::map<std::string, State>& out_of_order = {}) {
+  const auto value_of = [&](const std::string& name) {
+    if (out_of_order.contains(name)) return out_of_order.at(name);
+    return static_cast<State>(std::ranges::find(states, name) - states.begin());
+  };
   const std::vector<Row> table = table_named(title);
   ASSERT_EQ(table.size(), 1 + states.size());
   ASSERT_EQ(Row(table[0].begin() + 1, table[0].end()), events);
@@ -38,9 +44,8 @@ void walk(const std::string& title, const Row& states, const Row& events) {
     ASSERT_EQ(row.size(), 1 + events.size());
     ASSERT_EQ(row[0], states[state]);
     for (std::size_t event = 0; event < events.size(); ++event) {
-      const State result = next(static_cast<State>(state), static_cast<Event>(event));
-      EXPECT_EQ(states.at(static_cast<std::size_t>(result)),
-                row[1 + event].empty() ? row[0] : row[1 + event])
+      EXPECT_EQ(next(value_of(row[0]), static_cast<Event>(event)),
+                value_of(row[1 + event].empty() ? row[0] : row[1 + event]))
           << row[0] << " on " << events[event];
     }
   }
@@ -50,8 +55,9 @@ TEST(States, ThePhasesAreAsDocumented) {
   walk<Phase, PhaseEvent>(
       "Phase",
       {"live", "held", "armed", "ended", "unprotected", "connecting", "refilled",
-       "refilled_unsaved"},
-      {"socket_lost", "arm", "syn", "established", "adopt", "adopt_plain", "end"});
+       "refilled_unsaved", "early"},
+      {"socket_lost", "arm", "syn", "established", "adopt", "adopt_plain", "end", "take"},
+      {{"early", Phase::early}});
 }
 
 TEST(States, TheWindowsAreAsDocumented) {

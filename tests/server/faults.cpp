@@ -3,6 +3,7 @@
 // FAULT_CALL and FAULT_STEP stop a worker at one call: step 2n is just before its nth use (from 0)
 // and step 2n + 1 just after. FAULT_SIGNAL is raised there, SIGKILL unless set. Calls on a store's
 // inner mirror are not counted, so a step finds that anywhere in its own writing of the batch.
+// A call to the filter also counts as "call-" and the number of its op.
 // FAULT_TEXT kills the gateway as soon as it has written a batch with that text. That too
 // leaves out the mirror, since a start may drop a last batch that only the mirror has.
 // FAULT_NO_ROUTES makes so many of a worker's first splices fail to connect.
@@ -49,7 +50,7 @@ bool disk_is(const char* condition) {
 template <typename Function, typename... Args>
 auto stepped(std::string_view call, Function* function, Args... args) {
   fault_point(call);
-  const auto result = function(args...);
+  const auto result = (*function)(args...);
   fault_point(call);
   return result;
 }
@@ -84,6 +85,15 @@ bool is_unreadable(const void* mapping) {
     return line.find(" " + inode + " ") != std::string::npos;
   }
   return false;
+}
+
+// See protocol::CallHeader.
+std::string name_of_call(const msghdr& message) {
+  constexpr std::size_t kOpAt = 6;
+  if (message.msg_iovlen == 0) return "message";
+  const std::string_view head(static_cast<const char*>(message.msg_iov->iov_base),
+                              message.msg_iov->iov_len);
+  return head.starts_with("1CFH") ? "call-" + std::to_string(head.at(kOpAt)) : "message";
 }
 
 int fail_with(int error) {
@@ -156,7 +166,8 @@ ssize_t send(int fd, const void* bytes, size_t length, int flags) {
 }
 
 ssize_t sendmsg(int fd, const msghdr* message, int flags) {
-  return STEPPED(sendmsg, fd, message, flags);
+  const auto send_message = [&] { return STEPPED(sendmsg, fd, message, flags); };
+  return stepped(name_of_call(*message), &send_message);
 }
 
 int shutdown(int fd, int how) noexcept { return STEPPED(shutdown, fd, how); }

@@ -82,6 +82,7 @@ void Application::poll() {
   if (state_ == State::accepting) return accept();
   if (state_ == State::serving && process_.sockets_table_id != process_.table_id) adopt();
   if (state_ == State::serving && !read()) return;
+  if (state_ == State::early) peek();
   if (!process_.is_admitted || process_.work != Work::idle) return;
   forward();
   produce();
@@ -193,6 +194,7 @@ void Application::commit() {
   } else if (state_ == State::serving && process_.commit_is_due) {
     call(Op::update, process_.reply_follows ? protocol::kReplyFollows : 0);
   }
+  reply();
   process_.commit_is_due = false;
   later(0, &Application::release);
 }

@@ -9,7 +9,7 @@ namespace holdfast::simulation {
 
 class Application {
  public:
-  enum class State : std::uint8_t { down, starting, accepting, resuming, serving, done };
+  enum class State : std::uint8_t { down, starting, accepting, resuming, early, serving, done };
 
   Application(Scheduler& scheduler, const Scenario& scenario, Host& host, const Terminal& terminal,
               Checkers& checkers);
@@ -19,6 +19,8 @@ class Application {
   [[nodiscard]] Reason reason() const { return reason_; }
   // It has a socket, which the present table knows.
   [[nodiscard]] bool is_serving() const;
+  // It has no socket, and is within the bound for that.
+  [[nodiscard]] bool is_served_early() const;
   // How often it has come by the session: by a claim, a splice or an adoption.
   [[nodiscard]] int takings() const { return takings_; }
   [[nodiscard]] bool has_unconfirmed_save() const { return process_.work == Work::confirming; }
@@ -68,6 +70,12 @@ class Application {
     // Input past the first of these takes our SEQ ahead of the output, as far as the second.
     protocol::Offset adopted_input = 0;
     protocol::Offset seq_band_end = 0;
+    // Of early replies.
+    Bytes sent_early = 0;
+    Bytes segment_bytes = 0;
+    Bytes reviewed_end = 0;
+    bool has_more = false;
+    bool has_replied = false;
   };
   using Step = void (Application::*)();
 
@@ -97,6 +105,16 @@ class Application {
   void retry();
   void wake_fenced(const Process& fenced);
 
+  // application_early.cpp
+  Status call_early(Op op, Request& request);
+  void vouch();
+  void take();
+  void peek();
+  void reply();
+  void review();
+  void leave_early();
+  void reply_as_fenced(const Process& fenced);
+
   // application.cpp
   void poll();
   bool read();
@@ -123,6 +141,7 @@ class Application {
   int life_ = 0;  // Cancels the steps of a process that has gone.
   int takings_ = 0;
   bool has_dialled_ = false;
+  Time early_until_ = kForever;  // From the first early call since it last had a socket.
   Time thaws_at_ = 0;
   Time disk_at_ = 0;
   Time paused_until_ = 0;

@@ -28,6 +28,7 @@ void Application::take_over(Time frozen) {
 // had passed the filter's list of owners before the fence, so only the session can refuse it.
 void Application::wake_fenced(const Process& fenced) {
   scheduler_.trace("the fenced process wakes");
+  reply_as_fenced(fenced);
   Request commit =
       request_for(fenced.confirmed.ticket.value_or(Ticket{}), fenced.working, 0, scheduler_.now());
   if (host_.filter().serve_call(fenced.owner, Op::update, commit) == Status::ok &&
@@ -50,7 +51,9 @@ void Application::join() {
     // Timers may run before the resume, unless only the filter can judge the store.
     process_.is_admitted = scenario_.versions;
     wake();
-    return later(scheduler_.dice().between(0, 2), &Application::arm);
+    const bool is_early = scenario_.early != 0 && scenario_.versions;
+    return later(scheduler_.dice().between(0, 2),
+                 is_early ? &Application::vouch : &Application::arm);
   }
   state_ = State::accepting;
   host_.set_listening(true);
@@ -202,6 +205,7 @@ void Application::connect() {
   // The daemon prepares each socket, and the filter would drop the SYN of one that is not armed.
   if (process_.table_id != host_.filter().table_id()) return retry();
   host_.destroy_socket();
+  early_until_ = kForever;
   host_.open_socket(process_.cookie).connect();
   host_.flush();
   later(scheduler_.dice().between(0, 2), &Application::settle);

@@ -97,6 +97,16 @@ void check_ack_of_fin(const Packet& packet, const Tcp& peer, const Position& sto
   }
 }
 
+void check_early_reply(const Packet& packet, const Tcp& peer, const Stack& stack) {
+  if (packet.data.length == 0 || peer.is_gone()) return;
+  const Bytes ahead = packet.data.origin + packet.data.length - peer.received();
+  if (packet.data.length + (packet.stamps ? 12 : 0) > stack.mss) {
+    throw Violation("early reply: {} bytes pass the MSS", packet.data.length);
+  }
+  if (ahead > peer.window()) throw Violation("early reply: it passes the peer's window");
+  if (ahead > 4380) throw Violation("early reply: {} bytes are in flight", ahead);
+}
+
 void ClockChecker::on_wire(const Packet& packet, const Tcp& peer) {
   if (!packet.stamps || packet.rst || packet.syn || peer.is_gone()) return;
   if (packet.stamps->echo != 0 && ahead(packet.stamps->echo, peer.clock()) > 0) {

@@ -105,6 +105,10 @@ class ClockChecker {
 // that to plain TCP too when output is lost, so only a SEQ past the stored output counts.
 void check_ack_of_fin(const Packet& packet, const Tcp& peer, const Position& stored);
 
+// An early reply has no congestion window and is never sent again, so it keeps within the peer's
+// MSS and window, and within a first flight (RFC 3390).
+void check_early_reply(const Packet& packet, const Tcp& peer, const Stack& stack);
+
 // Those that the application reports to.
 struct Checkers {
   CommitChecker commits;

@@ -84,7 +84,6 @@ class Excuses {
   [[nodiscard]] Ending judge_peer_failure() const;
 
   [[nodiscard]] bool allows_any_reset() const { return reset_ || excuse_for_reset(); }
-  [[nodiscard]] bool has_lost_packets() const { return lost_at_ != 0; }
 
  private:
   struct Reset {

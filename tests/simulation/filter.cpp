@@ -6,6 +6,7 @@
 
 #include "convert.hpp"
 #include "protocol/commit_with_reply.hpp"
+#include "protocol/early.hpp"
 #include "protocol/from_peer.hpp"
 #include "protocol/from_socket.hpp"
 #include "protocol/handshake.hpp"
@@ -32,10 +33,11 @@ std::string describe(const Session& s) {
                                "unprotected", "connecting", "refilled", "refilled_unsaved"};
   return fmt::format(
       "{}/{} window={} timer={} queue={}{} in {}/{}/{} socket={} out {}/{}/{} edge={} floor={}",
-      kPhases.at(static_cast<std::size_t>(s.phase)), static_cast<int>(s.reason),
-      static_cast<int>(s.window), static_cast<int>(s.timer), static_cast<int>(s.queue),
-      s.paused ? " paused" : "", s.in.last_ack_sent, s.in.committed, s.in.received,
-      s.in.socket_rcv_nxt, s.out.acked, s.out.sent, s.out.sent_bound, s.out.edge, s.updates.floor);
+      s.phase == Phase::early ? "early" : kPhases.at(static_cast<std::size_t>(s.phase)),
+      static_cast<int>(s.reason), static_cast<int>(s.window), static_cast<int>(s.timer),
+      static_cast<int>(s.queue), s.paused ? " paused" : "", s.in.last_ack_sent, s.in.committed,
+      s.in.received, s.in.socket_rcv_nxt, s.out.acked, s.out.sent, s.out.sent_bound, s.out.edge,
+      s.updates.floor);
 }
 
 // A commit that went with `reply` must leave what the call would have left. That may send the same
@@ -263,10 +265,12 @@ std::uint32_t Filter::write_chunks(const CopyJob& job, const Run& data) {
 }
 
 // The copy is made outside the session's lock, so other events may come in between.
-void Filter::copy_then_deliver(const CopyJob& job, const Packet& packet, bool delivers) {
-  const auto finish = [this, job, packet, delivers, table = table_->id] {
+void Filter::copy_then_deliver(const CopyJob& job, const Packet& packet, bool delivers,
+                               bool rings) {
+  const auto finish = [this, job, packet, delivers, rings, table = table_->id] {
     if (table == table_->id && table_->session) end_copy(write_chunks(job, packet.data));
     if (delivers) hooks_.to_kernel(packet);
+    if (rings) ring();
   };
   if (scenario_.copies_race && scheduler_.dice().percent(30)) return scheduler_.after(0, finish);
   finish();
@@ -298,10 +302,17 @@ void Filter::ingress(const Packet& packet) {
   if (does_both) hooks_.to_peer(to_packet(arrival.answer));
   if (arrival.verdict == Verdict::answer) hooks_.to_peer(to_packet(segment));
   if (arrival.copy.length != 0) {
-    copy_then_deliver(arrival.copy, to_packet(segment, packet.data), passes);
+    copy_then_deliver(arrival.copy, to_packet(segment, packet.data), passes, arrival.rings);
   } else if (passes) {
     hooks_.to_kernel(to_packet(segment, packet.data));
+  } else if (arrival.rings) {
+    ring();
   }
+}
+
+void Filter::ring() {
+  has_rung_ = true;
+  if (scenario_.early != 0) hooks_.ring();
 }
 
 void Filter::offer(std::uint64_t owner, std::uint64_t cookie, Bytes input) {
@@ -336,9 +347,9 @@ bool Filter::egress(const Packet& packet, std::uint64_t cookie) {
   return verdict != Verdict::defer;
 }
 
-void Filter::fetch(Request& request) const {
+void Filter::fetch(Request& request, Bytes end) const {
   const Offset first = request.call.input;
-  const Offset last = min<Offset>(first + kFetchBytes, table_->session->splice.input_start);
+  const Offset last = min<Offset>(first + kFetchBytes, end);
   for (Offset at = first; at < last; ++at) {
     const u64 place = place_of(table_->session->copy, at);
     const auto chunk = table_->chunks.find(place / kChunkBytes);
@@ -357,6 +368,29 @@ Status Filter::call(std::uint64_t caller, Op op, Request& request) {
   return request.call.status = Status::unknown_caller;
 }
 
+Status Filter::serve_early_call(std::uint64_t caller, Op op, Request& request) {
+  Call& call = request.call;
+  Errand& errand = request.errand;
+  World with_witness = world(caller);
+  with_witness.witness = op == Op::vouch ? ++last_witness_ : passed_witness_;
+  Made made{};
+  serve_early(*table_->session, op, kClaimant, call, errand, with_witness, made);
+  fetch(request, call.input + errand.length);
+  scheduler_.trace("  call {} input={} flags={}", static_cast<int>(op), call.input, call.flags);
+  free_chunks(release_chunks(*table_->session));
+  conclude("serve_early", static_cast<int>(call.status));
+  // The host's rules stop one witness in ten.
+  if (made.prompts && scheduler_.dice().percent(90)) passed_witness_ = made.prompt.ack.raw;
+  const auto send = [&](const Segment& segment) {
+    Packet packet = to_packet(segment, {errand.output_begin, segment.length, request.author});
+    packet.is_early = true;
+    hooks_.to_peer(packet);
+  };
+  for (u32 i = 0; i < made.size(); ++i) send(made[i]);
+  if (made.output.length != 0) send(made.output);
+  return call.status;
+}
+
 Status Filter::serve_call(std::uint64_t caller, Op op, Request& request) {
   Call& call = request.call;
   if (!table_->session) {
@@ -365,9 +399,11 @@ Status Filter::serve_call(std::uint64_t caller, Op op, Request& request) {
     if (call.status != Status::ok) return call.status;
     refill(table_->session.emplace(), kClaimant.service, call, request.detail, world(caller));
   }
+  if (op == Op::vouch || has_errand(op)) return serve_early_call(caller, op, request);
   Made made{};
   serve(*table_->session, op, kClaimant, call, request.detail, world(caller), made);
-  if (op == Op::fetch && call.status == Status::ok) fetch(request);
+  if (op == Op::fetch && call.status == Status::ok)
+    fetch(request, table_->session->splice.input_start);
   scheduler_.trace("  call {} input={} flags={}", static_cast<int>(op), call.input, call.flags);
   free_chunks(release_chunks(*table_->session));
   conclude("serve", static_cast<int>(call.status));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "packet.hpp"
@@ -28,6 +29,7 @@ class Hooks {
  public:
   virtual void to_peer(const Packet& packet) = 0;
   virtual void to_kernel(const Packet& packet) = 0;
+  virtual void ring() = 0;
   virtual void notify_daemon(Time delay) = 0;  // It is to tick the session then.
   virtual void enqueue(Op op) = 0;             // It is to make that call when the turn comes.
   [[nodiscard]] virtual protocol::Credit credit() const = 0;
@@ -41,6 +43,8 @@ class Hooks {
 struct Request {
   protocol::Call call{};
   protocol::Detail detail{};
+  protocol::Errand errand{};
+  int author = 0;  // Of an early reply.
   std::vector<Run> fetched;
 };
 
@@ -73,6 +77,10 @@ class Filter {
   Status serve_call(std::uint64_t caller, Op op, Request& request);
   void knock();
 
+  // For early replies. The first returns whether the bell has rung since it was last called.
+  bool take_bell() { return std::exchange(has_rung_, false); }
+  [[nodiscard]] bool has_witness_passed() const { return passed_witness_ == last_witness_; }
+
   // The commit page. withdraw() returns whether a segment has taken the commit.
   void offer(std::uint64_t owner, std::uint64_t cookie, Bytes input);
   bool withdraw();
@@ -101,10 +109,13 @@ class Filter {
   bool open_from_peer(protocol::Segment& segment);
   bool open_from_socket(protocol::Segment& segment);
   void take_commit(const protocol::Segment& segment, std::uint64_t cookie);
-  void copy_then_deliver(const protocol::CopyJob& job, const Packet& packet, bool delivers);
+  void copy_then_deliver(const protocol::CopyJob& job, const Packet& packet, bool delivers,
+                         bool rings);
   std::uint32_t write_chunks(const protocol::CopyJob& job, const Run& data);
   void end_copy(std::uint32_t written);
-  void fetch(Request& request) const;
+  Status serve_early_call(std::uint64_t caller, Op op, Request& request);
+  void ring();
+  void fetch(Request& request, Bytes end) const;
   void free_chunks(const protocol::ChunkRange& range);
   void conclude(const char* event, int result);
 
@@ -113,6 +124,9 @@ class Filter {
   const Scenario& scenario_;
   Page page_;
   std::uint64_t last_id_ = 0;
+  std::uint32_t last_witness_ = 0;
+  std::uint32_t passed_witness_ = 0;
+  bool has_rung_ = false;
   std::unique_ptr<Table> table_;
   std::unique_ptr<Table> lost_;  // Only its copy may be read.
 };

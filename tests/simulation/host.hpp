@@ -57,6 +57,7 @@ class Host final : private Hooks {
  private:
   void to_peer(const Packet& packet) override { wiring_.transmit(packet); }
   void to_kernel(const Packet& packet) override;
+  void ring() override { wiring_.wake_application(); }
   void notify_daemon(Time delay) override;
   void enqueue(Op op) override;
   [[nodiscard]] protocol::Credit credit() const override;

@@ -46,6 +46,7 @@ struct Packet {
   std::optional<int> scale;
   bool permits_sack = false;
   bool scale_is_last = false;  // Of its options, as from Linux.
+  bool is_early = false;       // An early reply has made it.
   Fragments fragments = Fragments::none;
 
   [[nodiscard]] Bytes span() const { return data.length + (syn ? 1 : 0) + (fin ? 1 : 0); }

@@ -1,26 +1,35 @@
 # Builds the simulation on a copy of one header with one bug planted. The test passes if a failure
-# starts with `message`. `header` is relative to src. Neither text may contain a semicolon.
+# starts with `message`. `header` is relative to src, or is application_early.cpp. Neither text may
+# contain a semicolon. A last argument names a scenario, for a bug that drawn ones seldom meet.
 function(plant name message header from to)
   cmake_path(GET header STEM stem)  # So that no old copy of another header is left in the path.
   set(folder ${CMAKE_CURRENT_BINARY_DIR}/mutants/${name}-${stem})
   set(original ${PROJECT_SOURCE_DIR}/src/${header})
+  if(header MATCHES cpp$)
+    set(original ${CMAKE_CURRENT_SOURCE_DIR}/${header})
+  endif()
   add_custom_command(OUTPUT ${folder}/${header} VERBATIM
     COMMAND ${CMAKE_COMMAND} -DIN=${original} -DOUT=${folder}/${header} "-DFROM=${from}"
             "-DTO=${to}" -P ${CMAKE_CURRENT_SOURCE_DIR}/mutate.cmake
     DEPENDS ${original} mutate.cmake)
   if(header MATCHES ^protocol/)
-    set(parts filter.cpp $<TARGET_OBJECTS:simulation_records>)
+    set(parts filter.cpp $<TARGET_OBJECTS:simulation_records>
+              $<TARGET_OBJECTS:simulation_application_early>)
+  elseif(header MATCHES cpp$)
+    set(parts $<TARGET_OBJECTS:simulation_filter> $<TARGET_OBJECTS:simulation_records>)
   else()
-    set(parts records.cpp $<TARGET_OBJECTS:simulation_filter>)
+    set(parts records.cpp $<TARGET_OBJECTS:simulation_filter>
+              $<TARGET_OBJECTS:simulation_application_early>)
   endif()
   add_executable(mutant_${name} ${parts} ${folder}/${header})
-  target_include_directories(mutant_${name} BEFORE PRIVATE ${folder})
+  target_include_directories(mutant_${name} BEFORE PRIVATE ${folder} .)
   target_compile_options(mutant_${name} PRIVATE -w -O1 -g0 -DPLANTED_BUG)
   target_link_libraries(mutant_${name} PRIVATE simulation_models)
   set_target_properties(mutant_${name} PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${folder} EXPORT_COMPILE_COMMANDS OFF)
+  list(TRANSFORM ARGN REPLACE ".+" "--scenario=${CMAKE_CURRENT_SOURCE_DIR}/scenarios/\\0.json")
   add_test(NAME simulation.catches_${name} COMMAND mutant_${name} --threads 1 ${open_bugs}
-           --until ${message})
+           --until ${message} ${ARGN})
   set_tests_properties(simulation.catches_${name} PROPERTIES
     PASS_REGULAR_EXPRESSION "--seed [0-9]+: ${message}" LABELS nosan TIMEOUT 120)
 endfunction()
@@ -84,3 +93,22 @@ plant(fin_storm "storm" protocol/stand_in.hpp "kFinAnswerGapMs = 250" "kFinAnswe
 # The sessions that surveys pass over.
 plant(quiet_with_backlog "order" protocol/waiting.hpp "(has_backlog(s, now) || is_landing" "(is_landing")
 plant(quiet_with_input "order" protocol/waiting.hpp "(is_read && min(" "(false && min(")
+
+# Early replies.
+set(early protocol/early.hpp)
+plant(reply_before_confirmation "promise 1" application_early.cpp
+  "due = process_.confirmed.position" "due = process_.working")
+plant(early_output_not_counted "promise" ${early} "raise(s.out.sent_bound, stop)" "(void)0")
+plant(right_outlives_owner "calls: a fenced owner has replied" ${early}
+  "s.owner == world.cookie &&" "")
+plant(early_bands_not_recorded "liveness" ${early} "? last_seq_band(s) :" "? 0 :"
+  early_commit_before_a_table_loss)
+plant(window_opens_without_ack "promise 3: the peer gave up" ${early}
+  "wake_peer(s, world, made)" "announce(s, made, world.now)" early_commit_stalls_on_the_last_retry)
+plant(witness_not_awaited "rules" ${early} "|| !is_vouched_for(s, world)" "")
+plant(early_without_bound "bound" protocol/phase.hpp "now >= s.early.until" "false")
+plant(early_flight_unlimited "early reply" ${early} "stop - s.out.acked <= kEarlyFlight" "true")
+plant(no_hold_after_early "promise 3: a RST" protocol/phase.hpp
+  "if (is_served(s))" "if (s.phase == Phase::live)" early_session_has_a_second_outage)
+plant(early_reopening_not_repeated "pace" protocol/transmit.hpp
+  "if (is_served(s))" "if (s.phase == Phase::live)" early_reopening_is_lost)

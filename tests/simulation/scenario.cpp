@@ -114,6 +114,8 @@ Scenario Scenario::draw(std::uint64_t seed) {
     if (fault.kind == Kind::freeze && dice.percent(50)) fault.kind = Kind::take_over;
   }
   s.opens_shifted = dice.percent(80);
+  s.early = dice.one_of({0, 0, 0, 50, 2000, 8000});
+  if (s.early != 0) s.early_loss_percent = dice.one_of({0, 0, 30});
   return s;
 }
 

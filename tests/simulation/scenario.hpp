@@ -10,6 +10,7 @@
 namespace holdfast::simulation {
 
 constexpr Time kHold = 60 * kSecond;
+constexpr Time kLongestEarly = 5 * kSecond;
 constexpr std::size_t kAmpleChunks = 4096;
 constexpr Time kPromisedOutage = 20 * kSecond;
 
@@ -108,6 +109,9 @@ struct Scenario {
   bool drops_syns =
       false;  // The host's firewall lets no splice of an inbound session send its SYN.
   bool opens_shifted = true;  // Otherwise the first socket is from a release before 0.5.0.
+  // If not zero, a replacement replies early, and waits up to this long with its splice.
+  Time early = 0;
+  int early_loss_percent = 0;  // Of the segments that those replies make.
   std::vector<Fault> faults;
 };
 

@@ -48,7 +48,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Workload, start, total, piece, t
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Scenario, peer, kernel, path, input, output, talk,
                                                 closing, outbound, versions, offer_sack, sync,
                                                 chunk_room, copies_race, commits_with_replies,
-                                                queue_wait, drops_syns, opens_shifted, faults)
+                                                queue_wait, drops_syns, opens_shifted, early,
+                                                early_loss_percent, faults)
 // NOLINTEND
 
 namespace {

@@ -44,6 +44,7 @@ void Simulation::trace(const Packet& packet, bool from_peer) {
 void Simulation::lose_packet() {
   scheduler_.trace("       lost");
   excuses_.packet_lost();
+  has_lost_others_ = true;
   // The kernel gives up on a handshake whose last ACKs are all lost.
   if (!host_.filter().entry() && takings_ == 0) speaks_at_ = scheduler_.now() + 2 * kHold;
   // As with TIME-WAIT, a FIN that is long delayed outlasts what the host remembers.
@@ -108,6 +109,12 @@ void Simulation::transmit_to_peer(const Packet& packet) {
   // Nobody can measure the peer's clock from segments that take seconds.
   if (scenario_.path.straggle_percent == 0) clocks_.on_wire(packet, peer);
   storms_.on_wire(scheduler_.now(), peer);
+  if (packet.is_early) check_early_reply(packet, peer, scenario_.peer);
+  // The pace goes on being checked after such a loss.
+  if (packet.is_early && scheduler_.dice().percent(scenario_.early_loss_percent)) {
+    scheduler_.trace("       lost");
+    return excuses_.packet_lost();
+  }
   travel([this, packet] { arrive_at_peer(packet); });
 }
 
@@ -131,16 +138,17 @@ void Simulation::watch() {
     excuses_.survived();
     speaks_at_ = kForever;
   }
-  if (application_.is_serving()) excuses_.is_served();
+  if (application_.is_serving() || application_.is_served_early()) excuses_.is_served();
   const Bytes acknowledged = checkers_.commits.acknowledged() + (state == State::done ? 1 : 0);
   has_closed_ = peer.input_ended() && acknowledged > scenario_.input.end();
   // Without the input copy, progress waits for the peer's timers.
   const bool has_copy = !waits_for_peers_timers_ && !was_store_replaced_ &&
                         scenario_.chunk_room == kAmpleChunks && !scenario_.copies_race &&
                         scenario_.path.fragment_percent == 0;
-  const bool is_calm = has_copy && !excuses_.has_lost_packets() && scenario_.path.jitter == 0 &&
+  const bool is_calm = has_copy && !has_lost_others_ && scenario_.path.jitter == 0 &&
                        !is_leaping_ && !excuses_.allows_any_reset();
-  if (state != State::serving) pace_.wait_until(scheduler_.now() + 1);
+  if (state != State::serving && !application_.is_served_early())
+    pace_.wait_until(scheduler_.now() + 1);
   if (is_calm) pace_.watch(scheduler_.now(), peer, application_.saved().position);
   const Tcp* const socket = host_.socket();
   if (application_.is_serving() && socket != nullptr &&

@@ -62,6 +62,7 @@ class Simulation {
   Outcome outcome_;
   std::optional<Ending> peer_ending_;
   bool is_leaping_ = false;
+  bool has_lost_others_ = false;  // Than the segments of early replies.
   bool was_store_replaced_ = false;
   bool waits_for_peers_timers_ = false;  // A lost table has left no other way to go on.
   int takings_ = 0;

@@ -64,6 +64,8 @@ bool VersionRecord::may_await_answer(std::chrono::steady_clock::time_point /*now
   return false;
 }
 void VersionRecord::promise_versions() noexcept {}
+bool VersionRecord::cover_output(const Position& /*stored*/) const { return false; }
+void VersionRecord::keep_seq_bands(std::uint16_t /*bands*/) const {}
 
 class Session::Impl {
  public:
@@ -103,6 +105,7 @@ Owner::~Owner() {
 bool Owner::active() const { return impl_->active; }
 void Owner::release() noexcept { shutdown(impl_->channel.get(), SHUT_WR); }
 int Owner::event_fd() const { return impl_->channel.get(); }
+control::CallSocket* Owner::calls() const { return nullptr; }
 Events Owner::process_events(std::size_t /*room*/) { return process_events(); }
 Events Owner::process_events() { return {.activated = impl_->collect(false)}; }
 void Owner::commit(std::span<Commit> /*commits*/) {}

@@ -42,6 +42,7 @@ const char* name_of(filter::Counter counter) {
                                      "acks_withheld",
                                      "commits_with_reply",
                                      "segments_passed",
+                                     "early_replies",
                                      "segments_made",
                                      "chunks_taken",
                                      "chunks_freed",

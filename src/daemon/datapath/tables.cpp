@@ -46,7 +46,12 @@ constexpr const char* kSeqShift = "session.splice.seq_shift";
 static_assert(offsetof(protocol::Splice, shift_in_use) ==
               offsetof(protocol::Splice, seq_shift) + sizeof(u32));
 
+// A daemon up to 0.6.0 does not know Phase::early. The label shows it only that value's low byte.
+constexpr const char* kPhase = "session.phase";
+static_assert(static_cast<u8>(protocol::Phase::early) == static_cast<u8>(protocol::Phase::held));
+
 Layout to_label(Layout layout) {
+  layout.at("hf_sessions").at(kPhase).size = 1;
   layout.at("hf_sessions").at(kSeqShift).size += sizeof(u32);
   return with_setting_renamed(std::move(layout), kMark, kMarkInLabel);
 }
@@ -54,6 +59,7 @@ Layout to_label(Layout layout) {
 Layout from_label(Layout label) {
   Fields& entry = label.at("hf_sessions");
   if (entry.contains("session.splice.shift_in_use")) entry.at(kSeqShift).size -= sizeof(u32);
+  if (entry.contains("session.early.until")) entry.at(kPhase).size = sizeof(protocol::Phase);
   return with_setting_renamed(std::move(label), kMarkInLabel, kMark);
 }
 
@@ -162,7 +168,7 @@ bool is_dormant(const Program& program) {
 Tables Tables::create(const Sizes& sizes, const Tables* predecessor) {
   const Object object = open_sized(sizes);
   for (const char* name : {kTurnMap, kGuardMap, "hf_pages", "hf_listeners", "hf_least_mss",
-                           "hf_exits", "hf_own_sockets"}) {
+                           "hf_exits", "hf_own_sockets", "hf_witnesses"}) {
     if (!predecessor || !predecessor->maps_.contains(name)) continue;
     check(bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), name),
                             (*predecessor)[name].fd()),

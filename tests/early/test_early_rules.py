@@ -1,0 +1,53 @@
+"""An early reply gets round none of the host's input rules, and ordinary ones allow it."""
+import pytest
+from early_bed import CROWD, EarlyBed, counts, wait_for_input
+from harness import PORT
+
+pytestmark = pytest.mark.races_a_clock
+
+STATEFUL = f"""table inet wall {{
+    set blocked {{ type inet_service; }}
+    chain input {{
+        type filter hook input priority 0; policy drop
+        iif lo accept
+        tcp sport @blocked drop
+        ct state established,related accept
+        ct state invalid counter drop
+        tcp dport {PORT} ct state new accept
+    }}
+}}"""
+
+
+def test_a_stateful_firewall_lets_them_through_and_the_splice_after_them(rig):
+    rig.net.host.nft(STATEFUL)
+    rig.start_daemon()
+    bed = EarlyBed(rig)
+    terminal = bed.meet_outage()
+    bed.start()
+    terminal.receive_all()
+    terminal.exchange()
+    assert counts(rig) == (2, 0)
+    bed.finish(terminal)
+    assert "counter packets 0 " in rig.net.host.nft("list table inet wall")
+
+
+@pytest.mark.parametrize("block, unblock", [
+    ("add element inet wall blocked {{ {0} }}", "flush set inet wall blocked"),
+    ("insert rule inet wall input tcp sport {0} reject with tcp reset", "delete table inet wall")],
+    ids=["set", "reject"])
+def test_a_terminal_that_is_blocked_in_the_outage_is_not_served(rig, block, unblock):
+    rig.net.host.nft(STATEFUL)
+    rig.start_daemon()
+    bed, capture = EarlyBed(rig), rig.capture()
+    blocked = bed.meet_outage()
+    bed.crowd[0].send()
+    wait_for_input(rig, 128)
+    rig.net.host.nft(block.format(blocked.socket.getsockname()[1]))
+    bed.start(halts=False)
+    bed.crowd[0].receive_all()
+    bed.gateway.wait_for(f"resumed {CROWD} sessions")
+    capture.trace(blocked.socket).assert_no_ack_past(64)
+    assert rig.status()["uncommitted_bytes"] == 64
+    rig.net.host.nft(unblock)
+    bed.finish(blocked)
+    capture.trace(blocked.socket).assert_only_stalled()
