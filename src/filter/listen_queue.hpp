@@ -22,9 +22,11 @@ HOLDFAST_INLINE void note_asker(const Scratch& x) {
 
 // A balancer's health check sends no input, and has to pass for as long as the table has room.
 HOLDFAST_INLINE bool must_keep_syn(const Scratch& x, u32 service) {
-  const Prospect& prospect = prospect_of(service);
+  Prospect& prospect = prospect_of(service);
   const i64 sessions = inbound_sessions(service);
   if (prospect.queue_full_at == 0 || sessions < prospect.queue_full_at) return false;
+  // Stored sessions that end make no room in it, so it stays full until the daemon counts again.
+  if (prospect.queue_full_at != 1) prospect.queue_full_at = 1;
   return sessions >= prospect.table_full_at || kernel::find<u8>(&hf_askers, x.flow.peer) != nullptr;
 }
 
