@@ -12,6 +12,6 @@ At a scale of 0.01, a table of 2,600 had all 300 busy terminals reset during the
 
 **Fix.** The filter has [a listen queue](../listen-queue.md) of limited length, and leaves later SYNs unanswered until the listeners are back. It also answers no SYN in an outage once the table is nearly full.
 
-**Test.** `tests/daemon/test_listen_queue.py`. Before the fix, its 20 dials at a table of 16 were all answered, and so were 8,192 dials of one terminal.
+**Test.** `tests/daemon/test_listen_queue.py`. Before the fix, 20 dials at a table of 16 were all answered, and so were 8,192 dials of one terminal.
 
 **Cost.** Beyond the queue, a terminal's `connect()` lasts as long as the outage.

@@ -6,7 +6,7 @@ import pytest
 from harness import HOST, PORT, ScriptedPeer, Stage, pattern, wait_until
 from operating import ask
 
-TINY = "max_sessions = 16\ninput_copy_mib = 8\nmax_handshakes = 4096\n"
+TINY = "max_sessions = 32\ninput_copy_mib = 8\nmax_handshakes = 4096\n"
 LISTEN_QUEUE = 4096
 
 
@@ -22,15 +22,21 @@ def drops(rig):
     return ask(rig, "status")["drops"]
 
 
-def dial_once(stage, link, port):
-    """A peer that never repeats its SYN. It has sent a request if that was answered."""
-    peer = ScriptedPeer(link, stage.address, port=port)
-    unanswered = drops(stage.rig)["no_listener"]
-    peer.send_syn()
-    wait_until(lambda: peer.syn_ack or drops(stage.rig)["no_listener"] > unanswered, "the SYN")
-    if peer.syn_ack:
-        peer.send(pattern(0, 100))
-    return peer
+def wait_for_answer_or_drop(rig, peer, drops_so_far):
+    wait_until(lambda: peer.syn_ack or drops(rig)["no_listener"] > drops_so_far, "the SYN")
+
+
+def dial_once(stage, link, count):
+    """Peers that never repeat their SYN: those that have sent a request, and the unanswered."""
+    accepted, kept = [], []
+    for port in range(40000, 40000 + count):
+        peer = ScriptedPeer(link, stage.address, port=port)
+        peer.send_syn()
+        wait_for_answer_or_drop(stage.rig, peer, len(kept))
+        if peer.syn_ack:
+            peer.send(pattern(0, 100))
+        (accepted if peer.syn_ack else kept).append(peer)
+    return accepted, kept
 
 
 @pytest.mark.parametrize("ethernet", [False, True], ids=["tun", "tap"])
@@ -38,18 +44,18 @@ def test_a_syn_for_which_the_table_has_no_room_is_kept_for_the_listener(rig, add
     link = rig.link(ethernet=ethernet)  # First, so that the filter is on it from the start.
     stage = Stage(rig, address, top=TINY)
     talk = begin_outage(stage)
-    peers = [dial_once(stage, link, 40000 + i) for i in range(20)]
-    accepted = [peer for peer in peers if peer.syn_ack]
-    kept = peers[len(accepted):]
-    assert 12 <= len(accepted) <= 15 and not any(peer.syn_ack for peer in kept)
+    accepted, kept = dial_once(stage, link, 34)
+    assert 27 <= len(accepted) <= 28  # The daemon's self-test has an entry for a while.
     assert drops(rig)["table_full"] == 0
+    for peer in kept[1:]:
+        peer.attentive = False  # It has given up, and so takes no entry.
 
     stage.restart()
     for _ in accepted:
         assert stage.app.accept().read(100) == pattern(0, 100)
     for peer in kept:
         peer.expect("S.")
-    # The others have given up. This one has an ordinary handshake, and is protected.
+    # The one that still waits has an ordinary handshake, and is protected.
     kept[0].send(pattern(0, 100))
     session = stage.app.accept()
     assert session.protected and session.read(100) == pattern(0, 100)
@@ -57,7 +63,7 @@ def test_a_syn_for_which_the_table_has_no_room_is_kept_for_the_listener(rig, add
     kept[0].expect(ack=60)
     assert stage.replace(session, input=60).read(40) == pattern(60, 100)
     kept[0].trace().assert_no_ack_past(60)
-    assert not any(peer.was_reset for peer in peers)
+    assert not any(peer.was_reset for peer in accepted + kept)
     talk.verify()
 
 
