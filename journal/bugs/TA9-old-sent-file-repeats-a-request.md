@@ -1,6 +1,6 @@
 # TA9. An older copy of the file of sent requests had a payment sent twice
 
-Status: fixed
+Status: partly fixed
 
 **Found by** [an independent test](../reports/back-ends-and-the-gateway.md). No release had this bug.
 
@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The front takes a file for complete that lacks the last requests. The code was not read.
 
-**Fix.** The log counts only if its `ctime` is within 0.25 s of its last entry, which no copy can arrange. Any other kind of front removes the file.
+**Fix.** The log counts only if its `ctime` is within 0.25 s of its last entry. Any other kind of front removes the file.
 
-**What is left.** A rollback of the whole file system keeps the `ctime`. With a current mirror on another one, and no reboot, a request can then still be repeated.
+**What is left.** A copy that is made within those 0.25 s still passes, as the script's did in nine runs of nine. With `PAUSE=1` it holds. A rollback of the whole file system keeps the `ctime`. With a current mirror on another one, and no reboot, a request can then still be repeated.
 
 **Test.** `SentLogTest.AFileThatHasChangedSinceItsLastEntryMayBeAnOldCopy`, `test_a_request_that_went_to_another_kind_of_back_end_is_in_doubt`, and `tests/finds/front/old_sent_file_repeats_a_payment.py`.

@@ -5,11 +5,11 @@ those with the promises. All ran on four cores of a busy machine, with at most 4
 
 ## Finds
 
-All eleven are in the front. [The index of bugs](../bugs/README.md) has their accounts and their state, and `tests/finds/front/` has the scripts from TA4 on.
+All twelve are in the front. [The index of bugs](../bugs/README.md) has their accounts and their state, and `tests/finds/front/` has the scripts from TA4 on.
 
 | Kind | Finds |
 |---|---|
-| Lost data | TA4, messages with no reply after a FIN. TA8, a handled request with no row. |
+| Lost data | TA4 and TA12, messages with no reply after a FIN or an upgrade. TA8, a handled request with no row. |
 | A wrong answer or a repeat | TA1, sign-ons that are repeated to another effect. TA2, replies that are off by one. TA9, an old file of sent requests. |
 | Lost sessions | TA3, a key that was once watched. TA6, no back-pressure on a link. TA10, a standby with fewer parts. |
 | Waits and limits | TA5, the answer to a push. TA7, a binary fallback. TA11, a keep-alive. |
@@ -36,10 +36,22 @@ The random faults were kills, aborts, kills in a stalled or slow sync, freezes, 
 The earlier scripts of GR1, GR4 to GR7, GR9, GR11 and GR12 held. GR8's no longer starts its example. In its place, an own timer of 0.5 s kept its count beside a slow reader, with gaps of at most 1.5 s across two kills.
 `may_open()` let exactly 50 of 3,000 payments through five kills. Thirty odd HTTP responses never reached the wrong terminal, and odd pushes and thirty odd files did no harm.
 
+In five of the upstream runs, 4 to 10 terminals were reset. Three more runs lost 6 to 18, all before their first reply, and three without table losses lost none, which fits K41. With TLS, kills reset handshakes that were under way (KB25).
+
+## After the fixes
+
+| Commit | Load | Result |
+|---|---|---|
+| 50aa4acb | The TCP back end with TLS and `in_doubt = "repeat"`: 72,000 requests, 22 faults | Each repeat was listed. |
+| d1d0e7e1 | Both switches of several workers, with 2% loss: 100,000 payments, 44 faults. Reversals on new connections: 15,200 pairs, 39 faults. | All was right. |
+| ac6e4c0e, with the shortlist | Reversals on new connections, half of the runs behind one balancer with PROXY headers in two pieces: 47,600 pairs, 82 faults | None overtook. |
+| c1cfe6a1 | Both back ends and the front's switch: 162,000 requests, 62 faults | All was right, and TA8 did not come back. |
+
+At c1cfe6a1 the scripts of TA4 to TA8, TA10 and TA11 held, and TA9's did not. TA12 was found there.
+
 ## Leads
 
-- A TCP run with TLS and `in_doubt = "repeat"` had right replies, but its rows were not read, so nothing shows that each repeat was listed.
-- In five of the upstream runs, 4 to 10 terminals were reset. The runs had table losses, which can do that to new connections (K41), but they were not traced.
+- Since the fix of TA6, a terminal that does not read for `timeout_ms` while its request is open gets the fallback, and loses the pushes that waited in its link. The request is kept.
 - A server that says an error and hangs up, as Redis does at `maxclients`, is dialled again and again without `pidfile`. Its terminal gets that error each time, unasked.
 - A TCP server's reply over the framing's limit puts its request in doubt. A 200 whose body ends with the delimiter does not fit the framing, and many servers end a body with a line feed.
 - Over HTTP, a push once reached its terminal before the reply to `opened`, after a crash.

@@ -2,8 +2,10 @@
 The server is slower, and pushes a notice now and then.
 
 Nothing fails, so the server must get them all. With CONTROL=1 it pushes nothing.
+With HOW=upgrade the terminal sends no FIN, and the front is upgraded in order meanwhile (TA12).
 """
 import contextlib
+import os
 import socket
 import time
 
@@ -20,10 +22,15 @@ def case(rig):
                 link.sendall(b"NOTICE\n")
 
     seen = start_server(rig, answer)
-    start_front(rig, TCP + 'no_reply = ["LOG *"]\npushes = ["NOTICE"]\n')
+    bed = start_front(rig, TCP + 'no_reply = ["LOG *"]\npushes = ["NOTICE"]\n')
     terminal = rig.connect()
     terminal.sendall(b"".join(b"LOG %d %s\n" % (number, b"x" * 1000) for number in range(COUNT)))
-    terminal.shutdown(socket.SHUT_WR)
+    if os.environ.get("HOW") == "upgrade":
+        time.sleep(1)
+        bed.spawn().wait_for("every part is ready")
+        bed.front.terminate()
+    else:
+        terminal.shutdown(socket.SHUT_WR)
     read_for(terminal, 10)
     whole = comes_true(lambda: len(seen) == COUNT, 15)
     return whole, f"the server got {len(seen)} of {COUNT} messages, and {len(kept(rig))} rows are kept"

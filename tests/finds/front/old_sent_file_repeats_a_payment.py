@@ -2,7 +2,11 @@
 overwritten with an older copy.
 
 The payment must not be sent again. With CONTROL=1 the file is deleted instead.
+PAUSE gives the seconds between the kill and the copy.
 """
+import os
+import time
+
 from kit import CONTROL, TCP, comes_true, kept, run, start_front, start_server
 
 
@@ -16,6 +20,7 @@ def case(rig):
     terminal.sendall(b"pay\n")
     assert comes_true(lambda: b"pay\n" in seen, 20)
     bed.front.kill()
+    time.sleep(float(os.environ.get("PAUSE", 0)))
     if CONTROL:
         sent.unlink()
     else:
