@@ -2,11 +2,19 @@
 
 #include <sys/random.h>
 
+#include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "base/check.hpp"
 
 namespace holdfast {
+
+inline void fill_at_random(std::span<std::byte> bytes) {
+  while (!bytes.empty()) {
+    bytes = bytes.subspan(check(getrandom(bytes.data(), bytes.size(), 0), "draw random bytes"));
+  }
+}
 
 // Never zero.
 inline std::uint64_t random_id() {

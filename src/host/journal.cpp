@@ -105,7 +105,7 @@ void Journal::start_batch(ports::Time now, bool last) {
     sent_lists_.save(*session);
   }
   changed_.clear();
-  if (last || store_.starts_checkpoint(now)) sent_lists_.save_acknowledgments();
+  if (last || store_.starts_checkpoint(now)) sent_lists_.save_acknowledgments(store_);
   if (last) store_.save_trims();
   settled_ = std::exchange(settling_, {});
   store_.commit(now);

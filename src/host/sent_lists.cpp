@@ -30,11 +30,12 @@ void SentLists::save(ports::StoredSession& session) {
   if (!save(list)) lists_.erase(session.streams.id);
 }
 
-void SentLists::save_acknowledgments() {
+void SentLists::save_acknowledgments(store::Store& store) {
   for (auto at = lists_.begin(); at != lists_.end();) {
     List& list = at->second;
-    const bool stays = list.begin == list.session->dropped_sent || save(list);
-    at = stays ? std::next(at) : lists_.erase(at);
+    const bool has_dropped = list.begin != list.session->dropped_sent;
+    if (has_dropped) store.revised(list.session->streams);
+    at = !has_dropped || save(list) ? std::next(at) : lists_.erase(at);
   }
 }
 

@@ -22,7 +22,7 @@ class SentLists {
 
   void save(ports::StoredSession& session);
   // An acknowledgment does not count as a change, but its messages must leave the disk.
-  void save_acknowledgments();
+  void save_acknowledgments(store::Store& store);
   void forget(const ports::StoredSession& session);
 
  private:

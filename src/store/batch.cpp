@@ -52,7 +52,27 @@ BatchEncoder::Cost BatchEncoder::add_image(SavedSession& session, std::uint64_t 
   session.image.output_end = session.output.end();
   session.image.key = cipher_.keys().current();
   session.image.pieces = pieces_;
+  session.has_logged_image = true;
   return end_entry(session, true);
+}
+
+std::size_t BatchEncoder::write_image(SavedSession& session, std::uint64_t sequence,
+                                      std::uint32_t salt, std::string& out) {
+  const std::size_t first_section = sections_.size();
+  const Cost cost = add_image(session, sequence);
+  Entry& entry = entries_.back().entry;
+  entry.checksum = salt;
+  out.reserve(cost.logged + Cipher::kOverhead);
+  out.append(bytes_of(entry)).append(bytes_of(session.origin));
+  append_sections(std::span(sections_).subspan(first_section), out);
+  entries_.pop_back();
+  sections_.resize(first_section);
+  return cost.logged + cost.moved;
+}
+
+void BatchEncoder::add_shelf(std::uint64_t id, const ShelfName& name) {
+  entries_.push_back({.entry = {.flags = kNamesShelf, .session = id}});
+  add_section({.tag = kShelfIndex, .bytes = bytes_of(name)});
 }
 
 void BatchEncoder::add_forgotten(std::uint64_t id) {
@@ -146,18 +166,22 @@ void BatchEncoder::add_between_pieces(const Part& part, Range range) {
   add_bytes(part, {done, range.end});
 }
 
+void BatchEncoder::append_sections(std::span<const PlannedSection> sections, std::string& out) {
+  for (const PlannedSection& section : sections) {
+    const auto bytes = section.place.length > 0 ? bytes_of(section.place) : section.bytes;
+    const SectionHeader ahead{section.tag, static_cast<std::uint32_t>(bytes.size()),
+                              section.offset};
+    out.append(bytes_of(ahead)).append(bytes);
+  }
+}
+
 void BatchEncoder::append_payload(const BatchHeader& header, PlannedEntry& planned,
                                   std::span<const PlannedSection> sections, std::string& head) {
   Entry& entry = planned.entry;
   entry.payload_offset = head.size();
   const std::string_view origin = planned.origin != nullptr ? bytes_of(*planned.origin) : "";
   head.append(origin);
-  for (const PlannedSection& section : sections) {
-    const auto bytes = section.place.length > 0 ? bytes_of(section.place) : section.bytes;
-    const SectionHeader ahead{section.tag, static_cast<std::uint32_t>(bytes.size()),
-                              section.offset};
-    head.append(bytes_of(ahead)).append(bytes);
-  }
+  append_sections(sections, head);
   if (header.key != kNoKey) {
     cipher_.encrypt(head, entry.payload_offset + origin.size(),
                     bytes_of(entry_context(header, entry, origin)));
@@ -167,7 +191,7 @@ void BatchEncoder::append_payload(const BatchHeader& header, PlannedEntry& plann
 }
 
 void BatchEncoder::encode(BatchHeader& header, std::string_view records, std::string& head) {
-  header.format = kFormat;
+  header.format = std::max(header.format, kFormat);
   header.predecessor = header.checksum;
   header.opening = cipher_.salt();
   header.key = cipher_.keys().current();

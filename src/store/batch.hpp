@@ -29,7 +29,12 @@ class BatchEncoder {
   Cost add_changes(SavedSession& session);
   // Adds all of it. Bytes that have not changed since its last image stay in pieces, or go there.
   Cost add_image(SavedSession& session, std::uint64_t sequence);
+  // The same, but the entry and its payload go to `out`, in clear and with `salt` for a checksum.
+  // Gives all the bytes that it takes.
+  std::size_t write_image(SavedSession& session, std::uint64_t sequence, std::uint32_t salt,
+                          std::string& out);
   void add_forgotten(std::uint64_t id);
+  void add_shelf(std::uint64_t id, const ShelfName& name);
   [[nodiscard]] bool empty() const { return entries_.empty(); }
 
   // Puts everything ahead of the records in `head`, completes `header`, and starts the next batch.
@@ -66,6 +71,7 @@ class BatchEncoder {
   void add_whole_part(const Part& part, const SavedSession::Image& before);
   void add_between_pieces(const Part& part, Range range);
   Cost end_entry(SavedSession& session, bool image);
+  static void append_sections(std::span<const PlannedSection> sections, std::string& out);
   void append_payload(const BatchHeader& header, PlannedEntry& planned,
                       std::span<const PlannedSection> sections, std::string& head);
 

@@ -10,8 +10,9 @@ void erase_dead_data(const std::filesystem::path& path, Gate gate, const Keys& k
   if (!lease) return;
   gate.keeps_births = true;
   Recovered found;
-  Store store(*lease, gate, found, keys, {.log_age{}, .checkpoint_time{}, .encryption_pause{}},
-              nullptr, mirror);
+  const Limits at_once{
+      .log_age{}, .checkpoint_time{}, .least_idle = Limits::kNoShelves, .encryption_pause{}};
+  Store store(*lease, gate, found, keys, at_once, nullptr, mirror);
   // A server must reset these, and would not hear of them once they were forgotten.
   if (!found.doubted.empty() || !found.vanished.empty()) return;
   for (SavedSession& session : found.sessions) store.add(session);

@@ -27,6 +27,13 @@ constexpr std::uint64_t kBusyHead = std::uint64_t{128} << 10;
 // An erased log keeps this much of its room, so that its next use allocates nothing.
 constexpr std::uint64_t kKeptLog = std::uint64_t{32} << 20;
 
+// Left dirty, zeros would all be flushed by the file's next sync, which a batch waits for. An empty
+// range means the whole file.
+void start_writing(int file, Range range) {
+  sync_file_range(file, static_cast<off_t>(range.begin), static_cast<off_t>(range.size()),
+                  SYNC_FILE_RANGE_WRITE);
+}
+
 void shorten(int file, std::uint64_t length) {
   if (file_size(file) <= length) return;
   // Zeros that have not left the page cache would be dropped with the file's blocks.
@@ -177,6 +184,8 @@ void Eraser::erase(const std::string& name, Target& target, Clock::time_point ho
     change([&](int file) {
       if (!target.released && reads_as_zeros(file, range)) return;
       write_zeros(file, range);
+      // Several pieces may share a block, which is then written once.
+      if (index != kPiecesFile) start_writing(file, range);
       // A log's first header names a key, which must not be needed again after a power failure.
       const bool is_head = index < kPiecesFile && range.begin == 0;
       // Slices must not pile up in the disk's queue, ahead of a batch.
@@ -184,6 +193,7 @@ void Eraser::erase(const std::string& name, Target& target, Clock::time_point ho
     });
     return true;
   });
+  if (erased > 0 && index == kPiecesFile) start_writing(files_[index], {});
   if (erased == 0 || !target.chunks.empty()) return;
   if (in_place) {
     const std::uint64_t kept = index == kPiecesFile ? 0 : kKeptLog;
@@ -213,8 +223,6 @@ void Eraser::write_zeros(int file, Range range) {
     check(fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length),
           "erase a part of the store");
   }
-  // Left dirty, the zeros would all be flushed by the file's next sync, which a batch waits for.
-  sync_file_range(file, offset, length, SYNC_FILE_RANGE_WRITE);
 }
 
 void Eraser::remove_finished_files() {

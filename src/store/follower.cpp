@@ -6,6 +6,7 @@
 #include "store/disk_reader.hpp"
 #include "store/lease.hpp"
 #include "store/mapping.hpp"
+#include "store/pieces_file.hpp"
 
 namespace holdfast::store {
 
@@ -62,6 +63,9 @@ void Follower::catch_up(int directory) try {
   Logs logs(directory, false);
   advance(logs, note);
   stood_by_ = !batches_.empty();
+  if (!recovery_->has_shelves_to_decrypt()) return;
+  DiskReader disk(directory);
+  recovery_->decrypt_shelves(PiecesFile(disk).source());
 } catch (const std::system_error&) {
   restart();
 }

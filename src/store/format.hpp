@@ -14,6 +14,7 @@
 
 #include "base/cipher.hpp"
 #include "holdfast/ticket.hpp"
+#include "store/ranges.hpp"
 
 namespace holdfast::store {
 
@@ -37,6 +38,9 @@ constexpr std::uint16_t kFormat = 2;
 constexpr std::uint16_t kFormatWithPages = 3;
 // That of `identity` for good, once the store is a gateway's. Release 0.6.0 would serve it alone.
 constexpr std::uint16_t kFormatOfWorker = 4;
+// That of each batch in a log whose checkpoint may name shelves. Release 0.6.0 would miss their
+// sessions.
+constexpr std::uint16_t kFormatWithShelves = 4;
 constexpr std::uint16_t kLatestFormat = kFormatOfWorker;
 constexpr std::size_t kBlock = 4096;
 
@@ -96,6 +100,8 @@ constexpr std::uint32_t kImage = 1;
 constexpr std::uint32_t kHasExtras = 2;
 constexpr std::uint32_t kForgotten = 4;
 constexpr std::uint32_t kEntryFlags = kImage | kHasExtras | kForgotten;
+// These two together say that the entry names a shelf, and has its id in the place of a session's.
+constexpr std::uint32_t kNamesShelf = kHasExtras | kForgotten;
 // Flags that describe its session. The store keeps any other bit that the caller sets, too.
 constexpr std::uint32_t kInputEnded = 8;
 constexpr std::uint32_t kOutputEnded = 16;
@@ -165,6 +171,9 @@ static_assert(sizeof(Origin) == 152);
 constexpr std::uint32_t kState = 1;
 constexpr std::uint32_t kInput = 2;
 constexpr std::uint32_t kOutput = 3;
+// These two say what a piece of a shelf is.
+constexpr std::uint32_t kShelvedImage = 4;
+constexpr std::uint32_t kShelfIndex = 5;
 constexpr std::uint32_t kInPiece = 16;
 constexpr std::uint32_t kFirstExtra = 256;
 constexpr std::uint32_t kRowSection = 256;
@@ -187,6 +196,27 @@ struct Place {
   std::uint32_t checksum = 0;
 };
 constexpr std::size_t kLongestPiece = std::size_t{64} << 10;
+inline Range range_of(const Place& place) { return {place.offset, place.offset + place.length}; }
+
+// A shelf's index is a piece with one of these for each session that was put there.
+struct ShelfSlot {
+  std::uint64_t session = 0;
+  Place place;  // Of its image.
+};
+constexpr std::size_t kShelfSlots = 256;
+
+// The only section of an entry that names a shelf.
+struct ShelfName {
+  [[nodiscard]] bool has(std::size_t slot) const { return (held[slot / 8] >> (slot % 8) & 1) != 0; }
+  void set(std::size_t slot, bool is_held) {
+    if (has(slot) != is_held) held[slot / 8] ^= 1U << (slot % 8);
+  }
+
+  Place index;
+  KeyId key = kNoKey;  // Of all its pieces.
+  std::uint32_t reserved = 0;
+  std::array<std::uint8_t, kShelfSlots / 8> held{};  // A bit for each session that is still there.
+};
 
 // In place of a record's session, says that its peer may never have been acknowledged.
 constexpr std::uint64_t kInDoubt = 0;

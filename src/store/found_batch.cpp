@@ -83,7 +83,7 @@ std::string& block_with_room(std::deque<std::string>& made, std::size_t size) {
 RecordRun run_of(const BatchHeader& header) {
   return {.end = header.records_end,
           .opening = header.opening,
-          .format = header.format,
+          .format = std::min(header.format, kFormat),
           .key = header.key,
           .verify = true};
 }
@@ -186,7 +186,7 @@ std::vector<FoundBatch> find_batches(std::uint64_t store_id,
   for (unsigned log = 0; log < logs.size(); ++log) {
     for (std::size_t offset = 0; offset < logs[log].size(); offset += kBlock) {
       const auto header = parse_header(logs[log].substr(offset));
-      if (!header || header->store_id != store_id || header->format > kFormat) continue;
+      if (!header || header->store_id != store_id || header->format > kLatestFormat) continue;
       const bool forged = header->key != kNoKey && cipher.keys().can_read(header->key) &&
                           !cipher.verify(header->key, header->opening, header->sequence,
                                          signed_part(*header), header->tag);

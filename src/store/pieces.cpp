@@ -56,13 +56,31 @@ Place PieceSpace::add(std::string_view bytes, const PieceContext& context, Ciphe
   writes_.bytes.append(bytes);
   if (cipher.keys().current() != kNoKey) cipher.encrypt(writes_.bytes, from, bytes_of(context));
   const std::string_view stored = std::string_view(writes_.bytes).substr(from);
-  const Range place = allocate(stored.size());
+  const Range place = place_last(stored.size());
+  return {place.begin, static_cast<std::uint32_t>(stored.size()), checksum(stored)};
+}
+
+std::vector<Place> PieceSpace::add_in_a_row(std::span<const std::string> pieces) {
+  const std::size_t from = writes_.bytes.size();
+  for (const std::string& piece : pieces) writes_.bytes.append(piece);
+  std::uint64_t offset = place_last(writes_.bytes.size() - from).begin;
+  std::vector<Place> places;
+  for (const std::string& piece : pieces) {
+    places.push_back({offset, static_cast<std::uint32_t>(piece.size()), checksum(piece)});
+    offset += piece.size();
+  }
+  return places;
+}
+
+// Finds room for the last `length` of the bytes that are to be written.
+Range PieceSpace::place_last(std::uint64_t length) {
+  const Range place = allocate(length);
   if (!writes_.places.empty() && writes_.places.back().end == place.begin) {
     writes_.places.back().end = place.end;
   } else {
     writes_.places.push_back(place);
   }
-  return {place.begin, static_cast<std::uint32_t>(stored.size()), checksum(stored)};
+  return place;
 }
 
 // The smallest room that fits, and of those the first.

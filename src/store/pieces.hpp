@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -38,10 +39,13 @@ class PieceSpace {
   void free(const RangeSet& places);
 
   Place add(std::string_view bytes, const PieceContext& context, Cipher& cipher);
+  // Side by side, so that they take one write and one read. They are stored as they are.
+  std::vector<Place> add_in_a_row(std::span<const std::string> pieces);
   // What add() was given since the last call.
   PieceWrites take_writes();
 
  private:
+  Range place_last(std::uint64_t length);
   Range allocate(std::uint64_t length);
   void add_room(Range room);
   Range take_room(std::uint64_t begin);

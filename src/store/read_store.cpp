@@ -1,5 +1,4 @@
 // Which parts of a store's files recovery is given.
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,14 +10,13 @@
 #include "store/follower.hpp"
 #include "store/huge_pages.hpp"
 #include "store/lease.hpp"
+#include "store/pieces_file.hpp"
 #include "store/recovery.hpp"
 
 namespace holdfast::store {
 namespace {
 
 constexpr std::uint64_t kReadStep = std::uint64_t{256} << 10;
-// The kernel cuts a longer request to read ahead down to the device's limit, which may be this low.
-constexpr std::uint64_t kAdviceStep = std::uint64_t{128} << 10;
 
 class Log {
  public:
@@ -122,20 +120,11 @@ void complete_from_directory(int directory, std::uint64_t store_id, const Keys& 
 }
 
 Recovered read_store(int directory, std::uint64_t store_id, Cipher& cipher, Follower* follower) {
-  // Nearly all of the pieces will be wanted, in no order. They can come in while the logs are read.
-  const UniqueFd pieces = open_if_present(directory, kFileNames[kPiecesFile]);
-  for (std::uint64_t at = 0, end = pieces ? file_size(pieces.get()) : 0; at < end;
-       at += kAdviceStep) {
-    posix_fadvise(pieces.get(), static_cast<off_t>(at), kAdviceStep, POSIX_FADV_WILLNEED);
-  }
   DiskReader disk(directory);
-  Evidence evidence{.store_id = store_id,
-                    .read_pieces =
-                        [&](const Place& place, std::string& out) {
-                          const Range range{place.offset, place.offset + place.length};
-                          if (pieces) disk.read(pieces.get(), range, out);
-                        },
-                    .note = Lease::read_note(directory)};
+  PiecesFile pieces(disk);
+  pieces.prefetch();
+  const Evidence evidence{
+      .store_id = store_id, .pieces = pieces.source(), .note = Lease::read_note(directory)};
 
   auto followed = follower != nullptr ? follower->finish(directory, evidence) : std::nullopt;
   if (followed) followed->followed = accounts_for_all(*followed, evidence.note);

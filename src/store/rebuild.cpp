@@ -5,8 +5,8 @@ namespace {
 
 class Builder {
  public:
-  Builder(SavedSession& session, const Entry& last, const PieceReader& read_pieces, Cipher& cipher)
-      : session_(session), last_(last), read_pieces_(read_pieces), cipher_(cipher) {}
+  Builder(SavedSession& session, const Entry& last, const PieceSource& pieces, Cipher& cipher)
+      : session_(session), last_(last), pieces_(pieces), cipher_(cipher) {}
 
   bool apply(const ParsedEntry& parsed) {
     const Entry& entry = parsed.entry;
@@ -76,13 +76,8 @@ class Builder {
     if (!image_ || reference.size() != sizeof(Place)) return false;
     Piece piece{.part = section.tag - kInPiece, .place = load<Place>(reference)};
     std::string bytes;
-    read_pieces_(piece.place, bytes);
-    if (!is_piece(piece.place, bytes)) return false;
-    if (session_.image.key != kNoKey) {
-      const PieceContext context{session_.id, piece.part, section.offset};
-      const std::string encrypted = std::exchange(bytes, {});
-      if (!cipher_.decrypt(encrypted, bytes_of(context), bytes)) return false;
-    }
+    const PieceContext context{session_.id, piece.part, section.offset};
+    if (!read_piece(pieces_, piece.place, session_.image.key, context, cipher_, bytes)) return false;
     piece.range = {section.offset, section.offset + bytes.size()};
     session_.image.pieces.push_back(piece);
     return put(piece.part, section.offset, bytes);
@@ -90,7 +85,7 @@ class Builder {
 
   SavedSession& session_;
   const Entry& last_;
-  const PieceReader& read_pieces_;
+  const PieceSource& pieces_;
   Cipher& cipher_;
   bool image_ = false;
   std::uint64_t input_begin_ = 0;  // As the entry before had them.
@@ -101,9 +96,17 @@ class Builder {
 
 }  // namespace
 
+bool read_piece(const PieceSource& pieces, const Place& place, KeyId key,
+                const PieceContext& context, Cipher& cipher, std::string& out) {
+  out.clear();
+  pieces.read(place, out);
+  if (!is_piece(place, out)) return false;
+  return key == kNoKey || cipher.decrypt(std::exchange(out, {}), bytes_of(context), out);
+}
+
 bool rebuild(SavedSession& session, std::span<const ParsedEntry> entries,
-             const PieceReader& read_pieces, Cipher& cipher) {
-  Builder builder(session, entries.back().entry, read_pieces, cipher);
+             const PieceSource& pieces, Cipher& cipher) {
+  Builder builder(session, entries.back().entry, pieces, cipher);
   for (const ParsedEntry& entry : entries) {
     if (!builder.apply(entry)) return false;
   }

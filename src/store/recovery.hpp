@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -13,6 +14,7 @@
 #include "store/rebuild.hpp"
 #include "store/record_queue.hpp"
 #include "store/saved_session.hpp"
+#include "store/shelf_reader.hpp"
 
 namespace holdfast::store {
 
@@ -35,8 +37,9 @@ struct Recovered {
   std::vector<SavedSession> sessions;
   // Sessions that damage may have touched. Only id and origin mean anything; reset them.
   std::vector<SavedSession> doubted;
-  // The ids of sessions or rows of which damage has left no image.
+  // The ids of sessions, rows or shelves of which damage has left no image.
   std::vector<std::uint64_t> vanished;
+  std::vector<FoundShelf> shelves;
   FoundRecords records;
 
   std::optional<PlacedBatch> last;
@@ -58,7 +61,7 @@ struct Recovered {
 struct Evidence {
   std::uint64_t store_id = 0;
   std::array<std::string_view, 2> logs;
-  PieceReader read_pieces;
+  PieceSource pieces;
   SyncNote note;
 };
 
@@ -71,6 +74,10 @@ class Recovery {
   // Replays those of `batches` that it has not yet. None is torn, and each call's continue the last
   // call's. Their bytes must stay in place, from where the replay of the last one begins.
   void advance(std::span<const FoundBatch> batches);
+  // Whether an encrypted shelf has been named since decrypt_shelves(), which leaves less for
+  // finish() to do. `pieces` may give anything.
+  [[nodiscard]] bool has_shelves_to_decrypt() const;
+  void decrypt_shelves(const PieceSource& pieces);
   // How many it has come across so far.
   [[nodiscard]] std::size_t sessions() const;
   // As advance(), but the last may be torn. `evidence` needs no logs. Call it once.
@@ -80,10 +87,11 @@ class Recovery {
   struct Progress;
 
   Cipher& cipher_;
+  std::map<std::uint64_t, ClearImages> decrypted_;  // By shelf.
   std::unique_ptr<Progress> progress_;
 };
 
-// Rebuilds a store's sessions, and the records in its logs. No I/O but through `read_pieces`.
+// Rebuilds a store's sessions, and the records in its logs. No I/O but through `pieces`.
 // Throws Unusable if a batch that it needs is under a key that the cipher lacks.
 Recovered recover(const Evidence& evidence, Cipher& cipher);
 

@@ -13,7 +13,7 @@ namespace holdfast::store {
 
 // Some bytes of a session that had stopped changing, and so were moved out of the logs.
 struct Piece {
-  [[nodiscard]] Range in_file() const { return {place.offset, place.offset + place.length}; }
+  [[nodiscard]] Range in_file() const { return range_of(place); }
 
   std::uint32_t part = 0;   // kState, kInput or kOutput.
   bool is_damaged = false;  // In one of the copies, so that the next image writes it anew.
@@ -45,6 +45,12 @@ struct SavedSession {
   std::uint64_t active_sequence = 0;  // Set by recovery: the last batch that changed it, or zero.
   std::uint32_t index = kNowhere;
   std::uint32_t changed_index = kNowhere;
+  std::uint32_t awake_index = kNowhere;
+  std::uint32_t changed_in = 0;  // How many checkpoints had begun by its last change.
+  std::uint64_t shelf = 0;       // The id of the one that it is on, or zero.
+  std::uint16_t slot = 0;
+  bool has_logged_image = false;  // Its last image is in a log, so that changes can follow it.
+  bool is_restless = false;       // Its last rest on a shelf was short.
   struct Image {
     std::uint64_t sequence = 0;  // Of its batch, or zero if there is none yet.
     std::uint64_t input_end = 0;

@@ -52,6 +52,7 @@ Store::Store(const Lease& lease, const Gate& gate, Recovered& found, const Keys&
   phases::reach(phases::Phase::rewrite);
   last_change_ = header_.sequence;
   encoder_.emplace(cipher_, space_, std::move(found.last_ids));
+  shelves_.emplace(*encoder_, space_, cipher_, std::move(found.shelves));
   records_.emplace(writer_.directories(), id(), cipher_, std::move(found.records), writer_);
   records_->prefer(writer_.working_directory());
   old_records_end_ = records_->end();
@@ -105,11 +106,24 @@ void Store::add(SavedSession& session) {
   sessions_.push_back(&session);
   if (session.has(kRowPage)) raise_format(kFormatWithPages);
   for (const Piece& piece : session.image.pieces) space_.keep(piece.in_file());
+  if (session.shelf != 0) return shelves_->adopt(session);
+  list_as_awake(session);
   if (session.image.sequence == 0) {
     changed(session);
   } else if (needs_image(session)) {
-    unvisited_ = sessions_.size();  // Recovered in the middle of a checkpoint.
+    unvisited_ = awake_.size();  // Recovered in the middle of a checkpoint.
   }
+}
+
+void Store::list_as_awake(SavedSession& session) {
+  session.awake_index = static_cast<std::uint32_t>(awake_.size());
+  awake_.push_back(&session);
+}
+
+void Store::unlist_as_awake(SavedSession& session) {
+  unlist(awake_, session, &SavedSession::awake_index);
+  unsorted_ = std::min(unsorted_, awake_.size());
+  unvisited_ = std::min(unvisited_, awake_.size());
 }
 
 void Store::changed(SavedSession& session) {
@@ -121,7 +135,8 @@ void Store::changed(SavedSession& session) {
 void Store::forget(SavedSession& session) {
   unlist(changed_, session, &SavedSession::changed_index);
   unlist(sessions_, session, &SavedSession::index);
-  unvisited_ = std::min(unvisited_, sessions_.size());
+  unlist_as_awake(session);
+  if (session.shelf != 0) forgotten_pieces_.push_back(shelves_->take_off(session));
   if (session.image.sequence != 0) forgotten_.push_back(session.id);
   for (const Piece& piece : std::exchange(session.image.pieces, {})) {
     forgotten_pieces_.push_back(piece.in_file());
@@ -171,11 +186,14 @@ void Store::commit(Clock::time_point now, bool last) {
   ++header_.sequence;
   if (starts_checkpoint(now)) start_checkpoint(now);
   // One batch after the checkpoint's last, since cutting that as a torn tail needs the old log.
-  if (std::exchange(retiring_, false)) retire_other_log(now);
+  const bool retires = std::exchange(retiring_, false);
+  if (retires) retire_other_log(now);
   batch_changes_ = has_changes();
   has_garbage_ |= batch_changes_ || records_->released() != header_.records_released;
 
   const std::size_t bytes = encode_changes() + records_->appended_bytes();
+  // For the second time, so that the loss of one batch loses no shelf.
+  if (retires) shelves_->name();
   if (header_.checkpointing()) advance_checkpoint(std::max(kImageSlice, bytes / 2), now);
   // The last two batches' records may have to be doubted, which only those in a log can be.
   const std::uint64_t confirmed_end =
@@ -268,11 +286,13 @@ std::size_t Store::encode_changes() {
   forgotten_pieces_.clear();
   for (SavedSession* session : changed_) {
     session->changed_index = SavedSession::kNowhere;
+    if (session->shelf != 0) wake(*session);
+    session->changed_in = checkpoints_;
     // Large images wait for their slice, or all would land in the checkpoint's first batch.
     const bool small =
         session->input.size() + session->output.size() + session->state.size() <= kSmallSession;
     const bool lacks_origin =
-        std::exchange(session->origin_changed, false) || session->image.sequence == 0;
+        std::exchange(session->origin_changed, false) || !session->has_logged_image;
     bytes += encode(*session, lacks_origin || (small && needs_image(*session)));
     in_flight_.push_back({session->id, session->input.end(), session->output.end(), session->flags,
                           session->version});
@@ -308,13 +328,16 @@ void Store::start_checkpoint(Clock::time_point now) {
   log_end_ = 0;
   log_started_at_ = now;
   header_.log_first = header_.sequence;
-  unvisited_ = sessions_.size();
+  ++checkpoints_;
+  header_.format = wants_shelves() ? kFormatWithShelves : kFormat;
+  has_planned_shelves_ = false;
   image_bytes_ = 0;
   old_records_end_ = header_.records_end;
   has_garbage_ = false;
 }
 
 void Store::advance_checkpoint(std::size_t budget, Clock::time_point now) {
+  if (!std::exchange(has_planned_shelves_, true)) plan_shelves();
   // However slow the syncs, it keeps up with the clock.
   const Clock::duration time_left = log_started_at_ + limits_.checkpoint_time - now;
   const auto is_late = [&] {
@@ -322,11 +345,16 @@ void Store::advance_checkpoint(std::size_t budget, Clock::time_point now) {
            static_cast<Clock::rep>(sessions_.size()) * time_left;
   };
   for (std::size_t bytes = 0; unvisited_ > 0 && (bytes < budget || is_late());) {
-    SavedSession& session = *sessions_[--unvisited_];
-    if (needs_image(session)) bytes += encode(session, true);
+    if (unsorted_ > 0) {
+      bytes += shelve_some();
+    } else if (SavedSession& session = *awake_[--unvisited_]; needs_image(session)) {
+      bytes += encode(session, true);
+    }
   }
   if (unvisited_ > 0) return;
   if (records_->released() < old_records_end_ && time_left > 0s && !log_is_full()) return;
+  shelves_->drop_empty();
+  shelves_->name();
   header_.replay_from = header_.log_first;
   retiring_ = true;
 }

@@ -14,11 +14,14 @@
 #include "store/record_queue.hpp"
 #include "store/recovery.hpp"
 #include "store/saved_session.hpp"
+#include "store/shelves.hpp"
 
 namespace holdfast::store {
 
 // Together these erase each dead byte within 8 s. See journal/store-erasure.md.
 struct Limits {
+  static constexpr std::size_t kNoShelves = SIZE_MAX;
+
   // A log is retired at this size, or at eight times its checkpoint if that is more.
   std::uint64_t log_bytes = std::uint64_t{16} << 20;
   // That is capped here, since recovery holds a log in memory.
@@ -34,6 +37,12 @@ struct Limits {
   std::chrono::milliseconds erase_delay{500};
   // How long an idle store waits before it adds an empty batch.
   std::chrono::milliseconds seal_delay{100};
+  // A session goes on a shelf once so many logs have had no change of it, or the second number if
+  // it left its last shelf sooner than that. Sixteen images cost as much as erasing one.
+  std::uint32_t short_rest = 1;
+  std::uint32_t long_rest = 16;
+  // A store gets its first shelf once so many sessions are idle.
+  std::size_t least_idle = 512;
   // The pause between records files, as they are moved to a new key.
   std::chrono::milliseconds encryption_pause{250};
   // The pause between two checks of all records files and pieces.
@@ -75,6 +84,8 @@ class Store {
   [[nodiscard]] std::span<SavedSession* const> sessions() const { return sessions_; }
   // Some output was dropped. That needs no entry, but the store now holds bytes to erase.
   void trimmed() { has_garbage_ = true; }
+  // The same for any other change that may wait for a checkpoint.
+  void revised(SavedSession& session);
   // Before a stop: the next batch notes what was dropped, so that it can be erased afterwards.
   void save_trims() { saves_trims_ = true; }
   // Peers wait while a store is erased after a stop. So ahead of one, serve on and call this every
@@ -140,6 +151,13 @@ class Store {
   std::size_t encode_changes();
   std::size_t encode(SavedSession& session, bool image);
   [[nodiscard]] bool needs_image(const SavedSession& session) const;
+  void list_as_awake(SavedSession& session);
+  void unlist_as_awake(SavedSession& session);
+  [[nodiscard]] bool is_idle(const SavedSession& session) const;
+  [[nodiscard]] bool wants_shelves() const;
+  void plan_shelves();
+  std::size_t shelve_some();
+  void wake(SavedSession& session);
   void start_job(Clock::time_point now);
   bool poll_job();
   void tend_copies();
@@ -158,9 +176,11 @@ class Store {
   std::uint64_t log_end_ = 0;
   PieceSpace space_{0};
   std::optional<BatchEncoder> encoder_;
+  std::optional<Shelves> shelves_;
   std::optional<RecordQueue> records_;
 
   std::vector<SavedSession*> sessions_;
+  std::vector<SavedSession*> awake_;  // Those that are on no shelf.
   std::vector<SavedSession*> changed_;
   std::vector<std::uint64_t> forgotten_;
   bool batch_changes_ = false;
@@ -181,7 +201,10 @@ class Store {
 
   Clock::time_point log_started_at_;
   std::array<std::vector<Stretch>, 2> written_;  // What each log holds that is not retired.
-  std::size_t unvisited_ = 0;  // Sessions from this index on have an image in the current log.
+  std::uint32_t checkpoints_ = 0;  // That this process has begun.
+  bool has_planned_shelves_ = false;  // For the current log.
+  std::size_t unsorted_ = 0;   // In `awake_`, those from this index on are to stay there.
+  std::size_t unvisited_ = 0;  // And those from this one on have an image in the current log.
   std::uint64_t image_bytes_ = 0;
   std::uint64_t old_records_end_ = 0;  // Records below this are in the other log.
   std::array<std::uint64_t, 2>
@@ -189,8 +212,9 @@ class Store {
   bool retiring_ = false;  // The next batch lets the other log be erased.
 };
 
-// Erases all that is dead in a store that nobody has, and moves it to the current key. It stops
-// early if another process asks for the store, since that one will do the same.
+// Erases all that is dead in a store that nobody has, moves it to the current key, and takes its
+// shelves down so that release 0.6.0 can have it. It stops early if another process asks for the
+// store, since that one will erase it.
 void erase_dead_data(const std::filesystem::path& path, Gate gate, const Keys& keys,
                      const std::filesystem::path& mirror = {});
 

@@ -36,11 +36,15 @@ std::size_t Store::mark_damaged(std::vector<Place> places) {
   if (places.empty()) return 0;
   const auto name = [](const Place& place) { return std::pair(place.offset, place.checksum); };
   std::ranges::sort(places, {}, name);
-  std::size_t count = 0;
+  const auto is_damaged = [&](const Place& place) {
+    return std::ranges::binary_search(places, name(place), {}, name);
+  };
+  std::size_t count = shelves_->mark_damaged(is_damaged);
   for (SavedSession* const session : sessions_) {
     for (Piece& piece : session->image.pieces) {
-      if (!std::ranges::binary_search(places, name(piece.place), {}, name)) continue;
+      if (!is_damaged(piece.place)) continue;
       piece.is_damaged = true;
+      revised(*session);
       ++count;
     }
   }
@@ -49,6 +53,7 @@ std::size_t Store::mark_damaged(std::vector<Place> places) {
 
 std::vector<Place> Store::places_of_pieces() const {
   std::vector<Place> places;
+  shelves_->list_places(places);
   for (const SavedSession* const session : sessions_) {
     for (const Piece& piece : session->image.pieces) places.push_back(piece.place);
   }

@@ -153,7 +153,7 @@ class LoadedCopy {
       read_piece(place, all, out, result.patches);
     };
     result.found = Recovery(cipher_).finish(
-        logs.batches, {.store_id = store_id_, .read_pieces = read_pieces, .note = copy_.note});
+        logs.batches, {.store_id = store_id_, .pieces = {read_pieces}, .note = copy_.note});
     complete_from_directory(disk_.directory(), store_id_, cipher_.keys(), result.found);
 
     Candidate candidate{.damage = damage_in(result.found), .half_made = copy_.half_made};

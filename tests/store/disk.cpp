@@ -22,6 +22,7 @@ namespace {
 
 std::recursive_mutex mutex;
 std::function<void()> change_hook;
+std::function<void(const std::filesystem::path&)> sync_hook;
 std::filesystem::path limited;
 std::filesystem::path faulty;
 std::filesystem::path mount_table;
@@ -83,6 +84,7 @@ void Disk::reset() {
   if (unreadable) unreadable.reset();
   limit({}, 0);
   before_each_change({});
+  at_each_sync({});
   list_mounts_in({});
   confine_faults_to({});
   const std::scoped_lock guard(mutex);
@@ -114,6 +116,13 @@ void Disk::before_each_change(std::function<void()> hook) {
   const std::scoped_lock guard(mutex);
   change_hook = std::move(hook);
 }
+
+void Disk::at_each_sync(std::function<void(const std::filesystem::path&)> hook) {
+  const std::scoped_lock guard(mutex);
+  sync_hook = std::move(hook);
+}
+
+std::recursive_mutex& Disk::lock() { return mutex; }
 
 WRAP(ssize_t, pread, int fd, void* bytes, size_t length, off_t offset) {
   const auto begin = static_cast<std::uint64_t>(offset);
@@ -154,9 +163,10 @@ WRAP(ssize_t, pwritev, int fd, const iovec* parts, int count, off_t offset) {
   return error == 0 || error == Disk::kShortWrite ? written : fail_with(error);
 }
 
-// No test loses the page cache, so a real sync would only take time.
+// No test loses the real page cache, so a real sync would only take time.
 WRAP(int, fdatasync, int fd) {
   step(fd);
+  if (const std::scoped_lock guard(mutex); sync_hook) sync_hook(path_of(fd));
   note("sync", name_of(fd));
   ++disk.syncs;
   const int error = is_spared(fd) ? 0 : disk.sync_error.load();

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 #include <latch>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,6 +28,14 @@ struct Disk {
   static void list_mounts_in(const std::filesystem::path& file);
   // Called ahead of each write, sync, rename, removal and truncation, and halfway through a write.
   void before_each_change(std::function<void()> hook);
+  // Called with each file whose data is about to be synced.
+  static void at_each_sync(std::function<void(const std::filesystem::path&)> hook);
+  // Runs it while no hook does.
+  static auto locked(const auto& action) {
+    const std::scoped_lock guard(lock());
+    return action();
+  }
+  static std::recursive_mutex& lock();
 
   std::atomic<int> write_error = 0;  // For batches.
   std::atomic<int> sync_error = 0;

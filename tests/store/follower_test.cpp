@@ -201,7 +201,7 @@ TEST_F(Following, GivesNothingIfALogVanishesUnderIt) {
   };
   const UniqueFd directory = open_directory(path);
   EXPECT_FALSE(follower->finish(directory.get(), {.store_id = follower->store_id(),
-                                                  .read_pieces = read_pieces,
+                                                  .pieces = {read_pieces},
                                                   .note = Lease::read_note(directory.get())}));
   sigaction(SIGBUS, &before, nullptr);
 }

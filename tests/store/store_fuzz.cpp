@@ -125,7 +125,7 @@ void fuzz(std::string_view input) {
   const auto head = load<BatchHeader>(logs[0] + std::string(sizeof(BatchHeader), '\0'));
   const SyncNote note{head.tag[2], head.sequence, 1, head.opening, 0, head.checksum};
   Cipher cipher = cipher_for({}, kStoreId);
-  Recovered found = recover({kStoreId, {logs[0], logs[1]}, read_pieces, note}, cipher);
+  Recovered found = recover({kStoreId, {logs[0], logs[1]}, {read_pieces}, note}, cipher);
   for (const SavedSession& session : found.sessions) {
     require(session.input.begin() <= session.input.end() &&
             session.output.begin() <= session.output.end());
