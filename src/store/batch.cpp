@@ -122,32 +122,39 @@ void BatchEncoder::add_piece(const Piece& piece) {
   add_section({.tag = piece.part + kInPiece, .offset = piece.range.begin, .place = piece.place});
 }
 
-// A piece is kept only while all of its bytes are needed, so that no dead byte stays in one.
+// No dead byte stays in a piece. A clear one is cut down where it lies, and any other is dropped.
 void BatchEncoder::add_whole_part(const Part& part, const SavedSession::Image& before) {
   std::uint64_t done = part.range.begin;
-  for (const Piece& piece : before.pieces) {
-    if (piece.part != part.tag) continue;
-    const auto overlaps = [&](Range changed) {
-      return std::max(changed.begin, piece.range.begin) < std::min(changed.end, piece.range.end);
-    };
-    if (piece.is_damaged || before.key != cipher_.keys().current() ||
-        piece.range.begin < part.range.begin || piece.range.end > part.range.end ||
-        std::ranges::any_of(part.changed, overlaps)) {
-      space_.drop(piece.in_file());
-      continue;
-    }
+  const auto keep = [&](const Piece& piece) {
     add_between_pieces(part, {done, piece.range.begin});
     add_piece(piece);
     done = piece.range.end;
+  };
+  for (const Piece& piece : before.pieces) {
+    if (piece.part != part.tag) continue;
+    const bool is_usable = !piece.is_damaged && before.key == cipher_.keys().current();
+    Range dead = piece.in_file();
+    part.for_each_unchanged(piece.range, [&](Range live) {
+      if (is_usable && live == piece.range) {
+        keep(piece);
+        dead = {};
+      } else if (is_usable && before.key == kNoKey && live.size() >= kShortestPiece) {
+        const Place place{piece.place.offset + live.begin - piece.range.begin,
+                          static_cast<std::uint32_t>(live.size()), checksum(part.at(live))};
+        keep({.part = part.tag, .range = live, .place = place});
+        space_.drop({std::exchange(dead.begin, range_of(place).end), place.offset});
+      }
+    });
+    space_.drop(dead);
   }
   add_between_pieces(part, {done, part.range.end});
 }
 
 void BatchEncoder::add_between_pieces(const Part& part, Range range) {
   std::uint64_t done = range.begin;
-  const auto move_out = [&](std::uint64_t begin, std::uint64_t end) {
-    for (; begin + kShortestPiece <= end; begin = done) {
-      const Range moved{begin, std::min(end, begin + kLongestPiece)};
+  part.for_each_unchanged(range, [&](Range rest) {
+    for (std::uint64_t begin = rest.begin; begin + kShortestPiece <= rest.end; begin = done) {
+      const Range moved{begin, std::min(rest.end, begin + kLongestPiece)};
       const PieceContext context{entries_.back().entry.session, part.tag, begin};
       add_bytes(part, {done, begin});
       add_piece({.part = part.tag,
@@ -156,13 +163,7 @@ void BatchEncoder::add_between_pieces(const Part& part, Range range) {
       cost_.moved += moved.size();
       done = moved.end;
     }
-  };
-  std::uint64_t unchanged_from = range.begin;
-  for (const Range& changed : part.changed) {
-    move_out(unchanged_from, std::min(changed.begin, range.end));
-    unchanged_from = std::max(unchanged_from, changed.end);
-  }
-  move_out(unchanged_from, range.end);
+  });
   add_bytes(part, {done, range.end});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -56,6 +57,17 @@ class BatchEncoder {
   struct Part {
     [[nodiscard]] std::string_view at(Range wanted) const {
       return bytes.substr(wanted.begin - range.begin, wanted.size());
+    }
+    // Each stretch of `within` that is still held and has not changed, in order.
+    void for_each_unchanged(Range within, const auto& visit) const {
+      Range rest{std::max(within.begin, range.begin), std::min(within.end, range.end)};
+      for (const Range& change : changed) {
+        if (change.begin >= rest.end) break;
+        if (change.begin == change.end || change.end <= rest.begin) continue;
+        if (rest.begin < change.begin) visit(Range{rest.begin, change.begin});
+        rest.begin = change.end;
+      }
+      if (rest.begin < rest.end) visit(rest);
     }
 
     std::uint32_t tag = 0;

@@ -20,8 +20,8 @@ struct PieceWrites {
   std::vector<Range> places;
 };
 
-// The room in the pieces file. A piece is written once, and then left alone for as long as all its
-// bytes are needed. No I/O.
+// The room in the pieces file. A piece is written once, and each of its bytes is then left alone
+// for as long as it is needed. No I/O.
 class PieceSpace {
  public:
   // All that the file holds counts as dropped until keep() says otherwise.
@@ -31,7 +31,9 @@ class PieceSpace {
   [[nodiscard]] std::uint64_t end() const { return end_; }
   void keep(Range place) { kept_.push_back(place); }
   // The next batch no longer refers to it.
-  void drop(Range place) { dropped_.push_back(place); }
+  void drop(Range place) {
+    if (place.size() > 0) dropped_.push_back(place);
+  }
   RangeSet take_dropped();
   // What add() may use below end().
   [[nodiscard]] std::vector<Range> rooms() const;

@@ -37,3 +37,6 @@ plant_in_store(silent_loss "damage loses a session unnoticed" recovery.cpp "++re
 plant_in_store(slot_not_erased "dead data is not erased" store_shelves.cpp
   "space_.drop(shelves_->take_off(session))" "shelves_->take_off(session)")
 plant_in_store(revision_missed "dead data is not erased" store_shelves.cpp "shelves_->outdate(session)" "(void)0")
+plant_in_store(cut_not_erased "dead data is not erased" batch.cpp
+  "space_.drop({std::exchange(dead.begin, range_of(place).end), place.offset})" "dead.begin = range_of(place).end")
+plant_in_store(pieces_not_synced ${lost} log_writer.cpp "sync(kPiecesFile)" "")

@@ -35,7 +35,7 @@ class Simulation : public StoreTest, public testing::WithParamInterface<unsigned
     if (sessions.contains(id) && one_in(5)) return forget(id);
     SavedSession& session = change(id);
     ++session.version;
-    switch (below(8)) {
+    switch (below(9)) {
       case 0:
         return session.input.append(secret());
       case 1:
@@ -47,12 +47,23 @@ class Simulation : public StoreTest, public testing::WithParamInterface<unsigned
         session.extras_changed = true;
         return;
       case 4:
+        return change_the_ends(session);
+      case 5:
         return session.state.assign(secret());
       default:
         session.input.drop_before(session.input.end());
         session.output.drop_before(session.output.end());
         session.timer_ms = below(1000);
     }
+  }
+
+  void change_the_ends(SavedSession& session) {
+    std::string state(session.state.view());
+    if (state.size() < 100) return;
+    if (one_in(2)) state.replace(0, 20, secret().append(20, '.'), 0, 20);
+    if (one_in(2)) state.resize(state.size() - 20 - below(60));
+    if (one_in(2) && state.size() > 100) state[30 + below(state.size() - 60)] = '#';
+    session.state.assign(state);
   }
 
   // As when an acknowledgment shortens a list of sent messages.

@@ -41,6 +41,21 @@ TEST_F(Traffic, ALargeStateCostsOnlyWhatChangesOfIt) {
   EXPECT_LT(written_with(4096), small * 105 / 100);
 }
 
+TEST_F(Traffic, TheFirstChangeOfALargeStateLeavesTheRestWhereItIs) {
+  limits.log_erasure = limits.erase_delay = 1h;
+  open();
+  const std::string half(8000, '.');
+  change(1).state.assign(half + "1111" + half);
+  settle();
+  change(1).state.assign(half + "2222" + half);
+  settle();
+  store->commit(now, true);
+  finish();
+  EXPECT_EQ(file("pieces"), half + std::string(4, '\0') + half);
+  open();
+  EXPECT_EQ(sessions.at(1).state.view(), half + "2222" + half);
+}
+
 TEST_F(Traffic, InputThatLiesIdleIsNotWrittenAgain) {
   const std::uint64_t none = written_with(8);
   EXPECT_LT(written_with(8, 4'000'000), none * 105 / 100);
