@@ -14,6 +14,9 @@ from script_bed import (PYTHON, UPSTREAM, Gate, ScriptBed, accept_lines,  # noqa
                         listen_upstream, wait_acknowledged)
 from test_gateway import Switch  # noqa: E402
 
+sys.path.append(str(STEPS.parent / "server"))
+from terminals import MANY_IDLE, connect_all, exchange_all, wait_shelved  # noqa: E402
+
 RELEASE = BUILD / "release-0.6.0"
 OLD = RELEASE / "build"
 OLD_PYTHON = {"PYTHONPATH": str(RELEASE / "python"), "LD_LIBRARY_PATH": str(OLD / "lib")}
@@ -44,6 +47,30 @@ def test_steps_keep_their_sessions_rows_and_waiting_messages(rig, daemon, monkey
         bed.start()
         assert client.hear() == f"ok;{number}"
         assert (client.hear(), client.hear(), upstream.hear()) == (f"s{number}", "1", "x")
+    assert not any(rig.status()["resets"].values())
+
+
+def test_a_store_with_shelves_goes_back_only_after_an_orderly_stop(rig):
+    def start(build, **options):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("HOLDFAST_BUILD_DIR", str(build))
+            return rig.start_gateway(workers=1, **options)
+
+    rig.start_daemon()
+    gateway = start(OLD)
+    terminals = connect_all(rig, MANY_IDLE)
+    gateway.kill()
+    gateway = start(BUILD)
+    wait_shelved(rig, terminals[0])
+    gateway.kill()
+    refused = start(OLD, wait=False)
+    assert refused.wait(60) != 0 and "the store has format version 4" in refused.output()
+
+    gateway = start(BUILD)
+    exchange_all(terminals[::3])
+    assert gateway.terminate() == 0
+    start(OLD)
+    exchange_all(terminals)
     assert not any(rig.status()["resets"].values())
 
 

@@ -7,6 +7,8 @@ from harness import HOST, wait_until
 from harness.network import endpoint
 from harness.rig import program
 
+MANY_IDLE = 600  # Enough for a store to get shelves.
+
 
 def connect_all(rig, count, **options):
     """Terminals whose sessions the gateway has stored."""
@@ -20,6 +22,18 @@ def exchange_all(terminals, **shape):
         terminal.send(**shape)
     for terminal in terminals:
         terminal.receive_all()
+
+
+def wait_shelved(rig, busy):
+    """For a gateway with one worker. Its logs take turns only while some terminal is `busy`."""
+    store = rig.dir / "store/store-0"
+
+    def both_logs_name_shelves():
+        busy.exchange()
+        return all((store / f"log-{log}").read_bytes()[12:14] == b"\4\0" for log in (0, 1))
+
+    wait_until(both_logs_name_shelves, "shelves", timeout=120)
+    assert (store / "pieces").stat().st_size > 0
 
 
 def wait_acknowledged(terminal):
