@@ -100,6 +100,11 @@ bool LogWriter::poll() {
   return std::exchange(done_, false);
 }
 
+DiskWatch::Effort LogWriter::effort() {
+  const std::scoped_lock guard(mutex_);
+  return effort_;
+}
+
 void LogWriter::run() try {
   block_signals();
   const Lease::Presence presence(lease_);
@@ -124,9 +129,11 @@ void LogWriter::run() try {
     const std::uint64_t written = job ? size_of(*job) : 0;
     if (job) {
       if (std::exchange(is_half_made_, level != nullptr)) mark_whole(lease_);
+      const Clock::time_point began = Clock::now();
       write(*job);
       job.reset();
       lock.lock();
+      effort_ = {Clock::now() - began, written};
       done_ = true;
       lock.unlock();
       eventfd_write(event_, 1);

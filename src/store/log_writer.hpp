@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "holdfast/unique_fd.hpp"
+#include "store/disk_watch.hpp"
 #include "store/eraser.hpp"
 #include "store/lease.hpp"
 #include "store/pieces.hpp"
@@ -88,6 +89,8 @@ class LogWriter {
   void note_sync(const BatchHeader& header);
   // True once for each job, when it is durable. Throws what went wrong.
   bool poll();
+  // Of the last job that is done.
+  DiskWatch::Effort effort();
 
   // Both act also while a job waits for room, which they may bring.
   void discard(std::string file, std::uint64_t released);
@@ -135,6 +138,7 @@ class LogWriter {
   std::function<void()> level_;
   std::optional<BatchHeader> to_note_;
   std::vector<Discard> discards_;
+  DiskWatch::Effort effort_;
   bool done_ = false;
   bool stopping_ = false;
   std::promise<void> ending_;

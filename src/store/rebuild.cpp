@@ -77,7 +77,8 @@ class Builder {
     Piece piece{.part = section.tag - kInPiece, .place = load<Place>(reference)};
     std::string bytes;
     const PieceContext context{session_.id, piece.part, section.offset};
-    if (!read_piece(pieces_, piece.place, session_.image.key, context, cipher_, bytes)) return false;
+    if (!read_piece(pieces_, piece.place, session_.image.key, context, cipher_, bytes))
+      return false;
     piece.range = {section.offset, section.offset + bytes.size()};
     session_.image.pieces.push_back(piece);
     return put(piece.part, section.offset, bytes);
@@ -104,8 +105,8 @@ bool read_piece(const PieceSource& pieces, const Place& place, KeyId key,
   return key == kNoKey || cipher.decrypt(std::exchange(out, {}), bytes_of(context), out);
 }
 
-bool rebuild(SavedSession& session, std::span<const ParsedEntry> entries,
-             const PieceSource& pieces, Cipher& cipher) {
+bool rebuild(SavedSession& session, std::span<const ParsedEntry> entries, const PieceSource& pieces,
+             Cipher& cipher) {
   Builder builder(session, entries.back().entry, pieces, cipher);
   for (const ParsedEntry& entry : entries) {
     if (!builder.apply(entry)) return false;

@@ -22,7 +22,7 @@ bool read_piece(const PieceSource& pieces, const Place& place, KeyId key,
 
 // Fills a `session` that has only its id and origin from an image and the entries that follow it.
 // False if a piece is damaged, or they do not join up. REQUIRES: there is an entry.
-bool rebuild(SavedSession& session, std::span<const ParsedEntry> entries,
-             const PieceSource& pieces, Cipher& cipher);
+bool rebuild(SavedSession& session, std::span<const ParsedEntry> entries, const PieceSource& pieces,
+             Cipher& cipher);
 
 }  // namespace holdfast::store

@@ -135,7 +135,8 @@ class Replay {
     for (const auto& [id, shelf] : shelves_) {
       if (!shelf.doubted) read_shelf(id, shelf, pieces);
     }
-    if (std::ranges::none_of(shelves_, [](const auto& each) { return each.second.doubted; })) return;
+    if (std::ranges::none_of(shelves_, [](const auto& each) { return each.second.doubted; }))
+      return;
     // Another history may have put the same sessions on other shelves.
     for (const auto& each : std::span(result_.sessions).subspan(from_logs)) sessions_[each.id];
     for (const auto& [id, shelf] : shelves_) {
@@ -293,8 +294,7 @@ Recovered Recovery::finish(std::span<const FoundBatch> batches, const Evidence& 
   }
   if (!batches.empty()) {
     advance(batches);
-    conclude_replay(batches, torn, evidence.pieces, note, progress_->replay,
-                    progress_->result);
+    conclude_replay(batches, torn, evidence.pieces, note, progress_->replay, progress_->result);
     result = std::move(progress_->result);
   }
   if (torn) result.torn = {torn->header, torn->log, torn->offset};

@@ -273,6 +273,7 @@ bool Store::finish(std::vector<Durable>& durable) {
   if (job_->head.capacity() > kKeptBuffer) std::string().swap(job_->head);
   durable.swap(in_flight_);
   in_flight_.clear();
+  watch_disks();
   tend_proofreaders();
   tend_copies();
   return true;

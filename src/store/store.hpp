@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -128,7 +129,7 @@ class Store {
   [[nodiscard]] unsigned failures() const { return writer_.failures(); }
   // How often a failed copy has been made again, which may change births() and folders().
   [[nodiscard]] unsigned remakes() const { return writer_.remakes(); }
-  // Lines for the operator, about the copies that were repaired or have failed since the last call.
+  // Lines for the operator, about the copies that were repaired, have failed or are slow.
   std::vector<std::string> take_notices() { return writer_.take_notices(); }
   // As in Recovered, of the directory and the mirror. Zero for a copy that is not written.
   [[nodiscard]] std::array<std::uint64_t, 2> births() const { return writer_.births(); }
@@ -160,6 +161,7 @@ class Store {
   void wake(SavedSession& session);
   void start_job(Clock::time_point now);
   bool poll_job();
+  void watch_disks();
   void tend_copies();
   bool tend_proofreaders();
   std::size_t mark_damaged(std::vector<Place> places);
@@ -169,6 +171,7 @@ class Store {
 
   std::shared_ptr<WriteJob> job_ = std::make_shared<WriteJob>();
   MirroredWriter writer_;
+  std::map<const Side*, DiskWatch> disk_watches_;
   unsigned failures_ = 0;  // The writer's, when the last job ended.
   Limits limits_;
   BatchHeader header_;  // Of the latest batch.
@@ -201,8 +204,8 @@ class Store {
 
   Clock::time_point log_started_at_;
   std::array<std::vector<Stretch>, 2> written_;  // What each log holds that is not retired.
-  std::uint32_t checkpoints_ = 0;  // That this process has begun.
-  bool has_planned_shelves_ = false;  // For the current log.
+  std::uint32_t checkpoints_ = 0;                // That this process has begun.
+  bool has_planned_shelves_ = false;             // For the current log.
   std::size_t unsorted_ = 0;   // In `awake_`, those from this index on are to stay there.
   std::size_t unvisited_ = 0;  // And those from this one on have an image in the current log.
   std::uint64_t image_bytes_ = 0;

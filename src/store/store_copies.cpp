@@ -1,4 +1,4 @@
-// What a Store does about a copy that is damaged, has failed, or is being made again.
+// What a Store does about a copy that is slow or damaged, has failed, or is being made again.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,6 +12,14 @@ void Store::notice_failure() {
   // A busy store keeps writing its logs afresh. This has a quiet one do so, and find a lost disk.
   has_garbage_ |= tend_proofreaders() && header_.sequence > 0;
   tend_copies();
+}
+
+void Store::watch_disks() {
+  for (const Side* side : writer_.working()) {
+    if (const auto news = disk_watches_[side].note(side->writer->effort(), committed_at_)) {
+      writer_.add_notice(fmt::format("the disk of {} {}", side->path.string(), *news));
+    }
+  }
 }
 
 // True if one has begun a round.

@@ -165,7 +165,8 @@ class Simulation : public StoreTest, public testing::WithParamInterface<unsigned
     const std::size_t at = bytes.find_first_not_of('\0', below(bytes.size() + 1));
     if (at != std::string::npos && bytes.rfind(bytes_of(last), at) == std::string::npos) {
       bytes[at] ^= 1;
-      if (one_in(2)) std::fill_n(&bytes[at], std::min(kSector - at % kSector, bytes.size() - at), 0);
+      if (one_in(2))
+        std::fill_n(&bytes[at], std::min(kSector - at % kSector, bytes.size() - at), 0);
       set_file(copy / name, bytes);
     }
     reopen();

@@ -37,7 +37,8 @@ extern "C" ssize_t __wrap_pwritev(int fd, const iovec* parts, int count, off_t a
 }
 
 struct Opened {
-  Opened(const std::filesystem::path& path, const Keys& keys, Limits limits, Follower* follower = {})
+  Opened(const std::filesystem::path& path, const Keys& keys, Limits limits,
+         Follower* follower = {})
       : lease(Lease::try_acquire(path)),
         store(*lease, {[](auto&) { return Standing(); }, [](auto&) {}}, found, keys, limits,
               follower, path / "mirror") {
