@@ -1,5 +1,6 @@
 // Sessions that mostly rest, on a store that is killed, loses its power, is damaged, changes its
-// key and is stopped. A seed gives the events. Only the order of the copies' threads varies.
+// key and is stopped. A seed gives the events, but the ids that the store draws and the order of
+// its threads vary.
 #include <random>
 #include <set>
 
@@ -153,7 +154,17 @@ class Simulation : public StoreTest, public testing::WithParamInterface<unsigned
     seen_shelved += std::ranges::count_if(sessions, [](auto& each) { return each.second.shelf; });
   }
 
+  // Gives bytes by which its entry can be found.
+  std::string wake_one() {
+    const auto some = std::ranges::find_if(sessions, [](auto& each) { return each.second.shelf; });
+    const std::uint64_t version = (std::uint64_t{0xfeed} << 48) + ++secrets;
+    change(some != sessions.end() ? some->first : 1).version = version;
+    commit();
+    return std::string(bytes_of(version));
+  }
+
   void damage() {
+    const std::string aim = wake_one();
     for (int batch = 0; batch < 2; ++batch) commit();  // Only versions expose a lost end.
     const Contents whole = contents();
     const std::filesystem::path copy = mirror.empty() || one_in(2) ? path : mirror;
@@ -162,7 +173,9 @@ class Simulation : public StoreTest, public testing::WithParamInterface<unsigned
     close();
     follower.reset();
     std::string bytes = read_file(AT_FDCWD, copy / name);
-    const std::size_t at = bytes.find_first_not_of('\0', below(bytes.size() + 1));
+    const std::size_t at = bytes.find(aim) != std::string::npos && one_in(2)
+                               ? bytes.find(aim)
+                               : bytes.find_first_not_of('\0', below(bytes.size() + 1));
     if (at != std::string::npos && bytes.rfind(bytes_of(last), at) == std::string::npos) {
       bytes[at] ^= 1;
       if (one_in(2))
