@@ -16,18 +16,19 @@ def start_haproxy(rig, server, bind=""):
           mode tcp
           bind {FRONT}:{PORT} {bind}
           bind [fd42::1]:{PORT} {bind}
+          option log-health-checks
           unique-id-format %ci
           timeout connect 20s
           timeout client 1h
           timeout server 1h
           server one {HOST}:{PORT} {server}\n""")
-    rig.spawn("/usr/sbin/haproxy", "-db", "-f", config, namespace=rig.net.router)
+    haproxy = rig.spawn("/usr/sbin/haproxy", "-db", "-f", config, namespace=rig.net.router)
     wait_until(lambda: len(rig.net.router.run("ss", "-Hltn").splitlines()) == 2, "HAProxy")
+    return haproxy
 
 
 @pytest.mark.parametrize("server", [
-    "send-proxy", "send-proxy-v2", "send-proxy-v2 proxy-v2-options crc32c,unique-id",
-    "send-proxy-v2 check inter 50ms fall 100000"])
+    "send-proxy", "send-proxy-v2", "send-proxy-v2 proxy-v2-options crc32c,unique-id"])
 def test_terminals_keep_their_addresses_through_a_crash(rig, server):
     mirror = Mirror(rig, "steps", balancers=[BACK])
     start_haproxy(rig, server)
@@ -38,6 +39,15 @@ def test_terminals_keep_their_addresses_through_a_crash(rig, server):
     mirror.crash()
     for peer, name in names.items():
         assert ask(peer, "pay") == f"{name} pay"
+    assert "resetting" not in mirror.process.output()
+
+
+@pytest.mark.parametrize("version", ["send-proxy", "send-proxy-v2"])
+def test_a_health_check_passes_and_draws_no_complaint(rig, version):
+    mirror = Mirror(rig, "callbacks", balancers=[BACK])
+    start_haproxy(rig, f"{version} check inter 1h").wait_for("succeeded")
+    peer = rig.connect(FRONT)
+    assert hear(peer) == f"{own_address(peer)} hello"
     assert "resetting" not in mirror.process.output()
 
 

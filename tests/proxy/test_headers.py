@@ -91,7 +91,8 @@ def test_a_health_check_that_says_nothing_is_closed_in_order(rig, interface):
 
 def test_a_silent_balancer_is_reset_in_the_end_and_the_handler_never_hears_of_it(rig):
     mirror = Mirror(rig, "callbacks", "impatient")
-    assert expect_reset(mirror.connect()) == b""
+    with pytest.raises(ConnectionResetError):  # It may come before connect() has returned.
+        mirror.connect().recv(1)
     mirror.process.wait_for("a balancer must send a PROXY header, but it did not come")
 
 
