@@ -52,3 +52,4 @@ A terminal that dials again may get another balancer, so each survey covers all 
 ## Under load
 
 Sixty threads played a balancer for a gateway of three workers, with headers cut at random. Through 12 kills and then 12 takeovers by a standby, 18,299 connections had every reply right. After a final kill with a table loss, the filter named all 933 that were still open correctly.
+A second run kept enough sessions open to allow early replies. Its 20,656 connections and 5,157 names were all right too.
