@@ -148,3 +148,28 @@ With that change (e71fd1bd), three quiet runs at full size did not repeat the st
 - A standby has a high-water mark before it can begin a step, so the first standby with a back end exited as it took over.
 - A sign-on that timed out kept its link, like any request. Had the reply come late, later links would have lacked that sign-on.
 - A kill of half the servers seemed to stall terminals for a second. That was the next fault, which began inside the first one's five seconds.
+
+## Fewer wakings
+
+A thread used to wait in `next()` for the back end's loop, and ring it. Steps now have a descriptor, and a turn takes its steps in one call and commits its replies in another. These are µs for a payment over TCP,
+from `cpu.py` at 5,000 a second on a machine with a load of about 50, two runs each in turn. They were taken before [requests waited for their sync](bugs/TA8-request-leaves-before-it-is-stored.md).
+
+| | All | The back end's threads | The library's loop | The threads that sync |
+|---|---|---|---|---|
+| HAProxy | 50, 50 | | | |
+| Before | 228, 173 | 61, 49 | 108, 88 | 59, 36 |
+| With the descriptor and batches | 197, 194 | 53, 46 | 101, 94 | 43, 54 |
+| The same with a volatile store | 172, 161 | 52, 48 | 107, 97 | 13, 16 |
+
+The thread that is gone had cost 5 to 9 µs, and the rest is within the noise. **So the targets of 2 and 1.3 times HAProxy are missed, at 3.9 and 3.3.** A profile says what stands in the way.
+
+| Part of the library's loop | µs, of 94 |
+|---|---|
+| Calls to the filter, with the bare ACK that a request's commit sends | 26 |
+| Sending the reply, with the terminal's side of the veth pair | 23 |
+| Building batches | 14 |
+| Sleeping and waking | 10 |
+| Reading and framing | 8 |
+
+The back end's own thread costs as much as all of HAProxy, although it does only the server's half. With the terminal's read and write that is 1.6 times, before any store. So 1.3 needs the links on the library's own loop,
+and 2 needs that and no bare ACK. Holding a request's ACK for its reply, as a delayed ACK would, was not built: the request must be durable before it is sent, and the wire commits all that a batch has.

@@ -16,6 +16,7 @@ Status: partly fixed
 |---|---|
 | A second watermark, which each worker raises once it has all the others' first | Every time-out of every program would wait one more hop, and a third move would escape it. |
 | The link's worker holds its watermark until each answer's step is done | It needs a stored note and a receipt for each answer. |
-| Refuse the second key | A rare overtaking would become a link that stands still. |
+| Refuse the second key | A rare overtaking would become a link that stands still. A program that declares its key, by `route()` or the front's `key`, now chooses that. |
+| Each worker says since when it has had no older input, and a time-out waits until those times overlap | It is a consistent cut, and covers any number of moves. But a word could then be taken back, and each time-out under load would wait for receipts. |
 
 **Test.** In `gateway-simulation`, some answers first go to a third store. `engine.catches_GW5` leaves their mark out.

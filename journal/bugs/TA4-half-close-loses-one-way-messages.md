@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** If a message with no reply was the last on a link, that gets a FIN and is read to its end, for at most `timeout_ms`.
 
-**Test.** `test_a_push_does_not_cut_off_the_last_messages_of_a_terminal_that_has_gone`, and `tests/finds/front/half_close_loses_one_way_messages.py`.
+**Test.** `test_a_push_does_not_cut_off_the_last_messages_on_a_link`, and `tests/finds/front/half_close_loses_one_way_messages.py`.

@@ -29,7 +29,7 @@ Both were mended in e16218a0. The three tests then passed against the real 0.5.0
 |---|---|
 | The answer was given up, and the time-out is marked. | Sound. That answer is never handled, and the manual promises the mark. |
 | The answer moved twice, with or without a mark on the time-out. | It excuses a wrong order that is a known bug, [GW5](../bugs/GW5-second-move-escapes-the-watermarks.md). The answer's own mark is required. The excuse should go with that bug. |
-| A terminal relayed the answer, and the time-out is marked. | **Too wide.** That variant, `--senders`, marks everything for 30 s after each fault, so it checks no order for those answers then. The manual says that a row waits up to 5 s for a terminal's buffer. The excuse should require that wait, as the one for an issuer without a sign-on does. |
+| A terminal relayed the answer, and the time-out is marked. | **Too wide.** That variant, `--senders`, marks everything for 30 s after each fault, so it checks no order for those answers then. The manual says that a row waits up to 5 s for a terminal's buffer. The excuse should require that wait, as the one for an issuer without a sign-on does. It now does: that row, or an earlier one that met the same backlog, must have waited 5 s. Requiring it of each row failed 1 of 200 schedules, at 4.7 s, which the manual allows. |
 
 ## Crashes
 

@@ -1,4 +1,5 @@
 """The front in front of a TCP server. tcp_simulation.cpp has the rules for doubt and links."""
+import re
 import resource
 import signal
 import socket
@@ -164,15 +165,25 @@ def test_a_server_may_ask_the_terminal_before_it_replies(rig):
     assert bed.kept(1) == [("doubtful", b"pay 2\n")]
 
 
-def test_a_push_does_not_cut_off_the_last_messages_of_a_terminal_that_has_gone(rig):
-    bed = BackendBed(rig, ASKS)
+@pytest.mark.parametrize("leaves", ["terminal", "front"])
+def test_a_push_does_not_cut_off_the_last_messages_on_a_link(rig, leaves):
+    def bytes_on_the_link():
+        """Its Send-Q, and what was acknowledged after the SYN."""
+        state = rig.net.host.run("ss", "-Htni", "state", "established", "dport = 8000")
+        return int(state.split()[1]) + int(re.search(r"bytes_acked:(\d+)", state)[1]) - 1
+
+    bed = BackendBed(rig, ASKS + "stop_wait_ms = 60_000")
     bed.listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
     terminal = bed.connect()
     link = Lines(bed.accept())
     lines = [f"tell {number:0100}" for number in range(50)]
     terminal.say(*lines)
-    terminal.socket.shutdown(socket.SHUT_WR)
-    assert terminal.hear() is None
+    if leaves == "terminal":
+        terminal.socket.shutdown(socket.SHUT_WR)
+        assert terminal.hear() is None
+    else:
+        wait_until(lambda: bytes_on_the_link() == sum(len(line) + 1 for line in lines), "them all")
+        bed.front.signal_group(signal.SIGTERM)
     wait_until(lambda: rig.net.host.run("ss", "-Htn", "state", "fin-wait-1", "dport = 8000"))
     link.say("ask anything")
     assert list(iter(link.hear, None)) == lines

@@ -61,10 +61,10 @@ class Wishes {
 
 class Loop {
  public:
-  Loop(Steps& steps, const Config& config)
+  Loop(Steps& steps, Links& links, const Config& config)
       : steps_(steps),
         settings_(config.backend.value()),
-        links_(settings_.server, config.steps.gateway.value()),
+        links_(links),
         backend_((settings_.http ? make_http_backend : make_tcp_backend)(steps, links_, config)),
         predecessor_(config.lock_file) {
     links_.wake_on(steps.descriptor());
@@ -99,6 +99,7 @@ class Loop {
       const bool goes_on = has_more && backend_->room() > 0;
       links_.wait(goes_on ? now : std::min({backend_->due(), look_at, stop_by_}));
     }
+    backend_->leave();
   }
 
  private:
@@ -144,7 +145,7 @@ class Loop {
   Steps& steps_;
   const BackendSettings& settings_;
   Wishes wishes_;
-  Links links_;
+  Links& links_;
   std::unique_ptr<Backend> backend_;
   Predecessor predecessor_;  // It goes first, or a successor might kill us while the links close.
   std::array<Step, kStepsInATurn> taken_;
@@ -162,7 +163,10 @@ std::size_t descriptors_for(const BackendSettings& settings, std::size_t limit) 
 }
 
 void serve_backend(Steps& steps, const Config& config) try {
-  Loop(steps, config).run();
+  const BackendSettings& settings = config.backend.value();
+  Links links(settings.server, config.steps.gateway.value());
+  Loop(steps, links, config).run();
+  links.see_off(Clock::now() + settings.stop_wait);  // The successor serves meanwhile.
 } catch (const std::system_error& error) {
   // Steps::next() has the reason why they have stopped.
   if (error.code() != std::error_code(ESHUTDOWN, std::generic_category())) throw;

@@ -25,6 +25,8 @@ class Backend {
   virtual void take(Step step, Time now) = 0;
   // While it is held, it sends no request.
   virtual void advance(Time now, bool is_held) = 0;
+  // The last call, at a stop.
+  virtual void leave() {}
 
   // The library is then woken once for all the replies of a turn, and syncs them together.
   void commit_finished() {

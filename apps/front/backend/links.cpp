@@ -109,6 +109,12 @@ void Links::finish(Link link, Time by) {
   finishing_.emplace_back(by, link);
 }
 
+void Links::see_off(Time by) {
+  listener_.reset();
+  std::erase_if(sockets_, [](const auto& each) { return each.second.owner != nullptr; });
+  while (!sockets_.empty() && Clock::now() < by) wait(by);
+}
+
 void Links::set_reading(Link link, bool reads) {
   const auto found = sockets_.find(link);
   if (found == sockets_.end() || std::exchange(found->second.reads, reads) == reads) return;

@@ -48,6 +48,9 @@ class Links {
   // While it is not read, the peer's window closes.
   void set_reading(Link link, bool reads);
 
+  // For when the owners have gone. Closes their links, and waits for those that are finishing.
+  void see_off(Time by);
+
   void flush();
   // Reports what happens, and returns as soon as something has.
   void wait(Time until);

@@ -81,6 +81,12 @@ void Relay::leave(Id id) {
   terminals_.erase(id);
 }
 
+void Relay::let_go_of_unconfirmed() {
+  for (const auto& [id, terminal] : terminals_) {
+    if (terminal.link != 0 && terminal.is_unconfirmed) world_.let_go(terminal.link);
+  }
+}
+
 void Relay::finish(Terminal& terminal, Outcome outcome) {
   if (terminal.request->is_sent) {
     --in_flight_;

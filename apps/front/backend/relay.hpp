@@ -78,6 +78,8 @@ class Relay {
   // may answer a push, and the server may be waiting for that before it replies.
   bool pass_answer(Id id, const Frame& message);
   void leave(Id id);
+  // The last call, at a stop. It lets go of each link whose last message has no reply.
+  void let_go_of_unconfirmed();
   // While it is held, no request is sent.
   void hold(bool held) { is_held_ = held; }
   void heard(Link link, std::span<const Frame> messages, Time now);

@@ -85,6 +85,8 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     if (now >= roll_call_at_) call_roll(now);
   }
 
+  void leave() override { relay_.let_go_of_unconfirmed(); }
+
  private:
   struct Message {
     Step step;
