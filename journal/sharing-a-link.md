@@ -85,6 +85,12 @@ The next are single runs on four cores of a machine at a load of 35 to 55, so on
 
 On the short queue, the times of over 3 s are those of split requests, and the other classes took 0.94 and 1.58 s, against 1.40 and 2.01 s before.
 
+Six more outages of 4 s for each pacer, on that queue and at a load of 94 to 112, lost no session and did not settle whether it is worse. The worst class took 1.6 to 16.2 s, against 1.9 to 13.9 s before.
+Card terminals took 0.9 to 3.9 s, against 1.3 to 4.1 s. Split requests took 1.1 to 4.2 s, against 1.1 to 3.1 s, so they may well have lost there. They now get their turns just ahead of the reopenings, whose backlogs overflow a short queue.
+
+On the main job at a tenth of its size, one run after 20 s gave the slowest class its first reply in 0.8 s and its second 1.2 s later, while the backlog's p99 was 3.9 s. So the pacer held the light sessions' windows shut for
+half of that time at most, on cores that were all busy. Whether the backlog would end sooner without it was not measured at full size.
+
 ## What lost
 
 | Idea | Result |
