@@ -15,7 +15,7 @@ A mistyped path has no such list, and is still refused.
 
 A fifth mark for each store would have survived the loss of the gateway's directory. But a service has 248 places for marks, so it would have lowered the number of stores that keep theirs from 62 to 49.
 
-**What is left.** Two processes that share a port and are no gateway still cannot both have `stand_by` at their first start (US6).
+**What is left.** Two processes that share a port and are no gateway still cannot both have `stand_by` at their first start (US6). A front's parts are a gateway, and [one command](../one-command.md) starts them.
 Nothing tells the second from a standby with a mistyped directory, which would report that it is ready and then lose every session when the first is stopped.
 
 **Test.** `test_an_acceptance_for_one_worker_spares_the_others_that_are_down` and `test_a_new_worker_starts_whether_the_others_serve_or_are_down` in `tests/steps/test_gateway.py`.
