@@ -262,6 +262,7 @@ void Turnstile::advance(Host& host, const Source& source, Queue& queue, Time now
     for (const std::uint64_t id : ids) names.push_back(queue.earlier.at(id).name);
     const auto answers = host.look_at_all(names);
     std::vector<Standing> standings;
+    standings.reserve(ids.size());
     for (std::size_t i = 0; i < ids.size(); ++i) {
       standings.push_back(standing_from(ids[i], answers[i]));
     }
