@@ -49,6 +49,20 @@ So a terminal that speaks every half minute gains nothing, and none loses more t
 My first version cost 377 in the column of 30 s, a third more than with no shelves. Joining two thin shelves erases many short ranges, and the eraser sent each to the disk by itself, so a block was written several times.
 It now starts the writing of `pieces` once for each pass.
 
+## At full size
+
+One run of each on a quiet 32-core virtual machine, with the drill's scenarios in `bench/scenarios`. The figures of 0.6.0 are from an earlier day, and other changes lie between. No session was lost.
+
+| | 0.6.0 | Now | Target |
+|---|---|---|---|
+| `idle-writes`: bytes a second for each of 240,000 sessions | 245 to 295 | **2.4** | Under 5 |
+| [`state-16k`](#a-large-state): p99 of all classes, in ms | 877 | **39.9**, and 13.1 for `card` | 30, **missed** |
+| Its MB/s to disk | 927 | 540 | |
+| Its resume p99.9, in s | 0.77 | 0.90 | |
+
+The main job's five kills resumed in 250 to 320 ms, on a host that was somewhat noisy, against 237 to 277 shortly before shelves. From a worker's start until its store was rewritten took a median of 30 ms, against 24 on a quiet host.
+Those runs cannot tell noise from a slower start, so they should be repeated in turn.
+
 ## A start
 
 The CPU time of opening a store of 25,000 idle sessions with a mirror, in ms. Each is the median of nine, from `run WORK starts` on a crowded machine, and there were two such runs.
@@ -80,7 +94,7 @@ A store with fewer than 512 idle sessions gets no shelves. It spends at most 130
 
 `tests/store/simulation.cpp` runs the real store on files, with and without a mirror, a key and a standby. It kills it at any system call or in the middle of a write, and in a power failure gives each unsynced sector
 its old or its new bytes. It also damages a file, changes the key and stops in order. Every commit must come back, no damaged store may give a wrong session, and no dead secret may stay.
-It found no bug in the design. It catches the eleven bugs of `planted_bugs.cmake`.
+It found no bug in the design, in 334 seeds of the final code. It catches the eleven bugs of `planted_bugs.cmake`.
 
 One of those, which ignores a damaged change of a shelved session, took up to 130 s to catch, since random damage seldom hits that entry. Half of the damage now aims at it.
 
@@ -91,6 +105,8 @@ wrote the other 16 KB again, and zeroed the old ones. That is 64 KB for each ses
 
 [The first design](store-erasure.md#two-designs) held that zeroing 8 bytes in place would break the piece's checksum. But the checksum is in the image, and the bytes are in memory. So the next image now names the live stretches of a clear piece where they lie,
 with new checksums, and only the dead bytes are erased. The format is the same. An encrypted piece has one tag, and is still written again, once. Pieces of 4 KiB would cut that to a third, but cost a start four reads for one.
+
+I have not measured what keeps the p99 above 30 ms. The first states are still 2 GB for both copies, written as the sessions open, and the first erasure in each is still a block.
 
 ## What the main job writes
 
