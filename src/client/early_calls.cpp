@@ -70,7 +70,8 @@ void EarlyCalls::send(Op op, Handler handle) {
     core.record().keep_seq_bands(entries_[i].errand.seq_bands);
     handle(core, entries_[i]);
   }
-  explicit_bzero(entries_.data(), std::span(entries_).size_bytes());  // Card data.
+  // They hold card data.
+  if (!entries_.empty()) explicit_bzero(entries_.data(), std::span(entries_).size_bytes());
   entries_.clear();
   cores_.clear();
 }
