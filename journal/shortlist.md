@@ -63,13 +63,33 @@ My wrong guess was that the steady 1.8 s was a chain of syncs across workers. Ru
 
 Two ideas had failed with the board. Always dealing in runs piled a NAT's sessions on a few workers, and their resume took 9.8 s. Ignoring input under 50 ms old weakens the rule, and did not cure the surveys.
 
+## At full size
+These are the scenarios of `bench/scenarios` on the quiet machine, with 16 cores for the gateway. No session was lost. The shortlist's figures are of one run each, and two for the first row. The other columns come from earlier series.
+
+| Case | 0.6.0 | The board | The shortlist | Target |
+|---|---|---|---|---|
+| 5,000 dials a second at one address: p50, p99 | | | 4 ms, 16 and 17 ms | 25 ms |
+| The same at four addresses | 1.9 to 2.7 s, 7.8 to 8.8 s | 5 ms, 19 ms | 4 ms, 13 ms | 25 ms |
+| 60,000 connections at once | 8.4 to 9.6 s, 10.4 to 12.5 s | 1.1 s, 1.6 to 1.8 s | 1.4 s, **2.0 s** | 1.5 s |
+| One address: resume p99.9 | 3.3 s | 0.52 and 0.96 s | **1.96 s**, and 0.78 s without the new connections | 0.59 s, which is 1.5 times that of many addresses |
+
+The drill's dialling terminals connect again as soon as they have their reply, and send when their next request is due. So unless they are behind, few of them form a chain. Terminals that send as they connect were not timed apart from the storm.
+
 ## What stands in the way
 **After an outage, a new connection waits for its address's slowest backlog.** TCP cannot show which of a peer's queued bytes were written before the connection opened. At 0.4 of the main job behind one address, on a crowded machine, every class of
 standing sessions resumed within 0.51 s. The connections from the outage took 3.4 s, and the uploads' and concentrators' backlogs took 3.2 s to drain. The board's 0.5 to 1 s came from not waiting for those.
 [Rules that do not wait](marks-from-history.md) let reversals pass payments that are in order today, so that wait stays. The same holds after any stall of 0.2 s. `order_limit` bounds it, with marks.
+
+**The standing sessions of one address resume in twice the time of many.** The likely cause is that each worker surveys some 30,000 waiting sessions while it splices, at 2 to 4 µs each. That was not profiled. Putting a large survey off until the first replies have left should cure it.
+
+**The storm takes 0.7 s more than with no order.** That was not traced. Connections that come before a survey has seen a crowd are dealt out at random, and each of those waits for a turn of another worker.
 
 A Stream program still serves one connection of a queue in each transaction ([CL10](bugs/CL10-streams-behind-one-address-fall-behind.md)), and steps one in each step. The rule itself needs that.
 
 ## How it is tested
 The protocol's simulation requires, after every event, that a quiet entry shows no input then or later, and finds two planted bugs. `quiet_test.cpp` requires the same of every combination of 15 facts, debts among them.
 `engine-simulation --senders` runs the new queue, and finds three planted bugs in it. `tests/order/test_shortlist.py` has the list on the real kernel, and `tests/budgets` requires that 4,200 idle sessions add no call to a new connection.
+
+`tests/finds/ledger/load.py terminals=900 seconds=20 longest=6 nat=30 drain=20` ran on ten fresh seeds, on four crowded cores and with no time of doubt: 321763, 479735, 566099, 657582, 697730, 735621, 740222, 837006, 838249, 921349.
+In 1,690 cases a redial met waiting input, and none overtook it without a mark. Nine seeds had no breach. Seed 735621, with a round trip of 80 ms, had seven rows 6 s late after a lost copy of the store, five ages too low during a resize, and three waits of over 3 s.
+Those were not traced, and the seed was not run on an older build.
