@@ -91,5 +91,5 @@ The protocol's simulation requires, after every event, that a quiet entry shows 
 `engine-simulation --senders` runs the new queue, and finds three planted bugs in it. `tests/order/test_shortlist.py` has the list on the real kernel, and `tests/budgets` requires that 4,200 idle sessions add no call to a new connection.
 
 `tests/finds/ledger/load.py terminals=900 seconds=20 longest=6 nat=30 drain=20` ran on ten fresh seeds, on four crowded cores and with no time of doubt: 321763, 479735, 566099, 657582, 697730, 735621, 740222, 837006, 838249, 921349.
-In 1,690 cases a redial met waiting input, and none overtook it without a mark. Nine seeds had no breach. Seed 735621, with a round trip of 80 ms, had seven rows 6 s late after a lost copy of the store, five ages too low during a resize, and three waits of over 3 s.
+In 1,690 cases a redial met waiting input, and none overtook it. Nine seeds had no breach. Seed 735621, with a round trip of 80 ms, had seven rows 6 s late after a lost copy of the store, five ages too low during a resize, and three waits of over 3 s.
 Those were not traced, and the seed was not run on an older build.

@@ -15,3 +15,6 @@ So that data was live, and nothing that should have been erased was left. The ch
 ## 721469 and 858809
 Both showed their late events again, and neither has been traced. In 721469, 290 deadlines were over 6 s late. The worst were due just before a kill, met a slow disk and a second restart, and ran after 21.6 s. That resembles [CF1](bugs/CF1-rows-stop-after-a-table-loss-and-a-crash.md).
 In 858809, 15 replies waited over 3 s with no fault on, and the worst were at a shared address, as in [CF3](bugs/CF3-first-requests-wait-at-a-shared-address.md). Neither run lost anything or gave a wrong answer.
+
+Both ran once more with [the shortlist](shortlist.md), together, on four cores that busy loops shared. In 721469, 207 deadlines were over 6 s late, and 385 replies or closes waited over 3 s. In 858809 there were 38 and 51, and one age was too high.
+So much load says little about those times, and both stay untraced. Of 39,184 redials that met waiting input, three overtook it, all marked.
