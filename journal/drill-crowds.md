@@ -61,3 +61,4 @@ These are at full size, on 32 cores whose host stole some of their time, at bdb8
 | `dials-in-a-hand-over.toml` | New connections' p99 was 0.09 s, in the upgrade and in the kill. | 0.2 s and two round trips |
 
 An earlier trial had seen new connections wait 1.1 to 4.3 s in a hand-over. The last scenario does not show that, nor does it behind four addresses (0.14 s, at a scale of 0.3), so it is no proof of a cure.
+It has since been given 50,000 idle terminals and four addresses, which [the cause](bugs/DR3-new-connections-wait-for-idle-splices.md) needs.

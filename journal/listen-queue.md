@@ -35,6 +35,29 @@ With seven eighths of the table's room used, every SYN is kept, since the handsh
 **The daemon delivers the kept SYNs once the workers [are all back](bugs/GR10-one-worker-takes-an-outage.md).** Each comes in on its interface again, and meets the filter and the host's rules like the original.
 The latest go first. One whose repeat is overdue has probably been given up, and only the latest 1,024 of those are delivered. That guess decides nothing but a wait, since a repeat is answered when it comes.
 
+## Results
+
+Each is one run on four cores of a crowded machine, with an outage of 18 s and a patience of 2 s unless it says otherwise. Only the large differences mean anything.
+
+| Case | Result |
+|---|---|
+| 3,000 terminals with their own addresses, and four workers | The last failure came 1.0 s after the return. Before, none was answered in 30 s. |
+| `redial.toml` at a scale of 0.1, before | All 3,000 busy terminals were lost. |
+| The same with a queue of 8,192, and the old surveys | None was lost, and the resume p99.9 was 20.8 s. |
+| The same with a queue of 4,096, and the shortlist | None was lost, and the resume p99.9 was 6.9 s. Its two workers each have eight times the queue that they would at full size. |
+| An outage of 6 s on 50 addresses, with a queue of 400 | 4.1 s, and 15.8 s with 256 accepts a turn in place of 32 |
+| The same with a queue of 100, and 256 accepts | 5.4 s |
+| The same with a queue of 4,096 and early replies, on a machine that was twice as crowded | 8.4 s |
+| 4,000 terminals dial in an outage | The four workers ended with 1,037 to 1,052 descriptors each. |
+
+**The target of 1.09 s is not met where terminals share addresses.** A log of one address's connections showed why. A connection from the outage, and any that waits 0.2 s for its turn, has been told a zero window.
+Its peer may then be keeping input back, so [the rule of order](order-of-connections.md) has the next connection wait for that peer's answer. Each link of the chain took a round trip and a sync, about 100 ms there, and terminals that gave up meanwhile added links.
+The rule leaves the round trips out only beyond 32 unread connections. A shorter queue did not help, since the live connections form such a chain too.
+
+The same log showed the filter accepting again as soon as the left sessions of the store had ended, because that lowered its count. A full queue now stays full until the daemon's next sweep.
+
+**Accepting is not what limits a storm.** With 6,000 connections at once on two workers, the p99 was 2.1 and 1.2 s with 32 accepts a turn, and 3.2 and 1.3 s with 256, which also delayed the other sessions more. `accept4` had 0.5% of a profile's samples, and the cores were idle for 40%.
+
 ## The cost
 
 - Beyond the queue, a terminal whose `connect()` has a short time-out sees it fail. It would with a plain server too.

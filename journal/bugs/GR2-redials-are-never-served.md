@@ -1,6 +1,6 @@
 # GR2. Terminals that dialled again were not served after an outage
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a trial of public reports of faults in the field, by a model that had not written the code.
 
@@ -12,6 +12,8 @@ A limit on the order's waits, `abandoned = "drop"` and a single worker did not c
 So turns grew until terminals dialled faster than their queues moved.
 
 **Fix.** An outage now leaves at most 4,096 connections, besides one for each address: see [the listen queue](../listen-queue.md), which also has the figures.
+
+**What is left.** Terminals with their own addresses are back within a second. Those that share one can still take several, since each waiting connection costs the next a round trip.
 
 **Test.** `tests/daemon/test_listen_queue.py` has the limit, and `bench/scenarios/redial.toml` the time.
 
