@@ -50,6 +50,10 @@ Each is one run on four cores of a crowded machine, with an outage of 18 s and a
 | The same with a queue of 4,096 and early replies, on a machine that was twice as crowded | 8.4 s |
 | 4,000 terminals dial in an outage | The four workers ended with 1,037 to 1,052 descriptors each. |
 
+**At full size the overload did not clear** in the only run so far, at 7dea5002, on 32 cores that waited 110 to 390 s for their host in each run. The queue held in the outage, and 59,500 terminals were connected 2 s after the return.
+But the 30,000 busy ones then got only 100 to 1,000 replies a second, and all were counted as lost. We did not see whether they were reset or only unfinished. At 15,000 dials a second the table would fill within 20 s.
+In the same series new connections took 2.8 and 2.6 s in `dials-in-a-hand-over.toml`, with the other terminals at 1.3 s, and `storm.toml` took five times as long as on a quiet host. So all three need another run.
+
 **The target of 1.09 s is not met where terminals share addresses.** A log of one address's connections showed why. A connection from the outage, and any that waits 0.2 s for its turn, has been told a zero window.
 Its peer may then be keeping input back, so [the rule of order](order-of-connections.md) has the next connection wait for that peer's answer. Each link of the chain took a round trip and a sync, about 100 ms there, and terminals that gave up meanwhile added links.
 The rule leaves the round trips out only beyond 32 unread connections. A shorter queue did not help, since the live connections form such a chain too.

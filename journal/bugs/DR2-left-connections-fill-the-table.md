@@ -1,6 +1,6 @@
 # DR2. Terminals that dialled again filled the table in an outage, and were then reset
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the first full-size run of `bench/scenarios/redial.toml`, at bdb8c84c.
 
@@ -11,6 +11,8 @@ A connection that its terminal has left keeps its entry until a gateway has deal
 At a scale of 0.01, a table of 2,600 had all 300 busy terminals reset during the outage. With the default table, that scale lost none.
 
 **Fix.** The filter has [a listen queue](../listen-queue.md) of limited length, and leaves later SYNs unanswered until the listeners are back. It also answers no SYN in an outage once the table is nearly full.
+
+**What is left.** The outage no longer fills the table. But if [the overload after it](GR2-redials-are-never-served.md) lasts, the terminals' further dials can. A full-size run on a starved host again counted 30,000 sessions as lost.
 
 **Test.** `tests/daemon/test_listen_queue.py`. Before the fix, 20 dials at a table of 16 were all answered, and so were 8,192 dials of one terminal.
 
