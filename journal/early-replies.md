@@ -1,0 +1,75 @@
+# Early replies
+
+After a long outage a waiting session cost its worker 120 µs, where the kernel needs 37 for a splice and an exchange. [The small cures](a-waiting-session.md) had left that cost spread thinly, and half of it was the socket.
+So while the splice came before the reply, 2,200 waiting sessions on a core could not be answered in less than about 0.4 s. The filter already has the request in its copy, and can make segments. It now sends the reply too, and
+the socket follows. [The architecture](../docs/architecture.md#early-replies) describes the result.
+
+## The prototype
+
+A model that had not written the product built a prototype on 0.6.0, and called an early reply a *relay*. With the real filter and no store, on 8 workers and 30,000 sessions, it measured these µs of CPU:
+
+| For one session | Getting it | Reading, committing and sending | Total |
+|---|---|---|---|
+| A first reply by a splice | 46.9 | 44.7 | 91.6 |
+| An early reply | 2.5 | 17.5 | 20.0 |
+| An early reply, and the splice afterwards | 45.4 | 17.5 | 62.9 |
+| A later reply by a live socket | | 23.2 | 23.2 |
+
+Its drills had the same size, beside a busy machine. The figures are medians in seconds, of 1 to 7 kills.
+
+| Link and outage | Form | First reply p99.9 | Second reply p99 | Backlog p99 | All spliced |
+|---|---|---|---|---|---|
+| Wide, 20 s | Splice first | 0.63 | 0.90 | 4.10 | 1.42 |
+| | ACK, window and reply in one segment, under the meter | 0.64 | 0.62 | 3.18 | 2.92 |
+| | The old ACK and a zero window, reopened after all first replies | 0.33 | 0.44 | 2.51 | 2.47 |
+| Wide, none | Splice first | 0.30 | 0.27 | 0.52 | 0.74 |
+| | Early | 0.19 | 0.06 | 0.20 | 1.12 |
+| Shared, 8 s | Splice first | 1.13 | 2.15 | 5.08 | 0.81 |
+| | One segment | 4.62 | 4.15 | 7.93 | 3.33 |
+| | A zero window, spliced at once | 2.31 | 2.65 | 5.96 | 2.42 |
+| | Early, until it finds the link narrow | 1.78 | 2.20 | 5.24 | 1.01 |
+
+Every form lost on the shared link, and finding that out during the recovery cost 0.6 s. So the product replies early in a paced recovery only if the daemon already knows that the link is wide. Splicing straight after a reply
+sent it twice, and a fixed time-out of 250 ms made 7,600 to 15,000 needless splices on 4 cores.
+
+## The host's input rules
+
+The copy is made below the firewall. A splice's SYN has to pass the rules, so until now a terminal that was blocked in an outage was not served. An early reply needs evidence of the same.
+
+| Evidence | Verdict |
+|---|---|
+| The rules are unchanged since the session was live | Not built. Only nftables has a generation number. It misses ipsets, iptables-legacy, sets that the rules fill, routes and control groups, and a block from just before the crash. |
+| The peer's own segment has passed them | Not built. The operator may block the terminal after its request has come. |
+| A made SYN that the daemon's last input chain hands back with `dup` | Not built. It takes a second trip through the stack, and misses what TCP checks after netfilter, such as IPsec policies and systemd's `IPAddressDeny`. |
+| **A made SYN that reaches the socket filter of one of Holdfast's sockets** | Chosen. That filter is the last gate before TCP, and the splice's SYN meets the same ones. It costs one more entry in a call and one local packet, and the listener has to open before the first reply. |
+
+The witness has the SEQ that the splice's SYN will have, or a lower one, so conntrack takes that SYN for a repeat or a new start. Its number travels in the ACK field, which a SYN does not use. It has the priority of an unknown
+segment, since the socket filters of earlier releases drop those without counting a bypass.
+
+One witness covers the whole phase, so a block that begins during the phase takes effect at the splice, within 5 s. A witness for each request would be exact, but a rule that bans a peer for repeated SYNs would then stop its splice.
+
+The first test of a block failed, and the product was right. Its rule came after `ct state established accept`. Conntrack keeps a reset connection for 10 s and takes a SYN for part of it, so that host also lets the splice through.
+
+## Who has spoken
+
+The prototype took every idle session too, and gave each a byte in the owner's shared page. That costs every stored session a call, the page is entered only after an RCU grace period, and its size could not change across an upgrade.
+The product's filter writes a held or early session's id into a ring for its store when the peer first has something waiting, and the owner polls that ring once in each turn. An idle session costs nothing until its splice. One that
+speaks meanwhile gets a zero window first, as in the outage. A lost entry only makes the session wait for its splice.
+
+## The phase
+
+- The filter commits, wakes the peer and writes each ACK with the code that it uses for a socket. The owner's peeks stand in for the socket's RCV.NXT.
+- The bound counts from the first owner that took the session. Leaving the phase starts a new hold, and otherwise a crash loop could prolong a hold for ever with no socket.
+- The phase's value has the low byte of `held`, and the table's label shows older daemons only that byte. A rollback to 0.6.0 would otherwise have taken the session for a refilled one.
+- Entries have a fixed size, so the call socket's splitting for small MTUs still works. Each segment costs a copy of its datagram, so a datagram has eight replies.
+- A store of up to 256 sessions is spliced in one step, as before.
+
+## The simulation
+
+Half of the drawn scenarios now reply early, with every fault. The new checks are the peer's MSS and window and a first flight, the bound, the witness, a full hold for a second outage, and the usual pace although early segments are lost.
+Ten bugs are planted. Drawn schedules missed four of them in 100,000 seeds, so those have scenarios of their own.
+
+The first 2 million schedules found one real bug, 13 times. The window's right edge was raised when the session was taken and not at each commit, so a peer stalled after 29 KB. That bug had also been what made one planted bug
+look caught, which showed when it was fixed.
+
+The filter loaded here on Linux 7.3, but not on 6.1 or 6.18, which allow eight frames on the stack. One function is now inlined.
