@@ -73,3 +73,35 @@ The first 2 million schedules found one real bug, 13 times. The window's right e
 look caught, which showed when it was fixed.
 
 The filter loaded here on Linux 7.3, but not on 6.1 or 6.18, which allow eight frames on the stack. One function is now inlined.
+
+Two of 600,000 later schedules reset a session, and there the model was wrong. After a table loss it presented output that a peek had shown to be acknowledged, and then saved a state without it. The library presents what it still has.
+
+## What the main job gained
+
+This is one run of each case by `bench/where-time-goes`, at full size on a quiet host with Linux 6.18, and no session was lost. The column before it is the same code without early replies (f92c0cdc) for the kill, and
+[the last table](where-the-time-goes.md) for the rest. The build still had a pause of 30 ms before a hand-over's first background splice, and [DR3](bugs/DR3-new-connections-wait-for-idle-splices.md), by which new connections waited for the last splice.
+
+| ms | Before | With early replies | Target |
+|---|---|---|---|
+| Resume p99.9, kill with no outage | 237 to 277 | 205 (197 to 223) | 120 |
+| Its second reply p99 | 205 to 246 | 75 | 127 |
+| Its last splice | 500 to 680 | 883 | |
+| Resume p99.9, crash with a standby | 139 | 104 (96 to 118, and 528 for new connections) | 90 |
+| Its second reply p99 | 60 | 54 | 33 |
+| Resume p99.9, 20 s outage | 445 | 1,727, for new connections | 240 |
+| The last worker has served its waiting sessions | 410 | 434 | |
+| Its second reply p99 | 696 | 623 | 396 |
+| Its backlog p99 | 3,850 | 3,768 | 2,000 |
+
+**Only the kill's second reply meets its target.** What stands in the way:
+
+- With no outage, the last worker has judged its store at 120 ms and answered its waiting sessions 33 ms later. The rest is the start and the work for each stored session, which early replies do not touch.
+- After 20 s that run gained nothing, and it did not record whether the link counted as wide. On four shared cores, with 1,000 waiting sessions for each worker after 8 s, a waiting session cost about 30 to 45 µs of its loop. The prototype's
+  best form kept the window shut until all first replies had left. That is not built, so on a wide link each early reply releases its terminal's backlog at once.
+
+A second run of the 20 s outage had DR3's fix, but its host took 300 to 470 s of processor time and judging was three times as slow. It resumed in 1,418 and 1,232 ms, with new connections no later than the rest, and lost no session.
+
+## Not done
+
+- On a saturated link the prototype lost 2 of 3,600 sessions, and that has not been traced. The product does not reply early in a paced recovery on such a link. The prototype also lacked a new hold and the timer's repeats, which the product has.
+- Each early reply still takes one call for its witness and one for its peek, which could share a datagram.

@@ -36,6 +36,7 @@ class EarlyReplies {
 
   // From now on only a socket serves it. It is listed once, unless `again`.
   void need_socket(std::uint64_t id, bool again = false);
+  [[nodiscard]] std::size_t needy() const { return needy_.size(); }
   std::vector<std::uint64_t> take_needy(std::size_t most);
 
  private:

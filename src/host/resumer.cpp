@@ -147,17 +147,17 @@ void Resumer::step_early() {
   } else if (stage_ == Stage::idle) {
     pause_until_ = kAtOnce;
     end_priority();
-    const bool has_time = now >= round_at_ && !early_.is_behind();
-    for (std::size_t left = has_time ? needy_in_a_step_ : 0; left > 0 && next_ < round_.size();
-         --left) {
+    // They fill up the step, so that splices which are tried again make no steps of their own.
+    while (now >= round_at_ && early_.needy() < needy_in_a_step_ && next_ < round_.size()) {
       early_.need_socket(round_[next_++]);
     }
   }
   if (now >= needy_at_) splice_needy();
   if (early_.is_behind()) return;
   if (stage_ == Stage::waiting) {
-    begin_idle(waiting_end_);
-    finish_waiting();
+    begin_idle(std::exchange(waiting_end_, kNone));
+    // After a hand-over no shut window has kept part of a request back, so there is no pause.
+    if (!start_.handed_over) finish_waiting();
   }
   if (next_ < round_.size()) return;
   early_.end();

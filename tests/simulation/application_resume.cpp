@@ -177,7 +177,9 @@ void Application::arm() {
       process_.saving.position.committed() != process_.confirmed.position.committed();
   if (!host_.has_daemon()) host_.filter().knock();
   if (!host_.has_daemon() || !rejoin() || saves_input) return retry();
-  const Position& position = process_.confirmed.position;
+  Position position = process_.confirmed.position;
+  // As the library, it no longer has the output that an early call has shown to be acknowledged.
+  if (process_.segment_bytes != 0) position.output_begin = process_.working.output_begin;
   process_.working.input = position.input;
   process_.working.input_ended = position.input_ended;
   process_.paused = scheduler_.now() < paused_until_;
