@@ -57,6 +57,7 @@ In the same series new connections took 2.8 and 2.6 s in `dials-in-a-hand-over.t
 **The target of 1.09 s is not met where terminals share addresses.** A log of one address's connections showed why. A connection from the outage, and any that waits 0.2 s for its turn, has been told a zero window.
 Its peer may then be keeping input back, so [the rule of order](order-of-connections.md) has the next connection wait for that peer's answer. Each link of the chain took a round trip and a sync, about 100 ms there, and terminals that gave up meanwhile added links.
 The rule leaves the round trips out only beyond 32 unread connections. A shorter queue did not help, since the live connections form such a chain too.
+The round trips are only a part of the cause. With none at all, as an experiment, 50 addresses took 3.4 s in place of 4.8 (one run each). The rest has not been traced.
 
 The same log showed the filter accepting again as soon as the left sessions of the store had ended, because that lowered its count. A full queue now stays full until the daemon's next sweep.
 
