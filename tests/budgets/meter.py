@@ -18,9 +18,8 @@ OPS = {1: "update", 11: "tend", 14: "owe", 18: "vouch", 32: "claim", 33: "descri
        35: "settle", 48: "look", 49: "survey", 64: "fetch", 80: "peek", 81: "reply",
        82: "speakers"}
 # How often the loop sleeps, wakes the log's writers and runs its timers is up to the scheduler.
-# In a recovery it also reads its own times at each sleep.
 OF_THE_CLOCK = {"epoll_pwait2", "futex", "read", "recvmsg", "timerfd_settime", "ppoll", "poll",
-                "clock_nanosleep", "tend", "speakers", "pread64", "clock_gettime"}
+                "clock_nanosleep", "tend", "speakers"}
 
 
 class MeteredGateway:

@@ -21,16 +21,19 @@ CONNECTION = {  # With its first request.
     "accept4": 3, "getsockname": 1, "getpeername": 2, "getsockopt": 13, "setsockopt": 3, "fcntl": 6,
     "epoll_ctl": 1, "recvfrom": 1, "sendto": 1, "datagram": 8, "filter.claim": 1, "filter.look": 4,
     "filter.survey": 2, "filter.owe": 2, "allocation": 56}
-IDLE_RECOVERY = {
+# In a recovery the loop reads its own times at each sleep, which is up to the scheduler.
+OF_THE_PHASES = dict.fromkeys(["pread64", "clock_gettime"], math.inf)
+IDLE_RECOVERY = OF_THE_PHASES | {
     "socket": 1, "setsockopt": 7, "getsockopt": 4, "bind": 1, "connect": 1, "epoll_ctl": 1,
     "filter.describe": 3, "filter.owe": 2, "filter.arm": 1, "filter.settle": 1, "filter.look": 1,
-    "allocation": 26}
+    "allocation": 26}  # One of them came with early replies, and has not been traced.
 WAITING_RECOVERY = IDLE_RECOVERY | {
     "sendto": 1, "filter.fetch": 1, "filter.owe": 5, "filter.look": 2, "filter.update": 1,
     "allocation": 38,
-    # In place of those, if the pacer allows early replies. A second peek sees the reply's ACK.
+    # A session may get an early reply or a socket first, so this allows for both. A second peek
+    # sees the reply's ACK.
     "filter.vouch": 1, "filter.peek": 2, "filter.reply": 1, "datagram": 1}
-EARLY_REQUEST = {  # A session's first, while it has no socket.
+EARLY_REQUEST = OF_THE_PHASES | {  # A session's first, while it has no socket.
     "filter.vouch": 1, "filter.peek": 1, "filter.reply": 1, "filter.owe": 2, "filter.look": 1,
     "datagram": 6}
 OF_THE_TEST = dict.fromkeys(["access", "allocation"], math.inf)  # Its halted clock and faults.
@@ -104,6 +107,7 @@ def test_a_recovery(rig, waits):
     gateway = MeteredGateway(rig)
     for each in terminals:
         each.receive_all()
+    wait_until(lambda: rig.status()["live"] == len(terminals), "the last splice", PATIENCE)
     # The last that a resume costs is a look at each session, for its keep-alives.
     wait_until(lambda: gateway.totals()["filter.look"] >= (1 + waits) * len(terminals),
                "the last looks", PATIENCE)

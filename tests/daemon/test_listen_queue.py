@@ -47,8 +47,8 @@ def test_a_syn_for_which_the_table_has_no_room_is_kept_for_the_listener(rig, add
     accepted, kept = dial_once(stage, link, 34)
     assert 27 <= len(accepted) <= 28  # The daemon's self-test has an entry for a while.
     assert drops(rig)["table_full"] == 0
-    for peer in kept[1:]:
-        peer.attentive = False  # It has given up, and so takes no entry.
+    for peer in kept:
+        peer.attentive = False  # All but the first have given up, and so take no entry.
 
     stage.restart()
     for _ in accepted:
@@ -56,6 +56,7 @@ def test_a_syn_for_which_the_table_has_no_room_is_kept_for_the_listener(rig, add
     for peer in kept:
         peer.expect("S.")
     # The one that still waits has an ordinary handshake, and is protected.
+    kept[0].attentive = True  # Sooner, it could be accepted in place of one of those.
     kept[0].send(pattern(0, 100))
     session = stage.app.accept()
     assert session.protected and session.read(100) == pattern(0, 100)

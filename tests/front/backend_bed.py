@@ -4,10 +4,9 @@ import json
 import socket
 import sys
 
-from front_bed import Lines
+from front_bed import Lines, spawn_front
 from harness import HOST, wait_until
 from harness.network import endpoint
-from harness.rig import program
 
 SERVER = "127.0.0.1", 8000
 HTTP = 'http = "http://127.0.0.1:8000/message"\n'
@@ -43,7 +42,7 @@ class BackendBed:
         self.start(**options)
 
     def spawn(self, *flags, **options):
-        return self.rig.spawn(program("holdfast-front"), "--config", self.config, *flags, **options)
+        return spawn_front(self.rig, self.config, *flags, **options)
 
     def start(self, **options):
         self.front = self.spawn(**options)

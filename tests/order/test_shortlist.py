@@ -19,7 +19,8 @@ def struck_caller(tills: Tills, number: int = 0) -> Caller:
     """Another connection's survey has found it quiet."""
     caller = tills.call(number)
     caller.ask("hello")
-    caller.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)  # A late ACK would list it.
+    # A late ACK would list it.
+    caller.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
     tills.call(number).ask("hello")
     return caller
 
