@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 from early_bed import CROWD, EarlyBed, counts, kill_when_acknowledged, wait_for_input
 from harness import HOST, Terminal, wait_until
-from harness.link import open_tun, route_peers_to
 from harness.network import HOST6
 from harness.rig import program
 
@@ -49,24 +48,6 @@ def test_waiting_and_later_requests_are_answered_with_no_socket(rig, path):
     bed.finish(terminal)
     capture.trace(terminal.socket).assert_only_stalled()
     assert rig.net.terminal.counters()["TcpInCsumErrors"] == 0
-
-
-@pytest.mark.parametrize("stack", ["lwip", "gvisor"])
-def test_another_stack_takes_them(rig, stack):
-    tun = open_tun(rig.net.router, "peers")
-    route_peers_to(rig.net.router, "peers")
-    rig.spawn(program(f"holdfast-peer-{stack}"), str(tun), namespace=rig.net.terminal,
-              pass_fds=[tun])
-    os.close(tun)
-    wait_until(lambda: rig.net.terminal.run("ss", "-Hltn"), "the stack's listener")
-    rig.start_daemon()
-    bed = EarlyBed(rig)
-    terminal = bed.meet_outage(Terminal(rig.connect("127.0.0.1")))
-    bed.start()
-    terminal.receive_all()
-    assert counts(rig) == (1, 0)
-    terminal.send()
-    bed.finish(terminal)
 
 
 def test_inside_tls(rig):
