@@ -78,27 +78,32 @@ Two of 600,000 later schedules reset a session, and there the model was wrong. A
 
 ## What the main job gained
 
-This is one run of each case by `bench/where-time-goes`, at full size on a quiet host with Linux 6.18, and no session was lost. The column before it is the same code without early replies (f92c0cdc) for the kill, and
-[the last table](where-the-time-goes.md) for the rest. The build still had a pause of 30 ms before a hand-over's first background splice, and [DR3](bugs/DR3-new-connections-wait-for-idle-splices.md), by which new connections waited for the last splice.
+These are the medians of three runs of 6e53f70f by `bench/where-time-goes`, at full size on Linux 6.18, and no session was lost. [The third table](where-the-time-goes.md#with-early-replies) has every run.
+The column before it is from earlier series: the code just before early replies (f92c0cdc) for the kill, and the second table for the rest. Other changes came in between, so not every difference is due to early replies.
 
 | ms | Before | With early replies | Target |
 |---|---|---|---|
-| Resume p99.9, kill with no outage | 237 to 277 | 205 (197 to 223) | 120 |
-| Its second reply p99 | 205 to 246 | 75 | 127 |
-| Its last splice | 500 to 680 | 883 | |
-| Resume p99.9, crash with a standby | 139 | 104 (96 to 118, and 528 for new connections) | 90 |
-| Its second reply p99 | 60 | 54 | 33 |
-| Resume p99.9, 20 s outage | 445 | 1,727, for new connections | 240 |
-| The last worker has served its waiting sessions | 410 | 434 | |
-| Its second reply p99 | 696 | 623 | 396 |
-| Its backlog p99 | 3,850 | 3,768 | 2,000 |
+| Resume p99.9, kill with no outage | 237 to 277 | 223 | 120 |
+| Its second reply p99 | 205 to 246 | 90 | 127 |
+| Its last splice | 500 to 680 | 887 | |
+| Resume p99.9, crash with a standby | 139 | 118 | 90 |
+| Its second reply p99 | 60 | 61 | 33 |
+| Resume p99.9, upgrade | 145 | 126 | 80 |
+| Resume p99.9, 20 s outage | 445 | **647** | 240 |
+| The last worker has served its waiting sessions, in one run | 410 | 531 | |
+| Its second reply p99 | 696 | 713 | 396 |
+| Its backlog p99 | 3,850 | 4,030 | 2,000 |
 
-**Only the kill's second reply meets its target.** What stands in the way:
+**Only the kill's second reply meets its target, and the long outage has taken a step back.** What stands in the way:
 
-- With no outage, the last worker has judged its store at 120 ms and answered its waiting sessions 33 ms later. The rest is the start and the work for each stored session, which early replies do not touch.
-- After 20 s that run gained nothing, and it did not record whether the link counted as wide. On four shared cores, with 1,000 waiting sessions for each worker after 8 s, a waiting session cost about 30 to 45 µs of its loop. The prototype's
-  best form kept the window shut until all first replies had left. That is not built, so on a wide link each early reply releases its terminal's backlog at once.
+- With no outage, the last worker has judged its store at 139 ms and answered its waiting sessions 52 ms later. The rest is the start and the work for each stored session, which early replies do not touch.
+- After 20 s a waiting session still costs over 100 µs. On four shared cores, with 1,000 waiting sessions for each worker after 8 s, it cost about 30 to 45 µs of its loop. The prototype's
+  best form kept the window shut until all first replies had left. That is not built, so on a wide link each early reply releases its terminal's backlog at once. We presume that this is the cause, and it is the next thing to build.
 
+With early replies turned off in a paced recovery, the same commit resumed after 20 s in 501 ms, but its second reply took 950 ms. So they stay on.
+
+The first full-size run had a pause of 30 ms before a hand-over's first background splice, and [DR3](bugs/DR3-new-connections-wait-for-idle-splices.md), by which new connections waited for the last splice. It resumed in 205 ms after a kill,
+in 104 ms with a standby (528 once, for new connections), and in 1,727 ms after 20 s, again for new connections. Its second replies took 75, 54 and 623 ms.
 A second run of the 20 s outage had DR3's fix, but its host took 300 to 470 s of processor time and judging was three times as slow. It resumed in 1,418 and 1,232 ms, with new connections no later than the rest, and lost no session.
 
 ## Not done

@@ -73,6 +73,30 @@ These are three runs at full size on 32 cores with nothing else, whose host was 
 session needs three after its turn. So about six of 1,900 wait 0.2 s for a timer, and the class's p99.9 is the last turn plus that. To serve them earlier costs everybody else as much, unless their backlog is held back.
 The last splice came after 0.65 to 0.82 s.
 
+A later series ran `wan.toml` on 6e53f70f [in turn with 0.6.0](where-the-time-goes.md#narrow-links-again). After 20 s the resume took 1.27 s against 1.23 s, and 1.07 s against 1.23 s for card terminals. The second reply took 3.77 s against 3.38 s.
+One run of `fleet-8.toml` there resumed in 1.26 s, with a second reply of 4.00 s.
+
+### Against the old pacer
+
+Issue 65 requires three scenarios to be no worse. They ran three times on 3579d2e3, which has the old pacer, in turn with 6e53f70f, under the newer drill and on a quiet host. The three ran side by side, on 12, 12 and 8 cores.
+The commits also differ by early replies and other changes. Times are in seconds, and each cell has the runs in their order.
+
+| Scenario and outage | Resume p99.9, before | After | Second reply p99, before | After | Lost, before | After |
+|---|---|---|---|---|---|---|
+| `estate.toml`, 4 s | 0.61, 0.67, 0.58 | 0.59, 0.64, 0.59 | 0.51, 0.63, 0.54 | 0.62, 0.59, 0.57 | | |
+| The same run, 20 s | 0.64, 0.61, 0.66 | 0.79, 0.60, 0.64 | 1.44, 1.34, 1.43 | 1.39, 1.31, 1.34 | 0, 0, 0 | 0, 0, 0 |
+| `wan-short-queue.toml`, 4 s | 1.90, 0.95, 1.80 | 1.33, 0.99, 1.28 | 1.85, 1.41, 1.92 | 1.57, 1.97, 1.84 | | |
+| The same run, 20 s | 5.97, 4.23, 4.15 | 1.81, 2.02, 2.22 | 4.00, 3.80, 3.87 | 3.80, 4.00, 3.97 | 0, 0, 0 | 0, 0, **1** |
+| `experiments/mending-the-pacer/impatient.toml` | 22.1, 11.7, 12.0 | 11.9, 12.3, 22.6 | 10.4, 10.2, 6.9 | 10.2, 5.8, 10.1 | 89, 126, 11 | 0, 0, **21** |
+
+The times are no worse, and the short queue resumes in half the time after 20 s. In `impatient.toml` the worst class is that of the uploads. The impatient terminals took 0.57 to 0.63 s, against 0.48 to 0.61 s before. How its sessions were lost was not recorded.
+
+**But the short queue lost a session in two of six runs with the new code, and in none of three with the old.** Three more runs of 6e53f70f, side by side on 10 cores each, looked for that loss. They resumed in 1.31, 1.47 and 1.56 s after 4 s, and in
+7.81, 2.12 and 2.02 s after 20 s. The 7.81 s was of the class `legacy`. The third run left one session of that class unfinished 30 s after the traffic's end, with a request of 166 bytes written and not acknowledged, which breaks promises 3 and 4.
+That fits [K33](bugs/K33-backed-off-timer-stays.md), but no capture was taken. The first loss also counted twice, and its session was not recorded. So few runs cannot say whether the new code makes this more likely, and "no worse" is not shown for this scenario.
+
+### Earlier runs on crowded cores
+
 The next are single runs on four cores of a machine at a load of 35 to 55, so only the large differences count. Splices alone took up to 2.3 s, which decides the resume times.
 
 | Scenario and size | Resume p99.9, before | After | Second reply p99, before | After | Lost, before | After |
@@ -89,7 +113,7 @@ Six more outages of 4 s for each pacer, on that queue and at a load of 94 to 112
 Card terminals took 0.9 to 3.9 s, against 1.3 to 4.1 s. Split requests took 1.1 to 4.2 s, against 1.1 to 3.1 s, so they may well have lost there. They now get their turns just ahead of the reopenings, whose backlogs overflow a short queue.
 
 On the main job at a tenth of its size, one run after 20 s gave the slowest class its first reply in 0.8 s and its second 1.2 s later, while the backlog's p99 was 3.9 s. So the pacer held the light sessions' windows shut for
-half of that time at most, on cores that were all busy. Whether the backlog would end sooner without it was not measured at full size.
+half of that time at most, on cores that were all busy. At full size the backlog [takes 3.5 to 3.8 s with no pacing at all](where-the-time-goes.md#what-still-stands-in-the-way), against 3.8 to 4.6 s with it.
 
 ## What lost
 

@@ -64,14 +64,17 @@ My wrong guess was that the steady 1.8 s was a chain of syncs across workers. Ru
 Two ideas had failed with the board. Always dealing in runs piled a NAT's sessions on a few workers, and their resume took 9.8 s. Ignoring input under 50 ms old weakens the rule, and did not cure the surveys.
 
 ## At full size
-These are the scenarios of `bench/scenarios` on the quiet machine, with 16 cores for the gateway. No session was lost. The shortlist's figures are of one run each, and two for the first row. The other columns come from earlier series.
+These are the scenarios of `bench/scenarios` on the quiet machine, with 16 cores for the gateway. No session was lost. The shortlist's figures are of two runs of 6e53f70f, which also has early replies, except for one earlier run at four addresses. The other columns come from earlier series.
 
 | Case | 0.6.0 | The board | The shortlist | Target |
 |---|---|---|---|---|
-| 5,000 dials a second at one address: p50, p99 | | | 4 ms, 16 and 17 ms | 25 ms |
+| 5,000 dials a second at one address: p50, p99 | | | 4 ms, 15 and 20 ms | 25 ms |
 | The same at four addresses | 1.9 to 2.7 s, 7.8 to 8.8 s | 5 ms, 19 ms | 4 ms, 13 ms | 25 ms |
-| 60,000 connections at once | 8.4 to 9.6 s, 10.4 to 12.5 s | 1.1 s, 1.6 to 1.8 s | 1.4 s, **2.0 s** | 1.5 s |
-| One address: resume p99.9 | 3.3 s | 0.52 and 0.96 s | **1.96 s**, and 0.78 s without the new connections | 0.59 s, which is 1.5 times that of many addresses |
+| 60,000 connections at once | 8.4 to 9.6 s, 10.4 to 12.5 s | 1.1 s, 1.6 to 1.8 s | 1.2 and 1.5 s, **1.9 and 2.4 s** | 1.5 s |
+| One address: resume p99.9 | 3.3 s | 0.52 and 0.96 s | 0.39 and 0.53 s | 1.5 times that of many addresses, which took 0.30 and 0.39 s |
+| One address: new connections' first reply p99 after that outage | | | **2.4 and 2.2 s**, against 0.24 and 0.26 s at many addresses | |
+
+The first series, without early replies, gave 16 and 17 ms for the dials and 2.0 s for the storm. One address resumed in 1.96 s, or 0.78 s without the class that keeps dialling, and many addresses in 0.39 s.
 
 The drill's dialling terminals connect again as soon as they have their reply, and send when their next request is due. So unless they are behind, few of them form a chain. Terminals that send as they connect were not timed apart from the storm.
 
@@ -80,9 +83,9 @@ The drill's dialling terminals connect again as soon as they have their reply, a
 standing sessions resumed within 0.51 s. The connections from the outage took 3.4 s, and the uploads' and concentrators' backlogs took 3.2 s to drain. The board's 0.5 to 1 s came from not waiting for those.
 [Rules that do not wait](marks-from-history.md) let reversals pass payments that are in order today, so that wait stays. The same holds after any stall of 0.2 s. `order_limit` bounds it, with marks.
 
-**The standing sessions of one address resume in twice the time of many.** The likely cause is that each worker surveys some 30,000 waiting sessions while it splices, at 2 to 4 µs each. That was not profiled. Putting a large survey off until the first replies have left should cure it.
+**Card terminals at one address resume a third later than at many,** in 0.37 s against 0.28 s. In the first series they took twice the time. The likely cause is that each worker surveys some 30,000 waiting sessions meanwhile, at 2 to 4 µs each. That was not profiled. Putting a large survey off until the first replies have left should cure it.
 
-**The storm takes 0.7 s more than with no order.** That was not traced. Connections that come before a survey has seen a crowd are dealt out at random, and each of those waits for a turn of another worker.
+**The storm takes 0.6 to 1.1 s more than with no order.** That was not traced. Connections that come before a survey has seen a crowd are dealt out at random, and each of those waits for a turn of another worker.
 
 A Stream program still serves one connection of a queue in each transaction ([CL10](bugs/CL10-streams-behind-one-address-fall-behind.md)), and steps one in each step. The rule itself needs that.
 

@@ -5,7 +5,7 @@ of a 32-core EPYC virtual machine, and the terminals on the other 16. The table'
 
 ## How to read a table
 - Times are in ms. A cold start counts from the replacement's exec, and a crash with a standby from the signal. An upgrade's stores change hands in turn, so its phases count from the moment at which each holder has gone.
-- Each figure is the median of five faults, or of two long outages. A phase's cell says when half of the workers had ended it, when 90% had, and when the last had.
+- Each figure is the median of five faults, or of two long outages, unless its section says otherwise. A phase's cell says when half of the workers had ended it, when 90% had, and when the last had.
 - Shares are per cent of the time of the first 90% of the workers. The kernel measures each thread's time on a core and in the run queue, and the worker times its sends, its syncs and its sleeps.
 - The limit of a cold start is 7 ms for the exec, 15 to read the store, 1 for a sync and 15 for the way to the farthest terminals. To that it adds 36.6 µs, which is the kernel's own cost of a splice and an exchange,
   for each waiting session of a core. The limit of a stall is those terminals' round trip of 30 ms, 1 ms to notice the death, and a sync.
@@ -159,3 +159,121 @@ Each cell has the three runs in their order, and the ratio is that of their medi
 
 **Neither scenario resumes measurably faster or slower.** Every new median of the resume lies within the range of 0.6.0. The only median above that range is the second reply of `wan.toml` after 4 s, by 17 ms,
 which three runs on this host cannot tell from noise. After 20 s, `wan.toml` still misses the required 1.09 s in every run of both versions.
+
+## With early replies
+This is 6e53f70f, which has [early replies](early-replies.md), [the shortlist](shortlist.md) and [the pacer for shared links](sharing-a-link.md). It ran three times in turn with 0.6.0 (349d3e26) on Linux 6.18.
+A run had three faults of a kind, or one long outage. No run of the main job lost a session. The table has the median run of each case, except that the long outage is the first and slowest. An empty cell was not recorded or does not apply.
+
+| | Kill, no outage | 20 s outage | Crash with a standby | Upgrade |
+|---|---|---|---|---|
+| **Resume p99.9** | **223** | **672** | **118** | **126** |
+| Each fault | | 672 | 116, 118, 166 | 112, 126, 147 |
+| **Limit** | **48** | **118** | **32** | **32** |
+| Second reply p99 | 92 | 713 | 57 | 90 |
+| Backlog p99 | 244 | 4,030 | 406 | 504 |
+| A request before any fault, p50 / p99 | | | 4.7 / 37.4 | 5.1 / 37.9 |
+| Exec, or holder gone | | | 1 / 4 / 5 | 363 / 718 / 772 |
+| Worker started | 31 / 38 / 38 | 38 / 47 / 48 | | |
+| Lease | | | 5 / 8 / 9 | 1 / 3 / 3 |
+| Store read | | | 10 / 14 / 15 | 6 / 12 / 12 |
+| Mirror compared | | | 10 / 15 / 16 | 6 / 12 / 12 |
+| Last batch rewritten | | | 19 / 25 / 25 | 8 / 13 / 14 |
+| Loaded | 70 / 83 / 98 | 69 / 85 / 85 | 26 / 34 / 36 | 14 / 20 / 26 |
+| Judged | 99 / 111 / 139 | 97 / 120 / 122 | 44 / 61 / 64 | 36 / 49 / 66 |
+| First commit | 129 / 141 / 167 | 127 / 153 / 157 | 68 / 88 / 98 | 55 / 75 / 93 |
+| Waiting sessions served | 139 / 149 / 191 | 441 / 512 / 531 | 56 / 75 / 81 | 46 / 64 / 81 |
+| All spliced | 755 / 815 / 887 | 2,119 / 2,384 / 2,466 | 799 / 868 / 874 | 769 / 833 / 856 |
+| Until the waiting are served: computing, sending, on disk | 64, 1, 2 | 54, 20, 0 | 78, 0, 3 | 82, 0, 0 |
+| And waiting for a core, its start, peers, anything else | 6, 23, 0, 4 | 11, 8, 0, 6 | 11, 0, 0, 8 | 16, 0, 0, 2 |
+| CPU until judged, µs for each stored session | | | 9.3 | 8.3 |
+| What the last worker spent more on, in the median fault | A core | Computing | A core, 27 | A core, 20 |
+| The last class | `upload` | `nagle`, in two runs of three | `card-far` | `card-far` |
+
+### Every run against 0.6.0
+**A kill and a hand-over resume in 36 to 44% less time than in 0.6.0. The long outage has fallen back from 445 ms to 0.6.0's level.** Only the kill's second reply meets its target.
+Each cell has the three runs in their order, and the ratio is that of their medians.
+
+| ms | 0.6.0 | 6e53f70f | Ratio | Target |
+|---|---|---|---|---|
+| Resume p99.9, kill with no outage | 392; 308; 392 | 219; 223; 236 | 0.57 | 120 |
+| The worst of those 9 kills | 637 | 301 | 0.47 | |
+| Resume p99.9, 20 s outage | 590; 631; 638 | 672; 647; 573 | **1.03** | 240 |
+| The same, of the class `card` | | 532; 631; 410 | | |
+| Resume p99.9, crash with a standby | 262; 172; 209 | 113; 122; 118 | 0.56 | 90 |
+| The worst of those 9 crashes | 1,121 | 335 | 0.30 | 200 |
+| Resume p99.9, upgrade | 196; 213; 158 | 158; 126; 118 | 0.64 | 80 |
+| The worst of those 9 upgrades | 303 | 525 | **1.73** | |
+| Second reply p99, kill with no outage | 369; 315; 381 | 88; 92; 90 | 0.24 | Half |
+| Second reply p99, 20 s outage | 721; 745; 770 | 713; 836; 557 | 0.96 | Half |
+| Second reply p99, crash with a standby | 88; 66; 66 | 63; 61; 57 | 0.92 | Half |
+| Second reply p99, upgrade | 124; 112; 92 | 87; 90; 81 | 0.78 | Half |
+| Backlog p99, kill with no outage | 647; 549; 680 | 244; 244; 258 | 0.38 | |
+| Backlog p99, 20 s outage | 4,162; 4,456; 4,325 | 4,030; 4,588; 3,834 | 0.93 | 2,000 |
+| Backlog p99, crash with a standby | 500; 434; 557 | 303; 332; 406 | 0.66 | |
+| Backlog p99, upgrade | 389; 430; 647 | 614; 504; 557 | 1.30 | |
+
+The kills and the long outages ran on a fairly quiet host. The hand-overs were a series of their own, whose runs each used about 1,500 s of processor time, including `wan.toml`.
+
+| Resume p99.9 of each fault | Taken by the host, s | Crash with a standby | Upgrade |
+|---|---|---|---|
+| 0.6.0, first run | 148 | 193; 262; 1,121 | 196, 176, 303 |
+| 6e53f70f, first run | 20 | 113, 110, 135 | 123, 525, 158 |
+| 0.6.0, second run | 41 | 172, 170, 299 | 233, 160, 213 |
+| 6e53f70f, second run | 11 | 113, 122, 335 | 112, 126, 147 |
+| 0.6.0, third run | 4 | 172; 1,031; 209 | 150, 164, 158 |
+| 6e53f70f, third run | 6 | 116, 118, 166 | 104, 131, 118 |
+
+The host took more from 0.6.0's first two runs, which flatters the ratios. The quiet third pair gives 0.56 and 0.75.
+
+### What still stands in the way
+- With no outage, the last worker has judged its store at 139 ms, which is past the target before any reply has left.
+- In a hand-over, judging ends at about 65 ms and the last first commit comes 30 ms later. The last classes of the two slow faults were `upload` (335 ms) and `download` (525 ms). Neither was traced.
+- After a long outage the median worker takes 344 ms from the end of judging to serve its waiting sessions, against 263 ms in the last table. So a waiting session still costs over 100 µs.
+  We presume that each early reply opens its terminal's window, and that the backlog then competes with the other first replies. That was not measured.
+
+Two variants of one line each ran after 20 s, three times in turn with each other. The first ignores `is_wide` in `src/filter/early.hpp`, and the second makes `kLargeRecovery` huge.
+
+| ms | 6e53f70f, from above | No early replies in a paced recovery | Never paced |
+|---|---|---|---|
+| Resume p99.9 | 672; 647; 573 | 482; 501; 585 | 754; 858; 866, always `nagle` |
+| The same, of the class `card` | 532; 631; 410 | | 459; 508; 496 |
+| Second reply p99 | 713; 836; 557 | 950; 909; 1,098 | 565; 582; 623 |
+| Backlog p99 | 4,030; 4,588; 3,834 | 3,932; 4,260; 4,162 | 3,506; 3,637; 3,801 |
+| The last worker has served its waiting sessions | 531 in the first run | | 373; 361; 384 |
+| The last splice | 2,466 in the first run | 663; 678; 808 | 2,551; 2,287; 2,502 |
+
+So the pacer is not the cause of the main job's backlog, which takes 3.5 s or more without it. Early replies stay on, since the variant without them pays for its first reply with its second.
+The next thing to build is [the prototype's form](early-replies.md#the-prototype) that keeps the window shut until all first replies have left.
+
+### Narrow links again
+`wan.toml` ran in the same runs as the hand-overs, and lost no session. [The pacer's entry](sharing-a-link.md#against-the-old-pacer) has the other narrow links, where sessions were lost.
+
+| Outage | Figure, ms | 0.6.0 | 6e53f70f | Ratio |
+|---|---|---|---|---|
+| 4 s | Resume p99.9 | 1,024; 934; 983 | 1,110; 1,014; 870 | 1.03 |
+| | The same, of the class `card` | 1,016; 934; 950 | 721; 876; 868 | 0.91 |
+| | Second reply p99 | 1,524; 1,343; 1,524 | 1,573; 1,475; 1,393 | 0.97 |
+| | Backlog p99 | 3,572; 3,604; 3,637 | 3,506; 3,506; 3,506 | 0.97 |
+| 20 s | Resume p99.9 | 1,229; 1,225; 1,372 | 1,274; 1,357; 1,251 | 1.04 |
+| | The same, of the class `card` | 1,229; 1,196; 1,288 | 1,120; 1,073; 950 | 0.87 |
+| | Second reply p99 | 3,375; 3,375; 3,342 | 3,572; 3,801; 3,768 | **1.12** |
+| | Backlog p99 | 8,192; 8,651; 7,864 | 7,733; 8,126; 7,799 | 0.95 |
+
+Card terminals resume sooner, but the worst class does not, and the required 1.09 s after 20 s is still missed. The second reply after 20 s is slower in every run.
+
+### Crowds and large states
+These files of `bench/scenarios` ran on 6e53f70f alone, and the host took under 4 s from each series. None lost a session or broke a promise.
+
+| Scenario | Figure | Each run, ms |
+|---|---|---|
+| `redial` | Resume p99.9 of `card-far`, `card` and `idle` | **11,622**, 8,258 and 270, in one run. The drill reported the longest wait as a problem. |
+| `dials-in-a-hand-over` | New connections' first reply p99, in the upgrade | **2,327; 2,523** |
+| | The same, in the crash with a standby | **2,392; 3,178** |
+| | Resume p99.9 of `card`, in the upgrade and in the crash | 571; 623, and 565; 877 |
+| | p99 of the dials with no fault | 414; 236 |
+| `storm` | p50, and p99 | 1,229; 1,491, and 1,917; 2,359 |
+| `dials-one-address` | p99 of the dials | 15; 20 |
+| `kill-one-address` | Resume p99.9, and new connections' first reply p99 | 387; 530, and **2,420; 2,213** |
+| `kill-many-addresses` | The same | 302; 386, and 244; 256 |
+| `state-16k` | Resume p99.9, and p99 with no fault | 446; 426, and 36.4; 36.9 |
+| `fleet-8` | Resume p99.9, second reply p99 and backlog p99 | 1,262, 3,998 and 8,061, in one run |
