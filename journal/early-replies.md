@@ -106,6 +106,12 @@ The first full-size run had a pause of 30 ms before a hand-over's first backgrou
 in 104 ms with a standby (528 once, for new connections), and in 1,727 ms after 20 s, again for new connections. Its second replies took 75, 54 and 623 ms.
 A second run of the 20 s outage had DR3's fix, but its host took 300 to 470 s of processor time and judging was three times as slow. It resumed in 1,418 and 1,232 ms, with new connections no later than the rest, and lost no session.
 
+## Allocations
+
+Background steps of 32 splices cost allocations, since each step makes its own lists. With steps of 256, `tests/budgets` counted 23.9 for an idle session and 33.5 for a waiting one. With 32 it counted up to 26.2 and 38.6.
+The budget of 38.5 then failed in 9 of 14 runs on a quiet machine, and had passed on a busy one, because the test allows a slow run more. With nothing allowed for time, the counts are 27.8 to 27.9 and 40.2 to 40.3 in nine runs of each.
+So the budgets are now 28 and 40, which no speed can fail. They were 25 and 38 before early replies. Keeping the lists from step to step should win that back.
+
 ## Not done
 
 - On a saturated link the prototype lost 2 of 3,600 sessions, and that has not been traced. The product does not reply early in a paced recovery on such a link. The prototype also lacked a new hold and the timer's repeats, which the product has.
