@@ -51,6 +51,7 @@ struct Agenda {
   // sends a whole outage's backlog next, which would hold up the others' first replies.
   bool first_replies_only = false;
   std::vector<std::uint64_t> put_off;
+  bool has_late_reply = false;  // As in LateReplies::note(), since the Resumer last looked.
   // The last turn had no time left for their TLS records, so they go first in the next.
   std::vector<std::uint64_t> out_of_time;
 };

@@ -28,7 +28,9 @@ void Line::send(std::string_view bytes) {
   core_.send(bytes);
   // The first replies may have to come from an upstream.
   Agenda& agenda = exchange_.agenda;
-  if (agenda.first_replies_only && !is_upstream_ && enlist(kPutOff)) agenda.put_off.push_back(id());
+  if (!agenda.first_replies_only || is_upstream_ || !enlist(kPutOff)) return;
+  agenda.put_off.push_back(id());
+  agenda.has_late_reply |= peer_waited_ && consumed() <= saved_input_end_;
 }
 
 // Sealing can end the session, and uses up room, since records are longer than their clear text.

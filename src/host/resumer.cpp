@@ -91,6 +91,7 @@ Time Resumer::step_due() const {
 }
 
 void Resumer::step() {
+  await_late_replies();
   if (exchange_.now >= priority_until_) end_priority();
   if (early_.is_on()) return step_early();
   if (!is_first_round() && !round_.empty()) resume_detached();
@@ -146,7 +147,7 @@ void Resumer::step_early() {
     round_at_ = now + kPause;
   } else if (stage_ == Stage::idle) {
     pause_until_ = kAtOnce;
-    end_priority();
+    if (now >= late_.awaited_until()) end_priority();
     // They fill up the step, so that splices which are tried again make no steps of their own.
     while (now >= round_at_ && early_.needy() < needy_in_a_step_ && next_ < round_.size()) {
       early_.need_socket(round_[next_++]);
@@ -200,9 +201,17 @@ void Resumer::resume_detached() {
 void Resumer::finish_waiting() {
   const Time now = Clock::now();
   waiting_end_ = kNone;
-  round_at_ = now + kPause;
+  late_.all_are_read(now);
+  round_at_ = std::max(now + kPause, late_.awaited_until());
   pause_until_ = now + kPatienceForSiblings * (now - start_.at);
   priority_until_ = std::min(priority_until_, now + std::max(kPause, now - start_.at));
+}
+
+void Resumer::await_late_replies() {
+  if (!std::exchange(exchange_.agenda.has_late_reply, false)) return;
+  late_.note(Clock::now());
+  priority_until_ = std::max(priority_until_, late_.awaited_until());
+  if (stage_ == Stage::idle) round_at_ = std::max(round_at_, late_.awaited_until());
 }
 
 void Resumer::end_priority() {

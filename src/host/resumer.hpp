@@ -9,6 +9,7 @@
 #include "host/early_replies.hpp"
 #include "host/exchange.hpp"
 #include "host/judge.hpp"
+#include "host/late_replies.hpp"
 #include "server/siblings.hpp"
 
 namespace holdfast::host {
@@ -57,6 +58,7 @@ class Resumer {
   void splice_needy();
   void finish_waiting();
   void begin_idle(std::size_t waiting);
+  void await_late_replies();
   void end_priority();
   // Gives those that have failed, and keep their place in the round.
   std::vector<std::uint64_t> splice(std::span<const std::uint64_t> ids);
@@ -82,6 +84,7 @@ class Resumer {
   std::size_t waiting_end_ = kNone;   // Of the sessions that were waiting at the start.
   Time priority_until_ = kNever;      // Of Agenda::first_replies_only.
   Time pause_until_ = kAtOnce;        // At the latest, while another worker is behind.
+  LateReplies late_{start_.at};
   std::size_t ask_again_at_ = 0;
   std::size_t asked_up_to_ = 0;
   std::size_t silent_in_a_step_;

@@ -96,6 +96,22 @@ def test_a_kill_at_any_point_of_a_payment_leaves_it_made_once(rig, call, step):
     assert not issuer.seen["reverse"]
 
 
+def test_second_requests_and_idle_sessions_go_on_although_a_first_reply_never_comes(rig):
+    issuer, switch, terminals = open_switch(rig, 300)  # More than one step of a resume.
+    switch.kill()
+    terminals[0].say("pay lost")
+    for number, terminal in enumerate(terminals[1:280]):
+        terminal.say(f"pay a{number}")
+    start_switch(rig)
+    for number, terminal in enumerate(terminals[1:280]):
+        assert terminal.hear() == f"approved a{number}"
+        terminal.say(f"pay b{number}")
+    for number, terminal in enumerate(terminals[1:280]):
+        assert terminal.hear() == f"approved b{number}"
+    rig.wait_status(live=len(terminals) + 1)
+    assert set(debits_of(issuer).values()) == {1}
+
+
 def pay_through_kills(rig, kills, timeout_ms, for_at_least=0):
     """Returns the issuer, and each payment's answer."""
     issuer, switch, terminals = open_switch(rig, 8)
