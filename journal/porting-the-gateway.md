@@ -26,7 +26,7 @@ A reading found these after all of the above had passed.
 | A moved step that kept ending its process was never given up. | [GW2](bugs/GW2-moved-step-is-never-given-up.md) |
 | The front gave up an issuer's message without marking the running deadlines. | [GW3](bugs/GW3-front-gives-up-an-answer-unmarked.md) |
 | Sends to one link from two workers could change places. | [GW4](bugs/GW4-sends-to-a-link-change-places.md) |
-| A message that moves twice escapes the watermarks. | [GW5](bugs/GW5-second-move-escapes-the-watermarks.md), partly fixed |
+| A message that moves twice escapes the watermarks. | [GW5](bugs/GW5-second-move-escapes-the-watermarks.md), fixed later |
 | A late message that did not move lacked `overtaken`. | [GW6](bugs/GW6-late-message-that-stays-is-unmarked.md) |
 | Nothing stopped 0.6.0 from serving a worker's store. | [GW7](bugs/GW7-old-release-serves-a-workers-store.md) |
 

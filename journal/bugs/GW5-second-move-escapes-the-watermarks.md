@@ -1,6 +1,6 @@
 # GW5. A message that moves twice escapes the watermarks
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a reading during [the port of the gateway](../porting-the-gateway.md). No release had this bug.
 
@@ -8,15 +8,20 @@ Status: partly fixed
 
 **Cause.** A worker holds its watermark back only from the receiver of a letter. That receiver may have vouched to all the others before the letter came, and a watermark cannot be taken back.
 
-**Fix.** Such a message now has `overtaken`, and [the manual](../../docs/workers.md#time-outs-and-order) gives the rule. The new schedules also showed, in 6 of 4,400, that the second move dropped the `may_repeat` of a visit that had been loaded after a reboot. It is now kept.
+**The first fix** gave such a message `overtaken`, and left the time-out unmarked. Its new schedules also showed, in 6 of 4,400, that the second move dropped the `may_repeat` of a visit that had been loaded after a reboot. It is now kept.
 
-**What is left.** The time-out is still unmarked. These cures were considered, and none was built.
+**Fix.** Each parcel has a second watermark. A worker raises it once it has all the others' first, and has handled or posted the visits from before then. Deadlines wait for that one, and so for a second move.
+A third would still escape. So the second move also sends every worker the letter that marks its waiting rows, and the second watermark waits for those letters. [The manual](../../docs/workers.md#time-outs-and-order) has the rule.
 
-| Option | Why not |
+A step that stays where it is can also change its key, if a crash undoes its commit. So the second watermark also waits until such a commit is durable.
+
+The price is one more hop over a Unix socket for each time-out, and that an overdue deadline has each worker write to all the others. Payments that are answered pay nothing.
+
+| Other option | Why not |
 |---|---|
-| A second watermark, which each worker raises once it has all the others' first | Every time-out of every program would wait one more hop, and a third move would escape it. |
 | The link's worker holds its watermark until each answer's step is done | It needs a stored note and a receipt for each answer. |
 | Refuse the second key | A rare overtaking would become a link that stands still. A program that declares its key, by `route()` or the front's `key`, now chooses that. |
 | Each worker says since when it has had no older input, and a time-out waits until those times overlap | It is a consistent cut, and covers any number of moves. But a word could then be taken back, and each time-out under load would wait for receipts. |
 
-**Test.** In `gateway-simulation`, some answers first go to a third store. `engine.catches_GW5` leaves their mark out.
+**Test.** In `gateway-simulation`, some answers move twice and some three times, and only the latter may be passed, with a mark. It catches `GW5` and `no_second_watermark`. It did not catch a missing mark in two minutes, so
+`ATimeOutWaitsForASecondMoveAndIsMarkedForAThird` and `ATimeOutWaitsUntilAnAnswerThatStayedAtItsLinkIsDurable` each have a planted bug of their own.

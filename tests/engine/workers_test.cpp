@@ -55,6 +55,7 @@ class Process final : private ports::Courier {
                  .courier = this}) {}
 
   engine::Engine& engine() { return engine_; }
+  Journal& journal() { return journal_; }
   void begin_turn() {
     courier_.dial();
     wire_.resume();
@@ -79,7 +80,8 @@ class Process final : private ports::Courier {
 };
 
 // The book has each message and time-out with its mark. "pay" puts a row at worker 2, sets the
-// state and sends to the link, and "state" notes the state.
+// state and sends to the link, and "state" notes the state. "roam" reads a key of worker 1, then of
+// worker 0, and then of worker 2.
 class Workers : public testing::Test {
  protected:
   Workers() {
@@ -107,6 +109,8 @@ class Workers : public testing::Test {
     processes_[worker].reset();
     places[worker].is_down = true;
   }
+
+  void slow_down_disk(unsigned worker) { processes_[worker]->journal().set_sync_time(100ms); }
 
   void put_time_out(Duration delay) {
     engine::Engine& engine = processes_[2]->engine();
@@ -152,6 +156,10 @@ class Workers : public testing::Test {
     engine::Transaction step;
     if ((event.visit && event.visit->kind != Kind::message) || event.bytes[0] == 'x') return step;
     std::string line(event.bytes.substr(0, event.bytes.size() - 1));
+    if (line == "roam" && moves_ < 3) {
+      step.rely_on(key_at_home_in(std::array{1, 0, 2}.at(moves_++)), 0);
+      return step;
+    }
     if (line == "pay") {
       step.put(key_, "");
       step.set_state(event.visit->connection, "paid");
@@ -167,6 +175,7 @@ class Workers : public testing::Test {
   Dice dice_{1};
   Courier::Roads roads_{.is_faulty = false};
   std::uint64_t last_id_ = 0;
+  std::size_t moves_ = 0;
   std::array<std::unique_ptr<Process>, kWorkers> processes_;
 };
 
@@ -183,6 +192,36 @@ TEST_F(Workers, InputThatItsStoreHasStoppedWaitingForIsLateWithoutMoving) {
   terminal.send("next\n");
   run_for(1s);
   EXPECT_THAT(book, ElementsAre("time-out ahead", "answer late", "next"));
+}
+
+TEST_F(Workers, ATimeOutWaitsForASecondMoveAndIsMarkedForAThird) {
+  connect(0, true).send("roam\n");
+  places[0].takes_steps = places[1].takes_steps = false;
+  put_time_out(1s);
+  run_for(2s);
+  places[0].takes_steps = true;
+  run_for(1s);
+  EXPECT_THAT(book, ElementsAre());
+  places[0].takes_steps = false;
+  places[1].takes_steps = true;
+  run_for(1s);
+  places[0].takes_steps = true;
+  run_for(1s);
+  EXPECT_THAT(book, ElementsAre("time-out ahead", "roam late"));
+}
+
+// After a crash the step would come again, and might then read the row's key.
+TEST_F(Workers, ATimeOutWaitsUntilAnAnswerThatStayedAtItsLinkIsDurable) {
+  connect(0, true).send("answer\n");
+  places[0].takes_steps = false;
+  put_time_out(1s);
+  run_for(2s);
+  slow_down_disk(0);
+  places[0].takes_steps = true;
+  run_for(90ms);
+  EXPECT_THAT(book, ElementsAre("answer"));
+  run_for(100ms);
+  EXPECT_THAT(book, ElementsAre("answer", "time-out"));
 }
 
 TEST_F(Workers, AStoreProbesItsUpstreamForAnotherStoresDeadline) {
