@@ -1,6 +1,6 @@
 # TA9. An older copy of the file of sent requests had a payment sent twice
 
-Status: partly fixed
+Status: fixed
 
 **Found by** [an independent test](../reports/back-ends-and-the-gateway.md). No release had this bug.
 
@@ -8,8 +8,17 @@ Status: partly fixed
 
 **Cause.** The front takes a file for complete that lacks the last requests. The code was not read.
 
-**Fix.** The log counts only if its `ctime` is within 0.25 s of its last entry. Any other kind of front removes the file.
+**The first fix** trusted the log only if its `ctime` was within 0.25 s of its last entry, and any other kind of front removed the file. A copy within those 0.25 s still passed, in nine runs of nine, and so did a rollback of the whole file system, which keeps the `ctime`.
 
-**What is left.** A copy that is made within those 0.25 s still passes, as the script's did in nine runs of nine. With `PAUSE=1` it holds. A rollback of the whole file system keeps the `ctime`. With a current mirror on another one, and no reboot, a request can then still be repeated.
+**Fix.** No file can show that it is current, so the evidence is where the store's own is. After each write, and before it sends, the front puts the write's time and the boot into a [mark](../../docs/ticket-format.md#marks) beside the version records.
+A log that is older than the mark is not trusted, and nor is one whose entries have a gap, as a snapshot of unsynced pages may. That call also checks the fence, in place of a step that was begun and rolled back. The `ctime` rule stays, since a `plain` front has no marks.
 
-**Test.** `SentLogTest.AFileThatHasChangedSinceItsLastEntryMayBeAnOldCopy`, `test_a_request_that_went_to_another_kind_of_back_end_is_in_doubt`, and `tests/finds/front/old_sent_file_repeats_a_payment.py`.
+| Other option | Why not |
+|---|---|
+| The log in `/dev/shm` | A restarted container would lose it, and all that came in the outage would be in doubt. |
+| The store's position in the log | A request that has waited is sent with no new batch. |
+| A synced note for each request | It is a third sync for each payment. |
+
+A TCP back end's store now takes five of the service's 248 marks, so from 50 parts on they push each other out. The bare sequence numbers for release 0.3.0 are the lowest, and go first.
+
+**Test.** `SentLogTest.*`, `test_an_old_copy_of_the_log_of_sent_requests_repeats_nothing`, `test_a_request_that_went_to_another_kind_of_back_end_is_in_doubt`, and `tests/finds/front/old_sent_file_repeats_a_payment.py`.

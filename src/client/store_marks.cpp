@@ -25,7 +25,7 @@ void StoreMarks::erase() const {
   if (!shim) return;
   // Without the second, what is left of them no longer counts as a store's.
   for (const Mark kind : {Mark::application, Mark::change, Mark::backlog, Mark::opening,
-                          Mark::copies, Mark::given_up, Mark::ends_with}) {
+                          Mark::copies, Mark::given_up, Mark::ends_with, Mark::steps}) {
     shim->link().records()->erase_mark(observed_, kind);
   }
 }

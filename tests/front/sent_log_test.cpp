@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <fstream>
 #include <optional>
+#include <sstream>
 
 #include "base/random.hpp"
 
@@ -100,6 +102,42 @@ TEST_F(SentLogTest, AFileThatHasChangedSinceItsLastEntryMayBeAnOldCopy) {
     log_.emplace(file_, SentLog::Start{1, false, now_ += 2s, 8, changed});
     EXPECT_EQ(log_->may_have(7, 2, written), was_replaced);
   }
+}
+
+TEST_F(SentLogTest, ARollbackIsFoundByTheMarkEvenIfItLeadsToAnEarlierBoot) {
+  const auto contents = [&] { return (std::stringstream() << std::ifstream(file_).rdbuf()).str(); };
+  for (const std::uint64_t boot : {1, 2}) {
+    for (const bool rolls_back : {false, true}) {
+      remove(file_);
+      restart(1, true);
+      const std::string copy = contents();
+      restart(boot);
+      send(7, 1);
+      if (rolls_back) std::ofstream(file_, std::ios::in) << copy;
+      log_.emplace(file_, SentLog::Start{boot, false, now_ += 1s, 8, {}, log_->mark()});
+      EXPECT_TRUE(log_->may_have(7, 1, early_));
+      EXPECT_EQ(log_->may_have(7, 2, early_), rolls_back);
+    }
+  }
+}
+
+TEST_F(SentLogTest, AMarkOfAnEarlierBootPutsNothingInDoubt) {
+  restart(1, true);
+  send(7, 1);
+  const std::uint64_t mark = log_->mark();
+  for (int count = 0; count < 2; ++count) {
+    log_.emplace(file_, SentLog::Start{2, false, Time() + 1min, 8, {}, mark});
+    EXPECT_FALSE(log_->may_have(7, 2, Time() + 1s));
+  }
+}
+
+TEST_F(SentLogTest, ASnapshotThatLacksAnEarlierEntryIsNotTrusted) {
+  restart(1, true);
+  send(7, 1);
+  send(9, 1);
+  std::ofstream(file_, std::ios::in).seekp(32) << std::string(32, '\0');
+  restart();
+  EXPECT_TRUE(log_->may_have(7, 1, early_));
 }
 
 TEST_F(SentLogTest, ARepeatDoesNotHideALaterMessage) {

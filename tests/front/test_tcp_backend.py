@@ -218,6 +218,23 @@ def test_a_request_that_went_to_another_kind_of_back_end_is_in_doubt(rig):
     assert bed.kept(1) == [("doubtful", b"pay\n")]
 
 
+def test_an_old_copy_of_the_log_of_sent_requests_repeats_nothing(rig):
+    bed = BackendBed(rig, TCP)
+    terminal, link = bed.connect(), Lines(bed.accept())
+    terminal.say("hello")
+    assert (link.hear(), link.say("welcome"), terminal.hear()) == ("hello", None, "welcome")
+    file = rig.dir / "store/gateway/front-0-sent"
+    copy = file.read_bytes()
+    terminal.say("pay")
+    assert link.hear() == "pay"
+    file.write_bytes(copy)
+    bed.front.kill()
+    bed.start()
+    terminal.say("next")
+    assert Lines(bed.accept()).hear() == "next"
+    assert bed.kept(1) == [("doubtful", b"pay\n")]
+
+
 def test_a_binary_fallback_has_its_requests_transaction_number(rig):
     bed = BackendBed(rig, TCP + 'fallback_hex = "0000 0000 0003 01 83 0b"', 'protocol = "modbus"')
     terminal, request = bed.connect().socket, bytes.fromhex("1234 0000 0006 01 03 0000 0001")

@@ -20,9 +20,13 @@ class SentLog {
     Time now;
     std::size_t capacity = std::size_t{1} << 16;
     Time changed_at = Time::min();  // The file's ctime, if there is one.
+    std::uint64_t mark = 0;         // The last mark() of an earlier front, if that is known.
   };
 
   static Time changed_at(const std::filesystem::path& file);
+  static std::uint64_t this_boot();
+  // No log that was last written before then can pass for current beside this mark.
+  static std::uint64_t mark_at(std::uint64_t boot, Time time);
 
   // Earlier fronts must have been fenced.
   SentLog(const std::filesystem::path& file, const Start& start);
@@ -33,6 +37,8 @@ class SentLog {
   void add(std::uint64_t connection, std::uint64_t sequence);
   // Before what has been added is sent. Returns whether there was any, and throws if it fails.
   bool write(Time now);
+  // To be kept where no rollback of the file reaches, after each write and before the sending.
+  [[nodiscard]] std::uint64_t mark() const { return mark_at(head_.boot, written_at_); }
 
  private:
   // Neither of these crosses a page, so a kill leaves each whole.
@@ -50,11 +56,12 @@ class SentLog {
   };
 
   void write_at(std::size_t place, const void* data, std::size_t size) const;
-  bool load(Time changed_at);
+  bool load(const Start& start);
 
   UniqueFd file_;
   std::size_t capacity_;
   Head head_;
+  Time written_at_;
   Time forgotten_until_ = Time::min();  // Entries up to then have been overwritten.
   std::unordered_map<std::uint64_t, std::uint64_t> earlier_;  // Each connection's last sequence.
   std::uint64_t last_number_ = 0;

@@ -1,7 +1,6 @@
 // Passes each message on as it is, and commits its step with the reply. Relay has the rules.
 #include <array>
 #include <deque>
-#include <fstream>
 #include <map>
 
 #include "backend/backend.hpp"
@@ -25,25 +24,20 @@ constexpr Duration kLongestRollCall = 10s;
 constexpr std::size_t kBytesBetweenLooks = std::size_t{64} << 10;
 constexpr Duration kLookForRoom = 5ms;
 
-std::uint64_t boot_id() {
-  std::string text;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
-  if (text.empty()) throw std::runtime_error("cannot read /proc/sys/kernel/random/boot_id");
-  std::erase(text, '-');
-  return std::stoull(text.substr(0, 16), nullptr, 16);
-}
-
 class TcpBackend final : public Backend, Links::Owner, Relay::World {
  public:
   TcpBackend(Steps& steps, Links& links, const Config& config)
       : Backend(steps),
         links_(links),
         settings_(config.backend.value()),
-        sent_(config.sent_log, {.boot = boot_id(),
+        sent_(config.sent_log, {.boot = SentLog::this_boot(),
                                 .is_new_store = config.is_new_store,
                                 .now = Clock::now(),
-                                .changed_at = SentLog::changed_at(config.sent_log)}),
-        relay_(*this, settings_, random_id()) {}
+                                .changed_at = SentLog::changed_at(config.sent_log),
+                                .mark = steps.mark()}),
+        relay_(*this, settings_, random_id()) {
+    steps.set_mark(sent_.mark());
+  }
 
   [[nodiscard]] std::size_t room() const override { return relay_.room(); }
   [[nodiscard]] std::size_t in_flight() const override { return relay_.in_flight(); }
@@ -80,8 +74,8 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     } while (!to_review_.empty());
     if (now >= look_for_room_at_) read_on_if_there_is_room(now);
     // A successor may have read the log before this write. It has then fenced this front, so
-    // begin() throws, and the requests are never flushed.
-    if (sent_.write(Clock::now())) steps().begin().roll_back();
+    // set_mark() throws, and the requests are never flushed.
+    if (sent_.write(Clock::now())) steps().set_mark(sent_.mark());
     if (now >= roll_call_at_) call_roll(now);
   }
 
