@@ -105,6 +105,7 @@ TEST_F(SentLogTest, AFileThatHasChangedSinceItsLastEntryMayBeAnOldCopy) {
 }
 
 TEST_F(SentLogTest, ARollbackIsFoundByTheMarkEvenIfItLeadsToAnEarlierBoot) {
+  now_ = Clock::now() + 1h;  // Later than the file's making.
   const auto contents = [&] { return (std::stringstream() << std::ifstream(file_).rdbuf()).str(); };
   for (const std::uint64_t boot : {1, 2}) {
     for (const bool rolls_back : {false, true}) {
@@ -113,10 +114,11 @@ TEST_F(SentLogTest, ARollbackIsFoundByTheMarkEvenIfItLeadsToAnEarlierBoot) {
       const std::string copy = contents();
       restart(boot);
       send(7, 1);
+      const Time arrived = now_;
       if (rolls_back) std::ofstream(file_, std::ios::in) << copy;
       log_.emplace(file_, SentLog::Start{boot, false, now_ += 1s, 8, {}, log_->mark()});
-      EXPECT_TRUE(log_->may_have(7, 1, early_));
-      EXPECT_EQ(log_->may_have(7, 2, early_), rolls_back);
+      EXPECT_TRUE(log_->may_have(7, 1, arrived));
+      EXPECT_EQ(log_->may_have(7, 2, arrived), rolls_back);
     }
   }
 }

@@ -113,7 +113,7 @@ void SentLog::add(std::uint64_t connection, std::uint64_t sequence) {
 
 bool SentLog::write(Time now) {
   if (added_.empty()) return false;
-  written_at_ = std::max(now, written_at_);
+  written_at_ = now;
   for (Entry& each : added_) each.sent_at = written_at_;
   for (std::span<const Entry> rest = added_; !rest.empty();) {
     const std::size_t place = (rest.front().number - 1) % capacity_;
