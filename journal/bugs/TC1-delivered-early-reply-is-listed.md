@@ -1,0 +1,12 @@
+# TC1. An early reply that its terminal has acknowledged is listed as undelivered
+
+Status: open
+
+**Found by** [an independent test](../reports/early-replies-shelves-and-values.md), at e519cf87.
+
+**How it shows.** A store of 3,000 sessions is killed and started again. Each of 25 terminals reads its early reply, acknowledges it, and hangs up with a RST before its splice. All 25 closed steps listed the reply in
+`unacknowledged()`, and so did `on_close`. A switch reverses such an approval. With the same exchange after the splices, none was listed.
+
+**Cause.** The owner learns of an early session's ACKs only from its peeks and replies. A line with a socket asks the filter once more as it closes, but a peek or a resume of an ended session gives only its refusal.
+
+**Test.** `tests/finds/early/delivered_reply_is_listed.py`.
