@@ -53,6 +53,8 @@ int main(int argc, char** argv) try {
       ->type_name("MS");
   app.add_option("--order-limit", options.order_limit, "Wait so long for earlier input, or 0")
       ->type_name("MS");
+  app.add_option("--batch-interval", options.batch_interval, "Gather a crowd's requests so long")
+      ->type_name("MS");
   app.add_option("--balancer", options.balancers, "Read PROXY headers from this address or subnet")
       ->type_name("SUBNET");
   auto* key = app.add_option("--store-key", store_key, "Encrypt the store with these 32 raw bytes")

@@ -19,6 +19,7 @@
 #include "host/poller.hpp"
 #include "host/prober.hpp"
 #include "host/read_buffer.hpp"
+#include "host/rounds.hpp"
 #include "server/log.hpp"
 #include "store/store.hpp"
 
@@ -86,6 +87,7 @@ struct Exchange {
   Hellos hellos;
   Debts debts;
   Prober prober;
+  Rounds rounds{options.batch_interval};
   std::size_t most_room = std::size_t{1} << 20;  // See ports::Wire::release().
 
   Time now = Clock::now();  // When this turn began.

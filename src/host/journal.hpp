@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <algorithm>
 
 #include <cstdint>
 #include <filesystem>
@@ -64,7 +65,7 @@ class Journal final : public ports::Journal {
   [[nodiscard]] std::optional<std::uint64_t> room() const override { return store_.room(); }
 
   [[nodiscard]] bool has_changes() const override { return store_.has_changes(); }
-  [[nodiscard]] ports::Time due() const override { return store_.due(); }
+  [[nodiscard]] ports::Time due() const override { return std::max(store_.due(), not_before_); }
   void start_batch(ports::Time now, bool last) override;
   bool finish_batch() override;
 
@@ -72,6 +73,7 @@ class Journal final : public ports::Journal {
   [[nodiscard]] const store::Store& store() const { return store_; }
   // How far the batch that finished last took each entry.
   [[nodiscard]] std::span<const store::Durable> durable() const { return durable_; }
+  void start_no_batch_before(ports::Time time) { not_before_ = time; }
   // False until the next opening needs no operator.
   [[nodiscard]] bool is_settled() const { return opening_.is_settled(); }
   // A session's verdict has shown the store to be an old copy. Resets the sessions that it lacks.
@@ -108,6 +110,7 @@ class Journal final : public ports::Journal {
   std::optional<std::uint64_t> settlements_seen_;
   std::vector<std::uint64_t> settling_;  // The rows whose requests go with the next batch.
   std::vector<std::uint64_t> settled_;   // And with the one in flight.
+  ports::Time not_before_;
   bool has_reset_missing_ = false;
   bool told_disk_full_ = false;
 };

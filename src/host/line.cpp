@@ -299,7 +299,9 @@ void Line::save() {
   exchange_.read_buffer.take_back();
   if (encrypts()) save_tls();
   const client::Cut cut = core_.now();
-  saved_input_end_ = cut.input;
+  const std::uint64_t new_input = cut.input - std::exchange(saved_input_end_, cut.input);
+  exchange_.rounds.note_session(exchange_.now - std::exchange(saved_at_, exchange_.now),
+                                new_input + core_.unwritten());
   if (cut.input_ended) saved_.flags |= store::kInputEnded;
   if (cut.output_ended) saved_.flags |= store::kOutputEnded;
   saved_.flags &= ~(store::kWentAhead | store::kCameLate);

@@ -222,6 +222,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   Time estimated_at_ = Clock::now();
   Time opened_at_ = kAtOnce;  // If this process has accepted it, or has asked for its turn.
   std::uint64_t saved_input_end_ = saved_.input.end();  // At the start of the latest batch.
+  Time saved_at_ = exchange_.now;
   Time late_until_ = Time::min();  // What had come by then, its peer had kept for too long.
   Time ask_if_late_at_ = kAtOnce;
   Time resumed_at_ = kAtOnce;

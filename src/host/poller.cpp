@@ -1,11 +1,22 @@
 #include "host/poller.hpp"
 
+#include <poll.h>
+
 #include <algorithm>
-#include <array>
 
 #include "base/check.hpp"
 
 namespace holdfast::host {
+namespace {
+
+timespec time_until(Time deadline) {
+  constexpr std::chrono::hours kLongest{1};
+  const auto left = std::clamp<Clock::duration>(deadline - Clock::now(), {}, kLongest);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(left);
+  return {seconds.count(), std::chrono::nanoseconds(left - seconds).count()};
+}
+
+}  // namespace
 
 Poller::Poller() : epoll_(check(epoll_create1(EPOLL_CLOEXEC), "create an epoll")) {}
 
@@ -22,10 +33,7 @@ void Poller::remove(int fd) {
 }
 
 void Poller::wait_until(Time deadline) {
-  constexpr std::chrono::hours kLongest{1};
-  const auto left = std::clamp<Clock::duration>(deadline - Clock::now(), {}, kLongest);
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(left);
-  timespec timeout{seconds.count(), std::chrono::nanoseconds(left - seconds).count()};
+  timespec timeout = time_until(deadline);
   std::array<epoll_event, 256> events;  // NOLINT(*-member-init): filled by the kernel.
   // Every new socket brings an event, so with one helping a turn, input would queue behind a
   // resume.
@@ -45,6 +53,13 @@ void Poller::dispatch() {
     if (Watcher* const watcher = watchers_[event.data.fd]) watcher->on_events(event.events);
   }
   found_.clear();
+}
+
+void doze_until(Time deadline, std::array<int, 2> prompt) {
+  const timespec timeout = time_until(deadline);
+  if (timeout.tv_sec == 0 && timeout.tv_nsec == 0) return;
+  std::array<pollfd, 2> events{{{prompt[0], POLLIN, 0}, {prompt[1], POLLIN, 0}}};
+  ppoll(events.data(), events.size(), &timeout, nullptr);  // An early return costs only a turn.
 }
 
 }  // namespace holdfast::host

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <array>
 #include <cstdint>
 #include <utility>
 #include <vector>
@@ -47,5 +48,8 @@ class Poller {
   std::vector<Watcher*> watchers_;  // By descriptor.
   std::vector<epoll_event> found_;
 };
+
+// Sleeps through all events but input on those two descriptors.
+void doze_until(Time deadline, std::array<int, 2> prompt);
 
 }  // namespace holdfast::host

@@ -53,6 +53,7 @@ class Wire final : public ports::Wire {
   // Splices a few lines, which blocks.
   void resume();
   [[nodiscard]] Time due() const;
+  [[nodiscard]] Time round_ends() const { return exchange_.rounds.ends(); }
 
   [[nodiscard]] Line* find(std::uint64_t id) const { return exchange_.find(id); }
   [[nodiscard]] const Newcomers& newcomers() const { return exchange_.newcomers; }

@@ -14,6 +14,7 @@ PATIENCE = 120
 SYSTEM_CALL = re.compile(r"\w+(?=\()")
 # The start of a protocol::CallHeader as strace shows it, with its op and its count's low byte.
 CALL_HEADER = re.compile(r'"\\x31\\x43\\x46\\x48(?:\\x..){2}\\x(..)(?:\\x..){5}\\x(..)')
+DOZE = re.compile(r"^ppoll\(.*\], 2, ", re.MULTILINE)
 OPS = {1: "update", 11: "tend", 14: "owe", 18: "vouch", 32: "claim", 33: "describe", 34: "arm",
        35: "settle", 48: "look", 49: "survey", 64: "fetch", 80: "peek", 81: "reply",
        82: "speakers"}
@@ -26,7 +27,7 @@ class MeteredGateway:
     """Counts the allocations of all its threads, and each system call of the loop by its name. A
     call to the filter counts as one `datagram` instead, and each of its entries as `filter.OP`."""
 
-    def __init__(self, rig, name="holdfast-gateway", **env):
+    def __init__(self, rig, name="holdfast-gateway", options=(), **env):
         self._folder = rig.dir / f"meter-{len(rig.processes)}"
         self._folder.mkdir()
         self._allocations = self._folder / "allocations"
@@ -37,13 +38,17 @@ class MeteredGateway:
             "strace", "-ff", "-xx", "-s", "16", "-o", self._folder / "calls",
             "-E", f"LD_PRELOAD={library}", "-E", f"ALLOCATIONS={self._allocations}",
             program(name), "--listen", endpoint(HOST), "--dir", rig.dir / "store",
-            "--workers", "1", env=env)
+            "--workers", "1", *options, env=env)
         self._log = wait_until(self._log_of_loop, "the worker's listener", PATIENCE)
 
     def _log_of_loop(self):
         assert self.process.running(), self.process.output()
         return next((each for each in self._folder.glob("calls.*")
                      if "\nlisten(" in each.read_text()), None)
+
+    def rests(self):
+        """How often the loop has slept through its sockets' events, until the end of a round."""
+        return len(DOZE.findall(self._log.read_text()))
 
     def totals(self):
         counts = collections.Counter()

@@ -78,6 +78,26 @@ def test_a_new_connection_and_a_request(rig):
     assert check(gateway, REQUEST, len(terminals))["sendto"] > 0.9
 
 
+def test_a_crowd_is_served_in_rounds_and_a_lone_terminal_is_not(rig):
+    rig.start_daemon()
+    gateway = MeteredGateway(rig, options=["--batch-interval", "20"])
+    terminals = connect(rig, ADDRESSES)
+    assert gateway.rests() == 0
+
+    def crowd_makes_it_rest():
+        time.sleep(0.4)  # At least. A terminal counts only after a pause of twenty rounds.
+        for each in terminals:
+            each.send()
+        for each in terminals:
+            each.receive_all()
+        return gateway.rests()
+
+    before = wait_until(crowd_makes_it_rest, "a round", PATIENCE)
+    for _ in range(200):
+        terminals[0].exchange()
+    assert gateway.rests() - before < 100  # A round for each request would have two rests.
+
+
 def test_a_new_connection_costs_no_more_at_a_crowded_address(rig):
     """The idle sessions are another worker's, on the service's second port. A survey reads 2,048
     lines in a call, so one that still read theirs would make three calls."""
