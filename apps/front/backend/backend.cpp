@@ -20,8 +20,9 @@ using namespace std::chrono_literals;
 
 // How soon a loop that has no room for steps notices that the library has stopped.
 constexpr auto kLongestSleep = 100ms;
-// So that replies are not left unread for long.
-constexpr std::size_t kStepsInATurn = 256;
+constexpr std::size_t kStepsInATurn = 1024;
+// The longest that replies wait for dials. See Loop::run().
+constexpr auto kLongestDialling = 20ms;
 
 // What the operator has asked for by signals.
 class Wishes {
@@ -75,40 +76,49 @@ class Loop {
   // like an exception in each.
   ~Loop() { steps_.stop(); }
 
+  // Whenever this thread is in the library, one of the two waits for the other's lock. So it goes
+  // there only with a reason, and a recovery's dials run beside the library's splices.
   void run() {
-    for (Time look_at;;) {
-      const Time now = Clock::now();
+    for (Time look_at, visited_at;;) {
+      Time now = Clock::now();
       if (Wishes::to_stop && stop_by_ == kNever) {
         stop_by_ = now + settings_.stop_wait;
         log("stopping once the requests in flight are answered");
       }
-      backend_->commit_finished();
       const bool is_held = stop_by_ != kNever || requests_are_held;
-      const bool has_more = !is_held && take_steps(now);
+      may_have_steps_ |= links_.take_ring();
+      const auto wants_steps = [&] { return may_have_steps_ && !is_held && backend_->room() > 0; };
+      if (!is_busy_dialling_ || now >= visited_at + kLongestDialling) {
+        backend_->commit_finished();
+        if (wants_steps()) take_steps();
+        if (now >= look_at) {
+          if (steps_.stopped()) break;
+          predecessor_.review(now);
+          look_at = now + kLongestSleep;
+        }
+        visited_at = now = Clock::now();
+      }
       backend_->advance(now, is_held);
       links_.flush();
-      backend_->commit_finished();
       report(is_held);
       if (stop_by_ != kNever && (backend_->in_flight() == 0 || now >= stop_by_)) break;
-      if (now >= look_at) {
-        if (steps_.stopped()) break;
-        predecessor_.review(now);
-        look_at = now + kLongestSleep;
-      }
-      // The descriptor has an edge only once the steps have run out.
-      const bool goes_on = has_more && backend_->room() > 0;
-      links_.wait(goes_on ? now : std::min({backend_->due(), look_at, stop_by_}));
+      const bool goes_on = backend_->has_finished() || wants_steps();
+      const bool was_dialling = backend_->is_dialling();
+      const Time until = goes_on ? now : std::min({backend_->due(), look_at, stop_by_});
+      is_busy_dialling_ = links_.wait(until) && was_dialling;
     }
+    backend_->commit_finished();
     backend_->leave();
   }
 
  private:
-  // Returns whether more may be waiting.
-  bool take_steps(Time now) {
+  // The descriptor has an edge only once the steps have run out.
+  void take_steps() {
     const auto room = std::span(taken_).first(std::min(backend_->room(), taken_.size()));
-    const std::size_t count = room.empty() ? 0 : steps_.next(room, 0ms);
+    const std::size_t count = steps_.next(room, 0ms);
+    const Time now = Clock::now();
     for (Step& step : room.first(count)) take(std::move(step), now);
-    return count == room.size();
+    may_have_steps_ = count == room.size();
   }
 
   void take(Step step, Time now) {
@@ -150,6 +160,8 @@ class Loop {
   Predecessor predecessor_;  // It goes first, or a successor might kill us while the links close.
   std::array<Step, kStepsInATurn> taken_;
   Time stop_by_ = kNever;
+  bool may_have_steps_ = true;
+  bool is_busy_dialling_ = false;
   bool was_absent_ = false;
   bool was_held_ = false;
   bool was_quiet_ = false;
@@ -184,8 +196,15 @@ void keep(Step& step, std::string_view what, std::string_view bytes) {
   step.put(key, bytes);
 }
 
-void send_or_keep(Step& step, std::string_view bytes) {
-  if (!bytes.empty() && !step.send(step.connection(), bytes)) keep(step, "output", bytes);
+void Backend::commit_finished() {
+  for (std::size_t index = 0; Step & step : finished_) {
+    const auto& [output, hangs_up] = endings_[index++];
+    if (!output.empty() && !step.send(step.connection(), output)) keep(step, "output", output);
+    if (hangs_up) step.close(step.connection());
+  }
+  steps_.commit(finished_);
+  finished_.clear();
+  endings_.clear();
 }
 
 }  // namespace holdfast::front

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "backend/links.hpp"
@@ -19,6 +20,7 @@ class Backend {
   // Requests that the server has been sent, and has not answered.
   [[nodiscard]] virtual std::size_t in_flight() const = 0;
   [[nodiscard]] virtual bool is_server_absent() const = 0;
+  [[nodiscard]] virtual bool is_dialling() const = 0;
   [[nodiscard]] virtual Time due() const = 0;
 
   // An `opened`, a `message` or a `closed` step.
@@ -28,19 +30,29 @@ class Backend {
   // The last call, at a stop.
   virtual void leave() {}
 
+  [[nodiscard]] bool has_finished() const { return !finished_.empty(); }
   // The library is then woken once for all the replies of a turn, and syncs them together.
-  void commit_finished() {
-    steps_.commit(finished_);
-    finished_.clear();
-  }
+  void commit_finished();
 
  protected:
+  // What a step sends to its own terminal. The output is kept for the operator if that has gone.
+  struct Ending {
+    std::string output;
+    bool hangs_up = false;
+  };
+
   [[nodiscard]] Steps& steps() const { return steps_; }
-  void commit_soon(Step step) { finished_.push_back(std::move(step)); }
+  // Even a send needs the library's lock, which a recovery holds for milliseconds at a time.
+  void commit_soon(Step step, Ending ending) {
+    finished_.push_back(std::move(step));
+    endings_.push_back(std::move(ending));
+  }
+  void commit_soon(Step step) { commit_soon(std::move(step), {}); }
 
  private:
   Steps& steps_;
   std::vector<Step> finished_;
+  std::vector<Ending> endings_;  // One for each of those.
 };
 
 std::unique_ptr<Backend> make_http_backend(Steps& steps, Links& links, const Config& config);
@@ -56,7 +68,5 @@ void serve_backend(Steps& steps, const Config& config);
 // Keeps those bytes in a row for the operator, as a part of the step's commit. `what` is the first
 // word of the row's name.
 void keep(Step& step, std::string_view what, std::string_view bytes);
-// Sends to the step's own terminal, and keeps the bytes if that has gone.
-void send_or_keep(Step& step, std::string_view bytes);
 
 }  // namespace holdfast::front

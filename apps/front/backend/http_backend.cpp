@@ -26,6 +26,7 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
   [[nodiscard]] std::size_t room() const override { return posts_.room(); }
   [[nodiscard]] std::size_t in_flight() const override { return posts_.in_flight(); }
   [[nodiscard]] bool is_server_absent() const override { return posts_.is_server_absent(); }
+  [[nodiscard]] bool is_dialling() const override { return posts_.is_dialling(); }
   [[nodiscard]] Time due() const override { return posts_.due(); }
 
   void take(Step step, Time now) override {
@@ -88,16 +89,18 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
     Step step = std::move(jobs_.extract(id).mapped().step);
     log("keeping {} for the operator: {}", key_of(step),
         status == 0 ? "the server did not answer" : fmt::format("the server said {}", status));
-    keep_request(step, "failed");
-    commit_soon(std::move(step));
+    keep_request(std::move(step), "failed");
   }
 
-  void keep_request(Step& step, std::string_view what) const {
-    if (step.kind() != Step::Kind::message) {
-      return keep(step, what, step.kind() == Step::Kind::opened ? "opened" : "closed");
+  void keep_request(Step step, std::string_view what) {
+    Ending ending;
+    if (step.kind() == Step::Kind::message) {
+      keep(step, what, step.bytes());
+      ending.output = settings_.dialect.fallback_for(step.bytes());
+    } else {
+      keep(step, what, step.kind() == Step::Kind::opened ? "opened" : "closed");
     }
-    keep(step, what, step.bytes());
-    send_or_keep(step, settings_.dialect.fallback_for(step.bytes()));
+    commit_soon(std::move(step), std::move(ending));
   }
 
   void on_connected(Link link, Time now) override {
@@ -138,17 +141,18 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
     if (!id) return;
     Step step = std::move(jobs_.extract(*id).mapped().step);
     const bool has_reply = response.status == 200 || !response.body.empty();
+    Ending ending;
     try {
       if (has_reply && step.kind() != Step::Kind::closed) {
-        send_or_keep(step, settings_.dialect.frame_reply(step.bytes(), response.body,
-                                                         settings_.framing_of(step.endpoint())));
+        ending.output = settings_.dialect.frame_reply(step.bytes(), response.body,
+                                                      settings_.framing_of(step.endpoint()));
       }
     } catch (const std::invalid_argument& error) {
       log("keeping {} and its reply for the operator: {}", key_of(step), error.what());
       keep(step, "unfit-reply", response.body);
-      keep_request(step, "handled");
+      return keep_request(std::move(step), "handled");
     }
-    commit_soon(std::move(step));
+    commit_soon(std::move(step), std::move(ending));
   }
 
   Links& links_;

@@ -143,7 +143,7 @@ void Links::send(Link link, Socket& socket) {
   if (std::exchange(socket.awaits_room, !output.empty()) != !output.empty()) rewatch(link, socket);
 }
 
-void Links::wait(Time until) {
+bool Links::wait(Time until) {
   std::array<epoll_event, 1024> events;
   Time now = Clock::now();
   const bool has_news = !failed_.empty() || !flushed_.empty();
@@ -161,8 +161,10 @@ void Links::wait(Time until) {
   }
   for (const Link link : std::exchange(failed_, {})) end(link, false, now);
   for (const epoll_event& event : std::span(events).first(count)) {
+    has_rung_ |= event.data.u64 == kBell;
     event.data.u64 == kListener ? accept(now) : handle(event.data.u64, event.events, now);
   }
+  return has_news || count > 0;
 }
 
 void Links::accept(Time now) {

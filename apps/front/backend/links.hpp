@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "backend/wires.hpp"
@@ -36,6 +37,8 @@ class Links {
 
   // That descriptor's edges end a wait.
   void wake_on(int descriptor);
+  // Whether one has since the last call.
+  bool take_ring() { return std::exchange(has_rung_, false); }
   // Any number of fronts may listen at one address. Connections past `most` are closed at once.
   void listen(const Address& address, std::size_t most, Owner& owner);
   Link dial(Owner& owner);
@@ -52,8 +55,8 @@ class Links {
   void see_off(Time by);
 
   void flush();
-  // Reports what happens, and returns as soon as something has.
-  void wait(Time until);
+  // Reports what happens, and returns as soon as something has. False if nothing has.
+  bool wait(Time until);
 
  private:
   struct Socket {
@@ -84,6 +87,7 @@ class Links {
   UniqueFd listener_;
   Owner* listener_owner_ = nullptr;
   std::size_t room_to_accept_ = 0;
+  bool has_rung_ = false;
   Link last_link_;
   std::unordered_map<Link, Socket> sockets_;
   std::vector<Link> written_;

@@ -26,9 +26,10 @@ Posts::Failure Posts::failure_of(unsigned status) {
 // One request is enough to find out when an absent server is back. The rest stay in the store.
 std::size_t Posts::room() const {
   if (dialler_.is_absent() && !ready_.empty()) return 0;
-  const std::size_t taken = std::min(ready_.size() + posted_.size(), limits_.in_flight);
-  if (taken == limits_.in_flight || resting_.size() >= kMostResting) return 0;
-  return dialler_.is_absent() ? 1 : limits_.in_flight - taken;
+  const std::size_t most = kJobsForALink * limits_.in_flight;
+  const std::size_t taken = std::min(ready_.size() + posted_.size(), most);
+  if (taken == most || resting_.size() >= kMostResting) return 0;
+  return dialler_.is_absent() ? 1 : most - taken;
 }
 
 bool Posts::wants_a_link() const {

@@ -17,6 +17,8 @@ class Posts {
  public:
   using Job = std::uint64_t;
 
+  // Steps come seldom in a recovery, and a link must not stand idle until the next do.
+  static constexpr std::size_t kJobsForALink = 4;
   // Requests that wait to be repeated leave room for others, up to so many.
   static constexpr std::size_t kMostResting = 1024;
   // Errors that every request gets say nothing about one of them, until they have lasted this long.
@@ -38,6 +40,7 @@ class Posts {
   [[nodiscard]] std::size_t room() const;
   [[nodiscard]] std::size_t in_flight() const { return posted_.size(); }
   [[nodiscard]] bool is_server_absent() const { return dialler_.is_absent(); }
+  [[nodiscard]] bool is_dialling() const { return dialler_.count() > 0; }
   [[nodiscard]] bool awaits_response(Link link) const { return posted_.contains(link); }
   [[nodiscard]] Time due() const;
 

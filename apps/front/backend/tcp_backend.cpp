@@ -42,6 +42,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   [[nodiscard]] std::size_t room() const override { return relay_.room(); }
   [[nodiscard]] std::size_t in_flight() const override { return relay_.in_flight(); }
   [[nodiscard]] bool is_server_absent() const override { return relay_.is_server_absent(); }
+  [[nodiscard]] bool is_dialling() const override { return relay_.is_dialling(); }
   [[nodiscard]] Time due() const override {
     return std::min({relay_.due(), roll_call_at_, unread_.empty() ? kNever : look_for_room_at_});
   }
@@ -120,8 +121,9 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     }
   }
 
-  // A terminal that does not read must close the server's window, and not fill the store.
-  void note_input(Link link, std::size_t bytes) {
+  // A terminal that does not read must close the server's window, and not fill the store. Its
+  // requests wait by themselves then, and so do their replies.
+  void note_push(Link link, std::size_t bytes) {
     const Relay::Id id = relay_.owner_of(link);
     if ((unlooked_[id] += bytes) < kBytesBetweenLooks) return;
     unlooked_.erase(id);
@@ -178,9 +180,9 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
       log("keeping message {} of connection {} for the operator, as {}", step.sequence(), id, what);
     }
     const bool falls_back = outcome.kept == Relay::Kept::doubtful && !outcome.output.empty();
-    falls_back ? send_or_keep(step, settings_.dialect.fallback_for(step.bytes()))
-               : send_or_keep(step, outcome.output);
-    if (outcome.hangs_up) step.close(id);
+    Ending ending{
+        falls_back ? settings_.dialect.fallback_for(step.bytes()) : std::string(outcome.output),
+        outcome.hangs_up};
     // This step may have been given out before the last change, which would fail its commit.
     Step change;
     if (outcome.state) {
@@ -188,12 +190,13 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
       change = steps().begin(id);
       change.set_state(*outcome.state);
     }
-    commit_soon(std::move(step));
+    commit_soon(std::move(step), std::move(ending));
     if (change) commit_soon(std::move(change));
     outcome.hangs_up ? keep_queued(id) : review_later(id);
   }
 
   void push(Relay::Id id, const Relay::Outcome& outcome) override {
+    pushed_ += outcome.output.size();
     Step step = steps().begin();
     outcome.hangs_up ? step.close(id) : void(step.send(id, outcome.output));
     commit_soon(std::move(step));
@@ -213,7 +216,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
       frames_.push_back(frame);
     }
     relay_.heard(link, frames_, now);
-    note_input(link, input.size() - rest.size());
+    if (pushed_ > 0) note_push(link, std::exchange(pushed_, 0));
     if (frame.error) {
       log("closing a link on which the server broke the framing: {}", frame.error.message());
       links_.close(link);
@@ -230,6 +233,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   std::unordered_map<Relay::Id, std::deque<Message>> queued_;  // Behind those. None is empty.
   std::vector<Relay::Id> to_review_;
   std::unordered_map<Relay::Id, std::size_t> unlooked_;
+  std::size_t pushed_ = 0;  // By the input that is being heard.
   std::map<Link, Relay::Id> unread_;
   Time look_for_room_at_;
   std::vector<Frame> frames_;
