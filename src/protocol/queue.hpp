@@ -48,6 +48,12 @@ HOLDFAST_INLINE void on(Session& s, QueueEvent event) { s.queue = next(s.queue, 
 // It waits behind a zero window.
 HOLDFAST_INLINE constexpr bool is_queued(const Session& s) { return s.queue > Queue::limited; }
 
+// A terminal that has left answers with a RST, which shows as well that the reply is off the link.
+HOLDFAST_INLINE constexpr bool has_first_ack(const Session& s) {
+  const Offset arrived = s.reason == Reason::reset_by_peer ? s.splice.sent : s.out.acked;
+  return arrived > s.splice.output_start;
+}
+
 HOLDFAST_INLINE constexpr bool awaits_first_ack(const Session& s) {
   return s.queue != Queue::none && s.out.acked <= s.splice.output_start;
 }

@@ -355,6 +355,19 @@ TEST(Queue, TheAckOfThatReplyIsCounted) {
   EXPECT_FALSE(awaits_first_ack(t.session()));
 }
 
+TEST(Queue, SoIsTheResetOfATerminalThatHasLeft) {
+  for (const bool has_reply : {false, true}) {
+    Trace t = resumed(Credit::available);
+    t.commit(7, kReplyFollows);
+    if (has_reply) t.socket_sends({.seq = 20, .length = 5, .ack = 7, .window = 60'000});
+    ASSERT_TRUE(awaits_first_ack(t.session()));
+    EXPECT_FALSE(has_first_ack(t.session()));
+    t.peer_sends({.flags = kRst});
+    ASSERT_EQ(t.session().reason, Reason::reset_by_peer);
+    EXPECT_EQ(has_first_ack(t.session()), has_reply);
+  }
+}
+
 TEST(Queue, AnyPeerMayHaveLostEveryAnswerAndGetsThemAll) {
   for (const Kin kin : {Kin::unknown, Kin::linux_like, Kin::other}) {
     Trace t(Stack{.kin = kin});
