@@ -429,15 +429,16 @@ HOLDFAST_INLINE bool is_worth_asking(const Session& s, Millis now) {
 }
 
 // Returns whether a probe is to leave. Linux answers only one in half a second, so none is spent
-// while the ACK for our output is going to say as much.
+// while the ACK for our output is going to say as much, or while our own ACK still lacks a byte.
 HOLDFAST_INLINE bool note_asked(Session& s, Millis now) {
   constexpr Millis kFirstGap = 12;
   constexpr u8 kDoublings = 4;
   Backlog& b = s.backlog;
   b.asked_at = min(b.asked_at, now);
   if (is_zero(s.window)) return false;
-  const bool needs_empty_segment = b.sent == kNever && now - b.asked_at >= kLateAckMs;
-  if (has_output_on_its_way(s) && !needs_empty_segment) {
+  const bool is_overdue = now - b.asked_at >= kLateAckMs;
+  const bool needs_empty_segment = b.sent == kNever && is_overdue;
+  if ((has_output_on_its_way(s) && !needs_empty_segment) || (s.keeps_last_byte && !is_overdue)) {
     b.next_ask_at = now + kFirstGap;
     return false;
   }

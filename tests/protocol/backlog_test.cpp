@@ -355,6 +355,20 @@ TEST_F(Backlogs, AfterAMoveShortSegmentsMayBeRetransmissions) {
   EXPECT_EQ(hidden_since(s, world.now), 0);
 }
 
+// Its answer could show nothing, and Linux would answer no other for half a second.
+TEST(BacklogBehindAKeptByte, NoProbeIsSpentBeforeThatByteHasHadTimeForItsAck) {
+  Trace t(Stack{.timestamps = false});
+  t.kill_application();
+  t.peer_sends({.length = 10});
+  t.wait(1000);
+  t.resume({});
+  t.commit(10);
+  ASSERT_EQ(t.session().in.last_ack_sent, 9);
+  EXPECT_EQ(t.call(Op::ask), "");
+  t.wait(kLateAckMs);
+  EXPECT_NE(t.call(Op::ask), "");
+}
+
 TEST(BacklogOfAHandshake, OneThatWasHalfOpenAtAMoveDatesItsInputFromOurSynAck) {
   Session s{};
   establish(s, {.ours_at = 1000, .theirs_at = 1000, .moved_at = 1020, .protect = true}, 1, 1, 1300);
