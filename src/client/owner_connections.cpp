@@ -123,6 +123,7 @@ UniqueFd Owner::listen(const Address& address) {
   if (impl_->notifies_unit) client::notify_unit();
   if (!impl_->shim) return listener;
   impl_->shim->listeners().add(listener.get(), address);
+  client::steer(*impl_->shim->link().records(), listener.get(), 0);
   // The daemon then closes any listener that a predecessor's child has kept open.
   const auto reply = impl_->shim->link().declare_listener(listener.get(), address);
   if (!impl_->shim->is_serving()) allow_time_for(*impl_->shim, reply);

@@ -50,12 +50,17 @@ void attach_program(int listener, std::uint32_t run, std::uint32_t listeners) {
   constexpr auto kHeader = static_cast<std::uint32_t>(SKF_NET_OFF);
   constexpr std::uint32_t kV4Source = kHeader + 12;
   constexpr std::uint32_t kEndOfV6Source = kHeader + 20;
+  constexpr std::uint32_t kGoldenRatio = 0x9E37'79B1;
   std::array code = std::to_array<sock_filter>({
       {BPF_LD | BPF_B | BPF_ABS, 0, 0, kHeader},
       {BPF_JMP | BPF_JGE, 2, 0, 6 << 4},
       {BPF_LD | BPF_ABS, 0, 0, kV4Source},
       {BPF_JMP, 0, 0, 1},
       {BPF_LD | BPF_ABS, 0, 0, kEndOfV6Source},
+      {BPF_ALU | BPF_MUL, 0, 0, kGoldenRatio},  // Branches' addresses often end alike.
+      {BPF_ALU | BPF_RSH, 0, 0, 16},
+      {BPF_ALU | BPF_MUL, 0, 0, listeners},
+      {BPF_ALU | BPF_RSH, 0, 0, 16},
       {BPF_ALU | BPF_ADD, 0, 0, run},
       {BPF_ALU | BPF_MOD, 0, 0, listeners},
       {BPF_RET | BPF_A, 0, 0, 0},

@@ -9,6 +9,8 @@
 namespace holdfast::daemon {
 namespace {
 
+constexpr std::size_t kShortestRun = 16;
+
 struct Taker {
   Owners::Summary owner;
   std::vector<control::Ref> refs;
@@ -146,9 +148,9 @@ bool Orphans::offer(Musters& musters) {
         --taker->room;
       }
       has_offered = true;
-      if (++in_run * takers[offer.orphan.service].size() < offers.size() &&
-          &offer != &offers.back())
-        continue;
+      const bool is_full =
+          ++in_run >= kShortestRun && in_run * takers[offer.orphan.service].size() >= offers.size();
+      if (!is_full && &offer != &offers.back()) continue;
       in_run = 0;
       turn_ = next_turn;
     }

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "control/convert.hpp"
+#include "daemon/sessions/outage_crowds.hpp"
 #include "daemon/sys/log.hpp"
 #include "protocol/tick.hpp"
 
@@ -265,6 +266,7 @@ void Sweeper::sweep() {
   Due due;
   std::vector<std::pair<u8, u64>> spent;  // The tombstones that this sweep removes.
   Pacer::Survey survey;
+  OutageCrowds crowds;
   lapsed_.begin(setup_, time);
   bool is_any_held = false;
   auto listeners = find_listeners();  // First, so that an owner that dies meanwhile counts.
@@ -287,6 +289,7 @@ void Sweeper::sweep() {
     }
     if (is_orphan(s, alive)) {
       orphans_.add({{entry.flow, 0, s.facts.id}, s.service, s.store_id, s.owner});
+      if (s.store_id == 0) crowds.add(entry);
     }
     if (s.phase == Phase::held && s.owner != 0 && alive) {
       orphans_.add_socketless(s.owner, {entry.flow, 0, s.facts.id});
@@ -310,6 +313,7 @@ void Sweeper::sweep() {
   for (const auto& [index, found] : listeners) listened[index] = !found.listening.empty();
   write_prospects(*setup_, census, listened, datapath_.tcp_options().switched_off());
   prospects_lock.unlock();
+  crowds.publish(*setup_, datapath_.records(), listened, time);
   reader_.pass_on(std::move(survey));
   expiring_.prolong(owners_.hold_rule(), datapath_);
   tick_between_offers(due);
