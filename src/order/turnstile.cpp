@@ -16,6 +16,8 @@ constexpr int kRestAfterWork = 3;
 constexpr Time::duration kLongestRest = 100ms;
 // Surveys follow each other at once until they are owed this much rest.
 constexpr Time::duration kRestOwed = 200ms;
+// The worker's other sessions wait meanwhile.
+constexpr Time::duration kLongestStep = 10ms;
 // No event comes from another worker, so the filter is asked again, ever less often.
 constexpr Time::duration kShortestGap = 50us;
 constexpr Time::duration kLongestGap = 50ms;
@@ -65,6 +67,11 @@ std::vector<std::optional<Turnstile::Status>> Turnstile::Host::look_at_all(
   return answers;
 }
 
+Time Turnstile::Queue::due() const {
+  return std::min({arrived.empty() ? kNever : line_up_at, needs_survey() ? survey_at : kNever,
+                   waiting.empty() ? kNever : look_at});
+}
+
 // The last survey serves for those that opened before the one that now waits first.
 bool Turnstile::Queue::admit_earlier() {
   if (waiting.empty() || has_lost_one) return false;
@@ -112,26 +119,43 @@ bool Turnstile::step(Host& host) {
   const Time now = host.now();
   if (now < due_) return false;
   due_ = kNever;
-  for (auto& [source, queue] : queues_) {
-    advance(host, source, queue, now);
-    if (queue.line_up_at <= now) line_up(host, source, queue);
-    if (queue.admit_earlier()) advance(host, source, queue, now);
-    if (queue.survey_at <= now && queue.needs_survey()) {
-      reorder(host, source, queue);
-      advance(host, source, queue, now);
-    }
-    if (!queue.arrived.empty()) due_ = std::min(due_, queue.line_up_at);
-    if (queue.needs_survey()) due_ = std::min(due_, queue.survey_at);
-    if (!queue.waiting.empty()) due_ = std::min(due_, queue.look_at);
-  }
+  // A step that has run out of time leaves the next to begin where it stopped.
+  const auto first = queues_.lower_bound(std::exchange(next_source_, {}));
+  if (serve_from(host, first, queues_.end(), now)) serve_from(host, queues_.begin(), first, now);
+  waiting_queues_ = 0;
   std::erase_if(queues_, [&](const auto& each) {
     const Queue& queue = each.second;
+    due_ = std::min(due_, queue.due());
+    if (!queue.waiting.empty()) ++waiting_queues_;
     return queue.arrived.empty() && queue.behind.empty() && queue.waiting.empty() &&
            queue.survey_at <= now;
   });
   balancers_.clear();
   hurry_at_ = now + rest_after(host.now() - now);
   return std::exchange(has_granted_, false);
+}
+
+bool Turnstile::serve_from(Host& host, Queues::iterator next, Queues::iterator end, Time now) {
+  while (next != end) {
+    auto& [source, queue] = *next;
+    const bool is_due = queue.due() <= now;
+    if (is_due) serve(host, source, queue, now);
+    if (++next != end && is_due && host.now() >= now + kLongestStep) {
+      next_source_ = next->first;
+      return false;
+    }
+  }
+  return true;
+}
+
+void Turnstile::serve(Host& host, const Source& source, Queue& queue, Time now) {
+  advance(host, source, queue, now);
+  if (queue.line_up_at <= now) line_up(host, source, queue);
+  if (queue.admit_earlier()) advance(host, source, queue, now);
+  if (queue.survey_at <= now && queue.needs_survey()) {
+    reorder(host, source, queue);
+    advance(host, source, queue, now);
+  }
 }
 
 void Turnstile::grant(Host& host, std::uint64_t id, bool may_overtake) {
@@ -300,8 +324,9 @@ void Turnstile::advance(Host& host, const Source& source, Queue& queue, Time now
   queue.look_at = kLongAgo;
   if (!released.empty()) return;
   const auto queued = static_cast<int>(queue.order.queued_ahead());
-  const Time::duration gap = std::max(
-      {(now - queue.moved_at) / kGapsInAWait, queued * kShortestTurn, rest_after(looked_for)});
+  const Time::duration gap =
+      std::max({(now - queue.moved_at) / kGapsInAWait, queued * kShortestTurn,
+                rest_after(std::max(waiting_queues_, 1) * looked_for)});
   queue.look_at = now + std::clamp(gap, kShortestGap, kLongestGap);
 }
 

@@ -89,12 +89,18 @@ class Turnstile {
     Time moved_at;
     Time look_at;
 
+    [[nodiscard]] Time due() const;
     bool admit_earlier();
     [[nodiscard]] bool needs_survey() const {
       return !behind.empty() && (waiting.empty() || behind.begin()->first <= order.first());
     }
   };
 
+  using Queues = std::map<Source, Queue>;
+
+  // False if the step's time has run out.
+  bool serve_from(Host& host, Queues::iterator next, Queues::iterator end, Time now);
+  void serve(Host& host, const Source& source, Queue& queue, Time now);
   void line_up(Host& host, const Source& source, Queue& queue);
   void reorder(Host& host, const Source& source, Queue& queue);
   std::optional<std::vector<Status>> survey(Host& host, const Source& source, Queue& queue);
@@ -104,7 +110,9 @@ class Turnstile {
                                                       const Queue& queue);
   void grant(Host& host, std::uint64_t id, bool may_overtake);
 
-  std::map<Source, Queue> queues_;
+  Queues queues_;
+  Source next_source_;
+  int waiting_queues_ = 0;  // They share the time for looks.
   std::map<Address, std::optional<BalancerSurvey>> balancers_;  // Those of this step.
   // No connection from that address that opened before this time has anything to wait for.
   std::map<Address, Time> handled_before_;
