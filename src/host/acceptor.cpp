@@ -7,7 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kAcceptStep = 32;
+// A connection that has yet to be accepted holds its address's later ones back, in every worker. So
+// a long turn takes more of them, and a busy worker's queue moves as fast as an idle one's.
+constexpr std::size_t kLeastInATurn = 32;
+constexpr std::size_t kMostInATurn = 256;
+constexpr auto kTurnForEach = 100us;
 constexpr auto kAcceptRetry = 100ms;
 constexpr auto kBetweenComplaints = 10s;
 
@@ -66,7 +70,8 @@ void Acceptor::accept() {
 }
 
 void Acceptor::accept_on(const Address& address) {
-  const std::size_t most = std::min(kAcceptStep, room());
+  const auto by_time = static_cast<std::size_t>((exchange_.now - std::max(exchange_.last_turn, exchange_.now - 1s)) / kTurnForEach);
+  const std::size_t most = std::min(std::clamp(by_time, kLeastInATurn, kMostInATurn), room());
   if (most == 0) return;
   std::vector<Session> sessions;
   try {
