@@ -1,6 +1,7 @@
 #include "client/release.hpp"
 
 #include <algorithm>
+#include <span>
 
 namespace holdfast::client {
 namespace {
@@ -10,23 +11,28 @@ constexpr std::uint64_t kSmallReply = std::uint64_t{16} << 10;
 
 }  // namespace
 
-void Release::add(StreamCore& core, const Saved& saved) {
+void Release::add(StreamCore& core, const Saved& saved, bool acks_first) {
   core.confirm(saved);
-  cores_.push_back(&core);
+  (acks_first ? acking_first_ : cores_).push_back(&core);
 }
 
 void Release::commit(Owner& owner) {
+  const std::size_t ordinary = cores_.size();
+  cores_.insert(cores_.end(), acking_first_.begin(), acking_first_.end());
+  acking_first_.clear();
   const auto is_fenced = [](const StreamCore* core) { return core->error() == Errc::fenced; };
   if (std::ranges::any_of(cores_, is_fenced)) {
     for (StreamCore* const core : cores_) core->fail(Errc::fenced);
   }
-  for (StreamCore* const core : cores_) commit_with_reply(*core);
+  for (StreamCore* const core : std::span(cores_).first(ordinary)) commit_with_reply(*core);
   commits_.clear();
-  std::erase_if(cores_, [&](StreamCore* core) {
-    const auto due = core->take_due_commit();
-    if (due) commits_.push_back(*due);
-    return !due;
-  });
+  for (std::size_t i = 0; i < cores_.size(); ++i) {
+    auto due = cores_[i]->take_due_commit();
+    if (!due) continue;
+    if (i >= ordinary) due->options.reply_follows = false;
+    cores_[commits_.size()] = cores_[i];
+    commits_.push_back(*due);
+  }
   if (!commits_.empty()) owner.commit(commits_);
   for (std::size_t i = 0; i < commits_.size(); ++i) {
     if (commits_[i].error) cores_[i]->socket_failed(commits_[i].error);

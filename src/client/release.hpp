@@ -10,7 +10,8 @@ namespace holdfast::client {
 
 class Release {
  public:
-  void add(StreamCore& core, const Saved& saved);
+  // With `acks_first`, its ACK does not wait to go with its reply.
+  void add(StreamCore& core, const Saved& saved, bool acks_first = false);
   // Commits the input of all that were added, which can then write(). If a successor has loaded any
   // of them, all lose their sockets instead, and have Errc::fenced. It can then be used again.
   // A core that has an observer may be asked to write its reply first, which saves it the call.
@@ -20,6 +21,7 @@ class Release {
   static void commit_with_reply(StreamCore& core);
 
   std::vector<StreamCore*> cores_;
+  std::vector<StreamCore*> acking_first_;
   std::vector<Commit> commits_;
 };
 

@@ -331,7 +331,12 @@ void Line::save_tls() {
 void Line::confirm(const Saving& saved, client::Release& release) {
   if (has_ended()) return;
   input_is_over_ = saved.input_is_over;
-  release.add(core_, saved.streams);
+  const bool acks_first = first_read_ == FirstRead::late && saved.streams.cut.input == core_.read_end();
+  if (acks_first) {
+    first_read_ = FirstRead::over;
+    exchange_.newcomers.ask_before_reply(name());
+  }
+  release.add(core_, saved.streams, acks_first);
   if (has_ended()) tell_engine();
 }
 

@@ -161,6 +161,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
     dropped_input,
   };
 
+  enum class FirstRead : std::uint8_t { over, due, late };  // After its turn has come.
+
   [[nodiscard]] bool is_served() const { return phase() == Phase::open || is_early(); }
 
   // line.cpp
@@ -238,6 +240,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   std::uint8_t listed_ = 0;
   Turn turn_ = Turn::granted;
   Fin fin_ = Fin::none;
+  FirstRead first_read_ = FirstRead::over;
   const bool is_upstream_;
   const bool is_protected_;
   bool is_established_;  // Not if the read that finished the handshake also ended the session.

@@ -134,6 +134,10 @@ void Line::date_by_filter(std::uint64_t from, const WaitingInput::Status& status
 }
 
 Time Line::date_late_input(const WaitingInput::Status& status) {
+  if (first_read_ == FirstRead::due) {
+    const bool is_late = status.hidden_since != kNever && !status.had_outage;
+    first_read_ = is_late ? FirstRead::late : FirstRead::over;
+  }
   if (status.backlog_since == kNever) ask_if_late_at_ = exchange_.now + order::kCatchUp;
   if (status.unheard_since != kNever || (!is_upstream_ && status.backlog_since <= overtaking())) {
     late_until_ = Clock::now();
@@ -252,6 +256,7 @@ Time Line::overtaken_before() const {
 
 void Line::grant_turn() {
   if (std::exchange(turn_, Turn::granted) >= Turn::ahead) return;
+  first_read_ = FirstRead::due;
   if ((!declared_ || !declared_->set_aside) && !has_ended()) {
     declared_ = WaitingInput::Debt{};
     exchange_.debts.watch(name());

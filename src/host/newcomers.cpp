@@ -99,6 +99,13 @@ bool Newcomers::step(Exchange& exchange) {
   return has_granted;
 }
 
+void Newcomers::ask(Owner& owner) {
+  if (to_ask_.empty()) return;
+  std::vector<std::optional<Status>> answers;
+  WaitingInput(owner).ask(to_ask_, answers);
+  to_ask_.clear();
+}
+
 // The other addresses would be refused. A crowd that is only passing through keeps its order.
 bool Newcomers::fill_the_worker(const Exchange& exchange) const {
   const std::size_t share = exchange.capacity.most() / 8;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <vector>
 
 #include "host/clock.hpp"
 #include "order/turnstile.hpp"
@@ -29,6 +30,12 @@ class Newcomers {
   // The one that has waited longest, as of the last step.
   [[nodiscard]] Waiter first() const { return first_of(waiters_); }
 
+  // Later connections wait until a peer whose ACK was late has shown that it has nothing left. One
+  // that answers each reply with a request never shows that, so a probe has to go between the ACK
+  // and the reply. Call ask() after the commits.
+  void ask_before_reply(const WaitingInput::Name& session) { to_ask_.push_back(session); }
+  void ask(Owner& owner);
+
  private:
   static Waiter first_of(const std::deque<Waiter>& all) {
     return all.empty() ? Waiter() : all.front();
@@ -39,6 +46,7 @@ class Newcomers {
   order::Turnstile turnstile_;
   std::deque<Waiter> waiters_;
   std::deque<Waiter> in_doubt_;  // They have gone ahead of a peer that could not be heard.
+  std::vector<WaitingInput::Name> to_ask_;
   std::size_t added_ = 0;
   Time moved_at_;  // When the first of the waiters last got its turn.
 };
