@@ -25,15 +25,17 @@ APP = (
 more = dict(if_taken=IfTaken.STAND_BY if "standby" in flags else IfTaken.TAKE_OVER if "take" in flags else IfTaken.REFUSE)
 if "apart" in flags: more["mirror"] = store + "2"
 if "key" in flags: more["store_key"] = os.path.dirname(store) + "/../key"
+def padded(secret): return secret and b"".join(secret + pad * int(flags[0]) for pad in (b".", b","))
+def shown(state): return (state[:24] if state == padded(state[:24]) else b"spoiled") + b"\n"
 class App(Handler):
     def on_message(self, peer, frame):
-        peer.send(peer.state[:24] + b"\n")
-        peer.state = frame.body
+        peer.send(shown(peer.state))
+        peer.state = padded(frame.body)
 if "steps" not in flags: sys.exit(serve(options(**more), App()))
 steps = Steps(options(**more))
 signal.signal(signal.SIGTERM, lambda *_: steps.stop())
 for step in steps:
-    step.reply(step.state[:24] + b"\n", step.body) if step.kind == StepKind.MESSAGE else step.commit()
+    step.reply(shown(step.state), padded(step.body)) if step.kind == StepKind.MESSAGE else step.commit()
 steps.free()
 """
 )
@@ -47,11 +49,11 @@ class Load:
         self.host, self.secrets, self.due, self.dead = host, {}, {}, {}
         self.counts, self.may_reset, self.old_release = collections.Counter(), set(), False
         self.flags = [each for each in ("apart", "key", "steps") if rng.random() < 0.4]
-        self.size = rng.choice([24, 24, 700, 5000])
+        self.size = rng.choice([0, 300, 700, 5000])
         self.disk = f"{host.tmp}/disk"
         rig.sh(f"mkdir {self.disk}; mount -t tmpfs -o size=400m none {self.disk}; umask 077; head -c 32 /dev/urandom > {host.tmp}/key")
         host.store = f"{self.disk}/store"
-        self.note(f"seed {SEED}: {self.flags}, states of {self.size} bytes")
+        self.note(f"seed {SEED}: {self.flags}, paddings of {self.size} bytes")
 
     def note(self, text):
         print(text)
@@ -61,7 +63,7 @@ class Load:
     def start(self, *more):
         how = dict(bin_dir=f"{self.host.bin}/../release-0.6.0/build/bin") if self.old_release else {}
         self.mark = len(self.host.log("app"))
-        self.host.start_python(APP, *self.flags, *more, **how)
+        self.host.start_python(APP, str(self.size), *self.flags, *more, **how)
 
     def said(self, pattern):
         return re.search(pattern, self.host.log("app")[self.mark:])
@@ -91,7 +93,7 @@ class Load:
             if each not in self.due:
                 self.due[each] = secret = b"SECRET%018x" % rng.getrandbits(72)
                 try:
-                    each.sendall((secret * self.size)[: self.size] + b"\n")
+                    each.sendall(secret + b"\n")
                 except OSError:
                     self.lose(each)
 
