@@ -5,11 +5,12 @@
 namespace drill {
 
 WireJudge::WireJudge(const Scenario& scenario, const Board& board, DelayLine& line,
-                     std::vector<Watcher*> watchers)
+                     std::vector<Watcher*> watchers, const std::filesystem::path& log_file)
     : scenario_(scenario),
       board_(board),
       line_(line),
       watchers_(std::move(watchers)),
+      log_(log_file.empty() ? nullptr : std::make_unique<SegmentLog>(scenario, log_file)),
       thread_([this](const std::stop_token& stop) {
         run_first();  // The gateway would block on a full pipe.
         for (; !stop.stop_requested(); nap(2 * kMillisecond)) catch_up();
@@ -18,6 +19,7 @@ WireJudge::WireJudge(const Scenario& scenario, const Board& board, DelayLine& li
 void WireJudge::finish() {
   thread_ = {};
   catch_up();
+  log_.reset();
 }
 
 // A sync is reported before the gateway can act on it. Taking the sightings first therefore means
@@ -37,7 +39,8 @@ void WireJudge::see(const Sighting& sighting) {
     return fmt::format("{} at {:.3f} s: {}", name_of(sighting.flow, scenario_),
                        board_.start == 0 ? 0 : to_seconds(sighting.time - board_.start), wrong);
   };
-  if (const std::string wrong = acks_.see(sighting); !wrong.empty()) {
+  if (log_) log_->add(sighting, board_.start);
+  if (const std::string wrong = acks_.see(sighting); !wrong.empty() && !watchers_.empty()) {
     findings_.early_acks.add(describe(wrong));
   }
   if (const std::string wrong = silence_.see(sighting); !wrong.empty()) {

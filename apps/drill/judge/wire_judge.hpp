@@ -6,6 +6,7 @@
 
 #include "judge/acknowledgments.hpp"
 #include "judge/packet_kinds.hpp"
+#include "judge/segment_log.hpp"
 #include "judge/silence.hpp"
 #include "judge/zero_windows.hpp"
 #include "watch/watcher.hpp"
@@ -33,8 +34,9 @@ struct WireFindings {
 // Feeds the checkers that look at packets, on a thread of its own.
 class WireJudge {
  public:
+  // With no watchers, promise 1 is left to another machine. `log_file` may be empty.
   WireJudge(const Scenario& scenario, const Board& board, DelayLine& line,
-            std::vector<Watcher*> watchers);
+            std::vector<Watcher*> watchers, const std::filesystem::path& log_file);
 
   // Judges what is left. The findings are final afterwards.
   void finish();
@@ -50,6 +52,7 @@ class WireJudge {
   const Board& board_;
   DelayLine& line_;
   std::vector<Watcher*> watchers_;
+  std::unique_ptr<SegmentLog> log_;
   AckChecker acks_{line_.flows()};
   SilenceChecker silence_{scenario_.gateway.tls != TlsVersion::none};
   PacketSorter sorter_;

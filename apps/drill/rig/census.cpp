@@ -107,6 +107,8 @@ CoreTimes read_core_times(const Cores& cores) {
     const std::vector<double> fields = read_fields(text, 1, 8);
     total.task_s += from_ticks(fields[1] + fields[2] + fields[3]);
     total.idle_s += from_ticks(fields[4] + fields[5] + fields[8]);
+    total.disk_s += from_ticks(fields[5]);
+    total.stolen_s += from_ticks(fields[8]);
     total.softirq_s += from_ticks(fields[6] + fields[7]);
   }
   return total;

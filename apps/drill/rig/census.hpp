@@ -33,6 +33,8 @@ bool group_holds_a_file_lock(pid_t leader);
 // Totals over some cores since boot. Idle time is exact; the others are sampled at each tick.
 struct CoreTimes {
   double idle_s = 0;  // Waiting for the disk and time stolen by a hypervisor included.
+  double disk_s = 0;
+  double stolen_s = 0;
   double task_s = 0;
   double softirq_s = 0;
 };

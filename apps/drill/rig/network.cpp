@@ -18,14 +18,16 @@ constexpr std::uint64_t kMostQueueSlots = 32767;  // The kernel's limit.
 
 // Each lane has a queue on every device, and the kernel holds a machine-wide lock for a while to
 // close each. So a small scenario gets few.
-std::size_t count_lanes(const Scenario& scenario, const CorePlan& cores) {
+std::size_t count_lanes(const Scenario& scenario, const CorePlan& cores, const Part& part) {
+  constexpr std::size_t kMostBetweenMachines = 4;  // Whose cores may differ.
   constexpr double kLanesPerTerminalCore = 16;
   constexpr double kSessionsPerLane = 2000;
   double load = 0;
   for (const TrafficClass& traffic : scenario.classes) load += estimated_cores(traffic);
   const double wanted = std::max(load * kLanesPerTerminalCore,
                                  static_cast<double>(scenario.sessions()) / kSessionsPerLane);
-  const std::size_t most = std::clamp<std::size_t>(cores.rig.size() / 2, 1, 8);
+  const std::size_t most =
+      part.is_whole() ? std::clamp<std::size_t>(cores.rig.size() / 2, 1, 8) : kMostBetweenMachines;
   return static_cast<std::size_t>(std::min(std::ceil(wanted), static_cast<double>(most)));
 }
 
@@ -45,15 +47,16 @@ std::string routers_end(std::uint32_t host) {
 
 }  // namespace
 
-Network::Network(const Scenario& scenario, CorePlan cores)
+Network::Network(const Scenario& scenario, CorePlan cores, const Part& part)
     : scenario_(scenario),
       flows_(scenario),
       cores_(std::move(cores)),
-      lanes_(count_lanes(scenario, cores_)),
-      hosts_(scenario.hosts) {
-  build_router();
-  for (std::size_t index = 0; index < scenario.classes.size(); ++index) build_terminals(index);
-  for (std::uint32_t index = 0; index < scenario.hosts; ++index) replace_host(index);
+      lanes_(count_lanes(scenario, cores_, part)),
+      hosts_(part.has_hosts() ? scenario.hosts : 0) {
+  if (part.has_hosts()) build_router();
+  const std::size_t classes = part.has_terminals() ? scenario.classes.size() : 0;
+  for (std::size_t index = 0; index < classes; ++index) build_terminals(index);
+  for (std::uint32_t index = 0; index < hosts_.size(); ++index) replace_host(index);
 }
 
 void Network::build_router() {
@@ -169,7 +172,7 @@ TcpCounters Network::terminal_counters() const {
 }
 
 std::int64_t Network::overflows() const {
-  std::int64_t total = transmit_drops(router_);
+  std::int64_t total = hosts().empty() ? 0 : transmit_drops(router_);
   for (const Namespace& space : terminals_) total += transmit_drops(space);
   return total;
 }

@@ -9,11 +9,13 @@
 #include "rig/counters.hpp"
 #include "rig/flows.hpp"
 #include "rig/namespace.hpp"
+#include "rig/part.hpp"
 #include "scenario/scenario.hpp"
 
 namespace drill {
 
-// One lane's queue of every TUN device. Both directions of a flow hash to the same lane.
+// One lane's queue of every TUN device. Both directions of a flow hash to the same lane. A host
+// on a machine of its own lacks the classes' devices, and its site the router's.
 struct LaneEnds {
   holdfast::UniqueFd router;
   std::vector<holdfast::UniqueFd> classes;
@@ -28,7 +30,7 @@ class Network {
  public:
   using Hosts = std::vector<std::shared_ptr<const Namespace>>;
 
-  Network(const Scenario& scenario, CorePlan cores);
+  Network(const Scenario& scenario, CorePlan cores, const Part& part);
 
   [[nodiscard]] const Flows& flows() const { return flows_; }
   [[nodiscard]] const Namespace& terminals(std::size_t class_index) const;

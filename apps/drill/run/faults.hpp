@@ -4,8 +4,8 @@
 #include <thread>
 #include <vector>
 
+#include "first_error.hpp"
 #include "judge/incident.hpp"
-#include "run/first_error.hpp"
 #include "run/rig.hpp"
 
 namespace drill {

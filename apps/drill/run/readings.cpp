@@ -5,6 +5,29 @@
 #include "waiting.hpp"
 
 namespace drill {
+namespace {
+
+void add_bottleneck(Json& out, const std::function<Bottleneck::Tally(bool)>& tally_of) {
+  for (const bool from_gateway : {false, true}) {
+    const auto [carried, dropped] = tally_of(from_gateway);
+    out["bottleneck"][from_gateway ? "outbound" : "inbound"] = {{"carried", carried},
+                                                                {"dropped", dropped}};
+  }
+}
+
+void add_bottlenecks(Json& out, const DelayLine::NarrowLinks& links) {
+  if (links.empty()) return;
+  add_bottleneck(out, [&](bool from_gateway) {
+    Bottleneck::Tally sum;
+    for (const auto& link : links) {
+      const auto [carried, dropped] = link->way(from_gateway).tally();
+      sum = {sum.carried + carried, sum.dropped + dropped};
+    }
+    return sum;
+  });
+}
+
+}  // namespace
 
 Reading take_reading(const Rig& rig, Nanos time) {
   sleep_until(time);
@@ -23,7 +46,7 @@ Reading take_reading(const Rig& rig, Nanos time) {
 // its own, only the time of its processes can be told apart.
 void add_cpu(Json& result, const CorePlan& cores, const Reading& from, const Reading& to) {
   const double seconds = to_seconds(to.sample.time - from.sample.time);
-  const auto busy = [&](const Cores& set, CoreTimes Reading::* times) {
+  const auto busy = [&](const Cores& set, CoreTimes Reading::*times) {
     return static_cast<double>(set.size()) - ((to.*times).idle_s - (from.*times).idle_s) / seconds;
   };
   const double processes = (to.process_s - from.process_s) / seconds;
@@ -55,6 +78,19 @@ void add_tcp(Json& result, const Network& network, const Reading& from, const Re
         {"terminals", difference(to.terminal_tcp, from.terminal_tcp)}}},
       {"total",
        {{"gateway", network.gateway_counters()}, {"terminals", network.terminal_counters()}}}};
+}
+
+void add_links(Json& result, const Rig& rig) {
+  result["rig"]["packets_dropped"] = rig.network.overflows();
+  add_bottlenecks(result, rig.line.shared());
+  if (const FarBottleneck* far = rig.line.far()) {
+    add_bottleneck(result, [&](bool from_gateway) { return far->tally(from_gateway); });
+    result["rig"]["link_answer_p50_ms"] = to_millis(far->answer_times().quantile(0.5));
+    result["rig"]["link_answer_p99_ms"] = to_millis(far->answer_times().quantile(0.99));
+  }
+  for (std::size_t index = 0; index < rig.scenario.classes.size(); ++index) {
+    add_bottlenecks(result["classes"][rig.scenario.classes[index].name], rig.line.branches(index));
+  }
 }
 
 }  // namespace drill

@@ -23,5 +23,6 @@ Reading take_reading(const Rig& rig, Nanos time);
 void add_cpu(Json& result, const CorePlan& cores, const Reading& from, const Reading& to);
 void add_disk(Json& result, const Reading& from, const Reading& to);
 void add_tcp(Json& result, const Network& network, const Reading& from, const Reading& to);
+void add_links(Json& result, const Rig& rig);
 
 }  // namespace drill

@@ -1,9 +1,13 @@
 #include "run/rig.hpp"
 
+#include "report/live_view.hpp"
 #include "terminals/upstream.hpp"
 
 namespace drill {
 namespace {
+
+// The readings at the end of the steady window must be over before the first fault strikes.
+constexpr double kReadingSeconds = 0.05;
 
 void place_terminals(const Network& network, const System& system, Setting& setting) {
   const bool ipv6 = setting.traffic.ipv6;
@@ -40,19 +44,44 @@ std::vector<Watcher*> watchers_of(std::deque<Host>& hosts) {
 
 }  // namespace
 
-Rig::Rig(const Scenario& plan, const System& tested, CorePlan divided,
-         const std::filesystem::path& directory)
+Rig::Rig(const Scenario& plan, const System& tested, const Part& own, CorePlan divided,
+         const std::filesystem::path& directory, const std::filesystem::path& segment_log,
+         FirstError& error)
     : scenario(plan),
       system(tested),
+      part(own),
       cores(std::move(divided)),
-      network(scenario, cores),
-      terminals(scenario, [&](Setting& setting) { place_terminals(network, system, setting); }),
+      network(scenario, cores, part),
+      terminals(part.has_terminals() ? Terminals(scenario,
+                                                 [&](Setting& setting) {
+                                                   place_terminals(network, system, setting);
+                                                 })
+                                     : Terminals(scenario)),
       board(terminals.board()),
-      line(scenario, network),
+      liaison(part.is_whole() ? nullptr : std::make_unique<Liaison>(scenario, part, board, error)),
+      line(scenario, network, part, error),
       links(scenario, line),
-      hosts(make_hosts({scenario, system, network, cores, directory})),
-      judge(scenario, board, line, watchers_of(hosts)),
-      upstream(run_upstream(scenario, network.terminals(0), board)) {}
+      hosts(part.has_hosts() ? make_hosts({scenario, system, network, cores, directory})
+                             : std::deque<Host>()),
+      judge(scenario, board, line, watchers_of(hosts), segment_log),
+      upstream(part.has_terminals() ? run_upstream(scenario, network.terminals(0), board)
+                                    : std::jthread()) {}
+
+// All sessions open at once, and close at once, as real terminals would not. So the bottlenecks are
+// bypassed before and after.
+void Rig::start_traffic() {
+  const double quiet_s = scenario.faults.empty() ? scenario.duration_s : scenario.faults[0].at_s;
+  line.set_narrow(true);
+  terminals.start(std::max(quiet_s - kReadingSeconds, 0.0));
+}
+
+void Rig::end_traffic() {
+  line.set_narrow(false);
+  announce(board, "every session makes a last request and closes");
+  terminals.finish();
+  upstream = {};
+  judge.finish();
+}
 
 void Rig::on_hosts(std::uint32_t count, FirstError& error, const std::function<void(Host&)>& work) {
   const auto work_on = [&](std::uint32_t index) { error.catch_from([&] { work(hosts[index]); }); };

@@ -3,20 +3,18 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "report/live_view.hpp"
+#include "report/core_log.hpp"
 #include "report/timeline.hpp"
 #include "report/workers.hpp"
 #include "run/faults.hpp"
 #include "run/readings.hpp"
+#include "run/site.hpp"
 #include "run/soak.hpp"
 #include "run/supervision.hpp"
 #include "waiting.hpp"
 
 namespace drill {
 namespace {
-
-// The readings at the end of the steady window must be over before the first fault strikes.
-constexpr double kReadingSeconds = 0.05;
 
 // A host's programs answer only to the faults that struck it.
 void add_mishaps(Json& result, Host& host, Nanos start, std::deque<Incident> incidents) {
@@ -63,19 +61,6 @@ void add_hosts(Json& result, Rig& rig, const std::deque<Incident>& incidents) {
   result["logs"] = {{"gateway", shown.gateway.log().tail()}, {"daemon", shown.daemon.log().tail()}};
 }
 
-void add_bottleneck(Json& out, const DelayLine::NarrowLinks& links) {
-  if (links.empty()) return;
-  for (const bool from_gateway : {false, true}) {
-    Bottleneck::Tally sum;
-    for (const auto& link : links) {
-      const auto [carried, dropped] = link->way(from_gateway).tally();
-      sum = {sum.carried + carried, sum.dropped + dropped};
-    }
-    out["bottleneck"][from_gateway ? "outbound" : "inbound"] = {{"carried", sum.carried},
-                                                                {"dropped", sum.dropped}};
-  }
-}
-
 void open_for_business(Rig& rig, FirstError& error) {
   rig.on_hosts(rig.scenario.hosts, error, [](Host& host) {
     host.boot();
@@ -94,14 +79,20 @@ void open_for_business(Rig& rig, FirstError& error) {
   }
 }
 
+void await_the_fleets_start(const Part& part) {
+  if (const Nanos late = now() - part.start; late > 0) {
+    throw std::runtime_error(
+        fmt::format("the sessions were open only {:.1f} s after --start", to_seconds(late)));
+  }
+  sleep_until(part.start);
+}
+
 Json play(Rig& rig, Faults& faults, FirstError& error) {
   const Scenario& scenario = rig.scenario;
   const Board& board = rig.board;
-  const double quiet_s = scenario.faults.empty() ? scenario.duration_s : scenario.faults[0].at_s;
-  // All sessions open at once, and close at once, as real terminals would not.
-  rig.line.set_narrow(true);
-  rig.terminals.start(std::max(quiet_s - kReadingSeconds, 0.0));
+  rig.start_traffic();
   Timeline timeline(board);
+  CoreLog cores(board.start, rig.cores);
   Supervision supervision(rig, error);
   const Reading from = take_reading(rig, board.steady_from);
   const Reading to = take_reading(rig, board.steady_until);
@@ -112,12 +103,8 @@ Json play(Rig& rig, Faults& faults, FirstError& error) {
   sleep_until(board.start + from_seconds(scenario.duration_s));
   faults.finish();
   const SoakReadings holdings = soak(rig, faults);
-  rig.line.set_narrow(false);
-  announce(board, "every session makes a last request and closes");
-  rig.terminals.finish();
+  rig.end_traffic();
   const std::vector<Sample>& samples = timeline.finish();
-  rig.upstream = {};
-  rig.judge.finish();
   supervision.finish();
 
   Json result = describe_run({scenario,
@@ -130,34 +117,43 @@ Json play(Rig& rig, Faults& faults, FirstError& error) {
   add_cpu(result, rig.cores, from, to);
   add_disk(result, from, to);
   add_tcp(result, rig.network, from, to);
-  result["rig"]["packets_dropped"] = rig.network.overflows();
-  add_bottleneck(result, rig.line.shared());
-  for (std::size_t index = 0; index < scenario.classes.size(); ++index) {
-    add_bottleneck(result["classes"][scenario.classes[index].name], rig.line.branches(index));
-  }
+  result["cores"] = cores.finish();
+  add_links(result, rig);
   add_hosts(result, rig, faults.incidents());
   add_growth(result, holdings);
   return result;
 }
 
+Json play_hosts(Rig& rig, FirstError& error) {
+  open_for_business(rig, error);
+  if (rig.part.start != 0) await_the_fleets_start(rig.part);
+  Faults faults(rig, error);
+  Json result;
+  error.catch_from([&] { result = play(rig, faults, error); });
+  faults.finish();
+  if (rig.liaison) rig.liaison->deliver(hosts_report(rig, faults.incidents(), result));
+  return result;
+}
+
 }  // namespace
 
-Json run_scenario(const Scenario& scenario, const System& system,
-                  const std::filesystem::path& directory) {
+Json run_scenario(const Scenario& scenario, const System& system, const Part& part,
+                  const std::filesystem::path& directory,
+                  const std::filesystem::path& segment_log) {
+  const Cores all = usable_cores();
   const CorePlan cores =
-      CorePlan::divide(usable_cores(), scenario.gateway.spare_cores, scenario.gateway.cores);
+      part.is_whole() ? CorePlan::divide(all, scenario.gateway.spare_cores, scenario.gateway.cores)
+                      : CorePlan{all, all, all};
   pin_to(cores.rig);
-  Rig rig(scenario, system, cores, directory);
   FirstError error;
-  open_for_business(rig, error);
-  Faults faults(rig, error);
-  try {
-    return play(rig, faults, error);
-  } catch (const std::exception&) {
-    interrupt();
-    faults.finish();  // If another thread failed, its error is the cause.
-    throw;
-  }
+  Json result;
+  // If another thread has failed, this one is only interrupted, and that one's error is the cause.
+  error.catch_from([&] {
+    Rig rig(scenario, system, part, cores, directory, segment_log, error);
+    error.catch_from([&] { result = part.has_hosts() ? play_hosts(rig, error) : play_site(rig); });
+  });
+  error.throw_if_any();
+  return result;
 }
 
 }  // namespace drill

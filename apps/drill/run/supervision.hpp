@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "run/first_error.hpp"
+#include "first_error.hpp"
 #include "run/rig.hpp"
 
 namespace drill {

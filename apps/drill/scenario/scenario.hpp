@@ -161,6 +161,7 @@ struct Fault {
   std::string command;
   std::string where = "gateway";
   std::int64_t most_lost = std::numeric_limits<std::int64_t>::max();
+  std::size_t number = 0;  // Its place among the whole fleet's. Set by share_of().
 
   [[nodiscard]] bool strikes(const TrafficClass& traffic) const {
     return classes.empty() || std::ranges::count(classes, traffic.name) != 0;
@@ -259,6 +260,10 @@ struct HostsPart {
   double delay_s = 0;
 };
 HostsPart part_of(std::uint32_t host, const Fault& fault, const Scenario& scenario);
+
+// The scenario of one host that has machines of its own: its terminals, its parts in the faults,
+// and its share of the bottleneck's rates. Throws if the scenario cannot be divided so.
+Scenario share_of(std::uint32_t host, const Scenario& scenario);
 
 // Multiplies each class's count, keeping one session at least, the number of workers, and each
 // bottleneck's rates and queue.

@@ -6,6 +6,8 @@
 #include <bit>
 #include <cmath>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "clock.hpp"
 
@@ -42,6 +44,15 @@ class Histogram {
     return rank > count() ? std::nullopt : std::optional(at_rank(rank));
   }
 
+  // Each duration that occurs, rounded up, and how often.
+  [[nodiscard]] std::vector<std::pair<double, std::uint32_t>> in_seconds() const {
+    std::vector<std::pair<double, std::uint32_t>> pairs;
+    for (std::size_t i = 0; i < kBuckets; ++i) {
+      if (buckets_[i] != 0) pairs.emplace_back(to_seconds(end_of(i)), buckets_[i]);
+    }
+    return pairs;
+  }
+
  private:
   static constexpr std::size_t kSteps = 64;
   static constexpr std::size_t kBuckets = kSteps * 26;
@@ -54,9 +65,13 @@ class Histogram {
     std::uint64_t seen = 0;
     for (std::size_t i = 0; i + 1 < kBuckets; ++i) {
       seen += buckets_[i];
-      if (seen >= rank) return std::min(start_of(i + 1), max());
+      if (seen >= rank) return end_of(i);
     }
     return max();
+  }
+
+  [[nodiscard]] Nanos end_of(std::size_t bucket) const {
+    return bucket + 1 < kBuckets ? std::min(start_of(bucket + 1), max()) : max();
   }
 
   static std::size_t bucket_of(Nanos duration) {

@@ -82,9 +82,9 @@ void Session::abandon() {
   }
   const bool established = state_ == State::open || state_ == State::closing;
   end(established ? Ending::hanging : Ending::unconnected,
-      fmt::format("{} requests unanswered, {} bytes written, {} acknowledged, {} read{}",
+      fmt::format("{} requests unanswered, {} bytes written, {} acknowledged, {} read{}; {}",
                   requests_.size(), written_, bytes_acknowledged(), read_,
-                  state_ == State::closing ? ", FIN sent" : ""));
+                  state_ == State::closing ? ", FIN sent" : "", describe_tcp(fd())));
 }
 
 void Session::notice(std::uint32_t epoll_events) {

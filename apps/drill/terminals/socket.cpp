@@ -1,6 +1,7 @@
 #include "terminals/socket.hpp"
 
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/ioctl.h>
 
 #include "base/check.hpp"
@@ -61,6 +62,15 @@ int pending_error(int socket) {
 std::uint64_t queued_bytes(int socket, unsigned long queue) {
   int bytes = 0;
   return ioctl(socket, queue, &bytes) == 0 ? static_cast<std::uint64_t>(bytes) : 0;
+}
+
+std::string describe_tcp(int socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length) < 0) return "no socket";
+  return fmt::format("RTO {:.1f} s, back-off {}, window {}, {} in flight, last sent {:.1f} s ago",
+                     info.tcpi_rto / 1e6, info.tcpi_backoff, info.tcpi_snd_wnd, info.tcpi_unacked,
+                     info.tcpi_last_data_sent / 1e3);
 }
 
 }  // namespace drill

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "holdfast/address.hpp"
 #include "holdfast/unique_fd.hpp"
@@ -17,5 +18,8 @@ holdfast::UniqueFd start_connecting(const holdfast::Address& to,
 int pending_error(int socket);
 // `queue` is SIOCINQ, SIOCOUTQ or SIOCOUTQNSD.
 std::uint64_t queued_bytes(int socket, unsigned long queue);
+
+// Its timer and windows, which tell why a connection is stuck.
+std::string describe_tcp(int socket);
 
 }  // namespace drill

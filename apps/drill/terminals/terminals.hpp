@@ -17,6 +17,8 @@ class Terminals {
   using Placement = std::function<void(Setting&)>;
 
   Terminals(const Scenario& scenario, const Placement& place);
+  // Stands in for terminals on another machine, whose counts somebody copies to the board.
+  explicit Terminals(const Scenario& scenario) : scenario_(scenario) {}
 
   [[nodiscard]] Board& board() const { return *board_; }
   // Throws if some session cannot be opened.
