@@ -15,6 +15,7 @@ constexpr Nanos kExitPatience = 10 * kSecond;
 constexpr Nanos kSplicePatience = 15 * kSecond;
 constexpr Nanos kTicketPatience = 20 * kSecond;
 constexpr Nanos kStatusPeriod = 20 * kMillisecond;
+constexpr Nanos kSparingStatusPeriod = 200 * kMillisecond;
 
 }  // namespace
 
@@ -250,8 +251,11 @@ void Outage::await_sessions() {
   turn_.unlock();
   if (fault_.store != StoreOnReturn::kept || fault_.records != RecordsOnReturn::kept) return;
   const std::size_t marks = rig_.board.mark_count;
-  // Each look starts a program, and all hosts together must not keep the rig's cores busy.
-  const Nanos period = kStatusPeriod * std::max(rig_.scenario.hosts_struck_by(fault_) / 2, 1U);
+  // Each look starts a program, and all hosts together must not keep the rig's cores busy. On a
+  // machine of its own, a host's cores are also the rig's.
+  const Nanos period = rig_.part.is_whole()
+                           ? kStatusPeriod * std::max(rig_.scenario.hosts_struck_by(fault_) / 2, 1U)
+                           : kSparingStatusPeriod;
   const auto overtaken = [&] { return rig_.board.mark_count != marks; };
   if (!wait_until(
           now() + kSplicePatience, [&] { return overtaken() || has_all_sessions(); }, period) ||
