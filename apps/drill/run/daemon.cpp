@@ -59,8 +59,8 @@ void Daemon::start() {
     throw_if_dead();
     return status().has_value();
   };
-  // The hosts share their cores, and all of them may be loading their filters now.
-  const Nanos hosts = stage_.scenario.hosts;
+  // The hosts may share their cores, and all of them may be loading their filters now.
+  const Nanos hosts = stage_.scenario.hosts + stage_.scenario.other_hosts;
   if (!wait_until(now() + hosts * kPatience, serving, hosts * 5 * kMillisecond)) {
     throw std::runtime_error("the daemon never answered:\n" + log_.tail());
   }

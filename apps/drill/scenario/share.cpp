@@ -31,6 +31,7 @@ Scenario share_of(std::uint32_t host, const Scenario& scenario) {
   check_that_it_divides(scenario);
   Scenario share = scenario;
   share.hosts = 1;
+  share.other_hosts = scenario.hosts - 1;
   share.seed += host;
   for (std::size_t index = 0; index < share.classes.size(); ++index) {
     share.classes[index].count = scenario.sessions_at(host, index);
