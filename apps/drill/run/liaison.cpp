@@ -113,8 +113,7 @@ void Liaison::deliver(const Json& report) {
 }
 
 void Liaison::await_start() const {
-  wait_until(
-      kNever, [&] { return started_.load(); }, kMillisecond);
+  wait_until(kNever, [&] { return started_.load(); }, kMillisecond);
 }
 
 void Liaison::await_stop() const {

@@ -46,7 +46,7 @@ Reading take_reading(const Rig& rig, Nanos time) {
 // its own, only the time of its processes can be told apart.
 void add_cpu(Json& result, const CorePlan& cores, const Reading& from, const Reading& to) {
   const double seconds = to_seconds(to.sample.time - from.sample.time);
-  const auto busy = [&](const Cores& set, CoreTimes Reading::*times) {
+  const auto busy = [&](const Cores& set, CoreTimes Reading::* times) {
     return static_cast<double>(set.size()) - ((to.*times).idle_s - (from.*times).idle_s) / seconds;
   };
   const double processes = (to.process_s - from.process_s) / seconds;

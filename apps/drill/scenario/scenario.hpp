@@ -229,7 +229,7 @@ struct Scenario {
   bool resets_expected = false;
   std::uint32_t hosts = 1;
   std::uint32_t other_hosts = 0;  // Of the fleet, which other programs run. Set by share_of().
-  std::uint32_t addresses = 0;  // Unless it is zero, all classes share so many, as behind a NAT.
+  std::uint32_t addresses = 0;    // Unless it is zero, all classes share so many, as behind a NAT.
   GatewaySettings gateway;
   std::optional<Application> application;
   DaemonSettings daemon;
