@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <optional>
 #include <unordered_map>
 #include <utility>
@@ -52,7 +53,9 @@ struct Agenda {
   // sends a whole outage's backlog next, which would hold up the others' first replies.
   bool first_replies_only = false;
   std::vector<std::uint64_t> put_off;
-  bool has_late_reply = false;  // As in LateReplies::note(), since the Resumer last looked.
+  // For LateReplies, since the Resumer last looked.
+  bool has_late_reply = false;
+  bool has_late_step = false;
   // The last turn had no time left for their TLS records, so they go first in the next.
   std::vector<std::uint64_t> out_of_time;
 };
@@ -63,6 +66,9 @@ struct NewSession {
   std::uint16_t upstream_place = 0;
   std::optional<Address> dialled;  // The kernel may have connected it to another address.
 };
+
+// Makes a long call that uses no line. Other threads may take and commit steps meanwhile.
+using Aside = std::function<void(const std::function<void()>&)>;
 
 // Where one store's lines meet: what they share with each other and with the parts of the Wire.
 struct Exchange {
@@ -96,6 +102,7 @@ struct Exchange {
   Time left_at;      // The last stall of the process or its disk began then,
   Time returned_at;  // and ended then.
   std::function<bool(const Address&)> admits;  // Whether a terminal may have a new session.
+  Aside aside = [](const auto& call) { call(); };
   Time next_tls_complaint;
   Clock::duration tls_time{};  // Spent on input in this turn.
 };

@@ -16,24 +16,31 @@ class LateReplies {
   static constexpr std::chrono::seconds kLongest{3};
   static constexpr std::chrono::milliseconds kShortestLull{30};
 
-  explicit LateReplies(Time start) : start_(start), latest_(start + kLongest) {}
+  explicit LateReplies(Time start) : start_(start) {}
 
   // A waiting peer has got its first reply, in a later batch than the one that had its request.
   // The longer the recovery has taken, the longer are the queues, and the gaps between replies.
-  void note(Time now) {
+  void note_reply(Time now) {
     until_ = now + std::max<Clock::duration>(kShortestLull, (now - start_) / kLullsInARecovery);
   }
+  // The same for the step that has passed such a request on, which in a cold JVM can be far behind.
+  void note_step(Time now) {
+    note_reply(now);
+    if (latest_ != kNever) all_are_read(now);
+  }
   // Replies that take as long again wait for a slow upstream, and not for this host.
-  void all_are_read(Time now) { latest_ = std::min(latest_, now + (now - start_)); }
+  void all_are_read(Time now) { latest_ = now + (now - start_); }
 
   // Some requests are never answered, so a lull has to stand for the last reply.
-  [[nodiscard]] Time awaited_until() const { return std::min(until_, latest_); }
+  [[nodiscard]] Time awaited_until() const {
+    return std::min({until_, latest_, start_ + kLongest});
+  }
 
  private:
   static constexpr int kLullsInARecovery = 16;
 
   Time start_;
-  Time latest_;
+  Time latest_ = kNever;
   Time until_ = kAtOnce;
 };
 

@@ -164,6 +164,10 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
   enum class FirstRead : std::uint8_t { over, due, late };  // After its turn has come.
 
   [[nodiscard]] bool is_served() const { return phase() == Phase::open || is_early(); }
+  // Its peer has waited through the outage, and a batch has had all that it has asked.
+  [[nodiscard]] bool has_stored_request() const {
+    return peer_waited_ && consumed() <= saved_input_end_;
+  }
 
   // line.cpp
   void unlist();

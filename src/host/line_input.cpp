@@ -178,6 +178,10 @@ void Line::review_wait_for_fin() {
 }
 
 void Line::set_standing(const Standing& standing) {
+  if (Agenda& agenda = exchange_.agenda; agenda.first_replies_only && !is_put_off()) {
+    const bool is_paid = standing_.owed_since != kNever && standing.owed_since == kNever;
+    agenda.has_late_step |= is_paid && !is_upstream_ && has_stored_request();
+  }
   standing_ = standing;
   core_.pause_input(standing.shuts_window);
   if (auto* const backlog = estimate()) backlog->note_window(standing.shuts_window, exchange_.now);

@@ -30,7 +30,7 @@ void Line::send(std::string_view bytes) {
   Agenda& agenda = exchange_.agenda;
   if (!agenda.first_replies_only || is_upstream_ || !enlist(kPutOff)) return;
   agenda.put_off.push_back(id());
-  agenda.has_late_reply |= peer_waited_ && consumed() <= saved_input_end_;
+  agenda.has_late_reply |= has_stored_request();
 }
 
 // Sealing can end the session, and uses up room, since records are longer than their clear text.

@@ -208,8 +208,9 @@ void Resumer::finish_waiting() {
 }
 
 void Resumer::await_late_replies() {
-  if (!std::exchange(exchange_.agenda.has_late_reply, false)) return;
-  late_.note(Clock::now());
+  const bool has_step = std::exchange(exchange_.agenda.has_late_step, false);
+  if (!std::exchange(exchange_.agenda.has_late_reply, false) && !has_step) return;
+  has_step ? late_.note_step(Clock::now()) : late_.note_reply(Clock::now());
   priority_until_ = std::max(priority_until_, late_.awaited_until());
   if (stage_ == Stage::idle) round_at_ = std::max(round_at_, late_.awaited_until());
 }
@@ -280,7 +281,6 @@ void Resumer::put_waiting_first() {
 std::vector<std::uint64_t> Resumer::splice(std::span<const std::uint64_t> ids) {
   judge(ids);
   const std::size_t room = exchange_.capacity.room_for_sockets();
-  std::vector<Line*> lines;
   std::vector<ResumeRequest> requests;
   for (const std::uint64_t id : ids) {
     Line* const line = exchange_.find(id);
@@ -288,7 +288,6 @@ std::vector<std::uint64_t> Resumer::splice(std::span<const std::uint64_t> ids) {
     const bool fits = requests.size() < room;
     if (fits && line->phase() == Line::Phase::held) {
       requests.push_back(line->request());
-      lines.push_back(line);
       line->watch_for_splice();
     } else {
       retry(id, fits ? line->error().message() : "the descriptor limit is reached");
@@ -297,18 +296,26 @@ std::vector<std::uint64_t> Resumer::splice(std::span<const std::uint64_t> ids) {
   std::vector<std::uint64_t> again;
   if (requests.empty()) return again;
   exchange_.debts.send(exchange_.owner);
-  std::vector<Resumed> results = exchange_.owner.resume(requests);
-  for (std::size_t i = 0; i < lines.size(); ++i) {
-    lines[i]->resumed(requests[i], std::move(results[i]));
-    const std::error_code error = lines[i]->error();
+  std::vector<Resumed> results;
+  const auto resume = [&] { results = exchange_.owner.resume(requests); };
+  exchange_.aside(std::cref(resume));
+  for (std::size_t i = 0; i < requests.size(); ++i) {
+    const std::uint64_t id = requests[i].ticket.id();
+    Line* const line = exchange_.find(id);
+    if (line == nullptr || line->has_ended()) {  // A step has ended it meanwhile.
+      if (results[i].session) results[i].session->abort();
+      continue;
+    }
+    line->resumed(requests[i], std::move(results[i]));
+    const std::error_code error = line->error();
     if (!error) {
       ++resumed_;
-    } else if (lines[i]->has_ended()) {
+    } else if (line->has_ended()) {
       ++setbacks_[error.message()];
-    } else if (is_first_round() && ++failures_[lines[i]->id()] < kTriesInPlace) {
-      again.push_back(lines[i]->id());
+    } else if (is_first_round() && ++failures_[id] < kTriesInPlace) {
+      again.push_back(id);
     } else {
-      retry(lines[i]->id(), error.message());
+      retry(id, error.message());
     }
   }
   return again;

@@ -65,6 +65,7 @@ class Wire final : public ports::Wire {
   void set_admission(std::function<bool(const Address&)> admits) {
     exchange_.admits = std::move(admits);
   }
+  void make_long_calls_by(Aside aside) { exchange_.aside = std::move(aside); }
   // Every stored session has been presented, and the hold times run again.
   void start_serving();
   [[nodiscard]] bool is_serving() const { return stage_ == Stage::serving; }

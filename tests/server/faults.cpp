@@ -13,6 +13,7 @@
 //   full      refusing writes        slow     50 ms a sync
 //   failing   failing syncs          stalled  not finishing syncs
 // While `last` exists there, each copy takes no write after the one with that file's bytes.
+// While `slow-splice` exists there, a splice makes the file `splicing` and waits.
 #include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -154,6 +155,10 @@ int connect(int fd, const sockaddr* address, socklen_t length) {
   socklen_t size = sizeof protocol;
   getsockopt(fd, SOL_SOCKET, SO_PROTOCOL, &protocol, &size);
   if (protocol == IPPROTO_TCP && no_routes-- > 0) return fail_with(ENETUNREACH);
+  if (protocol == IPPROTO_TCP && disk_is("slow-splice")) {
+    std::ofstream(setting("FAULT_DIR", "") + "/splicing").flush();
+    while (disk_is("slow-splice")) usleep(1000);
+  }
   return STEPPED(connect, fd, address, length);
 }
 

@@ -5,7 +5,7 @@ import sys
 
 from harness import HOST, wait_until
 from harness.network import endpoint
-from script_bed import PYTHON, Gate, Lines, ScriptBed, wait_acknowledged
+from script_bed import PYTHON, Gate, Lines, ScriptBed, faulty_bed, wait_acknowledged
 
 COUNT = 20
 
@@ -100,3 +100,19 @@ def test_a_python_thread_that_has_only_read_its_step_is_known_to_have_it(rig):
     assert process.wait(20) == -signal.SIGABRT
     assert spawn().wait(20) == -signal.SIGABRT
     assert [each["peer"] for each in suspects()] == [endpoint(*deadly.socket.getsockname())]
+
+
+def test_steps_run_while_the_loop_splices(rig):
+    bed = faulty_bed(rig)
+    client, first, second = bed.client(), Gate(bed, "first"), Gate(bed, "second")
+    client.say(f"{first};get row;{second}")
+    wait_acknowledged(client)
+    bed.process.kill()
+    (rig.dir / "slow-splice").touch()
+    bed.process = bed.spawn()
+    wait_until((rig.dir / "splicing").exists, "the splice")
+    first.open()
+    second.wait_reached()
+    second.open()
+    (rig.dir / "slow-splice").unlink()
+    assert client.hear() == "ok;none;ok"
