@@ -25,20 +25,21 @@ def name_of(task: Path) -> str:
     return name[-10:] if is_own else "main" if task.name == leader.name else "thread"
 
 
-def threads_of(process: Process) -> dict[int, Spent]:
-    found = {}
-    for task in Path(f"/proc/{process.pid}/task").glob("*"):
+def threads_of(process: Process) -> list[Spent]:
+    found = []
+    tasks = Path(f"/proc/{process.pid}/task").glob("*")
+    for task in sorted(tasks, key=lambda each: int(each.name)):
         with contextlib.suppress(OSError):
             ran, waited, _ = map(int, (task / "schedstat").read_text().split())
-            found[int(task.name)] = Spent(name_of(task), ran, waited)
+            found.append(Spent(name_of(task), ran, waited))
     return found
 
 
 class Watch:
-    """Samples the threads of the processes that a fault has just left in charge."""
+    """Samples the threads of the processes that have just started."""
 
-    def __init__(self, parts: list[Process], are_new: bool) -> None:
-        self.samples = [(0, [{} if are_new else threads_of(each) for each in parts])]
+    def __init__(self, parts: list[Process]) -> None:
+        self.samples: list[tuple[int, list[list[Spent]]]] = []
         threading.Thread(target=self._sample, args=(parts,), daemon=True).start()
 
     def _sample(self, parts: list[Process]) -> None:
@@ -51,13 +52,10 @@ class Watch:
         _, parts = min(self.samples, key=lambda sample: abs(sample[0] - end))
         texts = []
         for number in sorted({0, len(parts) - 1}):
-            spent = []
-            for thread, (name, ran, waited) in sorted(parts[number].items()):
-                before = self.samples[0][1][number].get(thread, Spent(name, 0, 0))
-                spent.append(Spent(name, ran - before.ran, waited - before.waited))
+            spent = parts[number]
             texts.append(f"part {number} " + " ".join(
                 f"{name} {ran / SECOND:.2f}+{waited / SECOND:.2f}"
-                for name, ran, waited in spent if ran >= max(spent, key=lambda s: s.ran).ran / 8))
+                for name, ran, waited in spent if ran >= max(spent, key=lambda s: s.ran).ran / 4))
         return "; ".join(texts)
 
 
@@ -68,14 +66,15 @@ def spread(times: list[int], since: int) -> str:
                     for share in (0, 0.5, 0.9, 0.999))
 
 
-def describe(audit: Audit, struck: int, back: int, figures: Figures, watch: Watch) -> str:
+def describe(audit: Audit, struck: int, back: int, figures: Figures,
+             watch: Watch | None) -> str:
     def seconds(name: str) -> str:
         return "never" if figures[name] is None else f"{figures[name]:.2f}"
 
     end = back + (figures["resume_p999_s"] or 0) * SECOND
     text = (f"p50 {seconds('resume_p50_s')} p99.9 {seconds('resume_p999_s')} "
             f"max {seconds('resume_max_s')} backlog {seconds('backlog_p99_s')}")
-    if back != struck:
+    if watch:
         first: dict[int, Entry] = {}
         for each in audit.payments:
             if each.due <= back and each.answered > struck and each.id not in audit.ignored:
@@ -85,5 +84,5 @@ def describe(audit: Audit, struck: int, back: int, figures: Figures, watch: Watc
         replies = sum(back < each.answered <= end for each in audit.payments)
         text += (f"\n  {len(first)} waited; debited {spread(debits, back)}"
                  f" replied {spread([each.answered for each in first.values()], back)};"
-                 f" {replies} replies")
-    return f"{text}\n  {watch.until(end)}"
+                 f" {replies} replies\n  {watch.until(end)}")
+    return text
