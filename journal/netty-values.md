@@ -32,8 +32,20 @@ A message that waits for an encoder is still copied by serialization, but only i
 The stored form has not changed. What 0.6.0 wrote is read as before, and an object that is no value is converted by the declared type of the field that has its name. The members' declared types are checked too, or a
 `List<byte[]>` would load into a `List<String>` and fail much later. Two members of a set may be equal once they are values, and that is refused, since one would be lost. `test_netty_values.py` stores objects with the real 0.6.0, and goes forward and back.
 
+## Captured values
+
+A timer that has captured a variable sees what the replay computed. Release 0.6.0 replaced a captured record or text where it could ([BY4](bugs/BY4-captured-record-is-not-the-stored-one.md)), so without its search a program that was right became wrong after a restart, with no error.
+
+| Option | Result |
+|---|---|
+| Make a new lambda with the stored value | It needs no JNI, but it is the old repair again, with a new limit for each kind of wrapper. |
+| Store what was captured, and compare at the replay | It would cover numbers too. But it fails first in production, after a crash, and a captured start time for a log line would hold every session. |
+| **Refuse a capture of the very object that a kept field holds** | Chosen. It fails at the program's first connection, and at an upgrade with the sessions held. It looks at the variables of timers and listeners and of the lambdas in those, and at nothing else in the heap. |
+
+It also refuses a program whose replay would have computed an equal value, which only has to read the field.
+
 ## What is left
 
-A timer that has captured a variable sees what the replay computed. That was always so for numbers, and is so again for records and texts, which 0.6.0 replaced where it could (BY4). No check finds it, so the manual and the changelog say it in bold.
+A captured number, flag, enum or literal text cannot be traced to a field, and nor can a part of a kept value. Release 0.6.0 did not restore those either.
 
 A change to a large collection now copies it. Each change already serialized it whole, which should cost more, but we have not measured the two.

@@ -23,4 +23,4 @@ Only such variables are changed. A constant may be shared, so replacing it insid
 
 **Cost.** One more name in the store for each such field. A captured text or other value of the JDK stays stored while the session has that field.
 
-**Since then.** A listener must now read the field, and a captured record is again the replay's. The code that this account describes has gone, and so have its scripts. See [values in Netty](../netty-values.md).
+**Since then.** The code that this account describes has gone, and so have its scripts. That brought the bug back, with only the manual to warn of it. Such a capture is now [refused by name](../netty-values.md#captured-values), which the last two tests of `tests/java/test_netty_values.py` check.

@@ -1,6 +1,6 @@
 # TC3. In Netty, a class of 0.6.0 does not load into its record if a component changes its type
 
-Status: open
+Status: fixed
 
 **Found by** [an independent test](../reports/early-replies-shelves-and-values.md), at e519cf87.
 
@@ -9,4 +9,6 @@ stopped with "cannot read till.shift", and the sessions stayed held. A list was 
 
 **Cause.** Java's serialization fills the record before `Migration` sees it, and refuses a component whose type does not take the old object. A function for `Declare.migration()` is not reached either, unless the old class is kept under its name.
 
-**Test.** `tests/finds/netty/old_object_is_not_migrated.py`, with `KIND=record` and `KIND=number`.
+**Fix.** The manual was wrong, and now says that each component keeps its type. The stop loses nothing, and a record under a new name with a function does the conversion. Converting inside the reader would have changed the old objects that such a function is given.
+
+**Test.** `tests/finds/netty/old_object_is_not_migrated.py` shows the stop, with `KIND=record` and `KIND=number`.

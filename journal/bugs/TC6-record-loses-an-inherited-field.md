@@ -1,6 +1,6 @@
 # TC6. In Netty, a class of 0.6.0 that becomes a record silently loses its inherited fields
 
-Status: open
+Status: fixed
 
 **Found by** [an independent test](../reports/early-replies-shelves-and-values.md), at 5325f9bc.
 
@@ -9,4 +9,9 @@ The same happened to a field of the class itself that had another name than the 
 
 **Cause.** Java's serialization skips the data of a superclass when it loads a record, and any field that is no component. `Migration` sees only the finished record, which is a value.
 
-**Test.** `tests/finds/netty/record_loses_an_inherited_field.py`.
+**Fix.** The reader looks at the stored descriptor of each class that is now a record. The value is unreadable, which stops the release with the sessions held, if the class had a `Serializable` superclass, wrote data of its own, or had a field that is no component.
+Java's interface shows only the last of these, so the other two are read from the stream's bytes, whose grammar is specified.
+
+**Cost.** A stored record does not say that it was one, so a release that takes a component out of a record must now give its name to `Declare.dropped()`, as for a field.
+
+**Test.** `migrations` in `tests/java/Forms.java`, and `tests/finds/netty/record_loses_an_inherited_field.py`.

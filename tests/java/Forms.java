@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.DefaultByteBufHolder;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
@@ -97,9 +99,12 @@ final class Forms {
     assert Migration.toValue("it", inOrder, names).equals(List.of("b", "c", "a"));
 
     // The class has become a record of the same name.
-    String text = new String(Stored.write(Map.of("it", new Count())), ISO_8859_1);
-    Object loaded = Stored.read(text.replace("$Count", "$Tally").getBytes(ISO_8859_1)).get("it");
-    assertBecomes(loaded, new Tally(3, List.of("a")));
+    assertBecomes(asTally(new Count()), new Tally(3, List.of("a")));
+    assertWouldLose(new Child(), "what its class has inherited");
+    assertWouldLose(new Owned(), "what its class has written by itself");
+    assertWouldLose(new Wider(), "Forms$Tally.tips");
+    Declare.dropped(Tally.class.getName() + ".tips");
+    assert asTally(new Wider()).equals(new Tally(3, null));
 
     assertNeedsAFunction(new Count(), Object.class);
     assertNeedsAFunction(new ArrayList<>(List.of(1)), names);
@@ -108,6 +113,18 @@ final class Forms {
     assertNeedsAFunction(alike, Object.class);
     Declare.migration("it", old -> ((Count) old).sum);
     assertBecomes(new Count(), 3L);
+  }
+
+  /** The name of its class must be as long as that of the record. */
+  private static Object asTally(Object old) {
+    String text = new String(Stored.write(Map.of("it", old)), ISO_8859_1);
+    String renamed = text.replace(old.getClass().getName(), Tally.class.getName());
+    return Stored.parse(renamed.getBytes(ISO_8859_1)).values().get("it");
+  }
+
+  private static void assertWouldLose(Object old, String what) {
+    Object loaded = asTally(old);
+    assert loaded instanceof Stored.Unreadable lost && lost.why().getMessage().contains(what);
   }
 
   private static void assertBecomes(Object stored, Object wanted) {
@@ -166,6 +183,27 @@ final class Forms {
   private record Label(String text) {}
 
   private record Tally(long sum, List<String> names) implements Serializable {}
+
+  private static class Period implements Serializable {
+    private static final long serialVersionUID = 1;
+    private long sum = 3;
+  }
+
+  private static final class Child extends Period {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final class Owned implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    private void writeObject(ObjectOutputStream out) throws IOException { out.writeLong(3); }
+  }
+
+  private static final class Wider implements Serializable {
+    private static final long serialVersionUID = 1;
+    private long sum = 3;
+    private long tips = 1;
+  }
 
   private static final class Count implements Serializable {
     private static final long serialVersionUID = 1;

@@ -1,3 +1,5 @@
+import static java.util.concurrent.TimeUnit.DAYS;
+
 import holdfast.netty.Declare;
 import holdfast.netty.Kept;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** One handler as it was written for release 0.6.0, and as the changelog has it rewritten. */
+/** Handlers as they were written for release 0.6.0, and as the changelog has them rewritten. */
 final class Ledgers {
   private static final String NAME = "ledger";
 
@@ -20,6 +22,9 @@ final class Ledgers {
   static void addTo(ChannelPipeline pipeline, List<String> variants) {
     if (variants.contains("with-function"))
       Declare.migration(NAME + ".shift", old -> new Shift(((OldShift) old).sales));
+    if (variants.contains("keys")) pipeline.addLast("keys", new WithKeyAsBytes());
+    if (variants.contains("keys-as-text")) pipeline.addLast("keys", new WithKeyAsText());
+    if (variants.contains("shifts")) pipeline.addLast("shifts", new WithShift(variants));
     if (variants.contains("objects")) pipeline.addLast(NAME, new WithObjects());
     if (variants.contains("values")) pipeline.addLast(NAME, new WithValues());
   }
@@ -34,6 +39,59 @@ final class Ledgers {
   }
 
   private record Shift(int sales) implements Serializable {}
+
+  /** Its keys are still empty. */
+  private static final class WithKeyAsBytes extends MessageToMessageDecoder<String> {
+    private static final AttributeKey<byte[]> KEY = Declare.keptAttribute("key");
+    @Kept private byte[] key;
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      context.channel().attr(KEY).set(key = new byte[0]);
+      out.add(report());
+    }
+  }
+
+  private static final class WithKeyAsText extends MessageToMessageDecoder<String> {
+    private static final AttributeKey<List<Byte>> KEY = Declare.keptAttribute("key");
+    @Kept private String key;
+
+    static { Declare.migration("keys.key", old -> "bytes:" + ((byte[]) old).length); }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      out.add(report(key, context.channel().attr(KEY).get().size()));
+    }
+  }
+
+  /** Each run of channelActive makes another shift. */
+  private static final class WithShift extends MessageToMessageDecoder<String> {
+    private static final AttributeKey<String> ID = Declare.keptAttribute("id");
+    private final transient List<String> variants;
+    @Kept private Shift shift;
+    @Kept private String mood;
+
+    WithShift(List<String> variants) { this.variants = variants; }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      Shift made = shift = new Shift((int) ProcessHandle.current().pid());
+      String id = "shift-" + made.sales;
+      String literal = mood = new StringBuilder("calm").toString().intern();
+      context.channel().attr(ID).set(id);
+      var closed = context.channel().closeFuture();
+      closed.addListener(done -> System.out.println("ends " + literal + " " + shift.sales));
+      if (variants.contains("listener")) closed.addListener(done -> System.out.println(made));
+      Runnable prints = () -> System.out.println(id);
+      if (variants.contains("timer")) context.executor().schedule(() -> prints.run(), 1, DAYS);
+      context.fireChannelActive();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, String line, List<Object> out) {
+      out.add(report(shift.sales));
+    }
+  }
 
   private static final class WithObjects extends MessageToMessageDecoder<String> {
     private static final AttributeKey<List<String>> SEEN = Declare.keptAttribute("seen");

@@ -45,6 +45,7 @@ public final class Worker extends SimpleChannelInboundHandler<String> {
         .childHandler(new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
+            if (((HoldfastChannel) channel).connection() == 0) System.out.println("rehearsing");
             channel.pipeline()
                 .addLast(new LineBasedFrameDecoder(100), new StringDecoder(), new LineEncoder())
                 .addLast(threads, new Worker());

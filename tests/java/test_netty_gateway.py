@@ -70,6 +70,24 @@ def test_each_answer_reaches_its_terminal_once_whoever_is_killed(rig):
     assert "stray" not in gateway.output()
 
 
+def test_a_cold_worker_with_many_sessions_rehearses_and_then_serves_them(rig):
+    gateway = Gateway(rig)
+    gateway.kill(0, 1, 2)
+    gateway.start(1)  # Its pipelines are lazy, and its handler has threads of its own.
+    terminals = [rig.connect(timeout=60) for _ in range(260)]
+    for terminal in terminals:
+        expect(terminal, "hello")
+    assert "rehearsing" not in gateway.output()
+    gateway.kill(1)
+    for number, terminal in enumerate(terminals):
+        send(terminal, f"login n{number}")
+    gateway.start(0, 1, 2)
+    for terminal in terminals:
+        expect(terminal, "welcome after ")
+    assert gateway.workers[1].output().count("rehearsing") == 250
+    assert "stray" not in gateway.output()
+
+
 def test_a_terminals_steps_move_with_its_state_and_in_order(rig):
     gateway = Gateway(rig)
     first = gateway.connect()

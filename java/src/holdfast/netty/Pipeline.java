@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -153,7 +152,8 @@ final class Pipeline extends Duplex<ChannelPipeline> implements ChannelPipeline 
 
   @Override
   public Context firstContext() {
-    return find(each -> true);
+    List<Context> all = contexts;
+    return all.isEmpty() ? null : all.get(0);
   }
 
   @Override
@@ -163,7 +163,8 @@ final class Pipeline extends Duplex<ChannelPipeline> implements ChannelPipeline 
 
   @Override
   public Context lastContext() {
-    return find(each -> each.next == tail);
+    List<Context> all = contexts;
+    return all.isEmpty() ? null : all.get(all.size() - 1);
   }
 
   @Override
@@ -178,17 +179,26 @@ final class Pipeline extends Duplex<ChannelPipeline> implements ChannelPipeline 
 
   @Override
   public Context context(ChannelHandler handler) {
-    return find(each -> each.identity() == handler);
+    for (Context each : contexts) {
+      if (each.identity() == handler) return each;
+    }
+    return null;
   }
 
   @Override
   public Context context(String name) {
-    return find(each -> each.name().equals(name));
+    for (Context each : contexts) {
+      if (each.name().equals(name)) return each;
+    }
+    return null;
   }
 
   @Override
   public Context context(Class<? extends ChannelHandler> type) {
-    return find(each -> type.isInstance(each.identity()));
+    for (Context each : contexts) {
+      if (type.isInstance(each.identity())) return each;
+    }
+    return null;
   }
 
   @Override
@@ -248,7 +258,8 @@ final class Pipeline extends Duplex<ChannelPipeline> implements ChannelPipeline 
     Context added = new Context(
         channel, thread, unique, handler, admit(name == null ? type : name, handler, thread));
     added.previous = previous;
-    link(added, previous.next);
+    added.next = previous.next;
+    added.next.previous = added;
     link(previous, added);
     return added;
   }
@@ -296,13 +307,6 @@ final class Pipeline extends Duplex<ChannelPipeline> implements ChannelPipeline 
     List<Context> all = new ArrayList<>();
     for (Context each = head.next; each != tail; each = each.next) all.add(each);
     contexts = all;
-  }
-
-  private Context find(Predicate<Context> isWanted) {
-    for (Context each : contexts) {
-      if (isWanted.test(each)) return each;
-    }
-    return null;
   }
 
   private static Context require(Context found, Object wanted) {

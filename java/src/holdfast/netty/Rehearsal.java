@@ -8,16 +8,25 @@ import io.netty.channel.SimpleChannelInboundHandler;
 /**
  * A standby builds and uses pipelines that have no connection, so that the JVM has loaded and
  * compiled that code by the takeover. The application's initializer takes part only in a gateway,
- * where it has to expect stand-ins. See journal/netty-recovery.md. For the event loop alone.
+ * where it has to expect stand-ins. A cold process with many lazy pipelines does the same before
+ * its first step: this needs no lock, so it goes on beside the library's first splices. See
+ * journal/netty-recovery.md. For the event loop alone.
  */
 final class Rehearsal {
   /** Well past the number of calls at which the JVM first compiles a method. */
   private static final int ROUNDS = 1000;
+  /** Just past that number, since peers are waiting. */
+  private static final int COLD_ROUNDS = 250;
 
   private final HoldfastServerChannel server;
   private int rounds;
 
   Rehearsal(HoldfastServerChannel server) { this.server = server; }
+
+  /** With fewer pipelines to build, the recovery would be over before a rehearsal had paid. */
+  boolean goOnBefore(int pipelines) {
+    return pipelines >= COLD_ROUNDS && rounds < COLD_ROUNDS && goOn();
+  }
 
   /** Returns false if there has been enough of it. */
   boolean goOn() {

@@ -4,12 +4,17 @@ import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 
 /**
  * One object's field, which has been made accessible, and the name that it is known by. The queue
  * of HttpServerCodec cannot be serialized, so its value is a text.
  */
 record Slot(String name, Object owner, Field field) {
+  static String nameOf(String handler, Field field) {
+    return handler.concat(".").concat(field.getName()).intern();
+  }
+
   static Object read(Object owner, Field field) {
     return new Slot(field.getName(), owner, field).get();
   }
@@ -28,11 +33,14 @@ record Slot(String name, Object owner, Field field) {
   }
 
   /** @throws Refusal if it has something that cannot be kept */
-  void requireValue() {
+  void requireValue() { forEachValue(Values::require); }
+
+  /** Gives its name and value, or those of each attribute. */
+  void forEachValue(BiConsumer<String, Object> action) {
     if (owner instanceof Attributes attributes) {
-      attributes.requireValues();
+      attributes.forEach(action);
     } else {
-      Values.require(name, get());
+      action.accept(name, get());
     }
   }
 

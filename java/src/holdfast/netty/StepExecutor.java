@@ -49,12 +49,13 @@ abstract class StepExecutor extends SingleThreadEventLoop {
 
   @Override
   public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-    return schedule(Executors.callable(task), delay, unit);
+    return schedule(callable(task), delay, unit);
   }
 
   @Override
   public <V> ScheduledFuture<V> schedule(Callable<V> task, long delay, TimeUnit unit) {
     if (!Timer.isNeeded()) return super.schedule(task, delay, unit);
+    Captors.note(task);
     return Timer.set(
         this, task, unit.toNanos(delay), false, timer -> super.schedule(timer, delay, unit));
   }
@@ -63,7 +64,7 @@ abstract class StepExecutor extends SingleThreadEventLoop {
   public ScheduledFuture<?> scheduleAtFixedRate(
       Runnable task, long delay, long period, TimeUnit unit) {
     if (!Timer.isNeeded()) return super.scheduleAtFixedRate(task, delay, period, unit);
-    return Timer.set(this, Executors.callable(task), unit.toNanos(period), true,
+    return Timer.set(this, callable(task), unit.toNanos(period), true,
         timer -> super.scheduleAtFixedRate(timer, delay, period, unit));
   }
 
@@ -71,7 +72,7 @@ abstract class StepExecutor extends SingleThreadEventLoop {
   public ScheduledFuture<?> scheduleWithFixedDelay(
       Runnable task, long delay, long pause, TimeUnit unit) {
     if (!Timer.isNeeded()) return super.scheduleWithFixedDelay(task, delay, pause, unit);
-    return Timer.set(this, Executors.callable(task), unit.toNanos(pause), true,
+    return Timer.set(this, callable(task), unit.toNanos(pause), true,
         timer -> super.scheduleWithFixedDelay(timer, delay, pause, unit));
   }
 
@@ -94,6 +95,12 @@ abstract class StepExecutor extends SingleThreadEventLoop {
   protected final void run() {
     CURRENT.set(this);
     work();
+  }
+
+  /** For a timer. The JDK's wrapper hides the task. */
+  private static Callable<Object> callable(Runnable task) {
+    Captors.note(task);
+    return Executors.callable(task);
   }
 
   /** Runs tasks until it is shut down. */

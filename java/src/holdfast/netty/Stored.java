@@ -8,6 +8,8 @@ import java.io.InvalidObjectException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
+import java.io.ObjectStreamField;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -67,7 +69,7 @@ record Stored(Map<String, Object> values, Map<String, Object> remarks) {
     Map<String, IOException> unfit = new HashMap<>(0);
     while (true) {
       List<String> classes = new ArrayList<>();
-      try (var in = new Reader(bytes, unfit, classes)) {
+      try (var in = new Reader(bytes, new ByteArrayInputStream(bytes), unfit, classes)) {
         Map<String, Object> values = in.readNamed();
         return new Stored(values, in.available() > 0 ? in.readNamed() : null);
       } catch (IOException trouble) {
@@ -91,9 +93,15 @@ record Stored(Map<String, Object> values, Map<String, Object> remarks) {
   private static final class Reader extends ObjectInputStream {
     private final Map<String, IOException> unfit;
     private final List<String> classes;
+    private final byte[] bytes;
+    private final ByteArrayInputStream source;
+    private int descriptorAt;
 
-    Reader(byte[] bytes, Map<String, IOException> unfit, List<String> classes) throws IOException {
-      super(new ByteArrayInputStream(bytes));
+    Reader(byte[] bytes, ByteArrayInputStream source, Map<String, IOException> unfit,
+        List<String> classes) throws IOException {
+      super(source);
+      this.bytes = bytes;
+      this.source = source;
       this.unfit = unfit;
       this.classes = classes;
     }
@@ -112,11 +120,45 @@ record Stored(Map<String, Object> values, Map<String, Object> remarks) {
     }
 
     @Override
+    protected ObjectStreamClass readClassDescriptor() throws IOException, ClassNotFoundException {
+      descriptorAt = position();
+      return super.readClassDescriptor();
+    }
+
+    @Override
     protected Class<?> resolveClass(ObjectStreamClass type)
         throws IOException, ClassNotFoundException {
       if (unfit.containsKey(type.getName()))
         throw new ClassNotFoundException(type.getName(), unfit.get(type.getName()));
       classes.add(type.getName());
+      Class<?> found = find(type);
+      String loss = found.isRecord() ? lossIn(found, type) : null;
+      if (loss == null) return found;
+      throw new ClassNotFoundException("the record " + type.getName() + " would lose " + loss);
+    }
+
+    /**
+     * Java skips whatever a record has no component for. Only the bytes show all of that: see the
+     * grammar in chapter 6 of the Java Object Serialization Specification. Null if there is none.
+     */
+    private String lossIn(Class<?> record, ObjectStreamClass stored) {
+      int nameSize = Short.toUnsignedInt(ByteBuffer.wrap(bytes).getShort(descriptorAt));
+      if (bytes[descriptorAt + Short.BYTES + nameSize + Long.BYTES] != SC_SERIALIZABLE)
+        return "what its class has written by itself";
+      if (bytes[position()] != TC_ENDBLOCKDATA || bytes[position() + 1] != TC_NULL)
+        return "what its class has inherited";
+      for (ObjectStreamField field : stored.getFields()) {
+        String name = stored.getName() + "." + field.getName();
+        if (ObjectStreamClass.lookupAny(record).getField(field.getName()) == null
+            && !Declare.isDropped(name))
+          return name + ". To discard that, give its name to Declare.dropped()";
+      }
+      return null;
+    }
+
+    private int position() { return bytes.length - source.available(); }
+
+    private Class<?> find(ObjectStreamClass type) throws IOException, ClassNotFoundException {
       try {
         return Class.forName(type.getName(), false, Thread.currentThread().getContextClassLoader());
       } catch (ClassNotFoundException notThere) {

@@ -120,7 +120,7 @@ final class Values {
     if (Layout.isValue(object) || !seen.add(object)) return null;
     if (!mustStore && Layout.of(object).isFixture) return null;
     if (object.getClass().isArray())
-      return Array.getLength(object) == 0 ? null : "an array can change";
+      return !mustStore && Array.getLength(object) == 0 ? null : "an array can change";
     Stream<Object> parts;
     if (isFixedCollection(object)) {
       parts = Stream.of(members(object));
