@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "holdfast/address.hpp"
@@ -14,13 +15,14 @@ namespace holdfast {
 
 class Owner;
 class Ticket;
+struct ResumeRequest;
 
 // The numbers that are kept for a store beside the version records. See docs/ticket-format.md.
 enum class Mark : std::uint64_t {
   application = 0,                  // Owner::store_mark().
   change = 0x4846'4348'414e'4745,   // The store's last change.
   backlog = 0x4846'4241'434b'4c47,  // Its records for the back end. The top bit is always set.
-  opening = 0x4846'4f50'454e'494e,  // Which opening made that change, or that it was the last.
+  opening = 0x4846'4f50'454e'494e,  // Which opening made that change. It is also the seal.
   copies = 0x4846'434f'5049'4553,   // Not zero while the store serves without one of its copies.
   // When the starts began to have accept_loss. It is kept for a directory, and an observer sets it.
   acceptance = 0x4846'4143'4345'5054,
@@ -43,6 +45,10 @@ class StoreMarks {
 
   [[nodiscard]] std::uint64_t get(Mark kind) const;
   void set(Mark kind, std::uint64_t value) const;
+  // For an owner's own marks. False, with nothing changed, unless it was `from`.
+  [[nodiscard]] bool swap(Mark kind, std::uint64_t from, std::uint64_t to) const;
+  // Asks the table whether a successor has this owner's store.
+  [[nodiscard]] bool is_fenced() const;
   // Frees the places of all of the observed store's marks.
   void erase() const;
   // Whether the daemon says that the observed store has a live owner. Before 0.5.0 it never does.
@@ -62,6 +68,10 @@ class StoreMarks {
   // Gives how many.
   [[nodiscard]] std::size_t reset_missing(
       const std::function<bool(std::uint64_t)>& is_stored) const;
+  // For a sealed store: which of these sessions can be judged later, since the table holds them
+  // just where the store has them, and their peers wait for nothing. None of those is offered as
+  // a new connection.
+  [[nodiscard]] std::vector<bool> put_off(std::span<const ResumeRequest> requests) const;
 
  private:
   Owner& owner_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <unordered_set>
+#include <utility>
 
 #include "client/version_record_impl.hpp"
 #include "client/waiting_input.hpp"
@@ -365,6 +366,22 @@ std::vector<std::error_code> dry_run(Shim& shim, std::span<const ResumeRequest> 
   results.reserve(requests.size());
   for (const Case& each : judge.cases()) results.push_back(each.final_error());
   return results;
+}
+
+std::vector<bool> find_at_rest(Shim& shim, std::span<const ResumeRequest> requests) {
+  std::vector<DetailedCall> entries(requests.size());
+  std::ranges::transform(requests, entries.begin(), presentation);
+  shim.calls().call(Op::describe, std::span(entries));
+  std::vector<bool> at_rest(requests.size());
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    const auto& [call, detail] = entries[i];
+    const Position& stored = requests[i].position;
+    at_rest[i] = call.status == Status::held && !is_awaited(entries[i]) &&
+                 std::cmp_equal(detail.received, stored.input) &&
+                 std::cmp_equal(detail.sent_bound, stored.output_end) &&
+                 detail.acked == detail.sent_bound;
+  }
+  return at_rest;
 }
 
 std::error_code abandon(Shim& shim, const Ticket& ticket) {

@@ -17,6 +17,8 @@ namespace holdfast::client {
 std::vector<Judged> judge(Shim& shim, std::span<const ResumeRequest> requests);
 // Says what judge() and the filter would, and changes nothing.
 std::vector<std::error_code> dry_run(Shim& shim, std::span<const ResumeRequest> requests);
+// As StoreMarks::put_off() says. It reads no record, and changes nothing.
+std::vector<bool> find_at_rest(Shim& shim, std::span<const ResumeRequest> requests);
 // Resets a held session. No error if it had already ended.
 std::error_code abandon(Shim& shim, const Ticket& ticket);
 std::error_code abandon(Shim& shim, std::uint64_t id);

@@ -151,6 +151,21 @@ void Shim::set_mark(Mark kind, std::uint64_t value) {
   link_.records()->set_mark(link_.store_id(), kind, value);
 }
 
+bool Shim::swap_mark(Mark kind, std::uint64_t from, std::uint64_t to) {
+  const std::scoped_lock lock(mutex_);
+  if (refusal() || !link_.records()->swap_mark(link_.store_id(), kind, from, to)) return false;
+  marks_[kind] = to;
+  return true;
+}
+
+std::error_code Shim::check_fence() {
+  if (refusal()) return Errc::fenced;
+  Call nothing{};
+  calls_.call_one(Op::inspect, nothing);
+  if (!was_missed(nothing)) return {};
+  return explain(nothing) == Errc::fenced ? Errc::fenced : Errc::no_record;
+}
+
 bool Shim::is_held(Call call) { return calls_.call_one(Op::inspect, call) == Status::held; }
 
 // A daemon that is running puts back a filter that someone else has removed.

@@ -58,6 +58,8 @@ class Shim : public std::enable_shared_from_this<Shim> {
 
   // Why this owner may not act on sessions, as far as it has heard.
   [[nodiscard]] std::error_code refusal() const;
+  // Asks the table instead. Errc::no_record if that does not answer.
+  [[nodiscard]] std::error_code check_fence();
   // As error_of(), but it knows that a fenced owner's calls are missed too.
   std::error_code explain(const protocol::Call& call);
   // Whether a call that waited would stall any session.
@@ -80,6 +82,7 @@ class Shim : public std::enable_shared_from_this<Shim> {
   // The store's marks, or zero. Those that this owner has set are written to a new file too.
   [[nodiscard]] std::uint64_t mark(Mark kind);
   void set_mark(Mark kind, std::uint64_t value);
+  [[nodiscard]] bool swap_mark(Mark kind, std::uint64_t from, std::uint64_t to);
 
   bool is_held(protocol::Call call);
   // Whether Holdfast has been taken off the host, so that new connections are plain TCP.

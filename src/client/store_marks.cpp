@@ -20,6 +20,16 @@ void StoreMarks::set(Mark kind, std::uint64_t value) const {
               : shim->set_mark(kind, value);
 }
 
+bool StoreMarks::swap(Mark kind, std::uint64_t from, std::uint64_t to) const {
+  const auto& shim = owner_.impl().shim;
+  return shim && shim->swap_mark(kind, from, to);
+}
+
+bool StoreMarks::is_fenced() const {
+  const auto& shim = owner_.impl().shim;
+  return shim && shim->check_fence() == Errc::fenced;
+}
+
 void StoreMarks::erase() const {
   const auto& shim = owner_.impl().shim;
   if (!shim) return;
@@ -78,6 +88,16 @@ bool StoreMarks::issued(const Ticket& ticket) const {
 std::size_t StoreMarks::reset_missing(const std::function<bool(std::uint64_t)>& is_stored) const {
   const auto& shim = owner_.impl().shim;
   return shim ? client::reset_missing(*shim, is_stored) : 0;
+}
+
+std::vector<bool> StoreMarks::put_off(std::span<const ResumeRequest> requests) const {
+  const Owner::Impl& owner = owner_.impl();
+  if (!owner.shim) return std::vector(requests.size(), false);
+  std::vector<bool> at_rest = client::find_at_rest(*owner.shim, requests);
+  for (std::size_t i = 0; i < requests.size(); ++i) {
+    if (at_rest[i]) owner.retries->set_ticket_outstanding(requests[i].ticket.id(), true);
+  }
+  return at_rest;
 }
 
 }  // namespace holdfast

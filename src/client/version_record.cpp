@@ -194,11 +194,7 @@ std::error_code VersionRecord::Impl::loss() const {
 
 std::error_code VersionRecord::Impl::check_fence() const noexcept try {
   const auto shim = shim_.lock();
-  if (!shim || shim->refusal()) return Errc::fenced;
-  protocol::Call nothing{};
-  shim->calls().call_one(protocol::Op::inspect, nothing);
-  if (!client::was_missed(nothing)) return {};
-  return shim->explain(nothing) == Errc::fenced ? Errc::fenced : Errc::no_record;
+  return shim ? shim->check_fence() : Errc::fenced;
 } catch (const std::exception&) {
   return Errc::no_record;
 }

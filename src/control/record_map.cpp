@@ -179,7 +179,8 @@ Cell* RecordMap::find_mark(std::uint64_t key, std::uint64_t near) const {
   const std::span<Cell> cells = marks();
   for (std::size_t probe = 0; probe < cells.size(); ++probe) {
     Cell& cell = cells[(near % cells.size() + probe) % cells.size()];
-    if (load(cell).low == key) return &cell;
+    // A swap would take the cache line from the workers whose marks are passed over.
+    if (std::atomic_ref(cell.low) == key) return &cell;
   }
   return nullptr;
 }
@@ -202,6 +203,13 @@ void RecordMap::set_mark(std::uint64_t store_id, Mark kind, std::uint64_t value)
       if (compare_and_swap(*cell, seen, {key, value}) == seen) return;
     }
   }
+}
+
+bool RecordMap::swap_mark(std::uint64_t store_id, Mark kind, std::uint64_t from,
+                          std::uint64_t to) const {
+  const std::uint64_t key = store_id ^ static_cast<std::uint64_t>(kind);
+  Cell* const cell = find_mark(key, key);
+  return cell != nullptr && compare_and_swap(*cell, {key, from}, {key, to}) == Cell{key, from};
 }
 
 void RecordMap::erase_mark(std::uint64_t store_id, Mark kind) const {

@@ -117,6 +117,9 @@ class RecordMap {
   // Zero if the store has none.
   [[nodiscard]] std::uint64_t mark(std::uint64_t store_id, Mark kind) const;
   void set_mark(std::uint64_t store_id, Mark kind, std::uint64_t value) const;
+  // False, with nothing changed, unless the store has that mark and it is `from`.
+  [[nodiscard]] bool swap_mark(std::uint64_t store_id, Mark kind, std::uint64_t from,
+                               std::uint64_t to) const;
   void erase_mark(std::uint64_t store_id, Mark kind) const;
   // The ids of the stores that have a Mark::change and a Mark::backlog.
   [[nodiscard]] std::vector<std::uint64_t> marked_stores() const;

@@ -6,13 +6,13 @@
 
 namespace holdfast::engine {
 
+// NOLINTNEXTLINE(misc-no-recursion): only once.
 void MemoryBudget::count(Sessions& sessions, std::uint64_t batched) {
   const std::uint64_t share = options_.max_memory;
   // Sessions that are over go first, and then the largest.
   std::vector<std::tuple<bool, std::uint64_t, std::uint64_t>> sizes;
-  std::uint64_t stored = 0;
-  held_ = 0;
-  for (const auto& [id, slot] : sessions.all()) {
+  std::uint64_t stored = held_ = sessions.asleep().state_bytes();
+  for (const auto& [id, slot] : sessions.awake()) {
     const std::optional<std::uint64_t> size = slot->memory();
     if (!size) continue;
     if (*size > 0) sizes.emplace_back(slot->close_has_failed(), *size, id);
@@ -22,6 +22,10 @@ void MemoryBudget::count(Sessions& sessions, std::uint64_t batched) {
   }
   const bool was_loaded_within_share = count_at_ == 0 && stored <= share;
   allowed_ = was_loaded_within_share ? share : std::clamp(2 * stored, share, allowed_);
+  if (held_ > allowed_ && sessions.asleep().size() > 0) {
+    std::ignore = sessions.all();  // The largest may be among those that sleep.
+    return count(sessions, batched);
+  }
   if (held_ > allowed_) std::ranges::sort(sizes, std::greater{});
   for (const auto& [is_over, size, id] : sizes) {
     if (held_ <= allowed_) break;

@@ -22,7 +22,7 @@ struct UnfitRelease : std::runtime_error {
 // only once as many have passed as have thrown. Terminals and upstreams are counted apart.
 class Probation {
  public:
-  void note_loaded(bool upstream) { ++loaded_.at(upstream ? 1 : 0); }
+  void note_loaded(bool upstream, std::size_t count = 1) { loaded_.at(upstream ? 1 : 0) += count; }
   // Once for each session.
   void passed(Kind kind, bool upstream) { ++tally(kind, upstream).passes; }
   // True if the session is to be set aside, and false if it is to be reset now. It is a `witness`

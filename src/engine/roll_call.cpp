@@ -19,7 +19,7 @@ void RollCall::note_absence(Time began) {
 
 void RollCall::note_reopening(std::uint64_t id, Time shut_at) {
   next_since_ = std::min(next_since_, shut_at);
-  calls_all_ |= reopened_.size() > sessions_.all().size();  // Most of them have gone.
+  calls_all_ |= reopened_.size() > sessions_.size();  // Most of them have gone.
   if (!calls_all_) reopened_.insert(id);
 }
 

@@ -80,7 +80,8 @@ void Acceptor::accept_on(const Address& address) {
     if (!sessions.empty()) accept_at_ = kAtOnce;
   } catch (const std::system_error& error) {
     const bool may_pass = error.code() == Errc::no_daemon || error.code() == Errc::try_again;
-    const bool loses_nothing = state_ == State::starting && exchange_.lines.empty();
+    const bool loses_nothing =
+        state_ == State::starting && exchange_.lines.empty() && exchange_.sleepers.empty();
     if (error.code() == Errc::fenced || (loses_nothing && !may_pass)) throw;
     complain(error.what());
     accept_at_ = std::min(accept_at_, exchange_.now + kAcceptRetry);

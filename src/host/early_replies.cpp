@@ -56,6 +56,7 @@ void EarlyReplies::attend(std::uint64_t id) {
 }
 
 void EarlyReplies::need_socket(std::uint64_t id, bool again) {
+  exchange_.sleepers.wake({&id, 1});
   Line* const line = exchange_.find(id);
   if (line == nullptr || line->phase() >= Line::Phase::open) return;
   line->end_early();
@@ -81,7 +82,9 @@ std::vector<Line*> EarlyReplies::next_of(std::deque<std::uint64_t>& queue) {
 }
 
 void EarlyReplies::step() {
-  for (const std::uint64_t id : calls_.speakers()) attend(id);
+  const std::vector<std::uint64_t> speakers = calls_.speakers();
+  exchange_.sleepers.wake(speakers);
+  for (const std::uint64_t id : speakers) attend(id);
   if (!exchange_.agenda.first_replies_only) {
     std::ranges::copy(put_off_, std::back_inserter(to_peek_));
     put_off_.clear();

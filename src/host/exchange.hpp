@@ -21,6 +21,7 @@
 #include "host/prober.hpp"
 #include "host/read_buffer.hpp"
 #include "host/rounds.hpp"
+#include "host/sleepers.hpp"
 #include "server/log.hpp"
 #include "store/store.hpp"
 
@@ -84,6 +85,7 @@ struct Exchange {
   store::Store& store;  // It has to hear of trims, and asks for them ahead of a checkpoint.
 
   std::unordered_map<std::uint64_t, Line*> lines;  // The engine owns them.
+  Sleepers sleepers;                               // They have none yet.
   std::deque<NewSession> new_sessions;
   Capacity capacity;
   Agenda agenda;

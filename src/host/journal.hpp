@@ -76,6 +76,8 @@ class Journal final : public ports::Journal {
   void start_no_batch_before(ports::Time time) { not_before_ = time; }
   // False until the next opening needs no operator.
   [[nodiscard]] bool is_settled() const { return opening_.is_settled(); }
+  // Every session that was loaded has its verdict.
+  void note_all_judged() { opening_.note_all_judged(); }
   // A session's verdict has shown the store to be an old copy. Resets the sessions that it lacks.
   void found_stale();
 

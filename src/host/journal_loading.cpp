@@ -50,6 +50,7 @@ void Journal::load(ports::Loaded& loaded) {
   load_rows_of_sessions(loaded);
 
   own_rows_.put({KeySpace::lineage}, store::bytes_of(opening_.begin(store_)));
+  loaded.sealed = opening_.is_sealed();
   if (const auto lost = opening_.report_lost_records()) {
     log("the store is an old copy, and lacks up to {} records that the back end had not taken",
         *lost);

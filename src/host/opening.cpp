@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "host/row_format.hpp"
+#include "recovery/seal.hpp"
 
 namespace holdfast::host {
 namespace {
@@ -29,9 +30,8 @@ std::uint64_t BacklogMark::word() const {
   return std::uint64_t{forked ? 3U : 2U} << 62 | std::min(waiting, kMostWaiting) << 32 | end;
 }
 
-// It is far below any Mark::change, and so is evicted before those are.
-std::uint64_t opening_mark(std::uint64_t opening, std::uint64_t base) {
-  return std::uint64_t{store::checksum(store::bytes_of(std::array{opening, base}))} + 1;
+std::uint32_t name_of_opening(std::uint64_t opening, std::uint64_t base) {
+  return store::checksum(store::bytes_of(std::array{opening, base}));
 }
 
 recovery::Copy copy_of(const store::Recovered& found) {
@@ -65,8 +65,10 @@ store::Assessor assessor_for(recovery::Admission admission) {
 }
 
 store::Gate Opening::gate() {
-  return {assessor_for(registry_.admission()),
-          [this](const store::Recovered& found) { found_ = registry_.admit(found); }};
+  return {assessor_for(registry_.admission()), [this](const store::Recovered& found) {
+            found_ = registry_.admit(found);
+            last_opening_ = found.last ? found.last->header.opening : 0;
+          }};
 }
 
 recovery::Opening Opening::begin(store::Store& store) {
@@ -78,6 +80,7 @@ recovery::Opening Opening::begin(store::Store& store) {
   folder_ = next.folders[0];
   base_ = next.base;
   store.set_plain(next.frozen != 0);
+  take_seal();
   // The last holder may have died before it marked its last batch, which a splice now releases.
   const recovery::Witness& witness = found_.admission.witness();
   const bool has_bare_sequence = witness.mark == 0 && witness.sequence != 0;
@@ -86,6 +89,26 @@ recovery::Opening Opening::begin(store::Store& store) {
     set_marks(found_.copy.last.base, found_.copy.sequence);
   }
   return row_ = next;
+}
+
+void Opening::take_seal() {
+  const recovery::Copy& copy = found_.copy;
+  const std::uint64_t records_file = found_.admission.witness().records_file;
+  const std::uint64_t found = registry_.mark(Mark::opening);
+  registry_.set_mark(Mark::opening, seal_ = recovery::Seal::token(store_->opening()));
+  registry_.check_fence(true);  // Or it may have taken a successor's seal.
+  const auto name = name_of_opening(last_opening_ ^ records_file ^ copy.folder, copy.last.base);
+  is_sealed_ = !was_accepted() && found_.admission.vouches_for(copy) &&
+               recovery::Seal::vouches_for(copy, name, found, registry_.mark(Mark::change));
+}
+
+void Opening::close_seal() {
+  const std::uint64_t records_file = found_.admission.witness().records_file;
+  const auto name = name_of_opening(store_->opening() ^ records_file ^ folder_, base_);
+  const std::uint64_t token = seal_;
+  seal_ = is_sealed_ || all_judged_ ? recovery::Seal::closed(name) : recovery::Seal::open(name);
+  if (registry_.swap_mark(Mark::opening, token, seal_)) return;
+  registry_.set_mark(Mark::opening, seal_ = recovery::Seal::open(name));
 }
 
 // Otherwise that copy would pass for a backup after a reboot.
@@ -117,15 +140,13 @@ std::uint64_t Opening::least_number() const {
 }
 
 void Opening::batch_is_durable() {
-  if (!std::exchange(is_durable_, true)) {
-    const std::uint64_t records_file = found_.admission.witness().records_file;
-    registry_.set_mark(Mark::opening,
-                       opening_mark(store_->opening() ^ records_file ^ folder_, base_));
-  }
+  if (!std::exchange(is_durable_, true)) close_seal();
   // A plain opening moves the marks once, which makes every earlier copy an old one.
   const std::uint64_t sequence =
       std::exchange(found_.leaves_service, false) ? found_.copy.sequence : store_->last_change();
   set_marks(base_, sequence);
+  // A successor that has put its verdicts off has not taken the records from this owner.
+  registry_.check_fence(registry_.mark(Mark::opening) != seal_);
   registry_.batch_is_durable(base_ + store_->last_change());
 }
 

@@ -19,8 +19,8 @@ struct BacklogMark {
   bool forked = false;  // Record numbers have gone back, so two copies' cannot be compared.
 };
 
-// The value of Mark::opening. It is void once an earlier release has moved the other marks.
-std::uint64_t opening_mark(std::uint64_t opening, std::uint64_t base);
+// An opening's name in the seal. It is void once an earlier release has moved the other marks.
+std::uint32_t name_of_opening(std::uint64_t opening, std::uint64_t base);
 
 // All but the counts of its sessions.
 recovery::Copy copy_of(const store::Recovered& found);
@@ -47,15 +47,21 @@ class Opening {
   [[nodiscard]] bool was_accepted() const {
     return found_.admission.verdict(found_.copy) != recovery::Verdict::admitted;
   }
+  // No version record can refute it, so a session need not be judged until it is used.
+  [[nodiscard]] bool is_sealed() const { return is_sealed_; }
+  // If this comes before the first batch is durable, the next opening finds the store sealed.
+  void note_all_judged() { all_judged_ = true; }
   // False until the next opening needs no operator.
   [[nodiscard]] bool is_settled() const { return is_durable_ || !was_accepted(); }
 
-  // Ahead of anything that the batch releases.
+  // Ahead of anything that the batch releases. Throws store::Fenced.
   void batch_is_durable();
   // After records have been released.
   void note_backlog();
 
  private:
+  void take_seal();
+  void close_seal();
   void set_marks(std::uint64_t base, std::uint64_t sequence);
   void set_backlog_mark();
 
@@ -65,7 +71,11 @@ class Opening {
   recovery::Opening row_;
   unsigned remakes_ = 0;
   std::uint64_t base_ = 0;
-  std::uint64_t folder_ = 0;  // The birth time of the store's directory.
+  std::uint64_t folder_ = 0;        // The birth time of the store's directory.
+  std::uint64_t last_opening_ = 0;  // The id of the one that wrote the last batch that was found.
+  std::uint64_t seal_ = 0;          // As this opening has left it.
+  bool is_sealed_ = false;
+  bool all_judged_ = false;
   bool is_durable_ = false;
   bool forked_ = false;  // As in BacklogMark.
 };

@@ -34,6 +34,10 @@ class Registry {
 
   [[nodiscard]] virtual std::uint64_t mark(Mark kind) = 0;
   virtual void set_mark(Mark kind, std::uint64_t value) = 0;
+  [[nodiscard]] virtual bool swap_mark(Mark kind, std::uint64_t from, std::uint64_t to) = 0;
+  // Throws store::Fenced if a successor has the sessions. It asks the table if `in_doubt`, and
+  // otherwise goes by what it has heard.
+  virtual void check_fence(bool in_doubt) = 0;
   // The marks have that position now, and nothing of its batch has been released.
   virtual void batch_is_durable(std::uint64_t position) = 0;
 

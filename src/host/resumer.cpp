@@ -35,8 +35,7 @@ constexpr Clock::duration kSlowestRetry = 250ms;
 constexpr Clock::duration kSlowestLateRetry = 2s;
 
 // Likeliest to have a peer waiting: work in hand, then recent activity.
-auto urgency(const Line& line) {
-  const store::SavedSession& saved = line.saved();
+auto urgency(const store::SavedSession& saved) {
   return std::tuple(!saved.input.empty() || saved.output.size() >= Line::kLeastAllowance,
                     saved.active_sequence, saved.id);
 }
@@ -51,14 +50,17 @@ Resumer::Resumer(Exchange& exchange, Judge& judge, Start start)
       needy_in_a_step_(kBackgroundStep) {}
 
 void Resumer::begin() {
+  // One step gives so few their sockets in less time than the store takes to open.
+  if (exchange_.lines.size() + exchange_.sleepers.size() > kStep) early_.begin();
+  const std::vector<const store::SavedSession*> asleep =
+      exchange_.sleepers.sort_out(exchange_.owner);
   std::vector<std::tuple<bool, std::uint64_t, std::uint64_t>> order;
-  order.reserve(exchange_.lines.size());
-  for (const auto& [id, line] : exchange_.lines) order.push_back(urgency(*line));
+  order.reserve(exchange_.lines.size() + asleep.size());
+  for (const auto& [id, line] : exchange_.lines) order.push_back(urgency(line->saved()));
+  for (const store::SavedSession* const saved : asleep) order.push_back(urgency(*saved));
   std::ranges::sort(order, std::greater{});
   round_.reserve(order.size());
   for (const auto& [has_work, activity, id] : order) round_.push_back(id);
-  // One step gives so few their sockets in less time than the store takes to open.
-  if (round_.size() > kStep) early_.begin();
   Judge::Findings findings = judge(round_);
   // The last holder may have been frozen, or the daemon away, for as long as an outage.
   if (findings.unanswered.size() > std::max(kStep, round_.size() / 4)) start_.handed_over = false;
@@ -148,6 +150,10 @@ void Resumer::step_early() {
   } else if (stage_ == Stage::idle) {
     pause_until_ = kAtOnce;
     if (now >= late_.awaited_until()) end_priority();
+    if (now >= round_at_) {
+      const auto rest = std::span(round_).subspan(next_);
+      exchange_.sleepers.wake(rest.first(std::min(needy_in_a_step_, rest.size())));
+    }
     // They fill up the step, so that splices which are tried again make no steps of their own.
     while (now >= round_at_ && early_.needy() < needy_in_a_step_ && next_ < round_.size()) {
       early_.need_socket(round_[next_++]);
@@ -227,6 +233,7 @@ std::vector<std::uint64_t> Resumer::waiting_among(std::span<const std::uint64_t>
   std::vector<ResumeRequest> requests;
   std::vector<std::uint64_t> asked;
   requests.reserve(ids.size());
+  exchange_.sleepers.wake(ids);
   for (const std::uint64_t id : ids) {
     const Line* const line = exchange_.find(id);
     if (line == nullptr) continue;
@@ -279,6 +286,7 @@ void Resumer::put_waiting_first() {
 }
 
 std::vector<std::uint64_t> Resumer::splice(std::span<const std::uint64_t> ids) {
+  exchange_.sleepers.wake(ids);
   judge(ids);
   const std::size_t room = exchange_.capacity.room_for_sockets();
   std::vector<ResumeRequest> requests;

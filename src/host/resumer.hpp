@@ -34,8 +34,9 @@ class Resumer {
   };
 
   Resumer(Exchange& exchange, Judge& judge, Start start);
-  // Has every line judged, and puts them in order.
+  // Has every line judged, and puts them and the sleepers in order.
   void begin();
+  Judge::Findings judge(std::span<const std::uint64_t> ids);
   // For the summary that ends the round.
   void note_setback(const std::string& cause) { ++setbacks_[cause]; }
 
@@ -49,7 +50,6 @@ class Resumer {
 
   [[nodiscard]] bool is_first_round() const { return stage_ != Stage::retrying; }
   [[nodiscard]] Time step_due() const;
-  Judge::Findings judge(std::span<const std::uint64_t> ids);
   std::vector<std::uint64_t> waiting_among(std::span<const std::uint64_t> ids);
   void move_up(std::span<const std::uint64_t> ids);
   std::size_t put_speakers_first();

@@ -33,8 +33,8 @@ class Wire final : public ports::Wire {
 
   // For the shard, at its start and its end.
 
-  // Has the loaded lines judged.
-  void begin();
+  // Has the loaded lines judged. False if any is left without a verdict.
+  bool begin();
   // Listens ahead of its time, after the most urgent splices.
   void take_over();
   // Takes the connections that are queued, stops listening, and drops all acknowledged output.
@@ -73,6 +73,10 @@ class Wire final : public ports::Wire {
   // For the engine.
 
   std::unique_ptr<ports::Line> load(store::SavedSession& session) override;
+  bool let_sleep(const store::SavedSession& session, ports::Waker& waker) override {
+    return exchange_.sleepers.add(session, waker);
+  }
+  void judge_woken(std::span<const std::uint64_t> sessions) override;
   std::unique_ptr<ports::Line> take_new(store::SavedSession& session) override;
   void take_news(std::vector<std::uint64_t>& sessions) override;
   [[nodiscard]] bool found_stale_store() const override { return judge_.found_store_stale(); }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <system_error>
 #include <vector>
@@ -138,12 +139,30 @@ class Line {
 };
 
 // It judges and splices the lines that were loaded, in an order and at a pace of its own.
+// The engine's side of the sessions that sleep. Such a session is in a sealed store, has nothing to
+// do, and has no line until it is needed. Both calls skip any that does not sleep.
+class Waker {
+ public:
+  // Has their lines loaded. The verdicts must follow before any event is given out.
+  virtual void load(std::span<const std::uint64_t> sessions) = 0;
+  // Has them loaded and judged, and takes the verdicts in.
+  virtual void wake(std::span<const std::uint64_t> sessions) = 0;
+
+ protected:
+  ~Waker() = default;
+};
+
 class Wire {
  public:
   virtual ~Wire() = default;
 
   // Both keep the line's streams in `session`, which must outlive it. Null for a damaged ticket.
   virtual std::unique_ptr<Line> load(store::SavedSession& session) = 0;
+  // In place of load(). If it agrees, it has the session woken when its peer speaks, and for its
+  // splice.
+  virtual bool let_sleep(const store::SavedSession& session, Waker& waker) = 0;
+  // For lines that have just been loaded from sleep. It may also be called on a step's thread.
+  virtual void judge_woken(std::span<const std::uint64_t> sessions) = 0;
   // A connection that was accepted or dialled, or null. It gives `session` its id and origin.
   virtual std::unique_ptr<Line> take_new(store::SavedSession& session) = 0;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "host/opening.hpp"
+#include "recovery/seal.hpp"
 #include "server/plain_trace.hpp"
 #include "server/store_layout.hpp"
 #include "server/tenure.hpp"
@@ -101,10 +102,12 @@ bool Examiner::ends_at_marks(const std::filesystem::path& directory) const {
   if (witness.left_after != 0 && witness.records_file != 0) return false;
   const store::BatchHeader last = store::read_last_header(AT_FDCWD, directory);
   if (witness.records_file == 0) return (last.flags & store::kServedPlain) != 0;
+  const std::uint32_t name =
+      host::name_of_opening(last.opening ^ witness.records_file ^ birth_time(AT_FDCWD, directory),
+                            witness.mark - witness.sequence);
+  const std::uint64_t seal = marks_.get(Mark::opening);
   return last.sequence >= witness.sequence &&
-         marks_.get(Mark::opening) == host::opening_mark(last.opening ^ witness.records_file ^
-                                                             birth_time(AT_FDCWD, directory),
-                                                         witness.mark - witness.sequence);
+         (seal == recovery::Seal::closed(name) || seal == recovery::Seal::open(name));
 }
 
 std::optional<Owner> former_owner(const ServerOptions& options, const recovery::Copy& copy,

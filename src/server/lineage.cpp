@@ -51,6 +51,10 @@ void Lineage::store_is_open(store::Store& store, const store::Recovered& found) 
   }
 }
 
+void Lineage::check_fence(bool in_doubt) {
+  if ((in_doubt || !owner_.active()) && StoreMarks(owner_).is_fenced()) throw store::Fenced();
+}
+
 void Lineage::batch_is_durable(std::uint64_t position) {
   former_.reset();
   high_water_.position = position;

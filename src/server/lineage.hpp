@@ -32,6 +32,10 @@ class Lineage final : public host::Registry {
   void store_is_open(store::Store& store, const store::Recovered& found) override;
   [[nodiscard]] std::uint64_t mark(Mark kind) override { return marks().get(kind); }
   void set_mark(Mark kind, std::uint64_t value) override { marks().set(kind, value); }
+  [[nodiscard]] bool swap_mark(Mark kind, std::uint64_t from, std::uint64_t to) override {
+    return marks().swap(kind, from, to);
+  }
+  void check_fence(bool in_doubt) override;
   void batch_is_durable(std::uint64_t position) override;
   [[nodiscard]] bool has_ticket(const store::SavedSession& session) const override;
   void reset(const store::SavedSession& session) override;

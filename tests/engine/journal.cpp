@@ -55,6 +55,12 @@ void Journal::set_mark(Mark kind, std::uint64_t value) {
   if (!lease_->fenced() && !machine::was_killed()) marks_.values[kind] = value;
 }
 
+bool Journal::swap_mark(Mark kind, std::uint64_t from, std::uint64_t to) {
+  if (mark(kind) != from) return false;
+  set_mark(kind, to);
+  return true;
+}
+
 void Journal::release_records(std::size_t count, bool with_effects) {
   real_.release_records(count, with_effects);
   machine::let_threads_finish();

@@ -38,6 +38,7 @@ class Journal final : public ports::Journal, private host::Registry {
 
   // For the batches that start from now on.
   void set_sync_time(Duration time) { sync_time_ = time; }
+  void note_all_judged() { real_.note_all_judged(); }
   [[nodiscard]] Time synced_at() const { return synced_at_; }
   [[nodiscard]] std::uint64_t position() const { return position_; }
   [[nodiscard]] std::uint64_t started() const { return started_; }
@@ -82,6 +83,8 @@ class Journal final : public ports::Journal, private host::Registry {
   void store_is_open(store::Store& store, const store::Recovered& found) override;
   [[nodiscard]] std::uint64_t mark(Mark kind) override { return marks_.values[kind]; }
   void set_mark(Mark kind, std::uint64_t value) override;
+  [[nodiscard]] bool swap_mark(Mark kind, std::uint64_t from, std::uint64_t to) override;
+  void check_fence(bool /*in_doubt*/) override {}  // The wire ignores a process that is fenced.
   void batch_is_durable(std::uint64_t position) override { position_ = position; }
   [[nodiscard]] bool has_ticket(const store::SavedSession& /*session*/) const override {
     return true;

@@ -20,6 +20,7 @@ int main(int count, char** arguments) {
   app.add_option("--until", until, "Stop at a failure that starts with this");
   app.add_flag("--senders", variant.has_senders,
                "Give the peers addresses, send buffers and paths");
+  app.add_flag("--sleepers", variant.has_sleepers, "Judge a sealed store's idle sessions late");
   app.add_flag("--limit", variant.has_limit, "Limit the wait for earlier input to 3 s");
   app.add_flag("--doubt", variant.has_doubt, "Mark all for 3 s after a restart or a stall");
   app.add_flag("--store-first", variant.stores_first, "Give out only the steps that are durable");

@@ -65,6 +65,7 @@ struct Process {
                 .faulted_thread = host.faulted_thread}),
         application(engine, host.checker, host.habits, host.dice) {
     wire.resume();
+    if (wire.has_judged_all()) journal.note_all_judged();
     engine.receive(machine::now());
   }
 
@@ -88,6 +89,7 @@ class Schedule : Host {
     if (variant.has_limit) options.order_limit = 3s;
     options.store_first = variant.stores_first && options.has_steps();
     if (variant.has_doubt) network.doubt_time = 3s;
+    network.lets_sleep = variant.has_sleepers;
     network.has_senders = variant.has_senders;
     if (!variant.has_senders) return;
     habits.has_bug = false;
@@ -106,6 +108,7 @@ class Schedule : Host {
     run_until_quiet();
     peers_.all_leave();
     run_until_quiet();
+    tally_["late verdicts"] += network.late_verdicts;
     // What counts is what the store has.
     die(Death::orderly);
     run_until_quiet();

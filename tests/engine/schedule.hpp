@@ -13,6 +13,7 @@ using Tally = std::map<std::string_view, std::uint64_t>;
 struct Variant {
   // The peers have addresses, send buffers and paths, and the application has no bug.
   bool has_senders = false;
+  bool has_sleepers = false;
   bool has_limit = false;     // On the wait for earlier input.
   bool has_doubt = false;     // All is marked for a time after a restart or a stall.
   bool stores_first = false;  // As StepOptions::store_first.

@@ -1,4 +1,4 @@
-add_executable(journal_test rows_test.cpp sessions_test.cpp)
+add_executable(journal_test rows_test.cpp seal_test.cpp sessions_test.cpp)
 target_link_libraries(journal_test PRIVATE holdfast_engine holdfast_journal GTest::gmock_main)
 target_compile_definitions(journal_test PRIVATE SAMPLES="${PROJECT_SOURCE_DIR}/tests/store/samples")
 gtest_discover_tests(journal_test)

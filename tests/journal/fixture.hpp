@@ -23,6 +23,11 @@ class NoRegistry final : public Registry {
   void store_is_open(store::Store& /*store*/, const store::Recovered& /*found*/) override {}
   [[nodiscard]] std::uint64_t mark(Mark /*kind*/) override { return 0; }
   void set_mark(Mark /*kind*/, std::uint64_t /*value*/) override {}
+  [[nodiscard]] bool swap_mark(Mark /*kind*/, std::uint64_t /*from*/,
+                               std::uint64_t /*to*/) override {
+    return false;
+  }
+  void check_fence(bool /*in_doubt*/) override {}
   void batch_is_durable(std::uint64_t /*position*/) override {}
   [[nodiscard]] bool has_ticket(const store::SavedSession& /*session*/) const override {
     return true;

@@ -13,6 +13,15 @@ endfunction()
 add_model(versions versions "" VERSION INCARNATION SAME_INCARNATION UNCONFIRMED_SAVE
   RECORDING_OF_LOADED JUDGING_AS_LOADED JUDGING_BEFORE_SAVE CONFIRMING_FIRST COMPARE
   RECORD_REQUIRED CHECKSUM SESSION_ID BOOT_ID END_MARK UNVERSIONED_MARK)
+add_model(seal seal "" TAKING FENCE_AFTER_TAKING NAME SECOND_LOOK_AT_MARK JUDGING_BEFORE_CHANGE
+  ALL_JUDGED SWAP LOOK_AT_SEAL)
+# These need a third batch, with which the whole model takes half a minute.
+foreach(variant NO_MARK_OF_SAME_OPENING REACH)
+  string(TOLOWER model.seal_fails_with_${variant} test)
+  add_test(NAME ${test}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check fails seal -DBATCHES=3 -D${variant})
+  set_tests_properties(${test} PROPERTIES LABELS nosan)
+endforeach()
 add_model(succession succession "" FENCE_AFTER_SYNC COPY OWNER_FIRST PASSIVE READING_TO_THE_END
   SYNC_NOTE WRITERS_NOTICE)
 add_model(input refill "" WITHHOLDING CONFIRMING_FIRST CHECKSUM END_MARK OFFSETS_FROM_STORE

@@ -226,6 +226,13 @@ std::uint64_t StoreMarks::get(Mark /*kind*/) const {
   return observed_ == 0 ? owner_.store_mark() : 0;
 }
 void StoreMarks::set(Mark /*kind*/, std::uint64_t /*value*/) const {}
+bool StoreMarks::swap(Mark /*kind*/, std::uint64_t /*from*/, std::uint64_t /*to*/) const {
+  return false;
+}
+bool StoreMarks::is_fenced() const { return false; }
+std::vector<bool> StoreMarks::put_off(std::span<const ResumeRequest> requests) const {
+  return std::vector(requests.size(), false);
+}
 void StoreMarks::erase() const {}
 bool StoreMarks::is_served() const { return false; }
 std::vector<std::uint64_t> StoreMarks::stores() const { return {}; }

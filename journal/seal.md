@@ -1,0 +1,46 @@
+# The seal, and sessions that sleep
+
+## The problem
+A replacement answered nobody until it had loaded and judged every stored session, though fewer than a tenth of them were waiting. At full size the last worker had judged its store 139 ms after a kill, and the target for the whole resume is 120.
+
+A profile of one cold worker with 3,750 sessions had 71 ms of processor time before its first commit. About 17 went to reading the store, 9 to making each session's line and slot, and 26 to the verdicts. Much of that was the memory: page faults took 21 ms,
+7 of them in the file of version records, where nearly every session lies on a page that the worker has not touched yet.
+
+## Why all were judged first
+What one session is sent may follow from another's input. So a store that one record shows to be stale must not have acted for any session. A verdict can be put off only if something else shows that none will find the store stale.
+
+## The options
+| Design | Verdict |
+|---|---|
+| Make each verdict cheaper | [Done before](quick-start.md), for a tenth. It leaves the lines, the slots and the faults. |
+| Read every record, and swap it only later | Not built. It pays the page faults, and stops no predecessor. |
+| A new cell in the filter, swapped for each batch | The first model, which held over 12.6 million states. It needs a new filter, a daemon that clears the cell for older releases, and is lost with the table. |
+| A new mark beside the others | The header has 248 places, and a store takes four. A fifth would bring evictions from 63 stores down to 50. |
+| **The mark that names the last opening** | Chosen. It needs no new format, filter or daemon, and 0.6.0 breaks the seal just by serving. |
+
+The marks already showed that a copy has every batch that was released. [The seal](../docs/ticket-format.md#the-seal) adds the two facts that they lacked. Every record admits the store, since an opening closes the seal only if it has judged all or found it closed.
+And no other process can still confirm a version, since each looks at the seal after it has moved the mark, while a successor looks at the mark after it has taken the seal.
+
+## What sleeps
+A prototype kept lines and slots, and put off only the verdict. Here a sleeping session is just what the store has loaded. `Sessions::find()` wakes it with an ordinary verdict, so the rule for one session is unchanged, and the rest of the engine does not know of sleep.
+
+The filter has no list of a store's waiting sessions. Its bells ring only for a held session, so they miss a request that the dead owner had read. The shortlist is by address, and keeps every session on a host with no new connections.
+A ring that every request writes to would cost all workers a contended cache line. So the start asks the filter about each idle session, 64 to a call. That costs about a fifth of what a verdict did, and gives more than a list would:
+
+- A session sleeps only if the wire's offsets equal the store's. So anything that has moved bytes in between, with or without marks, is found before the store acts.
+- A session that has ended is closed at once, as before.
+- The prototype's list missed sessions with stored output that was never sent, which then waited 0.39 and 1.05 s. Their offsets differ, so they stay awake.
+
+The prototype's other hole was that stored sessions which had never spoken were offered as new, and 1,411 of 3,002 were reset. The same question now tells the library that their tickets are outstanding.
+
+`on_resume` is promised for every session before any other callback, so such a handler has no sleepers. Neither has a store with 256 idle sessions or fewer.
+
+## The model
+`tests/model/seal.pml` has two processes that share no lease, any saved state at each start, an eviction, and processes of 0.6.0. It holds over 19 million states with three batches, and the tests run it with two. It fails without each of nine parts of the rule. A tenth, to ask the filter after a seal was lost,
+proved needless and was removed. The model also found two things that I had not seen.
+
+- A process that was fenced between reading the seal and writing its token could close a seal that it had taken from its successor. An opening now asks the filter once after taking it.
+- If 0.6.0 judges an accepted old copy and dies before its first batch, the seal is still closed. The right copy has all that was released, but a late verdict may then refuse a session whose last save was never confirmed. A full judging refuses it too. The model allows just that.
+
+The engine's simulation runs with `--sleepers`, and fails if a late verdict finds a store stale. It did not catch two other planted bugs, a busy session that sleeps and a lookup that wakes nobody. The first only costs time there, and its programs cope with a send that is refused.
+A kernel test covers the second.

@@ -1,0 +1,64 @@
+#include "host/sleepers.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "holdfast/store_marks.hpp"
+#include "host/capacity.hpp"
+#include "host/stored_session.hpp"
+
+namespace holdfast::host {
+namespace {
+
+// So few are judged in less time than the store takes to open.
+constexpr std::size_t kFew = 256;
+// Their requests stay in the processor's cache.
+constexpr std::size_t kAtATime = 128;
+
+}  // namespace
+
+Sleepers::~Sleepers() { note_woken(count_); }
+
+bool Sleepers::add(const store::SavedSession& session, ports::Waker& waker) {
+  const std::uint32_t busy =
+      store::kInputEnded | store::kOutputEnded | store::kWentAhead | store::kCameLate;
+  if (session.has(busy) || session.origin.upstream_place != 0) return false;
+  // An installation that cannot continue TLS must fail before it serves.
+  if (!has_seen_tls_ && session.extras.contains(store::kTlsSection)) {
+    has_seen_tls_ = true;
+    return false;
+  }
+  waker_ = &waker;
+  unsorted_.push_back(&session);
+  ++count_;
+  ++Capacity::sessions;
+  return true;
+}
+
+std::vector<const store::SavedSession*> Sleepers::sort_out(Owner& owner) {
+  const std::vector<const store::SavedSession*> all = std::exchange(unsorted_, {});
+  std::vector<const store::SavedSession*> asleep;
+  std::vector<std::uint64_t> restless;
+  std::vector<ResumeRequest> requests;
+  for (auto rest = std::span(all); !rest.empty(); requests.clear()) {
+    const auto some = rest.first(std::min(kAtATime, rest.size()));
+    rest = rest.subspan(some.size());
+    for (const store::SavedSession* const each : some) requests.push_back(resume_request(*each));
+    const std::vector<bool> at_rest =
+        all.size() > kFew ? StoreMarks(owner).put_off(requests) : std::vector(some.size(), false);
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      at_rest[i] ? asleep.push_back(some[i]) : restless.push_back(some[i]->id);
+    }
+  }
+  if (restless.empty()) return asleep;
+  waker_->load(restless);
+  note_woken(restless.size());
+  return asleep;
+}
+
+void Sleepers::note_woken(std::size_t count) {
+  count_ -= count;
+  Capacity::sessions -= count;
+}
+
+}  // namespace holdfast::host
