@@ -9,7 +9,6 @@
 #include "backend/push_port.hpp"
 #include "base/check.hpp"
 #include "log.hpp"
-#include "ports/undelivered.hpp"
 #include "predecessor.hpp"
 #include "supervisor.hpp"
 
@@ -20,9 +19,6 @@ using namespace std::chrono_literals;
 
 // How soon a loop that has no room for steps notices that the library has stopped.
 constexpr auto kLongestSleep = 100ms;
-constexpr std::size_t kStepsInATurn = 1024;
-// The longest that replies wait for dials. See Loop::run().
-constexpr auto kLongestDialling = 20ms;
 
 // What the operator has asked for by signals.
 class Wishes {
@@ -64,11 +60,13 @@ class Loop {
  public:
   Loop(Steps& steps, Links& links, const Config& config)
       : steps_(steps),
+        counter_(steps, config.backend->http.has_value()),
         settings_(config.backend.value()),
         links_(links),
-        backend_((settings_.http ? make_http_backend : make_tcp_backend)(steps, links_, config)),
+        backend_((settings_.http ? make_http_backend : make_tcp_backend)(counter_, links_, config)),
         predecessor_(config.lock_file) {
-    links_.wake_on(steps.descriptor());
+    links_.watch_steps(steps.descriptor());
+    links_.wake_on(counter_.bell());
     links_.wake_on(wishes_.bell());
     log("passing messages to {}", settings_.server.to_string());
   }
@@ -76,66 +74,68 @@ class Loop {
   // like an exception in each.
   ~Loop() { steps_.stop(); }
 
-  // Whenever this thread is in the library, one of the two waits for the other's lock. So it goes
-  // there only with a reason, and a recovery's dials run beside the library's splices.
   void run() {
-    for (Time look_at, visited_at;;) {
+    for (Time look_at;;) {
       Time now = Clock::now();
       if (Wishes::to_stop && stop_by_ == kNever) {
         stop_by_ = now + settings_.stop_wait;
         log("stopping once the requests in flight are answered");
       }
       const bool is_held = stop_by_ != kNever || requests_are_held;
-      may_have_steps_ |= links_.take_ring();
-      const auto wants_steps = [&] { return may_have_steps_ && !is_held && backend_->room() > 0; };
-      if (!is_busy_dialling_ || now >= visited_at + kLongestDialling) {
-        backend_->commit_finished();
-        if (wants_steps()) take_steps();
-        if (now >= look_at) {
-          if (steps_.stopped()) break;
-          predecessor_.review(now);
-          look_at = now + kLongestSleep;
-        }
-        visited_at = now = Clock::now();
-      }
+      exchange_steps(is_held);
+      now = Clock::now();
       backend_->advance(now, is_held);
       links_.flush();
       report(is_held);
       if (stop_by_ != kNever && (backend_->in_flight() == 0 || now >= stop_by_)) break;
-      const bool goes_on = backend_->has_finished() || wants_steps();
-      const bool was_dialling = backend_->is_dialling();
-      const Time until = goes_on ? now : std::min({backend_->due(), look_at, stop_by_});
-      is_busy_dialling_ = links_.wait(until) && was_dialling;
+      if (now >= look_at) {
+        if (!counter_.is_away() && steps_.stopped()) break;
+        predecessor_.review(now);
+        look_at = now + kLongestSleep;
+      }
+      links_.wait(wants_visit(is_held) ? now : std::min({backend_->due(), look_at, stop_by_}));
     }
-    backend_->commit_finished();
+    counter_.commit_finished();
     backend_->leave();
   }
 
  private:
-  // The descriptor has an edge only once the steps have run out.
-  void take_steps() {
-    const auto room = std::span(taken_).first(std::min(backend_->room(), taken_.size()));
-    const std::size_t count = steps_.next(room, 0ms);
-    const Time now = Clock::now();
-    for (Step& step : room.first(count)) take(std::move(step), now);
-    may_have_steps_ = count == room.size();
+  [[nodiscard]] std::size_t room(bool is_held) const { return is_held ? 0 : backend_->room(); }
+
+  [[nodiscard]] bool wants_visit(bool is_held) const {
+    return !counter_.is_away() &&
+           (counter_.has_finished() || (counter_.may_have_steps() && room(is_held) > 0));
   }
 
-  void take(Step step, Time now) {
+  void exchange_steps(bool is_held) {
+    if (links_.take_ring()) counter_.note_ring();
+    take_fetched();
+    if (!wants_visit(is_held)) return;
+    counter_.visit(room(is_held));
+    take_fetched();
+  }
+
+  void take_fetched() {
+    const std::span<Counter::Fetched> fetched = counter_.collect();
+    if (fetched.empty()) return;
+    const Time now = Clock::now();
+    for (Counter::Fetched& each : fetched) take(std::move(each), now);
+  }
+
+  void take(Counter::Fetched fetched, Time now) {
+    Step& step = fetched.step;
     switch (step.kind()) {
       case Step::Kind::undelivered:
         keep(step, "output", step.bytes());
-        step.commit();
-        return;
+        return counter_.commit_soon(std::move(step));
       case Step::Kind::due:  // A worker put it, before the file had a back end.
         keep(step, "due", fmt::format("{} {}", step.key(), step.bytes()));
-        step.commit();
-        return;
+        return counter_.commit_soon(std::move(step));
       case Step::Kind::closed:
         if (!step.bytes().empty()) keep(step, "partial", step.bytes());
         [[fallthrough]];
       default:
-        backend_->take(std::move(step), now);
+        backend_->take(std::move(fetched), now);
     }
   }
 
@@ -153,15 +153,13 @@ class Loop {
   }
 
   Steps& steps_;
+  Counter counter_;
   const BackendSettings& settings_;
   Wishes wishes_;
   Links& links_;
   std::unique_ptr<Backend> backend_;
   Predecessor predecessor_;  // It goes first, or a successor might kill us while the links close.
-  std::array<Step, kStepsInATurn> taken_;
   Time stop_by_ = kNever;
-  bool may_have_steps_ = true;
-  bool is_busy_dialling_ = false;
   bool was_absent_ = false;
   bool was_held_ = false;
   bool was_quiet_ = false;
@@ -182,29 +180,6 @@ void serve_backend(Steps& steps, const Config& config) try {
 } catch (const std::system_error& error) {
   // Steps::next() has the reason why they have stopped.
   if (error.code() != std::error_code(ESHUTDOWN, std::generic_category())) throw;
-}
-
-// A message's rows have its number in the session, and the others the step's.
-void keep(Step& step, std::string_view what, std::string_view bytes) {
-  const bool is_message = step.kind() == Step::Kind::message;
-  std::string key =
-      fmt::format("{}{}-{}{}", ports::undelivered_prefix(step.connection()), what,
-                  is_message ? "" : "step-", is_message ? step.sequence() : step.number());
-  for (; bytes.size() > Table::kMaxValue; bytes.remove_prefix(Table::kMaxValue), key += '+') {
-    step.put(key, bytes.substr(0, Table::kMaxValue));
-  }
-  step.put(key, bytes);
-}
-
-void Backend::commit_finished() {
-  for (std::size_t index = 0; Step & step : finished_) {
-    const auto& [output, hangs_up] = endings_[index++];
-    if (!output.empty() && !step.send(step.connection(), output)) keep(step, "output", output);
-    if (hangs_up) step.close(step.connection());
-  }
-  steps_.commit(finished_);
-  finished_.clear();
-  endings_.clear();
 }
 
 }  // namespace holdfast::front

@@ -13,28 +13,27 @@ namespace {
 
 class HttpBackend final : public Backend, Links::Owner, Posts::World {
  public:
-  HttpBackend(Steps& steps, Links& links, const BackendSettings& settings)
-      : Backend(steps),
+  HttpBackend(Counter& counter, Links& links, const BackendSettings& settings)
+      : counter_(counter),
         links_(links),
         settings_(settings),
         http_(settings.http.value()),
-        store_(steps.high_water().store),
+        store_(counter.steps().high_water().store),
         posts_(*this, settings.limits, random_id()) {
-    if (http_.push_listen) push_port_.emplace(steps, *this, links, *http_.push_listen);
+    if (http_.push_listen) push_port_.emplace(counter, links, *http_.push_listen);
   }
 
   [[nodiscard]] std::size_t room() const override { return posts_.room(); }
   [[nodiscard]] std::size_t in_flight() const override { return posts_.in_flight(); }
   [[nodiscard]] bool is_server_absent() const override { return posts_.is_server_absent(); }
-  [[nodiscard]] bool is_dialling() const override { return posts_.is_dialling(); }
   [[nodiscard]] Time due() const override { return posts_.due(); }
 
-  void take(Step step, Time now) override {
-    if (target_of(step).empty()) return commit_soon(std::move(step));
+  void take(Counter::Fetched fetched, Time now) override {
+    Step& step = fetched.step;
+    if (target_of(step).empty()) return counter_.commit_soon(std::move(step));
     const Posts::Job job = step.number();
     const Time arrived = now - step.age();
-    const std::optional<Address> peer = steps().peer(step.connection());
-    jobs_.emplace(job, Job{std::move(step), arrived, peer});
+    jobs_.emplace(job, Job{std::move(step), arrived, fetched.peer});
     posts_.add(job);
   }
 
@@ -93,14 +92,14 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
   }
 
   void keep_request(Step step, std::string_view what) {
-    Ending ending;
+    Counter::Ending ending;
     if (step.kind() == Step::Kind::message) {
       keep(step, what, step.bytes());
       ending.output = settings_.dialect.fallback_for(step.bytes());
     } else {
       keep(step, what, step.kind() == Step::Kind::opened ? "opened" : "closed");
     }
-    commit_soon(std::move(step), std::move(ending));
+    counter_.commit_soon(std::move(step), std::move(ending));
   }
 
   void on_connected(Link link, Time now) override {
@@ -141,7 +140,7 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
     if (!id) return;
     Step step = std::move(jobs_.extract(*id).mapped().step);
     const bool has_reply = response.status == 200 || !response.body.empty();
-    Ending ending;
+    Counter::Ending ending;
     try {
       if (has_reply && step.kind() != Step::Kind::closed) {
         ending.output = settings_.dialect.frame_reply(step.bytes(), response.body,
@@ -152,9 +151,10 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
       keep(step, "unfit-reply", response.body);
       return keep_request(std::move(step), "handled");
     }
-    commit_soon(std::move(step), std::move(ending));
+    counter_.commit_soon(std::move(step), std::move(ending));
   }
 
+  Counter& counter_;
   Links& links_;
   const BackendSettings& settings_;
   const HttpSettings& http_;
@@ -167,8 +167,8 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
 
 }  // namespace
 
-std::unique_ptr<Backend> make_http_backend(Steps& steps, Links& links, const Config& config) {
-  return std::make_unique<HttpBackend>(steps, links, config.backend.value());
+std::unique_ptr<Backend> make_http_backend(Counter& counter, Links& links, const Config& config) {
+  return std::make_unique<HttpBackend>(counter, links, config.backend.value());
 }
 
 }  // namespace holdfast::front

@@ -13,7 +13,8 @@ namespace holdfast::front {
 namespace {
 
 constexpr Link kBell = 0;
-constexpr Link kListener = 1;
+constexpr Link kSteps = 1;
+constexpr Link kListener = 2;
 constexpr std::size_t kReadBytes = std::size_t{64} << 10;
 // One source address has 28,232 ports for one server by default, and connect() slows down once
 // half of them are taken. The links of the last two fronts may still have theirs, in TIME-WAIT.
@@ -49,6 +50,10 @@ void Links::watch(int operation, int descriptor, Link link, std::uint32_t events
 }
 
 void Links::wake_on(int descriptor) { watch(EPOLL_CTL_ADD, descriptor, kBell, EPOLLIN | EPOLLET); }
+
+void Links::watch_steps(int descriptor) {
+  watch(EPOLL_CTL_ADD, descriptor, kSteps, EPOLLIN | EPOLLET);
+}
 
 void Links::listen(const Address& address, std::size_t most, Owner& owner) {
   listener_ = make_socket(address);
@@ -143,7 +148,7 @@ void Links::send(Link link, Socket& socket) {
   if (std::exchange(socket.awaits_room, !output.empty()) != !output.empty()) rewatch(link, socket);
 }
 
-bool Links::wait(Time until) {
+void Links::wait(Time until) {
   std::array<epoll_event, 1024> events;
   Time now = Clock::now();
   const bool has_news = !failed_.empty() || !flushed_.empty();
@@ -161,10 +166,9 @@ bool Links::wait(Time until) {
   }
   for (const Link link : std::exchange(failed_, {})) end(link, false, now);
   for (const epoll_event& event : std::span(events).first(count)) {
-    has_rung_ |= event.data.u64 == kBell;
+    has_rung_ |= event.data.u64 == kSteps;
     event.data.u64 == kListener ? accept(now) : handle(event.data.u64, event.events, now);
   }
-  return has_news || count > 0;
 }
 
 void Links::accept(Time now) {

@@ -37,7 +37,8 @@ class Links {
 
   // That descriptor's edges end a wait.
   void wake_on(int descriptor);
-  // Whether one has since the last call.
+  // The same for the descriptor of the steps, and whether it has had one since the last call.
+  void watch_steps(int descriptor);
   bool take_ring() { return std::exchange(has_rung_, false); }
   // Any number of fronts may listen at one address. Connections past `most` are closed at once.
   void listen(const Address& address, std::size_t most, Owner& owner);
@@ -55,8 +56,8 @@ class Links {
   void see_off(Time by);
 
   void flush();
-  // Reports what happens, and returns as soon as something has. False if nothing has.
-  bool wait(Time until);
+  // Reports what happens, and returns as soon as something has.
+  void wait(Time until);
 
  private:
   struct Socket {

@@ -40,7 +40,6 @@ class Posts {
   [[nodiscard]] std::size_t room() const;
   [[nodiscard]] std::size_t in_flight() const { return posted_.size(); }
   [[nodiscard]] bool is_server_absent() const { return dialler_.is_absent(); }
-  [[nodiscard]] bool is_dialling() const { return dialler_.count() > 0; }
   [[nodiscard]] bool awaits_response(Link link) const { return posted_.contains(link); }
   [[nodiscard]] Time due() const;
 

@@ -6,8 +6,8 @@
 
 namespace holdfast::front {
 
-PushPort::PushPort(Steps& steps, Backend& backend, Links& links, const Address& address)
-    : steps_(steps), backend_(backend), links_(links) {
+PushPort::PushPort(Counter& counter, Links& links, const Address& address)
+    : counter_(counter), links_(links) {
   links.listen(address, kMostClients, *this);
 }
 
@@ -38,8 +38,8 @@ std::string_view PushPort::push(const HttpMessage& request) {
   if (std::from_chars(request.target.data() + kPrefix.size(), end, terminal).ptr != end) {
     return "404 Not Found";
   }
-  backend_.commit_finished();  // A reply that was read before this goes first.
-  Step step = steps_.begin();
+  counter_.commit_finished();  // A reply that was read before this goes first.
+  Step step = counter_.steps().begin();
   try {
     if (terminal == 0 || !step.send_body(terminal, request.body)) return "404 Not Found";
   } catch (const std::invalid_argument&) {

@@ -3,10 +3,9 @@
 
 #include <unordered_map>
 
-#include "backend/backend.hpp"
+#include "backend/counter.hpp"
 #include "backend/http_reader.hpp"
 #include "backend/links.hpp"
-#include "holdfast/steps.hpp"
 
 namespace holdfast::front {
 
@@ -14,7 +13,7 @@ class PushPort final : Links::Owner {
  public:
   static constexpr std::size_t kMostClients = 256;
 
-  PushPort(Steps& steps, Backend& backend, Links& links, const Address& address);
+  PushPort(Counter& counter, Links& links, const Address& address);
 
  private:
   void on_connected(Link link, Time now) override;
@@ -25,8 +24,7 @@ class PushPort final : Links::Owner {
   std::string_view push(const HttpMessage& request);
   void respond(Link link, std::string_view status, bool keeps_alive);
 
-  Steps& steps_;
-  Backend& backend_;
+  Counter& counter_;
   Links& links_;
   std::unordered_map<Link, HttpReader> readers_;  // Of those that are not about to be closed.
 };

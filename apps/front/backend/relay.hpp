@@ -58,7 +58,9 @@ class Relay {
   }
   [[nodiscard]] std::size_t in_flight() const { return in_flight_; }
   [[nodiscard]] bool is_server_absent() const { return dialler_.is_absent(); }
-  [[nodiscard]] bool is_dialling() const { return dialler_.count() > 0; }
+  [[nodiscard]] bool has_many_dials() const {
+    return !dialler_.is_absent() && to_dial_now_.size() >= Dialler::kMostAtOnce;
+  }
   [[nodiscard]] Id owner_of(Link link) const { return owners_.at(link); }
   [[nodiscard]] bool knows(Id id) const { return terminals_.contains(id); }
   [[nodiscard]] const Framing& framing_of(Link link) const {

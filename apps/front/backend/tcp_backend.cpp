@@ -2,6 +2,7 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <unordered_set>
 
 #include "backend/backend.hpp"
 #include "backend/relay.hpp"
@@ -16,8 +17,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::array kRowNames{"", "doubtful", "repeated", "unsent"};  // By Relay::Kept.
-// The library lists a stored connection only once it has found that one's state current.
-constexpr Duration kFirstRollCall = 10ms;
+// The library lists a stored connection only once it has found that one's state current. It has to
+// load every idle one for that, which can wait until a recovery's requests are answered.
+constexpr Duration kFirstRollCall = 250ms;
+constexpr Duration kAfterManyDials = 500ms;
+constexpr Duration kLongestRecovery = 3s;
+// Of those that it lists, so many are taken up at a time, which is faster than they are dialled.
+constexpr std::size_t kResumedAtOnce = 32;
+constexpr Duration kBetweenResumes = 10ms;
 constexpr Duration kLongestRollCall = 10s;
 // The library is asked whether a terminal keeps up after so many bytes from its link, and then so
 // often until it does.
@@ -26,33 +33,34 @@ constexpr Duration kLookForRoom = 5ms;
 
 class TcpBackend final : public Backend, Links::Owner, Relay::World {
  public:
-  TcpBackend(Steps& steps, Links& links, const Config& config)
-      : Backend(steps),
+  TcpBackend(Counter& counter, Links& links, const Config& config)
+      : counter_(counter),
         links_(links),
         settings_(config.backend.value()),
         sent_(config.sent_log, {.boot = SentLog::this_boot(),
                                 .is_new_store = config.is_new_store,
                                 .now = Clock::now(),
                                 .changed_at = SentLog::changed_at(config.sent_log),
-                                .mark = steps.mark()}),
+                                .mark = counter.steps().mark()}),
         relay_(*this, settings_, random_id()) {
-    steps.set_mark(sent_.mark());
+    counter.steps().set_mark(sent_.mark());
   }
 
   [[nodiscard]] std::size_t room() const override { return relay_.room(); }
   [[nodiscard]] std::size_t in_flight() const override { return relay_.in_flight(); }
   [[nodiscard]] bool is_server_absent() const override { return relay_.is_server_absent(); }
-  [[nodiscard]] bool is_dialling() const override { return relay_.is_dialling(); }
   [[nodiscard]] Time due() const override {
     return std::min({relay_.due(), roll_call_at_, unread_.empty() ? kNever : look_for_room_at_});
   }
 
-  void take(Step step, Time now) override {
+  void take(Counter::Fetched fetched, Time now) override {
+    Step& step = fetched.step;
     const Relay::Id id = step.connection();
     if (step.kind() == Step::Kind::closed) {
       relay_.leave(id);
       unlooked_.erase(id);
-      commit_soon(std::move(step));
+      unresumed_.erase(id);
+      counter_.commit_soon(std::move(step));
       return;
     }
     if (step.kind() == Step::Kind::opened) {
@@ -76,7 +84,10 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     if (now >= look_for_room_at_) read_on_if_there_is_room(now);
     // A successor may have read the log before this write. It has then fenced this front, so
     // set_mark() throws, and the requests are never flushed.
-    if (sent_.write(Clock::now())) steps().set_mark(sent_.mark());
+    if (sent_.write(Clock::now())) counter_.steps().set_mark(sent_.mark());
+    if (relay_.has_many_dials() && now < started_at_ + kLongestRecovery) {
+      roll_call_at_ = now + kAfterManyDials;
+    }
     if (now >= roll_call_at_) call_roll(now);
   }
 
@@ -109,7 +120,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     if (queue->second.empty()) queued_.erase(queue);
     if (is_next) return offer(std::move(message));
     sent_.add(id, message.step.sequence());
-    commit_soon(std::move(message.step));
+    counter_.commit_soon(std::move(message.step));
   }
 
   void keep_queued(Relay::Id id) {
@@ -117,7 +128,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     if (!queue) return;
     for (auto& [step, in_doubt] : queue.mapped()) {
       keep(step, in_doubt ? "doubtful" : "unsent", step.bytes());
-      commit_soon(std::move(step));
+      counter_.commit_soon(std::move(step));
     }
   }
 
@@ -127,8 +138,8 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     const Relay::Id id = relay_.owner_of(link);
     if ((unlooked_[id] += bytes) < kBytesBetweenLooks) return;
     unlooked_.erase(id);
-    commit_finished();
-    if (steps().has_room(id)) return;
+    counter_.commit_finished();
+    if (counter_.steps().has_room(id)) return;
     links_.set_reading(link, false);
     unread_[link] = id;
   }
@@ -136,7 +147,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   void read_on_if_there_is_room(Time now) {
     look_for_room_at_ = now + kLookForRoom;
     std::erase_if(unread_, [this](const auto& each) {
-      const bool has_room = steps().has_room(each.second);
+      const bool has_room = counter_.steps().has_room(each.second);
       if (has_room) links_.set_reading(each.first, true);
       return has_room;
     });
@@ -148,12 +159,18 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
 
   // An idle terminal has no step, and still needs a link for the server's pushes.
   void call_roll(Time now) {
-    commit_finished();  // A terminal that has left must not be listed.
-    for (const Relay::Id id : steps().connections()) {
-      if (!relay_.knows(id)) resume(steps().begin(id));
+    if (unresumed_.empty()) {
+      counter_.commit_finished();  // A terminal that has left must not be listed.
+      for (const Relay::Id id : counter_.steps().connections()) {
+        if (!relay_.knows(id)) unresumed_.insert(id);
+      }
+      roll_call_gap_ = std::min(2 * roll_call_gap_, kLongestRollCall);
     }
-    roll_call_gap_ = std::min(2 * roll_call_gap_, kLongestRollCall);
-    roll_call_at_ = now + roll_call_gap_;
+    for (std::size_t count = 0; count < kResumedAtOnce && !unresumed_.empty(); ++count) {
+      const Relay::Id id = unresumed_.extract(unresumed_.begin()).value();
+      if (!relay_.knows(id)) resume(counter_.steps().begin(id));
+    }
+    roll_call_at_ = now + (unresumed_.empty() ? roll_call_gap_ : kBetweenResumes);
   }
 
   Link dial() override { return links_.dial(*this); }
@@ -180,26 +197,26 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
       log("keeping message {} of connection {} for the operator, as {}", step.sequence(), id, what);
     }
     const bool falls_back = outcome.kept == Relay::Kept::doubtful && !outcome.output.empty();
-    Ending ending{
+    Counter::Ending ending{
         falls_back ? settings_.dialect.fallback_for(step.bytes()) : std::string(outcome.output),
         outcome.hangs_up};
     // This step may have been given out before the last change, which would fail its commit.
     Step change;
     if (outcome.state) {
-      commit_finished();
-      change = steps().begin(id);
+      counter_.commit_finished();
+      change = counter_.steps().begin(id);
       change.set_state(*outcome.state);
     }
-    commit_soon(std::move(step), std::move(ending));
-    if (change) commit_soon(std::move(change));
+    counter_.commit_soon(std::move(step), std::move(ending));
+    if (change) counter_.commit_soon(std::move(change));
     outcome.hangs_up ? keep_queued(id) : review_later(id);
   }
 
   void push(Relay::Id id, const Relay::Outcome& outcome) override {
     pushed_ += outcome.output.size();
-    Step step = steps().begin();
+    Step step = counter_.steps().begin();
     outcome.hangs_up ? step.close(id) : void(step.send(id, outcome.output));
-    commit_soon(std::move(step));
+    counter_.commit_soon(std::move(step));
     review_later(id);
   }
 
@@ -225,6 +242,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     return input.size() - rest.size();
   }
 
+  Counter& counter_;
   Links& links_;
   const BackendSettings& settings_;
   SentLog sent_;
@@ -237,14 +255,16 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   std::map<Link, Relay::Id> unread_;
   Time look_for_room_at_;
   std::vector<Frame> frames_;
+  std::unordered_set<Relay::Id> unresumed_;
   Duration roll_call_gap_ = kFirstRollCall;
-  Time roll_call_at_;
+  const Time started_at_ = Clock::now();
+  Time roll_call_at_ = started_at_ + kFirstRollCall;
 };
 
 }  // namespace
 
-std::unique_ptr<Backend> make_tcp_backend(Steps& steps, Links& links, const Config& config) {
-  return std::make_unique<TcpBackend>(steps, links, config);
+std::unique_ptr<Backend> make_tcp_backend(Counter& counter, Links& links, const Config& config) {
+  return std::make_unique<TcpBackend>(counter, links, config);
 }
 
 }  // namespace holdfast::front
