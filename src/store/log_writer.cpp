@@ -78,6 +78,15 @@ void LogWriter::start(std::shared_ptr<const WriteJob> job, std::function<void()>
   wake_.notify_one();
 }
 
+void LogWriter::start_among(std::atomic<int>& unfinished, std::shared_ptr<const WriteJob> job) {
+  {
+    const std::scoped_lock guard(mutex_);
+    job_ = std::move(job);
+    unfinished_ = &unfinished;
+  }
+  wake_.notify_one();
+}
+
 void LogWriter::note_sync(const BatchHeader& header) {
   {
     const std::scoped_lock guard(mutex_);
@@ -135,8 +144,10 @@ void LogWriter::run() try {
       lock.lock();
       effort_ = {Clock::now() - began, written};
       done_ = true;
+      std::atomic<int>* const unfinished = std::exchange(unfinished_, nullptr);
+      const bool is_last = unfinished == nullptr || --*unfinished <= 0;
       lock.unlock();
-      eventfd_write(event_, 1);
+      if (is_last) eventfd_write(event_, 1);
     }
     // Ahead of the next job: on a disk that is too slow, the sessions wait.
     until_there_is_room([&] { eraser_.erase(Clock::now(), written); });

@@ -85,6 +85,9 @@ class LogWriter {
   // a way to `level` it beforehand. Only a second job shows that its twin stood still meanwhile,
   // and so marks the copy as whole.
   void start(std::shared_ptr<const WriteJob> job, std::function<void()> level = {});
+  // The same for one of several writers. Each counts `unfinished` down, and only the last one adds
+  // to the event for its job.
+  void start_among(std::atomic<int>& unfinished, std::shared_ptr<const WriteJob> job);
   // The thread leaves the note in the lease, so that the caller touches no page of this disk.
   void note_sync(const BatchHeader& header);
   // True once for each job, when it is durable. Throws what went wrong.
@@ -136,6 +139,7 @@ class LogWriter {
   std::condition_variable wake_;
   std::shared_ptr<const WriteJob> job_;
   std::function<void()> level_;
+  std::atomic<int>* unfinished_ = nullptr;
   std::optional<BatchHeader> to_note_;
   std::vector<Discard> discards_;
   DiskWatch::Effort effort_;

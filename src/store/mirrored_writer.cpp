@@ -104,6 +104,8 @@ void MirroredWriter::attempt(Side& side, const Action& action) try {
   std::erase(working_, &side);
   lacks_copy_ = true;
   ++failures_;
+  // Its twin may have finished already, and left the news to this one.
+  if (unfinished_.exchange(0) > 0 && share_a_disk_) eventfd_write(event_.get(), 1);
   notices_.push_back(
       fmt::format("the copy in {} has failed, and only {} is written until it is made again: {}",
                   side.path.string(), working_.front()->path.string(), error.what()));
@@ -277,9 +279,11 @@ std::uint64_t MirroredWriter::unerased_bytes() const {
 void MirroredWriter::start(const std::shared_ptr<const WriteJob>& job) {
   has_job_ = true;
   late_since_.reset();
+  unfinished_ = static_cast<int>(working_.size());
   for (Side* side : working_) {
     side->busy = true;
-    side->writer->start(job);
+    // On separate disks, the first to finish starts the watch for a twin that hangs.
+    share_a_disk_ ? side->writer->start_among(unfinished_, job) : side->writer->start(job);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -115,6 +116,7 @@ class MirroredWriter final : public RecordQueue::Listener {
   const Lease& lease_;
   Pace pace_;
   UniqueFd event_;
+  std::atomic<int> unfinished_ = 0;  // Writers that share a disk and have yet to do the job.
   std::uint64_t store_id_ = 0;
   std::uint32_t format_ = kFormat;
   std::array<Side, 2> sides_;   // The directory's copy, and the mirror.
