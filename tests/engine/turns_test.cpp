@@ -88,6 +88,47 @@ TEST_F(Turns, UnpausingOffersTheInputAlthoughAnEarlierProcessPausedIt) {
   EXPECT_EQ(offers, 3);
 }
 
+TEST_F(Turns, AnUploadGetsItsShareOfLongTurns) {
+  options.framing.reset();
+  Connection& uploader = connect();
+  std::size_t taken = 0;
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind != Kind::input) return;
+    taken += event.bytes.size();
+    transaction.consume(event.bytes.size());
+  };
+  run_for(1s);
+  uploader.send(std::string(3 * engine::Batches::kBulkRead, 'x'));
+  machine::advance_to(machine::now() + 20ms);
+  turn();
+  EXPECT_EQ(taken, 3 * engine::Batches::kBulkRead);
+}
+
+TEST_F(Turns, AQuickReaderKeepsUpWithLongTurns) {
+  constexpr std::size_t kInATurn = 4000;  // A call gets 1,024 at most.
+  options.takes_records = true;
+  Connection& terminal = connect();
+  std::size_t backlog = 0;
+  program = [&](const Event& event, Transaction& transaction) {
+    if (event.id.kind == Kind::records) {
+      backlog -= event.records.size();
+      transaction.consume(event.records.size());
+    }
+    if (event.id.kind != Kind::message) return;
+    for (std::size_t count = 0; count < kInATurn; ++count, ++backlog) {
+      transaction.append_record(terminal.id, std::string(200, 'r'));
+    }
+  };
+  run_for(1s);
+  for (int count = 0; count < 10; ++count) {
+    terminal.send("many\n");
+    machine::advance_to(machine::now() + 50ms);
+    turn();
+  }
+  EXPECT_GE(backlog, kInATurn);
+  EXPECT_LE(backlog, 3 * kInATurn);  // The last batch, the one before, and a short rest.
+}
+
 TEST_F(Turns, ALongRequestIsReadWhileDownloadsFillEveryBatch) {
   const std::string piece(engine::Batches::kBulkRead, 'x');
   const std::string request = std::string(40'000, 'r') + "\n";
