@@ -1,7 +1,9 @@
-"""server.cpp in Python. Usage: handler|steps ADDRESS DIRECTORY."""
+"""server.cpp in Python. Usage: handler|steps ADDRESS DIRECTORY [KEYS]."""
+import dataclasses
 import sys
 
-from holdfast import Connection, Frame, Framing, Handler, Server, ServerOptions, StepKind, Steps
+from holdfast import (Connection, Frame, Framing, Handler, Server, ServerOptions, StepKind, Steps,
+                      Tls)
 
 
 def approval(payment: bytes) -> bytes:
@@ -23,6 +25,9 @@ def take_steps(steps: Steps) -> None:
 
 
 options = ServerOptions(listen=sys.argv[2], directory=sys.argv[3], framing=Framing.length(2))
+for keys in sys.argv[4:]:
+    options = dataclasses.replace(options, store_key=f"{keys}/store.key",
+                                  tls=Tls.server(f"{keys}/tls.pem", f"{keys}/tls.key"))
 if sys.argv[1] == "handler":
     Server(options, Approver()).run()
 else:
