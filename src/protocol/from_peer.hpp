@@ -29,8 +29,8 @@ namespace peer {
 
 // What an acceptable segment shows of the ACK and window that the timer repeats. An answer to a
 // probe shows only that the probe got through. The window has arrived if the peer echoes the TSval
-// that came with it, acknowledges output that carried it, or sends into it. New input counts only
-// after a while, since it may have left before our zero window came.
+// that came with it, acknowledges output that carried it, or sends into it. New input may have left
+// before our zero window came, so it counts only after a while, or with an ACK for later output.
 HOLDFAST_INLINE void note_receipt(Session& s, const Segment& segment, Offset start, Offset ack,
                                   bool acks_more, Millis now) {
   const bool new_input = segment.length > 1 && start >= s.in.received;
@@ -38,7 +38,11 @@ HOLDFAST_INLINE void note_receipt(Session& s, const Segment& segment, Offset sta
   // An ACK for output echoes the TSval of that output, whose SEQ may have been too low.
   const bool echoes = answers && !acks_more && segment.has_timestamps &&
                       segment.tsecr == s.clock.last && s.out.acked >= s.updates.floor;
-  const bool sends_into = new_input && s.repeats != 0 && now - s.first_tick_at >= kLongRetryMs;
+  merge_paths();
+  const bool is_late = s.repeats != 0 && now - s.first_tick_at >= kLongRetryMs;
+  const bool sends_into =
+      new_input && (is_late || (s.backlog.since != 0 && ack > s.backlog.told_from));
+  merge_paths();
   if (echoes || sends_into || (acks_more && ack > s.updates.zero_end)) {
     on(s, WindowEvent::confirmed);
   }

@@ -12,10 +12,14 @@ namespace holdfast::protocol {
 namespace call {
 
 // With output in flight, or no room for a whole segment, a reply might not leave at once.
+HOLDFAST_INLINE bool can_reply_at_once(const Session& s) {
+  return s.splice.sent == s.out.sent && s.out.acked == s.out.sent &&
+         s.out.edge > s.out.sent + s.facts.agreed.peer_mss;
+}
+
 // After a higher SEQ, the peer would not take its window.
 HOLDFAST_INLINE bool can_reply_carry_ack(const Session& s) {
-  return s.splice.sent == s.out.sent && s.out.acked == s.out.sent && !is_seq_ahead(s) &&
-         s.out.edge > s.out.sent + s.facts.agreed.peer_mss;
+  return can_reply_at_once(s) && !is_seq_ahead(s);
 }
 
 // Whether one segment can reopen the window and acknowledge all the input. See announce() for the
@@ -68,8 +72,10 @@ HOLDFAST_INLINE Status update(Session& s, const Call& call, const World& world, 
       takes_window_with_ack(s)) {
     reopen_window(s);
     merge_paths();
-    // The timer repeats both if the reply is lost, or never comes.
-    if (has_flag(call, kReplyFollows) && can_reply_carry_ack(s)) return Status::ok;
+    // Linux takes a window with any ACK that moves, whatever its SEQ. The timer repeats both if the
+    // reply is lost or never comes, or if the peer is another stack after all.
+    const bool takes_seq = !is_seq_ahead(s) || s.kin == Kin::linux_like;
+    if (has_flag(call, kReplyFollows) && can_reply_at_once(s) && takes_seq) return Status::ok;
   }
   merge_paths();
   announce(s, made, world.now);
