@@ -137,6 +137,7 @@ void EarlyCalls::add_replies(StreamCore& core) {
       std::min<std::size_t>(protocol::kEarlyFlight, kMostSegments * early->segment_bytes);
   if (due.size() > most || is_ending(core)) return core.end_early();
   if (due.empty() && !core.has_due_commit() && early->has_replied) return;
+  early->is_answered = !due.empty();
   auto at = static_cast<Offset>(core.written_end());
   do {
     ErrandCall& entry = add(core, early->flow, core.due_commit());

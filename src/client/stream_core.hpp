@@ -229,6 +229,7 @@ class StreamCore {
     protocol::Flow flow;
     std::uint16_t segment_bytes;
     bool has_replied = false;
+    bool is_answered = false;  // Output has left with the last commit, or since.
     std::uint64_t acknowledged = 0;
     std::string fed;  // For read().
   };

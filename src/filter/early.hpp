@@ -4,6 +4,7 @@
 #include "filter/bells.hpp"
 #include "filter/sockets.hpp"
 #include "filter/table.hpp"
+#include "filter/witnesses.hpp"
 #include "protocol/early.hpp"
 
 namespace holdfast::filter {
@@ -14,8 +15,7 @@ HOLDFAST_INLINE bool is_unpaced(Millis now) {
   return credit_of(meter(), now) == Credit::unlimited || is_wide(meter(), now);
 }
 
-// Sets World::witness to a new number. The witness needs a way in, and one of Holdfast's sockets at
-// the end of it.
+// The witnesses need a way in, and one of Holdfast's sockets at the end of it.
 HOLDFAST_STEP int hf_number_witness(Packet* packet) {
   Scratch& x = scratch();
   const Entry* entry = find_entry(x);
@@ -23,7 +23,7 @@ HOLDFAST_STEP int hf_number_witness(Packet* packet) {
       (hf_find_socket(packet, 0) & kMarked) == 0) {
     return 0;
   }
-  x.world.witness = __sync_fetch_and_add(&element<u32>(&hf_witnesses, kWitnesses), 1) | 1U << 31;
+  x.world.witness = number_witnesses(2);
   return 1;
 }
 
@@ -33,9 +33,7 @@ HOLDFAST_INLINE int serve_entry_early(Packet* packet) {
   Scratch& x = scratch();
   Entry* entry = find_entry(x);
   if (entry == nullptr) return 0;
-  if (kOp == Op::peek) {
-    x.world.witness = element<u32>(&hf_witnesses, entry->session.early.witness % kWitnesses);
-  }
+  if (kOp == Op::peek) x.world.witness = passed_witness(entry->session);
   x.world.abandoned = service_at(x.caller.service).abandoned;
   x.is_unpaced = is_unpaced(x.world.now);
   apply(packet, *entry, x, [&](Session& s) __attribute__((always_inline)) {

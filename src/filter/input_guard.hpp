@@ -25,10 +25,13 @@ HOLDFAST_INLINE bool has_same_flow(Packet* packet) {
   return packet->priority == kSeenPriority + fold(sum);
 }
 
-// It has passed all that a splice's SYN would have to. See protocol/early.hpp.
+// It has passed all that the peer's own segment would have to. See protocol/witness.hpp.
 HOLDFAST_INLINE int note_witness(Packet* packet) {
+  constexpr u32 kTsvalAt = kMinTcpBytes + 4;
+  u8 flags = 0;
   u32 number = 0;
-  kernel::load(packet, kAckAt, &number, sizeof number);
+  kernel::load(packet, __builtin_offsetof(TcpHeader, flags), &flags, sizeof flags);
+  kernel::load(packet, (flags & kSyn) != 0 ? kAckAt : kTsvalAt, &number, sizeof number);
   number = swap(number);
   if (u32* slot = kernel::find<u32>(&hf_witnesses, number % kWitnesses)) *slot = number;
   return kKeepNothing;

@@ -27,7 +27,7 @@ constexpr u16 kPlainSegment = 0x4867;  // The same, on a connection that cannot 
 
 // hf_witnesses: an array of u32, by a witness's number modulo this, with the latest number that has
 // reached a socket filter. One more element counts the numbers. It is shared as hf_guard is.
-constexpr u32 kWitnesses = 1 << 15;
+constexpr u32 kWitnesses = 1 << 18;
 
 // hf_guard: an array of u64, by GuardSlot. New tables share it with those that they replace, and
 // with the socket filter on each of Holdfast's sockets.

@@ -14,6 +14,9 @@ using Stage = Line::EarlyStage;
 
 // A step's replies leave together, a few milliseconds after it began.
 constexpr std::size_t kStep = 256;
+// Every turn also gives bulk sessions and background splices a fixed share. So a crowd's backlog
+// takes longer steps, and is through before those, which lose no time by that.
+constexpr std::size_t kBacklogStep = 1024;
 // A bell raises no event.
 constexpr Clock::duration kBetweenLooks = 1ms;
 // A reply that is unacknowledged after this long may be lost, and only a socket can repeat it. A
@@ -30,13 +33,14 @@ std::vector<client::StreamCore*> cores_of(std::span<Line* const> lines) {
 
 void EarlyReplies::end() {
   is_on_ = false;
-  to_take_ = to_peek_ = put_off_ = {};
+  to_take_ = unanswered_ = to_peek_ = put_off_ = {};
   reviews_ = {};
 }
 
 Time EarlyReplies::due() const {
   if (!is_on_) return kNever;
-  return to_take_.empty() && to_peek_.empty() ? exchange_.now + kBetweenLooks : kAtOnce;
+  const bool has_work = !to_take_.empty() || !unanswered_.empty() || !to_peek_.empty();
+  return has_work ? kAtOnce : exchange_.now + kBetweenLooks;
 }
 
 // Null unless it is held, and may go on without a socket.
@@ -52,7 +56,8 @@ void EarlyReplies::attend(std::uint64_t id) {
   if (!line->may_be_early()) return need_socket(id);
   if (std::exchange(line->early_stage, Stage::listed) == Stage::listed) return;
   if (!line->is_early()) return to_take_.push_back(id);
-  (line->is_put_off() ? put_off_ : to_peek_).push_back(id);
+  if (line->is_put_off()) return put_off_.push_back(id);
+  (line->core().early()->is_answered ? to_peek_ : unanswered_).push_back(id);
 }
 
 void EarlyReplies::need_socket(std::uint64_t id, bool again) {
@@ -70,9 +75,9 @@ std::vector<std::uint64_t> EarlyReplies::take_needy(std::size_t most) {
   return ids;
 }
 
-std::vector<Line*> EarlyReplies::next_of(std::deque<std::uint64_t>& queue) {
+std::vector<Line*> EarlyReplies::next_of(std::deque<std::uint64_t>& queue, std::size_t most) {
   std::vector<Line*> lines;
-  for (; !queue.empty() && lines.size() < kStep; queue.pop_front()) {
+  for (; !queue.empty() && lines.size() < most; queue.pop_front()) {
     Line* const line = served(queue.front());
     if (line == nullptr) continue;
     line->early_stage = Stage::quiet;
@@ -89,8 +94,9 @@ void EarlyReplies::step() {
     std::ranges::copy(put_off_, std::back_inserter(to_peek_));
     put_off_.clear();
   }
-  take(next_of(to_take_));
-  peek(next_of(to_peek_));
+  take(next_of(to_take_, kStep));
+  peek(next_of(unanswered_, kBacklogStep));
+  peek(next_of(to_peek_, kBacklogStep));
   review();
 }
 

@@ -47,7 +47,7 @@ class EarlyReplies {
   };
 
   [[nodiscard]] Line* served(std::uint64_t id) const;
-  std::vector<Line*> next_of(std::deque<std::uint64_t>& queue);
+  std::vector<Line*> next_of(std::deque<std::uint64_t>& queue, std::size_t most);
   void take(std::span<Line* const> lines);
   void peek(std::span<Line* const> lines);
   void reply(std::span<Line* const> lines);
@@ -59,6 +59,7 @@ class EarlyReplies {
   client::EarlyCalls calls_;
   bool is_on_ = false;
   std::deque<std::uint64_t> to_take_;
+  std::deque<std::uint64_t> unanswered_;  // Their peers may be sending the rest of a request.
   std::deque<std::uint64_t> to_peek_;
   std::deque<std::uint64_t> put_off_;  // See Agenda::first_replies_only.
   std::deque<std::uint64_t> needy_;

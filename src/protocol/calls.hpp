@@ -57,7 +57,7 @@ enum class Op : u8 {
             // kLeftToStore, it only changes the Term.
   ask,     // Has the peer show whether it has a backlog. Takes any session of the caller's service.
   let_go,  // For the owner: holds a live session, if `input` is still its socket's cookie.
-  vouch,   // For the owner: sends a held session's witness through the host's input rules.
+  vouch,   // For the owner: sends a held session's witnesses through the host's input rules.
 
   // Entries are a Call and a Detail. A position is input, output_begin, output_end, kInputEnded
   // and kOutputEnded. A description is id, facts, sent_bound, received, acked, promised_window,

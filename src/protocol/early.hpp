@@ -5,6 +5,7 @@
 #pragma once
 
 #include "protocol/serve.hpp"
+#include "protocol/witness.hpp"
 
 namespace holdfast::protocol {
 
@@ -16,8 +17,6 @@ constexpr Offset kEarlyInput = 8192;
 constexpr Offset kEarlyWindow = 2 * kFirstWindowBytes;
 // The phase lasts no longer than this, or than a quarter of the hold time.
 constexpr Millis kLongestEarlyMs = 5000;
-// How long a witness speaks for the host's rules.
-constexpr Millis kWitnessLifeMs = 500;
 
 namespace early {
 
@@ -60,23 +59,15 @@ HOLDFAST_INLINE Offset segment_bytes(const Session& s) {
   return min<Offset>(max<Offset>(mss - (agreed.timestamps ? kTimestampsBytes : 0), 1), kFetchBytes);
 }
 
-// The copy was made below the host's input rules, which a splice's SYN has to pass before any
-// socket reads it. So a witness goes first. It is that SYN, marked with a number in its unused ACK
-// field, and the socket filter at the end of its way notes the number and drops it.
 HOLDFAST_INLINE Status vouch(Session& s, const World& world, Made& made) {
   if (!may_begin(s, world)) return Status::held;
-  s.early.witness = world.witness;
-  s.early.asked_at = world.now;
-  local::make_peers_syn(s, made.prompt, s.in.committed, true, world.now);
-  made.prompt.seq = made.prompt.seq - kPeerShift;
-  made.prompt.ack = {world.witness};
-  made.prompts = true;
+  merge_paths();
+  witness::send_both(s, world, made);
   return Status::ok;
 }
 
 HOLDFAST_INLINE bool is_vouched_for(const Session& s, const World& world) {
-  return s.early.witness != 0 && world.witness == s.early.witness &&
-         world.now - s.early.asked_at < kWitnessLifeMs;
+  return witness::has_passed(s, world) && world.now - s.early.asked_at < witness::kLifeMs;
 }
 
 // As arm(), which is left to reset a session whose position does not fit. It sends nothing, so that
@@ -96,7 +87,6 @@ HOLDFAST_INLINE void take(Session& s, const Call& call, const Errand& stored, co
   s.splice.sent = s.out.sent;
   s.paused = false;
   s.duplicates = 0;
-  s.early.witness = 0;
   if (s.early.until == 0) s.early.until = world.now + min(kLongestEarlyMs, world.hold_ms >> 2);
   raise(s.deadline, s.early.until);
   s.owner = world.cookie;
@@ -109,6 +99,8 @@ HOLDFAST_INLINE Status peek(Session& s, const Call& call, Errand& errand, const 
   merge_paths();
   if (!is_callers(s, world) || !is_short_and_whole(s, call.input)) return Status::held;
   const Offset end = min(copied_end(s, call.input), call.input + kFetchBytes);
+  merge_paths();
+  if (end > s.in.socket_rcv_nxt && !witness::has_passed(s, world)) return Status::held;
   errand.length = static_cast<u16>(end - call.input);
   raise(s.in.socket_rcv_nxt, end);
   s.early.has_rung = false;

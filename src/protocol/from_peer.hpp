@@ -5,6 +5,7 @@
 #include "protocol/relearn.hpp"
 #include "protocol/stand_in.hpp"
 #include "protocol/waiting.hpp"
+#include "protocol/witness.hpp"
 
 namespace holdfast::protocol {
 
@@ -471,6 +472,8 @@ HOLDFAST_INLINE void from_peer(Session& s, Segment& segment, const World& world,
   merge_paths();
   if (arrival.verdict == Verdict::pass || arrival.verdict == Verdict::pass_and_answer) {
     segment.seq = segment.seq - peer_shift(s);
+  } else if (arrival.copy.length != 0) {
+    arrival.verdict = witness::follow_input(s, segment, arrival.verdict, world);
   }
   merge_paths();
   if (!s.early.has_rung && peer::wants_owner(s)) arrival.rings = s.early.has_rung = true;

@@ -61,6 +61,7 @@ HOLDFAST_INLINE void on(Session& s, PhaseEvent event, const World& world) {
   if (phase == Phase::ended) s.deadline = world.now + world.hold_ms;
   if (phase == Phase::held && s.store_id == 0) s.owner = 0;  // Any owner may have it.
   if (s.phase == Phase::live) s.early.until = 0;
+  if (phase != Phase::early) s.early.witness = 0;
   s.early.has_rung = false;
   s.phase = phase;
   s.changed_at = world.now;

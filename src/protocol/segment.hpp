@@ -53,6 +53,7 @@ enum class Verdict : u8 {
   out_of_window,
   stale_socket,
   pass_and_answer,  // From the peer: on its way, and Arrival::answer goes back.
+  witness,          // From the peer: it has been replaced by one that goes on (witness.hpp).
 };
 
 // What the protocol needs to know about the world for one event.
@@ -71,7 +72,9 @@ struct World {
   Credit credit;       // Unlimited, unless is_metered().
   u16 piece_bytes;     // Of each segment on the wire, if the peer's packet stands for several.
   u16 micro;           // Which microsecond of `now` it is, from 1, or zero if unknown.
-  u32 witness;  // For Op::vouch a new number, and for Op::peek one that has passed the rules.
+  // For Op::peek, the session's number if all its witnesses have passed. For Op::vouch and an early
+  // session's input, a new number. Otherwise zero.
+  u32 witness;
 };
 
 // Segments for the peer that a call has made. The last one goes out `1 + repeats` times.
@@ -82,7 +85,9 @@ struct Made {
   Segment second;
   Segment third;
   Segment prompt;  // If `prompts`: for the socket, to draw its SYN-ACK or its deferred output.
-  Segment output;  // From Op::reply alone, if it has a length: for the peer, after the others.
+  // From Op::reply, if it has a length: for the peer, after the others. From Op::vouch, if
+  // `prompts`: the witness that goes ahead of `prompt`.
+  Segment output;
   u8 count;
   u8 repeats;
   bool prompts;
