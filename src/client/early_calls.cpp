@@ -26,7 +26,18 @@ bool is_ending(const StreamCore& core) {
   return cut.input_ended || cut.output_ended || core.reset_at();
 }
 
+protocol::Flow flow_of(const Ticket& ticket) {
+  return control::flow_of(ticket.local(), ticket.wire_peer());
+}
+
 }  // namespace
+
+std::uint64_t acknowledged_to_filter(Owner& owner, const Ticket& ticket) {
+  if (owner.calls() == nullptr) return 0;
+  ErrandCall entry{{.flow = flow_of(ticket), .id = ticket.id(), .input = protocol::kNever}};
+  owner.calls()->call(Op::peek, std::span(&entry, 1));
+  return static_cast<std::uint64_t>(std::max<Offset>(entry.errand.acked, 0));
+}
 
 bool EarlyCalls::begin() {
   if (owner_.calls() == nullptr) return false;
@@ -82,9 +93,7 @@ void EarlyCalls::take(std::span<StreamCore* const> cores) {
   for (StreamCore* const core : cores) {
     if (is_ending(*core) || !core->record().cover_output(core->position())) continue;
     fit.push_back(core);
-    const Ticket& ticket = core->ticket();
-    witnesses.push_back(
-        {.flow = control::flow_of(ticket.local(), ticket.wire_peer()), .id = ticket.id()});
+    witnesses.push_back({.flow = flow_of(core->ticket()), .id = core->ticket().id()});
   }
   calls().call(Op::vouch, std::span(witnesses));
   for (std::size_t i = 0; i < fit.size(); ++i) {

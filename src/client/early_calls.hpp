@@ -44,4 +44,7 @@ class EarlyCalls {
   std::vector<StreamCore*> cores_;  // One for each entry.
 };
 
+// The output that the peer is known to have, even if the session has ended. Zero if none is.
+std::uint64_t acknowledged_to_filter(Owner& owner, const Ticket& ticket);
+
 }  // namespace holdfast::client

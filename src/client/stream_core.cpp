@@ -163,7 +163,11 @@ bool StreamCore::finds_refusal() {
 
 std::uint64_t StreamCore::last_acknowledged() {
   try {
-    if (session_) drop_output_before(std::min(session_->acknowledged().offset, written_));
+    if (session_) {
+      drop_output_before(std::min(session_->acknowledged().offset, written_));
+    } else if (observer_ != nullptr && written_ > output_.begin()) {
+      drop_output_before(std::clamp(observer_->ask_acknowledged(), output_.begin(), written_));
+    }
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the last answer stands.
   }
   return output_.begin();
@@ -171,6 +175,7 @@ std::uint64_t StreamCore::last_acknowledged() {
 
 void StreamCore::stop(Phase phase, std::error_code why, ResetCause cause) {
   end_early();
+  if (phase == Phase::ended && !session_) last_acknowledged();
   phase_ = phase;
   error_ = why;
   reading_ = Reading::drained;

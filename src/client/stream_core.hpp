@@ -64,6 +64,8 @@ class StreamCore {
     virtual void on_closed() = 0;         // The phase is now `held` or `ended`.
     // The peer has the output below `offset`. Returns how much of that is no longer wanted.
     virtual std::uint64_t may_drop(std::uint64_t offset) { return offset; }
+    // How much output the peer has acknowledged to the filter, for a session with no socket.
+    virtual std::uint64_t ask_acknowledged() { return 0; }
     // Whether a commit may be sent with its reply, by way of on_reply_due().
     [[nodiscard]] virtual bool writes_replies() const { return true; }
     virtual void on_reply_due() = 0;  // It is to call write() now, and do nothing else.

@@ -33,7 +33,7 @@ HOLDFAST_INLINE int serve_entry_early(Packet* packet) {
   Scratch& x = scratch();
   Entry* entry = find_entry(x);
   if (entry == nullptr) return 0;
-  if (kOp == Op::peek) x.world.witness = passed_witness(entry->session);
+  if (kOp == Op::peek) x.world.witness = witness::number_if_noted(entry->session, was_noted);
   x.world.abandoned = service_at(x.caller.service).abandoned;
   x.is_unpaced = is_unpaced(x.world.now);
   apply(packet, *entry, x, [&](Session& s) __attribute__((always_inline)) {

@@ -10,14 +10,8 @@ HOLDFAST_INLINE u32 number_witnesses(u32 count) {
   return (__sync_fetch_and_add(&element<u32>(&hf_witnesses, kWitnesses), count) + count) | 1U << 31;
 }
 
-HOLDFAST_INLINE bool has_passed(u32 number) {
+HOLDFAST_INLINE bool was_noted(u32 number) {
   return element<u32>(&hf_witnesses, number % kWitnesses) == number;
-}
-
-// World::witness for a peek. A session that has yet to be taken has sent two.
-HOLDFAST_INLINE u32 passed_witness(const Session& s) {
-  const u32 number = s.early.witness;
-  return has_passed(number) && (s.phase == Phase::early || has_passed(number - 1)) ? number : 0;
 }
 
 }  // namespace holdfast::filter

@@ -213,6 +213,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
 
   // line_output.cpp
   std::uint64_t may_drop(std::uint64_t offset) override;
+  std::uint64_t ask_acknowledged() override;
   void on_reply_due() override { write(); }
   void write();
   void plan_review();

@@ -1,4 +1,5 @@
 // A held line that is served through the filter. See early_replies.hpp.
+#include "client/early_calls.hpp"
 #include "host/line.hpp"
 
 namespace holdfast::host {
@@ -23,6 +24,10 @@ void Line::peeked() {
   if (!core_.readable()) return;
   ask_for_turn();
   tell_engine();
+}
+
+std::uint64_t Line::ask_acknowledged() {
+  return is_protected_ ? client::acknowledged_to_filter(exchange_.owner, ticket()) : 0;
 }
 
 void Line::end_early() {

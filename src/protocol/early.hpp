@@ -172,7 +172,7 @@ HOLDFAST_INLINE void serve_early(Session& s, Op op, const Claimant& who, Call& c
   call.status = op == Op::peek ? early::peek(s, call, errand, world)
                                : early::reply(s, call, errand, world, made);
   merge_paths();
-  errand.acked = s.out.acked;
+  errand.acked = min(s.out.acked, s.out.highest_ack);  // After a table loss, that is all we know.
   errand.segment_bytes = static_cast<u16>(early::segment_bytes(s));
   merge_paths();
   errand.seq_bands = outgrows_seq_band(s) ? last_seq_band(s) : 0;

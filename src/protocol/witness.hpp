@@ -53,6 +53,13 @@ HOLDFAST_INLINE Verdict follow_input(Session& s, Segment& segment, Verdict verdi
   return Verdict::witness;
 }
 
+// World::witness for a peek. A session that has yet to be taken has sent two.
+template <typename WasNoted>
+HOLDFAST_INLINE u32 number_if_noted(const Session& s, WasNoted was_noted) {
+  const u32 number = s.early.witness;
+  return was_noted(number) && (s.phase == Phase::early || was_noted(number - 1)) ? number : 0;
+}
+
 HOLDFAST_INLINE bool has_passed(const Session& s, const World& world) {
   return s.early.witness != 0 && world.witness == s.early.witness;
 }

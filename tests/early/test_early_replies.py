@@ -12,7 +12,7 @@ from harness.network import HOST6
 from harness.rig import program
 
 sys.path += [str(Path(__file__).parents[1] / each) for each in ("steps", "tls")]
-from script_bed import ScriptBed  # noqa: E402
+from script_bed import ScriptBed, closed_step_of  # noqa: E402
 from tls_site import Site  # noqa: E402
 
 # The filter allows a session 5 s without its socket.
@@ -61,10 +61,14 @@ def test_inside_tls(rig):
     bed.finish(terminal)
 
 
+def halting_script(rig, halt):
+    return ScriptBed(rig, spawn=lambda *rest: rig.spawn(
+        program("steps-script-halting"), *rest, env={"HALTED_CLOCK": str(halt)}))
+
+
 def test_steps_answer_and_push_with_no_socket(rig):
     halt = rig.dir / "halt"
-    bed = ScriptBed(rig, spawn=lambda *rest: rig.spawn(
-        program("steps-script-halting"), *rest, env={"HALTED_CLOCK": str(halt)}))
+    bed = halting_script(rig, halt)
     one, two, *_ = [bed.client() for _ in range(CROWD)]
     kill_when_acknowledged(rig, bed.process)
     one.say(f"put a x -1;send {two.id} across")
@@ -76,6 +80,28 @@ def test_steps_answer_and_push_with_no_socket(rig):
     halt.unlink()
     rig.wait_status(held=0)
     assert two.ask("get a") == "x"
+
+
+@pytest.mark.parametrize("ending", ["reset", "abort", "unheard"])
+def test_a_closed_step_lists_a_reply_only_if_it_was_not_acknowledged(rig, ending):
+    halt = rig.dir / "halt"
+    bed = halting_script(rig, halt)
+    one, two, *_ = [bed.client() for _ in range(CROWD)]
+    kill_when_acknowledged(rig, bed.process)
+    one.say("echo approved")
+    wait_for_input(rig, 1)
+    if ending == "unheard":
+        rig.net.router.nft(f"""table ip deaf {{ chain forward {{ type filter hook forward priority 0
+            tcp dport {one.socket.getsockname()[1]} drop; }}; }}""")
+    halt.touch()
+    bed.process = bed.spawn()
+    wait_until(lambda: counts(rig) == (1, 0), "the reply")
+    if ending != "unheard":
+        assert one.hear() == "approved"
+        one.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+    one.reset() if ending == "reset" else two.ask(f"abort {one.id}")
+    halt.unlink()
+    assert closed_step_of(one, two).split("|")[2:] == (["9:a"] if ending == "unheard" else [])
 
 
 @pytest.mark.parametrize("fault, is_sent", [

@@ -1,7 +1,9 @@
 """An early reply gets round none of the host's input rules, and ordinary ones allow it."""
+import json
+
 import pytest
 from early_bed import CROWD, EarlyBed, counts, wait_for_input
-from harness import PORT
+from harness import PORT, wait_until
 
 pytestmark = pytest.mark.races_a_clock
 
@@ -18,23 +20,28 @@ STATEFUL = f"""table inet wall {{
 }}"""
 
 
-def test_a_stateful_firewall_lets_them_through_and_the_splice_after_them(rig):
+@pytest.mark.parametrize("outage", ["short", "long"])
+def test_a_stateful_firewall_lets_them_through_and_the_splice_after_them(rig, outage):
     rig.net.host.nft(STATEFUL)
+    if outage == "long":  # Conntrack forgets a reset connection at once, and not after 10 s.
+        rig.net.host.sysctl("netfilter.nf_conntrack_tcp_timeout_close", 0)
     rig.start_daemon()
     bed = EarlyBed(rig)
     terminal = bed.meet_outage()
     bed.start()
     terminal.receive_all()
     terminal.exchange()
-    assert counts(rig) == (2, 0)
+    terminal.exchange()
+    assert counts(rig) == (3, 0)
     bed.finish(terminal)
     assert "counter packets 0 " in rig.net.host.nft("list table inet wall")
 
 
 @pytest.mark.parametrize("block, unblock", [
     ("add element inet wall blocked {{ {0} }}", "flush set inet wall blocked"),
-    ("insert rule inet wall input tcp sport {0} reject with tcp reset", "delete table inet wall")],
-    ids=["set", "reject"])
+    ("insert rule inet wall input tcp sport {0} reject with tcp reset", "delete table inet wall"),
+    ("insert rule inet wall input tcp sport {0} tcp flags & syn != 0 drop",
+     "delete table inet wall")], ids=["set", "reject", "syns"])
 def test_a_terminal_that_is_blocked_in_the_outage_is_not_served(rig, block, unblock):
     rig.net.host.nft(STATEFUL)
     rig.start_daemon()
@@ -51,3 +58,37 @@ def test_a_terminal_that_is_blocked_in_the_outage_is_not_served(rig, block, unbl
     rig.net.host.nft(unblock)
     bed.finish(blocked)
     capture.trace(blocked.socket).assert_only_stalled()
+
+
+def assert_unserved(rig, bed, capture, blocked, acknowledged):
+    """The owner has turned to a splice, and so has looked at the terminal's request."""
+    wait_until(lambda: json.loads(rig.cli("status", "--json").stdout)["counters"]["spliced"],
+               "the attempt at a splice")
+    bed.crowd[0].exchange()
+    capture.trace(blocked.socket).assert_no_ack_past(acknowledged)
+    rig.net.host.nft("delete table inet wall")
+    bed.finish(blocked)
+
+
+def test_a_rule_that_passes_only_syns_stops_them(rig):
+    rig.net.host.nft(STATEFUL)
+    rig.start_daemon()
+    bed, capture = EarlyBed(rig), rig.capture()
+    blocked = bed.meet_outage()
+    rig.net.host.nft(f"insert rule inet wall input tcp sport {blocked.socket.getsockname()[1]} "
+                     "tcp flags & syn == 0 drop")
+    bed.start()
+    assert_unserved(rig, bed, capture, blocked, 64)
+
+
+def test_a_terminal_that_is_blocked_after_an_early_reply_gets_no_other(rig):
+    rig.net.host.nft(STATEFUL)
+    rig.start_daemon()
+    bed, capture = EarlyBed(rig), rig.capture()
+    blocked = bed.meet_outage()
+    bed.start()
+    blocked.receive_all()
+    assert counts(rig) == (1, 0)
+    rig.net.host.nft(f"add element inet wall blocked {{ {blocked.socket.getsockname()[1]} }}")
+    blocked.send()
+    assert_unserved(rig, bed, capture, blocked, 128)

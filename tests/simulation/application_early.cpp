@@ -20,6 +20,10 @@ Status Application::call_early(Op op, Request& request) {
   if (status != Status::ok && status != Status::unfinished) return status;
   if (early_until_ == kForever) early_until_ = scheduler_.now() + kLongestEarly;
   if (scheduler_.now() >= early_until_) throw Violation("bound: it is served with no socket");
+  if (op == Op::peek &&
+      request.call.input + request.errand.length > host_.filter().vouched_input()) {
+    throw Violation("rules: input has gone round them");
+  }
   if (auto& record = host_.record()) {
     record->seq_bands = std::max(record->seq_bands, request.errand.seq_bands);
   }
@@ -40,7 +44,6 @@ void Application::take() {
   taking.errand = {.output_begin = position.output_begin, .output_end = position.output_end};
   const Status status = call_early(Op::peek, taking);
   if (status != Status::ok && status != Status::unfinished) return arm();
-  if (!host_.filter().has_witness_passed()) throw Violation("rules: input has gone round them");
   checkers_.commits.on_resume(position, terminal_.output_end());
   state_ = State::early;
   process_.sent_early = taking.errand.acked;

@@ -294,8 +294,13 @@ void Filter::ingress(const Packet& packet) {
     }
   }
   Arrival arrival{};
-  from_peer(*table_->session, segment, world(0), arrival);
+  World numbered = world(0);
+  if (table_->session->phase == Phase::early) numbered.witness = ++last_witness_;
+  from_peer(*table_->session, segment, numbered, arrival);
   free_chunks(arrival.freed);
+  if (arrival.verdict == Verdict::witness && passes_rules(segment)) {
+    vouched_input_ = table_->session->in.received;
+  }
   conclude("from_peer", static_cast<int>(arrival.verdict));
   const bool does_both = arrival.verdict == Verdict::pass_and_answer;
   const bool passes = arrival.verdict == Verdict::pass || does_both;
@@ -308,6 +313,13 @@ void Filter::ingress(const Packet& packet) {
   } else if (arrival.rings) {
     ring();
   }
+}
+
+// The host's rules stop one witness in twenty.
+bool Filter::passes_rules(const Segment& witness) {
+  if (scheduler_.dice().percent(5)) return false;
+  noted_witnesses_.insert(witness.has(kSyn) ? witness.ack.raw : witness.tsval.raw);
+  return true;
 }
 
 void Filter::ring() {
@@ -372,15 +384,19 @@ Status Filter::serve_early_call(std::uint64_t caller, Op op, Request& request) {
   Call& call = request.call;
   Errand& errand = request.errand;
   World with_witness = world(caller);
-  with_witness.witness = op == Op::vouch ? ++last_witness_ : passed_witness_;
+  const auto was_noted = [&](u32 number) { return noted_witnesses_.contains(number); };
+  with_witness.witness =
+      op == Op::vouch ? last_witness_ += 2 : witness::number_if_noted(*table_->session, was_noted);
   Made made{};
   serve_early(*table_->session, op, kClaimant, call, errand, with_witness, made);
   fetch(request, call.input + errand.length);
   scheduler_.trace("  call {} input={} flags={}", static_cast<int>(op), call.input, call.flags);
   free_chunks(release_chunks(*table_->session));
   conclude("serve_early", static_cast<int>(call.status));
-  // The host's rules stop one witness in ten.
-  if (made.prompts && scheduler_.dice().percent(90)) passed_witness_ = made.prompt.ack.raw;
+  if (made.prompts) {
+    const bool passes_input = passes_rules(made.output);
+    vouched_input_ = passes_rules(made.prompt) && passes_input ? table_->session->in.received : -1;
+  }
   const auto send = [&](const Segment& segment) {
     Packet packet = to_packet(segment, {errand.output_begin, segment.length, request.author});
     packet.is_early = true;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -79,7 +80,8 @@ class Filter {
 
   // For early replies. The first returns whether the bell has rung since it was last called.
   bool take_bell() { return std::exchange(has_rung_, false); }
-  [[nodiscard]] bool has_witness_passed() const { return passed_witness_ == last_witness_; }
+  // The input that had come when the host's rules last let witnesses through, or -1.
+  [[nodiscard]] Bytes vouched_input() const { return vouched_input_; }
 
   // The commit page. withdraw() returns whether a segment has taken the commit.
   void offer(std::uint64_t owner, std::uint64_t cookie, Bytes input);
@@ -115,6 +117,7 @@ class Filter {
   void end_copy(std::uint32_t written);
   Status serve_early_call(std::uint64_t caller, Op op, Request& request);
   void ring();
+  bool passes_rules(const protocol::Segment& witness);
   void fetch(Request& request, Bytes end) const;
   void free_chunks(const protocol::ChunkRange& range);
   void conclude(const char* event, int result);
@@ -125,7 +128,8 @@ class Filter {
   Page page_;
   std::uint64_t last_id_ = 0;
   std::uint32_t last_witness_ = 0;
-  std::uint32_t passed_witness_ = 0;
+  std::set<std::uint32_t> noted_witnesses_;
+  Bytes vouched_input_ = -1;
   bool has_rung_ = false;
   std::unique_ptr<Table> table_;
   std::unique_ptr<Table> lost_;  // Only its copy may be read.

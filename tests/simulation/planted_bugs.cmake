@@ -106,6 +106,9 @@ plant(early_bands_not_recorded "liveness" ${early} "? last_seq_band(s) :" "? 0 :
 plant(window_opens_without_ack "promise 3: the peer gave up" ${early}
   "wake_peer(s, world, made)" "announce(s, made, world.now)" early_commit_stalls_on_the_last_retry)
 plant(witness_not_awaited "rules" ${early} "|| !is_vouched_for(s, world)" "")
+plant(later_input_not_vouched "rules" ${early} "&& !witness::has_passed(s, world))" "&& false)")
+plant(old_witness_stands "rules" protocol/from_peer.hpp "arrival.copy.length != 0"
+  "arrival.copy.length != 0 && arrival.verdict == Verdict::absorb")
 plant(early_without_bound "bound" protocol/phase.hpp "now >= s.early.until" "false")
 plant(early_flight_unlimited "early reply" ${early} "stop - s.out.acked <= kEarlyFlight" "true")
 plant(no_hold_after_early "promise 3: a RST" protocol/phase.hpp
