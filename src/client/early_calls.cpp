@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "control/convert.hpp"
 #include "protocol/early.hpp"
@@ -18,7 +19,8 @@ using protocol::Status;
 constexpr std::size_t kMostSegments = protocol::kMaxReplies;
 
 bool has_worked(const protocol::Call& call) {
-  return call.status == Status::ok || call.status == Status::unfinished;
+  return call.status == Status::ok || call.status == Status::unfinished ||
+         call.status == Status::pending;
 }
 
 bool is_ending(const StreamCore& core) {
@@ -48,7 +50,7 @@ bool EarlyCalls::begin() {
 }
 
 std::vector<std::uint64_t> EarlyCalls::speakers() {
-  std::vector<std::uint64_t> ids;
+  std::vector<std::uint64_t> ids = std::exchange(unvouched_, {});
   for (Status status = Status::unfinished; status == Status::unfinished;) {
     ErrandCall entry{{.input = heard_}};
     calls().call(Op::speakers, std::span(&entry, 1));
@@ -133,6 +135,7 @@ void EarlyCalls::send_peeks() {
       core.note_acknowledged(acknowledged);
       core.feed({entry.room.data(), entry.errand.length});
       if (entry.call.status == Status::unfinished) unfinished.push_back(&core);
+      if (entry.call.status == Status::pending) unvouched_.push_back(entry.call.id);
     });
     for (StreamCore* const core : unfinished) add_peek(*core);
   }

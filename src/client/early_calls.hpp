@@ -19,7 +19,8 @@ class EarlyCalls {
 
   // From now on speakers() misses nobody. False if early replies are off.
   bool begin();
-  // The store's sessions with no socket whose peers have spoken since the last call.
+  // The store's sessions with no socket whose peers have spoken since the last call, or whose
+  // input a peek has had to leave.
   std::vector<std::uint64_t> speakers();
 
   // REQUIRES: they are held, and the debts for their stored input are declared.
@@ -40,6 +41,7 @@ class EarlyCalls {
 
   Owner& owner_;
   protocol::Offset heard_ = 0;
+  std::vector<std::uint64_t> unvouched_;
   std::vector<control::ErrandCall> entries_;
   std::vector<StreamCore*> cores_;  // One for each entry.
 };

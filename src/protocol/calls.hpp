@@ -102,6 +102,7 @@ enum class Op : u8 {
   // (early.hpp). Status::held says that the session needs a socket.
   peek = 80,  // Copies what follows `input` into the room. Status::unfinished if there is more.
               // With kFresh it first takes the session. In: input, and then the stored output.
+              // Status::pending while the input's witness may still be on its way.
   reply,      // Commits `input`, and sends the room's bytes as that output. In: kFresh, at first.
   speakers,   // Names no session. Fills the room with the ids of the store's sessions whose peers
               // have spoken to no socket since `input`, and moves that on. Status::unfinished if

@@ -100,7 +100,9 @@ HOLDFAST_INLINE Status peek(Session& s, const Call& call, Errand& errand, const 
   if (!is_callers(s, world) || !is_short_and_whole(s, call.input)) return Status::held;
   const Offset end = min(copied_end(s, call.input), call.input + kFetchBytes);
   merge_paths();
-  if (end > s.in.socket_rcv_nxt && !witness::has_passed(s, world)) return Status::held;
+  if (end > s.in.socket_rcv_nxt && !witness::has_passed(s, world)) {
+    return witness::may_yet_pass(s, world) ? Status::pending : Status::held;
+  }
   errand.length = static_cast<u16>(end - call.input);
   raise(s.in.socket_rcv_nxt, end);
   s.early.has_rung = false;

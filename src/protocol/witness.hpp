@@ -9,6 +9,8 @@ namespace holdfast::protocol::witness {
 
 // How long the first witnesses speak for the rules.
 constexpr Millis kLifeMs = 500;
+// One that has not been noted after this long has been dropped.
+constexpr Millis kLongestWayMs = 100;
 
 // It stands for the peer's input. Conntrack sees no early reply and would refuse an ACK for one, so
 // the segment has the numbers of the last socket. Its own number is its TSval.
@@ -49,6 +51,7 @@ HOLDFAST_INLINE Verdict follow_input(Session& s, Segment& segment, Verdict verdi
                                      const World& world) {
   s.early.witness = s.phase == Phase::early && verdict == Verdict::absorb ? world.witness : 0;
   if (s.early.witness == 0) return verdict;
+  s.early.asked_at = world.now;
   make_for_input(s, segment);
   return Verdict::witness;
 }
@@ -62,6 +65,11 @@ HOLDFAST_INLINE u32 number_if_noted(const Session& s, WasNoted was_noted) {
 
 HOLDFAST_INLINE bool has_passed(const Session& s, const World& world) {
   return s.early.witness != 0 && world.witness == s.early.witness;
+}
+
+HOLDFAST_INLINE bool may_yet_pass(const Session& s, const World& world) {
+  return s.early.witness != 0 && !has_passed(s, world) &&
+         world.now - s.early.asked_at < kLongestWayMs;
 }
 
 }  // namespace holdfast::protocol::witness

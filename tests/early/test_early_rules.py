@@ -64,7 +64,6 @@ def assert_unserved(rig, bed, capture, blocked, acknowledged):
     """The owner has turned to a splice, and so has looked at the terminal's request."""
     wait_until(lambda: json.loads(rig.cli("status", "--json").stdout)["counters"]["spliced"],
                "the attempt at a splice")
-    bed.crowd[0].exchange()
     capture.trace(blocked.socket).assert_no_ack_past(acknowledged)
     rig.net.host.nft("delete table inet wall")
     bed.finish(blocked)

@@ -60,6 +60,7 @@ void Application::peek() {
   for (process_.has_more |= host_.filter().take_bell(); process_.has_more;) {
     Request peeking = request({.input = process_.working.input});
     const Status status = call_early(Op::peek, peeking);
+    if (status == Status::pending) return later(10, &Application::wake);
     if (status != Status::ok && status != Status::unfinished) return leave_early();
     for (const Run& run : peeking.fetched) {
       process_.working.input = stream_.read(process_.working.input, run);
