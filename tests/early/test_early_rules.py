@@ -60,24 +60,24 @@ def test_a_terminal_that_is_blocked_in_the_outage_is_not_served(rig, block, unbl
     capture.trace(blocked.socket).assert_only_stalled()
 
 
-def assert_unserved(rig, bed, capture, blocked, acknowledged):
-    """The owner has turned to a splice, and so has looked at the terminal's request."""
+def wait_for_splice(rig):
+    """The owner has then looked at the terminal's request, and has left it to a socket."""
     wait_until(lambda: json.loads(rig.cli("status", "--json").stdout)["counters"]["spliced"],
                "the attempt at a splice")
-    capture.trace(blocked.socket).assert_no_ack_past(acknowledged)
-    rig.net.host.nft("delete table inet wall")
-    bed.finish(blocked)
 
 
 def test_a_rule_that_passes_only_syns_stops_them(rig):
     rig.net.host.nft(STATEFUL)
     rig.start_daemon()
-    bed, capture = EarlyBed(rig), rig.capture()
+    bed = EarlyBed(rig)
     blocked = bed.meet_outage()
     rig.net.host.nft(f"insert rule inet wall input tcp sport {blocked.socket.getsockname()[1]} "
                      "tcp flags & syn == 0 drop")
     bed.start()
-    assert_unserved(rig, bed, capture, blocked, 64)
+    wait_for_splice(rig)
+    assert counts(rig)[0] == 0
+    rig.net.host.nft("delete table inet wall")
+    bed.finish(blocked)
 
 
 def test_a_terminal_that_is_blocked_after_an_early_reply_gets_no_other(rig):
@@ -90,4 +90,8 @@ def test_a_terminal_that_is_blocked_after_an_early_reply_gets_no_other(rig):
     assert counts(rig) == (1, 0)
     rig.net.host.nft(f"add element inet wall blocked {{ {blocked.socket.getsockname()[1]} }}")
     blocked.send()
-    assert_unserved(rig, bed, capture, blocked, 128)
+    wait_for_splice(rig)
+    assert counts(rig)[0] == 1
+    capture.trace(blocked.socket).assert_no_ack_past(128)
+    rig.net.host.nft("flush set inet wall blocked")
+    bed.finish(blocked)
