@@ -92,6 +92,8 @@ void EarlyCalls::send(Op op, Handler handle) {
 void EarlyCalls::take(std::span<StreamCore* const> cores) {
   std::vector<StreamCore*> fit;
   std::vector<protocol::Call> witnesses;
+  fit.reserve(cores.size());
+  witnesses.reserve(cores.size());
   for (StreamCore* const core : cores) {
     if (is_ending(*core) || !core->record().cover_output(core->position())) continue;
     fit.push_back(core);

@@ -11,6 +11,7 @@ MarkedSockets::Taken MarkedSockets::take(const Need& need) {
   Stock& stock = stocks_[{need.purpose, need.family, need.wakes}];
   std::error_code error = collect(stock);
   Taken taken;
+  taken.sockets.reserve(std::min(need.now, stock.ready.size()));
   for (; taken.sockets.size() < need.now && !stock.ready.empty(); stock.ready.pop_back()) {
     taken.sockets.push_back(std::move(stock.ready.back()));
   }
@@ -40,7 +41,10 @@ std::error_code MarkedSockets::order(Stock& stock, const Need& need, std::size_t
   while (coming < wanted && !error && link_.joined() != 0) {
     Order next;
     std::vector<int> numbers;
-    while (numbers.size() < std::min(kBatch, wanted - coming)) {
+    const std::size_t count = std::min(kBatch, wanted - coming);
+    numbers.reserve(count);
+    next.sockets.reserve(count);
+    while (numbers.size() < count) {
       UniqueFd socket;
       error = open_tcp_socket(need.family, true, socket);
       if (error) break;

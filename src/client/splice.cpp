@@ -22,6 +22,16 @@ int family_of(const Attempt& attempt) {
   return control::local_of(attempt.entry.call.flow).family();
 }
 
+std::vector<Attempt*> those_at(Step step, std::span<Attempt> attempts) {
+  std::vector<Attempt*> found;
+  for (Attempt& attempt : attempts) {
+    if (!attempt.is_at(step)) continue;
+    found.reserve(attempts.size());
+    found.push_back(&attempt);
+  }
+  return found;
+}
+
 void restore_options(Attempt& attempt, const protocol::Detail& session, Handshake handshake) {
   if (const auto options = attempt.record.impl().held()->options()) {
     apply_options(attempt.socket.get(), family_of(attempt), *options,
@@ -64,10 +74,8 @@ Splicer::Next Splicer::step(std::span<Attempt> attempts) {
 
 // True if any got its socket. The daemon marks the next batch while this one connects.
 bool Splicer::open(std::span<Attempt> attempts, int family) {
-  std::vector<Attempt*> wanting;
-  for (Attempt& attempt : attempts) {
-    if (attempt.is_at(Step::planned) && family_of(attempt) == family) wanting.push_back(&attempt);
-  }
+  std::vector<Attempt*> wanting = those_at(Step::planned, attempts);
+  std::erase_if(wanting, [&](const Attempt* each) { return family_of(*each) != family; });
   if (wanting.empty()) return false;
   const std::size_t now = std::min(wanting.size(), kBatch);
   auto [sockets, error] =
@@ -94,13 +102,12 @@ void Splicer::fail_as(Attempt& attempt, const protocol::Call& call) {
 
 template <typename Handler>
 void Splicer::call_each(Op op, std::span<Attempt> attempts, Step step, Handler handle) {
-  std::vector<Attempt*> due;
+  const std::vector<Attempt*> due = those_at(step, attempts);
   std::vector<control::DetailedCall> entries;
-  for (Attempt& attempt : attempts) {
-    if (!attempt.is_at(step)) continue;
-    due.push_back(&attempt);
-    entries.push_back(attempt.entry);
-    if (op == Op::settle && attempt.may_redo()) entries.back().call.flags |= protocol::kMayRedo;
+  entries.reserve(due.size());
+  for (const Attempt* const attempt : due) {
+    entries.push_back(attempt->entry);
+    if (op == Op::settle && attempt->may_redo()) entries.back().call.flags |= protocol::kMayRedo;
   }
   shim_->calls().call(op, std::span(entries));
   for (std::size_t i = 0; i < due.size(); ++i) handle(*due[i], entries[i]);
@@ -236,6 +243,8 @@ void Splicer::fetch(std::span<Attempt> attempts) {
     const protocol::Call& call = attempt.entry.call;
     for (protocol::Offset at = call.input;
          !attempt.error && at < attempt.settled.splice.input_start; at += protocol::kFetchBytes) {
+      entries.reserve(protocol::kMaxFetches);
+      wanting.reserve(protocol::kMaxFetches);
       entries.push_back({{.flow = call.flow, .id = call.id, .input = at}});
       wanting.push_back(&attempt);
       if (entries.size() == protocol::kMaxFetches) flush();

@@ -77,6 +77,7 @@ std::vector<std::uint64_t> EarlyReplies::take_needy(std::size_t most) {
 
 std::vector<Line*> EarlyReplies::next_of(std::deque<std::uint64_t>& queue, std::size_t most) {
   std::vector<Line*> lines;
+  lines.reserve(std::min(queue.size(), most));
   for (; !queue.empty() && lines.size() < most; queue.pop_front()) {
     Line* const line = served(queue.front());
     if (line == nullptr) continue;

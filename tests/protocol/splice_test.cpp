@@ -169,6 +169,36 @@ TEST(FirstReply, BringsLinuxTheWindowAndTheAck) {
   EXPECT_EQ(t.session().window, Window::open);
 }
 
+// Its retry has been answered with a zero window from past the output.
+Trace resumed_after_a_retry(Kin kin) {
+  Trace t({.sack = true, .kin = kin});
+  t.socket_sends({.length = 20});
+  t.peer_sends({.ack = 20, .window = 5000});
+  t.socket_sends({.seq = 20, .window = 900});
+  t.kill_application();
+  for (int i = 0; i < 3; ++i) t.peer_sends({.length = 7, .ack = 20, .window = 5000});
+  t.wait(kStallMs);
+  t.resume({.output_begin = 20, .output_end = 20});
+  EXPECT_TRUE(is_seq_ahead(t.session()));
+  return t;
+}
+
+TEST(FirstReply, GoesAloneToLinuxAlthoughAZeroWindowHadAHigherSeq) {
+  EXPECT_EQ(resumed_after_a_retry(Kin::linux_like).commit(7, kReplyFollows), "");
+  EXPECT_NE(resumed_after_a_retry(Kin::other).commit(7, kReplyFollows), "");
+}
+
+TEST(FirstReply, ItsWindowIsThenRepeatedUntilThePeerSendsIntoIt) {
+  Trace t = resumed_after_a_retry(Kin::linux_like);
+  t.commit(7, kReplyFollows);
+  t.socket_sends({.seq = 20, .length = 5, .ack = 7});
+  t.peer_sends({.seq = 7, .length = 7, .ack = 20});  // It left before any zero window came.
+  t.peer_sends({.seq = 14, .ack = 25});
+  EXPECT_EQ(t.session().window, Window::reopened);
+  t.peer_sends({.seq = 14, .length = 7, .ack = 25});
+  EXPECT_EQ(t.session().window, Window::open);
+}
+
 TEST(FirstReply, IfItNeverComesTheTimerSendsBoth) {
   Trace t = resumed_with_a_request(Kin::linux_like);
   t.commit(7, kReplyFollows);
