@@ -1,6 +1,6 @@
 # TC1. An early reply that its terminal has acknowledged is listed as undelivered
 
-Status: open
+Status: fixed
 
 **Found by** [an independent test](../reports/early-replies-shelves-and-values.md), at e519cf87.
 
@@ -9,4 +9,6 @@ Status: open
 
 **Cause.** The owner learns of an early session's ACKs only from its peeks and replies. A line with a socket asks the filter once more as it closes, but a peek or a resume of an ended session gives only its refusal.
 
-**Test.** `tests/finds/early/delivered_reply_is_listed.py`.
+**Fix.** A line that ends with no socket and with output in flight asks the filter, whose tombstone still has the peer's last ACK. That is one more call for such a line.
+
+**Tests.** `test_a_closed_step_lists_a_reply_only_if_it_was_not_acknowledged`, and `tests/finds/early/delivered_reply_is_listed.py`.
