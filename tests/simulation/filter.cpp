@@ -317,7 +317,10 @@ void Filter::ingress(const Packet& packet) {
 
 // The host's rules stop one witness in twenty.
 bool Filter::passes_rules(const Segment& witness) {
-  if (scheduler_.dice().percent(5)) return false;
+  if (scheduler_.dice().percent(5)) {
+    witness_stopped_at_ = scheduler_.now();
+    return false;
+  }
   noted_witnesses_.insert(witness.has(kSyn) ? witness.ack.raw : witness.tsval.raw);
   return true;
 }

@@ -82,6 +82,7 @@ class Filter {
   bool take_bell() { return std::exchange(has_rung_, false); }
   // The input that had come when the host's rules last let witnesses through, or -1.
   [[nodiscard]] Bytes vouched_input() const { return vouched_input_; }
+  [[nodiscard]] Time witness_stopped_at() const { return witness_stopped_at_; }
 
   // The commit page. withdraw() returns whether a segment has taken the commit.
   void offer(std::uint64_t owner, std::uint64_t cookie, Bytes input);
@@ -130,6 +131,7 @@ class Filter {
   std::uint32_t last_witness_ = 0;
   std::set<std::uint32_t> noted_witnesses_;
   Bytes vouched_input_ = -1;
+  Time witness_stopped_at_ = 0;
   bool has_rung_ = false;
   std::unique_ptr<Table> table_;
   std::unique_ptr<Table> lost_;  // Only its copy may be read.

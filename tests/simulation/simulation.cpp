@@ -149,6 +149,7 @@ void Simulation::watch() {
                        !is_leaping_ && !excuses_.allows_any_reset();
   if (state != State::serving && !application_.is_served_early())
     pace_.wait_until(scheduler_.now() + 1);
+  pace_.wait_until(host_.filter().witness_stopped_at());  // That is a fault too.
   if (is_calm) pace_.watch(scheduler_.now(), peer, application_.saved().position);
   const Tcp* const socket = host_.socket();
   if (application_.is_serving() && socket != nullptr &&
