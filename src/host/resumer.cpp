@@ -290,7 +290,6 @@ std::vector<std::uint64_t> Resumer::splice(std::span<const std::uint64_t> ids) {
   judge(ids);
   const std::size_t room = exchange_.capacity.room_for_sockets();
   std::vector<ResumeRequest> requests;
-  lines.reserve(ids.size());
   requests.reserve(ids.size());
   for (const std::uint64_t id : ids) {
     Line* const line = exchange_.find(id);
