@@ -17,10 +17,16 @@ TEST_P(Writing, ABatchIsNotDurableUntilTheSlowerCopyHasSyncedIt) {
   disk.confine_faults_to(harmed());
   disk.stall = &stall;
   change(1).input.append("payment");
+  const int syncs = disk.syncs;
   store->commit(now);
   std::vector<Durable> durable;
-  EXPECT_TRUE(eventually([&] { return on_disk("payment", spared()); }));
-  await_event();
+  EXPECT_TRUE(eventually(
+      [&] { return on_disk("payment", spared()) && disk.syncs > syncs && disk.stalled > 0; }));
+  // The copies share a disk, so the first to finish does not even wake the loop. This look takes
+  // the last batch's event, if that came late.
+  EXPECT_FALSE(store->finish(durable));
+  pollfd event{.fd = store->event_fd(), .events = POLLIN};
+  EXPECT_EQ(poll(&event, 1, 100), 0);
   EXPECT_FALSE(store->finish(durable));
   disk.stall = nullptr;
   stall.count_down();
