@@ -76,8 +76,8 @@ def write_files(top, files, anew=False):
 class Load:
     def __init__(self, host):
         self.host, self.states, self.ids, self.due, self.numbers = host, {}, {}, {}, set()
-        self.counts, self.copies, self.may_reset, self.frozen = collections.Counter(), [], set(), []
-        self.flags, self.accepted = ["single"] * (rng.random() < 0.4), False
+        self.counts, self.copies, self.may_reset = collections.Counter(), [], set()
+        self.flags = ["single"] * (rng.random() < 0.4)
         host.store = f"{host.tmp}/memory/store"
         subprocess.run(f"gcc -w -shared -fPIC -xc - -o {host.tmp}/trap.so", shell=True, input=TRAP, text=True, check=True)
         print(f"seed {SEED}: {self.flags}")
@@ -89,7 +89,7 @@ class Load:
 
     def start(self, *more, trap=0, old=False):
         how = dict(bin_dir=f"{self.host.bin}/../release-0.6.0/build/bin") if old else {}
-        how |= dict(LD_PRELOAD=f"{self.host.tmp}/trap.so", TRAP_AT=str(rng.randint(1, 14)), TRAP_WITH=str(int(trap))) if trap else {}
+        how |= dict(LD_PRELOAD=f"{self.host.tmp}/trap.so", TRAP_AT=str(rng.randint(1, 20)), TRAP_WITH=str(int(trap))) if trap else {}
         self.note(f"  start {more} {how.get('TRAP_WITH', '')} {how.get('TRAP_AT', '')} {'0.6.0' * old}")
         self.mark = len(self.host.log("app"))
         self.host.start_python(APP, *self.flags, *more, **how)
@@ -176,23 +176,26 @@ class Load:
         tried = [("", self.copies[-1])]
         for _ in range(rng.randint(1, 4)):
             self.ask(rng.choice([0, 0, 1, 3]))
-            way = rng.choice(["same", "in place", "in place", "in place", "anew", "other", "other", "daemon"])
+            way = rng.choice(["same", "same", "in place", "in place", "in place", "anew", "other", "other", "daemon"])
             self.note(way)
             if way == "daemon":
                 host.drop_state() if rng.random() < 0.2 else (host.kill("daemon"), host.start_daemon())
                 continue
-            top, trap = store + "-other" * (way == "other"), rng.choice([0, signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP])
+            top, trap = store + "-other" * (way == "other"), rng.choice([0, signal.SIGKILL, signal.SIGSTOP])
             if way != "same":
                 write_files(top, rng.choice(self.copies[-rng.choice([2, 3, 6]):]), way == "anew")
-            runs = self.start(*["other"] * (way == "other"), *["take"] * bool(self.frozen), trap=trap, old=rng.random() < 0.15)
+            runs = self.start(*["other"] * (way == "other"), trap=trap, old=rng.random() < 0.15)
             self.counts["refused" if self.process.returncode == 1 else "admitted"] += 1
-            if runs and trap == signal.SIGSTOP and way == "other" and not self.frozen:  # Another takes over.
-                self.frozen = [self.process]
-                self.start("take")
-                os.killpg(self.frozen[0].pid, signal.SIGCONT)
+            if runs and trap == signal.SIGSTOP:  # Another takes over, and this one then wakes.
+                frozen = self.process
+                self.ask(3)
+                self.hear(0.05)
+                self.start("take", old=rng.random() < 0.15)
+                os.killpg(frozen.pid, signal.SIGCONT)
+                self.counts["takeovers"] += 1
                 self.ask(2)
                 self.hear(0.3)
-                self.end(self.frozen.pop())
+                self.end(frozen)
                 self.end(self.process)
                 tried.append(("", read_files(store)))
             self.end(self.process)
