@@ -1,0 +1,12 @@
+# TC7. A sleeping session that is woken during a table loss seems to have gone
+
+Status: open
+
+**Found by** [an independent test](../reports/early-replies-shelves-and-values.md), at c0999f9a.
+
+**How it shows.** The table is lost while a replacement still has [sleepers](../seal.md), and the program pushes to 100 of them. In three runs `send()` took 0, 0 and 3 pushes, and `connections()` listed 1, 1 and 33 of 1,200 sessions.
+All of those terminals were connected, and went on afterwards. A handler's `find()` gave null. Before the seal, every push was taken and arrived. With the daemon running, the moment is short, but it struck each of four random loads that lost the table in recoveries.
+
+**Cause.** A sleeper is judged when it is woken, and the judge asks the table. If that does not answer, the session stays without a verdict, which the engine shows as no session at all.
+
+**Test.** `tests/finds/shelves/sleeper_seems_gone.py`.
