@@ -46,6 +46,8 @@ struct Agenda {
   std::vector<std::uint64_t> detached;
   // When to ask about things that raise no event, such as acknowledgments.
   Queue reviews;
+  // When their ACKs stop waiting for a reply.
+  Queue acks;
   // When their time for a TLS handshake ends.
   Queue handshakes;
   // These are in the latest batch.

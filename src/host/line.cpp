@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 
 // Every byte that the kernel holds is also held here and in the store.
 constexpr int kUnsentInKernel = 256 << 10;
+// With the slack in Wire::due(), it is the 40 ms of Linux.
+constexpr auto kAckDelay = 30ms;
 // Of an upstream that has been closed. It is longer than the outages that a session must survive.
 constexpr auto kLongestSilence = 30s;
 // Anyone who can connect can cause one.
@@ -331,13 +333,27 @@ void Line::save_tls() {
 void Line::confirm(const Saving& saved, client::Release& release) {
   if (has_ended()) return;
   input_is_over_ = saved.input_is_over;
-  const bool acks_first = first_read_ == FirstRead::late && saved.streams.cut.input == core_.read_end();
+  const bool acks_first =
+      first_read_ == FirstRead::late && saved.streams.cut.input == core_.read_end();
   if (acks_first) {
     first_read_ = FirstRead::over;
     exchange_.newcomers.ask_before_reply(name());
   }
-  release.add(core_, saved.streams, acks_first);
+  // A bare ACK costs a call and a packet, where a reply carries it for nothing. Only a crowd of
+  // occasional terminals waits, and as in RFC 1122 never for a second segment.
+  const bool may_delay = standing_.awaits_reply && exchange_.rounds.ends() != kAtOnce &&
+                         !acks_first && (listed_ & kAcks) == 0;
+  if (!may_delay) {
+    release.add(core_, saved.streams, acks_first);
+  } else if (release.add_or_delay_ack(core_, saved.streams) && enlist(kAcks)) {
+    exchange_.agenda.acks.emplace_back(exchange_.now + kAckDelay, id());
+  }
   if (has_ended()) tell_engine();
+}
+
+void Line::end_ack_delay(client::Release& release) {
+  listed_ &= ~kAcks;
+  if (!has_ended() && core_.has_due_commit()) release.add_ack(core_);
 }
 
 }  // namespace holdfast::host

@@ -70,6 +70,7 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
 
   void save() override;
   void confirm(const Saving& saved, client::Release& release);
+  void end_ack_delay(client::Release& release);
 
   // line_input.cpp: reading, when the input came, and who has to wait for it.
 
@@ -150,7 +151,8 @@ class Line final : public ports::Line, public Watcher, private client::StreamCor
     kDebts = 4,
     kPutOff = 8,
     kOutOfTime = 16,
-    kLookup = 32
+    kLookup = 32,
+    kAcks = 64
   };
   // What is known of a FIN that the socket has not delivered.
   enum class Fin : std::uint8_t {

@@ -101,6 +101,7 @@ class Wire final : public ports::Wire {
   void start_accepting();
   void process_owner_events();
   void run_reviews();
+  void send_delayed_acks();
   [[nodiscard]] Time handshake_due() const;
   void end_slow_handshakes();
   void note_absence(Time began);

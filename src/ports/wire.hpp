@@ -48,6 +48,7 @@ class Line {
     bool shuts_window = false;   // The peer's window is to grow no further.
     bool reads = true;           // Otherwise read() will not be called, although it is readable.
     bool input_is_over = false;  // Once a save() with this is durable, a finished socket may close.
+    bool awaits_reply = false;   // A server outside gets what is stored, and may answer it at once.
   };
   class Keeper {
    public:

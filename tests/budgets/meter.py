@@ -37,9 +37,14 @@ class MeteredGateway:
         self.process = rig.spawn(
             "strace", "-ff", "-xx", "-s", "16", "-o", self._folder / "calls",
             "-E", f"LD_PRELOAD={library}", "-E", f"ALLOCATIONS={self._allocations}",
-            program(name), "--listen", endpoint(HOST), "--dir", rig.dir / "store",
-            "--workers", "1", *options, env=env)
+            program(name), *self.arguments(rig), *options, env=env)
         self._log = wait_until(self._log_of_loop, "the worker's listener", PATIENCE)
+
+    def arguments(self, rig):
+        return "--listen", endpoint(HOST), "--dir", rig.dir / "store", "--workers", "1"
+
+    def trace(self):
+        return self._log.read_text()
 
     def _log_of_loop(self):
         assert self.process.running(), self.process.output()
@@ -52,7 +57,7 @@ class MeteredGateway:
 
     def totals(self):
         counts = collections.Counter()
-        for line in self._log.read_text().splitlines():
+        for line in self.trace().splitlines():
             name, header = SYSTEM_CALL.match(line), CALL_HEADER.search(line)
             op = header and OPS.get(int(header[1], 16), header[1])
             if not name or {name[0], op} & OF_THE_CLOCK:
@@ -75,3 +80,20 @@ class MeteredGateway:
         counts, seconds = totals - self._before, time.monotonic() - self._since
         self._before, self._since = totals, began
         return counts, seconds
+
+
+class MeteredFront(MeteredGateway):
+    """The same for one part of a front, with its back end's thread too."""
+
+    def __init__(self, rig, backend):
+        (rig.dir / "front.toml").write_text(
+            f'listen = "{endpoint(HOST)}"\nprotocol = "lines"\nstore.directory = "store"\n'
+            f"backend.{backend}")
+        super().__init__(rig, "holdfast-front")
+
+    def arguments(self, rig):
+        return "--config", rig.dir / "front.toml", "--part", "0"
+
+    def trace(self):
+        logs = (each.read_text() for each in self._folder.glob("calls.*"))
+        return "".join(each for each in logs if "\nlisten(" in each or each.startswith("execve("))

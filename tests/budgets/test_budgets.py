@@ -5,6 +5,7 @@ Requests and connections come one at a time, so no machine can batch them worse.
 raises a count has to raise it here, with its reason. One that lowers a count should lower it here.
 """
 import math
+import socket
 import time
 
 import pytest
@@ -14,7 +15,7 @@ from harness.rig import program
 from harness.scripted import ScriptedPeer
 from harness.segment import SACK_PERMITTED, TIMESTAMPS
 from harness.terminal import Terminal
-from meter import PATIENCE, MeteredGateway
+from meter import PATIENCE, MeteredFront, MeteredGateway
 
 REQUEST = {"recvfrom": 1, "sendto": 1, "datagram": 1, "filter.look": 1, "allocation": 15}
 CONNECTION = {  # With its first request.
@@ -37,6 +38,21 @@ EARLY_REQUEST = OF_THE_PHASES | {  # A session's first, while it has no socket.
     "filter.vouch": 1, "filter.peek": 1, "filter.reply": 1, "filter.owe": 2, "filter.look": 1,
     "datagram": 6}
 OF_THE_TEST = dict.fromkeys(["access", "allocation"], math.inf)  # Its halted clock and faults.
+
+# A lone request is stored and acknowledged before the server has it, so it is a debt for a while.
+# The threads ring each other and look for other parts as often as they happen to. A visit that has
+# waited long starts a thread, and eight of the allocations are for that.
+OF_THE_THREADS = dict.fromkeys(["write", "epoll_wait", "newfstatat", "accept4", "clone3", "mmap",
+                                "rt_sigprocmask", "munmap", "mprotect", "madvise"], math.inf)
+THROUGH_THE_FRONT = OF_THE_THREADS | {
+    "recvfrom": 1, "sendto": 2, "datagram": 5, "filter.look": 1, "filter.update": 1,
+    "filter.owe": 3}
+BACK_ENDS = {  # The key, the end of a request, the reply, and the budget.
+    "tcp": ('tcp = "127.0.0.1:8000"', b"pay\n", b"paid\n",
+            THROUGH_THE_FRONT | {"pwrite64": 1, "allocation": 42}),
+    "http": ('http = "http://127.0.0.1:8000/"', b"\npay",
+             b"HTTP/1.1 200 OK\r\nServer: any\r\nContent-Type: text/plain\r\n"
+             b"Content-Length: 4\r\n\r\npaid", THROUGH_THE_FRONT | {"allocation": 56})}
 
 ADDRESSES = 250
 # What an idle gateway allocates in a second, at most. A slow run can only be allowed more.
@@ -76,6 +92,29 @@ def test_a_new_connection_and_a_request(rig):
     for each in terminals:
         each.exchange()
     assert check(gateway, REQUEST, len(terminals))["sendto"] > 0.9
+
+
+@pytest.mark.parametrize("kind", BACK_ENDS)
+def test_a_request_through_the_front(rig, kind):
+    key, request_end, reply, budget = BACK_ENDS[kind]
+    rig.start_daemon()
+    with rig.net.host.open_socket() as listener:
+        listener.settimeout(PATIENCE)
+        listener.bind(("127.0.0.1", 8000))
+        listener.listen()
+        front, terminal = MeteredFront(rig, key), rig.connect()
+        terminal.settimeout(PATIENCE)
+        terminal.sendall(b"pay\n")
+        link = rig.cleanup.enter_context(listener.accept()[0])
+        link.settimeout(PATIENCE)
+        for count in range(301):
+            assert link.recv(4096).endswith(request_end)
+            link.sendall(reply)
+            assert terminal.recv(100) == b"paid\n"
+            if count == 100:
+                front.take()
+            terminal.sendall(b"pay\n")
+        assert check(front, budget, 200)["sendto"] > 1.9
 
 
 def test_a_crowd_is_served_in_rounds_and_a_lone_terminal_is_not(rig):

@@ -1,12 +1,15 @@
 """The front in front of a TCP server. tcp_simulation.cpp has the rules for doubt and links."""
+import fcntl
 import re
 import resource
 import signal
 import socket
 import subprocess
+import termios
+import time
 
 import pytest
-from backend_bed import HTTP, TCP, BackendBed, Lines
+from backend_bed import HTTP, LINES, TCP, BackendBed, Lines
 from front_bed import ROOT
 from harness import wait_until
 from script_bed import wait_acknowledged
@@ -233,6 +236,29 @@ def test_an_old_copy_of_the_log_of_sent_requests_repeats_nothing(rig):
     terminal.say("next")
     assert Lines(bed.accept()).hear() == "next"
     assert bed.kept(1) == [("doubtful", b"pay\n")]
+
+
+def test_a_crowds_acks_wait_for_the_replies_and_not_for_ever(rig):
+    """Without that delay, an ACK has always left by the time that the server has the request."""
+    bed, pairs = BackendBed(rig, TCP, LINES + "batch_interval_ms = 50"), []
+    for _ in range(200):
+        pairs.append((bed.connect() if not pairs else Lines(rig.connect()), Lines(bed.accept())))
+
+    def is_unacknowledged(terminal):
+        return fcntl.ioctl(terminal.socket, termios.TIOCOUTQ, bytes(4)) != bytes(4)
+
+    def some_ack_waits():
+        time.sleep(1)  # At least. A terminal counts only after a pause of twenty rounds.
+        for terminal, _ in pairs:
+            terminal.say("pay")
+        waits = [link.hear() == "pay" and is_unacknowledged(terminal) for terminal, link in pairs]
+        wait_until(lambda: not any(is_unacknowledged(each) for each, _ in pairs), "the ACKs")
+        for _, link in pairs:
+            link.say("paid")
+        assert all(terminal.hear() == "paid" for terminal, _ in pairs)
+        return any(waits)
+
+    wait_until(some_ack_waits, "a delayed ACK", 120)
 
 
 def test_a_binary_fallback_has_its_requests_transaction_number(rig):

@@ -12,7 +12,7 @@ class Dialler {
  public:
   static constexpr std::size_t kMostAtOnce = 64;
   // An absent server is dialled this often, which bounds how late its return is noticed.
-  static constexpr Duration kRedial = std::chrono::milliseconds(10);
+  static constexpr Duration kRedial = std::chrono::milliseconds(4);
 
   explicit Dialler(Wires& wires) : wires_(wires) {}
 
