@@ -27,6 +27,7 @@ constexpr std::size_t kBackgroundStep = 32;
 constexpr Clock::duration kPause = 30ms;
 // The pause goes on while another worker is behind, for at most so many times what this one took.
 constexpr int kPatienceForSiblings = 4;
+constexpr Clock::duration kLongestHandOver = 2s;
 constexpr Clock::duration kLongestPriority = 1s;
 // A splice can fail from a moment's delay, and the next round comes only after every idle session.
 constexpr int kTriesInPlace = 3;
@@ -145,8 +146,8 @@ void Resumer::step_early() {
   early_.step();
   for (const auto id : std::exchange(exchange_.agenda.detached, {})) early_.need_socket(id, true);
   const bool waits_for_siblings = now < pause_until_ && start_.siblings.any_behind();
-  if (stage_ == Stage::idle && waits_for_siblings) {
-    round_at_ = now + kPause;
+  if (stage_ == Stage::idle && (waits_for_siblings || gives_way(now))) {
+    round_at_ = now + (waits_for_siblings ? kPause : kFirstRetry);
   } else if (stage_ == Stage::idle) {
     pause_until_ = kAtOnce;
     if (now >= late_.awaited_until()) end_priority();
@@ -169,6 +170,11 @@ void Resumer::step_early() {
   if (next_ < round_.size()) return;
   early_.end();
   end_round();
+}
+
+// Stores change hands one after another, and each needs the processors until its peers are served.
+bool Resumer::gives_way(Time now) const {
+  return start_.handed_over && now < start_.at + kLongestHandOver && start_.siblings.any_behind();
 }
 
 void Resumer::splice_needy() {

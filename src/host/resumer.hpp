@@ -55,6 +55,7 @@ class Resumer {
   std::size_t put_speakers_first();
   void put_waiting_first();
   void step_early();
+  [[nodiscard]] bool gives_way(Time now) const;
   void splice_needy();
   void finish_waiting();
   void begin_idle(std::size_t waiting);

@@ -12,6 +12,7 @@
 #include <set>
 #include <thread>
 
+#include "base/memory_limit.hpp"
 #include "server/dying.hpp"
 #include "server/memory_budget.hpp"
 #include "server/store_layout.hpp"
@@ -133,16 +134,17 @@ Crew::Time Crew::start_due_workers() {
       due[worker_of(slot)].push_back(&slot);
     }
   }
-  for (const auto& [worker, slots] : due) start_worker(slots);
+  const std::uint64_t memory = due.empty() ? 0 : memory_limit();
+  for (const auto& [worker, slots] : due) start_worker(slots, memory);
   return next;
 }
 
-void Crew::start_worker(const std::vector<Slot*>& slots) {
+void Crew::start_worker(const std::vector<Slot*>& slots, std::uint64_t memory) {
   std::vector<Assignment> assignments;
   for (Slot* const slot : slots) {
     slot->pulse = share_pulse();
     siblings_.seen_by(slot->store).set_behind(leads_);
-    assignments.push_back(assignment_for(*slot));
+    assignments.push_back(assignment_for(*slot, memory));
   }
   const pid_t parent = getpid();
   std::fflush(nullptr);
@@ -160,9 +162,9 @@ void Crew::start_worker(const std::vector<Slot*>& slots) {
   }
 }
 
-Assignment Crew::assignment_for(const Slot& slot) const {
+Assignment Crew::assignment_for(const Slot& slot, std::uint64_t memory) const {
   ServerOptions options = options_of_store(options_, slot.store);
-  options.max_memory = memory_budget(options_, slots_.size());
+  options.max_memory = share_of_memory(options_, memory, slots_.size());
   options.if_taken = slot.takes_over ? IfTaken::take_over : IfTaken::stand_by;
   options.accept_loss = slot.accepts_loss;
   // It cannot fail while the supervisor lives, which reads the pipe at once.
@@ -171,7 +173,7 @@ Assignment Crew::assignment_for(const Slot& slot) const {
     std::ignore = write(pipe, &report, sizeof report);
   };
   return {std::move(options),
-          {.undivided_memory = memory_budget(options_),
+          {.undivided_memory = share_of_memory(options_, memory, 1),
            .siblings = siblings_.seen_by(slot.store),
            .asked_at = std::max(slot.start_at, made_at_),
            .new_store_id = slot.id,

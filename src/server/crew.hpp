@@ -73,8 +73,8 @@ class Crew {
   bool stop(const std::function<void()>& once_asked, const std::function<void()>& pause);
 
  private:
-  void start_worker(const std::vector<Slot*>& slots);
-  [[nodiscard]] Assignment assignment_for(const Slot& slot) const;
+  void start_worker(const std::vector<Slot*>& slots, std::uint64_t memory);
+  [[nodiscard]] Assignment assignment_for(const Slot& slot, std::uint64_t memory) const;
   void read_reports();
   void end_stuck_workers();
   void reap();

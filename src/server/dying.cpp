@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -44,16 +45,6 @@ bool could_be_raised(pid_t thread) {
          setpriority(PRIO_PROCESS, thread, nice) == 0;
 }
 
-// The scheduler brings no thread to the busiest processor, but is slow to take one away from it.
-void step_off(const cpu_set_t& crowded) {
-  cpu_set_t own;
-  const int here = sched_getcpu();
-  if (here < 0 || !CPU_ISSET(here, &crowded) || sched_getaffinity(0, sizeof own, &own) < 0) return;
-  cpu_set_t others = own;
-  CPU_CLR(here, &others);
-  if (sched_setaffinity(0, sizeof others, &others) == 0) sched_setaffinity(0, sizeof own, &own);
-}
-
 }  // namespace
 
 bool is_dumping_core(pid_t process) {
@@ -76,7 +67,17 @@ Confinement::Confinement(pid_t process, std::optional<pid_t> loop) : process_(pr
     move_thread(thread, before_, one_);
   }
   // Without SCHED_IDLE there, this was measured to lengthen the stall.
-  if (!lowered_.empty()) step_off(one_);
+  if (!lowered_.empty()) step_off();
+}
+
+// The scheduler is slow to take a thread away from the crowded processor.
+void Confinement::step_off() {
+  sched_getaffinity(0, sizeof own_, &own_);
+  cpu_set_t crowded;
+  CPU_AND(&crowded, &own_, &one_);
+  CPU_XOR(&others_, &own_, &crowded);
+  keeps_off_ = sched_setaffinity(0, sizeof others_, &others_) == 0 && CPU_COUNT(&own_) >= kPlenty;
+  if (!keeps_off_) sched_setaffinity(0, sizeof own_, &own_);
 }
 
 Confinement::~Confinement() {
@@ -84,6 +85,9 @@ Confinement::~Confinement() {
     if (std::ranges::count(lowered_, thread) > 0) change_policy(thread, SCHED_IDLE, SCHED_OTHER);
     move_thread(thread, one_, before_);
   }
+  if (!keeps_off_) return;
+  // Those that it has started meanwhile have inherited the setting.
+  for (const pid_t thread : threads_of(getpid())) move_thread(thread, others_, own_);
 }
 
 }  // namespace holdfast::server

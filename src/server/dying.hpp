@@ -18,6 +18,9 @@ bool is_dumping_core(pid_t process);
 // rivals.
 class Confinement {
  public:
+  // With so many processors, the calling thread keeps off the crowded one throughout.
+  static constexpr int kPlenty = 8;
+
   // One that is not dead may have other stores to hand over, so only its `loop` thread gives way.
   Confinement(pid_t process, std::optional<pid_t> loop);
   Confinement(const Confinement&) = delete;
@@ -25,10 +28,16 @@ class Confinement {
   ~Confinement();
 
  private:
+  void step_off();
+
   pid_t process_;
   cpu_set_t before_{};
   cpu_set_t one_{};
   std::vector<pid_t> lowered_;
+  // The calling thread's processors, with and without that one.
+  cpu_set_t own_{};
+  cpu_set_t others_{};
+  bool keeps_off_ = false;
 };
 
 }  // namespace holdfast::server

@@ -85,6 +85,7 @@ class Acquisition {
     prepare_for(known ? *known
                       : store::prepare_directory(*lease_, keys_of(options_), role_.new_store_id));
     if (!await_sessions(waited)) return std::nullopt;
+    role_.siblings.set_behind(true);
     spare_heap_.release();
     phases::reach(phases::Phase::lease);
     return Tenure{std::move(lease_),      std::move(*owner_),      std::move(follower_),

@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <latch>
+#include <thread>
 
 namespace holdfast::server {
 namespace {
@@ -34,12 +36,20 @@ TEST(Confinement, LeavesADeadProcessOnlyIdleTimeUntilItEnds) {
   const int nice = getpriority(PRIO_PROCESS, old.pid);
   if (setpriority(PRIO_PROCESS, old.pid, nice - 1) < 0) GTEST_SKIP() << "it needs CAP_SYS_NICE";
   const int processors = processors_of(0);
+  std::latch has_ended(1);
+  std::jthread started_meanwhile;
   {
     const Confinement confinement(old.pid, std::nullopt);
     EXPECT_EQ(sched_getscheduler(old.pid), SCHED_IDLE);
     EXPECT_EQ(processors_of(old.pid), 1);
-    EXPECT_EQ(processors_of(0), processors);
+    EXPECT_EQ(processors_of(0), processors - (processors >= Confinement::kPlenty ? 1 : 0));
+    started_meanwhile = std::jthread([&] {
+      has_ended.wait();
+      EXPECT_EQ(processors_of(0), processors);
+    });
   }
+  has_ended.count_down();
+  EXPECT_EQ(processors_of(0), processors);
   EXPECT_EQ(sched_getscheduler(old.pid), SCHED_OTHER);
   EXPECT_EQ(getpriority(PRIO_PROCESS, old.pid), nice - 1);
   EXPECT_EQ(processors_of(old.pid), processors);
