@@ -33,6 +33,9 @@ A ring that every request writes to would cost all workers a contended cache lin
 
 The prototype's other hole was that stored sessions which had never spoken were offered as new, and 1,411 of 3,002 were reset. The same question now tells the library that their tickets are outstanding.
 
+A late verdict must say what an early one would have said. My first version took a woken peer to have waited through the outage, so its fresh request was given the outage's age. It also judged
+a link that had dialled in when the gateway looked it up, before the filter had been asked who waits.
+
 `on_resume` is promised for every session before any other callback, so such a handler has no sleepers. Neither has a store with 256 idle sessions or fewer.
 
 ## The model

@@ -19,15 +19,15 @@ bool shows_stale_store(std::error_code error) {
 
 }  // namespace
 
-Judge::Findings Judge::judge(std::span<const std::uint64_t> ids) {
+Judge::Findings Judge::judge(std::span<const std::uint64_t> ids, bool have_slept) {
   Findings findings;
   for (std::size_t next = 0; next < ids.size(); next += kAtATime) {
-    judge_some(ids.subspan(next, std::min(kAtATime, ids.size() - next)), findings);
+    judge_some(ids.subspan(next, std::min(kAtATime, ids.size() - next)), have_slept, findings);
   }
   return findings;
 }
 
-void Judge::judge_some(std::span<const std::uint64_t> ids, Findings& findings) {
+void Judge::judge_some(std::span<const std::uint64_t> ids, bool have_slept, Findings& findings) {
   std::vector<Line*> lines;
   std::vector<ResumeRequest> requests;
   for (const std::uint64_t id : ids) {
@@ -45,6 +45,7 @@ void Judge::judge_some(std::span<const std::uint64_t> ids, Findings& findings) {
       verdict.error = Errc::gone;
     }
     if (verdict.error == Errc::fenced) throw std::system_error(verdict.error);
+    verdict.waiting &= !have_slept;
     if (verdict.unanswered) findings.unanswered.push_back(lines[i]->id());
     if (verdict.waiting) findings.waiting.push_back(lines[i]->id());
     if (session_ended(verdict.error)) ++findings.ended[verdict.error.message()];

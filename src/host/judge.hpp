@@ -23,7 +23,9 @@ class Judge {
   explicit Judge(Exchange& exchange) : exchange_(exchange) {}
 
   // Skips those that have a verdict. Some may stay loaded. Throws Errc::fenced and no_daemon.
-  Findings judge(std::span<const std::uint64_t> ids);
+  // The peers of those that `have_slept` had nothing kept back in the outage, whatever they say
+  // now.
+  Findings judge(std::span<const std::uint64_t> ids, bool have_slept);
   // A verdict has shown that another copy of the store got further.
   [[nodiscard]] bool found_store_stale() const { return found_store_stale_; }
 
@@ -31,7 +33,7 @@ class Judge {
   void step();
 
  private:
-  void judge_some(std::span<const std::uint64_t> ids, Findings& findings);
+  void judge_some(std::span<const std::uint64_t> ids, bool have_slept, Findings& findings);
   bool keeps_foreign(const Line& line);
   [[nodiscard]] bool hold_has_ended() const;
 

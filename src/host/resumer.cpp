@@ -53,8 +53,7 @@ Resumer::Resumer(Exchange& exchange, Judge& judge, Start start)
 void Resumer::begin() {
   // One step gives so few their sockets in less time than the store takes to open.
   if (exchange_.lines.size() + exchange_.sleepers.size() > kStep) early_.begin();
-  const std::vector<const store::SavedSession*> asleep =
-      exchange_.sleepers.sort_out(exchange_.owner);
+  const std::vector<const store::SavedSession*> asleep = exchange_.sleepers.sort_out(exchange_);
   std::vector<std::tuple<bool, std::uint64_t, std::uint64_t>> order;
   order.reserve(exchange_.lines.size() + asleep.size());
   for (const auto& [id, line] : exchange_.lines) order.push_back(urgency(line->saved()));
@@ -77,8 +76,8 @@ void Resumer::begin() {
   std::ranges::reverse(round_);
 }
 
-Judge::Findings Resumer::judge(std::span<const std::uint64_t> ids) {
-  Judge::Findings findings = judge_.judge(ids);
+Judge::Findings Resumer::judge(std::span<const std::uint64_t> ids, bool have_slept) {
+  Judge::Findings findings = judge_.judge(ids, have_slept);
   for (const auto& [cause, count] : findings.ended) setbacks_[cause] += count;
   return findings;
 }

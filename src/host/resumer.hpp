@@ -36,7 +36,7 @@ class Resumer {
   Resumer(Exchange& exchange, Judge& judge, Start start);
   // Has every line judged, and puts them and the sleepers in order.
   void begin();
-  Judge::Findings judge(std::span<const std::uint64_t> ids);
+  Judge::Findings judge(std::span<const std::uint64_t> ids, bool have_slept = false);
   // For the summary that ends the round.
   void note_setback(const std::string& cause) { ++setbacks_[cause]; }
 

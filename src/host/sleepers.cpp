@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "holdfast/store_marks.hpp"
-#include "host/capacity.hpp"
+#include "host/exchange.hpp"
 #include "host/stored_session.hpp"
 
 namespace holdfast::host {
@@ -35,8 +35,11 @@ bool Sleepers::add(const store::SavedSession& session, ports::Waker& waker) {
   return true;
 }
 
-std::vector<const store::SavedSession*> Sleepers::sort_out(Owner& owner) {
-  const std::vector<const store::SavedSession*> all = std::exchange(unsorted_, {});
+std::vector<const store::SavedSession*> Sleepers::sort_out(const Exchange& exchange) {
+  std::vector<const store::SavedSession*> all = std::exchange(unsorted_, {});
+  // A gateway has looked up the links that dialled in.
+  if (all.size() > count_)
+    std::erase_if(all, [&](const auto* each) { return exchange.find(each->id); });
   std::vector<const store::SavedSession*> asleep;
   std::vector<std::uint64_t> restless;
   std::vector<ResumeRequest> requests;
@@ -44,8 +47,9 @@ std::vector<const store::SavedSession*> Sleepers::sort_out(Owner& owner) {
     const auto some = rest.first(std::min(kAtATime, rest.size()));
     rest = rest.subspan(some.size());
     for (const store::SavedSession* const each : some) requests.push_back(resume_request(*each));
-    const std::vector<bool> at_rest =
-        all.size() > kFew ? StoreMarks(owner).put_off(requests) : std::vector(some.size(), false);
+    const std::vector<bool> at_rest = all.size() > kFew
+                                          ? StoreMarks(exchange.owner).put_off(requests)
+                                          : std::vector(some.size(), false);
     for (std::size_t i = 0; i < some.size(); ++i) {
       at_rest[i] ? asleep.push_back(some[i]) : restless.push_back(some[i]->id);
     }

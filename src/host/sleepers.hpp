@@ -5,10 +5,11 @@
 #include <span>
 #include <vector>
 
-#include "holdfast/owner.hpp"
 #include "ports/wire.hpp"
 
 namespace holdfast::host {
+
+struct Exchange;
 
 // The wire's side of the sessions that sleep. See ports::Waker, and journal/seal.md.
 class Sleepers {
@@ -22,7 +23,8 @@ class Sleepers {
   bool add(const store::SavedSession& session, ports::Waker& waker);
   // Asks the filter, and has a line loaded for each that is not at rest. Gives the others. Call it
   // once, when the filter has begun to list those that speak.
-  std::vector<const store::SavedSession*> sort_out(Owner& owner);
+  std::vector<const store::SavedSession*> sort_out(const Exchange& exchange);
+  [[nodiscard]] bool are_sorted_out() const { return unsorted_.empty(); }
 
   // Each of these then has a line, with a verdict if one can be had.
   void wake(std::span<const std::uint64_t> sessions) const {

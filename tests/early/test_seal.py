@@ -2,11 +2,18 @@
 import shutil
 import signal
 import socket
+import sys
+import time
+from pathlib import Path
 
 import pytest
 from early_bed import CROWD, kill_when_acknowledged, wait_for_input
 from harness import wait_until
+from harness.rig import program
 from sealed_bed import SealedBed
+
+sys.path.append(str(Path(__file__).parents[1] / "steps"))
+from script_bed import ScriptBed  # noqa: E402
 
 # The filter allows a session 5 s without its socket.
 pytestmark = pytest.mark.races_a_clock
@@ -76,6 +83,24 @@ def test_stored_output_goes_on_though_its_peer_says_nothing(rig, bed):
     assert bed.verdicts() == 1
     bed.halt.unlink()
     reader.receive_all()
+
+
+def test_a_step_reaches_sleepers_and_their_requests_are_not_as_old_as_the_outage(rig):
+    halt = rig.dir / "halt"
+    bed = ScriptBed(rig, spawn=lambda *rest: rig.spawn(
+        program("steps-script-halting"), *rest, env={"HALTED_CLOCK": str(halt)}))
+    waiting, late, *others = [bed.client() for _ in range(CROWD)]
+    kill_when_acknowledged(rig, bed.process)
+    waiting.say("age")
+    time.sleep(1)  # The outage's least length.
+    halt.touch()
+    bed.process = bed.spawn()
+    assert int(waiting.hear()) >= 1000
+    assert int(late.ask("age")) < 1000
+    halt.unlink()
+    for each in others:
+        assert waiting.ask(f"send {each.id} across") == "1"
+    assert {each.hear() for each in others} == {"across"}
 
 
 def test_sleepers_outlast_a_lost_table(rig, bed):
