@@ -7,6 +7,9 @@ namespace {
 
 // Each costs a call to the filter, and a recovery needs most of the loop's time.
 constexpr std::size_t kAskedInAStep = 256;
+// Terminals that are still working off their backlogs give the same answer each time. So many such
+// questions in Deadlines::kAskAgain take a tenth of the loop.
+constexpr int kAskedInVain = 32;
 // One slow upload is not to stop every time-out.
 constexpr auto kPatience = patience_for(Wait::reply, false).value_or(std::chrono::seconds());
 
@@ -74,7 +77,7 @@ void RollCall::note_unheard(Time since, Time now) {
 void RollCall::step(Time now) {
   if (now >= follow_at_) follow_passed(now);
   if (unsettled_.empty() || now < ask_at_) return;
-  ask_at_ = now + Deadlines::kAskAgain;
+  int in_vain = 0;
   for (std::size_t left = std::min(unsettled_.size(), kAskedInAStep); left > 0; --left) {
     const Terminal terminal = unsettled_.front();
     unsettled_.pop_front();
@@ -88,11 +91,13 @@ void RollCall::step(Time now) {
     } else if (now - began_at_ < kPatience && slot->is_worth_awaiting() &&
                !outwaited_.contains(terminal.id)) {
       unsettled_.push_back({terminal.id, true});
+      in_vain += terminal.was_awaited ? 1 : 0;
     } else {
       if (now - began_at_ >= kPatience) outwaited_.insert(terminal.id);
       passed_.try_emplace(terminal.id, since_, began_at_).first->second.until = began_at_;
     }
   }
+  ask_at_ = now + Deadlines::kAskAgain * std::max(1, in_vain / kAskedInVain);
 }
 
 }  // namespace holdfast::engine

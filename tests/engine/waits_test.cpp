@@ -216,6 +216,23 @@ TEST_F(Waits, AReplyThatIsBeingReadOutlastsTooMuchInputAfterTheClose) {
   EXPECT_EQ(terminal.received.size(), 1000);
 }
 
+TEST_F(Waits, ARowWaitsForACrowdsBacklogsWithoutAskingAllTheTime) {
+  for (int count = 0; count < 255; ++count) connect();
+  Connection& payer = open();
+  payer.send("pay\n");
+  run_for(100ms);
+  die(Death::blameless);
+  for (auto& [id, peer] : network.connections) peer.hides_since = machine::now();
+  run_for(3s);
+  payer.questions = 0;
+  run_for(1s);
+  EXPECT_THAT(payer.questions, testing::AllOf(testing::Gt(0), testing::Le(30)));
+  EXPECT_THAT(book, IsEmpty());
+  for (auto& [id, peer] : network.connections) peer.hides_since = kNever;
+  run_for(50ms);
+  EXPECT_THAT(book, ElementsAre(testing::StartsWith("time-out")));
+}
+
 TEST_F(Waits, ARowWaitsForAPausedAnswer) {
   Connection& issuer = open();
   issuer.send("pay\npause\nanswer\n");

@@ -38,6 +38,7 @@ public final class Worker extends SimpleChannelInboundHandler<String> {
             .framing(Framing.lines())
             .gateway(directory.resolve("gateway"), number, Integer.parseInt(arguments[5]));
     StepExecutorGroup threads = number == 1 ? new StepExecutorGroup(2) : null;
+    if (Boolean.getBoolean("routes")) SERVER.routeBy(Worker::keyOf);
     new ServerBootstrap()
         .group(new HoldfastEventLoop(options, number == 2 ? Pipelines.EAGER : Pipelines.LAZY))
         .channelFactory(() -> SERVER)
@@ -87,6 +88,7 @@ public final class Worker extends SimpleChannelInboundHandler<String> {
         step.put("open " + name, own, Duration.ofHours(1));
       }
       case "debited" -> {
+        System.out.println("decoded " + name + ";");
         byte[] terminal = step.take("open " + name);
         if (terminal != null) approve(channelOf(terminal), name);
       }
@@ -103,6 +105,13 @@ public final class Worker extends SimpleChannelInboundHandler<String> {
       case "add" -> context.pipeline().addLast(new ChannelInboundHandlerAdapter());
       default -> throw new IllegalArgumentException(line);
     }
+  }
+
+  /** It throws for a line with one word. */
+  private static String keyOf(Step step) {
+    String[] words = text(step.body()).split(" ");
+    String key = "open " + words[1];
+    return words[0].equals("debited") ? key : null;
   }
 
   private static boolean isStandIn(ChannelHandlerContext context) {

@@ -11,14 +11,14 @@ NAMES = [f"n{number}" for number in range(12)]
 
 
 class Gateway:
-    def __init__(self, rig):
+    def __init__(self, rig, flags=()):
         self.rig, self.workers = rig, {}
         rig.start_daemon(service=UPSTREAMS)
         listener = rig.cleanup.enter_context(rig.net.terminal.open_socket())
         listener.bind((ISSUER, ISSUER_PORT))
         listener.listen()
         listener.settimeout(60)
-        self.start(0, 1, 2)
+        self.start(0, 1, 2, flags=flags)
         self.issuer = rig.cleanup.enter_context(listener.accept()[0])
         self.issuer.settimeout(60)
         expect(self.issuer, "hello")
@@ -68,6 +68,21 @@ def test_each_answer_reaches_its_terminal_once_whoever_is_killed(rig):
         send(gateway.issuer, f"debited {name}")
         expect(gateway.issuer, f"reverse {name}")
     assert "stray" not in gateway.output()
+
+
+def test_an_answer_that_is_routed_by_its_key_passes_through_one_pipeline(rig):
+    gateway = Gateway(rig, flags=["-Droutes=true"])
+    terminals = {name: gateway.connect() for name in NAMES}
+    for name, terminal in terminals.items():
+        send(terminal, f"pay {name}")
+        expect(gateway.issuer, f"debit {name}")
+    send(gateway.issuer, *(f"debited {name}" for name in NAMES))
+    for name, terminal in terminals.items():
+        expect(terminal, f"approved {name}")
+    assert [gateway.output().count(f"decoded {name};") for name in NAMES] == [1] * len(NAMES)
+    send(terminals["n0"], "nonsense")
+    expect_reset(terminals["n0"])  # By its handler, which has thrown too.
+    wait_until(lambda: "has no key to be routed by" in gateway.output(), "the warning", 60)
 
 
 def test_a_cold_worker_with_many_sessions_rehearses_and_then_serves_them(rig):

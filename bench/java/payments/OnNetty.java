@@ -27,6 +27,7 @@ public final class OnNetty extends Rules {
     OnNetty rules = new OnNetty(arguments);
     Pipelines pipelines = Pipelines.valueOf(System.getProperty("pipelines", "LAZY"));
     String[] address = arguments[0].split(":");
+    rules.server.routeBy(Rules::keyOf);
     Channel server =
         new ServerBootstrap()
             .group(new HoldfastEventLoop(options(arguments), pipelines))

@@ -28,6 +28,13 @@ abstract class Rules {
         .ifTaken(arguments.length > 6 ? Options.IfTaken.STAND_BY : Options.IfTaken.REFUSE);
   }
 
+  /** That of an answer's rows. A terminal's message reads none. */
+  static String keyOf(Step step) {
+    if (step.upstream() < 0) return null;
+    String line = new String(step.body(), US_ASCII);
+    return "{" + firstWord(line.substring(line.indexOf(' ') + 1)) + "}";
+  }
+
   abstract boolean toIssuer(Step step, String line);
 
   abstract boolean toTerminal(Step step, long connection, String line);
