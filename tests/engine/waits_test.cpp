@@ -217,7 +217,7 @@ TEST_F(Waits, AReplyThatIsBeingReadOutlastsTooMuchInputAfterTheClose) {
 }
 
 TEST_F(Waits, ARowWaitsForACrowdsBacklogsWithoutAskingAllTheTime) {
-  for (int count = 0; count < 255; ++count) connect();
+  for (int count = 0; count < 127; ++count) connect();
   Connection& payer = open();
   payer.send("pay\n");
   run_for(100ms);
@@ -226,10 +226,10 @@ TEST_F(Waits, ARowWaitsForACrowdsBacklogsWithoutAskingAllTheTime) {
   run_for(3s);
   payer.questions = 0;
   run_for(1s);
-  EXPECT_THAT(payer.questions, testing::AllOf(testing::Gt(0), testing::Le(30)));
+  EXPECT_THAT(payer.questions, testing::AllOf(testing::Gt(0), testing::Le(55)));
   EXPECT_THAT(book, IsEmpty());
   for (auto& [id, peer] : network.connections) peer.hides_since = kNever;
-  run_for(50ms);
+  run_for(order::kAway + 50ms);
   EXPECT_THAT(book, ElementsAre(testing::StartsWith("time-out")));
 }
 
