@@ -364,3 +364,13 @@ def test_an_upstream_is_dialled_from_the_source_address_and_backed_off_from(rig)
         with contextlib.closing((upstream := accept_lines(listener)).socket):
             assert upstream.socket.getpeername()[0] == source
     assert time.monotonic() - began >= 0.05 * (1 + 2 + 4 + 8 + 16)
+
+
+def test_the_connections_include_those_that_sleep_after_a_restart(rig):
+    bed = ScriptBed(rig)
+    asker, *idle = [bed.client() for _ in range(300)]
+    for _ in range(2):
+        bed.process.kill()
+        asker.say("connections")
+        bed.start()
+        assert asker.hear() == str(1 + len(idle))
