@@ -14,9 +14,10 @@ using Stage = Line::EarlyStage;
 
 // A step's replies leave together, a few milliseconds after it began.
 constexpr std::size_t kStep = 256;
-// Every turn also gives bulk sessions and background splices a fixed share. So a crowd's backlog
-// takes longer steps, and is through before those, which lose no time by that.
-constexpr std::size_t kBacklogStep = 1024;
+// A crowd's backlog takes longer steps, which leave less of the time to background splices. They
+// start short, since the rest of some first requests is still to come and would wait for them.
+constexpr std::size_t kFirstBacklogStep = 32;
+constexpr std::size_t kLongestBacklogStep = 1024;
 // A bell raises no event.
 constexpr Clock::duration kBetweenLooks = 1ms;
 // A reply that is unacknowledged after this long may be lost, and only a socket can repeat it. A
@@ -30,6 +31,11 @@ std::vector<client::StreamCore*> cores_of(std::span<Line* const> lines) {
 }
 
 }  // namespace
+
+void EarlyReplies::begin() {
+  is_on_ = calls_.begin();
+  backlog_step_ = kFirstBacklogStep;
+}
 
 void EarlyReplies::end() {
   is_on_ = false;
@@ -96,8 +102,9 @@ void EarlyReplies::step() {
     put_off_.clear();
   }
   take(next_of(to_take_, kStep));
-  peek(next_of(unanswered_, kBacklogStep));
-  peek(next_of(to_peek_, kBacklogStep));
+  peek(next_of(unanswered_, kLongestBacklogStep));
+  peek(next_of(to_peek_, backlog_step_));
+  if (!to_peek_.empty()) backlog_step_ = std::min(2 * backlog_step_, kLongestBacklogStep);
   review();
 }
 

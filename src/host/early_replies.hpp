@@ -19,7 +19,7 @@ class EarlyReplies {
   explicit EarlyReplies(Exchange& exchange) : exchange_(exchange), calls_(exchange.owner) {}
 
   // Call it before the lines are judged, so that a peer which speaks in between is not missed.
-  void begin() { is_on_ = calls_.begin(); }
+  void begin();
   // REQUIRES: every line has been through need_socket() and take_needy().
   void end();
   [[nodiscard]] bool is_on() const { return is_on_; }
@@ -58,6 +58,7 @@ class EarlyReplies {
   Exchange& exchange_;
   client::EarlyCalls calls_;
   bool is_on_ = false;
+  std::size_t backlog_step_ = 0;
   std::deque<std::uint64_t> to_take_;
   std::deque<std::uint64_t> unanswered_;  // Their peers may be sending the rest of a request.
   std::deque<std::uint64_t> to_peek_;
