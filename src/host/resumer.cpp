@@ -35,10 +35,14 @@ constexpr Clock::duration kFirstRetry = 10ms;
 constexpr Clock::duration kSlowestRetry = 250ms;
 constexpr Clock::duration kSlowestLateRetry = 2s;
 
+// Its application may be waiting for room, which only the peer's ACKs can show to be there.
+bool is_streaming(const store::SavedSession& saved) {
+  return saved.output.size() >= Line::kLeastAllowance;
+}
+
 // Likeliest to have a peer waiting: work in hand, then recent activity.
 auto urgency(const store::SavedSession& saved) {
-  return std::tuple(!saved.input.empty() || saved.output.size() >= Line::kLeastAllowance,
-                    saved.active_sequence, saved.id);
+  return std::tuple(!saved.input.empty() || is_streaming(saved), saved.active_sequence, saved.id);
 }
 
 }  // namespace
@@ -70,6 +74,9 @@ void Resumer::begin() {
   }
   for (const std::uint64_t id : findings.unanswered) early_.attend(id);
   for (const std::uint64_t id : findings.waiting) early_.attend(id);
+  for (const auto& [id, line] : exchange_.lines) {
+    if (is_streaming(line->saved())) early_.need_socket(id);
+  }
   waiting_end_ = findings.waiting.size();
   exchange_.agenda.first_replies_only = !start_.handed_over;
   // The least active have no reply in flight, which a new socket would send again.

@@ -156,6 +156,21 @@ def test_what_is_long_or_ends_gets_a_socket_at_once(rig, bed):
     bed.finish(upload, download)
 
 
+def test_a_long_reply_goes_on_at_once_although_its_peer_has_all_that_was_stored(rig, bed):
+    kill_when_acknowledged(rig, bed.gateway)
+    rig.net.host.sysctl("ipv4.tcp_wmem", "4096 1000000 1000000")  # One write takes it all.
+    bed.start(halts=False, call="long-send", step=1, signal=int(signal.SIGSTOP))
+    rig.wait_status(live=CROWD)
+    download = bed.crowd[1]
+    download.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 200_000)
+    download.send(reply=1_000_000)
+    download.socket.recv(1, socket.MSG_PEEK)
+    kill_when_acknowledged(rig, bed.gateway)
+    bed.start()
+    download.receive_all()
+    bed.finish(download)
+
+
 def test_the_filter_ends_the_phase_whatever_the_owner_does(rig):
     rig.start_daemon()
     bed = EarlyBed(rig)

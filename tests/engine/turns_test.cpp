@@ -10,6 +10,24 @@ using engine::Transaction;
 
 using Turns = Bench;
 
+// The bulk budget after a sync of 5 ms and so many of 100 ms.
+std::size_t budget_after(std::chrono::seconds outage, int long_syncs) {
+  engine::Batches batches(std::uint64_t{1} << 30);
+  engine::Time now{1h};
+  batches.expect_backlogs(now, outage);
+  for (int i = 0; i <= long_syncs; ++i) {
+    batches.start(now);
+    batches.finish(now += i == 0 ? 5ms : 100ms);
+  }
+  return batches.bulk_budget();
+}
+
+TEST(Batches, AFullDiskDoesNotLengthenThemWhileAnOutagesBacklogsAreWorkedOff) {
+  EXPECT_EQ(budget_after(20s, 40), 5000 * 256);
+  EXPECT_EQ(budget_after(20s, 60), 8 << 20);
+  EXPECT_EQ(budget_after(0s, 40), 8 << 20);
+}
+
 TEST_F(Turns, APartOfARequestIsOfferedOnceWhateverItsCallbackUnpauses) {
   options.framing.reset();
   int offers = 0;

@@ -167,7 +167,8 @@ ssize_t recv(int fd, void* buffer, size_t length, int flags) {
 }
 
 ssize_t send(int fd, const void* bytes, size_t length, int flags) {
-  return STEPPED(send, fd, bytes, length, flags);
+  const auto send_bytes = [&] { return STEPPED(send, fd, bytes, length, flags); };
+  return length >= UINT16_MAX ? stepped("long-send", &send_bytes) : send_bytes();
 }
 
 ssize_t sendmsg(int fd, const msghdr* message, int flags) {
