@@ -34,12 +34,12 @@ A ring that every request writes to would cost all workers a contended cache lin
 The prototype's other hole was that stored sessions which had never spoken were offered as new, and 1,411 of 3,002 were reset. The same question now tells the library that their tickets are outstanding.
 
 A late verdict must say what an early one would have said. My first version took a woken peer to have waited through the outage, so its fresh request was given the outage's age. It also judged
-a link that had dialled in when the gateway looked it up, before the filter had been asked who waits.
+a link that had dialled in when the gateway looked it up, before the filter had been asked who waits. And it could not wake a session [while the table was lost](bugs/TC7-sleeper-seems-gone-in-a-table-loss.md).
 
 `on_resume` is promised for every session before any other callback, so such a handler has no sleepers. Neither has a store with 256 idle sessions or fewer.
 
 ## The model
-`tests/model/seal.pml` has two processes that share no lease, any saved state at each start, an eviction, and processes of 0.6.0. It holds over 19 million states with three batches, and the tests run it with two. It fails without each of nine parts of the rule. A tenth, to ask the filter after a seal was lost,
+`tests/model/seal.pml` has two processes that share no lease, any saved state at each start, an eviction, and processes of 0.6.0. It holds over 18 million states with three batches, and the tests run it with two. It fails without each of ten parts of the rule. Another, to ask the filter after a seal was lost,
 proved needless and was removed. The model also found two things that I had not seen.
 
 - A process that was fenced between reading the seal and writing its token could close a seal that it had taken from its successor. An opening now asks the filter once after taking it.

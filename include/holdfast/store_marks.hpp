@@ -15,6 +15,7 @@ namespace holdfast {
 
 class Owner;
 class Ticket;
+struct Judged;
 struct ResumeRequest;
 
 // The numbers that are kept for a store beside the version records. See docs/ticket-format.md.
@@ -72,6 +73,8 @@ class StoreMarks {
   // just where the store has them, and their peers wait for nothing. None of those is offered as
   // a new connection.
   [[nodiscard]] std::vector<bool> put_off(std::span<const ResumeRequest> requests) const;
+  // As Owner::judge(), for those. It needs no table, and none counts as waiting.
+  [[nodiscard]] std::vector<Judged> judge_late(std::span<const ResumeRequest> requests) const;
 
  private:
   Owner& owner_;

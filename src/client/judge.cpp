@@ -171,6 +171,17 @@ class Judge {
             });
   }
 
+  // The table has described these before, as held with a peer that waits for nothing. If it is
+  // silent now, the seal shows in its place that no successor has come.
+  void go_by_earlier_answer() {
+    for (Case& each : cases_) {
+      each.result.waiting = false;
+      if (each.result.error == Errc::try_again && shim_.has_own_mark(Mark::opening)) {
+        each.result.error = {};
+      }
+    }
+  }
+
   // The table can refute any store by its offsets, and is all that can admit one with no version.
   void try_offsets(bool of_all) {
     const auto is_due = [&](const Case& each) {
@@ -331,12 +342,13 @@ bool is_awaited(const DetailedCall& described) {
   return described.detail.facts.agreed.outbound || has_flag(described.call, protocol::kPeerWaits);
 }
 
-std::vector<Judged> judge(Shim& shim, std::span<const ResumeRequest> requests) {
+std::vector<Judged> judge(Shim& shim, std::span<const ResumeRequest> requests, bool were_put_off) {
   Judge judge(shim, requests);
   judge.accept_records_in_hand();
   while (std::ranges::any_of(judge.cases(), &Case::is_open)) {
     judge.read_records();
     judge.ask_table(false);
+    if (were_put_off) judge.go_by_earlier_answer();
     judge.try_offsets(false);
     judge.swap_records();
     judge.reset_refused();

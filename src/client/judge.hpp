@@ -13,8 +13,9 @@
 namespace holdfast::client {
 
 // Result i answers request i. The peers of those that are refused are reset. A request that brings
-// a record is only checked against it.
-std::vector<Judged> judge(Shim& shim, std::span<const ResumeRequest> requests);
+// a record is only checked against it. `were_put_off` is for StoreMarks::judge_late().
+std::vector<Judged> judge(Shim& shim, std::span<const ResumeRequest> requests,
+                          bool were_put_off = false);
 // Says what judge() and the filter would, and changes nothing.
 std::vector<std::error_code> dry_run(Shim& shim, std::span<const ResumeRequest> requests);
 // As StoreMarks::put_off() says. It reads no record, and changes nothing.

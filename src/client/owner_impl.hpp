@@ -55,9 +55,10 @@ class Owner::Impl {
     client::throw_if(shim->refusal(), doing);
   }
 
-  [[nodiscard]] std::vector<Judged> judge(std::span<const ResumeRequest> requests) const {
+  [[nodiscard]] std::vector<Judged> judge(std::span<const ResumeRequest> requests,
+                                          bool were_put_off = false) const {
     shim->catch_up();
-    std::vector<Judged> results = client::judge(*shim, requests);
+    std::vector<Judged> results = client::judge(*shim, requests, were_put_off);
     for (std::size_t i = 0; i < results.size(); ++i) {
       retries->set_ticket_outstanding(requests[i].ticket.id(), !session_ended(results[i].error));
     }

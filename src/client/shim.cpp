@@ -151,6 +151,12 @@ void Shim::set_mark(Mark kind, std::uint64_t value) {
   link_.records()->set_mark(link_.store_id(), kind, value);
 }
 
+bool Shim::has_own_mark(Mark kind) {
+  const std::scoped_lock lock(mutex_);
+  const auto own = marks_.find(kind);
+  return own != marks_.end() && own->second == mark(kind);
+}
+
 bool Shim::swap_mark(Mark kind, std::uint64_t from, std::uint64_t to) {
   const std::scoped_lock lock(mutex_);
   if (refusal() || !link_.records()->swap_mark(link_.store_id(), kind, from, to)) return false;

@@ -82,6 +82,8 @@ class Shim : public std::enable_shared_from_this<Shim> {
   // The store's marks, or zero. Those that this owner has set are written to a new file too.
   [[nodiscard]] std::uint64_t mark(Mark kind);
   void set_mark(Mark kind, std::uint64_t value);
+  // Whether that mark is still as this owner has set it.
+  [[nodiscard]] bool has_own_mark(Mark kind);
   [[nodiscard]] bool swap_mark(Mark kind, std::uint64_t from, std::uint64_t to);
 
   bool is_held(protocol::Call call);

@@ -100,4 +100,9 @@ std::vector<bool> StoreMarks::put_off(std::span<const ResumeRequest> requests) c
   return at_rest;
 }
 
+std::vector<Judged> StoreMarks::judge_late(std::span<const ResumeRequest> requests) const {
+  owner_.impl().require_active("judge");
+  return owner_.impl().judge(requests, true);
+}
+
 }  // namespace holdfast

@@ -37,7 +37,8 @@ void Judge::judge_some(std::span<const std::uint64_t> ids, bool have_slept, Find
   if (lines.empty()) return;
   requests.reserve(lines.size());
   for (const Line* line : lines) requests.push_back(line->request());
-  std::vector<Judged> verdicts = exchange_.owner.judge(requests);
+  std::vector<Judged> verdicts = have_slept ? StoreMarks(exchange_.owner).judge_late(requests)
+                                            : exchange_.owner.judge(requests);
   found_store_stale_ |= std::ranges::any_of(verdicts, shows_stale_store, &Judged::error);
   for (std::size_t i = 0; i < lines.size(); ++i) {
     Judged& verdict = verdicts[i];
@@ -45,7 +46,6 @@ void Judge::judge_some(std::span<const std::uint64_t> ids, bool have_slept, Find
       verdict.error = Errc::gone;
     }
     if (verdict.error == Errc::fenced) throw std::system_error(verdict.error);
-    verdict.waiting &= !have_slept;
     if (verdict.unanswered) findings.unanswered.push_back(lines[i]->id());
     if (verdict.waiting) findings.waiting.push_back(lines[i]->id());
     if (session_ended(verdict.error)) ++findings.ended[verdict.error.message()];

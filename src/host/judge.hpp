@@ -23,8 +23,6 @@ class Judge {
   explicit Judge(Exchange& exchange) : exchange_(exchange) {}
 
   // Skips those that have a verdict. Some may stay loaded. Throws Errc::fenced and no_daemon.
-  // The peers of those that `have_slept` had nothing kept back in the outage, whatever they say
-  // now.
   Findings judge(std::span<const std::uint64_t> ids, bool have_slept);
   // A verdict has shown that another copy of the store got further.
   [[nodiscard]] bool found_store_stale() const { return found_store_stale_; }

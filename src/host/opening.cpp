@@ -105,10 +105,9 @@ void Opening::take_seal() {
 void Opening::close_seal() {
   const std::uint64_t records_file = found_.admission.witness().records_file;
   const auto name = name_of_opening(store_->opening() ^ records_file ^ folder_, base_);
-  const std::uint64_t token = seal_;
-  seal_ = is_sealed_ || all_judged_ ? recovery::Seal::closed(name) : recovery::Seal::open(name);
-  if (registry_.swap_mark(Mark::opening, token, seal_)) return;
-  registry_.set_mark(Mark::opening, seal_ = recovery::Seal::open(name));
+  const std::uint64_t next =
+      is_sealed_ || all_judged_ ? recovery::Seal::closed(name) : recovery::Seal::open(name);
+  if (registry_.swap_mark(Mark::opening, seal_, next)) seal_ = next;
 }
 
 // Otherwise that copy would pass for a backup after a reboot.

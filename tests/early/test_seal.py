@@ -13,7 +13,7 @@ from harness.rig import program
 from sealed_bed import SealedBed
 
 sys.path.append(str(Path(__file__).parents[1] / "steps"))
-from script_bed import ScriptBed  # noqa: E402
+from script_bed import Gate, ScriptBed  # noqa: E402
 
 # The filter allows a session 5 s without its socket.
 pytestmark = pytest.mark.races_a_clock
@@ -85,10 +85,37 @@ def test_stored_output_goes_on_though_its_peer_says_nothing(rig, bed):
     reader.receive_all()
 
 
-def test_a_step_reaches_sleepers_and_their_requests_are_not_as_old_as_the_outage(rig):
+def halting_steps(rig):
     halt = rig.dir / "halt"
-    bed = ScriptBed(rig, spawn=lambda *rest: rig.spawn(
+    return halt, ScriptBed(rig, spawn=lambda *rest: rig.spawn(
         program("steps-script-halting"), *rest, env={"HALTED_CLOCK": str(halt)}))
+
+
+def test_a_step_reaches_a_sleeper_while_there_is_no_table(rig):
+    halt, bed = halting_steps(rig)
+    sender, sleeper, *others = [bed.client() for _ in range(CROWD)]
+    before, after = Gate(bed, "before"), Gate(bed, "after")
+    kill_when_acknowledged(rig, bed.process)
+    sender.say(f"{before};send {sleeper.id} across;{after}")
+    wait_for_input(rig, 1)
+    halt.touch()
+    bed.process = bed.spawn()
+    before.wait_reached()
+    bed.process.freeze()  # Or it would join the new table.
+    rig.drop_state()
+    bed.daemon.freeze()
+    before.open()
+    bed.process.thaw()
+    after.wait_reached()
+    bed.daemon.thaw()
+    halt.unlink()
+    after.open()
+    assert sleeper.hear() == "across"
+    assert others[0].ask("id") == others[0].id
+
+
+def test_a_step_reaches_sleepers_and_their_requests_are_not_as_old_as_the_outage(rig):
+    halt, bed = halting_steps(rig)
     waiting, late, *others = [bed.client() for _ in range(CROWD)]
     kill_when_acknowledged(rig, bed.process)
     waiting.say("age")

@@ -21,7 +21,7 @@
 #define OPEN(opening) NUMBER(opening, 2)
 #define CLOSED(opening) NUMBER(opening, 3)
 
-mtype = { down, fenced, loaded, looked, taken, decided, idle, synced, lost_seal, closed, marked,
+mtype = { down, fenced, loaded, looked, taken, decided, idle, synced, closed, marked,
           in_doubt, confirming };
 
 typedef Saved {
@@ -64,6 +64,11 @@ inline release() {
 #define has_taken_own true
 #else
 #define has_taken_own is_owner
+#endif
+#ifdef NO_SEAL_AT_VERDICT
+#define has_seal true
+#else
+#define has_seal (seal == own)
 #endif
 #ifdef NO_NAME
 #define names_copy (found % 8 == 3)
@@ -130,8 +135,9 @@ end:
        mark = (admitted && state.position > mark -> state.position : mark); admitted = 0;
        step = idle }
 
-  /* A verdict may come late, or not at all. The filter gives none to an owner that it has fenced. */
-  :: d_step { step == idle && is_owner && !judged -> judged = 1;
+  /* A verdict may come late, or not at all. The filter gives none to an owner that it has fenced,
+   * but one that was put off needs only the seal, in case the table has been lost. */
+  :: d_step { step == idle && !judged && (is_owner || (puts_off && has_seal)) -> judged = 1;
 #ifdef REACH /* This must fail, or nothing is put off after two restarts that have both saved. */
        assert(!(puts_off && starts == STARTS && HIGH(state.position) == 2 && state.batches == 6));
 #endif
@@ -154,11 +160,11 @@ end:
 #else
        :: !is_old && seal == own ->
 #endif
-          own = (is_exact -> CLOSED(opening) : OPEN(opening)); seal = own; step = closed
-       :: else -> step = lost_seal
-       fi }
-  :: d_step { step == lost_seal -> own = OPEN(opening); seal = own; step = closed;
-       overruled = overruled && !(is_old && is_owner) }
+          own = (is_exact -> CLOSED(opening) : OPEN(opening)); seal = own
+       :: is_old -> seal = OPEN(opening); overruled = overruled && !is_owner
+       :: else
+       fi;
+       step = closed }
   :: d_step { step == closed -> mark = state.position; step = (is_old -> confirming : marked) }
 #ifdef NO_LOOK_AT_SEAL
   :: d_step { step == marked -> step = confirming }

@@ -67,7 +67,7 @@ class ScriptBed:
     def __init__(self, rig, *options, spawn=None):
         self.rig, self.options = rig, options
         self._spawn = spawn or (lambda *rest: rig.spawn(program("steps-script-cpp"), *rest))
-        rig.start_daemon(service=f'upstreams = ["{UPSTREAM}"]')
+        self.daemon = rig.start_daemon(service=f'upstreams = ["{UPSTREAM}"]')
         self.start()
 
     def spawn(self, *options):

@@ -233,6 +233,9 @@ bool StoreMarks::is_fenced() const { return false; }
 std::vector<bool> StoreMarks::put_off(std::span<const ResumeRequest> requests) const {
   return std::vector(requests.size(), false);
 }
+std::vector<Judged> StoreMarks::judge_late(std::span<const ResumeRequest> requests) const {
+  return owner_.judge(requests);
+}
 void StoreMarks::erase() const {}
 bool StoreMarks::is_served() const { return false; }
 std::vector<std::uint64_t> StoreMarks::stores() const { return {}; }
