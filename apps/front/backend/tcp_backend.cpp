@@ -1,4 +1,6 @@
 // Passes each message on as it is, and commits its step with the reply. Relay has the rules.
+#include <unistd.h>
+
 #include <array>
 #include <deque>
 #include <map>
@@ -179,7 +181,15 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   void write(Link link, std::string_view bytes) override { links_.write(link, bytes); }
 
   Relay::Life server_life() override {
-    return settings_.pidfile.empty() ? 0 : life_of_server(settings_.pidfile);
+    if (settings_.pidfile.empty()) return 0;
+    const Relay::Life life = life_of_server(settings_.pidfile);
+    const bool is_barred =
+        life == 0 && access(settings_.pidfile.c_str(), R_OK) != 0 && errno == EACCES;
+    if (is_barred && !std::exchange(has_told_of_pidfile_, true)) {
+      log("warning: this user cannot read {}, so the server's hang-ups reach no terminal",
+          settings_.pidfile.native());
+    }
+    return life;
   }
 
   void send_request(Relay::Id id, Link link, bool reports_flush) override {
@@ -254,6 +264,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
   std::size_t pushed_ = 0;  // By the input that is being heard.
   std::map<Link, Relay::Id> unread_;
   Time look_for_room_at_;
+  bool has_told_of_pidfile_ = false;
   std::vector<Frame> frames_;
   std::unordered_set<Relay::Id> unresumed_;
   Duration roll_call_gap_ = kFirstRollCall;
