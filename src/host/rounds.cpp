@@ -9,6 +9,8 @@ namespace {
 constexpr int kRoundsInAPause = 20;
 // A round must bring so many sessions together to be worth its delay.
 constexpr int kLeastSessions = 2;
+// So many in a row that fail to do so are no chance, even in a thin crowd.
+constexpr int kMostInVain = 3;
 // A batch of this size has paid for itself, and a stream's window may be what limits it.
 constexpr std::uint64_t kLargeBatch = std::uint64_t{512} << 10;
 
@@ -28,7 +30,9 @@ void Rounds::batch_starts(Time now) {
   }
   // One client that goes through its sessions in turn looks like a crowd, until it is made to wait.
   const bool has_waited = ends_ != kAtOnce;
-  if (std::exchange(sessions_, 0) < kLeastSessions && has_waited) has_crowd_ = false;
+  const bool was_in_vain = std::exchange(sessions_, 0) < kLeastSessions && has_waited;
+  in_vain_ = was_in_vain ? in_vain_ + 1 : 0;
+  if (in_vain_ >= kMostInVain) has_crowd_ = false;
   const bool is_large = std::exchange(bytes_, 0) >= kLargeBatch;
   ends_ = has_crowd_ && !is_large ? now + length_ : kAtOnce;
 }

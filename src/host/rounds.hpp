@@ -30,6 +30,7 @@ class Rounds {
   Clock::duration length_;
   Time ends_ = kAtOnce;
   bool has_crowd_ = false;
+  int in_vain_ = 0;  // The last so many rounds have gathered nothing.
 
   Time counted_since_ = kAtOnce;
   std::int64_t occasional_ = 0;  // Sessions that have spoken after a pause, since then.

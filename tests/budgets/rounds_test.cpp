@@ -50,6 +50,16 @@ TEST(Rounds, ACrowdGetsOneBatchInARound) {
   EXPECT_EQ(loop.with_crowd(500us), kPaced);
 }
 
+TEST(Rounds, AThinCrowdKeepsThemAlthoughSomeAreEmpty) {
+  Loop loop;
+  loop.with_crowd(500us);
+  int rounds = 0;
+  const auto six_in_every_other = [&](auto) {
+    for (int each = ++rounds % 2 * 6; each > 0; --each) loop.rounds.note_session(1s, 300);
+  };
+  EXPECT_EQ(loop.count_batches(six_in_every_other), kPaced);
+}
+
 TEST(Rounds, TooFewToShareABatchDoNotWait) { EXPECT_EQ(Loop().with_crowd(3ms), kUnpaced); }
 
 TEST(Rounds, PeersThatAnswerEachReplyAtOnceDoNotWait) {
@@ -63,7 +73,7 @@ TEST(Rounds, PeersThatAnswerEachReplyAtOnceDoNotWait) {
 TEST(Rounds, AClientThatUsesItsSessionsInTurnHardlyWaits) {
   Loop loop;
   EXPECT_GT(loop.count_batches([&](auto) { loop.rounds.note_session(1s, 300); }),
-            kUnpaced * 9 / 10);
+            kUnpaced * 8 / 10);
 }
 
 TEST(Rounds, LargeBatchesDoNotWait) { EXPECT_EQ(Loop().with_crowd(100us, 128 << 10), kUnpaced); }
