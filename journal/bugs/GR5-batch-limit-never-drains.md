@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** `Engine::finish_records` paused for 5 ms after any call that left a record, which allows 200 calls a second.
 
-**Fix.** It pauses only if the reader took none. A reader still gets one call in a turn, so sessions are served in between.
+**Fix.** It pauses only if the reader took none. A reader still gets one call in a turn, so sessions are served in between. ([A long turn now has more](../cost-of-a-request.md#overload).)
 
 **Test.** `Records.AreOfferedAgainAtOnceUnlessTheReaderTookNone` in `tests/engine/flow_test.cpp`.
 
