@@ -5,7 +5,6 @@ Requests and connections come one at a time, so no machine can batch them worse.
 raises a count has to raise it here, with its reason. One that lowers a count should lower it here.
 """
 import math
-import socket
 import time
 
 import pytest
