@@ -1,7 +1,6 @@
 package holdfast.netty;
 
 import io.netty.channel.ChannelHandler;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -44,9 +43,7 @@ final class Captors {
 
   private static void require(Object captor, Map<Object, String> names, Set<Object> seen) {
     if (captor instanceof ChannelHandler || !seen.add(captor)) return;
-    for (Field field : Layout.of(captor).all) {
-      Object value = field.trySetAccessible() ? Slot.read(captor, field) : null;
-      if (value == null) continue;
+    for (Object value : Slot.readAll(captor)) {
       if (names.containsKey(value)) {
         throw new Refusal("a timer or listener in " + captor.getClass().getNestHost().getName()
             + " has captured the value of " + names.get(value)

@@ -19,6 +19,16 @@ record Slot(String name, Object owner, Field field) {
     return new Slot(field.getName(), owner, field).get();
   }
 
+  /** The objects in those of its fields that can be read. */
+  static List<Object> readAll(Object owner) {
+    return Layout.of(owner)
+        .all.stream()
+        .filter(Field::trySetAccessible)
+        .map(field -> read(owner, field))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   /** What changes in them until the result is run is undone with that step, if there is one. */
   static Runnable watch(List<Slot> slots, Scope scope) {
     if (scope == null || slots.isEmpty()) return () -> {};
