@@ -173,3 +173,64 @@ The thread that is gone had cost 5 to 9 µs, and the rest is within the noise. *
 
 The back end's own thread costs as much as all of HAProxy, although it does only the server's half. With the terminal's read and write that is 1.6 times, before any store. So 1.3 needs the links on the library's own loop,
 and 2 needs that and no bare ACK. Holding a request's ACK for its reply, as a delayed ACK would, was not built: the request must be durable before it is sent, and the wire commits all that a batch has.
+
+## Beside a recovery
+
+The runs here are of one part with 7,500 terminals and 1,250 payments a second, killed for 10 s, on four cores of a machine with a load of 23 to 50. That leaves as many waiting as one of the switch's eight parts has after 20 s.
+The loop's own time varied from 0.74 to 1.09 s between runs, so a log of when steps came out said more than the totals.
+
+**The two threads were taking turns.** Over TCP the back end ran for 0.64 s and the loop for 1.08, and the resume took their sum. Every turn of the back end called the library, for steps, for each reply's send and for the fence, and so waited for the loop's lock. A dial needs two turns.
+
+| Change | TCP | HTTP | RESP | What the log showed |
+|---|---|---|---|---|
+| None | 1.59 | 1.09 | 1.49 | |
+| Sends wait for the commit, steps are asked for only after a ring, the fence needs no lock, and HTTP takes four steps for each link | 1.16, 1.07 | 1.05 | | The back end still stood for whole turns of the loop. |
+| A visit to the library that has been slow goes to another thread | 1.09, 1.25 | | | A gap of 0.28 s, which was the roll call. |
+| The roll call waits for the dials, and takes 32 terminals at a time | 1.31, 1.28 | 1.14, 1.35 | | Gaps of up to 0.3 s inside one visit. |
+| `Steps::together()` | 1.24 | 1.31 | 1.14, 1.75, 1.53, against 1.85 and 1.89 without | None. Steps leave as fast as the loop reads requests. |
+
+The last gaps came from the way that the loop gives way. It goes on once no thread has entered for 0.1 ms, so one preemption among a visit's thousand calls cost a turn of 40 ms. Only the second row's gain stands clear of the noise in these totals.
+
+Running the visit on the loop's own thread would need no lock at all. But the links must stay off that thread: a dial and its request cost 85 µs, nearly all in the kernel, which is as much again as the loop spends on that terminal.
+
+I took a backlog of 5 to 7 s over RESP for a fault of the rounds. It came from ending the run 3 s after the fault, and with 5 or 6 s it was 2.6 to 3.7 s.
+
+## What a request costs
+
+These are µs for a payment from `cpu.py`, at 5,000 a second, with a load of 18 to 30. HAProxy took 46 to 53 in the same hour.
+
+| | TCP | HTTP | Volatile |
+|---|---|---|---|
+| Before | 218 | 208 | 175 |
+| [Rounds](rounds.md) of 4 ms | 140, 136 | 144, 141 | 117, 117 |
+| Four runs without the delayed ACK, on a busier machine | 149, 162, 152, 169 | | |
+| Four with it, in turn with those | 120, 156, 139, 146 | | |
+| Three more with it | 135, 136, 160 | | |
+| The back end sleeps until the library rings, in turn with those | 127, 155, 151 | | |
+| Rounds of 8 ms, in turn with those | 122, 131, 112 | | |
+
+**A request's ACK waits for its reply,** for 40 ms at most. That saves a call and a packet, and took the loop from 90 to 76 µs. It applies only in rounds, so a lone client and a pipelining one never wait.
+It is also only for `store_first`: a late ACK holds a Nagle sender's next message back, and a front with a back end has no time-out that could overtake that.
+
+Letting the back end sleep through replies gained nothing, and costs a round. Longer rounds halve the cost at 625 a second, from 623 to 302 µs against HAProxy's 116, since a round costs about 0.9 ms whatever it holds. They would add to every reply and to each stall, so the default is the library's.
+
+**The targets of 2 and 1.3 times HAProxy are missed.** The limit is a proxy's two reads and two writes, which is HAProxy's figure, with the filter on top. This is a profile with a volatile store, as shares of about 120 µs.
+
+| Part | Share |
+|---|---|
+| The write to the terminal, with the filter, the commit and the terminal's side of the veth pair | 23% |
+| The write to the server, with its side of loopback | 13% |
+| Reads, polls, sleeps and locks in the kernel | 14% |
+| Calls to the filter, for a request's [debt](debts.md) | 7% |
+| The library, on both threads | 22% |
+| `malloc`, copies and trees in the C and C++ libraries | 9% |
+| The front's own code | 4% |
+| The store's writer | 4% |
+
+The kernel's part alone is 1.4 times HAProxy, so 1.3 is out of reach with any code in user space. For 2, a disk's syncs add 20 µs, which leaves less than 10 for all the rest. No function there has over 1.4%, and Beast's parser has 0.5%.
+The next things to try are a request that stays in its session's input in place of a row of its own, and two declarations for a debt in place of three. `test_a_request_through_the_front` holds the counts.
+
+## From the packages
+
+[`test_packages.py`](experiments/back-ends/README.md) ran once on Linux 6.1 under systemd, with two instances of the shipped unit, through a kill and two upgrades of the front and a restart or kill of what stands behind it. It had `redis-cli` before Redis under Debian's own unit with two parts,
+socat before nginx with a volatile store, and the shipped switch with two parts on one link. All three passed. Debian's unit makes the pidfile unreadable for the front, which then passed no hang-up on and said nothing. It now warns.

@@ -25,7 +25,7 @@ bool is_of_boot(std::uint64_t mark, std::uint64_t boot) {
 }  // namespace
 
 Time SentLog::changed_at(const std::filesystem::path& file) {
-  struct stat status {};
+  struct stat status{};
   if (stat(file.c_str(), &status) != 0) return Time::min();
   const auto of_day = std::chrono::seconds(status.st_ctim.tv_sec) +
                       std::chrono::nanoseconds(status.st_ctim.tv_nsec);
@@ -51,7 +51,7 @@ SentLog::SentLog(const std::filesystem::path& file, const Start& start)
           check(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open {}", file.native())),
       capacity_(start.capacity) {
   static_assert(sizeof(Head) == 32 && sizeof(Entry) == 32);
-  struct stat status {};
+  struct stat status{};
   check(fstat(file_.get(), &status), "examine {}", file.native());
   const bool is_whole =
       pread(file_.get(), &head_, sizeof head_, 0) == sizeof head_ && head_.inode == status.st_ino;

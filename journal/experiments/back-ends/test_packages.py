@@ -1,4 +1,4 @@
-"""The installed front under its unit, with Debian's servers and clients. For a guest: see README."""
+"""The installed front under its unit, with Debian's servers and clients. It needs a guest."""
 import json
 import shutil
 import subprocess
@@ -137,7 +137,7 @@ def test_the_shipped_switch_with_two_parts_on_one_link(start_front, spawn):
             SHIPPED / "front/switch.py", f"/run/holdfast-front/steps.{part}")
     client = spawn("socat", "-", f"TCP:{HOST}:7003")
     tries = iter(range(1000))
-    wait_until(lambda: ask(client, f"pay first-{next(tries)}").startswith("approved"), "a link", 120)
+    wait_until(lambda: ask(client, f"pay {next(tries)}").startswith("approved"), timeout=120)
     for count, fault in enumerate([*FAULTS, ("kill", "--signal=KILL", "worker-0", "worker-1")]):
         run("systemctl", *fault)
         for each in "abcd":
