@@ -20,6 +20,14 @@ class Turns : public testing::Test, public Turnstile::Host {
     return all[id] = {.session = {id}, .opened_at = opened, .waits_since = opened, .arrived = 10};
   }
   void arrive(std::uint64_t id) { turnstile.add(open(id).session); }
+  // At each of so many addresses, an odd id is another worker's and the next id waits for it.
+  void arrive_at_addresses(std::uint8_t count) {
+    for (std::uint8_t address = 1; address <= count; ++address) {
+      const std::uint64_t id = std::uint64_t{2} * address;
+      open(id - 1).session.peer = open(id).session.peer = Address{{address}};
+      turnstile.add(all[id].session);
+    }
+  }
   // Its header has been read.
   Status& name(std::uint64_t id, std::uint32_t tag) {
     all[id].session.terminal_tag = all[id].terminal_tag = tag;
@@ -31,7 +39,8 @@ class Turns : public testing::Test, public Turnstile::Host {
   }
   // Gives those that were let through in that time.
   Ids run_for(std::chrono::microseconds span) {
-    for (const Time end = time + span; (time = std::clamp(turnstile.due(), time, end)) < end;) {
+    const Time end = time + span;
+    while (time < end && (time = std::clamp(turnstile.due(), time, end)) < end) {
       turnstile.step(*this);
     }
     return std::exchange(granted, {});
@@ -41,6 +50,7 @@ class Turns : public testing::Test, public Turnstile::Host {
   Time now() override { return time; }
   std::optional<Status> look(const Turnstile::Name& session) override {
     ++looks;
+    time += time_for_a_look;
     return answers ? std::optional(all[session.id]) : std::nullopt;
   }
   std::optional<std::vector<Status>> survey(const Address& peer) override {
@@ -57,6 +67,7 @@ class Turns : public testing::Test, public Turnstile::Host {
   Turnstile turnstile;
   std::map<std::uint64_t, Status> all;
   Time time = at(10'000);
+  Time::duration time_for_a_look{};
   bool answers = true;
   int surveys = 0;
   int looks = 0;
@@ -89,6 +100,31 @@ TEST_F(Turns, AChainOfOneWorkerNeedsNoTimeToPass) {
   }
   EXPECT_FALSE(turnstile.step(*this));
   EXPECT_EQ(surveys, 1);
+}
+
+TEST_F(Turns, AStepIsShortHoweverManyAddressesWaitAndTheLastOfThemIsNotStarved) {
+  time_for_a_look = std::chrono::milliseconds(1);
+  arrive_at_addresses(200);
+  const auto step = [&] {
+    const int before = looks;
+    time += std::chrono::milliseconds(100);  // Every address is due again.
+    turnstile.step(*this);
+    EXPECT_LE(looks - before, 12);
+  };
+  for (int i = 0; i < 50; ++i) step();
+  ASSERT_EQ(granted, Ids{});
+  all[399].committed = 10;
+  for (int i = 0; i < 25; ++i) step();
+  EXPECT_EQ(granted, Ids{400});
+}
+
+TEST_F(Turns, AllAddressesTogetherTakeAQuarterOfTheTimeForTheirLooks) {
+  time_for_a_look = std::chrono::microseconds(50);
+  arrive_at_addresses(200);
+  run_for(std::chrono::milliseconds(40));
+  looks = 0;
+  ASSERT_EQ(run_for(std::chrono::milliseconds(60)), Ids{});
+  EXPECT_LE(looks * time_for_a_look, std::chrono::milliseconds(20));
 }
 
 TEST_F(Turns, ThePeersBehindASilentOneAreAskedWhileItIsWaitedFor) {
