@@ -9,6 +9,7 @@
 #pragma once
 
 #include "filter/frame.hpp"
+#include "protocol/listen_queue.hpp"
 
 namespace holdfast::filter {
 
@@ -20,14 +21,12 @@ HOLDFAST_INLINE void note_asker(const Scratch& x) {
   }
 }
 
-// A balancer's health check sends no input, and has to pass for as long as the table has room.
 HOLDFAST_INLINE bool must_keep_syn(const Scratch& x, u32 service) {
   Prospect& prospect = prospect_of(service);
-  const i64 sessions = inbound_sessions(service);
-  if (prospect.queue_full_at == 0 || sessions < prospect.queue_full_at) return false;
-  // Stored sessions that end make no room in it, so it stays full until the daemon counts again.
-  if (prospect.queue_full_at != 1) prospect.queue_full_at = 1;
-  return sessions >= prospect.table_full_at || kernel::find<u8>(&hf_askers, x.flow.peer) != nullptr;
+  return keeps_syn(prospect.queue_full_at, prospect.table_full_at, inbound_sessions(service),
+                   [&]() __attribute__((always_inline)) {
+                     return kernel::find<u8>(&hf_askers, x.flow.peer) != nullptr;
+                   });
 }
 
 // Makes a kept SYN that is coming in again look like any packet from the wire.

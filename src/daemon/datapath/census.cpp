@@ -6,6 +6,7 @@
 #include "control/convert.hpp"
 #include "daemon/health/drains.hpp"
 #include "daemon/sys/sockets.hpp"
+#include "protocol/listen_queue.hpp"
 #include "protocol/phase.hpp"
 
 namespace holdfast::daemon {
@@ -78,18 +79,6 @@ ServiceSet find_starting(const Setup& setup) {
     starting[index] = (*setup.tables)["hf_starting"].find<Millis>(u32{index}) > now();
   }
   return starting;
-}
-
-// The connections that the filter may accept in an outage: as many as a listener's queue has by
-// default (net.core.somaxconn). They are all spliced before their terminals' later ones are served.
-constexpr u64 kListenQueue = 4096;
-
-// The handshakes that are under way when the limit is reached still need their entries.
-void limit_listen_queue(filter::Prospect& prospect, const Tally& tally, u64 free_entries) {
-  const u64 room = free_entries + tally.queued;
-  const u64 usable = room - (room / 8);
-  prospect.queue_full_at = static_cast<u32>(tally.awaited + std::min(usable, kListenQueue));
-  prospect.table_full_at = static_cast<u32>(tally.awaited + usable);
 }
 
 }  // namespace
@@ -183,8 +172,11 @@ void write_prospects(const Setup& setup, const Census& census, const ServiceSet&
                           .no_timestamps = no_timestamps,
                           .draining = drained[index],
                           .awaited = awaited};
-    limit_listen_queue(next, census.services.at(index),
-                       capacity - std::min(capacity, census.entries));
+    const Tally& tally = census.services.at(index);
+    const protocol::QueueLimits limits = protocol::limits_for(
+        tally.awaited, tally.queued, capacity - std::min(capacity, census.entries));
+    next.queue_full_at = limits.queue_full_at;
+    next.table_full_at = limits.table_full_at;
     if (std::memcmp(&next, &last, sizeof next) != 0) prospects.put(u32{index}, next);
   }
 }
