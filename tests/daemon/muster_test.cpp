@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "daemon/sessions/outage_crowds.hpp"
+
 namespace holdfast::daemon {
 namespace {
 
@@ -21,6 +23,21 @@ struct AfterAnOutage : testing::Test {
   Muster muster;
   std::size_t undealt = 4000;
 };
+
+TEST(OutageCrowds, AddressesStayWithOneWorkerOnlyIfThatPilesUpNone) {
+  OutageCrowds crowds;
+  const auto dial = [&](u8 address, std::uint16_t count) {
+    for (std::uint16_t port = 0; port < count; ++port) crowds.add(1, {{address}, port});
+  };
+  for (u8 address = 0; address < 32; ++address) {
+    EXPECT_FALSE(crowds.is_large_and_spread(1));
+    dial(address, 16);
+  }
+  EXPECT_TRUE(crowds.is_large_and_spread(1));
+  EXPECT_FALSE(crowds.is_large_and_spread(2));
+  dial(32, 100);
+  EXPECT_FALSE(crowds.is_large_and_spread(1));
+}
 
 TEST_F(AfterAnOutage, EachWorkerGetsItsShareAsItComes) {
   for (u64 worker = 1; worker <= 4; ++worker) {

@@ -5,7 +5,7 @@ import struct
 import time
 
 import pytest
-from harness import wait_until
+from harness import ScriptedPeer, wait_until
 from harness.rig import Rig
 from test_connections import both_kinds, every_kind, send_reversal
 from tills_and_book import QUIET_SECONDS, Caller, Tills
@@ -349,3 +349,16 @@ def test_a_row_waits_for_an_answer_behind_a_second_pause(rig: Rig) -> None:
     time.sleep(OVERDUE_SECONDS)
     other.ask("unpause")
     assert_row_waits_for_answer(tills, put_at, 2)
+
+
+def test_a_late_newcomer_is_probed_ahead_of_its_reply(rig: Rig) -> None:
+    """No probe leaves while output is on its way, and this peer may answer that with a request."""
+    link = rig.link()
+    till = Tills(rig, "handler").start()
+    till.freeze()
+    peer = ScriptedPeer(link).connect()
+    peer.send(b"payment\n")
+    peer.listen(QUIET_SECONDS)
+    till.thaw()
+    peer.expect(seq=-1, ack=8)
+    wait_until(lambda: peer.stream.endswith(b"\n"), "the reply")

@@ -5,9 +5,7 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 
-#include "control/convert.hpp"
 #include "daemon/datapath/census.hpp"
 #include "daemon/datapath/records.hpp"
 
@@ -17,18 +15,25 @@ namespace holdfast::daemon {
 class OutageCrowds {
  public:
   // For a connection that no worker has taken.
-  void add(const filter::Entry& entry) {
-    ++counts_[entry.session.service][control::peer_of(entry.flow).ip];
+  void add(u8 service, const Address& peer) { ++counts_[service][{peer.ip}]; }
+
+  [[nodiscard]] bool is_large_and_spread(u8 service) const {
+    const auto addresses = counts_.find(service);
+    if (addresses == counts_.end()) return false;
+    std::size_t all = 0;
+    std::size_t most = 0;
+    for (const auto& [address, count] : addresses->second) {
+      all += count;
+      most = std::max(most, count);
+    }
+    return all >= kCrowd && most * kLeastAddresses <= all;
   }
 
   void publish(const Setup& setup, const Records& records, const ServiceSet& listened,
                Millis time) const {
-    for (const auto& [index, addresses] : counts_) {
-      std::size_t all = 0;
-      for (const std::size_t count : addresses | std::views::values) all += count;
-      const std::size_t most = std::ranges::max(addresses | std::views::values);
-      if (listened[index] || all < kCrowd || most * kLeastAddresses > all) continue;
-      if (const auto file = records.of(setup.name_at(index))) {
+    for (const auto& [index, service] : setup.services) {
+      if (listened[index] || !is_large_and_spread(index)) continue;
+      if (const auto file = records.of(service.name)) {
         control::set_header_word(file->fd(), control::HeaderWord::runs_until, time + kLastsMs);
       }
     }
@@ -40,7 +45,7 @@ class OutageCrowds {
   static constexpr std::size_t kLeastAddresses = 16;
   static constexpr Millis kLastsMs = 4000;  // Beyond the next sweep.
 
-  std::map<u8, std::map<decltype(Address::ip), std::size_t>> counts_;  // By service.
+  std::map<u8, std::map<Address, std::size_t>> counts_;  // By service.
 };
 
 }  // namespace holdfast::daemon

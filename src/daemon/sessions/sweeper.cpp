@@ -289,7 +289,7 @@ void Sweeper::sweep() {
     }
     if (is_orphan(s, alive)) {
       orphans_.add({{entry.flow, 0, s.facts.id}, s.service, s.store_id, s.owner});
-      if (s.store_id == 0) crowds.add(entry);
+      if (s.store_id == 0) crowds.add(s.service, control::peer_of(entry.flow));
     }
     if (s.phase == Phase::held && s.owner != 0 && alive) {
       orphans_.add_socketless(s.owner, {entry.flow, 0, s.facts.id});
