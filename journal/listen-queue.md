@@ -63,6 +63,12 @@ The same log showed the filter accepting again as soon as the left sessions of t
 
 **Accepting is not what limits a storm.** With 6,000 connections at once on two workers, the p99 was 2.1 and 1.2 s with 32 accepts a turn, and 3.2 and 1.3 s with 256, which also delayed the other sessions more. `accept4` had 0.5% of a profile's samples, and the cores were idle for 40%.
 
+[Chains of new connections](redials.md) has the later trace of those waits, and their cures.
+
+## How it is tested
+`listen-queue-simulation` runs the rule, which is `src/protocol/listen_queue.hpp`, through 200 seeded outages. Terminals give up and dial again, handshakes take time, stored sessions end, and the daemon may stop counting.
+It requires that the queue keeps its length and stays full, that the table keeps an eighth of its room, that a health check passes, and that no SYN is kept early. It finds a planted bug for each of those five.
+
 ## The cost
 
 - Beyond the queue, a terminal whose `connect()` has a short time-out sees it fail. It would with a plain server too.

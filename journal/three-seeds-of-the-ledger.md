@@ -18,3 +18,7 @@ In 858809, 15 replies waited over 3 s with no fault on, and the worst were at a 
 
 Both ran once more with [the shortlist](shortlist.md), together, on four cores that busy loops shared. In 721469, 207 deadlines were over 6 s late, and 385 replies or closes waited over 3 s. In 858809 there were 38 and 51, and one age was too high.
 So much load says little about those times, and both stay untraced. Of 39,184 redials that met waiting input, three overtook it, all marked.
+
+They ran again with [the cures for chains](redials.md), one at a time. Of 29,767 redials that met waiting input, none overtook it.
+Seed 858809 had no late deadline, and one unexplained wait of 3.0 s. In 721469, 232 deadlines were over 6 s late and 471 waits were over 3 s. Those that were printed all ended between 70 and 76 s, while a build shared its four cores, so that seed still says nothing.
+Seed 735621 of [the shortlist](shortlist.md#how-it-is-tested) had no late row and no long wait. It had 11 ages that were too low, and those that were printed were of requests that came during a resize, as the manual allows.

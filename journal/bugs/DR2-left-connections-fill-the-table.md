@@ -13,7 +13,7 @@ At a scale of 0.01, a table of 2,600 had all 300 busy terminals reset during the
 **Fix.** The filter has [a listen queue](../listen-queue.md) of limited length, and leaves later SYNs unanswered until the listeners are back. It also answers no SYN in an outage once the table is nearly full.
 
 **What is left.** The outage no longer fills the table. But if [the overload after it](GR2-redials-are-never-served.md) lasts, the terminals' further dials can. A full-size run on a starved host again counted 30,000 sessions as lost, and did not record whether they were reset or unfinished.
-One full-size run of 6e53f70f on a quiet host lost none and broke no promise. But its resume p99.9 was 11.6 s for the far busy terminals and 8.3 s for the near ones, where 1.09 s is required. Idle terminals took 0.27 s.
+One full-size run of 6e53f70f on a quiet host lost none and broke no promise, with a resume p99.9 of 11.6 s. Two with [the cures for chains](../redials.md) lost none either, and took 5.1 and 6.2 s, where 1.09 s is required. They have not been tried on a starved host.
 
 **Test.** `tests/daemon/test_listen_queue.py`. Before the fix, 20 dials at a table of 16 were all answered, and so were 8,192 dials of one terminal.
 

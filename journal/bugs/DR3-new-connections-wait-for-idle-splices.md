@@ -27,7 +27,7 @@ A SYN that is dropped because its listener has just died is [kept](../listen-que
 Each row is one run on four crowded cores, with 5,000 stored sessions, four workers and 400 new connections a second.
 
 **This does not meet the target for a hand-over at shared addresses,** which is 0.2 s and two round trips. At a scale of 0.25, `dials-in-a-hand-over.toml` gave new connections a p99 of 2.0 s in the upgrade and 0.19 s in the kill at 3579d2e3, with worst waits of 2.5 and 1.8 s.
-With the fix it gave 1.7 and 1.6 s, although every session was spliced within 1 s (one run each, on crowded cores). That wait has not been traced. It may be [the chain of an address's connections](../listen-queue.md#results).
+With the fix it gave 1.7 and 1.6 s, although every session was spliced within 1 s (one run each, on crowded cores). That wait was for terminals without timestamps, which took 1.9 s to show that they had kept nothing back. They [now take 0.6 s](../redials.md#what-stands-in-the-way), but late ACKs keep coming in a busy switch, and at full size new connections still wait 1.2 to 3.3 s.
 
 **Test.** `test_an_offer_is_taken_between_the_resumes_of_other_sessions` in `tests/daemon/test_unclaimed.py`, and `bench/scenarios/dials-in-a-hand-over.toml` for the time.
 

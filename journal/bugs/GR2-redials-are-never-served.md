@@ -13,7 +13,7 @@ So turns grew until terminals dialled faster than their queues moved.
 
 **Fix.** An outage now leaves at most 4,096 connections, besides one for each address: see [the listen queue](../listen-queue.md), which also has the figures.
 
-**What is left.** Terminals with their own addresses are back within a second. Those that share one can still take several, since each waiting connection costs the next a round trip. At full size on a starved host, they were not served at all.
+**What is left.** Terminals with their own addresses are back within a second. Those that share one took 11.6 s at full size, and on a starved host were not served at all. With [the cures for chains](../redials.md) they take 5 to 6 s on a quiet host.
 
 **Test.** `tests/daemon/test_listen_queue.py` has the limit, and `bench/scenarios/redial.toml` the time.
 
