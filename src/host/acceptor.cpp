@@ -70,7 +70,8 @@ void Acceptor::accept() {
 }
 
 void Acceptor::accept_on(const Address& address) {
-  const auto by_time = static_cast<std::size_t>((exchange_.now - std::max(exchange_.last_turn, exchange_.now - 1s)) / kTurnForEach);
+  const Time began = std::max(exchange_.last_turn, exchange_.now - 1s);
+  const auto by_time = static_cast<std::size_t>((exchange_.now - began) / kTurnForEach);
   const std::size_t most = std::min(std::clamp(by_time, kLeastInATurn, kMostInATurn), room());
   if (most == 0) return;
   std::vector<Session> sessions;

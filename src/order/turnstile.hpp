@@ -112,7 +112,7 @@ class Turnstile {
 
   Queues queues_;
   Source next_source_;
-  int waiting_queues_ = 0;  // They share the time for looks.
+  int waiting_queues_ = 0;                                      // They share the time for looks.
   std::map<Address, std::optional<BalancerSurvey>> balancers_;  // Those of this step.
   // No connection from that address that opened before this time has anything to wait for.
   std::map<Address, Time> handled_before_;

@@ -148,8 +148,9 @@ bool Orphans::offer(Musters& musters) {
         --taker->room;
       }
       has_offered = true;
+      ++in_run;
       const bool is_full =
-          ++in_run >= kShortestRun && in_run * takers[offer.orphan.service].size() >= offers.size();
+          in_run >= kShortestRun && in_run * takers[offer.orphan.service].size() >= offers.size();
       if (!is_full && &offer != &offers.back()) continue;
       in_run = 0;
       turn_ = next_turn;

@@ -66,6 +66,13 @@ void publish_listeners(const Setup& setup, const Records& records, const Owners&
   }
 }
 
+void note_held(std::map<u8, ListenAddresses::Found>& listeners, const filter::Entry& entry) {
+  const auto its = listeners.find(entry.session.service);
+  if (its == listeners.end()) return;
+  its->second.is_waiting = true;
+  if (!entry.session.facts.agreed.outbound) its->second.held.insert(control::local_of(entry.flow));
+}
+
 filter::Notice notice_of_end(const filter::Entry& entry) {
   const protocol::Session& s = entry.session;
   return {.flow = entry.flow,
@@ -282,11 +289,7 @@ void Sweeper::sweep() {
     lapsed_.add(entry);
     handled_.add(s, time);
     survey.add(entry.flow, s, state_of(s, alive) == State::held, time);
-    const auto its = listeners.find(s.service);
-    if (its != listeners.end() && state_of(s, alive) == State::held && s.store_id != 0) {
-      its->second.is_waiting = true;
-      if (!s.facts.agreed.outbound) its->second.held.insert(control::local_of(entry.flow));
-    }
+    if (state_of(s, alive) == State::held && s.store_id != 0) note_held(listeners, entry);
     if (is_orphan(s, alive)) {
       orphans_.add({{entry.flow, 0, s.facts.id}, s.service, s.store_id, s.owner});
       if (s.store_id == 0) crowds.add(s.service, control::peer_of(entry.flow));
