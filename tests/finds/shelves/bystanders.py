@@ -125,7 +125,7 @@ def one_round(host, ids, counts):
         number = ids.pop(sock)
         got = wait(lambda: (asker.sendall(b"closes %d\n" % number), answer := line(asker)) and answer != "none" and answer, 20)
         counts["listed"] += got == "L"
-        may_list = rest < 5 or verb == "push and reset" and (kills_again or os.environ.get("TC1"))
+        may_list = rest < 5 or verb == "push and reset" and kills_again
         if got != "c" and not (got == "L" and may_list):
             raise Broken(f"the closes after {verb}: {got}")
     poller = select.poll()
