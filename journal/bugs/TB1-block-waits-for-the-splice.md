@@ -13,4 +13,4 @@ were answered over 0.2 s, in 3 runs of 3. The early phase lasts 5 s at most.
 
 **Tests.** `test_a_terminal_that_is_blocked_after_an_early_reply_gets_no_other`, and the simulation's planted bugs `later_input_not_vouched` and `old_witness_stands`.
 
-**Cost.** Such a segment now goes as far as the socket filter. After a long outage conntrack takes each for `new`, so a rule that bans a peer for its rate of new connections bites sooner.
+**Cost.** Such a segment now goes as far as the socket filter. After a long outage each is [a SYN](TC8-witness-gets-a-terminal-banned.md), so a rule that bans a peer for its rate of SYNs bites sooner.

@@ -13,5 +13,7 @@ A rule that drops only segments with PSH was passed at both sizes, so that case 
 
 **Test.** `test_a_rule_that_passes_only_syns_stops_them`.
 
-**What is left.** The test's first form also required that the request stay unacknowledged, and failed. The filter counts a splice as done at the socket's SYN-ACK, so the library hands the copied request over and commits it,
+**What is left.** After an outage of 8 s [only SYNs are safe to send](TC8-witness-gets-a-terminal-banned.md), so the bug remains there.
+
+The test's first form also required that the request stay unacknowledged, and failed. The filter counts a splice as done at the socket's SYN-ACK, so the library hands the copied request over and commits it,
 and only the reply waits for the handshake's ACK. That comes from the splice, and needs no early reply. `settle` could wait until the socket has left SYN-RECEIVED, but each failed attempt would then start a new hold.

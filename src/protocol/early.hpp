@@ -62,7 +62,7 @@ HOLDFAST_INLINE Offset segment_bytes(const Session& s) {
 HOLDFAST_INLINE Status vouch(Session& s, const World& world, Made& made) {
   if (!may_begin(s, world)) return Status::held;
   merge_paths();
-  witness::send_both(s, world, made);
+  witness::send_first(s, world, made);
   return Status::ok;
 }
 

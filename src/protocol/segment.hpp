@@ -86,7 +86,7 @@ struct Made {
   Segment third;
   Segment prompt;  // If `prompts`: for the socket, to draw its SYN-ACK or its deferred output.
   // From Op::reply, if it has a length: for the peer, after the others. From Op::vouch, if
-  // `prompts`: the witness that goes ahead of `prompt`.
+  // `prompts` and it has flags: the witness that goes ahead of `prompt`.
   Segment output;
   u8 count;
   u8 repeats;

@@ -15,6 +15,7 @@ STATEFUL = f"""table inet wall {{
         tcp sport @blocked drop
         ct state established,related accept
         ct state invalid counter drop
+        tcp flags != syn ct state new counter drop
         tcp dport {PORT} ct state new accept
     }}
 }}"""
@@ -23,18 +24,19 @@ STATEFUL = f"""table inet wall {{
 @pytest.mark.parametrize("outage", ["short", "long"])
 def test_a_stateful_firewall_lets_them_through_and_the_splice_after_them(rig, outage):
     rig.net.host.nft(STATEFUL)
-    if outage == "long":  # Conntrack forgets a reset connection at once, and not after 10 s.
-        rig.net.host.sysctl("netfilter.nf_conntrack_tcp_timeout_close", 0)
     rig.start_daemon()
     bed = EarlyBed(rig)
     terminal = bed.meet_outage()
+    if outage == "long":
+        wait_until(lambda: not rig.net.host.run("conntrack", "--dump", "--proto", "tcp"),
+                   "conntrack to forget the old sockets", 60)
     bed.start()
     terminal.receive_all()
     terminal.exchange()
     terminal.exchange()
     assert counts(rig) == (3, 0)
     bed.finish(terminal)
-    assert "counter packets 0 " in rig.net.host.nft("list table inet wall")
+    assert rig.net.host.nft("list table inet wall").count("counter packets 0 ") == 2
 
 
 @pytest.mark.parametrize("block, unblock", [

@@ -397,7 +397,7 @@ Status Filter::serve_early_call(std::uint64_t caller, Op op, Request& request) {
   free_chunks(release_chunks(*table_->session));
   conclude("serve_early", static_cast<int>(call.status));
   if (made.prompts) {
-    const bool passes_input = passes_rules(made.output);
+    const bool passes_input = made.output.flags == 0 || passes_rules(made.output);
     vouched_input_ = passes_rules(made.prompt) && passes_input ? table_->session->in.received : -1;
   }
   const auto send = [&](const Segment& segment) {
