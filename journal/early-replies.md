@@ -46,7 +46,18 @@ The copy is made below the firewall. A splice's SYN has to pass the rules, so un
 The witness has the SEQ that the splice's SYN will have, or a lower one, so conntrack takes that SYN for a repeat or a new start. Its number travels in the ACK field, which a SYN does not use. It has the priority of an unknown
 segment, since the socket filters of earlier releases drop those without counting a bypass.
 
-One witness covers the whole phase, so a block that begins during the phase takes effect at the splice, within 5 s. A witness for each request would be exact, but a rule that bans a peer for repeated SYNs would then stop its splice.
+At first that one SYN covered the whole phase, and a later block or a rule that passes SYNs took effect only at the splice ([TB1](bugs/TB1-block-waits-for-the-splice.md), [TB2](bugs/TB2-rule-that-passes-syns.md)). These were weighed against that.
+
+| Option | Verdict |
+|---|---|
+| Answer only the first request on the witness | Not built. Every second request would wait for a splice, which cost the second reply 240 ms after a long outage. |
+| Let the peer's own segments go up | Not built. Conntrack sees no early reply, and would call their ACKs invalid. |
+| A call for a new witness before each peek | Not built. It costs a clone of the call and a second look-up for each request. |
+| **Each segment with new input becomes a witness where it stands** | Chosen. It is evidence from the moment at which a socket would have had it, and needs no clone. It has the last socket's numbers, which conntrack still has, and its own number as its TSval. |
+| **Such a segment also goes ahead of the first SYN** | Chosen. After the SYN, conntrack could be in SYN_SENT, where an ACK is invalid. |
+
+The first form refused a peek whose witness had not been noted yet, and a kernel test then failed once: a request's second segment was between the filter and the socket filter. Such a peek is now put off for up to 100 ms.
+It also sent the segment without SYN after any outage, which [got innocent terminals banned](bugs/TC8-witness-gets-a-terminal-banned.md).
 
 The first test of a block failed, and the product was right. Its rule came after `ct state established accept`. Conntrack keeps a reset connection for 10 s and takes a SYN for part of it, so that host also lets the splice through.
 
@@ -98,7 +109,7 @@ The column before it is from earlier series: the code just before early replies 
 
 - With no outage, the last worker has judged its store at 139 ms and answered its waiting sessions 52 ms later. The rest is the start and the work for each stored session, which early replies do not touch.
 - After 20 s a waiting session still costs over 100 µs. On four shared cores, with 1,000 waiting sessions for each worker after 8 s, it cost about 30 to 45 µs of its loop. The prototype's
-  best form kept the window shut until all first replies had left. That is not built, so on a wide link each early reply releases its terminal's backlog at once. We presume that this is the cause, and it is the next thing to build.
+  best form kept the window shut until all first replies had left. That is not built, so on a wide link each early reply releases its terminal's backlog at once. We presumed that this was the cause, which [proved wrong](long-outage.md).
 
 With early replies turned off in a paced recovery, the same commit resumed after 20 s in 501 ms, but its second reply took 950 ms. So they stay on.
 
@@ -110,9 +121,10 @@ A second run of the 20 s outage had DR3's fix, but its host took 300 to 470 s of
 
 Background steps of 32 splices cost allocations, since each step makes its own lists. With steps of 256, `tests/budgets` counted 23.9 for an idle session and 33.5 for a waiting one. With 32 it counted up to 26.2 and 38.6.
 The budget of 38.5 then failed in 9 of 14 runs on a quiet machine, and had passed on a busy one, because the test allows a slow run more. With nothing allowed for time, the counts are 27.8 to 27.9 and 40.2 to 40.3 in nine runs of each.
-So the budgets are now 28 and 40, which no speed can fail. They were 25 and 38 before early replies. Keeping the lists from step to step should win that back.
+So the budgets went to 28 and 40. Sizing each step's lists once won back only 0.5. A count by caller then showed a hash node for each session in each of two judgments, which now share an arena.
+With that and the lists of evictions, the counts with nothing allowed for time are 24.5 and 34.2 to 36.7, and the budgets are 25 and 38 again.
 
 ## Not done
 
 - On a saturated link the prototype lost 2 of 3,600 sessions, and that has not been traced. The product does not reply early in a paced recovery on such a link. The prototype also lacked a new hold and the timer's repeats, which the product has.
-- Each early reply still takes one call for its witness and one for its peek, which could share a datagram.
+- [The next entry](long-outage.md) has what a waiting session's time was really spent on, and why the window is not kept shut.

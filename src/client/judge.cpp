@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <memory_resource>
 #include <unordered_set>
 #include <utility>
 
@@ -87,7 +88,8 @@ class Judge {
   Judge(Shim& shim, std::span<const ResumeRequest> requests)
       : shim_(shim), map_(shim.link().records()) {
     const auto service = shim.link().service();
-    std::unordered_set<std::uint64_t> seen;
+    std::pmr::monotonic_buffer_resource arena;
+    std::pmr::unordered_set<std::uint64_t> seen(requests.size(), &arena);
     cases_.reserve(requests.size());
     for (const ResumeRequest& request : requests) {
       const TicketContents ticket = decode(request.ticket);

@@ -173,6 +173,7 @@ void Splicer::connect(std::span<Attempt> attempts) {
     if (attempt.eviction) {
       attempt.fail(Errc::try_again);
     } else {
+      blocked.reserve(attempts.size());
       blocked.push_back(&attempt);
     }
   }
@@ -181,6 +182,8 @@ void Splicer::connect(std::span<Attempt> attempts) {
     rest = rest.subspan(part.size());
     std::vector<control::Ref> refs;
     std::vector<int> unbound;
+    refs.reserve(part.size());
+    unbound.reserve(part.size());
     for (const Attempt* const attempt : part) {
       refs.push_back({.flow = attempt->entry.call.flow, .id = attempt->entry.call.id});
       if (attempt->step == Step::armed) unbound.push_back(attempt->socket.get());

@@ -26,10 +26,10 @@ OF_THE_PHASES = dict.fromkeys(["pread64", "clock_gettime"], math.inf)
 IDLE_RECOVERY = OF_THE_PHASES | {
     "socket": 1, "setsockopt": 7, "getsockopt": 4, "bind": 1, "connect": 1, "epoll_ctl": 1,
     "filter.describe": 3, "filter.owe": 2, "filter.arm": 1, "filter.settle": 1, "filter.look": 1,
-    "allocation": 28}  # Two of them are the price of splicing only 32 sessions in a step.
+    "allocation": 25}
 WAITING_RECOVERY = IDLE_RECOVERY | {
     "sendto": 1, "filter.fetch": 1, "filter.owe": 5, "filter.look": 2, "filter.update": 1,
-    "allocation": 40,
+    "allocation": 38,
     # A session may get an early reply or a socket first, so this allows for both. A second peek
     # sees the reply's ACK.
     "filter.vouch": 1, "filter.peek": 2, "filter.reply": 1, "datagram": 1}
