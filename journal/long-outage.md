@@ -12,7 +12,7 @@ An eighth of the job, on four shared cores, showed the same figures in the same 
 | A first reply was three packets. A peer that retries gets its zero window from past our output, and the reply's lower SEQ could then not carry the window. | The profile, and 9,700 reopenings | Linux takes a window with any ACK that moves, so it gets the reply alone. If the guess at its stack is wrong, the timer repeats the window. | With the next row: reopenings 9,732 to 1,057 |
 | The timer then repeated that window, since only the ACK of a second reply confirmed it. | 9,594 repeats, and the daemon had 13% of the cores | New input with an ACK for the reply confirms it too. | Repeats 9,594 to 777, and other ACKs 16,890 to 8,114 |
 | The rest of a split request queued behind every backlog. | `nagle` was 130 to 170 ms later than the other classes | A line that has committed input and sent nothing is read first. The backlog's steps start at 32 lines and double, up to 1,024. | `nagle` within 10 ms of `card` in most runs |
-| Receive steering sent a witness to another core, where it raced its peek. The loser is spliced. | Half of their delivery was in interrupts | It stays on the caller's core, as a splice's handshake does. | Not timed alone |
+| Receive steering sent a witness to another core, where it raced its peek. The loser is spliced. | Read in the code, after a test had failed for a like race | It stays on the caller's core, as a splice's handshake does. | Not timed alone |
 | A download whose peer had acknowledged all that was stored counted as idle. Its application waited for room, and it was spliced last. | A trace of one stall of 280 ms, among 16 faults | A session with 64 KiB of stored output gets its socket at once. | `test_a_long_reply_goes_on_at_once...` hung before |
 
 The slow hand-overs of `upload` did not recur in 28 faults, where it ended within about 20 ms of the other classes. Its traces show a first read of 16 KiB, and the rest in the bulk lane a turn or two later.
@@ -64,7 +64,7 @@ With TLS 1.3 and an outage of 8 s, four runs of the eighth resumed in 314 to 364
 
 ## Still open
 
-- Three TLS runs and one in clear text, all under `perf` on the crowded machine, had every session spliced within 1.3 s, and second replies of 1.1 to 1.4 s. A fourth with TLS was as slow. Four runs that logged why each session needed its socket
+- Three runs with TLS, all under `perf` on the crowded machine, resumed in 790, 687 and 403 ms with second replies of 1.2 to 1.4 s, and one in clear text was as slow. Most of their sessions were spliced early. Four runs that logged why each session needed its socket
   did not show it again. A stall of the terminals would explain it, since a reply that is unacknowledged for 300 ms gets a socket, and so would a link that was not found wide.
 - A passing queue turns early replies off, and the sessions that are taken meanwhile are spliced.
 - Early replies stay off in a paced recovery on a link that is not known to be wide. The switch and the redials would gain from them, but their replies would have to wait in the pacer's queue.

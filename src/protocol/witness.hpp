@@ -12,8 +12,8 @@ constexpr Millis kLifeMs = 500;
 // One that has not been noted after this long has been dropped.
 constexpr Millis kLongestWayMs = 100;
 
-// Conntrack forgets a reset connection after 10 s. A firewall may then ban the sender of any segment
-// but a SYN, so after this long the witnesses are only SYNs.
+// Conntrack forgets a reset connection after 10 s. A firewall may then ban the sender of any
+// segment but a SYN, so after this long the witnesses are only SYNs.
 constexpr Millis kTrackedMs = 8000;
 
 // It stands for the peer's input. Conntrack sees no early reply and would refuse an ACK for one, so
