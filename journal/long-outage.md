@@ -32,15 +32,23 @@ After the first two cures it cost 87 µs on the shared cores. No part is large.
 
 ## At full size
 
-`experiments/long-outage/shares.py` ran twice on a 32-core EPYC, under `perf`. The build had the first four cures but not the doubling steps, and a pacer whose verdict of a wide link no passing queue takes back. No session was lost.
+`experiments/long-outage/shares.py` ran on a 32-core EPYC, under `perf`, and no session was lost. The first build had the first four cures but not the doubling steps. The second added those and [the shorter batches](#the-backlog).
 
-| ms | 6e53f70f | These two runs | Target |
-|---|---|---|---|
-| Resume p99.9 of `card` | 532; 631; 410 | 412; 422 | |
-| Of `nagle` | | 606; 532 | |
-| Of all classes | 672; 647; 573 | 853, for `churn`; 532 | 240 |
-| Second reply p99 | 713; 836; 557 | 496; 508 | 375 |
-| Backlog p99 | 4,030; 4,588; 3,834 | 4,063; 4,456 | 2,000 |
+| ms | 6e53f70f | First build | Second build | Target |
+|---|---|---|---|---|
+| Resume p99.9 | 672; 647; 573 | 853; 532 | 356; 676 | 240 |
+| Of `card` | 532; 631; 410 | 412; 422 | 342; 356 | |
+| Of `nagle` | | 606; 532 | 350; 365 | |
+| Of `churn`, whose new connections were not traced | | 853; 420 | 336; 676 | |
+| Second reply p99 | 713; 836; 557 | 496; 508 | 455; 471 | 375 |
+| Backlog p99 | 4,030; 4,588; 3,834 | 4,063; 4,456 | 3,015; 3,047 | 2,000 |
+| Of `card` | | 2,949; 3,310 | 2,163; 2,195 | |
+| Of `upload` | | 6,600; 6,646 | 6,190; 6,305 | |
+
+**No target is met.** The median worker has judged its store at 75 ms, and then needs 200 ms for its 2,200 waiting sessions, which is 90 µs each.
+
+A passing queue takes the pacer's verdict of a wide link back, and the sessions that are taken meanwhile are spliced. The first build ignored such a queue. So did a variant of the second, which ran in turn with it and
+gained nothing: 373 and 376 ms for the resume, 487 and 459 for the second reply, and 3,375 and 3,015 for the backlog. So that rule stays. These shares are of the first build.
 
 | Per cent of the gateway's cores | Made packets and datagrams | User code | In the filter's calls | Arriving packets | Splices | Sockets and disk | Idle |
 |---|---|---|---|---|---|---|---|
@@ -57,6 +65,7 @@ An outage of 20 s leaves 1.1 million requests and 3.75 GB. The 350 sessions of `
 
 The second is [the bulk budget's known spiral](bulk-budget.md): a full disk lengthens the syncs, longer syncs raise the budget to 8 MiB, and every exchange waits for 16 such batches. Steering the budget at all times was tried and lost.
 But a restart knows that a backlog is coming, and its first batches show the disk's own delay. So for a quarter of the outage's length, and 5 s at most, the budget follows the shortest sync since the start.
+That took a second off the p99, and the uploads ended no later. The rounds are still longer than they need be, since even the least budget is too large for a sixteenth of the disk.
 
 ## TLS
 
@@ -66,5 +75,4 @@ With TLS 1.3 and an outage of 8 s, four runs of the eighth resumed in 314 to 364
 
 - Three runs with TLS, all under `perf` on the crowded machine, resumed in 790, 687 and 403 ms with second replies of 1.2 to 1.4 s, and one in clear text was as slow. Most of their sessions were spliced early. Four runs that logged why each session needed its socket
   did not show it again. A stall of the terminals would explain it, since a reply that is unacknowledged for 300 ms gets a socket, and so would a link that was not found wide.
-- A passing queue turns early replies off, and the sessions that are taken meanwhile are spliced.
 - Early replies stay off in a paced recovery on a link that is not known to be wide. The switch and the redials would gain from them, but their replies would have to wait in the pacer's queue.
