@@ -4,7 +4,7 @@
 one core, so that closing 3,750 sockets does not compete with splicing them. All successors choose the same core. One that happened to be there too got a ninth of it
 with 8 workers: it ran for 75 ms, and was queued for 608.
 
-**Decision.** A successor gives its predecessor `SCHED_IDLE` until it has spliced its sessions, and steps off that core once. It does so only if it may raise the priority again.
+**Decision.** A successor gives its predecessor `SCHED_IDLE` until it has spliced its sessions, and steps off that core once, or keeps off it if there are eight or more. It does so only if it may raise the priority again.
 
 ## The options
 
@@ -46,3 +46,19 @@ stays as it is, as it always has with the confinement.
 
 Where the two are in different control groups with the CPU controller, the groups' weights decide, and a policy counts for nothing. The predecessor then has all of its group's weight on one
 core, against a sixteenth of the successor's. Stepping off does not depend on that, which is why it is there. This case has not been measured.
+
+## At 400,000 sessions
+An upgrade of 32 workers on 16 cores stalled terminals for 3.5 s, even with [the seal](seal.md). The last worker had computed for 0.34 s by the time that it had served its waiting sessions, and had waited 5.1 s for a core.
+Its share of 6% ended at about the time when the predecessors were let go, so I take it to have been on their core. Why threads with `SCHED_IDLE` would starve it is not known.
+
+Two changes were timed together. With eight cores or more, a successor now keeps off that core until it has spliced its sessions. And for the first 2 s of a hand-over, a worker makes no idle splices while a sibling is taking over.
+These are single runs, in ms for the median and the last worker from the moment at which each holder has gone.
+
+| | Judged | First commit | Waiting served | All spliced | Resume p99.9 |
+|---|---|---|---|---|---|
+| Before the seal | 174 / 1,524 | 232 / 2,134 | 243 / 5,620 | 4,228 / 7,618 | 3,879 |
+| With it | 107 / 732 | 161 / 1,287 | 152 / 5,614 | 5,127 / 9,104 | 3,475 |
+| And both changes | 80 / 140 | 98 / 163 | 88 / 152 | 5,897 / 9,209 | **1,933**, against a target of 250 |
+
+So the successors' phases would now fit the target, and the stall that is left lies outside them. In the last two runs the drill also found that the old gateway had not ended in time.
+My guess is that old workers which have yet to hand over, and are not kept off that core, starve there. The next thing to time is no `SCHED_IDLE` where the successor keeps off, so that the scheduler sees the core as busy.

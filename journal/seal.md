@@ -47,3 +47,40 @@ proved needless and was removed. The model also found two things that I had not 
 
 The engine's simulation runs with `--sleepers`, and fails if a late verdict finds a store stale. It did not catch two other planted bugs, a busy session that sleeps and a lookup that wakes nobody. The first only costs time there, and its programs cope with a send that is refused.
 A kernel test covers the second.
+
+## What it gains
+These are ms of one worker's processor time by the end of each phase, with 3,750 sessions. Each is the median of two workers and five faults of the main job at an eighth of its size, in one run on a crowded machine.
+
+| | Read | Loaded | Judged | First commit | µs for each stored session until judged |
+|---|---|---|---|---|---|
+| A kill, before | 11.2 | 25.7 | 52.0 | 71.3 | 13.9 |
+| With sleepers | 10.9 | 22.6 | 32.3 | 43.6 | 8.6 |
+| A standby, before | 5.6 | 19.0 | 32.0 | 51.5 | 8.5 |
+| With sleepers | 4.3 | 13.6 | 21.9 | 28.0 | 5.8 |
+
+The fifth hand-over of those runs stalled every class for 0.4 to 0.8 s, before and after, with the same phases as the others. I did not trace it, and it did not show at full size.
+
+At full size, in ms for the median and the last worker. The first column is from [the last table](where-the-time-goes.md#with-early-replies), and the others are one run each. The host took 6% of the second run's time.
+The third also has [the changes for a large hand-over](dying-predecessor.md#at-400000-sessions), a supervisor that reads its memory limit once and not twice for each worker, and other changes of that day. No session was lost.
+
+| | Before | Sleepers | Later | Target |
+|---|---|---|---|---|
+| A kill: started | 31 / 38 | 22 / 27 | 21 / 27 | |
+| Judged | 99 / 139 | 68 / 96 | 62 / 87 | |
+| First commit | 129 / 167 | 89 / 112 | 77 / 113 | |
+| Resume p99.9 | 219, 223, 236 | 219, 140, 175 | 167, 151, 131 | 120, **missed** |
+| A standby: first commit | 68 / 98 | 44 / 71 | 34 / 50 | |
+| Resume p99.9 | 113, 122, 118 | 90, 76, 87 | 81, 69 | 90 |
+| An upgrade: first commit | 55 / 93 | 39 / 53 | 31 / 36 | |
+| Resume p99.9 | 158, 126, 118 | 111, 251 | 76, 202 | 80, **missed** |
+
+The start's gain probably comes from the marks. A search for one used a compare-and-swap on every place that it passed, and a mark that is absent made that 248. It now reads them. That was not timed by itself.
+
+## What stands in the way
+- A cold worker begins at 21 ms, has read its store at 38, and has loaded it at 48. The supervisor makes 3,000 system calls before its second fork, of which 2,300 read the heads of 16 stores twice. Planning the workers from the preflight's reading would save
+  about 2 ms, but could miss a store that a rival made in between.
+- Every stored session is still rebuilt from its image, and described by the filter. Reading a shelf only when one of its sessions wakes would need the ticket and offsets in the shelf's index, and so a new format.
+- Dropping the log's cached pages before the last batch is rewritten takes 4 ms. Only that batch's own pages have to go first, and the rest could wait for the eraser. That was not built.
+- The slow upgrades had the same phases as the quick ones, and their last class was `upload`.
+- An orderly stop with no standby erases the store under a new opening, which the seal does not name. The next start judges in full.
+- With over 62 stores, the marks do not fit their 248 places. Some are then evicted at every batch, and the preflight reads those stores whole. `million.toml` has 64.

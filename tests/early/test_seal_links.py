@@ -13,7 +13,8 @@ WORKER = """
 import sys
 from holdfast import Framing, Gateway, ServerOptions, StepKind, Steps
 _, address, tree = sys.argv
-options = ServerOptions(listen=address, directory=f"{tree}/store", framing=Framing.delimiter(b"\\n"))
+options = ServerOptions(listen=address, directory=f"{tree}/store",
+                        framing=Framing.delimiter(b"\\n"))
 steps = Steps(options, gateway=Gateway(f"{tree}/gateway", 0, 1))
 print("ready", file=sys.stderr)
 for step in steps:
