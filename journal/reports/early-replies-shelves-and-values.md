@@ -30,7 +30,7 @@ The loads are in `tests/finds`. Some runs slowed each splice down by 0.2 to 1.5 
 | Marks after eight kinds of hold-up, and `put_time_out()` through four kinds of outage | 1 run | All input was marked after each hold-up, and no row came early. |
 | Steps that abort, close and push while their sessions are being spliced | 24,000 sessions | Each effect and each closed step came once. |
 | Replies that the path had lost, after the fix of TC1 | 18 cases of 10 sessions | All were listed. |
-| Stateful firewalls that drop or reject, and output rules by address, route and IPsec policy | 16 runs | All held, apart from TC4 and TC8. |
+| Stateful firewalls that drop or reject, and output rules by address, route and IPsec policy | 19 runs | All held, apart from TC4 and TC8. |
 | The scripts of fixed bugs in `engine`, `mirror`, `again`, `ledger`, `core` and `tls` | 232 cases | 216 held, one showed TC9, and 15 were not staged in the tester's partial build. |
 
 Two runs of `shelves/load.py` and three of `bystanders.py` first failed by the scripts' own mistakes, and held with the same seeds once those were mended. The first took a reply from before the damage as proof that a session had survived it.
