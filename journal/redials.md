@@ -43,7 +43,7 @@ These are from the quiet machine, with 16 cores for the gateway, and shorter run
 
 **`redial-tls` did not clear, because the drill's own terminals fall behind.** One run, which ended 15 s after the return, counted 4,034 sessions as lost, and 20,419 of 22,539 waiting terminals had had no reply. The workers' turns stayed at 30 to 50 ms.
 At a scale of 0.1 it failed likewise, with every lost session unfinished and none reset. A capture there showed the gateway answering each flight within 65 ms, and the terminals taking 1.1 to 1.5 s for each of theirs, even from SYN-ACK to hello. With a patience of 3 s they then give up on themselves.
-So this scenario says nothing of the gateway until its terminals are cheaper, and the target is unmeasured.
+So this scenario says nothing of the gateway until its terminals are cheaper, and the target is unmeasured. At a scale of 0.03, with one worker, none was lost and the resume p99.9 was 4.0 s.
 
 ## What stands in the way
 **In `redial`, the first chains outlast the terminals' patience.** The stored sessions were through after 0.9 s. The eight connections that each address had left in the listen queue then took until 1.5 to 2 s, at about 0.1 s a link. By then every terminal had given up once more, which left 60 further links at each address.

@@ -13,6 +13,6 @@ That came with the fix of [CW1](CW1-paced-recovery-loses-uploaders.md), before w
 
 **Fix.** `awaits_first_ack` covers every state of the queue.
 
-**Left.** Three runs on a busy machine then had 2, 0 and 1 such waits, of up to 2.4 s. They were not traced.
+**Left.** Three runs on a busy machine then had 2, 0 and 1 such waits, of up to 2.4 s. They were not traced. The pacer also [missed the RST](../redials.md#causes-and-cures) with which a terminal that has left answers its first reply. With that cured, three runs had 0, 1 and 0.
 
 **Tests.** `Queue.TheAckOfThatReplyIsCounted`. [`ledger/redials_slow_the_recovery.py`](../../tests/finds/ledger/redials_slow_the_recovery.py) is the finder's script.

@@ -17,6 +17,8 @@ But 2,675 first requests waited over 3 s with everything up. Most trials' worst 
 
 **Cause.** It has not been traced. The likely one is that a new connection now waits for its address's silent peers, for 3 s at a time, and for all of its input that is paused or behind a long reply ([AA3](AA3-one-terminal-delays-its-address.md)). The audit sets no `order_limit`.
 
+Neither [the shortlist](../shortlist.md) nor [the cures for chains](../redials.md) ended it. With both, `restless` had 109 long waits in one run on four shared cores, 104 of them first requests of up to 10.3 s. It lost no session that it was not allowed to.
+
 **Why it stays.** Those waits keep a reversal behind its payment, and a wrong order is worse than a wait.
 
 **Sessions that the whole run lost.** Six trials broke promise 3. `late` had 186 resets, and those that were printed were of new connections, as in [N110](N110-new-connections-reset-after-the-hold.md). Four other trials had six resets, those that were printed also of new connections.
