@@ -137,6 +137,12 @@ HOLDFAST_INLINE bool has_queued_anew(const Session& s, Queue was) {
   return s.queue != was && (was == Queue::none || rank_of(s) != Rank::reopening);
 }
 
+// An ACK for a retransmission gives a peer without timestamps no round-trip time, so its timer
+// stays as long as the outage has made it. If its next request is lost, it waits that long again.
+HOLDFAST_INLINE constexpr bool stays_backed_off(const Session& s) {
+  return !s.facts.agreed.timestamps && s.in.received > s.in.last_ack_sent;
+}
+
 // The packets that a reopening is taken to set off: a few replies, more after a long wait, and
 // whatever the session would have exchanged at its usual rate since it was held.
 HOLDFAST_INLINE constexpr u16 weight_of(const Session& s, Millis now) {

@@ -15,7 +15,7 @@ constexpr auto kClasses = std::to_array<TrafficClass>({
     {2000, .0033, 0, 1, 1, 0, 300, Type::keepalive},
     {12000, .396, .5, 4, 3, 0, 555, Type::small},
     {10000, .33, .3, 4, 3, 0, 555, Type::small},
-    {5400, .177, 0, 1, 1, 0, 555, Type::small},
+    {5400, .177, 0, 1, 1, 0, 555, Type::small, 5},
     {2000, .165, 0, 1, 1, 0, 555, Type::split},
     {200, 42.9, .5, 64, 1, 0, 1430, Type::small},
     {90, .8, 0, 1, 1, 85, 122000, Type::upload},
@@ -100,6 +100,10 @@ void Fleet::carry_packets() {
     const double offset = static_cast<double>(i) / static_cast<double>(leaving_.size());
     const std::optional<double> wait = (outbound ? outbound_ : inbound_).admit(now_ + offset);
     if (!wait) ++dropped_;
+    if (event.kind == Kind::request && std::exchange(sessions_[event.session].backed_off, false)) {
+      ++backed_off_sent_;
+      if (!wait) ++backed_off_dropped_;
+    }
     if (!wait || unit() < kLossChance) {
       note_loss(event);
     } else if (event.kind != Kind::filler) {
@@ -162,6 +166,8 @@ Figures Fleet::figures() const {
       .longest_shut_s =
           std::ranges::any_of(sessions_, &Session::shut) ? INFINITY : longest_shut_ / 1000.0,
       .dropped_each = static_cast<double>(dropped_) / static_cast<double>(waiting),
+      .backed_off_dropped = static_cast<double>(backed_off_dropped_) /
+                            std::max(static_cast<double>(backed_off_sent_), 1.0),
       .hosts_last_s = last_s,
       .others_latency_p99_s = quantile(others_latencies_, 0.99)};
 }

@@ -23,6 +23,7 @@ struct TrafficClass {
   int bulk_segments;  // Of one request or reply.
   double bytes;
   Type type;
+  int ninths_without_timestamps = 0;
 };
 
 enum class Kind : std::uint8_t {
@@ -83,6 +84,7 @@ struct Session {
   bool waiting = false;
   bool shut = false;  // By a zero window.
   bool sent_half = false;
+  bool backed_off = false;  // It has no timestamps, and has sent nothing new since its wait.
   int retries = 0;
   int unsent = 0;
   int in_flight = 0;
@@ -185,6 +187,8 @@ class Fleet {
   Way inbound_;
   Way outbound_;
   std::size_t dropped_ = 0;
+  std::size_t backed_off_sent_ = 0;
+  std::size_t backed_off_dropped_ = 0;
   int longest_shut_ = 0;
   std::vector<int> second_replies_;
   std::vector<int> backlogs_;

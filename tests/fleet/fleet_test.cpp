@@ -18,9 +18,10 @@ Figures report(const Plan& plan) {
   const Figures seen = simulate(plan);
   fmt::print(
       "floor {:.2f}, resume {:.2f}, last host {:.2f}, second reply {:.2f}, backlog {:.2f}, "
-      "last window {:.2f}, others {:.2f}\n",
+      "last window {:.2f}, others {:.2f}, backed off and dropped {:.2f}%\n",
       seen.floor_s, seen.resume_p999_s, seen.hosts_last_s, seen.second_reply_p99_s,
-      seen.backlog_p99_s, seen.longest_shut_s, seen.others_latency_p99_s);
+      seen.backlog_p99_s, seen.longest_shut_s, seen.others_latency_p99_s,
+      100 * seen.backed_off_dropped);
   return seen;
 }
 
@@ -80,6 +81,17 @@ TEST_P(OneLink, NorDoHostsBehindAShortQueueOrOnALongPath) {
   // So short a queue leaves little room between the hosts' targets, and may miss the 5 s.
   expect_in_time({.seed = GetParam(), .spread_s = 1, .round_trip_ms = 20, .queue_ms = 5}, 6.5);
   expect_in_time({.seed = GetParam(), .spread_s = 1, .round_trip_ms = 80, .queue_ms = 100});
+}
+
+// In the order of their first replies, a queue of 5 ms drops 2 to 4% of them.
+TEST_P(OneLink, PeersThatStayBackedOffSendBeforeAShortQueueOverflows) {
+  const Figures seen = report({.seed = GetParam(),
+                               .hosts = 1,
+                               .sessions_each = 30'000,
+                               .after_s = 6,
+                               .round_trip_ms = 20,
+                               .queue_ms = 5});
+  EXPECT_LT(seen.backed_off_dropped, 0.012);
 }
 
 TEST_P(OneLink, OneHostOfEightRecoversBesideTheOthers) {

@@ -93,7 +93,8 @@ void Fleet::splice(Id id) {
   const bool has_reply = s.of->type != Type::split && s.of->type != Type::upload;
   s.phase = has_reply ? Phase::has_output : Phase::wants_request;
   if (is_paced) {
-    host.pacer.add({.id = id}, has_reply ? Rank::reopening : Rank::request, weight, now_);
+    host.pacer.add({.id = id}, has_reply ? Rank::reopening : Rank::request, weight, now_,
+                   s.backed_off);
   }
   if (has_reply && has_credit(host)) {
     send_first_reply(id, false);

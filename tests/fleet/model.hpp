@@ -30,6 +30,8 @@ struct Figures {
   double backlog_p99_s = 0;
   double longest_shut_s = 0;  // From a host's return until its last window is open.
   double dropped_each = 0;    // Packets that the queues dropped, for each waiting session.
+  // The share of the waiting peers without timestamps whose next request a queue dropped.
+  double backed_off_dropped = 0;
   double hosts_last_s = 0;
   double others_latency_p99_s = 0;  // At the hosts that were spared, for 2 s after the return.
 

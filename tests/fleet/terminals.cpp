@@ -28,6 +28,7 @@ void Fleet::begin_wait(Id id) {
   Session& s = sessions_[id];
   s.waiting = s.shut = true;
   s.waiting_since = now_;
+  s.backed_off = static_cast<int>(id % 9) < s.of->ninths_without_timestamps;
   in({id, Kind::request_again});
   after(230 + 30 * unit(), {id, Kind::retry_due});
 }

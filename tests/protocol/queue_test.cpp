@@ -295,6 +295,16 @@ TEST(Queue, AReopeningWeighsMoreAfterALongWait) {
   EXPECT_EQ(weight_of(t.session(), t.now() + 50'000), 6);
 }
 
+TEST(Queue, OnlyAWaitingPeerWithoutTimestampsStaysBackedOff) {
+  Session s = resumed(Credit::spent).session();
+  s.facts.agreed.timestamps = true;
+  EXPECT_FALSE(stays_backed_off(s));
+  s.facts.agreed.timestamps = false;
+  EXPECT_TRUE(stays_backed_off(s));
+  s.in.last_ack_sent = s.in.received;
+  EXPECT_FALSE(stays_backed_off(s));
+}
+
 TEST(Queue, ABusySessionsReopeningWeighsItsWholeBacklog) {
   const Trace t = resumed(Credit::spent);
   Session s = t.session();

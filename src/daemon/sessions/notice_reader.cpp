@@ -93,7 +93,8 @@ void NoticeReader::round() {
     const bool queued = notice.kind == filter::NoticeKind::queued;
     const bool answered = notice.kind == filter::NoticeKind::answered;
     if (queued)
-      pacer_.add({notice.flow, notice.id, notice.service}, notice.rank, notice.weight, time);
+      pacer_.add({notice.flow, notice.id, notice.service}, notice.rank, notice.weight, time,
+                 notice.backed_off);
     if (answered) pacer_.answered(notice.id, notice.round_trip);
     return queued || answered;
   });

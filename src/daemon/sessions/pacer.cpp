@@ -47,7 +47,8 @@ void Pacer::Survey::add(const protocol::Flow& flow, const protocol::Session& s, 
                         Millis time) {
   const SessionRef session{flow, s.facts.id, s.service};
   if (s.queue != protocol::Queue::none) {
-    queued.push_back({session, protocol::rank_of(s), protocol::weight_of(s, time)});
+    queued.push_back({session, protocol::rank_of(s), protocol::weight_of(s, time),
+                      protocol::stays_backed_off(s)});
   }
   if (!held || s.facts.agreed.outbound) return;
   auto& [count, waiting, backlogged, sample] = services[s.service];
@@ -90,7 +91,9 @@ bool Pacer::take(const Survey& survey, Millis time) {
   }
   recovering_.clear();
   // Their notices were lost, or went to an earlier daemon.
-  for (const auto& [session, rank, weight] : survey.queued) add(session, rank, weight, time);
+  for (const auto& [session, rank, weight, backed_off] : survey.queued) {
+    add(session, rank, weight, time, backed_off);
+  }
   if (!was_on) on_at_ = time;
   return is_on_ && !was_on;
 }
@@ -119,11 +122,12 @@ void Pacer::recover(protocol::u8 service) {
   expect(waiting_);
 }
 
-void Pacer::add(const SessionRef& session, Rank rank, protocol::u16 weight, Millis time) {
+void Pacer::add(const SessionRef& session, Rank rank, protocol::u16 weight, Millis time,
+                bool backed_off) {
   if (recovering_.empty()) began_at_ = time;
   if (!recovering_.contains(session.service)) recover(session.service);
   if (weight != 0) {
-    reopenings_.add(session, weight);
+    reopenings_.add(session, weight, backed_off);
     expect(++joined_);
   }
   if (rank == Rank::request) requests_.push_back(session);

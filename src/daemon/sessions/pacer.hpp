@@ -25,6 +25,7 @@ class Pacer {
       SessionRef session;
       protocol::Rank rank;
       protocol::u16 weight;
+      bool backed_off;
     };
 
     void add(const protocol::Flow& flow, const protocol::Session& s, bool held, Millis time);
@@ -47,7 +48,8 @@ class Pacer {
 
   // Returns whether that turns the meter on.
   bool take(const Survey& survey, Millis time);
-  void add(const SessionRef& session, protocol::Rank rank, protocol::u16 weight, Millis time);
+  void add(const SessionRef& session, protocol::Rank rank, protocol::u16 weight, Millis time,
+           bool backed_off = false);
   void answered(protocol::u64 id, Millis round_trip);
   // Whether the filter has put ticks off for want of credit. They get what the queue leaves over.
   void set_ticks_waiting(bool are_waiting) { are_ticks_waiting_ = are_waiting; }

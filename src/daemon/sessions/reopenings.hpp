@@ -2,7 +2,8 @@
 //
 // Nothing restrains a session whose window is open. A busy one then sends its backlog as fast as
 // its TCP can, whoever else is waiting for the link. So the busy ones go last, and the pacer saves
-// up for each one's packets first. The others go in the order of their first replies.
+// up for each one's packets first. The others go in the order of their first replies, but those
+// whose peers can least afford a loss go first, while the rate is still below the link's.
 #pragma once
 
 #include <algorithm>
@@ -21,16 +22,17 @@ class Reopenings {
     protocol::i64 unsaved;  // The rest of its backlog, less what has been saved for that.
   };
 
-  // `weight` is protocol::weight_of().
-  void add(const SessionRef& session, protocol::u16 weight) {
+  // `weight` is protocol::weight_of(), and `backed_off` is protocol::stays_backed_off().
+  void add(const SessionRef& session, protocol::u16 weight, bool backed_off) {
     const protocol::i64 packets = std::min<protocol::i64>(weight, kMostAtOnce);
-    lines_[weight - packets].push_back({session, packets, weight - packets});
+    const protocol::i64 rest = weight - packets;
+    lines_[{rest, !backed_off}].push_back({session, packets, rest});
     ++size_;
   }
 
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t size() const { return size_; }
-  [[nodiscard]] bool is_busy_next() const { return !empty() && lines_.begin()->first != 0; }
+  [[nodiscard]] bool is_busy_next() const { return !empty() && lines_.begin()->first.first != 0; }
 
   // REQUIRES, for these two: it is not empty.
   Entry& next() { return lines_.begin()->second.front(); }
@@ -43,7 +45,8 @@ class Reopenings {
  private:
   static constexpr protocol::i64 kMostAtOnce = 48;
 
-  std::map<protocol::i64, std::deque<Entry>> lines_;  // By the rest of the backlog.
+  // By the rest of the backlog, and by whether the peer would repeat a lost request promptly.
+  std::map<std::pair<protocol::i64, bool>, std::deque<Entry>> lines_;
   std::size_t size_ = 0;
 };
 
