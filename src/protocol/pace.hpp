@@ -33,7 +33,7 @@ class Pace {
     return max(rate_ * span() / (span() + queue + silence_), least());
   }
 
-  [[nodiscard]] double least() const { return first_ / kWidestFall; }
+  [[nodiscard]] double least() const { return max(first_ / kWidestFall, own_share_); }
 
   // For the queue, in milliseconds.
   [[nodiscard]] double longest_target() const { return max(round_trip_, kShortestSpanMs) / 2; }
@@ -105,6 +105,9 @@ class Pace {
 
   // How many sessions wait for nothing but their reopening, or zero for the usual target.
   void set_unopened(u64 sessions) { unopened_ = static_cast<double>(sessions); }
+
+  // A rate that is this host's share of the link, however long the queue is, or zero.
+  void set_own_share(double rate) { own_share_ = rate; }
 
   // Whether the rate is being saved up for busy sessions. Their load shows late and lasts long, so
   // on a link that has had a queue they get a slow start. The earlier rate then comes back.
@@ -233,6 +236,7 @@ class Pace {
   double first_ = kLeastFirstRate;
   double proven_ = 0;
   double unopened_ = 0;
+  double own_share_ = 0;
   double rate_before_saving_ = 0;
   double round_trip_;                 // The peers' median.
   double target_ = longest_target();  // For the queue.

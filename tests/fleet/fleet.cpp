@@ -97,6 +97,9 @@ void Fleet::carry_packets() {
   std::ranges::shuffle(leaving_, dice_);
   for (std::size_t i = 0; i < leaving_.size(); ++i) {
     const auto& [event, outbound] = leaving_[i];
+    // The filter counts a whole burst of a download as one, which comes to next to nothing.
+    if (outbound && event.kind != Kind::bulk_data)
+      ++hosts_[sessions_[event.session].host].packets_sent;
     const double offset = static_cast<double>(i) / static_cast<double>(leaving_.size());
     const std::optional<double> wait = (outbound ? outbound_ : inbound_).admit(now_ + offset);
     if (!wait) ++dropped_;

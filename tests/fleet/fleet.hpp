@@ -125,6 +125,7 @@ struct Host {
   Id first = 0;
   Id end = 0;
   std::size_t waiting = 0;
+  protocol::u64 packets_sent = 0;
   std::vector<int> resumes;
 };
 

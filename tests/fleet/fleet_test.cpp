@@ -77,6 +77,11 @@ TEST_P(OneLink, NorDoHostsThatReturnOverFiveSeconds) {
   expect_in_time({.seed = GetParam(), .hosts = 40, .sessions_each = 1500, .spread_s = 5}, 4);
 }
 
+// The last ones meet the first ones' busy sessions, which keep the queue full.
+TEST_P(OneLink, NorDoHostsThatReturnOverFifteenSeconds) {
+  expect_in_time({.seed = GetParam(), .hosts = 8, .spread_s = 15}, 6);
+}
+
 TEST_P(OneLink, NorDoHostsBehindAShortQueueOrOnALongPath) {
   // So short a queue leaves little room between the hosts' targets, and may miss the 5 s.
   expect_in_time({.seed = GetParam(), .spread_s = 1, .round_trip_ms = 20, .queue_ms = 5}, 6.5);

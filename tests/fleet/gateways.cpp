@@ -22,6 +22,7 @@ bool Fleet::has_credit(const Host& host) const {
 }
 
 void Fleet::run_host(Host& host) {
+  host.pacer.watch_traffic([&] { return host.packets_sent; }, now_);
   if (now_ == kCrashAt) crash(host);
   if (now_ <= kCrashAt) return;
   if (now_ <= host.back_at && (now_ - kCrashAt + host.first) % kSweepPeriod == 0) survey(host);

@@ -37,6 +37,9 @@ class AckClock {
     return lead_ms_ >= round_trip + kDelayedAckMs ? peak_ : 0;
   }
 
+  // The highest rate of ACKs so far, whatever held the replies back. The link can carry this much.
+  [[nodiscard]] double peak() const { return peak_; }
+
  private:
   static constexpr Millis kDelayedAckMs = 50;
   // ACKs come in bunches, so a rate needs both some time and some ACKs.

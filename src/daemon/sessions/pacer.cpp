@@ -36,6 +36,8 @@ constexpr Millis kCoveredMs = 140;
 constexpr double kWideSeconds = 0.8;
 // Nor is it wide once its queue has been over the target for this long. A stall is shorter.
 constexpr Millis kLongestWideQueueMs = 300;
+// The prices of reopenings come to about this many times the packets that the host then sends.
+constexpr double kPricePerPacket = 2;
 // A little more than the time between two runs.
 constexpr Millis kLeadMs = 2;
 // Only a wide link gives credit for so many at once. One thread could not keep it busy.
@@ -174,6 +176,16 @@ bool Pacer::is_saving(Millis time) const {
          time - began_at_ < longest;
 }
 
+// The sessions that other hosts have opened keep the queue full, and would keep what this host's
+// shut sessions used to have. The first second is left to everybody's first replies.
+double Pacer::own_share(Millis time) const {
+  if (!has_reopened_ || reopenings_.empty() || reopenings_.is_busy_next() ||
+      time - began_at_ < kRepeatsFirstMs) {
+    return 0;
+  }
+  return std::min(kPricePerPacket * usual_traffic_.rate(), ack_clock_.peak());
+}
+
 bool Pacer::may_reopen(Millis time) const {
   const bool have_joined = joined_ >= waiting_ - waiting_ / 8 || time - began_at_ >= kHeadStartMs;
   const bool has_room = !is_on_ || !flight_ || flight_->room() > 0;
@@ -208,6 +220,7 @@ void Pacer::steer(const Meter& meter, Millis time) {
   if (is_recovering() && pace_.room() < 0) queued_for_ += elapsed;
   if (is_recovering() && queued_for_ > kLongestWideQueueMs) is_wide_ = false;
   pace_.set_unopened(is_replying || is_wide_ ? 0 : reopenings_.size());
+  pace_.set_own_share(own_share(time));
   pace_.set_saving(has_reopened_ && is_saving(time));
   pace_.pass_time(elapsed, is_held_back_);
   if (flight_) flight_->read(pace_, heard_up_to(), time);

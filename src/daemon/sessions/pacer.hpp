@@ -80,6 +80,7 @@ class Pacer {
   [[nodiscard]] bool is_recovering() const { return has_queue() || are_ticks_waiting_; }
   [[nodiscard]] Millis heard_up_to() const;
   [[nodiscard]] bool is_saving(Millis time) const;
+  [[nodiscard]] double own_share(Millis time) const;
   [[nodiscard]] bool may_reopen(Millis time) const;
   [[nodiscard]] bool is_wanted(Millis time) const;
   [[nodiscard]] protocol::i64 credit(const protocol::Meter& meter, Millis time) const;
