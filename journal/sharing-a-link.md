@@ -93,7 +93,8 @@ The times are no worse, and the short queue resumes in half the time after 20 s.
 
 **But the short queue lost a session in two of six runs with the new code, and in none of three with the old.** Three more runs of 6e53f70f, side by side on 10 cores each, looked for that loss. They resumed in 1.31, 1.47 and 1.56 s after 4 s, and in
 7.81, 2.12 and 2.02 s after 20 s. The 7.81 s was of the class `legacy`. The third run left one session of that class unfinished 30 s after the traffic's end, with a request of 166 bytes written and not acknowledged, which breaks promises 3 and 4.
-That fits [K33](bugs/K33-backed-off-timer-stays.md), but no capture was taken. The first loss also counted twice, and its session was not recorded. So few runs cannot say whether the new code makes this more likely, and "no worse" is not shown for this scenario.
+That fits [K33](bugs/K33-backed-off-timer-stays.md), but no capture was taken. The first loss also counted twice, and its session was not recorded. So few runs cannot say whether the new code makes this more likely, and "no worse" was not shown for this scenario.
+[Later traces](own-share.md#the-short-queues-lost-sessions) found that it is K33, and that 0.6.0 has more of it.
 
 ### Earlier runs on crowded cores
 
@@ -136,9 +137,9 @@ We first guessed that the slow start could be left to the scaled target. But the
 **With 40 hosts of 60,000 sessions, each on cores of its own, does the second reply's p99 stay at 4 s when they return together or over 5 s, and do the hosts finish together?**
 One machine cannot answer that. Its fleets have 1,500 or 3,750 sessions a host, so a busy session's backlog is a large step for each, and their probes are few. It also gives all hosts the same stalls, which look like a queue.
 
-That run has not been made, and no script for it is in `bench/`. `holdfast-drill terminals` drives one host and has no delay line. A run needs the drill's router cut in two, with each terminal machine holding a part of every host's sessions behind one bottleneck.
+[The drill now runs that](fleet-apart.md). Its first run showed that one slow host [still starved](own-share.md).
 
-An earlier rig did that for four hosts, and left 86 sessions of fourteen runs unfinished 18 s after the end. It took no capture, and its results name 33 of them.
+An earlier rig ran four hosts, and left 86 sessions of fourteen runs unfinished 18 s after the end. It took no capture, and its results name 33 of them.
 
 | Sessions | Their state | Reading |
 |---|---|---|
@@ -152,5 +153,5 @@ An earlier rig did that for four hosts, and left 86 sessions of fourteen runs un
 - One host's 0.85 s is missed in the model too. Its gateway starts after 0.125 s, the first replies need 0.57 s of the link and the last flight 0.03 s. Answers to retries, pulses and keep-alive guards take a
   fifth to a quarter of the link meanwhile, and the answers may not be withheld (CW1).
 - In the model, hosts that return together take just over 4 s for the second reply. Each reopened session sends its whole backlog, and that keeps the way back full for so long.
-- A host that comes back more than 8 s after the others meets their busy sessions, and can still starve.
+- A host that comes back more than 8 s after the others meets their busy sessions. It now [keeps its own share](own-share.md).
 - Forty hosts of 300 sessions overfill their link with their least first rates of 400.

@@ -18,6 +18,8 @@ slowed first replies sixfold. It could be used while few peers lack timestamps.
 Holdfast answers its six transmissions with a zero window, and the next one takes 6.6 s. Only an ACK for the uncommitted request stops that timer. The one other thing that
 undoes a back-off is an ICMP error (RFC 6069). It was not tried, since some stacks abort on one.
 
+**Made rarer.** Most such losses were in a short queue that the reopenings overflowed. These peers [now reopen first](../own-share.md#the-short-queues-lost-sessions), which took nine in ten of them away.
+
 **Test.** `test_a_request_that_is_lost_after_an_outage_comes_again_promptly` in `tests/known/test_waits.py`,
 which is expected to fail.
 

@@ -79,7 +79,7 @@ TEST_P(OneLink, NorDoHostsThatReturnOverFiveSeconds) {
 
 // The last ones meet the first ones' busy sessions, which keep the queue full.
 TEST_P(OneLink, NorDoHostsThatReturnOverFifteenSeconds) {
-  expect_in_time({.seed = GetParam(), .hosts = 8, .spread_s = 15}, 6);
+  expect_in_time({.seed = GetParam(), .hosts = 8, .spread_s = 15});
 }
 
 TEST_P(OneLink, NorDoHostsBehindAShortQueueOrOnALongPath) {
