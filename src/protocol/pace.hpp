@@ -33,7 +33,7 @@ class Pace {
     return max(rate_ * span() / (span() + queue + silence_), least());
   }
 
-  [[nodiscard]] double least() const { return max(first_ / kWidestFall, own_share_); }
+  [[nodiscard]] double least() const { return max(first_ / kWidestFall, claim_); }
 
   // For the queue, in milliseconds.
   [[nodiscard]] double longest_target() const { return max(round_trip_, kShortestSpanMs) / 2; }
@@ -106,7 +106,8 @@ class Pace {
   // How many sessions wait for nothing but their reopening, or zero for the usual target.
   void set_unopened(u64 sessions) { unopened_ = static_cast<double>(sessions); }
 
-  // A rate that is this host's share of the link, however long the queue is, or zero.
+  // A rate that is this host's share of the link, or zero. It claims that however long the queue
+  // is, but by a slow start, and only as far as the link loses few probes.
   void set_own_share(double rate) { own_share_ = rate; }
 
   // Whether the rate is being saved up for busy sessions. Their load shows late and lasts long, so
@@ -131,6 +132,7 @@ class Pace {
                             : min(target_ * (1 + kTargetGain * rounds), longest_target());
     has_met_queue_ = has_met_queue_ || queue() > target_ / 3 || may_be_dropping();
     rate_ *= 1 + gain(wanted) * rounds;
+    press_claim(rounds);
     if (proven_ != 0) follow_acks();
     news_ = max(news_ - rounds, 0.0);
     rate_ = min(max(rate_, least()), kMostRate);
@@ -164,6 +166,8 @@ class Pace {
   // A rate shows in the probes only this long after it has come into use.
   static constexpr double kRoundsToTell = 2;
   static constexpr double kTargetGain = 0.01;
+  static constexpr double kClaimCut = 0.3;    // In a round of losses.
+  static constexpr double kClaimGain = 0.03;  // After them.
   static constexpr double kLeastRoom = 0.25;
   static constexpr double kSteadyRounds = 6;
   // It aims at the target itself if the rate has this many packets a second for each session.
@@ -208,6 +212,16 @@ class Pace {
     return (has_met_queue_ || missed_ != 0 ? kRiseGain : kFirstRiseGain) * max(room(), kLeastRoom);
   }
 
+  // The link may have become narrower since the share was measured.
+  void press_claim(double rounds) {
+    if (!is_missing()) {
+      most_claim_ = min(most_claim_ * (1 + kClaimGain * rounds), kMostRate);
+    } else if (claim_ != 0) {
+      most_claim_ = min(most_claim_, claim_ * (1 - kClaimCut * rounds));
+    }
+    claim_ = min(least() * (1 + kRiseGain * rounds), min(own_share_, most_claim_));
+  }
+
   // Replies may outrun their ACKs until the queue is long, since many peers may be dead or slow.
   void follow_acks() {
     rate_ = min(rate_, kMostUnproven * proven_);
@@ -237,6 +251,8 @@ class Pace {
   double proven_ = 0;
   double unopened_ = 0;
   double own_share_ = 0;
+  double claim_ = 0;
+  double most_claim_ = kMostRate;
   double rate_before_saving_ = 0;
   double round_trip_;                 // The peers' median.
   double target_ = longest_target();  // For the queue.

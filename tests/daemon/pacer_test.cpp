@@ -347,9 +347,9 @@ class Host {
     }
   }
 
-  void crash(u32 waiting) {
+  void crash(u32 waiting, u32 held = 6000) {
     Pacer::Survey outage;
-    outage.services[0] = {6000, waiting, waiting};
+    outage.services[0] = {held, waiting, waiting};
     for (u32 id = 0; id < Panel::kSize; ++id) outage.services[0].sample.push_back({.id = id});
     pacer_.take(outage, now_);
     serve(0, 20'000);
@@ -400,6 +400,13 @@ TEST(Pacer, ALinkIsKnownToBeWideBeforeTheFirstReplyByWhatItUsuallyCarries) {
   EXPECT_FALSE(is_wide(2000, 3100));  // wan.toml.
   EXPECT_FALSE(is_wide(2000, 100));
   EXPECT_FALSE(is_wide(0, 100));
+}
+
+TEST(Pacer, AFewBusySessionsDoNotShowThatALinkCanTakeEarlyReplies) {
+  Host host;
+  host.serve(1600, 3000);
+  host.crash(900, 900);
+  EXPECT_FALSE(host.is_wide());
 }
 
 TEST(Pacer, NeitherAnOutageNorABurstChangesWhatIsKnownOfTheLink) {

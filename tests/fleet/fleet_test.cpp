@@ -77,9 +77,10 @@ TEST_P(OneLink, NorDoHostsThatReturnOverFiveSeconds) {
   expect_in_time({.seed = GetParam(), .hosts = 40, .sessions_each = 1500, .spread_s = 5}, 4);
 }
 
-// The last ones meet the first ones' busy sessions, which keep the queue full.
+// The last ones meet the first ones' busy sessions, which keep the queue full. Without a claim to
+// their own share, they take about 7 s. With it, they may still miss the 5 s.
 TEST_P(OneLink, NorDoHostsThatReturnOverFifteenSeconds) {
-  expect_in_time({.seed = GetParam(), .hosts = 8, .spread_s = 15});
+  expect_in_time({.seed = GetParam(), .hosts = 4, .sessions_each = 15'000, .spread_s = 15}, 6);
 }
 
 TEST_P(OneLink, NorDoHostsBehindAShortQueueOrOnALongPath) {

@@ -34,7 +34,10 @@ constexpr Millis kCoveredMs = 140;
 // A link is wide if the host's usual traffic has as many packets in this time as there are first
 // replies. Half of the sessions are taken to wait, or a short outage would make any link seem wide.
 constexpr double kWideSeconds = 0.8;
-// Nor is it wide once its queue has been over the target for this long. A stall is shorter.
+// Usual traffic of fewer packets a second may be one burst, and says too little of a link to risk
+// overrunning it. Nor would early replies gain, since one worker splices several times as fast.
+constexpr double kFastRate = 4000;
+// Nor is a link wide once its queue has been over the target for this long. A stall is shorter.
 constexpr Millis kLongestWideQueueMs = 300;
 // The prices of reopenings come to about this many times the packets that the host then sends.
 constexpr double kPricePerPacket = 2;
@@ -82,6 +85,7 @@ bool Pacer::take(const Survey& survey, Millis time) {
   is_wide_ =
       usual_traffic_.rate() * kWideSeconds >=
       std::max(survey.total(&Survey::Service::waiting), survey.total(&Survey::Service::held) / 2);
+  is_fast_ = usual_traffic_.rate() >= kFastRate;
   const bool is_likely_large = survey.total(&Survey::Service::waiting) >= kLikelyLarge;
   std::erase_if(panels_, [&](const auto& each) {
     const auto service = surveyed_.find(each.first);
@@ -105,8 +109,8 @@ void Pacer::watch_traffic(const std::function<protocol::u64()>& count_packets, M
   if (is_on_ || !panels_.empty() || is_recovering()) usual_traffic_.disturb();
 }
 
-// On a wide link the first rate is twice as high.
-void Pacer::expect(u32 waiting) { pace_.expect(is_wide_ ? 2 * waiting : waiting); }
+// On a wide and fast link the first rate is twice as high.
+void Pacer::expect(u32 waiting) { pace_.expect(is_wide_ && is_fast_ ? 2 * waiting : waiting); }
 
 void Pacer::recover(protocol::u8 service) {
   if (recovering_.empty()) {
@@ -179,7 +183,7 @@ bool Pacer::is_saving(Millis time) const {
 // The sessions that other hosts have opened keep the queue full, and would keep what this host's
 // shut sessions used to have. The first second is left to everybody's first replies.
 double Pacer::own_share(Millis time) const {
-  if (!has_reopened_ || reopenings_.empty() || reopenings_.is_busy_next() ||
+  if (!is_fast_ || !has_reopened_ || reopenings_.empty() || reopenings_.is_busy_next() ||
       time - began_at_ < kRepeatsFirstMs) {
     return 0;
   }
@@ -235,7 +239,7 @@ void Pacer::run(Meter& meter, Millis time) {
   steer(meter, time);
   meter.packet_ns = static_cast<i64>(1e9 / pace_.rate());
   meter.until = is_on_ ? time + protocol::kMeterLifeMs : 0;
-  meter.wide = is_wide_ && pace_.room() >= 0 ? 1 : 0;
+  meter.wide = is_wide_ && is_fast_ && pace_.room() >= 0 ? 1 : 0;
   give_turns(meter, time);
   // Another thread gives the ticks their turns, and may itself be what holds them back.
   const bool is_in_use = credit_ns(meter, time) < protocol::kBurstMs * protocol::kNsPerMs;

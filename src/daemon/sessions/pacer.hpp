@@ -101,6 +101,7 @@ class Pacer {
       recovering_;             // Those whose sessions have joined the queue since the survey.
   bool is_on_ = false;         // The meter.
   bool is_wide_ = false;       // The link, until the recovery shows otherwise.
+  bool is_fast_ = false;       // The host's usual traffic.
   bool is_held_back_ = false;  // The last run left sessions waiting, and no credit.
   bool are_ticks_waiting_ = false;
   bool has_repeated_ = false;  // Repeats had the last batch.
