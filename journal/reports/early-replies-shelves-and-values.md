@@ -1,6 +1,6 @@
 # An independent test of early replies, shelves, the seal, the PROXY protocol and Netty's values
 
-A model that had written none of the code tested e519cf87 and the commits up to 0530f598, for 70 minutes on four cores of a busy machine. All of it ran on the real kernel.
+A model that had written none of the code tested e519cf87 and the commits up to f166fcfb, for 70 minutes on four cores of a busy machine. All of it ran on the real kernel.
 
 ## What it found
 
@@ -8,10 +8,11 @@ A model that had written none of the code tested e519cf87 and the commits up to 
 |---|---|
 | Early replies | [TC1](../bugs/TC1-delivered-early-reply-is-listed.md), [TC4](../bugs/TC4-early-reply-passes-a-rule-by-user.md), [TC8](../bugs/TC8-witness-gets-a-terminal-banned.md) and [TC9](../bugs/TC9-early-replies-overrun-a-link-that-has-narrowed.md) |
 | Netty's migration of what 0.6.0 has stored | [TC2](../bugs/TC2-empty-array-is-not-migrated.md), [TC3](../bugs/TC3-records-components-are-not-converted.md) and [TC6](../bugs/TC6-record-loses-an-inherited-field.md) |
+| Netty's copies of messages | [TC10](../bugs/TC10-own-http-response-is-refused-again.md) |
 | Shelves | [TC5](../bugs/TC5-crashing-release-cannot-go-back.md) |
 | The seal's sleepers | [TC7](../bugs/TC7-sleeper-seems-gone-in-a-table-loss.md) |
 
-TC1 and TC7 came from asking what the application is told about a session that has no socket, since the random loads judged only what the terminals got. TC9 came from running the scripts of fixed bugs again, which the gate does not do.
+TC1 and TC7 came from asking what the application is told about a session that has no socket, since the random loads judged only what the terminals got. TC9 and TC10 came from running the scripts of fixed bugs again, which the gate does not do.
 That took six minutes with twelve at a time, and is worth repeating after any change to a recovery.
 
 ## What held
@@ -32,6 +33,7 @@ The loads are in `tests/finds`. Some runs slowed each splice down by 0.2 to 1.5 
 | Replies that the path had lost, after the fix of TC1 | 18 cases of 10 sessions | All were listed. |
 | Stateful firewalls that drop or reject, and output rules by address, route and IPsec policy | 19 runs | All held, apart from TC4 and TC8. |
 | The scripts of fixed bugs in `engine`, `mirror`, `again`, `ledger`, `core` and `tls` | 232 cases | 216 held, one showed TC9, and 15 were not staged in the tester's partial build. |
+| Those in `netty`, at f166fcfb | 52 cases | 47 held, one showed TC10, and four were not staged. Two of those, for NT13 and for NT24 with `KIND=version`, also fail to stage in a whole build. The first keeps a mutable object, which is now refused. |
 
 Two runs of `shelves/load.py` and three of `bystanders.py` first failed by the scripts' own mistakes, and held with the same seeds once those were mended. The first took a reply from before the damage as proof that a session had survived it.
 The second forbade listing a reply whose ACK came just before a kill, which the manual allows.
