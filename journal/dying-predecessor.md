@@ -61,4 +61,6 @@ These are single runs, in ms for the median and the last worker from the moment 
 | And both changes | 80 / 140 | 98 / 163 | 88 / 152 | 5,897 / 9,209 | **1,933**, against a target of 250 |
 
 So the successors' phases would now fit the target, and the stall that is left lies outside them. In the last two runs the drill also found that the old gateway had not ended in time.
-My guess is that old workers which have yet to hand over, and are not kept off that core, starve there. The next thing to time is no `SCHED_IDLE` where the successor keeps off, so that the scheduler sees the core as busy.
+
+A later build (0530f598), with the fixes to the sleepers and other changes, resumed in 934 ms, had its last first commit at 144 ms, and ended in time. I guessed that old workers, which are not kept off that core, starve there before their turn.
+But a variant with no `SCHED_IDLE` where the successor keeps off took 1,380 ms, with its last first commit at 119. So the cause is still unknown. The idle splices, which take 9 s at about 150 µs each, are the next suspect.

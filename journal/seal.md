@@ -74,6 +74,9 @@ The third also has [the changes for a large hand-over](dying-predecessor.md#at-4
 | An upgrade: first commit | 55 / 93 | 39 / 53 | 31 / 36 | |
 | Resume p99.9 | 158, 126, 118 | 111, 251 | 76, 202 | 80, **missed** |
 
+The third run's second replies after a kill had a p99 of 164 to 373 ms. That build still took woken sleepers for waiting peers, which probably prolonged the priority of first replies. After that fix (0530f598) they took 65, 94 and 70 ms.
+That run's kills resumed in 152, 144 and 166 ms, its crash with a standby in 95, and its upgrades in 81 and 125. A variant that differs only in [the predecessor's priority](dying-predecessor.md#at-400000-sessions) had 168, 155 and 133, then 111, and 88 and 91. So the standby is at its target, and not safely within it.
+
 The start's gain probably comes from the marks. A search for one used a compare-and-swap on every place that it passed, and a mark that is absent made that 248. It now reads them. That was not timed by itself.
 
 ## What stands in the way
