@@ -56,7 +56,7 @@ These ran once each on the branch that landed as 78366425, which has these cures
 | In memory | 7,692 | 14.1, 14.1 | 2,273 | 33 / 926 | 32 / 227 | 38 / 2,589 |
 
 **No class is starved, and 98% of the bytes are carried, but the busiest sessions fall behind.** With the default store, 5,176 requests of `card` and 76,651 of the concentrators were unanswered at the end. The disk is not the cause, and the gateway and the drill
-both have nearly all their cores busy. We presume that those sessions are limited by their own pipelines, of 4 and 64 requests for each answer time of 50 ms. That was not traced. Three jobs have a p99 of 20 ms.
+both have nearly all their cores busy. We presume that those sessions are limited by their own pipelines, of 4 and 64 requests for each answer time of 50 ms. That was not traced. Three jobs have a p99 of 20 ms. Four, with rounds of 5 ms, carry 6,155 Mbit/s on 13.5 cores, with a p99 of 61 ms for `card` and 1.1 s for all.
 
 ## Dating a read
 

@@ -40,6 +40,8 @@ These are at full size, on a machine that ran nothing else. Each figure is one r
 |---|---|---|
 | 4 ms, 16 | 6.6, 6.9 | 4.4 / 7.8, and a p99 of 7.0 |
 | 4 ms, 2 | 6.3 | 4.3 / 8.3 |
+| **5 ms, 16**, with the last rule for a thin crowd | **5.9** | A p99 of 8.0 |
+| The same, 2 | 5.2 | A p99 of 8.1 |
 | 6 ms, 2 | 5.0 | 5.1 / 9.3 |
 | 3 and 5 ms with 16, and 4 ms with 2 and with 4, while the host took a sixth of the time | 6.3, 6.2, 6.6, 6.7 | p99 of 38, 14, 18 and 25 |
 
@@ -53,7 +55,7 @@ crowd gets 200 round trips a second. A payment that passes through several batch
 ## Wrong guesses and other designs
 
 - **At first one round in vain ended the crowd.** A thin crowd leaves one round in seven nearly empty by chance, so it was hardly ever gathered, and a quarter of the main job took 5.9 cores where the whole took 6.9.
-  With three, and 5 ms in place of 4, that load's processes took 0.39 and 0.49 cores locally, against 0.61 twice.
+  With three, and 5 ms in place of 4, that load's processes took 0.39 and 0.49 cores locally, against 0.61 twice. At full size it fell to 3.8 cores.
 - **To notice the end of a sync only at the end of the round** would save one of a round's two wakes. But a request then waits for up to two rounds, so they would have to be half as long, and syncs are the dearest part. It was not built.
 - **To skip the poll in the turn that sends the replies** was not built either. The dates of input and the order of connections rest on each turn having seen every socket.
-- Fewer receiving cores were expected to save a core. They saved 0.3 to 0.6.
+- Fewer receiving cores were expected to save a core. They saved 0.3 to 0.7.
