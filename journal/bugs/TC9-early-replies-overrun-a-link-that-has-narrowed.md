@@ -16,4 +16,10 @@ Status: open
 
 **Cause.** The usual traffic before the kill says that the link is wide, so all 900 get an early reply, and each of those opens a window. That skips the slow start of reopenings, before any queue can take the verdict back. The last row had no early reply.
 
-**Test.** `tests/finds/core/end_of_pacing_loses_terminals.py`.
+**Cured for slow hosts.** The verdict rested on one burst of 1,600 packets a second. Early replies gain nothing at such a rate, since one worker splices many times as fast. They now need a usual rate of 4,000.
+That alone left losses of 0, 0 and 66, because a wide link also doubles the first rate, and with it the least. Both now need that rate.
+The script then lost no terminal in nine runs, and 25 in a tenth. In the last four of them 0.6.0 ran beside it, lost none either, and had as many drops: 370 to 2,400 against 500 to 2,200.
+
+**What is open.** A faster host whose link has narrowed, or is nearly full, still opens all its windows before any probe can object. No script stages that yet. The cure is for early replies to keep the window shut, and to join the queue of reopenings.
+
+**Tests.** `Pacer.AFewBusySessionsDoNotShowThatALinkCanTakeEarlyReplies`, and `tests/finds/core/end_of_pacing_loses_terminals.py`.
