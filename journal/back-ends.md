@@ -187,11 +187,14 @@ The loop's own time varied from 0.74 to 1.09 s between runs, so a log of when st
 | Sends wait for the commit, steps are asked for only after a ring, the fence needs no lock, and HTTP takes four steps for each link | 1.16, 1.07 | 1.05 | | The back end still stood for whole turns of the loop. |
 | A visit to the library that has been slow goes to another thread | 1.09, 1.25 | | | A gap of 0.28 s, which was the roll call. |
 | The roll call waits for the dials, and takes 32 terminals at a time | 1.31, 1.28 | 1.14, 1.35 | | Gaps of up to 0.3 s inside one visit. |
-| `Steps::together()` | 1.24 | 1.31 | 1.14, 1.75, 1.53, against 1.85 and 1.89 without | None. Steps leave as fast as the loop reads requests. |
+| A visit's calls pass in one pause of the loop | 1.24 | 1.31 | 1.14, 1.75, 1.53, against 1.85 and 1.89 without | None. Steps leave as fast as the loop reads requests. |
 
 The last gaps came from the way that the loop gives way. It goes on once no thread has entered for 0.1 ms, so one preemption among a visit's thousand calls cost a turn of 40 ms. Only the second row's gain stands clear of the noise in these totals.
 
-Running the visit on the loop's own thread would need no lock at all. But the links must stay off that thread: a dial and its request cost 85 µs, nearly all in the kernel, which is as much again as the loop spends on that terminal.
+Running the visit on the loop's own thread would need no lock at all. But the links must stay off that thread: a dial and its request cost 85 µs, nearly all in the kernel, which is over half of what the loop spends on that terminal.
+
+At full size on the quiet machine, one run over TCP with only the second row's change took 1.25 s after 20 s, against 2.06 before. That includes early replies and the library's other gains. A standby took 0.15, an upgrade 0.25, and a kill of the servers 0.11.
+The back end's thread ran for 0.68 s of the 1.25, and the loop for 0.85. After the servers' kill it is the dials that take the time, since a part's 625 waiting terminals cost 50 to 70 ms. An absent server is now dialled every 4 ms in place of 10.
 
 I took a backlog of 5 to 7 s over RESP for a fault of the rounds. It came from ending the run 3 s after the fault, and with 5 or 6 s it was 2.6 to 3.7 s.
 

@@ -34,7 +34,7 @@ enum class Mark : std::uint64_t {
   given_up = 0x4846'4749'5645'5550,
   // Not zero for a volatile store: the file_id() of the boot with which it ends.
   ends_with = 0x4846'454e'4453'5749,
-  steps = 0x4846'5354'4550'5321,  // Steps::mark().
+  steps = 0x4846'5354'4550'5321,  // Of the front.
 };
 
 // For a plain owner, each call does nothing and gives zero. Only is_served() waits.

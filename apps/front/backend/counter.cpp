@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "holdfast/steps_layer.hpp"
 #include "ports/undelivered.hpp"
 
 namespace holdfast::front {
@@ -47,7 +48,7 @@ void Counter::commit(Finished& finished) {
 
 void Counter::exchange() {
   const Time began = Clock::now();
-  steps_.together([this] {
+  StepsLayer(steps_).together([this] {
     commit(handed_in_);
     fetch();
   });

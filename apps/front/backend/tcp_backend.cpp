@@ -11,6 +11,7 @@
 #include "backend/sent_log.hpp"
 #include "backend/server_life.hpp"
 #include "base/random.hpp"
+#include "holdfast/steps_layer.hpp"
 #include "log.hpp"
 
 namespace holdfast::front {
@@ -43,9 +44,9 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
                                 .is_new_store = config.is_new_store,
                                 .now = Clock::now(),
                                 .changed_at = SentLog::changed_at(config.sent_log),
-                                .mark = counter.steps().mark()}),
+                                .mark = StepsLayer(counter.steps()).mark()}),
         relay_(*this, settings_, random_id()) {
-    counter.steps().set_mark(sent_.mark());
+    StepsLayer(counter.steps()).set_mark(sent_.mark());
   }
 
   [[nodiscard]] std::size_t room() const override { return relay_.room(); }
@@ -86,7 +87,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     if (now >= look_for_room_at_) read_on_if_there_is_room(now);
     // A successor may have read the log before this write. It has then fenced this front, so
     // set_mark() throws, and the requests are never flushed.
-    if (sent_.write(Clock::now())) counter_.steps().set_mark(sent_.mark());
+    if (sent_.write(Clock::now())) StepsLayer(counter_.steps()).set_mark(sent_.mark());
     if (relay_.has_many_dials() && now < started_at_ + kLongestRecovery) {
       roll_call_at_ = now + kAfterManyDials;
     }
