@@ -3,6 +3,7 @@ import os
 import signal
 import socket
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -162,12 +163,13 @@ def test_a_long_reply_goes_on_at_once_although_its_peer_has_all_that_was_stored(
     bed.start(halts=False, call="long-send", step=1, signal=int(signal.SIGSTOP))
     rig.wait_status(live=CROWD)
     download = bed.crowd[1]
-    download.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 200_000)
     download.send(reply=1_000_000)
     download.socket.recv(1, socket.MSG_PEEK)
-    kill_when_acknowledged(rig, bed.gateway)
-    bed.start()
-    download.receive_all()
+    with ThreadPoolExecutor() as pool:
+        reading = pool.submit(download.receive_all)  # The first part may not fit its window.
+        kill_when_acknowledged(rig, bed.gateway)
+        bed.start()
+        reading.result()
     bed.finish(download)
 
 
