@@ -25,3 +25,6 @@ The price is one more hop over a Unix socket for each time-out, and that an over
 
 **Test.** In `gateway-simulation`, some answers move twice and some three times, and only the latter may be passed, with a mark. It catches `GW5` and `no_second_watermark`. It did not catch a missing mark in two minutes, so
 `ATimeOutWaitsForASecondMoveAndIsMarkedForAThird` and `ATimeOutWaitsUntilAnAnswerThatStayedAtItsLinkIsDurable` each have a planted bug of their own.
+
+Of 2,700 further schedules one failed, `--limit --seed 30035`, as `unwarned`. It has one worker, so nothing moves. A time-out was given out after the limit and never committed, the worker was killed, and the answer came again without `overtaken`.
+The checker counts a time-out from when it is taken. Whether the mark should outlast a kill in that case was not settled.
