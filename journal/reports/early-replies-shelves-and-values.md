@@ -15,6 +15,8 @@ A model that had written none of the code tested e519cf87 and the commits up to 
 TC1 and TC7 came from asking what the application is told about a session that has no socket, since the random loads judged only what the terminals got. TC9 and TC10 came from running the scripts of fixed bugs again, which the gate does not do.
 That took six minutes with twelve at a time, and is worth repeating after any change to a recovery.
 
+After their fixes, the scripts of TC1, TC2, TC6, TC7 and TC8 held. That of TC9 lost 0, 2 and 26 of 900 terminals at 6b7a5b18, in three runs side by side.
+
 ## What held
 
 The loads are in `tests/finds`. Some runs slowed each splice down by 0.2 to 1.5 ms, so that faults fell between an early reply and its splice.
