@@ -87,3 +87,8 @@ The start's gain probably comes from the marks. A search for one used a compare-
 - The slow upgrades had the same phases as the quick ones, and their last class was `upload`.
 - An orderly stop with no standby erases the store under a new opening, which the seal does not name. The next start judges in full.
 - With over 62 stores, the marks do not fit their 248 places. Some are then evicted at every batch, and the preflight reads those stores whole. `million.toml` has 64.
+
+## A ticket that cannot be parsed
+
+A second reader saw that sorting out the sleepers parsed each ticket with no catch, so one bad ticket in a sealed store would have cost a crash at the start. Such a session is now loaded at once, which reports the ticket and forgets
+the session, as in a store without a seal. No test stages that.

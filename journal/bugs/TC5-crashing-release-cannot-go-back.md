@@ -12,3 +12,6 @@ A 0.6.0 that is left as the standby goes on saying that it stands by after the s
 **Cause.** Only the erasure after a worker's orderly stop takes [shelves](../idle-sessions.md#going-back-to-060) down. A release that cannot run has no such stop, and no command does it.
 
 **Test.** `tests/finds/shelves/take_back_meets_shelves.py`.
+
+**Why the obvious cure waits.** A command that only called `erase_dead_data()` would write to a store that nobody has admitted. Its new batches would raise an old copy's position, and without the host's marks it could also choose the wrong one of two copies.
+So the command must run the preflight against the daemon first, as the service's user and with its keys, and pass the admitted position to the erasure. The supervisor could do the same at a stop that finds its workers dead.

@@ -1,6 +1,7 @@
 #include "host/sleepers.hpp"
 
 #include <algorithm>
+#include <system_error>
 #include <utility>
 
 #include "holdfast/store_marks.hpp"
@@ -42,11 +43,18 @@ std::vector<const store::SavedSession*> Sleepers::sort_out(const Exchange& excha
     std::erase_if(all, [&](const auto* each) { return exchange.find(each->id); });
   std::vector<const store::SavedSession*> asleep;
   std::vector<std::uint64_t> restless;
+  std::vector<const store::SavedSession*> some;
   std::vector<ResumeRequest> requests;
   for (auto rest = std::span(all); !rest.empty(); requests.clear()) {
-    const auto some = rest.first(std::min(kAtATime, rest.size()));
-    rest = rest.subspan(some.size());
-    for (const store::SavedSession* const each : some) requests.push_back(resume_request(*each));
+    some.clear();
+    for (; !rest.empty() && some.size() < kAtATime; rest = rest.subspan(1)) {
+      try {
+        requests.push_back(resume_request(*rest.front()));
+        some.push_back(rest.front());
+      } catch (const std::system_error&) {  // Its loading reports the ticket, and forgets it.
+        restless.push_back(rest.front()->id);
+      }
+    }
     const std::vector<bool> at_rest = all.size() > kFew
                                           ? StoreMarks(exchange.owner).put_off(requests)
                                           : std::vector(some.size(), false);

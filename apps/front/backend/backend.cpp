@@ -116,13 +116,10 @@ class Loop {
   }
 
   void take_fetched() {
-    const std::span<Counter::Fetched> fetched = counter_.collect();
-    if (fetched.empty()) return;
-    const Time now = Clock::now();
-    for (Counter::Fetched& each : fetched) take(std::move(each), now);
+    for (Counter::Fetched& each : counter_.collect()) take(std::move(each));
   }
 
-  void take(Counter::Fetched fetched, Time now) {
+  void take(Counter::Fetched fetched) {
     Step& step = fetched.step;
     switch (step.kind()) {
       case Step::Kind::undelivered:
@@ -135,7 +132,7 @@ class Loop {
         if (!step.bytes().empty()) keep(step, "partial", step.bytes());
         [[fallthrough]];
       default:
-        backend_->take(std::move(fetched), now);
+        backend_->take(std::move(fetched));
     }
   }
 

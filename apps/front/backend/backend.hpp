@@ -21,7 +21,7 @@ class Backend {
   [[nodiscard]] virtual Time due() const = 0;
 
   // An `opened`, a `message` or a `closed` step.
-  virtual void take(Counter::Fetched fetched, Time now) = 0;
+  virtual void take(Counter::Fetched fetched) = 0;
   // While it is held, it sends no request.
   virtual void advance(Time now, bool is_held) = 0;
   // The last call, at a stop.

@@ -56,10 +56,12 @@ void Counter::exchange() {
 }
 
 void Counter::fetch() {
+  const Time asked_at = Clock::now();
   if (room_ > 0) count_ = steps_.next(std::span(taken_).first(room_), 0ms);
   for (std::size_t index = 0; index < count_; ++index) {
-    auto& [step, peer] = fetched_.at(index);
+    auto& [step, peer, arrived] = fetched_.at(index);
     step = std::move(taken_.at(index));
+    arrived = asked_at - step.age();
     if (fetches_peers_) peer = steps_.peer(step.connection());
   }
 }

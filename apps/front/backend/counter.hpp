@@ -30,6 +30,7 @@ class Counter {
   struct Fetched {
     Step step;
     std::optional<Address> peer;  // Only if they were asked for.
+    Time arrived;                 // Never too late, since that could take it out of doubt.
   };
 
   Counter(Steps& steps, bool fetches_peers);

@@ -28,12 +28,11 @@ class HttpBackend final : public Backend, Links::Owner, Posts::World {
   [[nodiscard]] bool is_server_absent() const override { return posts_.is_server_absent(); }
   [[nodiscard]] Time due() const override { return posts_.due(); }
 
-  void take(Counter::Fetched fetched, Time now) override {
+  void take(Counter::Fetched fetched) override {
     Step& step = fetched.step;
     if (target_of(step).empty()) return counter_.commit_soon(std::move(step));
     const Posts::Job job = step.number();
-    const Time arrived = now - step.age();
-    jobs_.emplace(job, Job{std::move(step), arrived, fetched.peer});
+    jobs_.emplace(job, Job{std::move(step), fetched.arrived, fetched.peer});
     posts_.add(job);
   }
 

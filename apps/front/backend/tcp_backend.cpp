@@ -56,7 +56,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
     return std::min({relay_.due(), roll_call_at_, unread_.empty() ? kNever : look_for_room_at_});
   }
 
-  void take(Counter::Fetched fetched, Time now) override {
+  void take(Counter::Fetched fetched) override {
     Step& step = fetched.step;
     const Relay::Id id = step.connection();
     if (step.kind() == Step::Kind::closed) {
@@ -71,8 +71,7 @@ class TcpBackend final : public Backend, Links::Owner, Relay::World {
       return relay_.open(id, settings_.framing_of(held.endpoint()));
     }
     if (!relay_.knows(id)) resume(step);
-    const bool in_doubt =
-        step.may_repeat() || sent_.may_have(id, step.sequence(), now - step.age());
+    const bool in_doubt = step.may_repeat() || sent_.may_have(id, step.sequence(), fetched.arrived);
     if (!held_.contains(id) && !queued_.contains(id)) return offer({std::move(step), in_doubt});
     queued_[id].push_back({std::move(step), in_doubt});
     to_review_.push_back(id);
