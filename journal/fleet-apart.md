@@ -37,4 +37,6 @@ So about one packet in a hundred is late, by the rig's doing. In an outage the d
 - We took the 24% for the halts of idle virtual cores, and tried busy loops of the lowest priority on every core. The stolen share fell to 3%, but the latency's p99 stayed at 176 to 186 ms and the resumes took 1.2 to 2.7 s against 1.0 to 2.2 s. They were dropped.
 - Thirty-nine small pairs on three machines of each kind showed that the link's machine takes about one core. They overloaded the others, and some sessions had not had the gateway's FIN when a drain of only 8 s ended. That was not traced.
 - The first start of forty hosts was lost, because `--start` came 4 to 7 s before their sessions were open. Every host refused to run, as it should. Allow 25 s.
-- On a starved core, the test's two daemons took over 30 s to load their filters. A host now waits as long as a whole fleet on one machine may need.
+- In a series of runs, a site dialled its host while the last run's program still listened there, and both gave up. Each run now gets other ports.
+- On a starved core, the test's two daemons took over 30 s to load their filters. A host now waits as long as a whole fleet on one machine may need, but 60 s was not enough either, so the test needs a quiet machine.
+- A flow's segments do not always keep to one lane between two machines, probably because each kernel hashes flows in its own way. A few are therefore reordered, and reach the host on two cores. That is how [N111](bugs/N111-handshake-on-two-cores-is-reset.md) showed.

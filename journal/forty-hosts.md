@@ -91,7 +91,7 @@ Whether those wait for the CPU alone, or also take their own stalls for a queue,
 |---|---|---|---|
 | Without timestamps, unanswered at the end | 1 | 2 | [K33](bugs/K33-backed-off-timer-stays.md). Each had a request in flight, an open window, and an RTO of 34 to 43 s after seven back-offs. The earlier run's two were the same. |
 | New connections, reset at once | 3 | 6 | [N111](bugs/N111-handshake-on-two-cores-is-reset.md), which this test found. |
-| Keep-alives that timed out | 1,722 | 0 | All were at one host, which had 70 to 80% of its CPU stolen for ten seconds of an outage. The one that we traced heard nothing from it for 12 s. |
+| Keep-alives that timed out | 1,722 | 0 | All were at one host, which had 60 to 80% of its CPU stolen for ten seconds of an outage. The one that we traced heard nothing from it for 12 s. |
 | Terminals with few retries | 2 | 0 | Both were at one host. The one that we traced gave up on its FIN after under 2 s, while that host answered a second late. |
 
 So the sessions without timestamps that an [earlier rig](sharing-a-link.md#the-question-for-separate-machines) left unfinished were very likely K33 too. Here it is about one in 100,000 such sessions in a run of three outages.

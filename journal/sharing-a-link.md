@@ -137,7 +137,7 @@ We first guessed that the slow start could be left to the scaled target. But the
 **With 40 hosts of 60,000 sessions, each on cores of its own, does the second reply's p99 stay at 4 s when they return together or over 5 s, and do the hosts finish together?**
 One machine cannot answer that. Its fleets have 1,500 or 3,750 sessions a host, so a busy session's backlog is a large step for each, and their probes are few. It also gives all hosts the same stalls, which look like a queue.
 
-[The drill now runs that](fleet-apart.md). Its first run showed that one slow host [still starved](own-share.md).
+[The drill now runs that](fleet-apart.md). Its first run showed that one slow host [still starved](own-share.md), and [later ones](forty-hosts.md) give the answer.
 
 An earlier rig ran four hosts, and left 86 sessions of fourteen runs unfinished 18 s after the end. It took no capture, and its results name 33 of them.
 
