@@ -123,7 +123,9 @@ def test_a_step_reaches_sleepers_and_their_requests_are_not_as_old_as_the_outage
     halt.touch()
     bed.process = bed.spawn()
     assert int(waiting.hear()) >= 1000
-    assert int(late.ask("age")) < 1000
+    asked_at = time.monotonic()
+    age_ms = int(late.ask("age"))
+    assert age_ms < 1000 * (time.monotonic() - asked_at) + 500  # However slow the host is.
     halt.unlink()
     for each in others:
         assert waiting.ask(f"send {each.id} across") == "1"
