@@ -1,8 +1,10 @@
 #pragma once
 
-#include <fmt/os.h>
+#include <fmt/format.h>
 
 #include <filesystem>
+#include <fstream>
+#include <stdexcept>
 
 #include "link/delay_line.hpp"
 
@@ -12,7 +14,9 @@ namespace drill {
 class SegmentLog {
  public:
   SegmentLog(const Scenario& scenario, const std::filesystem::path& file)
-      : scenario_(scenario), out_(fmt::output_file(file.string())) {}
+      : scenario_(scenario), out_(file) {
+    if (!out_) throw std::runtime_error("cannot write to " + file.string());
+  }
 
   void add(const Sighting& sighting, Nanos start) {
     std::string flags;
@@ -20,15 +24,15 @@ class SegmentLog {
       if ((sighting.segment.flags & flag) != 0) flags += letter;
     }
     const Segment& segment = sighting.segment;
-    out_.print("{:.4f} {} {} {} {} {} {} {}\n", start == 0 ? 0 : to_seconds(sighting.time - start),
-               name_of(sighting.flow, scenario_), sighting.from_gateway ? '<' : '>',
-               flags.empty() ? "." : flags, segment.seq, segment.ack, segment.window,
-               segment.length);
+    out_ << fmt::format(
+        "{:.4f} {} {} {} {} {} {} {}\n", start == 0 ? 0 : to_seconds(sighting.time - start),
+        name_of(sighting.flow, scenario_), sighting.from_gateway ? '<' : '>',
+        flags.empty() ? "." : flags, segment.seq, segment.ack, segment.window, segment.length);
   }
 
  private:
   const Scenario& scenario_;
-  fmt::ostream out_;
+  std::ofstream out_;
 };
 
 }  // namespace drill
