@@ -277,3 +277,115 @@ These files of `bench/scenarios` ran on 6e53f70f alone, and the host took under 
 | `kill-many-addresses` | The same | 302; 386, and 244; 256 |
 | `state-16k` | Resume p99.9, and p99 with no fault | 446; 426, and 36.4; 36.9 |
 | `fleet-8` | Resume p99.9, second reply p99 and backlog p99 | 1,262, 3,998 and 8,061, in one run |
+
+## With the seal and cheaper requests
+This is 1b133be9, which adds [the seal](seal.md), [the cures of the long outage](long-outage.md) and a lower cost for each request. It ran three times in turn with 0.6.0 (349d3e26) on Linux 6.18, both under the new drill.
+A run had three faults of a kind, or one long outage. No run of the main job lost a session or broke a promise. The table has the second run, which was the quietest, and the median one in every case but the upgrade.
+
+| | Kill, no outage | 20 s outage | Crash with a standby | Upgrade |
+|---|---|---|---|---|
+| **Resume p99.9** | **188** | **348** | **166** | **88** |
+| Each fault | 194, 188, 153 | 348 | 223, 77, 166 | 88, 83, 182 |
+| **Limit** | **51** | **118** | **32** | **32** |
+| Second reply p50 / p99 | 33 / 81 | 262 / 483 | 34 / 61 | 34 / 65 |
+| Backlog p99 | 225 | 3,211 | 283 | 438 |
+| A request before any fault, p50 / p99 | 5.9 / 38.4 | 5.4 / 37.9 | 5.6 / 38.4 | 5.7 / 38.4 |
+| Exec, or holder gone | 7 / 7 / 7 | 5 / 5 / 5 | 1 / 2 / 4 | 366 / 723 / 772 |
+| Worker started | 30 / 33 / 33 | 25 / 29 / 29 | | |
+| Lease | 33 / 43 / 43 | 27 / 38 / 38 | 4 / 12 / 15 | 1 / 2 / 4 |
+| Store read | 44 / 60 / 62 | 39 / 49 / 54 | 9 / 17 / 26 | 7 / 12 / 13 |
+| Mirror compared | 49 / 65 / 69 | 43 / 55 / 56 | 9 / 17 / 26 | 7 / 12 / 13 |
+| Last batch rewritten | 56 / 66 / 73 | 45 / 58 / 62 | 11 / 23 / 32 | 8 / 14 / 15 |
+| Loaded | 61 / 74 / 79 | 49 / 63 / 66 | 16 / 32 / 37 | 11 / 17 / 20 |
+| Judged | 76 / 98 / 101 | 78 / 95 / 115 | 27 / 51 / 59 | 24 / 31 / 32 |
+| First commit | 95 / 124 / 136 | 99 / 124 / 154 | 39 / 64 / 79 | 37 / 47 / 50 |
+| Waiting sessions served | 101 / 134 / 161 | 278 / 298 / 305 | 32 / 59 / 69 | 29 / 36 / 38 |
+| All spliced | 755 / 821 / 841 | 2,026 / 2,178 / 2,179 | 841 / 908 / 935 | 1,027 / 1,252 / 1,275 |
+| Until the waiting are served: computing, sending, on disk | 58, 0, 1 | 60, 19, 0 | 74, 0, 1 | 84, 0, 0 |
+| And waiting for a core, its start, peers, anything else | 8, 30, 0, 4 | 10, 9, 0, 2 | 11, 0, 0, 13 | 10, 0, 0, 6 |
+| CPU until judged, µs for each stored session | 9.9 | 12.6 | 5.6 | 5.7 |
+| What the last worker spent more on, in the median fault | A core, 37 | Computing, 27 | A core, 29 | A core, 6 |
+| The last class, in the median fault and in the worst | `nagle`, `card-far` | `card-far` | `card-far`, `churn` | `card-far`, `nagle` |
+
+### Every run of both versions
+**Every case resumes at least 40% sooner than in 0.6.0, and the steady state takes a quarter less CPU. No resume meets its target.** The kill's second reply meets its own.
+The host took 10, 473 and 213 s of processor time from the runs of 0.6.0, and 28, 9 and 296 s from the new ones. That flatters the ratio of the medians, so the ratio of the quiet first pair stands beside it.
+
+| ms | 0.6.0 | 1b133be9 | Ratio | First pair | Target |
+|---|---|---|---|---|---|
+| Resume p99.9, kill with no outage | 357; 563; 394 | 170; 188; 266 | 0.48 | 0.48 | 120 |
+| Resume p99.9, 20 s outage | 569; 644; 644 | 339; 348; 414 | 0.54 | 0.60 | 240 |
+| Resume p99.9, crash with a standby | 270; 728; 328 | 94; 166; 232 | 0.51 | 0.35 | 90, and 200 at worst |
+| Resume p99.9, upgrade | 178; 430; 340 | 89; 88; 93 | 0.26 | 0.50 | 80 |
+| Second reply p99, kill with no outage | 340; 426; 324 | 75; 81; 128 | 0.24 | 0.22 | Half |
+| Second reply p99, 20 s outage | 721; 778; 909 | 455; 483; 504 | 0.62 | 0.63 | Half |
+| Second reply p99, crash with a standby | 68; 236; 98 | 62; 61; 92 | 0.63 | 0.91 | Half |
+| Second reply p99, upgrade | 97; 188; 133 | 60; 65; 62 | 0.47 | 0.62 | Half |
+| Backlog p99, kill with no outage | 606; 795; 606 | 207; 225; 324 | 0.37 | 0.34 | |
+| Backlog p99, 20 s outage | 4,260; 4,588; 4,981 | 3,572; 3,211; 3,113 | 0.70 | 0.84 | 2,000 |
+| Backlog p99, crash with a standby | 565; 377; 557 | 496; 283; 274 | 0.51 | 0.88 | |
+| Backlog p99, upgrade | 283; 246; 340 | 504; 438; 356 | **1.55** | **1.78** | |
+
+The steady state is the short stretch before each case's first fault, at 1,530 to 1,570 Mbit/s, and a range covers the four cases. A starved run reads fewer cores and a longer latency, so only the quiet runs compare.
+
+| Run | Taken by the host, s | Each kill | Each crash with a standby | Each upgrade | Steady cores | Steady `card` p99 |
+|---|---|---|---|---|---|---|
+| 0.6.0, first | 10 | 357; 406; 341 | 270; 216; 1,177 | 178; 172; 630 | 9.3 to 9.6 | 8.1 to 8.7 |
+| 1b133be9, first | 28 | 213; 161; 170 | 94; 89; 111 | 89; 82; 193 | 6.9 to 7.3 | 8.8 to 9.1 |
+| 0.6.0, second | 473 | 563; 581; 424 | 521; 1,291; 728 | 492; 430; 430 | 6.6 to 9.1 | 13 to 30 |
+| 1b133be9, second | 9 | 194; 188; 153 | 223; 77; 166 | 88; 83; 182 | 6.8 to 7.1 | 8.7 to 9.6 |
+| 0.6.0, third | 213 | 449; 394; 387 | 328; 252; 937 | 348; 260; 340 | 7.5 to 9.5 | 9 to 21 |
+| 1b133be9, third | 296 | 301; 266; 229 | 295; 131; 232 | 93; 89; 260 | 5.6 to 7.0 | 11 to 29 |
+
+In the quiet runs, the median request of all classes took 5.4 to 5.9 ms, against 4.7 to 5.1 ms in 0.6.0.
+
+### What stands in the way now
+- With no outage, the median worker starts at 30 ms and has judged its store at 76. The last one makes its first commit at 136 ms, which is already past the target. It was last because it waited 37 ms longer for a core.
+- After a long outage, the median worker needs 200 ms for its 2,200 waiting sessions. That is 91 µs each, against the kernel's 37, and the workers compute or send for 79% of the time.
+- In an upgrade the last first commit comes at 50 ms, and the round trip of 30 ms brings that to the target itself. The third upgrade of every run took over twice as long as the others, with `nagle` or `upload` last. That was not traced, and nor was the upgrade's longer backlog.
+- A crash with a standby varies from 77 to 223 ms on a quiet host, and its median is above the last table's 118. In the worst crash of the second and third runs, the last class was `churn`, whose new connections were not traced.
+
+### The other scenarios
+These ran on 1b133be9 alone, with their files' own drains. Two scenarios with the same stolen time shared a run. [The million](million-sessions.md#with-the-shortlist-and-the-seal) has its own entry.
+
+| Scenario | Fault | Resume p99.9 | Second reply p99 | Backlog p99 | New connections' p99 | Taken by the host, s |
+|---|---|---|---|---|---|---|
+| `wan` | Kill, 4 s | 1,057 | 1,589 | 3,604 | 983 | 97 |
+| | Kill, 20 s | **1,195** | 3,703 | 7,668 | 2,490 | |
+| `fleet-one-of-8` | Kill, 20 s | 507 | 1,114 | 3,441 | 358 | 97 |
+| `wan-short-queue` | Kill, 4 s | 991 | 1,868 | 3,637 | 1,052 | 80 |
+| | Kill, 20 s | **1,856** | 3,867 | 7,930 | 1,081 | |
+| `kill-one-address` | Kill, 4 s | **2,881** | 582 | 1,524 | 2,948 | 80 |
+| The same again | Kill, 4 s | **2,555** | 664 | 1,573 | 2,425 | 498 |
+| `400k` | Kill, 4 s | **2,261** | 1,753 | 2,654 | 3,736 | 498 |
+| | Upgrade | **2,765** | 1,638 | 2,851 | 3,539 | |
+| `redial-tls` | Kill, 15 s | **Never** | 16,453 | | 46,551 | 237 |
+
+None lost a session, and only `redial-tls` broke a promise.
+
+- After 20 s, `wan`'s card terminals resumed in 1,065 ms or less, and `nagle` missed the required 1,090.
+- While one of eight hosts recovered, the p99 of the other seven's requests was 145 ms, against 75 ms before the fault.
+- **`kill-one-address` has regressed** from 387 and 530 ms at 6e53f70f. In both runs the figure is that of `churn`, which now equals the wait of new connections at that address. The next slowest class took 432 and 523 ms, as before. The cause was not sought.
+- In `400k`'s upgrade, the median and the last worker had served their waiting sessions at 100 and 276 ms, yet `churn`, `upload` and `nagle` waited over 2 s. The last splice took 10.7 s. The drill also reported that the old gateway was still there 10 s after SIGTERM.
+  A run of dc15c0ed had resumed in 1,711 ms after the kill and 3,879 ms in the upgrade.
+- **`redial-tls` does not clear.** Of 21,931 waiting terminals, 20,246 never had a reply. The drill counted 28,249 violations of promise 3, all for connections that were still unconnected at its end, and none of any other promise.
+  Of the other connections, 14,829 closed in order, 259,897 were left by their terminals, and 505 were reset in the handshake. The p99 was already 1.7 s before the fault, and [the drill's own terminals fall behind](redials.md#at-full-size).
+
+### The switch by every route
+These are single runs of `bench/switch ROUTE --steady-s 1 --gap-s 5 --faults kill-logic:1 standby upgrade kill:20` on 1b133be9. None lost a session or had a wrong payment. The faults' figures are p99.9 in ms, and the cores were measured over one second.
+**The host starved five of the six runs,** which each used about 290 to 420 s of processor time. So the last two rows differ from the others in more than their route.
+
+| Route | Taken by the host, s | Logic killed | Standby | Upgrade | Kill, 20 s | Its backlog p99 | Cores of the parts, and of all | Steady p50 / p99 |
+|---|---|---|---|---|---|---|---|---|
+| `steps` | 175 | | 309 | 484 | 2,415 | 5,499 | 3.8, 3.8 | 72 / 111 |
+| `java` | 180 | | 661 | 640 | 2,421 | 7,337 | 4.3, 4.3 | 59 / 81 |
+| `front` | 297 | 632 | 1,480 | 641 | 2,347 | 10,027 | 4.3, 5.3 | 75 / 107 |
+| `http` | 330 | 159 | 160 | **5,122** | 1,552 | 3,238 | 3.7, 4.6 | 15 / 27 |
+| `tcp` | 84 | 256 | 112 | 276 | 1,249 | 2,304 | 3.7, 4.5 | 8 / 17 |
+| `steps`, 12 parts | 0.6 | | 173 | 128 | 924 | 1,897 | 5.1, 5.1 | 21 / 32 |
+| Target | | | 230 | 230 | 1,090, and 2,500 for `java` | 5,000 | | |
+
+Only the run with 12 parts meets every target. On a quiet host, earlier commits with eight parts took 170, 170 and 1,250 ms on `steps`, and 470, 440 and 3,600 ms on `java`, so this series cannot say whether eight parts gained or lost.
+The median wait in `http`'s upgrade was 1.7 s, against 42 ms in the crash just before it. That may be the host or a fault of the front, and it was neither traced nor repeated. An earlier run of `http`, from before early replies, had 80, 160, 190 and 1,500 ms for the four faults, and one of `tcp` had 110, 150, 250 and 1,250.
+
+`experiments/back-ends/cpu.py 5000` ran once, on a quiet host. A payment cost one part 103 µs over TCP, 100 over HTTP and 87 with a volatile store, against HAProxy's 46.

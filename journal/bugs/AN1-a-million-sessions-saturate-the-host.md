@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** the developers, in one run of `bench/scenarios/million.toml` on [a branch of 0.5.0](../experiments/front-and-speed/README.md). This code has not been run at that size.
+**Found by** the developers, in one run of `bench/scenarios/million.toml` on [a branch of 0.5.0](../experiments/front-and-speed/README.md). [Later runs](../million-sessions.md#with-the-shortlist-and-the-seal), which survey as proposed below, still overload the host.
 
 **How it shows.** All 16 cores were busy, the payload fell from 1,694 Mbit/s at 0.4.0 to 91, and resume p99.9 rose from 3.1 to 32.8 s. No session was lost.
 
