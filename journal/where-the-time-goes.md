@@ -383,9 +383,19 @@ These are single runs of `bench/switch ROUTE --steady-s 1 --gap-s 5 --faults kil
 | `http` | 330 | 159 | 160 | **5,122** | 1,552 | 3,238 | 3.7, 4.6 | 15 / 27 |
 | `tcp` | 84 | 256 | 112 | 276 | 1,249 | 2,304 | 3.7, 4.5 | 8 / 17 |
 | `steps`, 12 parts | 0.6 | | 173 | 128 | 924 | 1,897 | 5.1, 5.1 | 21 / 32 |
-| Target | | | 230 | 230 | 1,090, and 2,500 for `java` | 5,000 | | |
+| Target | | | 230 | 230 | 1,090 | 5,000 | | |
 
-Only the run with 12 parts meets every target. On a quiet host, earlier commits with eight parts took 170, 170 and 1,250 ms on `steps`, and 470, 440 and 3,600 ms on `java`, so this series cannot say whether eight parts gained or lost.
-The median wait in `http`'s upgrade was 1.7 s, against 42 ms in the crash just before it. That may be the host or a fault of the front, and it was neither traced nor repeated. An earlier run of `http`, from before early replies, had 80, 160, 190 and 1,500 ms for the four faults, and one of `tcp` had 110, 150, 250 and 1,250.
+Only the run with 12 parts meets every target. On a quiet host, earlier commits with eight parts took 170, 170 and 1,250 ms on `steps`, and 470, 440 and 3,600 ms on `netty`, which was not run again.
+The median wait in `http`'s upgrade was 1.7 s, against 42 ms in the crash just before it. That may be the host or a fault of the front. It was not traced, and six more upgrades on a quiet host took 60 to 80 ms. An earlier run of `http`, from before early replies, had 80, 160, 190 and 1,500 ms for the four faults, and one of `tcp` had 110, 150, 250 and 1,250.
+
+The same code then ran with eight parts on a quiet host, which took under 1 s from each run. None lost a session or had a wrong payment. Steps and HTTP meet all their targets there, steps only just.
+
+| Route | Logic killed | Standby | Upgrade | Kill, 20 s | Its backlog p99 |
+|---|---|---|---|---|---|
+| `steps` | | 170 | 120 | 1,060 | 2,170 |
+| `java` | | 180 | 130 | **1,650** | 3,010 |
+| `front` | 140 | 180 | 110 | **1,160** | 2,630 |
+| `http`, two runs | 90; 70 | 60; 60 | 70; 60 | 970; 860 | 1,890; 1,850 |
+| `http`, four upgrades | | | 70, 80, 70, 60 | | |
 
 `experiments/back-ends/cpu.py 5000` ran once, on a quiet host. A payment cost one part 103 µs over TCP, 100 over HTTP and 87 with a volatile store, against HAProxy's 46.

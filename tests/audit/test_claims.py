@@ -136,6 +136,8 @@ def test_a_second_gateway_leaves_the_first_alone(world, flags, status):
 def test_used_input_is_private_and_leaves_the_disk(world, then):
     secret, peer = os.urandom(32), Peer(world)
     peer.exchange(secret * 100)
+    # Until then, another worker may be renaming the files of its new store.
+    wait_until(lambda: "serving with" in world.gateway.output())
     assert any(secret in path.read_bytes() for path in store_files(world))
     assert {path.stat().st_mode & 0o077 for path in store_files(world)} == {0}
     if then == "kill":
