@@ -16,6 +16,7 @@ class SegmentLog {
   SegmentLog(const Scenario& scenario, const std::filesystem::path& file)
       : scenario_(scenario), out_(file) {
     if (!out_) throw std::runtime_error("cannot write to " + file.string());
+    out_.exceptions(std::ios::badbit);
   }
 
   void add(const Sighting& sighting, Nanos start) {
